@@ -1,0 +1,23 @@
+package cluster
+
+import "fmt"
+
+//msgp:tuple FileID FileRef
+
+// FileID names a slice file. Job is the log index of the entry that began the job which wrote the
+// file, so no ID is ever used twice.
+type FileID struct {
+	Group GroupID
+	Job   uint64
+	Seq   uint32
+}
+
+func (id FileID) String() string { return fmt.Sprintf("%d-%d-%d", id.Group, id.Job, id.Seq) }
+
+// FileRef is all that a node needs to fetch and verify a slice file.
+type FileRef struct {
+	ID       FileID
+	Size     int64
+	Checksum uint64 // xxhash of the whole file
+	Holders  []NodeID
+}

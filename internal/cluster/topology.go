@@ -1,0 +1,99 @@
+// Package cluster holds the names that all nodes share: who the members are, where groups and files
+// live, what a snapshot is, and how a request can fail.
+package cluster
+
+import "github.com/cespare/xxhash/v2"
+
+//go:generate go tool msgp -file . -o cluster_gen.go -io=false -tests=false
+
+// NodeID names a node for the life of the cluster. Zero is no node.
+type NodeID uint32
+
+// GroupID names a Raft group. Home groups count from zero.
+type GroupID uint32
+
+// ControlGroup is the group that keeps the topology and the cuts.
+const ControlGroup GroupID = 1<<16 - 1
+
+// Copies is how many nodes keep each replica set and file, if the cluster has that many.
+const Copies = 3
+
+// NodeState says whether a node should be given data.
+type NodeState uint8
+
+// Only an Active node is given replicas and files.
+const (
+	Active   NodeState = iota
+	Dead               // silent for so long that its copies are rebuilt elsewhere
+	Draining           // an operator is moving its copies away
+	Removed
+)
+
+// Node is one member.
+type Node struct {
+	ID     NodeID
+	Addr   string // for other nodes
+	HTTP   string // for clients
+	Domain string // copies go to different domains
+	State  NodeState
+}
+
+// Group says where a Raft group should run. Its real membership follows within moments.
+type Group struct {
+	Replicas []NodeID // the first is the preferred leader
+	Leaving  []NodeID // former replicas that may still be members
+}
+
+// RetentionRule keeps the series that Selector matches for KeepNanos; zero is forever.
+// An empty Selector matches all. The first rule that matches a series decides.
+type RetentionRule struct {
+	Selector  string
+	KeepNanos int64
+}
+
+// Topology is the cluster's layout. A published Topology never changes.
+type Topology struct {
+	ClusterID  uint64
+	Version    uint64
+	SliceNanos int64  // the length of a window
+	Nodes      []Node // Nodes[i].ID is i+1
+	Control    Group
+	Groups     []Group
+	Retention  []RetentionRule
+}
+
+// Group returns the layout of a home group or of the control group.
+func (t *Topology) Group(id GroupID) Group {
+	if id == ControlGroup {
+		return t.Control
+	}
+	return t.Groups[id]
+}
+
+// Members returns every node that may hold a replica of the group.
+func (g Group) Members() []NodeID {
+	return append(g.Replicas[:len(g.Replicas):len(g.Replicas)], g.Leaving...)
+}
+
+// HomeOf returns the group that owns a device. Stored data depends on this function.
+func HomeOf(device string, groups int) GroupID {
+	return GroupID(xxhash.Sum64String(device) % uint64(groups))
+}
+
+// WindowOf returns the number of the window that holds time t.
+func WindowOf(t, sliceNanos int64) int64 {
+	w := t / sliceNanos
+	if t%sliceNanos < 0 {
+		w--
+	}
+	return w
+}
+
+// Position is a committed log index of a home group.
+type Position struct {
+	Group GroupID
+	Index uint64
+}
+
+// Cut is a snapshot of the whole cluster: one committed log index for each home group.
+type Cut []uint64

@@ -1,0 +1,74 @@
+// Package series names series and devices, and selects them.
+package series
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+//go:generate go tool msgp -file series.go -o series_gen.go -io=false -tests=false
+//msgp:tuple Series
+
+// Device is a set of labels in canonical form: name, 0xff, value, 0xff, for each label in name order.
+// Names and values are non-empty UTF-8, which never holds 0xff.
+type Device = string
+
+const separator = "\xff"
+
+// Series is a name on a device.
+type Series struct {
+	Name   string
+	Device string
+}
+
+//msgp:ignore Label
+
+// Label is one name and value.
+type Label struct{ Name, Value string }
+
+// NewDevice returns the device with these labels. A label with an empty value is absent.
+func NewDevice(labels map[string]string) Device {
+	pairs := make([]Label, 0, len(labels))
+	for name, value := range labels {
+		if value != "" {
+			pairs = append(pairs, Label{name, value})
+		}
+	}
+	slices.SortFunc(pairs, func(a, b Label) int { return cmp.Compare(a.Name, b.Name) })
+	var b strings.Builder
+	for _, l := range pairs {
+		b.WriteString(l.Name + separator + l.Value + separator)
+	}
+	return b.String()
+}
+
+// Labels yields a device's labels in name order.
+func Labels(d Device) func(yield func(name, value string) bool) {
+	return func(yield func(name, value string) bool) {
+		for rest := d; rest != ""; {
+			var name, value string
+			name, rest, _ = strings.Cut(rest, separator)
+			value, rest, _ = strings.Cut(rest, separator)
+			if !yield(name, value) {
+				return
+			}
+		}
+	}
+}
+
+// Value returns the value of a device's label, or "".
+func Value(d Device, name string) string {
+	for n, v := range Labels(d) {
+		if n == name {
+			return v
+		}
+	}
+	return ""
+}
+
+// String returns the selector that spells out the series, such as power{turbine="T7"}.
+func (s Series) String() string { panic("todo") }
+
+// Compare orders series by name, and then label by label.
+func Compare(a, b Series) int { panic("todo") }
