@@ -1,0 +1,118 @@
+// Package fleet makes up sensor data for demos, benchmarks and tests.
+//
+// A series is a pure function of the seed, its index and the time, so any range can be made again
+// to check an answer. The bits are equal on every machine: a product that feeds a sum is wrapped in
+// float64(), which forbids the compiler to fuse the two.
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shardline/shardline/internal/series"
+)
+
+const devicesPerSite = 10
+
+// Fleet is a number of devices that all have the same sensors. It is safe for concurrent use.
+// Series are numbered from zero, device after device.
+type Fleet struct {
+	kind
+	devices int
+	seed    uint64
+}
+
+// New returns a fleet of one of the Kinds. With zero devices it has the kind's usual size.
+func New(name string, devices int, seed uint64) (*Fleet, error) {
+	i := slices.IndexFunc(kinds, func(k kind) bool { return k.name == name })
+	if i < 0 {
+		return nil, fmt.Errorf("unknown fleet %q: want one of %s", name, strings.Join(Kinds(), ", "))
+	}
+	if devices < 0 {
+		return nil, fmt.Errorf("a fleet cannot have %d devices", devices)
+	}
+	if devices == 0 {
+		devices = kinds[i].usualDevices
+	}
+	return &Fleet{kind: kinds[i], devices: devices, seed: seed}, nil
+}
+
+// Name returns the fleet's kind, which is also the _measurement of its series.
+func (f *Fleet) Name() string { return f.name }
+
+// Devices returns the number of devices.
+func (f *Fleet) Devices() int { return f.devices }
+
+// Fields returns the number of series on each device.
+func (f *Fleet) Fields() int { return len(f.sensors) }
+
+// Len returns the number of series.
+func (f *Fleet) Len() int { return f.devices * len(f.sensors) }
+
+// Series names series i.
+func (f *Fleet) Series(i int) series.Series {
+	device := i / f.Fields()
+	return series.Series{Name: f.sensor(i).name, Device: series.NewDevice(map[string]string{
+		"_measurement": f.name,
+		"site":         "S" + strconv.Itoa(device/devicesPerSite),
+		"turbine":      "T" + strconv.Itoa(device),
+	})}
+}
+
+// Index returns the number of s, if it is in the fleet.
+func (f *Fleet) Index(s series.Series) (int, bool) {
+	device, err := strconv.Atoi(strings.TrimPrefix(series.Value(s.Device, "turbine"), "T"))
+	field := slices.IndexFunc(f.sensors, func(c sensor) bool { return c.name == s.Name })
+	if err != nil || device < 0 || device >= f.devices || field < 0 {
+		return 0, false
+	}
+	i := device*f.Fields() + field
+	return i, f.Series(i) == s
+}
+
+// Rate returns about how many points series i has in a second.
+func (f *Fleet) Rate(i int) float64 {
+	s := f.sensor(i)
+	return 1e9 / float64(s.period) / float64(max(1, s.keepOneIn))
+}
+
+// DeviceRate returns about how many points one device has in a second.
+func (f *Fleet) DeviceRate() float64 {
+	rate := 0.0
+	for i := range f.sensors {
+		rate += f.Rate(i)
+	}
+	return rate
+}
+
+// Append appends the points of series i in [start, end), in time order. Nothing exists before 1970.
+func (f *Fleet) Append(t []int64, v []float64, i int, start, end int64) ([]int64, []float64) {
+	start = max(start, 0)
+	key := hash(hash(f.seed, 1), int64(i))
+	if !f.outages {
+		return f.sensor(i).appendPoints(t, v, key, start, end)
+	}
+	deviceKey := hash(hash(f.seed, 2), int64(i/f.Fields()))
+	for start < end {
+		from, to := nextOutage(deviceKey, start)
+		t, v = f.sensor(i).appendPoints(t, v, key, start, min(from, end))
+		start = to
+	}
+	return t, v
+}
+
+func (f *Fleet) sensor(i int) *sensor { return &f.sensors[i%len(f.sensors)] }
+
+// nextOutage returns the first outage that ends after t. One day in eight has one, of 5 to 90 minutes.
+func nextOutage(deviceKey uint64, t int64) (from, to int64) {
+	for d := t / day; ; d++ {
+		h := hash(deviceKey, d)
+		from = d*day + int64(h>>8%(22*3600))*second
+		to = from + int64(300+h>>40%5100)*second
+		if h%8 == 0 && to > t {
+			return from, to
+		}
+	}
+}
