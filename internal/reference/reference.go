@@ -20,15 +20,19 @@ func Chart(method chart.Method, t []int64, v []float64, start, end int64, points
 	case len(t) <= points:
 		return slices.Clone(t), slices.Clone(v)
 	case method == chart.LTTBTime:
-		picks = walk(t, v, gridEdges(t, start, end, points))
+		picks = lttb(t, v, gridEdges(t, start, end, points))
 	default:
-		picks = walk(t, v, countEdges(len(t), points))
+		picks = lttb(t, v, countEdges(len(t), points))
 	}
 	for _, i := range picks {
 		outT, outV = append(outT, t[i]), append(outV, v[i])
 	}
 	return outT, outV
 }
+
+// Pick returns the index of LTTB's pick from the bucket [1, split), where point 0 is the anchor and the
+// points from split on are the next bucket. It can check a series that is too long to hold.
+func Pick(t []int64, v []float64, split int) int { return walk(t, v, []int{1, split, len(t)})[1] }
 
 // Clip returns the points in [start, end).
 func Clip(t []int64, v []float64, start, end int64) ([]int64, []float64) {
@@ -110,7 +114,13 @@ func m4(t []int64, v []float64, start, end int64, m int) []int {
 	return slices.Compact(picks)
 }
 
-// walk returns the first point, LTTB's pick from each bucket, and the last point.
+// lttb returns the first point, the pick from each bucket, and the last point, which is also the last
+// bucket's next bucket.
+func lttb(t []int64, v []float64, edges []int) []int {
+	return append(walk(t, v, append(edges, len(t))), len(t)-1)
+}
+
+// walk returns the first point, and the pick from each bucket but the last.
 //
 // With anchor a, and a next bucket of c points whose sums are (st, sv), 2c times the area at p is
 //
@@ -119,7 +129,6 @@ func m4(t []int64, v []float64, start, end int64, m int) []int {
 // and that is an integer once all values are scaled by one power of two.
 func walk(t []int64, v []float64, edges []int) []int {
 	unit := lowestExponent(v)
-	edges = append(edges, len(t)) // the last point is the last bucket's next bucket
 	picks := []int{0}
 	var at, av, dt, dv, pt, pv, left, right, area, best big.Int
 	for k := range len(edges) - 2 {
@@ -144,7 +153,7 @@ func walk(t []int64, v []float64, edges []int) []int {
 		}
 		picks = append(picks, pick)
 	}
-	return append(picks, len(t)-1)
+	return picks
 }
 
 // split returns the integers for which x = mantissa * 2^exponent.

@@ -114,7 +114,7 @@ func TestAgainstFractions(t *testing.T) {
 			values = append(values, pool[rng.IntN(len(pool))])
 		}
 		edges := countEdges(20, 3+rng.IntN(8))
-		picks := walk(times, values, edges)
+		picks := lttb(times, values, edges)
 		edges = append(edges, 20)
 		for k := range len(edges) - 2 {
 			x, y := new(big.Rat), new(big.Rat)
