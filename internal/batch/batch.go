@@ -10,7 +10,7 @@ import "github.com/shardline/shardline/internal/cluster"
 type Part struct {
 	Group  cluster.GroupID
 	Points int
-	Data   []byte
+	Data   []byte // drawn in docs/write-batch-format.md
 }
 
 // Outcome is what became of a Part. Every point that it does not mention was stored.
@@ -20,35 +20,15 @@ type Outcome struct {
 	TooOld    []uint32 // ordinals, ascending
 }
 
-// Column is the points of one series. Its slices are valid until the next column is read.
-type Column struct {
-	Device    []byte // a series.Device
-	NewDevice bool   // false if the previous column had this device; a device's columns are adjacent
-	Name      []byte
-	Ordinal   uint32 // of T[0]
-	T         []int64
-	V         []float64
-}
+// The first bytes of a Part's Data.
+const (
+	magic   = "SLB"
+	version = 1
+)
 
-// Reader decodes a Part's Data. Its zero value is ready for Reset, and reuse avoids allocation.
-type Reader struct {
-	Column
-}
-
-// Reset starts reading data.
-func (r *Reader) Reset(data []byte) { panic("todo") }
-
-// Next moves to the next column. It returns false at the end, and on damage, which Err then reports.
-func (r *Reader) Next() bool { panic("todo") }
-
-// Err returns the damage that Next met.
-func (r *Reader) Err() error { panic("todo") }
-
-// Builder collects the points of one request.
-type Builder struct{}
-
-// AddColumn adds points of one series, in any order. The first is on the given line, and the others follow.
-func (b *Builder) AddColumn(device, name string, t []int64, v []float64, line int) { panic("todo") }
-
-// Split returns a Part for each home group that has points.
-func (b *Builder) Split(groups int) []Part { panic("todo") }
+// A column begins with the index of its name, shifted left over these flags.
+const (
+	flagDevice = 1 << iota // a device follows; else the column has the previous one
+	flagTimes              // times follow; else the column has the previous ones
+	flagBits   = iota
+)

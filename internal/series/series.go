@@ -4,7 +4,11 @@ package series
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
+
+	"github.com/prometheus/common/model"
+	"github.com/prometheus/prometheus/promql/parser"
 )
 
 //go:generate go tool msgp -file series.go -o series_gen.go -io=false -tests=false
@@ -68,7 +72,49 @@ func Value(d Device, name string) string {
 }
 
 // String returns the selector that spells out the series, such as power{turbine="T7"}.
-func (s Series) String() string { panic("todo") }
+func (s Series) String() string {
+	var terms []string
+	name := s.Name
+	if !isBareName(name) {
+		terms, name = append(terms, quote(name)), ""
+	}
+	for label, value := range Labels(s.Device) {
+		if !model.LegacyValidation.IsValidLabelName(label) {
+			label = quote(label)
+		}
+		terms = append(terms, label+"="+quote(value))
+	}
+	if len(terms) == 0 {
+		return name
+	}
+	return name + "{" + strings.Join(terms, ",") + "}"
+}
+
+// quote is strconv.Quote, except that it escapes U+FFFD, which the selector parser takes for bad UTF-8.
+func quote(text string) string {
+	return strings.ReplaceAll(strconv.Quote(text), "\ufffd", `\ufffd`)
+}
+
+// isBareName reports whether a selector may begin with this name, unquoted.
+func isBareName(name string) bool {
+	if !model.LegacyValidation.IsValidMetricName(name) {
+		return false
+	}
+	var item parser.Item
+	parser.Lex(name).NextItem(&item)
+	return item.Val == name && (item.Typ == parser.IDENTIFIER || item.Typ == parser.METRIC_IDENTIFIER)
+}
 
 // Compare orders series by name, and then label by label.
-func Compare(a, b Series) int { panic("todo") }
+func Compare(a, b Series) int {
+	if c := strings.Compare(a.Name, b.Name); c != 0 {
+		return c
+	}
+	for i := range min(len(a.Device), len(b.Device)) {
+		if x, y := a.Device[i], b.Device[i]; x != y {
+			// Adding one wraps the separator to zero, so that "T1" comes before "T10".
+			return cmp.Compare(x+1, y+1)
+		}
+	}
+	return cmp.Compare(len(a.Device), len(b.Device))
+}

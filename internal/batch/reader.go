@@ -1,0 +1,154 @@
+package batch
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// Column is the points of one series. Its slices are valid until the next column is read, and must
+// not be changed: neighbouring columns may share their times.
+type Column struct {
+	Device    []byte // a series.Device
+	NewDevice bool   // false if the previous column had this device; a device's columns are adjacent
+	Name      []byte
+	NameIndex int    // equal within one Part for equal names, and below Reader.Names
+	Ordinal   uint32 // of T[0]
+	T         []int64
+	V         []float64
+}
+
+// ErrDamaged is the error of a Reader that meets bytes which no Builder writes.
+var ErrDamaged = errors.New("damaged write batch")
+
+// Reader decodes a Part's Data. Its zero value is ready for Reset, and reuse avoids allocation.
+type Reader struct {
+	Column
+
+	rest  []byte
+	names [][]byte
+	err   error
+}
+
+// Reset starts reading data.
+func (r *Reader) Reset(data []byte) {
+	*r = Reader{Column: Column{T: r.T[:0], V: r.V[:0]}, names: r.names[:0]}
+	if len(data) <= len(magic) || string(data[:len(magic)]) != magic {
+		r.fail("no magic number")
+		return
+	}
+	if got := data[len(magic)]; got != version {
+		r.fail(fmt.Sprintf("version %d, want %d", got, version))
+		return
+	}
+	r.rest = data[len(magic)+1:]
+	for n := r.uvarint(); n > 0 && r.err == nil; n-- {
+		r.names = append(r.names, r.text())
+	}
+}
+
+// Names returns how many different series names the Part has.
+func (r *Reader) Names() int { return len(r.names) }
+
+// Next moves to the next column. It returns false at the end, and on damage, which Err then reports.
+func (r *Reader) Next() bool {
+	if len(r.rest) == 0 {
+		return false
+	}
+	tag := r.uvarint()
+	const both = flagDevice | flagTimes
+	if tag>>flagBits >= uint64(len(r.names)) || len(r.T) == 0 && tag&both != both {
+		return r.fail("bad column tag")
+	}
+	r.Ordinal += uint32(len(r.T))
+	r.NameIndex = int(tag >> flagBits)
+	r.Name = r.names[r.NameIndex]
+	if r.NewDevice = tag&flagDevice != 0; r.NewDevice {
+		r.Device = r.text()
+	}
+	if tag&flagTimes != 0 && !r.readTimes() {
+		return false
+	}
+	values := r.rest
+	if len(values) < 8*len(r.V) {
+		return r.fail("values cut short")
+	}
+	for i := range r.V {
+		r.V[i] = math.Float64frombits(binary.LittleEndian.Uint64(values))
+		values = values[8:]
+	}
+	r.rest = values
+	return true
+}
+
+// Err returns the damage that Next met.
+func (r *Reader) Err() error { return r.err }
+
+// readTimes sets T, and gives V the same length.
+func (r *Reader) readTimes() bool {
+	n := r.uvarint()
+	if n == 0 || n > uint64(len(r.rest)/8) {
+		return r.fail("bad point count")
+	}
+	t := unzigzag(r.uvarint())
+	if len(r.T) > 0 {
+		t += r.T[0]
+	}
+	r.T = slices.Grow(r.T[:0], int(n))[:n]
+	r.V = slices.Grow(r.V[:0], int(n))[:n]
+	times, src, at := r.T, r.rest, 0
+	times[0] = t
+	var step int64
+	for i := 1; i < len(times); i++ {
+		if at < len(src) && src[at] == 0 {
+			at++
+		} else {
+			change, size := binary.Uvarint(src[at:])
+			if size <= 0 {
+				return r.fail("times cut short")
+			}
+			at += size
+			step += unzigzag(change)
+		}
+		if t += step; t < times[i-1] {
+			return r.fail("times out of order")
+		}
+		times[i] = t
+	}
+	r.rest = src[at:]
+	return true
+}
+
+func (r *Reader) uvarint() uint64 {
+	x, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.fail("number cut short")
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return x
+}
+
+func (r *Reader) text() []byte {
+	n := r.uvarint()
+	if n > uint64(len(r.rest)) {
+		r.fail("text cut short")
+		return nil
+	}
+	text := r.rest[:n:n]
+	r.rest = r.rest[n:]
+	return text
+}
+
+// fail records the first damage and ends the reading. It returns false.
+func (r *Reader) fail(what string) bool {
+	if r.err == nil {
+		r.err = fmt.Errorf("%w: %s", ErrDamaged, what)
+	}
+	r.rest = nil
+	return false
+}
+
+func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
