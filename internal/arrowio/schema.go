@@ -1,0 +1,73 @@
+// Package arrowio reads and writes the one Arrow stream that charts, exports and bulk writes share.
+//
+// A row is a series, or a piece of one:
+//
+//	name        utf8
+//	labels      map<utf8, utf8>
+//	t           list<timestamp[ns, UTC]>
+//	v           list<float64>
+//	raw_points  int64                      charts only
+//	gap_t       list<timestamp[ns, UTC]>   charts with gaps only: before, after, before, after...
+//	gap_v       list<float64>              likewise
+package arrowio
+
+import (
+	"strconv"
+
+	"github.com/apache/arrow-go/v18/arrow"
+)
+
+// ContentType is the media type of the stream.
+const ContentType = "application/vnd.apache.arrow.stream"
+
+// Header is what a stream says before its rows. A bulk write leaves it zero.
+type Header struct {
+	Snapshot   string
+	Start, End int64
+	Chart      bool // rows have raw_points
+	Gaps       bool // rows of a chart have gap_t and gap_v
+}
+
+// The columns, in the order written.
+const (
+	colName = iota
+	colLabels
+	colT
+	colV
+	colRawPoints
+	colGapT
+	colGapV
+	columnCount
+)
+
+var (
+	timeList  = arrow.ListOf(arrow.FixedWidthTypes.Timestamp_ns)
+	valueList = arrow.ListOf(arrow.PrimitiveTypes.Float64)
+
+	fields = [columnCount]arrow.Field{
+		colName:      {Name: "name", Type: arrow.BinaryTypes.String},
+		colLabels:    {Name: "labels", Type: arrow.MapOf(arrow.BinaryTypes.String, arrow.BinaryTypes.String)},
+		colT:         {Name: "t", Type: timeList},
+		colV:         {Name: "v", Type: valueList},
+		colRawPoints: {Name: "raw_points", Type: arrow.PrimitiveTypes.Int64},
+		colGapT:      {Name: "gap_t", Type: timeList},
+		colGapV:      {Name: "gap_v", Type: valueList},
+	}
+)
+
+func (h Header) columns() int {
+	switch {
+	case h.Chart && h.Gaps:
+		return columnCount
+	case h.Chart:
+		return colRawPoints + 1
+	default:
+		return colV + 1
+	}
+}
+
+func (h Header) schema() *arrow.Schema {
+	metadata := arrow.NewMetadata([]string{"snapshot", "start", "end"},
+		[]string{h.Snapshot, strconv.FormatInt(h.Start, 10), strconv.FormatInt(h.End, 10)})
+	return arrow.NewSchema(fields[:h.columns()], &metadata)
+}
