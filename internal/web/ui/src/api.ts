@@ -1,0 +1,123 @@
+// The node's HTTP API. Charts come as Arrow, whose columns hold nanoseconds exactly and need no parsing.
+import { tableFromIPC } from "@uwdata/flechette";
+import type { Line, Series } from "./series";
+import type { Range } from "./time";
+import { currentToken, replaceToken } from "./token";
+
+/** A node answers within its own timeout of 5 s unless it is paused or cut off. */
+const PATIENCE_MS = 20_000;
+
+export interface Question {
+  series: string[];
+  /** Nanoseconds, or a time that the node works out, such as now-1h. */
+  start: bigint | string;
+  end: bigint | string;
+  method: string;
+  points: number;
+  gaps?: bigint;
+  snapshot?: string;
+}
+
+export interface Answer extends Range {
+  snapshot: string;
+  lines: Line[];
+  /** From the request to the last byte. */
+  millis: number;
+  headers: Headers;
+}
+
+export interface Unreachable extends Range {
+  series: string;
+}
+
+export class Refusal extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+    readonly unreachable: Unreachable[] = [],
+  ) {
+    super(message);
+  }
+}
+
+export async function fetchChart(question: Question, signal: AbortSignal): Promise<Answer> {
+  const fields = Object.entries(question)
+    .filter(([, value]) => value !== undefined)
+    .map(([key, value]) => `"${key}":${typeof value === "bigint" ? value : JSON.stringify(value)}`);
+  const { body, headers, millis } = await send("chart", signal, `{${fields.join(",")}}`);
+  const table = tableFromIPC(body, { useBigIntTimestamp: true, useMap: true });
+  const metadata = (key: string) => table.schema.metadata?.get(key) ?? "";
+  const lines = table.toArray().map((row) => ({
+    name: row.name,
+    labels: row.labels,
+    rawPoints: row.raw_points,
+    t: row.t,
+    v: row.v,
+    gaps: { t: row.gap_t ?? new BigInt64Array(), v: row.gap_v ?? new Float64Array() },
+  }));
+  const [start, end] = [BigInt(metadata("start")), BigInt(metadata("end"))];
+  return { snapshot: metadata("snapshot"), start, end, lines, millis, headers };
+}
+
+/** The series that match any selector, or all series if there is none. */
+export async function fetchSeries(selectors: string[], limit: number, signal: AbortSignal) {
+  type Listing = { series: { name: string; labels: Record<string, string> }[]; truncated: boolean };
+  const listing = await lookUp<Listing>("series", selectors, signal, [["limit", String(limit)]]);
+  const series = listing.series.map((s): Series => ({ name: s.name, labels: new Map(Object.entries(s.labels)) }));
+  return { series, truncated: listing.truncated };
+}
+
+export async function fetchLabels(signal: AbortSignal): Promise<string[]> {
+  return (await lookUp<{ labels: string[] }>("labels", [], signal)).labels;
+}
+
+export async function fetchValues(label: string, selectors: string[], signal: AbortSignal): Promise<string[]> {
+  return (await lookUp<{ values: string[] }>(`labels/${encodeURIComponent(label)}/values`, selectors, signal)).values;
+}
+
+async function lookUp<T>(path: string, selectors: string[], signal: AbortSignal, more: string[][] = []): Promise<T> {
+  const query = new URLSearchParams([...selectors.map((selector) => ["match", selector]), ...more]);
+  return JSON.parse(new TextDecoder().decode((await send(`${path}?${query}`, signal)).body));
+}
+
+async function send(path: string, signal: AbortSignal, chart?: string) {
+  for (;;) {
+    const token = currentToken();
+    const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
+    if (chart) {
+      headers.set("Content-Type", "application/json");
+      headers.set("Accept", "application/vnd.apache.arrow.stream");
+    }
+    const began = performance.now();
+    let response: Response;
+    let body: ArrayBuffer;
+    try {
+      response = await fetch(`api/v1/${path}`, {
+        method: chart ? "POST" : "GET",
+        body: chart,
+        headers,
+        signal: AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]),
+      });
+      body = await response.arrayBuffer();
+    } catch {
+      signal.throwIfAborted();
+      throw new Refusal("no_answer", "This node did not answer. Any other node of the cluster serves the same page.");
+    }
+    if (response.ok) return { body, headers: response.headers, millis: performance.now() - began };
+    if (response.status !== 401 || !(await replaceToken(token))) {
+      throw parseRefusal(response.status, new TextDecoder().decode(body));
+    }
+  }
+}
+
+export function parseRefusal(status: number, text: string): Refusal {
+  try {
+    // Quote the times, which JSON.parse would round. Inside a string, this pattern's quotes would be escaped.
+    const body = JSON.parse(text.replace(/("(?:start|end)":\s*)(-?\d+)/g, '$1"$2"'));
+    const listed: Record<keyof Unreachable, string>[] = body.unreachable ?? [];
+    const unreachable = listed.map(({ series, start, end }) => ({ series, start: BigInt(start), end: BigInt(end) }));
+    return new Refusal(body.code, body.message ?? `HTTP ${status}`, unreachable);
+  } catch {
+    return new Refusal("", `HTTP ${status}: ${text.slice(0, 200)}`);
+  }
+}

@@ -1,0 +1,181 @@
+// Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
+import { fetchChart, type Question } from "./api";
+import { extentOf, suggestPanels } from "./discover";
+import { byId, messageOf } from "./dom";
+import { gapThreshold } from "./gaps";
+import { Panel, type PanelActions } from "./panel";
+import { askTogether } from "./refresh";
+import { Search } from "./search";
+import { splitSelectors } from "./series";
+import { clamp, floorTo, formatTime, HOUR, MILLISECOND, parseRelative, type Range, SECOND } from "./time";
+import { Toolbar } from "./toolbar";
+import { formatView, parseView, pinned, resolve, type View } from "./view";
+
+const POINTS = 1500;
+
+const now = () => BigInt(Date.now()) * MILLISECOND;
+
+export class Dashboard {
+  private view = parseView("");
+  private panels: Panel[] = [];
+  /** The range on screen, if the view is valid. */
+  private range?: Range;
+  private loading = new AbortController();
+  private nextRefresh = 0;
+
+  private readonly toolbar = new Toolbar(
+    {
+      change: (settings) => this.change(settings),
+      move: (start, end) => this.move(start, end),
+      fit: () => this.fit(this.view.panels),
+      refresh: () => {
+        this.search.run();
+        this.load("loading");
+      },
+    },
+    () => this.view,
+  );
+
+  private readonly search = new Search({
+    open: (text) => this.open(text),
+    addToLast: (text) => {
+      const { panels } = this.view;
+      this.change({ panels: [...panels.slice(0, -1), [...panels.slice(-1), text].join("; ")] });
+    },
+  });
+
+  private readonly panelActions: PanelActions = {
+    edit: (panel, text) => this.change({ panels: this.panels.map((other) => (other === panel ? text : other.text)) }),
+    open: (text) => this.open(text),
+    fit: (panel) => this.fit([panel.text]),
+    zoom: (range) => this.change(pinned(range)),
+    zoomOut: () => this.move(-1n, 1n),
+  };
+
+  async start(): Promise<void> {
+    addEventListener("popstate", () => this.follow());
+    document.addEventListener("visibilitychange", () => {
+      if (this.view.live && !document.hidden) this.load("loading");
+    });
+    this.search.run();
+    if (location.hash.length > 1) return this.follow();
+    this.toolbar.show(this.view);
+    const { signal } = this.loading;
+    try {
+      const panels = await suggestPanels(signal);
+      const extent = await extentOf(panels, signal);
+      const when = extent && extent.end < now() - HOUR ? pinned(extent) : { live: 5 };
+      if (panels.length > 0) history.replaceState(null, "", formatView({ ...this.view, panels, ...when }));
+      this.follow();
+    } catch (error) {
+      if (!signal.aborted) notify(messageOf(error));
+    }
+  }
+
+  private change(settings: Partial<View>): void {
+    const fragment = formatView({ ...this.view, ...settings });
+    if (fragment !== location.hash) history.pushState(null, "", fragment);
+    this.follow();
+  }
+
+  private open(text: string): void {
+    this.change({ panels: [...this.view.panels, text] });
+    this.panels.at(-1)?.root.scrollIntoView({ block: "nearest" });
+  }
+
+  private move(start: bigint, end: bigint): void {
+    if (!this.range) return;
+    const half = (this.range.end - this.range.start + 1n) / 2n;
+    this.change(pinned({ start: this.range.start + start * half, end: this.range.end + end * half }));
+  }
+
+  private async fit(panels: string[]): Promise<void> {
+    // A live refresh must not cancel the search for the range, but a change of view overrules it.
+    const { view } = this;
+    try {
+      const extent = await extentOf(panels, new AbortController().signal);
+      if (view !== this.view) return;
+      if (extent) this.change(pinned(extent));
+      else notify("No series with points matches.");
+    } catch (error) {
+      if (view === this.view) notify(messageOf(error));
+    }
+  }
+
+  /** Shows the view that is in the URL. */
+  private follow(): void {
+    this.view = parseView(location.hash);
+    const spare = [...this.panels];
+    this.panels = this.view.panels.map((text) => {
+      const kept = spare.findIndex((panel) => panel.text === text);
+      return kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(text, this.panelActions);
+    });
+    for (const panel of spare) panel.destroy();
+    const grid = byId("panels");
+    for (const [i, { root }] of this.panels.entries()) {
+      if (grid.children[i] !== root) grid.insertBefore(root, grid.children[i] ?? null);
+    }
+    grid.style.gridTemplateColumns = this.view.cols ? `repeat(${this.view.cols}, minmax(0, 1fr))` : "";
+    byId("welcome").hidden = this.panels.length > 0;
+    this.toolbar.show(this.view);
+    this.load("loading");
+  }
+
+  /** Cancels whatever is under way, and charts every panel on a fresh snapshot. */
+  private async load(state: "loading" | "refreshing"): Promise<void> {
+    const { view, panels } = this;
+    this.loading.abort();
+    this.loading = new AbortController();
+    const { signal } = this.loading;
+    clearTimeout(this.nextRefresh);
+    notify("");
+    byId("status").textContent = "";
+    let range: Range;
+    try {
+      range = this.range = resolve(view, now());
+    } catch (error) {
+      this.range = undefined;
+      for (const panel of panels) panel.fail(error, view, undefined);
+      return notify(messageOf(error));
+    }
+    for (const panel of panels) panel.wait(state);
+    const questions = panels.map((panel) => questionFor(panel.text, view, range));
+    const answers = askTogether(questions, (question) => fetchChart(question, signal));
+    const shown = panels.map(async (panel, i) => {
+      try {
+        const answer = await answers[i]!;
+        if (signal.aborted) return;
+        this.range = { start: answer.start, end: answer.end };
+        panel.show(answer, view, questions[i]!.method);
+        const at = formatTime(floorTo(now(), SECOND), view.tz);
+        byId("status").textContent = `One snapshot, read at ${at}. Drag to zoom in, double-click to zoom out.`;
+      } catch (error) {
+        if (!signal.aborted) panel.fail(error, view, range);
+      }
+    });
+    await Promise.all(shown);
+    if (signal.aborted || !view.live) return;
+    this.nextRefresh = window.setTimeout(() => document.hidden || this.load("refreshing"), view.live * 1000);
+  }
+}
+
+function questionFor(text: string, view: View, range: Range): Question {
+  // The node works out relative times, since the browser's clock may be wrong.
+  const bound = (text: string, fixed: bigint) => {
+    const distance = parseRelative(text);
+    if (distance === undefined || clamp(distance) !== distance) return fixed;
+    return distance === 0n ? "now" : `now${distance > 0n ? "+" : ""}${distance}ns`;
+  };
+  return {
+    series: splitSelectors(text),
+    start: bound(view.from, range.start),
+    end: bound(view.to, range.end),
+    method: view.live && view.method === "lttb" ? "lttb-time" : view.method,
+    points: POINTS,
+    gaps: clamp(gapThreshold(view.gaps, range.end - range.start)) || undefined,
+  };
+}
+
+function notify(text: string): void {
+  Object.assign(byId("notice"), { textContent: text, hidden: text === "" });
+}

@@ -1,0 +1,30 @@
+// Finds something to show when the user has not said what, or when.
+import { fetchChart, fetchSeries } from "./api";
+import { labelMatchers, selector, selectorOf, splitSelectors } from "./series";
+import { ALL_TIME, type Range } from "./time";
+
+const SUGGESTED_PANELS = 6;
+const SUGGESTED_LINES = 12;
+
+/** Panels for some sensors of the first device, across all devices if they are few. */
+export async function suggestPanels(signal: AbortSignal): Promise<string[]> {
+  const [first] = (await fetchSeries([], 1, signal)).series;
+  if (!first) return [];
+  const [device, peers] = await Promise.all([
+    fetchSeries(first.labels.size > 0 ? [`{${labelMatchers(first).join(",")}}`] : [], 200, signal),
+    fetchSeries([selector(first.name, [])], SUGGESTED_LINES, signal),
+  ]);
+  const all = [...new Set(device.series.map((s) => (peers.truncated ? selectorOf(s) : selector(s.name, []))))];
+  const count = Math.min(all.length, SUGGESTED_PANELS);
+  return Array.from({ length: count }, (_, i) => all[Math.floor((i * all.length) / count)]!);
+}
+
+/** The range that holds every point of the panels, if they have any. */
+export async function extentOf(panels: string[], signal: AbortSignal): Promise<Range | undefined> {
+  // One M4 column keeps each series' first and last point.
+  const answers = await Promise.all(
+    panels.map((panel) => fetchChart({ series: splitSelectors(panel), ...ALL_TIME, method: "m4", points: 1 }, signal)),
+  );
+  const times = BigInt64Array.from(answers.flatMap((answer) => answer.lines.flatMap((line) => [...line.t]))).sort();
+  return times.length > 0 ? { start: times[0]!, end: times.at(-1)! + 1n } : undefined;
+}

@@ -1,0 +1,56 @@
+// Decides where a line breaks. Sampled points cannot show that: the cluster finds gaps in the raw data.
+import type { Line, Points } from "./series";
+import { parseDuration } from "./time";
+
+/** An automatic gap is wider than this share of the chart, which is about two pixels... */
+const NARROWEST_SHARE = 400n;
+/** ...and this many times the series' usual interval, so that a slow sensor stays a line. */
+const USUAL_INTERVALS = 4;
+
+/** The gap length to ask for over a range of this length. The setting is auto, off or a duration. 0 asks for none. */
+export function gapThreshold(setting: string, length: bigint): bigint {
+  if (setting === "off") return 0n;
+  return setting === "auto" ? length / NARROWEST_SHARE + 1n : parseDuration(setting);
+}
+
+/** The length past which one of the line's gaps is an outage, and not its sensor's usual pace. */
+export function outageLength(line: Line): number {
+  const { t } = line.gaps;
+  const lengths = Float64Array.from({ length: t.length / 2 }, (_, i) => Number(t[2 * i + 1]! - t[2 * i]!)).sort();
+  if (lengths.length === 0) return 0;
+  // The usual interval is the upper quartile. Where that is not among the gaps, the mean of the rest stands in.
+  const others = line.rawPoints - 1 - lengths.length;
+  const quartile = Math.floor(0.75 * (line.rawPoints - 2)) - others;
+  if (quartile >= 0) return USUAL_INTERVALS * lengths[quartile]!;
+  const inGaps = lengths.reduce((sum, length) => sum + length);
+  return (USUAL_INTERVALS * (Number(line.t.at(-1)! - line.t[0]!) - inGaps)) / others;
+}
+
+/** What is drawn of a line: its points and the edges of its outages. */
+export interface Trace extends Points {
+  /** The points that are not joined to the next. */
+  breaks: Set<number>;
+}
+
+export function traceOf(line: Line, longerThan: number): Trace {
+  const { gaps } = line;
+  const t = new BigInt64Array(line.t.length + gaps.t.length);
+  const v = new Float64Array(t.length);
+  const breaks = new Set<number>();
+  let count = 0;
+  const add = (from: Points, i: number) => {
+    if (count > 0 && t[count - 1] === from.t[i]) return;
+    t[count] = from.t[i]!;
+    v[count++] = from.v[i]!;
+  };
+  let next = 0;
+  for (let edge = 0; edge < gaps.t.length; edge += 2) {
+    if (Number(gaps.t[edge + 1]! - gaps.t[edge]!) <= longerThan) continue;
+    while (next < line.t.length && line.t[next]! <= gaps.t[edge]!) add(line, next++);
+    add(gaps, edge);
+    breaks.add(count - 1);
+    add(gaps, edge + 1);
+  }
+  while (next < line.t.length) add(line, next++);
+  return { t: t.subarray(0, count), v: v.subarray(0, count), breaks };
+}

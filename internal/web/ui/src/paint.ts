@@ -1,0 +1,67 @@
+// Draws traces. Each keeps its own times: one axis shared by 200 series would hold 200 times as many cells.
+import type { Trace } from "./gaps";
+import { timePosition, type ValueScale } from "./ticks";
+import type { Range } from "./time";
+
+const PALETTE = ["#3b82f6", "#f97316", "#10b981", "#e5486d", "#8b5cf6", "#d4a106", "#06b6d4", "#84a82b"];
+/** Points are marked once they are this many pixels apart on average. */
+const MARK_SPACING = 8;
+
+export function colorOf(index: number): string {
+  return PALETTE[index] ?? `hsl(${(index * 137.508) % 360} 62% ${46 + (index % 3) * 6}%)`;
+}
+
+export interface Frame {
+  range: Range;
+  scale: ValueScale;
+}
+
+/** Draws a trace across the whole canvas, with a pen this many device pixels wide. */
+export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, color: string, pen: number): void {
+  const { width, height } = canvas;
+  const context = canvas.getContext("2d")!;
+  const marks = new Path2D();
+  const markAll = trace.t.length * MARK_SPACING * devicePixelRatio < width;
+  const radius = 2 * devicePixelRatio;
+  context.beginPath();
+  for (let i = 0; i < trace.t.length; i++) {
+    const x = timePosition(trace.t[i]!, frame.range) * width;
+    const y = (1 - frame.scale.position(trace.v[i]!)) * height;
+    const starts = i === 0 || trace.breaks.has(i - 1);
+    if (starts) context.moveTo(x, y);
+    else context.lineTo(x, y);
+    // A run with no width would otherwise be invisible.
+    if (markAll || (starts && runWidth(trace, i, frame.range) * width < 1)) {
+      marks.moveTo(x + radius, y);
+      marks.arc(x, y, radius, 0, 2 * Math.PI);
+    }
+  }
+  context.strokeStyle = color;
+  context.fillStyle = color;
+  context.lineWidth = pen;
+  context.lineJoin = "bevel";
+  context.stroke();
+  context.fill(marks);
+}
+
+/** The share of the range covered by the unbroken run that starts at a point. */
+function runWidth(trace: Trace, first: number, range: Range): number {
+  let last = first;
+  while (last < trace.t.length - 1 && !trace.breaks.has(last)) last++;
+  return timePosition(trace.t[last]!, range) - timePosition(trace.t[first]!, range);
+}
+
+/** The point nearest in time to t. There is none if t is more than reach inside an outage, or outside the trace. */
+export function pointNear(trace: Trace, t: bigint, reach: bigint): number | undefined {
+  let after = 0;
+  for (let end = trace.t.length; after < end; ) {
+    const middle = (after + end) >> 1;
+    if (trace.t[middle]! < t) after = middle + 1;
+    else end = middle;
+  }
+  const distance = (i: number) => (trace.t[i]! < t ? t - trace.t[i]! : trace.t[i]! - t);
+  const sides = [after - 1, after].filter((i) => i >= 0 && i < trace.t.length);
+  const nearest = sides.length === 2 && distance(after) < distance(after - 1) ? after : sides[0];
+  const joined = sides.length === 2 && !trace.breaks.has(after - 1);
+  return nearest !== undefined && (joined || distance(nearest) <= reach) ? nearest : undefined;
+}

@@ -1,0 +1,198 @@
+// One chart. uPlot supplies the axes, the shared cursor and the drag; the traces are painted on layers above it.
+import uPlot from "uplot";
+import { element } from "./dom";
+import type { Trace } from "./gaps";
+import { colorOf, type Frame, paint, pointNear } from "./paint";
+import { type Tick, timeAt, timePosition, timeTicks, ValueScale } from "./ticks";
+import type { Range } from "./time";
+
+const FONT = "11px Inter, system-ui, sans-serif";
+/** Painting gives way to the browser after this long. */
+const SLICE_MS = 8;
+
+export interface Pointing {
+  /** For each trace, its point at the cursor. */
+  points: (number | undefined)[];
+  /** The trace nearest the mouse and that point's place, if the mouse is over this chart. */
+  nearest?: { trace: number; left: number; top: number };
+}
+
+export interface PlotEvents {
+  zoom(range: Range): void;
+  zoomOut(): void;
+  point(pointing: Pointing): void;
+}
+
+export class Plot {
+  private readonly plot: uPlot;
+  private readonly resizing: ResizeObserver;
+  private layer = element("canvas", { className: "traces" });
+  private readonly spotlight = element("canvas");
+  private frame?: Frame;
+  private traces: Trace[] = [];
+  private zone = "UTC";
+  private lit?: number;
+  private paintings = 0;
+
+  constructor(
+    private readonly host: HTMLElement,
+    private readonly events: PlotEvents,
+  ) {
+    const unit = { time: false, range: (): [number, number] => [0, 1] };
+    this.plot = new uPlot(
+      {
+        width: 600,
+        height: 200,
+        padding: [6, 14, 0, 0],
+        legend: { show: false },
+        scales: { x: unit, y: unit },
+        series: [{}, { paths: () => null, points: { show: false } }],
+        axes: [
+          { ...this.axis((f, plot) => timeTicks(f.range, this.zone, plot.width / 100)), size: 34, lineGap: 1.2 },
+          {
+            ...this.axis((f, plot) => (this.traces.length > 0 ? f.scale.ticks(plot.height / 34) : [])),
+            size: (_, labels) => Math.max(48, ...(labels ?? []).map((label) => 12 + 7 * label.length)),
+          },
+        ],
+        cursor: {
+          y: false,
+          points: { show: false },
+          drag: { setScale: false, dist: 4 },
+          sync: { key: "page", filters: { pub: (type) => type === "mousemove" || type === "mouseleave" } },
+          bind: { dblclick: () => null },
+        },
+        hooks: { setSelect: [() => this.selected()], setCursor: [() => this.pointed()], draw: [() => this.repaint()] },
+      },
+      [
+        [0, 1],
+        [0, 1],
+      ],
+      host,
+    );
+    this.plot.over.prepend(this.layer, this.spotlight);
+    this.plot.over.ondblclick = () => events.zoomOut();
+    this.resizing = new ResizeObserver(() => {
+      if (host.clientWidth > 0) this.plot.setSize({ width: host.clientWidth, height: host.clientHeight });
+    });
+    this.resizing.observe(host);
+  }
+
+  /** Replaces the chart. With no range, it is left blank. */
+  show(range: Range | undefined, traces: Trace[], zone: string): void {
+    let [low, high] = [Infinity, -Infinity];
+    for (const trace of traces) {
+      for (const value of trace.v) {
+        if (value < low) low = value;
+        if (value > high) high = value;
+      }
+    }
+    const shift = range && this.frame ? timePosition(range.start, this.frame.range) : 1;
+    const reach = range && this.frame ? timePosition(range.end, this.frame.range) : 0;
+    this.host.classList.toggle("moved", Math.abs(shift) + Math.abs(reach - 1) > 0.05);
+    this.frame = range && { range, scale: new ValueScale(low, high) };
+    this.traces = traces;
+    this.zone = zone;
+    this.highlight(undefined);
+    this.host.ariaBusy = "true";
+    this.plot.redraw(false, true);
+  }
+
+  /** Draws one trace over the others, which fade. */
+  highlight(index: number | undefined): void {
+    const trace = index === undefined || this.traces.length < 2 ? undefined : this.traces[index];
+    if (index === this.lit) return;
+    this.lit = index;
+    this.host.classList.toggle("lit", trace !== undefined);
+    Object.assign(this.spotlight, this.layerSize());
+    if (trace) paint(this.spotlight, trace, this.frame!, colorOf(index!), 1.5 * devicePixelRatio);
+  }
+
+  /** The area inside the axes. */
+  get area(): HTMLElement {
+    return this.plot.over;
+  }
+
+  destroy(): void {
+    this.paintings++;
+    this.resizing.disconnect();
+    this.plot.destroy();
+  }
+
+  private axis(ticksOf: (frame: Frame, plot: uPlot) => Tick[]): uPlot.Axis {
+    const color = (name: string) => () => getComputedStyle(this.host).getPropertyValue(name);
+    let ticks: Tick[] = [];
+    return {
+      font: FONT,
+      stroke: color("--muted"),
+      grid: { stroke: color("--grid"), width: 1 },
+      ticks: { show: false },
+      splits: (plot) => {
+        ticks = this.frame ? ticksOf(this.frame, plot) : [];
+        return ticks.map((tick) => tick.at);
+      },
+      values: () => ticks.map((tick) => tick.label),
+    };
+  }
+
+  private layerSize() {
+    return {
+      width: Math.max(1, Math.round(this.plot.bbox.width)),
+      height: Math.max(1, Math.round(this.plot.bbox.height)),
+    };
+  }
+
+  /** Paints a new layer, in slices so that the page stays responsive, and then swaps it in. */
+  private async repaint(): Promise<void> {
+    const painting = ++this.paintings;
+    const { frame, traces } = this;
+    const layer = element("canvas", { className: "traces", ...this.layerSize() });
+    const context = layer.getContext("2d", { willReadFrequently: true })!;
+    // A pen of one device pixel takes the rasterizer's fast path.
+    const pen = traces.length > 8 ? 1 : 1.25 * devicePixelRatio;
+    let due = performance.now() + SLICE_MS;
+    for (const [i, trace] of traces.entries()) {
+      paint(layer, trace, frame!, colorOf(i), pen);
+      context.getImageData(0, 0, 1, 1); // Rasterizes now, inside this slice, and not all at once in a later frame.
+      if (performance.now() > due) {
+        await new Promise((resolve) => setTimeout(resolve));
+        if (painting !== this.paintings) return;
+        due = performance.now() + SLICE_MS;
+      }
+    }
+    this.layer.replaceWith(layer);
+    this.layer = layer;
+    this.host.ariaBusy = "false";
+    this.pointed();
+  }
+
+  private selected(): void {
+    const { left, width } = this.plot.select;
+    if (width > 0 && this.frame) {
+      const at = (x: number) => timeAt(this.plot.posToVal(x, "x"), this.frame!.range);
+      this.events.zoom({ start: at(left), end: at(left + width) });
+    }
+    this.plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+  }
+
+  private pointed(): void {
+    const { left = -1, top = -1 } = this.plot.cursor;
+    const { frame, traces } = this;
+    const pointing: Pointing = { points: [] };
+    if (frame && left >= 0) {
+      const t = timeAt(this.plot.posToVal(left, "x"), frame.range);
+      pointing.points = traces.map((trace) => pointNear(trace, t, (frame.range.end - frame.range.start) / 100n));
+    }
+    if (frame && this.area.matches(":hover")) {
+      let least = Infinity;
+      for (const [trace, i] of pointing.points.entries()) {
+        if (i === undefined) continue;
+        const x = this.plot.valToPos(timePosition(traces[trace]!.t[i]!, frame.range), "x");
+        const y = this.plot.valToPos(frame.scale.position(traces[trace]!.v[i]!), "y");
+        const distance = Math.hypot(x - left, y - top);
+        if (distance < least) [least, pointing.nearest] = [distance, { trace, left: x, top: y }];
+      }
+    }
+    this.highlight(pointing.nearest?.trace);
+    this.events.point(pointing);
+  }
+}

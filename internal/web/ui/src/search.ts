@@ -1,0 +1,125 @@
+// The side bar: the names that match the search, each of which unfolds into its series.
+import { fetchLabels, fetchSeries, fetchValues } from "./api";
+import { button, byId, element, messageOf } from "./dom";
+import { type Series, selectorOf, shortNames, splitSelectors } from "./series";
+import { readingsOf, selectorFor } from "./words";
+
+const MAX_ROWS = 300;
+const TYPING_PAUSE_MS = 150;
+const LABELS_LIFE_MS = 15_000;
+
+export interface SearchActions {
+  open(panel: string): void;
+  addToLast(selector: string): void;
+}
+
+export class Search {
+  private readonly input = byId<HTMLInputElement>("search");
+  private readonly results = byId("results");
+  private running = new AbortController();
+  private typing = 0;
+  private labels = { values: new Map<string, string[]>(), expires: 0 };
+
+  constructor(private readonly actions: SearchActions) {
+    this.input.oninput = () => {
+      this.running.abort();
+      clearTimeout(this.typing);
+      this.typing = window.setTimeout(() => this.run(), TYPING_PAUSE_MS);
+    };
+    byId("find").onsubmit = async (event) => {
+      event.preventDefault();
+      clearTimeout(this.typing);
+      if (this.holdsSelector()) return actions.open(this.input.value.trim());
+      if (await this.run()) this.results.querySelector<HTMLElement>(".open")?.click();
+    };
+  }
+
+  /** Lists the matches, and reports whether it was left to finish. */
+  async run(): Promise<boolean> {
+    this.running.abort();
+    this.running = new AbortController();
+    const { signal } = this.running;
+    const rows = await rowsOrError(() => this.rows(signal));
+    if (!signal.aborted) this.results.replaceChildren(...rows);
+    return !signal.aborted;
+  }
+
+  private holdsSelector(): boolean {
+    return this.input.value.includes("{");
+  }
+
+  private async rows(signal: AbortSignal): Promise<HTMLElement[]> {
+    const text = this.input.value.trim();
+    if (this.holdsSelector()) {
+      return [note("Press Enter to chart them all."), ...(await this.seriesRows(splitSelectors(text), signal))];
+    }
+    const readings = readingsOf(text, text ? await this.labelValues(signal) : new Map());
+    const namesOf = await Promise.all(
+      readings.map(({ matchers }) => fetchValues("__name__", matchers.length ? [`{${matchers}}`] : [], signal)),
+    );
+    const selectors = new Map<string, string[]>();
+    for (const [i, reading] of readings.entries()) {
+      for (const name of namesOf[i]!) {
+        const selector = selectorFor(name, reading);
+        if (selector) selectors.set(name, [...(selectors.get(name) ?? []), selector]);
+      }
+    }
+    const names = [...selectors.keys()].sort();
+    const rows = names.slice(0, MAX_ROWS).map((name) => this.nameRow(name, selectors.get(name)!));
+    return withEnding(rows, names.length > MAX_ROWS);
+  }
+
+  private async labelValues(signal: AbortSignal): Promise<Map<string, string[]>> {
+    if (Date.now() > this.labels.expires) {
+      const labels = [...new Set(["__name__", ...(await fetchLabels(signal))])];
+      const values = await Promise.all(labels.map((label) => fetchValues(label, [], signal)));
+      const expires = Date.now() + LABELS_LIFE_MS;
+      this.labels = { values: new Map(labels.map((label, i) => [label, values[i]!])), expires };
+    }
+    return this.labels.values;
+  }
+
+  private nameRow(name: string, selectors: string[]): HTMLElement {
+    const list = element("div", { className: "unfolded", hidden: true });
+    const unfold = button("›", `List the series of ${name}`, async () => {
+      list.hidden = !list.hidden;
+      unfold.ariaExpanded = String(!list.hidden);
+      if (!list.hidden)
+        list.replaceChildren(...(await rowsOrError(() => this.seriesRows(selectors, this.running.signal))));
+    });
+    unfold.ariaExpanded = "false";
+    const row = this.row(name, selectors.join("; "));
+    row.prepend(unfold);
+    return element("div", {}, row, list);
+  }
+
+  private async seriesRows(selectors: string[], signal: AbortSignal): Promise<HTMLElement[]> {
+    const { series, truncated } = await fetchSeries(selectors, MAX_ROWS, signal);
+    const names = shortNames(series);
+    return withEnding(
+      series.map((s: Series, i) => this.row(names[i]!, selectorOf(s))),
+      truncated,
+    );
+  }
+
+  private row(text: string, selector: string): HTMLElement {
+    const open = button(text, `Open ${selector}`, () => this.actions.open(selector));
+    const add = button("+", "Add to the last panel", () => this.actions.addToLast(selector));
+    open.className = "open";
+    add.className = "add";
+    return element("div", { className: "row" }, open, add);
+  }
+}
+
+function note(text: string): HTMLElement {
+  return element("p", {}, text);
+}
+
+function withEnding(rows: HTMLElement[], truncated: boolean): HTMLElement[] {
+  if (rows.length === 0) return [note("No series found.")];
+  return truncated ? [...rows, note("There are more. Narrow the search.")] : rows;
+}
+
+function rowsOrError(rows: () => Promise<HTMLElement[]>): Promise<HTMLElement[]> {
+  return rows().catch((error) => [note(messageOf(error))]);
+}

@@ -1,0 +1,57 @@
+// Series, and their text in Prometheus' selector syntax.
+
+export interface Series {
+  name: string;
+  labels: Map<string, string>;
+}
+
+/** Points in time order. */
+export interface Points {
+  t: BigInt64Array;
+  v: Float64Array;
+}
+
+export interface Line extends Series, Points {
+  rawPoints: number;
+  /** The raw points before and after each gap, in pairs. */
+  gaps: Points;
+}
+
+const PLAIN = /^[a-zA-Z_]\w*$/;
+/** Words that a selector's parser may take for a number or an operator. */
+const RESERVED = /^(inf|nan|with|and|or|unless|if|ifnot|default|atan2|offset|bool)$/i;
+
+export function matcher(label: string, operator: "=" | "=~", value: string): string {
+  return `${PLAIN.test(label) ? label : JSON.stringify(label)}${operator}${JSON.stringify(value)}`;
+}
+
+export function labelMatchers(series: Series): string[] {
+  return [...series.labels].map(([label, value]) => matcher(label, "=", value));
+}
+
+export function selector(name: string, matchers: string[]): string {
+  if (!PLAIN.test(name) || RESERVED.test(name)) return `{${[JSON.stringify(name), ...matchers].join(",")}}`;
+  return matchers.length > 0 ? `${name}{${matchers.join(",")}}` : name;
+}
+
+export function selectorOf(series: Series): string {
+  return selector(series.name, labelMatchers(series));
+}
+
+/** Splits a panel's text at the semicolons outside quotes. */
+export function splitSelectors(text: string): string[] {
+  const parts = text.match(/(?:"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`|[^;])+/gs) ?? [];
+  return parts.map((part) => part.trim()).filter((part) => part !== "");
+}
+
+/** For each series, just the name and label values that tell it from the others. */
+export function shortNames(all: Series[]): string[] {
+  const varies = (part: (series: Series) => string | undefined) => all.some((s) => part(s) !== part(all[0]!));
+  const labels = [...new Set(all.flatMap((s) => [...s.labels.keys()]))].filter(
+    (label) => (all.length === 1 && !label.startsWith("_")) || varies((s) => s.labels.get(label)),
+  );
+  const named = all.length === 1 || varies((s) => s.name);
+  return all.map(
+    (s) => [named && s.name, ...labels.map((label) => s.labels.get(label))].filter(Boolean).join(" · ") || s.name,
+  );
+}

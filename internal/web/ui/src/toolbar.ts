@@ -1,0 +1,99 @@
+// The controls above the panels. They show a view and ask for changes to it.
+import { button, byId, element } from "./dom";
+import { formatTime, formatUTC, parseRelative, parseTime } from "./time";
+import type { View } from "./view";
+
+const PRESETS = ["5m", "1h", "6h", "1d", "7d", "30d", "90d"];
+const LIVE_SECONDS = 5;
+
+export interface ToolbarActions {
+  change(settings: Partial<View>): void;
+  /** Moves each end of the range by this many halves of its length. */
+  move(start: bigint, end: bigint): void;
+  fit(): void;
+  refresh(): void;
+}
+
+export class Toolbar {
+  private readonly from = byId<HTMLInputElement>("from");
+  private readonly to = byId<HTMLInputElement>("to");
+  private readonly presets: HTMLElement[];
+  private readonly zone = choice("zone", [
+    ["local", "Local time"],
+    ...[...new Set(["UTC", ...Intl.supportedValuesOf("timeZone")])].map((zone): Option => [zone, zone]),
+  ]);
+  private readonly gaps = choice("gaps", [
+    ["auto", "Gaps: auto"],
+    ["off", "Gaps: joined"],
+    ...["1s", "10s", "1m", "10m", "1h", "1d"].map((length): Option => [length, `Gaps over ${length}`]),
+  ]);
+  private readonly columns = choice("columns", [
+    ["0", "Grid"],
+    ...["1", "2", "3", "4"].map((count): Option => [count, `${count} wide`]),
+  ]);
+
+  constructor(actions: ToolbarActions, current: () => View) {
+    const { change } = actions;
+    this.presets = PRESETS.map((length) =>
+      button(length, `The last ${length}`, () => change({ from: `now-${length}`, to: "now" })),
+    );
+    byId("presets").append(
+      ...this.presets,
+      button("All", "The range that holds every point of these panels", actions.fit),
+    );
+    byId("range").onsubmit = (event) => {
+      event.preventDefault();
+      const { tz } = current();
+      change({ from: rewrite(this.from.value, tz, formatUTC), to: rewrite(this.to.value, tz, formatUTC) });
+    };
+    byId("earlier").onclick = () => actions.move(-1n, -1n);
+    byId("wider").onclick = () => actions.move(-1n, 1n);
+    byId("later").onclick = () => actions.move(1n, 1n);
+    byId("lttb").onclick = () => change({ method: "lttb" });
+    byId("m4").onclick = () => change({ method: "m4" });
+    byId("refresh").onclick = actions.refresh;
+    byId("live").onclick = () => change({ live: current().live ? 0 : LIVE_SECONDS });
+    this.zone.onchange = () => change({ tz: this.zone.value });
+    this.gaps.onchange = () => change({ gaps: this.gaps.value });
+    this.columns.onchange = () => change({ cols: Number(this.columns.value) });
+  }
+
+  show(view: View): void {
+    for (const end of ["from", "to"] as const) {
+      this[end].value = rewrite(view[end], view.tz, (t) => formatTime(t, view.tz));
+      this[end].style.width = `${Math.min(36, Math.max(8, this[end].value.length)) + 2}ch`;
+    }
+    for (const [i, preset] of this.presets.entries()) {
+      preset.ariaPressed = String(view.from === `now-${PRESETS[i]}` && view.to === "now");
+    }
+    for (const method of ["lttb", "m4"]) byId(method).ariaPressed = String(view.method === method);
+    byId("live").ariaPressed = String(view.live > 0);
+    byId("live").title = `Refresh every ${view.live || LIVE_SECONDS} s`;
+    select(this.zone, view.tz);
+    select(this.gaps, view.gaps);
+    select(this.columns, String(view.cols));
+  }
+}
+
+type Option = [value: string, text: string];
+
+function choice(id: string, options: Option[]): HTMLSelectElement {
+  const list = byId<HTMLSelectElement>(id);
+  list.append(...options.map(([value, text]) => element("option", { value }, text)));
+  return list;
+}
+
+function select(list: HTMLSelectElement, value: string): void {
+  if (![...list.options].some((option) => option.value === value)) list.append(element("option", { value }, value));
+  list.value = value;
+}
+
+/** Writes a fixed time in another form. Other text is kept: if it is invalid, loading the view says why. */
+function rewrite(text: string, zone: string, format: (t: bigint) => string): string {
+  const trimmed = text.trim();
+  try {
+    return parseRelative(trimmed) === undefined ? format(parseTime(trimmed, zone, 0n)) : trimmed;
+  } catch {
+    return trimmed;
+  }
+}
