@@ -21,3 +21,6 @@ func (c *Client) KnownCut() cluster.Cut { panic("todo") }
 
 // Cover returns once a committed cut covers all the positions. Concurrent calls share one entry.
 func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error { panic("todo") }
+
+// TopologyFile is the name of the copy of the topology in a node's directory.
+const TopologyFile = "topology"

@@ -1,0 +1,104 @@
+// Package admin is the operator's side of /api/v1/admin: its messages, and a client.
+package admin
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// The operator's endpoints.
+const (
+	CreatePath    = "/api/v1/admin/create"
+	StatusPath    = "/api/v1/admin/status"
+	WritablePath  = "/api/v1/admin/writable"
+	CaughtUpPath  = "/api/v1/admin/caught-up"
+	NodePath      = "/api/v1/admin/node"
+	RetentionPath = "/api/v1/admin/retention"
+	OverridePath  = "/api/v1/admin/override"
+)
+
+// Client talks to one node.
+type Client struct {
+	URL   string
+	Token string
+	HTTP  *http.Client // by default, http.DefaultClient
+}
+
+// Error is a node's refusal.
+type Error struct {
+	Status  int    `json:"-"`
+	Code    string `json:"code"`
+	Message string `json:"message"`
+}
+
+func (e *Error) Error() string { return e.Message }
+
+func (c *Client) do(ctx context.Context, method, path string, in, out any) error {
+	var body bytes.Buffer
+	if in != nil {
+		if err := json.NewEncoder(&body).Encode(in); err != nil {
+			return err
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(c.URL, "/")+path, &body)
+	if err != nil {
+		return err
+	}
+	req.Header.Set("Content-Type", "application/json")
+	if c.Token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	req.Close = true
+	resp, err := cmp.Or(c.HTTP, http.DefaultClient).Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	data, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return err
+	}
+	if resp.StatusCode >= http.StatusMultipleChoices {
+		e := &Error{Status: resp.StatusCode}
+		if json.Unmarshal(data, e) != nil || e.Message == "" {
+			e.Message = fmt.Sprintf("%s: %s", resp.Status, bytes.TrimSpace(data))
+		}
+		return e
+	}
+	if out == nil {
+		return nil
+	}
+	return json.Unmarshal(data, out)
+}
+
+// Check succeeds if a GET of the path does.
+func (c *Client) Check(ctx context.Context, path string) error {
+	return c.do(ctx, http.MethodGet, path, nil, nil)
+}
+
+// Listening succeeds if the node answers at all.
+func (c *Client) Listening(ctx context.Context) error {
+	err := c.Check(ctx, "/health")
+	if _, refused := errors.AsType[*Error](err); refused {
+		return nil
+	}
+	return err
+}
+
+// Create makes a cluster of the nodes that wait at this node's seeds.
+func (c *Client) Create(ctx context.Context, creation Creation) error {
+	return c.do(ctx, http.MethodPost, CreatePath, creation, nil)
+}
+
+// Writable succeeds if every group has a leader.
+func (c *Client) Writable(ctx context.Context) (*Layout, error) {
+	layout := new(Layout)
+	return layout, c.do(ctx, http.MethodGet, WritablePath, nil, layout)
+}

@@ -1,0 +1,59 @@
+// Package machine fits a node's process to the machine that it runs on.
+package machine
+
+import (
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+)
+
+// MinMemory is the least that a node works in: it leaves room for a query of the full budget.
+const MinMemory = 256 << 20
+
+// MemoryShare returns the memory for each of so many nodes on this machine, or in this container.
+// Half is left to the page cache, which holds the slice files.
+func MemoryShare(nodes int) int64 {
+	total, err := memlimit.FromSystem()
+	if err != nil {
+		total = 4 << 30
+	}
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
+	}
+	return max(MinMemory, int64(total)/2/int64(nodes))
+}
+
+// LimitMemory keeps the process within limit bytes, and paces the garbage collector.
+//
+// By default Go collects whenever the heap has doubled. A node's live heap may be 10 MB while each answer
+// allocates as much again, so it would collect all the time. Instead the room for garbage grows while
+// collections come quickly, and shrinks when they don't, so that an idle node stays small.
+func LimitMemory(limit int64) {
+	debug.SetMemoryLimit(limit * 9 / 10) // the rest is for what the runtime does not count
+	p := &pacer{room: minRoom, maxRoom: min(limit/4, 512<<20), last: time.Now()}
+	p.await()
+}
+
+const minRoom = 4 << 20
+
+type pacer struct {
+	room, maxRoom int64 // bytes of garbage between collections
+	last          time.Time
+}
+
+// await calls collected after the next collection.
+func (p *pacer) await() { runtime.AddCleanup(new([64]byte), (*pacer).collected, p) }
+
+func (p *pacer) collected() {
+	// Aim at one collection a second, at the rate of allocation since the last one.
+	elapsed := max(time.Since(p.last).Seconds(), 0.25)
+	p.room = min(max(int64(float64(p.room)/elapsed), minRoom), p.maxRoom)
+	p.last = time.Now()
+	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(live)
+	debug.SetGCPercent(int(max(100, 100*p.room/max(int64(live[0].Value.Uint64()), minRoom))))
+	p.await()
+}
