@@ -2,7 +2,11 @@
 // live, what a snapshot is, and how a request can fail.
 package cluster
 
-import "github.com/cespare/xxhash/v2"
+import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
 
 //go:generate go tool msgp -file . -o cluster_gen.go -io=false -tests=false
 
@@ -29,9 +33,12 @@ const (
 	Removed
 )
 
+func (s NodeState) String() string { return [...]string{"active", "dead", "draining", "removed"}[s] }
+
 // Node is one member.
 type Node struct {
 	ID     NodeID
+	Name   string // how a node with an empty disk finds its ID
 	Addr   string // for other nodes
 	HTTP   string // for clients
 	Domain string // copies go to different domains
@@ -70,6 +77,51 @@ func (t *Topology) Group(id GroupID) Group {
 	return t.Groups[id]
 }
 
+// GroupIDs lists the control group and then the home groups.
+func (t *Topology) GroupIDs() []GroupID {
+	ids := append(make([]GroupID, 0, len(t.Groups)+1), ControlGroup)
+	for g := range t.Groups {
+		ids = append(ids, GroupID(g))
+	}
+	return ids
+}
+
+// SetGroup changes the layout of a group, in a topology that is not yet published.
+func (t *Topology) SetGroup(id GroupID, g Group) {
+	if id == ControlGroup {
+		t.Control = g
+	} else {
+		t.Groups[id] = g
+	}
+}
+
+// Node returns a member. One that is newer than the topology counts as Dead, and has no address.
+func (t *Topology) Node(id NodeID) Node {
+	if id == 0 || int(id) > len(t.Nodes) {
+		return Node{ID: id, State: Dead}
+	}
+	return t.Nodes[id-1]
+}
+
+// Named finds the member of that name. A removed node's name is free again.
+func (t *Topology) Named(name string) (Node, bool) {
+	for _, n := range t.Nodes {
+		if n.Name == name && n.State != Removed {
+			return n, true
+		}
+	}
+	return Node{}, false
+}
+
+// Next returns a copy with the next version, to be changed and then published.
+// Its groups still share their lists with t, so replace those rather than change them.
+func (t *Topology) Next() *Topology {
+	next := *t
+	next.Version++
+	next.Nodes, next.Groups, next.Retention = slices.Clone(t.Nodes), slices.Clone(t.Groups), slices.Clone(t.Retention)
+	return &next
+}
+
 // Members returns every node that may hold a replica of the group.
 func (g Group) Members() []NodeID {
 	return append(g.Replicas[:len(g.Replicas):len(g.Replicas)], g.Leaving...)
@@ -97,3 +149,13 @@ type Position struct {
 
 // Cut is a snapshot of the whole cluster: one committed log index for each home group.
 type Cut []uint64
+
+// Covers reports whether the cut includes all the positions.
+func (c Cut) Covers(positions []Position) bool {
+	for _, p := range positions {
+		if int(p.Group) >= len(c) || c[p.Group] < p.Index {
+			return false
+		}
+	}
+	return true
+}

@@ -3,12 +3,63 @@ package route
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/consensus"
+	"github.com/shardline/shardline/internal/rpc"
+	"github.com/shardline/shardline/internal/sched"
 )
 
+const (
+	firstRetryPause = 2 * time.Millisecond
+	maxRetryPause   = 50 * time.Millisecond
+	// Retries slow down once a group has had no leader for longer than an election should take.
+	outage           = time.Second
+	outageRetryPause = 250 * time.Millisecond
+)
+
+// Config is what a Router runs on.
+type Config struct {
+	Runtime  sched.Runtime
+	Net      rpc.Network
+	Topology func() *cluster.Topology
+	Status   func(cluster.GroupID) consensus.Status // of this node's replicas
+}
+
 // Router remembers who leads each group.
-type Router struct{}
+type Router struct {
+	cfg Config
+
+	mu       sync.Mutex
+	groups   map[cluster.GroupID]*belief
+	attempts []*attempt // in flight, oldest first
+	watching bool
+}
+
+// belief is who seems to lead a group. It may be wrong, which costs only time.
+type belief struct {
+	leader    cluster.NodeID
+	term      uint64 // the highest that a replica has reported
+	nextProbe time.Duration
+}
+
+// attempt is one call to a supposed leader.
+type attempt struct {
+	group   cluster.GroupID
+	target  cluster.NodeID
+	start   time.Duration
+	abandon context.CancelFunc
+}
+
+// New returns a Router that tells other nodes about this node's replicas.
+func New(cfg Config) *Router {
+	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}}
+	methodReplica.Handle(cfg.Net, r.describe)
+	return r
+}
 
 // ToLeader runs call against the group's leader until it succeeds, fails with a code other than
 // cluster.NotLeader or cluster.Unavailable, or ctx ends. It abandons a call whose target is deposed,
@@ -16,5 +67,88 @@ type Router struct{}
 func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 	call func(ctx context.Context, leader cluster.NodeID) (T, error),
 ) (T, error) {
-	panic("todo")
+	rt := r.cfg.Runtime
+	start, pause := rt.Now(), firstRetryPause
+	for tries := 1; ; tries++ {
+		callCtx, abandon := context.WithCancel(ctx)
+		a := r.begin(group, abandon)
+		result, err := call(callCtx, a.target)
+		abandoned := callCtx.Err() != nil
+		r.end(a)
+		if err == nil || !abandoned && !cluster.Is(err, cluster.NotLeader) && !cluster.Is(err, cluster.Unavailable) {
+			return result, err
+		}
+		if !abandoned {
+			r.Failed(group, a.target, err)
+			// Go once round the replicas without a pause, as the next one usually knows.
+			if tries >= cluster.Copies {
+				_ = sched.Sleep(ctx, rt, pause)
+				if pause = min(2*pause, maxRetryPause); rt.Now()-start > outage {
+					pause = outageRetryPause
+				}
+			}
+		}
+		if ctx.Err() != nil {
+			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: node %d: %v", Name(group), a.target, err)
+		}
+	}
+}
+
+// Leader returns the node that most likely leads the group.
+func (r *Router) Leader(group cluster.GroupID) cluster.NodeID {
+	local := r.cfg.Status(group)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.belief(group)
+	if local.Leader != 0 && local.Term > b.term {
+		b.leader, b.term = local.Leader, local.Term
+	}
+	return b.leader
+}
+
+// belief needs r.mu.
+func (r *Router) belief(group cluster.GroupID) *belief {
+	b := r.groups[group]
+	if b == nil {
+		b = &belief{leader: r.cfg.Topology().Group(group).Replicas[0]}
+		r.groups[group] = b
+	}
+	return b
+}
+
+// Failed notes that target did not answer as the group's leader, and moves on to its hint or to the next replica.
+func (r *Router) Failed(group cluster.GroupID, target cluster.NodeID, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.belief(group)
+	if b.leader != target {
+		return // another call knows better
+	}
+	if hint := cluster.AsError(err).Leader; hint != 0 {
+		b.leader = hint
+		return
+	}
+	members := r.cfg.Topology().Group(group).Members()
+	b.leader = members[(slices.Index(members, target)+1)%len(members)]
+}
+
+func (r *Router) begin(group cluster.GroupID, abandon context.CancelFunc) *attempt {
+	a := &attempt{group, r.Leader(group), r.cfg.Runtime.Now(), abandon}
+	r.mu.Lock()
+	r.attempts = append(r.attempts, a)
+	watched := r.watching
+	r.watching = true
+	r.mu.Unlock()
+	if !watched {
+		r.cfg.Runtime.Go(r.watch)
+	}
+	return a
+}
+
+func (r *Router) end(a *attempt) {
+	a.abandon()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.Index(r.attempts, a)
+	r.attempts = slices.Delete(r.attempts, i, i+1)
 }

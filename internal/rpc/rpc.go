@@ -13,14 +13,24 @@ import (
 // Handler answers one call. It owns request, and gives up its reply. ctx ends when the caller leaves.
 type Handler func(ctx context.Context, from cluster.NodeID, request []byte) ([]byte, error)
 
-// Network connects one node to all nodes, itself included.
-type Network interface {
-	Self() cluster.NodeID
+// Caller makes calls.
+type Caller interface {
 	// Call runs the method on a node, at most once, and returns as soon as ctx ends. The caller must not
 	// change request afterwards, and owns the reply. A handler's error arrives as a *cluster.Error.
 	Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error)
+}
+
+// Registry answers calls.
+type Registry interface {
 	// Handle registers a method. Each call runs in a goroutine of its own.
 	Handle(method string, h Handler)
+}
+
+// Network connects one node to all nodes, itself included.
+type Network interface {
+	Caller
+	Registry
+	Self() cluster.NodeID
 	// Send queues a one-way message and never blocks. Messages may be lost, repeated or reordered.
 	// Each lane has its own queue and connection, so a busy lane delays no other.
 	Send(to cluster.NodeID, lane string, message []byte)
@@ -44,7 +54,7 @@ func NewMethod[Req, Reply any, PReq Message[Req], PReply Message[Reply]](name st
 }
 
 // Call runs the method on a node.
-func (m Method[Req, Reply, PReq, PReply]) Call(ctx context.Context, net Network, to cluster.NodeID, req *Req) (*Reply, error) {
+func (m Method[Req, Reply, PReq, PReply]) Call(ctx context.Context, net Caller, to cluster.NodeID, req *Req) (*Reply, error) {
 	data, err := PReq(req).MarshalMsg(nil)
 	if err != nil {
 		return nil, fmt.Errorf("encode %s: %w", m.name, err)
@@ -60,7 +70,7 @@ func (m Method[Req, Reply, PReq, PReply]) Call(ctx context.Context, net Network,
 }
 
 // Handle makes f answer the method on this node.
-func (m Method[Req, Reply, PReq, PReply]) Handle(net Network, f func(context.Context, *Req) (*Reply, error)) {
+func (m Method[Req, Reply, PReq, PReply]) Handle(net Registry, f func(context.Context, *Req) (*Reply, error)) {
 	net.Handle(m.name, func(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
 		req := new(Req)
 		if _, err := PReq(req).UnmarshalMsg(data); err != nil {
