@@ -1,0 +1,232 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// Defaults of BulkOptions.
+const (
+	DefaultBatchPoints = 2_000_000
+	DefaultInFlight    = 4
+)
+
+// MaxBatchColumns is the most series, or pieces of them, that a BulkWriter's Add puts in one request.
+const MaxBatchColumns = 20_000
+
+// listedRefusals is how many refusals a node lists.
+const listedRefusals = 100
+
+// Points is some points of one series, in any order.
+type Points struct {
+	Series
+	T []int64 // Unix nanoseconds
+	V []float64
+}
+
+// WriteBulk stores points in one request, as Arrow, and returns once they are durable. Its errors are Write's.
+func (c *Client) WriteBulk(ctx context.Context, batch []Points) (WriteResult, error) {
+	b := newBulk(pointCount(batch))
+	if err := b.addAll(batch); err != nil {
+		return WriteResult{}, err
+	}
+	return c.writeBulk(ctx, b)
+}
+
+func (c *Client) writeBulk(ctx context.Context, b *bulk) (WriteResult, error) {
+	if err := b.out.Close(); err != nil {
+		return WriteResult{}, err
+	}
+	return c.write(ctx, &call{path: "/api/v1/bulk", contentType: arrowio.ContentType, body: b.body.Bytes()})
+}
+
+func pointCount(batch []Points) (n int) {
+	for _, p := range batch {
+		n += len(p.T)
+	}
+	return n
+}
+
+// bulk is the body of one request.
+type bulk struct {
+	body            *bytes.Buffer
+	out             *arrowio.Writer
+	points, columns int
+	spans           map[series.Series]span
+}
+
+type span struct{ first, last int64 }
+
+func newBulk(expectedPoints int) *bulk {
+	const pointBytes = 17 // with room for framing
+	body := bytes.NewBuffer(make([]byte, 0, expectedPoints*pointBytes))
+	return &bulk{body: body, out: arrowio.NewWriter(body, arrowio.Header{}), spans: map[series.Series]span{}}
+}
+
+func (b *bulk) addAll(batch []Points) error {
+	for _, p := range batch {
+		if len(p.T) != len(p.V) {
+			return fmt.Errorf("%s has %d times and %d values", p.Series, len(p.T), len(p.V))
+		}
+		if len(p.T) == 0 {
+			continue
+		}
+		key, covered := p.canonical(), span{slices.Min(p.T), slices.Max(p.T)}
+		if old, ok := b.spans[key]; ok {
+			covered = span{min(old.first, covered.first), max(old.last, covered.last)}
+		}
+		b.spans[key] = covered
+		b.points, b.columns = b.points+len(p.T), b.columns+1
+		if err := b.out.WritePoints(key, p.T, p.V); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *bulk) overlaps(other *bulk) bool {
+	for key, mine := range b.spans {
+		if theirs, ok := other.spans[key]; ok && mine.first <= theirs.last && theirs.first <= mine.last {
+			return true
+		}
+	}
+	return false
+}
+
+// BulkOptions tunes a BulkWriter. Its zero value gives the defaults.
+type BulkOptions struct {
+	BatchPoints int // in each request that Add makes
+	InFlight    int // requests at a time
+}
+
+// BulkWriter streams any number of points in bounded memory. It is for one goroutine.
+//
+// Requests run side by side unless they might hold the same timestamp of a series. So the point
+// given first wins a conflict, as it would within one request.
+type BulkWriter struct {
+	client  *Client
+	ctx     context.Context
+	opts    BulkOptions
+	filling *bulk
+
+	mu       sync.Mutex
+	finished sync.Cond
+	inFlight []*bulk
+	replays  int
+	refused  *Error
+	err      error
+}
+
+// NewBulkWriter returns a BulkWriter. Only its Close says whether everything was stored.
+func (c *Client) NewBulkWriter(ctx context.Context, opts BulkOptions) *BulkWriter {
+	opts.BatchPoints = cmp.Or(max(opts.BatchPoints, 0), DefaultBatchPoints)
+	opts.InFlight = cmp.Or(max(opts.InFlight, 0), DefaultInFlight)
+	w := &BulkWriter{client: c, ctx: ctx, opts: opts}
+	w.finished.L = &w.mu
+	return w
+}
+
+// Add copies points into the next request. It returns an error once any request has failed;
+// refused points are not failures until Close.
+func (w *BulkWriter) Add(s Series, t []int64, v []float64) error {
+	if len(t) != len(v) {
+		return fmt.Errorf("%s has %d times and %d values", s, len(t), len(v))
+	}
+	for len(t) > 0 {
+		if w.filling == nil {
+			w.filling = newBulk(w.opts.BatchPoints)
+		}
+		n := min(len(t), w.opts.BatchPoints-w.filling.points)
+		if err := w.filling.addAll([]Points{{Series: s, T: t[:n], V: v[:n]}}); err != nil {
+			return err
+		}
+		if t, v = t[n:], v[n:]; w.filling.points == w.opts.BatchPoints || w.filling.columns == MaxBatchColumns {
+			if err := w.flush(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// Send copies a batch into a request of its own. If the cluster answers it, answered is called with the points
+// that were refused, or nil. Those calls come from other goroutines, one at a time.
+func (w *BulkWriter) Send(batch []Points, answered func(WriteResult, *Error)) error {
+	b := newBulk(pointCount(batch))
+	if err := errors.Join(w.flush(), b.addAll(batch)); err != nil {
+		return err
+	}
+	return w.start(b, answered)
+}
+
+func (w *BulkWriter) flush() error {
+	b := w.filling
+	if w.filling = nil; b == nil {
+		return nil
+	}
+	return w.start(b, nil)
+}
+
+func (w *BulkWriter) start(b *bulk, answered func(WriteResult, *Error)) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for w.err == nil && (len(w.inFlight) == w.opts.InFlight || slices.ContainsFunc(w.inFlight, b.overlaps)) {
+		w.finished.Wait()
+	}
+	if w.err != nil {
+		return w.err
+	}
+	w.inFlight = append(w.inFlight, b)
+	go func() {
+		result, err := w.client.writeBulk(w.ctx, b)
+		w.finish(b, result, err, answered)
+	}()
+	return nil
+}
+
+func (w *BulkWriter) finish(b *bulk, result WriteResult, err error, answered func(WriteResult, *Error)) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.finished.Broadcast()
+	w.inFlight = slices.DeleteFunc(w.inFlight, func(other *bulk) bool { return other == b })
+	if err != nil && !errors.Is(err, RefusedPoints) {
+		w.err = cmp.Or(w.err, err)
+		return
+	}
+	w.replays += result.Replays
+	refused, _ := errors.AsType[*Error](err)
+	if refused != nil {
+		if w.refused == nil {
+			w.refused = &Error{Status: refused.Status, Code: RefusedPoints}
+		}
+		all := w.refused
+		all.RefusedCount += refused.RefusedCount
+		all.Refused = append(all.Refused, refused.Refused[:min(len(refused.Refused), listedRefusals-len(all.Refused))]...)
+		all.Message = fmt.Sprintf("%d points were refused, and all the others are stored", all.RefusedCount)
+	}
+	if answered != nil {
+		answered(result, refused)
+	}
+}
+
+// Close sends what is left and waits for every request. Its errors are Write's.
+func (w *BulkWriter) Close() (WriteResult, error) {
+	_ = w.flush() // its error is w.err
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for len(w.inFlight) > 0 {
+		w.finished.Wait()
+	}
+	if w.err == nil && w.refused != nil {
+		return WriteResult{Replays: w.replays}, w.refused
+	}
+	return WriteResult{Replays: w.replays}, w.err
+}

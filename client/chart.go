@@ -1,0 +1,212 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/arrowio"
+)
+
+// Method is a way to choose the points of a chart.
+type Method string
+
+// The sampling methods.
+const (
+	LTTB     Method = "lttb"
+	LTTBTime Method = "lttb-time"
+	M4       Method = "m4"
+)
+
+// Scope says which points a request is about.
+type Scope struct {
+	Selectors  []string      // bring the matches that have points in the range
+	Series     []Series      // always come, empty if need be
+	Start, End Time          // the range is [Start, End)
+	Snapshot   string        // an earlier answer's, or "" for a fresh one
+	Timeout    time.Duration // how long the cluster may try to reach the data; 0 for its default
+}
+
+// ChartRequest asks for a chart of each series in a Scope.
+type ChartRequest struct {
+	Scope
+	Method Method        // LTTB by default
+	Points int           // 1,500 by default
+	Gaps   time.Duration // if positive, also find the gaps between raw points that are longer than this
+
+	JSON    bool // have the answer sent as JSON, not Arrow
+	Discard bool // read the answer to its end but return only its Cost, as a load generator would
+}
+
+type requestBody struct {
+	Series   []any  `json:"series"`
+	Start    Time   `json:"start,omitempty"`
+	End      Time   `json:"end,omitempty"`
+	Snapshot string `json:"snapshot,omitempty"`
+	Timeout  string `json:"timeout,omitempty"`
+	Method   Method `json:"method,omitempty"`
+	Points   int    `json:"points,omitempty"`
+	Gaps     int64  `json:"gaps,omitempty"`
+}
+
+func (r *ChartRequest) call(path string) (*call, error) {
+	body := requestBody{
+		Series: make([]any, 0, len(r.Selectors)+len(r.Series)),
+		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps),
+	}
+	for _, selector := range r.Selectors {
+		body.Series = append(body.Series, selector)
+	}
+	for _, s := range r.Series {
+		body.Series = append(body.Series, s)
+	}
+	if r.Timeout != 0 {
+		body.Timeout = r.Timeout.String()
+	}
+	c := &call{method: http.MethodPost, path: path, contentType: "application/json", accept: arrowio.ContentType, discards: r.Discard}
+	if r.JSON {
+		c.accept = "application/json"
+	}
+	var err error
+	c.body, err = json.Marshal(body)
+	return c, err
+}
+
+// Gap is the two raw points on either side of a long silence.
+type Gap struct {
+	T [2]int64   `json:"t"`
+	V [2]float64 `json:"v"`
+}
+
+// Line is the chart of one series.
+type Line struct {
+	Series
+	RawPoints int64     `json:"raw_points"` // how many points the range holds
+	T         []int64   `json:"t"`          // Unix nanoseconds
+	V         []float64 `json:"v"`
+	Gaps      []Gap     `json:"gaps,omitempty"`
+}
+
+// Cost is what an answer took. It may differ between equal answers.
+type Cost struct {
+	Node                            string // the URL that answered
+	ServerTiming                    string // the Server-Timing header
+	RawPoints, Points               int64
+	Rounds, Requests, Nodes, Hedges int64
+	MovedBytes, ReservedBytes       int64
+	BodyBytes                       int64
+}
+
+// Chart is a whole answer, sorted by name and then labels.
+type Chart struct {
+	Snapshot string `json:"snapshot"`
+	Start    int64  `json:"start"`
+	End      int64  `json:"end"`
+	Lines    []Line `json:"series"`
+	Cost     Cost   `json:"-"`
+
+	columns *columns
+}
+
+// columns holds the points of all the lines of a chart.
+type columns struct {
+	t []int64
+	v []float64
+}
+
+var spareColumns = sync.Pool{New: func() any { return new(columns) }}
+
+// Release lets a later chart reuse the memory of this one's lines, which must not be used again.
+// Calling it is optional.
+func (c *Chart) Release() {
+	if c.columns != nil {
+		spareColumns.Put(c.columns)
+	}
+	c.columns, c.Lines = nil, nil
+}
+
+// Chart returns the whole answer or an error, never a part.
+func (c *Client) Chart(ctx context.Context, req *ChartRequest) (*Chart, error) {
+	r, err := c.chart(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	defer r.release()
+	chart := &Chart{Cost: r.cost()}
+	switch {
+	case req.Discard:
+	case req.JSON:
+		err = json.Unmarshal(r.body.Bytes(), chart)
+	default:
+		err = chart.decodeArrow(r.body)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode the chart from %s: %w", r.node.url, err)
+	}
+	return chart, nil
+}
+
+// CopyChart writes the answer to w as the node sent it, once all of it has arrived.
+func (c *Client) CopyChart(ctx context.Context, w io.Writer, req *ChartRequest) (Cost, error) {
+	r, err := c.chart(ctx, req)
+	if err != nil {
+		return Cost{}, err
+	}
+	defer r.release()
+	if !req.Discard {
+		_, err = r.body.WriteTo(w)
+	}
+	return r.cost(), err
+}
+
+func (c *Client) chart(ctx context.Context, req *ChartRequest) (*reply, error) {
+	call, err := req.call("/api/v1/chart")
+	if err != nil {
+		return nil, err
+	}
+	return c.do(ctx, call)
+}
+
+func (r *reply) cost() Cost {
+	h := r.header
+	return Cost{
+		Node: r.node.url, ServerTiming: h.Get("Server-Timing"), BodyBytes: r.size,
+		RawPoints: headerInt(h, "Raw-Points"), Points: headerInt(h, "Points"),
+		Rounds: headerInt(h, "Rounds"), Requests: headerInt(h, "Requests"),
+		Nodes: headerInt(h, "Nodes"), Hedges: headerInt(h, "Hedges"),
+		MovedBytes: headerInt(h, "Moved-Bytes"), ReservedBytes: headerInt(h, "Reserved-Bytes"),
+	}
+}
+
+func (c *Chart) decodeArrow(body *bytes.Buffer) error {
+	const pointBytes = 16
+	c.columns, _ = spareColumns.Get().(*columns)
+	if most := body.Len() / pointBytes; cap(c.columns.t) < most {
+		*c.columns = columns{t: make([]int64, 0, most), v: make([]float64, 0, most)}
+	}
+	in, err := arrowio.NewReader(body)
+	if err != nil {
+		return err
+	}
+	c.Snapshot, c.Start, c.End = in.Header.Snapshot, in.Header.Start, in.Header.End
+	for t, v := c.columns.t[:0], c.columns.v[:0]; ; t, v = t[len(t):], v[len(v):] {
+		row, err := in.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		t, v = append(t, row.T...), append(v, row.V...)
+		line := Line{Series: publicSeries(row.Series), RawPoints: row.RawPoints, T: t[:len(t):len(t)], V: v[:len(v):len(v)]}
+		for _, g := range row.Gaps {
+			line.Gaps = append(line.Gaps, Gap{T: [2]int64{g.BeforeT, g.AfterT}, V: [2]float64{g.BeforeV, g.AfterV}})
+		}
+		c.Lines = append(c.Lines, line)
+	}
+}

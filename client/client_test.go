@@ -1,0 +1,286 @@
+package client
+
+import (
+	"context"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/chart"
+)
+
+var power = Series{Name: "power", Labels: map[string]string{"turbine": "T7"}}
+
+// fakeNode is healthy, and passes all other requests to its handler.
+type fakeNode struct {
+	*httptest.Server
+	requests atomic.Int64
+	paused   atomic.Bool
+}
+
+func newFakeNode(t *testing.T, handle http.HandlerFunc) *fakeNode {
+	n, done := &fakeNode{}, make(chan struct{})
+	n.Server = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/health" {
+			n.requests.Add(1)
+		}
+		if n.paused.Load() {
+			<-done
+		} else if r.URL.Path != "/health" {
+			handle(w, r)
+		}
+	}))
+	t.Cleanup(func() { close(done); n.Close() })
+	return n
+}
+
+func connect(t *testing.T, cfg Config, nodes ...*fakeNode) *Client {
+	t.Helper()
+	for _, n := range nodes {
+		cfg.URLs = append(cfg.URLs, n.URL)
+	}
+	c, err := New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func acknowledge(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) }
+
+func refuseWith(status int, body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(status)
+		fmt.Fprint(w, body)
+	}
+}
+
+func write(c *Client) error {
+	_, err := c.Write(context.Background(), []byte("m f=1 1\n"), WriteOptions{})
+	return err
+}
+
+func TestFailsOver(t *testing.T) {
+	for name, damage := range map[string]func(*fakeNode){
+		"dead":   func(n *fakeNode) { n.Close() },
+		"paused": func(n *fakeNode) { n.paused.Store(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bad, good := newFakeNode(t, acknowledge), newFakeNode(t, acknowledge)
+			damage(bad)
+			c := connect(t, Config{RetryFor: -1}, bad, good)
+			for range 20 {
+				if err := write(c); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if got := bad.requests.Load(); got > 1 {
+				t.Errorf("the bad node got %d requests; it should be avoided after the first", got)
+			}
+		})
+	}
+}
+
+func TestGivesUpOnAPausedCluster(t *testing.T) {
+	t.Parallel()
+	n := newFakeNode(t, acknowledge)
+	n.paused.Store(true)
+	if err := write(connect(t, Config{RetryFor: -1}, n)); !errors.Is(err, ErrSilent) {
+		t.Fatalf("got %v, want ErrSilent", err)
+	}
+}
+
+func TestSlowHealthyNodeIsNotHedged(t *testing.T) {
+	t.Parallel()
+	slow := func(w http.ResponseWriter, r *http.Request) { time.Sleep(2 * time.Second); acknowledge(w, r) }
+	a, b := newFakeNode(t, slow), newFakeNode(t, slow)
+	if err := write(connect(t, Config{Silence: time.Second}, a, b)); err != nil {
+		t.Fatal(err)
+	}
+	if got := a.requests.Load() + b.requests.Load(); got != 1 {
+		t.Errorf("sent %d requests, want 1", got)
+	}
+}
+
+func TestRetriedWriteKeepsItsTimestamps(t *testing.T) {
+	bodies := make(chan string, 3)
+	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		if bodies <- string(body); len(bodies) < cap(bodies) {
+			refuseWith(503, `{"code":"unavailable","message":"later"}`)(w, r)
+			return
+		}
+		w.Header().Set("X-Shardline-Replays", "2")
+		acknowledge(w, r)
+	})
+	result, err := connect(t, Config{}, n).Write(t.Context(), []byte("# note\nm f=1 -5\nm f=12\r\n"), WriteOptions{})
+	if err != nil || result.Replays != 2 {
+		t.Fatalf("got %+v, %v", result, err)
+	}
+	first := <-bodies
+	if !strings.HasPrefix(first, "# note\nm f=1 -5\nm f=12 1") || first != <-bodies || first != <-bodies {
+		t.Errorf("the attempts differ, or are not stamped: %q", first)
+	}
+}
+
+func TestRefusalsAreTypedAndFinal(t *testing.T) {
+	for _, tc := range []struct {
+		status   int
+		body     string
+		want     Error
+		requests int64
+	}{
+		{422, `{"code":"over_budget","message":"m","needed_bytes":9,"limit_bytes":8}`, Error{Code: OverBudget, NeededBytes: 9, LimitBytes: 8}, 1},
+		{410, `{"code":"snapshot_expired","message":"m"}`, Error{Code: SnapshotExpired}, 1},
+		{401, "m\n", Error{}, 1},
+		{503, `{"code":"unavailable","message":"m","unreachable":[{"series":"a","start":1,"end":2}]}`, Error{Code: Unavailable, Unreachable: []Unreachable{{"a", 1, 2}}}, 2},
+	} {
+		n := newFakeNode(t, refuseWith(tc.status, tc.body))
+		_, err := connect(t, Config{}, n, n, n).Chart(t.Context(), &ChartRequest{})
+		tc.want.Status, tc.want.Message = tc.status, "m"
+		if got, _ := errors.AsType[*Error](err); !reflect.DeepEqual(got, &tc.want) || !errors.Is(err, tc.want.Code) {
+			t.Errorf("got %#v, want %#v", err, tc.want)
+		}
+		if got := n.requests.Load(); got != tc.requests {
+			t.Errorf("status %d: %d requests, want %d", tc.status, got, tc.requests)
+		}
+	}
+}
+
+func TestOnly204AcknowledgesAWrite(t *testing.T) {
+	if err := write(connect(t, Config{}, newFakeNode(t, refuseWith(200, "<html>")))); err == nil {
+		t.Fatal("a web page passed for an acknowledgement")
+	}
+}
+
+func TestTokenAndCA(t *testing.T) {
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Authorization") == "Bearer secret" {
+			acknowledge(w, r)
+		}
+	}))
+	defer server.Close()
+	cfg := Config{URLs: []string{server.URL}, Token: "secret"}
+	if err := write(connect(t, cfg)); err == nil {
+		t.Error("an unknown authority was trusted")
+	}
+	cfg.CAFile = filepath.Join(t.TempDir(), "ca.pem")
+	if err := os.WriteFile(cfg.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := write(connect(t, cfg)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestChartDecodesArrow(t *testing.T) {
+	other := Series{Name: "wind", Labels: map[string]string{}}
+	n := newFakeNode(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("X-Shardline-Rounds", "3")
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s", Start: -1, End: 9, Chart: true, Gaps: true})
+		_ = out.WriteLine(&chart.Line{Series: power.canonical(), RawPoints: 7, T: []int64{1, 8}, V: []float64{0.5, 2}, Gaps: []chart.Gap{{BeforeT: 2, AfterT: 8, BeforeV: 1, AfterV: 2}}})
+		_ = out.WriteLine(&chart.Line{Series: other.canonical(), RawPoints: 1, T: []int64{3}, V: []float64{4}})
+		_ = out.Close()
+	})
+	got, err := connect(t, Config{}, n).Chart(t.Context(), &ChartRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := []Line{
+		{power, 7, []int64{1, 8}, []float64{0.5, 2}, []Gap{{[2]int64{2, 8}, [2]float64{1, 2}}}},
+		{other, 1, []int64{3}, []float64{4}, nil},
+	}
+	if !reflect.DeepEqual(got.Lines, want) || got.Snapshot != "s" || got.Start != -1 || got.Cost.Rounds != 3 {
+		t.Errorf("got %+v", got)
+	}
+}
+
+// breakingExport sends the points 0 to 9, but its kth answer breaks off after limit(k) of them.
+func breakingExport(t *testing.T, limit func(k int64) int64) *fakeNode {
+	var answers atomic.Int64
+	return newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		k := answers.Add(1)
+		if body, _ := io.ReadAll(r.Body); k > 1 && !strings.Contains(string(body), `"start":-5,"end":50,"snapshot":"s"`) {
+			t.Errorf("resumed with %s", body)
+		}
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s", Start: -5, End: 50})
+		for i := range min(limit(k), 10) {
+			_ = out.WritePoints(power.canonical(), []int64{i}, []float64{0})
+			_ = out.Flush()
+		}
+		if limit(k) > 10 {
+			_ = out.Close()
+		}
+	})
+}
+
+func drain(t *testing.T, n *fakeNode) (times []int64, err error) {
+	e, err := connect(t, Config{}, n).Export(t.Context(), Scope{Start: "now-1h"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer e.Close()
+	for {
+		p, err := e.Next()
+		if err != nil {
+			return times, err
+		}
+		times = append(times, p.T...)
+	}
+}
+
+func TestExportResumesWithoutRepeats(t *testing.T) {
+	times, err := drain(t, breakingExport(t, func(k int64) int64 { return 2 * k }))
+	if !errors.Is(err, io.EOF) || !slices.Equal(times, []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}) {
+		t.Errorf("got %v, %v", times, err)
+	}
+}
+
+func TestBrokenExportNeverEndsCleanly(t *testing.T) {
+	if times, err := drain(t, breakingExport(t, func(int64) int64 { return 4 })); errors.Is(err, io.EOF) || len(times) != 4 {
+		t.Errorf("got %v, %v", times, err)
+	}
+}
+
+func TestBulkWriterLetsTheEarlierPointWin(t *testing.T) {
+	var mu sync.Mutex
+	stored := map[int64]float64{}
+	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		in, _ := arrowio.NewReader(r.Body)
+		row, _ := in.Next()
+		if row.V[0] == 1 {
+			time.Sleep(100 * time.Millisecond) // invites the later request to overtake
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if _, taken := stored[row.T[0]]; taken {
+			refuseWith(400, `{"code":"refused_points","message":"m","refused_count":1,"refused":[{"line":1,"reason":"conflict"}]}`)(w, r)
+			return
+		}
+		stored[row.T[0]] = row.V[0]
+		acknowledge(w, r)
+	})
+	w := connect(t, Config{}, n).NewBulkWriter(t.Context(), BulkOptions{BatchPoints: 1})
+	if err := w.Add(power, []int64{5, math.MinInt64, 5}, []float64{1, 2, 3}); err != nil {
+		t.Fatal(err)
+	}
+	_, err := w.Close()
+	if e, _ := errors.AsType[*Error](err); e == nil || e.RefusedCount != 1 || stored[5] != 1 || len(stored) != 2 {
+		t.Errorf("stored %v, with error %v", stored, err)
+	}
+}

@@ -1,0 +1,259 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	firstBackoff = 50 * time.Millisecond
+	maxBackoff   = 2 * time.Second
+	// maxErrorBytes bounds the body of a refusal.
+	maxErrorBytes = 16 << 20
+	// maxPreallocBytes bounds how far a Content-Length is trusted.
+	maxPreallocBytes = 256 << 20
+)
+
+// call is one request, which may be sent to several nodes.
+type call struct {
+	method, path        string
+	contentType, accept string
+	body                []byte
+	writes              bool // keep trying while the cluster is unavailable; a read reports it
+	streams             bool // return at the headers, and leave the body in reply.stream
+	discards            bool // read the body, but keep only its size
+}
+
+// reply is one node's answer to a call.
+type reply struct {
+	node   *node
+	status int
+	header http.Header
+	body   *bytes.Buffer
+	size   int64
+	stream io.ReadCloser
+	cancel context.CancelCauseFunc // ends the stream
+	err    error
+}
+
+var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// release gives up the body.
+func (r *reply) release() {
+	if r.body != nil {
+		bodies.Put(r.body)
+		r.body = nil
+	}
+}
+
+func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, call.method, n.url+call.path, bytes.NewReader(call.body))
+	if err != nil {
+		return nil, err
+	}
+	if call.contentType != "" {
+		req.Header.Set("Content-Type", call.contentType)
+	}
+	if call.accept != "" {
+		req.Header.Set("Accept", call.accept)
+	}
+	if c.token != "" {
+		req.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	return c.http.Do(req)
+}
+
+// attempt sends a call to one node.
+func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
+	resp, err := c.send(ctx, n, call)
+	if err != nil {
+		return &reply{node: n, err: err}
+	}
+	r := &reply{node: n, status: resp.StatusCode, header: resp.Header}
+	if resp.StatusCode == http.StatusOK && call.streams {
+		r.stream = resp.Body
+		return r
+	}
+	defer resp.Body.Close()
+	switch {
+	case resp.StatusCode >= http.StatusMultipleChoices:
+		var body []byte
+		if body, r.err = io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)); r.err == nil {
+			r.err = parseError(resp, body)
+		}
+	case call.discards:
+		r.size, r.err = io.Copy(io.Discard, resp.Body)
+	default:
+		r.body, _ = bodies.Get().(*bytes.Buffer)
+		r.body.Reset()
+		r.body.Grow(int(min(max(resp.ContentLength, 0), maxPreallocBytes)) + bytes.MinRead)
+		if r.size, err = r.body.ReadFrom(resp.Body); err != nil {
+			r.err = fmt.Errorf("read the answer from %s: %w", n.url, err)
+		}
+	}
+	return r
+}
+
+// flight is the state of one call across its attempts.
+//
+// A timeout cannot tell a paused node from a long query, and a timed second copy doubles the load just
+// when the cluster is busiest. So a waiting call checks its node's health instead, and adds another node
+// only when that check fails or goes unanswered. The first attempt keeps running, so a wrong suspicion
+// loses no work.
+type flight struct {
+	*Client
+	call    *call
+	replies chan *reply
+	running map[*node]context.CancelCauseFunc
+	tried   []*node // in this round; a round offers the call to each node once
+
+	last        *reply // the failure to report
+	failingFrom time.Time
+	unavailable int
+	backoff     time.Duration
+	nextRound   time.Time
+}
+
+// do returns the first final answer to a call. If that is a refusal, it returns the reply and the error.
+func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
+	f := &flight{
+		Client: c, call: call, backoff: firstBackoff,
+		replies: make(chan *reply, len(c.nodes)), running: map[*node]context.CancelCauseFunc{},
+	}
+	defer func() {
+		for _, cancel := range f.running {
+			cancel(nil)
+		}
+	}()
+	tick := time.NewTicker(max(c.silence/4, time.Millisecond))
+	defer tick.Stop()
+	for f.advance(ctx) {
+		select {
+		case <-ctx.Done():
+			return &reply{}, ctx.Err()
+		case <-tick.C:
+			for n := range f.running {
+				c.probe(n, c.silence/2)
+			}
+		case r := <-f.replies:
+			r.cancel = f.running[r.node]
+			delete(f.running, r.node)
+			if r.stream == nil {
+				r.cancel(nil)
+			}
+			if r.err == nil || ctx.Err() != nil || !f.retries(r) {
+				return r, r.err
+			}
+		}
+	}
+	return f.last, f.last.err
+}
+
+// retries records a failed attempt and reports whether another may do better.
+func (f *flight) retries(r *reply) bool {
+	refusal, answered := errors.AsType[*Error](r.err)
+	if !answered {
+		r.node.setFailed(true)
+		f.fail(r)
+		_, untrusted := errors.AsType[*tls.CertificateVerificationError](r.err)
+		return !untrusted && !errors.Is(r.err, http.ErrSchemeMismatch)
+	}
+	f.fail(r)
+	if refusal.Code == Unavailable && !f.call.writes {
+		// One node may be cut off. When a second agrees, the data is out of reach.
+		f.unavailable++
+		return f.unavailable < min(2, len(f.nodes))
+	}
+	return refusal.Status >= http.StatusInternalServerError
+}
+
+// fail keeps the most telling failure: a node's own words outrank a broken connection.
+func (f *flight) fail(r *reply) {
+	if f.last == nil {
+		f.failingFrom = time.Now()
+	}
+	if f.last == nil || r.header != nil || f.last.header == nil {
+		f.last = r
+	}
+}
+
+// advance starts another attempt if no healthy node is working on the call. It returns false to give up.
+func (f *flight) advance(ctx context.Context) bool {
+	for n := range f.running {
+		if !f.suspect(n) {
+			if f.last != nil && errors.Is(f.last.err, ErrSilent) {
+				f.last = nil
+			}
+			return true
+		}
+	}
+	if f.last == nil {
+		for n := range f.running {
+			f.fail(&reply{err: fmt.Errorf("%s: %w", n.url, ErrSilent)})
+		}
+	}
+	if time.Now().Before(f.nextRound) {
+		return true
+	}
+	if n := f.pick(f.busy); n != nil {
+		f.start(ctx, n)
+		return true
+	}
+	if len(f.running) > 0 && time.Since(f.failingFrom) < probeTimeout && f.retryFor < probeTimeout {
+		return true // the suspicion may yet prove wrong
+	}
+	if time.Since(f.failingFrom) >= f.retryFor {
+		return false
+	}
+	wait := f.backoff
+	if refusal, ok := errors.AsType[*Error](f.last.err); ok {
+		wait = max(wait, min(refusal.RetryAfter, f.retryFor))
+	}
+	f.nextRound = time.Now().Add(wait + rand.N(wait/2))
+	f.backoff = min(2*f.backoff, maxBackoff)
+	f.tried = f.tried[:0]
+	return true
+}
+
+func (f *flight) busy(n *node) bool { return f.running[n] != nil || slices.Contains(f.tried, n) }
+
+func (f *flight) start(ctx context.Context, n *node) {
+	ctx, f.running[n] = context.WithCancelCause(ctx)
+	f.tried = append(f.tried, n)
+	go func() { f.replies <- f.attempt(ctx, n, f.call) }()
+}
+
+// watch ends a reply's stream if its node stays silent. Call the returned function when done with it.
+func (c *Client) watch(r *reply) (stop func()) {
+	done := make(chan struct{})
+	go func() {
+		tick := time.NewTicker(c.silence)
+		defer tick.Stop()
+		for heard := time.Now(); time.Since(heard) < max(probeTimeout, 2*c.silence); {
+			select {
+			case <-done:
+				return
+			case <-tick.C:
+			}
+			if !c.suspect(r.node) {
+				heard = time.Now()
+			}
+			c.probe(r.node, 0)
+		}
+		r.cancel(ErrSilent)
+	}()
+	return func() {
+		close(done)
+		_ = r.stream.Close()
+		r.cancel(nil)
+	}
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"net/url"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/internal/series"
+)
+
+// Series is a name and a set of labels.
+type Series struct {
+	Name   string            `json:"name"`
+	Labels map[string]string `json:"labels,omitempty"`
+}
+
+func publicSeries(s series.Series) Series {
+	labels := map[string]string{}
+	for name, value := range series.Labels(s.Device) {
+		labels[name] = value
+	}
+	return Series{Name: s.Name, Labels: labels}
+}
+
+func (s Series) canonical() series.Series {
+	return series.Series{Name: s.Name, Device: series.NewDevice(s.Labels)}
+}
+
+// String returns the selector that spells out the series, such as power{turbine="T7"}.
+func (s Series) String() string { return s.canonical().String() }
+
+// Time is one end of a range: integer Unix nanoseconds, RFC 3339, "now" or a form like "now-1h".
+// The node's clock decides what now is.
+type Time string
+
+// Nanos returns the Time that many nanoseconds after the Unix epoch.
+func Nanos(t int64) Time { return Time(strconv.FormatInt(t, 10)) }
+
+// At returns t as a Time.
+func At(t time.Time) Time { return Time(t.UTC().Format(time.RFC3339Nano)) }
+
+// MarshalJSON writes nanoseconds as a number, and any other form as a string.
+func (t Time) MarshalJSON() ([]byte, error) {
+	if n, err := strconv.ParseInt(string(t), 10, 64); err == nil {
+		return strconv.AppendInt(nil, n, 10), nil
+	}
+	return json.Marshal(string(t))
+}
+
+// Filter picks series for a look-up. Its zero value picks them all.
+type Filter struct {
+	Selectors  []string
+	Start, End Time // only series with points in [Start, End)
+	Limit      int  // 0 for the node's default
+}
+
+func (f Filter) query() url.Values {
+	q := url.Values{"match": f.Selectors}
+	if f.Start != "" {
+		q.Set("start", string(f.Start))
+	}
+	if f.End != "" {
+		q.Set("end", string(f.End))
+	}
+	if f.Limit != 0 {
+		q.Set("limit", strconv.Itoa(f.Limit))
+	}
+	return q
+}
+
+// SeriesList is the answer to a look-up, sorted by name and then labels.
+type SeriesList struct {
+	Snapshot  string   `json:"snapshot"`
+	Series    []Series `json:"series"`
+	Truncated bool     `json:"truncated"` // more series match than the limit allows
+}
+
+// Series lists the series that f picks.
+func (c *Client) Series(ctx context.Context, f Filter) (*SeriesList, error) {
+	list := &SeriesList{}
+	if err := c.getJSON(ctx, "/api/v1/series", f.query(), list); err != nil {
+		return nil, err
+	}
+	return list, nil
+}
+
+// Labels lists the label names of the series that f picks.
+func (c *Client) Labels(ctx context.Context, f Filter) ([]string, error) {
+	var answer struct {
+		Labels []string `json:"labels"`
+	}
+	err := c.getJSON(ctx, "/api/v1/labels", f.query(), &answer)
+	return answer.Labels, err
+}
+
+// LabelValues lists one label's values among the series that f picks. The label __name__ lists their names.
+func (c *Client) LabelValues(ctx context.Context, label string, f Filter) ([]string, error) {
+	var answer struct {
+		Values []string `json:"values"`
+	}
+	err := c.getJSON(ctx, "/api/v1/labels/"+url.PathEscape(label)+"/values", f.query(), &answer)
+	return answer.Values, err
+}

@@ -1,0 +1,97 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strconv"
+	"time"
+)
+
+// WriteOptions qualifies a line protocol write. Its zero value means no database, and nanoseconds.
+type WriteOptions struct {
+	Database  string        // becomes the label _db
+	Precision time.Duration // the timestamps' unit: a nanosecond, microsecond, millisecond or second
+}
+
+var precisionNames = map[time.Duration]string{
+	time.Nanosecond: "ns", time.Microsecond: "us", time.Millisecond: "ms", time.Second: "s",
+}
+
+// WriteResult describes a write that was answered.
+type WriteResult struct {
+	// Replays counts points that were already stored with the same value, by an earlier attempt too.
+	Replays int
+}
+
+// Write stores Influx line protocol, and returns once it is durable. An error with the code RefusedPoints
+// means that every point it does not count is durable. After any other error, writing the same lines again is
+// safe if they all have timestamps.
+//
+// Lines without a timestamp get this machine's time, once, so that a retry cannot store them twice.
+func (c *Client) Write(ctx context.Context, lines []byte, opts WriteOptions) (WriteResult, error) {
+	unit := max(opts.Precision, time.Nanosecond)
+	precision, ok := precisionNames[unit]
+	if !ok {
+		return WriteResult{}, fmt.Errorf("precision %v is not 1ns, 1µs, 1ms or 1s", unit)
+	}
+	query := url.Values{"precision": {precision}}
+	if opts.Database != "" {
+		query.Set("bucket", opts.Database)
+	}
+	return c.write(ctx, &call{
+		path: "/api/v2/write?" + query.Encode(), contentType: "text/plain; charset=utf-8",
+		body: stamped(lines, time.Now().UnixNano()/int64(unit)),
+	})
+}
+
+func (c *Client) write(ctx context.Context, call *call) (WriteResult, error) {
+	call.method, call.writes, call.discards = http.MethodPost, true, true
+	r, err := c.do(ctx, call)
+	if err == nil && r.status != http.StatusNoContent {
+		return WriteResult{}, fmt.Errorf("%s answered a write with %d, not 204: is it a Shardline node?", r.node.url, r.status)
+	}
+	return WriteResult{Replays: int(headerInt(r.header, "Replays"))}, err
+}
+
+// stamped returns a copy of lines in which each point has a timestamp. An attempt that lost its race may
+// still be reading the copy after the write has returned.
+func stamped(lines []byte, now int64) []byte {
+	out := make([]byte, 0, len(lines))
+	for line := range bytes.Lines(lines) {
+		if !LacksTimestamp(line) {
+			out = append(out, line...)
+			continue
+		}
+		out = append(out, bytes.TrimRight(line, " \t\r\n")...)
+		out = append(strconv.AppendInt(append(out, ' '), now, 10), '\n')
+	}
+	return out
+}
+
+// LacksTimestamp reports whether a line of line protocol is a point with no time of its own.
+func LacksTimestamp(line []byte) bool {
+	line = bytes.TrimSpace(line)
+	if len(line) == 0 || line[0] == '#' {
+		return false
+	}
+	i := len(line)
+	for i > 0 && '0' <= line[i-1] && line[i-1] <= '9' {
+		i--
+	}
+	if i == len(line) {
+		return true
+	}
+	if i > 0 && line[i-1] == '-' {
+		i--
+	}
+	return i == 0 || line[i-1] != ' '
+}
+
+// headerInt reads one of the X-Shardline headers, or 0.
+func headerInt(h http.Header, name string) int64 {
+	n, _ := strconv.ParseInt(h.Get("X-Shardline-"+name), 10, 64)
+	return n
+}
