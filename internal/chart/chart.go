@@ -17,6 +17,19 @@ const (
 	M4       Method = "m4"
 )
 
+// MinPoints returns the fewest points that the method can be asked for, or zero if there is no such method.
+func (m Method) MinPoints() int {
+	switch m {
+	case LTTB:
+		return 3
+	case LTTBTime:
+		return 4
+	case M4:
+		return 1
+	}
+	return 0
+}
+
 // Limits and defaults of a request.
 const (
 	DefaultPoints  = 1500
