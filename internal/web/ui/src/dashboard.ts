@@ -129,7 +129,7 @@ export class Dashboard {
     const { signal } = this.loading;
     clearTimeout(this.nextRefresh);
     notify("");
-    byId("status").textContent = "";
+    if (state === "loading") byId("status").textContent = "";
     let range: Range;
     try {
       range = this.range = resolve(view, now());

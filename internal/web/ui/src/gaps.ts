@@ -18,10 +18,12 @@ export function outageLength(line: Line): number {
   const { t } = line.gaps;
   const lengths = Float64Array.from({ length: t.length / 2 }, (_, i) => Number(t[2 * i + 1]! - t[2 * i]!)).sort();
   if (lengths.length === 0) return 0;
-  // The usual interval is the upper quartile. Where that is not among the gaps, the mean of the rest stands in.
-  const others = line.rawPoints - 1 - lengths.length;
-  const quartile = Math.floor(0.75 * (line.rawPoints - 2)) - others;
-  if (quartile >= 0) return USUAL_INTERVALS * lengths[quartile]!;
+  // The usual interval is the 95th percentile, or less in a series so short that one outage would be that.
+  const intervals = line.rawPoints - 1;
+  const longer = Math.max(Math.floor(intervals / 20), Math.min(3, Math.floor(intervals / 2)));
+  if (longer < lengths.length) return USUAL_INTERVALS * lengths.at(-1 - longer)!;
+  // It is not among the gaps, so the mean of the other intervals stands in.
+  const others = intervals - lengths.length;
   const inGaps = lengths.reduce((sum, length) => sum + length);
   return (USUAL_INTERVALS * (Number(line.t.at(-1)! - line.t[0]!) - inGaps)) / others;
 }

@@ -6,6 +6,8 @@ import type { Range } from "./time";
 const PALETTE = ["#3b82f6", "#f97316", "#10b981", "#e5486d", "#8b5cf6", "#d4a106", "#06b6d4", "#84a82b"];
 /** Points are marked once they are this many pixels apart on average. */
 const MARK_SPACING = 8;
+/** A line is noisy if it climbs and falls this many times the chart's width in all. */
+const NOISY_TRAVEL = 20;
 
 export function colorOf(index: number): string {
   return PALETTE[index] ?? `hsl(${(index * 137.508) % 360} 62% ${46 + (index % 3) * 6}%)`;
@@ -16,13 +18,18 @@ export interface Frame {
   scale: ValueScale;
 }
 
-/** Draws a trace across the whole canvas, with a pen this many device pixels wide. */
+/**
+ * Draws a trace across the whole canvas, with a pen this many device pixels wide. A noisy one looks solid anyway, so it
+ * gets a pen of one pixel, which the browser rasterizes many times faster.
+ */
 export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, color: string, pen: number): void {
   const { width, height } = canvas;
   const context = canvas.getContext("2d")!;
   const marks = new Path2D();
   const markAll = trace.t.length * MARK_SPACING * devicePixelRatio < width;
   const radius = 2 * devicePixelRatio;
+  let travel = 0;
+  let lastY = 0;
   context.beginPath();
   for (let i = 0; i < trace.t.length; i++) {
     const x = timePosition(trace.t[i]!, frame.range) * width;
@@ -30,6 +37,8 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, col
     const starts = i === 0 || trace.breaks.has(i - 1);
     if (starts) context.moveTo(x, y);
     else context.lineTo(x, y);
+    travel += Math.abs(y - lastY);
+    lastY = y;
     // A run with no width would otherwise be invisible.
     if (markAll || (starts && runWidth(trace, i, frame.range) * width < 1)) {
       marks.moveTo(x + radius, y);
@@ -38,7 +47,7 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, col
   }
   context.strokeStyle = color;
   context.fillStyle = color;
-  context.lineWidth = pen;
+  context.lineWidth = travel > NOISY_TRAVEL * width ? 1 : pen;
   context.lineJoin = "bevel";
   context.stroke();
   context.fill(marks);

@@ -9,6 +9,8 @@ import type { Range } from "./time";
 const FONT = "11px Inter, system-ui, sans-serif";
 /** Painting gives way to the browser after this long. */
 const SLICE_MS = 8;
+/** More traces than this are drawn with the thinnest pen. */
+const CROWD = 16;
 
 export interface Pointing {
   /** For each trace, its point at the cursor. */
@@ -147,8 +149,13 @@ export class Plot {
     const { frame, traces } = this;
     const layer = element("canvas", { className: "traces", ...this.layerSize() });
     const context = layer.getContext("2d", { willReadFrequently: true })!;
-    // A pen of one device pixel takes the rasterizer's fast path.
-    const pen = traces.length > 8 ? 1 : 1.25 * devicePixelRatio;
+    const pen = traces.length > CROWD ? 1 : 1.25 * devicePixelRatio;
+    const swap = () => {
+      this.layer.replaceWith(layer);
+      this.layer = layer;
+    };
+    // Old traces must not show against new axes. If these have barely moved, keeping them avoids a flicker.
+    if (this.host.classList.contains("moved")) swap();
     let due = performance.now() + SLICE_MS;
     for (const [i, trace] of traces.entries()) {
       paint(layer, trace, frame!, colorOf(i), pen);
@@ -159,8 +166,7 @@ export class Plot {
         due = performance.now() + SLICE_MS;
       }
     }
-    this.layer.replaceWith(layer);
-    this.layer = layer;
+    swap();
     this.host.ariaBusy = "false";
     this.pointed();
   }

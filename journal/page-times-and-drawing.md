@@ -1,0 +1,58 @@
+# How the page reads and draws 200 series
+
+Measured in headless Chromium with no GPU, on a shared 32-core machine, against a mock node that served the fleet
+generator through the real Arrow writer. The data is the worst shape we have: 200 vibration series of 1,500 points, in
+one panel of a 1400 x 800 window.
+
+## Reading times
+
+A nanosecond time is about 2^60, and `JSON.parse` rounds it to a multiple of 256 ns. The 50 kHz sample file would chart
+well enough, but its CSV would name times that are not stored. Medians of 7 runs:
+
+| Decoder | Bytes | ms | Exact |
+|---|---|---|---|
+| `JSON.parse` | 7.6 M | 30 | no |
+| `JSON.parse` with a reviver that calls `BigInt(context.source)` | 7.6 M | 326 | yes |
+| Quote each `"t":[...]` with a regular expression, parse, split, `BigInt` | 7.6 M | 62 | yes |
+| Arrow, read by flechette | 4.8 M | 1.3 | yes |
+
+Arrow won: the columns are views of the response's own buffer. Error bodies are still JSON, and use the quoting trick.
+
+## Drawing
+
+uPlot wants one time axis for all series. With jittered times that is up to 300,000 rows by 200 columns, so it was not
+built. uPlot also works in float64 with a finite table of tick steps, while a chart may span 2^64 ns or hold 1.7e308. So
+it gets two axes from 0 to 1 and our ticks, and supplies the layout, cursor and drag. The page paints the lines itself.
+
+Longest frame / time until painted, in ms, middle of 3 runs:
+
+| Painter | 1x screen | 2x screen |
+|---|---|---|
+| 1.25 px pen, all at once | 3,565 / 3,583 | 5,136 / 5,166 |
+| Pen of one device pixel, all at once | 318 / 346 | 724 / 743 |
+| The same, in slices of 8 ms | 33 / 517 | 38 / 1,316 |
+
+The losers are the winner with `SLICE_MS` made huge, and then also with the pen always wide. The pen is worth 7 to 10
+times, and slicing buys a responsive page with 50-80% more total time. Each slice reads one pixel back, because a canvas
+may otherwise only record the strokes and rasterize them together later.
+
+The first version chose the pen by the number of lines in a panel. That leaves 25 panels of 8 noisy lines on the slow
+path, so the pen now also depends on how far a line travels up and down.
+
+## One snapshot for all panels
+
+- One request for everything would need a selector matcher in the browser to share out the answer, and one bad panel
+  would fail them all.
+- All panels at once, asking again where tokens differ, would nearly double the work under live ingest.
+- **Chosen:** the first panel fetches the snapshot and the node's `now`, and the rest follow together. If it fails or takes
+  250 ms, the next starts without it, and the loser of that race asks again. The price is two round trips in a row.
+
+These were reasoned about, not measured.
+
+## What counts as an outage
+
+One fixed length cannot serve a 10-minute logger and a 50 kHz one. The page asks for gaps over 1/400 of the range, which
+bounds them at 400 a series, and keeps those over 4 times the series' usual interval. The first guess at "usual" was the
+upper quartile. The first screenshot showed it breaking a healthy deadband temperature, whose intervals have a long tail.
+It is now the 95th percentile. No rule on times alone can tell a stuck deadband sensor from a dead one, so the user can
+name a length.
