@@ -1,22 +1,29 @@
-// Package home is the authority on a set of devices: their series, their unsealed points and the list
-// of their slice files.
+// Package home runs the home groups, each the authority on a set of devices: their series, their unsealed
+// points and the list of their slice files. Package state holds what they replicate; this one does their I/O.
 package home
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/control"
 	"github.com/shardline/shardline/internal/holder"
+	"github.com/shardline/shardline/internal/placement"
 	"github.com/shardline/shardline/internal/route"
 	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/sched"
-	"github.com/shardline/shardline/internal/series"
 )
 
 // Config is what a Service runs on.
@@ -30,92 +37,158 @@ type Config struct {
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 	HeadBytes int64 // the memory for unsealed points, over all of this node's replicas
+	Tuning    Tuning
+}
+
+// Tuning lets a simulation reach every path with little data and time. Zero fields take the defaults.
+type Tuning struct {
+	SealPoints   int64         // a head this large is sealed, unless its series have few points each
+	SealAge      time.Duration // so is a head this old
+	BulkPoints   int           // a part this large, in long columns, goes straight into files
+	FilePoints   int           // a file ends after this many points
+	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
+	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
+	SurplusDelay time.Duration // how long a copy stays after its file has moved away
+	BulkJobs     int           // how many bulk parts a node builds at once
+}
+
+func (t Tuning) withDefaults() Tuning {
+	return Tuning{
+		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
+		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
+		BulkPoints:   cmp.Or(t.BulkPoints, 32<<10),
+		FilePoints:   cmp.Or(t.FilePoints, 16<<20),
+		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
+		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
+		SurplusDelay: cmp.Or(t.SurplusDelay, chart.MaxTimeout),
+		BulkJobs:     cmp.Or(t.BulkJobs, max(2, runtime.GOMAXPROCS(0))),
+	}
 }
 
 // Service is a node's replicas of home groups, and its way to write to any group.
-type Service struct{}
+type Service struct {
+	Config
+	metrics  metrics
+	auditor  auditor
+	building sched.Semaphore
+	wake     sched.Signal // some replica's head wants sealing
+	layout   atomic.Pointer[layout]
+
+	mu       sync.RWMutex
+	replicas map[cluster.GroupID]*replica
+}
 
 // New returns a Service that answers other nodes.
-func New(cfg Config) *Service { panic("todo") }
+func New(cfg Config) *Service {
+	cfg.Tuning = cfg.Tuning.withDefaults()
+	s := &Service{
+		Config:   cfg,
+		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
+		wake:     sched.NewSignal(),
+		replicas: map[cluster.GroupID]*replica{},
+	}
+	s.auditor.init(s)
+	s.metrics.init(s)
+	cfg.Net.Handle(writeMethod, s.serveWrite)
+	sealMethod.Handle(cfg.Net, s.serveSeal)
+	holdMethod.Handle(cfg.Net, s.serveHold)
+	summaryMethod.Handle(cfg.Net, s.serveSummary)
+	inventoryMethod.Handle(cfg.Net, s.serveInventory)
+	clockMethod.Handle(cfg.Net, s.serveClock)
+	return s
+}
+
+// patrolEvery is how often a node looks at its replicas for work that time alone brings about.
+const patrolEvery = 500 * time.Millisecond
 
 // Run seals, compacts, expires and repairs until ctx ends. The node must know its topology.
-func (s *Service) Run(ctx context.Context) { panic("todo") }
+func (s *Service) Run(ctx context.Context) {
+	audited := make(chan struct{})
+	s.Runtime.Go(func() {
+		defer close(audited)
+		s.auditor.run(ctx)
+	})
+	for ctx.Err() == nil {
+		for _, r := range s.allReplicas() {
+			r.patrol(ctx)
+		}
+		_ = s.Runtime.Wait(ctx, s.wake, patrolEvery)
+	}
+	_ = s.Runtime.Wait(context.Background(), audited, sched.Forever)
+}
 
 // AddReplica returns the empty state of a new local replica, to be started on the consensus.Host.
-func (s *Service) AddReplica(group cluster.GroupID) consensus.StateMachine { panic("todo") }
+func (s *Service) AddReplica(group cluster.GroupID) consensus.StateMachine {
+	r := newReplica(s, group)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replicas[group] = r
+	return r.state
+}
 
 // RemoveReplica forgets a local replica.
-func (s *Service) RemoveReplica(group cluster.GroupID) { panic("todo") }
+func (s *Service) RemoveReplica(group cluster.GroupID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.replicas, group)
+}
 
 // Restored reports whether this node has fetched every file that it should have held when it started.
-func (s *Service) Restored() bool { panic("todo") }
+func (s *Service) Restored() bool { return s.auditor.restored.Load() }
 
-// Write stores the parts and returns their outcomes once a cut covers them. After an error any part
-// may have been stored. Large parts go straight into slice files.
-func (s *Service) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error) {
-	panic("todo")
+func (s *Service) allReplicas() []*replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(s.replicas), func(a, b *replica) int { return cmp.Compare(a.group, b.group) })
 }
 
-// Seal returns once every point acknowledged before the call is in slice files.
-func (s *Service) Seal(ctx context.Context) error { panic("todo") }
-
-// Hold keeps a cut readable for another chart.SnapshotLife.
-func (s *Service) Hold(ctx context.Context, cut cluster.Cut) error { panic("todo") }
-
-// Summary is the size and health of one group.
-type Summary struct {
-	Series, HeadPoints, SealedPoints int64
-	Files, FileBytes                 int64
-	MisplacedFiles                   int64   // not yet on the nodes where they belong
-	ShortFiles                       int64   // with too few copies on active nodes
-	BytesByNode                      []int64 // indexed by NodeID
+func (s *Service) replica(group cluster.GroupID) *replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.replicas[group]
 }
 
-// Summary describes a group, as its leader sees it. Any node may ask.
-func (s *Service) Summary(ctx context.Context, group cluster.GroupID) (*Summary, error) {
-	panic("todo")
+// leader returns the local replica if it leads its group.
+func (s *Service) leader(group cluster.GroupID) (*replica, error) {
+	r, status := s.replica(group), s.Host.Status(group)
+	if r == nil || !status.Leading {
+		err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", s.Net.Self(), group)
+		err.Leader = status.Leader
+		return nil, err
+	}
+	return r, nil
 }
 
-// Selection picks series of one group, and a span of time.
-type Selection struct {
-	Selectors   []series.Selector // bring the series that may have points in the span
-	Exact       []series.Series   // those that exist come as if a selector matched them
-	IDs         []uint32          // series that an earlier Read returned
-	First, Last int64             // inclusive
-	MaxSeries   int               // more matches fail with cluster.OverBudget; zero is no limit
-	NamesOnly   bool              // leave Runs, T and V empty
-	Layout      uint64            // from an earlier Read of this index, on any replica, to get the same Runs, T and V
+// callLeader runs a method on a group's leader.
+func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
+	group cluster.GroupID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
+) (*Reply, error) {
+	return route.ToLeader(ctx, s.Router, group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
+		return method.Call(ctx, s.Net, leader, req)
+	})
 }
 
-// Run is a series' points in one file.
-type Run struct {
-	File        *cluster.FileRef // shared: do not change it
-	First, Last int64            // the times of its first and last point, which may lie outside the span
-	Count       int64
+// layout is where files belong under one topology.
+type layout struct {
+	*cluster.Topology
+	holders *placement.Holders
+	members int // the nodes that are meant to hold data, whether or not they are up
 }
 
-// View is one series at one log index.
-//
-// Its points are those of Runs and of T and V that lie in [First, Selection.Last]. They share no time, but may
-// interleave. Every Read of an index gives the same points, but a seal moves them from T to Runs
-// unless Selection.Layout is set.
-type View struct {
-	ID     uint32
-	Series series.Series
-	First  int64 // Selection.First, or later if retention has cut the series
-	Runs   []Run // sorted by First
-	T      []int64
-	V      []float64
+func (s *Service) currentLayout() *layout {
+	topology := s.Control.Topology()
+	l := s.layout.Load()
+	if l == nil || l.Topology != topology {
+		l = &layout{Topology: topology, holders: placement.NewHolders(topology)}
+		for _, node := range topology.Nodes {
+			if node.State == cluster.Active || node.State == cluster.Dead {
+				l.members++
+			}
+		}
+		s.layout.Store(l)
+	}
+	return l
 }
 
-// Reading is the result of a Read.
-type Reading struct {
-	Views  []View // sorted by ID
-	Layout uint64 // says how the points were divided between Runs and T
-}
-
-// Read returns series as of a committed index, from this node's replica, once it has applied that index.
-// It fails with cluster.SnapshotExpired if the group has forgotten the index.
-func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection) (*Reading, error) {
-	panic("todo")
-}
+// durableCopies is how many copies a file needs to outlast the loss of any one node.
+func (l *layout) durableCopies() int { return max(1, min(2, l.members)) }

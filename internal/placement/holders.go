@@ -46,15 +46,23 @@ func NewHolders(t *cluster.Topology) *Holders {
 // Of returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are.
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
-	h.split.Do(func() {
-		for g := range h.groups {
-			h.sides = append(h.sides, h.sidesOf(uint64(g)))
-		}
-	})
+	h.split.Do(h.drawBands)
 	phase := uint64(window) % cycle
 	w := &h.windows[phase]
 	w.once.Do(func() { w.holders = h.place(phase) })
 	return slices.Clone(w.holders[int(group)*h.copies:][:h.copies])
+}
+
+// MayHold reports whether a node is among those that a group's files spread over.
+func (h *Holders) MayHold(group cluster.GroupID, node cluster.NodeID) bool {
+	h.split.Do(h.drawBands)
+	return slices.Contains(h.sides[group][0], node) || slices.Contains(h.sides[group][1], node)
+}
+
+func (h *Holders) drawBands() {
+	for g := range h.groups {
+		h.sides = append(h.sides, h.sidesOf(uint64(g)))
+	}
 }
 
 func (h *Holders) sidesOf(group uint64) (sides [2][]cluster.NodeID) {

@@ -1,0 +1,87 @@
+package home
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/home/state"
+	"github.com/shardline/shardline/internal/route"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+// Write stores the parts and returns their outcomes once a cut covers them. After an error any part
+// may have been stored. Large parts go straight into slice files.
+func (s *Service) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error) {
+	// A group keeps receipts for longer than this, so a part that is sent again never counts as its own replay.
+	ctx, cancel := s.Runtime.WithTimeout(ctx, chart.MaxTimeout)
+	defer cancel()
+	outcomes := make([]batch.Outcome, len(parts))
+	positions := make([]cluster.Position, len(parts))
+	err := sched.Each(s.Runtime, len(parts), len(parts), func(i int) error {
+		receipt, err := s.writePart(ctx, &parts[i])
+		if err != nil {
+			return err
+		}
+		outcomes[i] = batch.Outcome{Replays: receipt.Replays, Conflicts: receipt.Conflicts, TooOld: receipt.TooOld}
+		positions[i] = cluster.Position{Group: parts[i].Group, Index: receipt.Index}
+		return nil
+	})
+	if err == nil && len(parts) > 0 {
+		err = s.Control.Cover(ctx, positions)
+	}
+	if err != nil {
+		return nil, cluster.AsError(err)
+	}
+	return outcomes, nil
+}
+
+func (s *Service) writePart(ctx context.Context, part *batch.Part) (*state.Receipt, error) {
+	header := writeHeader{Group: part.Group, ID: state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}, Points: part.Points}
+	request, _ := header.MarshalMsg(nil)
+	request = append(request, part.Data...)
+	return route.ToLeader(ctx, s.Router, part.Group, func(ctx context.Context, leader cluster.NodeID) (*state.Receipt, error) {
+		reply, err := s.Net.Call(ctx, leader, writeMethod, request)
+		if err != nil {
+			return nil, err
+		}
+		receipt := new(state.Receipt)
+		_, err = receipt.UnmarshalMsg(reply)
+		return receipt, err
+	})
+}
+
+// Seal returns once every point acknowledged before the call is in slice files.
+func (s *Service) Seal(ctx context.Context) error {
+	cut, err := s.Control.ReadCut(ctx)
+	if err != nil {
+		return err
+	}
+	positions := make([]cluster.Position, len(cut))
+	err = sched.Each(s.Runtime, len(cut), len(cut), func(g int) error {
+		group := cluster.GroupID(g)
+		sealed, err := callLeader(ctx, s, group, sealMethod, &position{group, cut[g]})
+		if err == nil {
+			positions[g] = cluster.Position(*sealed)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return s.Control.Cover(ctx, positions)
+}
+
+// Hold keeps a cut readable for another chart.SnapshotLife.
+func (s *Service) Hold(ctx context.Context, cut cluster.Cut) error {
+	return sched.Each(s.Runtime, len(cut), len(cut), func(g int) error {
+		_, err := callLeader(ctx, s, cluster.GroupID(g), holdMethod, &position{cluster.GroupID(g), cut[g]})
+		return err
+	})
+}
+
+// Summary describes a group, as its leader sees it. Any node may ask.
+func (s *Service) Summary(ctx context.Context, group cluster.GroupID) (*Summary, error) {
+	return callLeader(ctx, s, group, summaryMethod, &position{Group: group})
+}

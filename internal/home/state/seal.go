@@ -1,0 +1,111 @@
+package state
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// EachUnsealed calls f, series by series, with the points that a seal job must put in files. It holds no
+// lock while f runs: only a Seal entry drops points, and that makes this job's own Seal stale.
+func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
+	var (
+		buf []point
+		col Column
+	)
+	for id := 0; ; id++ {
+		s.mu.RLock()
+		for id < len(s.index.series) && s.index.series[id].head.empty() {
+			id++
+		}
+		if id >= len(s.index.series) {
+			s.mu.RUnlock()
+			return nil
+		}
+		buf = s.index.series[id].head.collect(buf, math.MinInt64, math.MaxInt64, job)
+		s.mu.RUnlock()
+		if len(buf) == 0 {
+			continue
+		}
+		col.Series = uint32(id)
+		col.T, col.V = appendColumns(col.T[:0], col.V[:0], buf)
+		if err := f(col); err != nil {
+			return err
+		}
+	}
+}
+
+func (e *Seal) apply(s *State, _ []byte) *Result {
+	if !s.closeJob(e.Job) || s.LastSeal > e.Job {
+		return &Result{Stale: true}
+	}
+	// The files hold exactly the points of index e.Job, so they count from there.
+	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
+	s.LastSeal, s.SealedThrough = s.Applied, e.Job
+	s.HeadPoints, s.LatePoints = 0, 0
+
+	arrivals := &Arrivals{Job: e.Job, Sealed: s.Applied}
+	var buf []point
+	for _, r := range s.index.series {
+		points := r.head.main
+		if len(r.head.late) > 0 {
+			buf = r.head.collect(buf, math.MinInt64, math.MaxInt64, e.Job)
+			points = buf
+		}
+		arrivals.add(r.id, points)
+		if r.head.drop(e.Job); !r.head.empty() {
+			s.countInHead(r, r.head.main)
+		}
+	}
+	s.manifest.arrivals = append(s.manifest.arrivals, arrivals)
+	return &Result{}
+}
+
+// add records the indexes of those of a series' sorted points that the seal took, as pairs of varints: the
+// change of index, doubled and plus one if a count follows; and how many points in a row share the index.
+func (a *Arrivals) add(series uint32, points []point) {
+	before := len(a.Data)
+	previous := a.Job
+	for i, j := 0, 0; i < len(points); i = j {
+		index := points[i].index
+		for j < len(points) && points[j].index == index {
+			j++
+		}
+		switch change := int64(index - previous); {
+		case index > a.Job:
+			continue
+		case j-i == 1:
+			a.Data = binary.AppendVarint(a.Data, change<<1)
+		default:
+			a.Data = binary.AppendUvarint(binary.AppendVarint(a.Data, change<<1|1), uint64(j-i))
+		}
+		previous = index
+	}
+	if len(a.Data) > before {
+		a.Series = append(a.Series, series)
+		a.Ends = append(a.Ends, uint32(len(a.Data)))
+	}
+}
+
+// visible returns, for each of the series' points that the seal took, whether it had arrived by index.
+func (a *Arrivals) visible(series uint32, index uint64) []bool {
+	i, _ := slices.BinarySearch(a.Series, series)
+	data := a.Data[:a.Ends[i]]
+	if i > 0 {
+		data = data[a.Ends[i-1]:]
+	}
+	var mask []bool
+	for at := a.Job; len(data) > 0; {
+		change, n := binary.Varint(data)
+		data, at = data[n:], at+uint64(change>>1)
+		count := uint64(1)
+		if change&1 == 1 {
+			count, n = binary.Uvarint(data)
+			data = data[n:]
+		}
+		for range count {
+			mask = append(mask, at <= index)
+		}
+	}
+	return mask
+}

@@ -1,0 +1,87 @@
+package home
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	return r.summary(), nil
+}
+
+func (r *replica) summary() *Summary {
+	l := r.currentLayout()
+	sum := &Summary{
+		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints,
+		BytesByNode: make([]int64, len(l.Nodes)+1),
+	}
+	for _, f := range r.state.Files() {
+		if !sameNodes(f.Ref.Holders, l.holders.Of(r.group, f.Window)) {
+			sum.MisplacedFiles++
+		}
+		for _, node := range f.Ref.Holders {
+			if int(node) < len(sum.BytesByNode) {
+				sum.BytesByNode[node] += f.Ref.Size
+			}
+		}
+		if !f.Live {
+			continue
+		}
+		sum.Files++
+		sum.FileBytes += f.Ref.Size
+		sum.SealedPoints += f.Points
+		if l.activeCopies(f.Ref) < min(cluster.Copies, l.members) {
+			sum.ShortFiles++
+		}
+	}
+	return sum
+}
+
+type metrics struct {
+	staleWrites, fullHeads, movedBytes prometheus.Counter
+	jobSeconds                         *prometheus.HistogramVec
+}
+
+func (m *metrics) init(s *Service) {
+	with := promauto.With(s.Metrics)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	m.staleWrites = counter("shardline_write_rechecks_total", "Writes checked again because their time range was sealed meanwhile.")
+	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full.")
+	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
+	m.jobSeconds = with.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions and bulk writes.",
+		Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
+	}, []string{"kind"})
+
+	// The gauges count the groups that this node leads, so that their sum over nodes counts each group once.
+	gauge := func(name, help string, of func(*replica) int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			var sum int64
+			for _, r := range s.allReplicas() {
+				if s.Host.Status(r.group).Leading {
+					sum += of(r)
+				}
+			}
+			return float64(sum)
+		})
+	}
+	gauge("shardline_series", "Series in the groups that this node leads.",
+		func(r *replica) int64 { return int64(r.state.SeriesCount()) })
+	gauge("shardline_head_points", "Unsealed points in the groups that this node leads.",
+		func(r *replica) int64 { return r.state.Stats().HeadPoints })
+	gauge("shardline_files_short_of_copies", "Files with a holder that is dead, in the groups that this node leads.",
+		func(r *replica) int64 { return r.summary().ShortFiles })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_files_missing", Help: "Files that this node should hold and has yet to fetch.",
+	}, func() float64 { return float64(s.auditor.missing.Load()) })
+}

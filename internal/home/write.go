@@ -1,0 +1,117 @@
+package home
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/holder"
+	"github.com/shardline/shardline/internal/home/state"
+	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/series"
+)
+
+const (
+	// bulkColumnPoints is the mean column length below which a part would make poor files.
+	bulkColumnPoints = 64
+	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
+	bulkTries = 2
+	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
+	roomTimeout = 3 * time.Second
+)
+
+func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
+	var header writeHeader
+	part, err := header.UnmarshalMsg(request)
+	if err != nil {
+		return nil, err
+	}
+	r, err := s.leader(header.Group)
+	if err != nil {
+		return nil, err
+	}
+	for try := 0; ; try++ {
+		result, err := r.write(ctx, &header, part, try < bulkTries)
+		if err != nil {
+			return nil, err
+		}
+		if !result.Stale {
+			return result.Receipt.MarshalMsg(nil)
+		}
+		s.metrics.staleWrites.Inc()
+	}
+}
+
+// write checks a part against the sealed points, and logs it.
+func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, mayBulk bool) (*state.Result, error) {
+	lookups, err := r.state.Lookups(part)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
+	}
+	var hits []holder.Hit
+	if len(lookups.Probes) > 0 {
+		if hits, err = r.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
+			return nil, err
+		}
+	}
+	entry := lookups.Write(header.ID, hits)
+	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
+		return r.writeFiles(ctx, entry, part, header.Points)
+	}
+	if err := r.waitForRoom(ctx); err != nil {
+		return nil, err
+	}
+	_, result, err := r.propose(ctx, entry, part)
+	if r.state.Stats().HeadPoints >= r.sealPoints() && !r.sealer.busy() {
+		r.wake.Notify()
+	}
+	return result, err
+}
+
+func (r *replica) waitForRoom(ctx context.Context) error {
+	for began := r.Runtime.Now(); r.state.Stats().HeadPoints >= r.headLimit(); {
+		if r.Runtime.Now()-began > roomTimeout {
+			r.metrics.fullHeads.Inc()
+			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
+		}
+		if !r.sealer.busy() {
+			r.wake.Notify()
+		}
+		if err := sched.Sleep(ctx, r.Runtime, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeFiles stores a part as files, which one log entry then brings into effect.
+func (r *replica) writeFiles(ctx context.Context, entry *state.Write, part []byte, points int) (*state.Result, error) {
+	if err := r.building.Acquire(ctx, r.Runtime); err != nil {
+		return nil, err
+	}
+	defer r.building.Release()
+	var (
+		begin  state.Begin
+		reader batch.Reader
+	)
+	for reader.Reset(part); reader.Next(); {
+		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
+	}
+	return r.runJob(ctx, "bulk", &begin, func(job uint64, ids []uint32) (state.Entry, error) {
+		columns, commit := r.state.Sift(entry, part, ids, points)
+		if commit == nil {
+			return nil, nil
+		}
+		add, finish := r.newFiles(ctx, job)
+		for _, col := range columns {
+			if err := add(col); err != nil {
+				return nil, err
+			}
+		}
+		var err error
+		commit.Job = job
+		commit.Files, err = finish()
+		return commit, err
+	})
+}
