@@ -1,0 +1,127 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+// state is the control group's replicated state. Its cut never decreases, and neither its cut nor its
+// topology is changed in place, so readers keep them without a copy.
+type state struct {
+	mu       sync.Mutex
+	cut      cluster.Cut
+	topology *cluster.Topology // nil until the first snapshot
+	encoded  []byte            // of topology
+	changed  chan struct{}     // closed when topology is replaced
+}
+
+var errStaleEdit = errors.New("the topology has changed meanwhile")
+
+func newState() *state { return &state{changed: make(chan struct{})} }
+
+// FirstSnapshot is the control group's state in a new cluster.
+func FirstSnapshot(t *cluster.Topology) []byte {
+	first := news{Cut: make(cluster.Cut, len(t.Groups)), Topology: must(t.MarshalMsg(nil))}
+	return must(first.MarshalMsg(nil))
+}
+
+func decodeTopology(data []byte) (*cluster.Topology, error) {
+	t := new(cluster.Topology)
+	if _, err := t.UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("decode the topology: %w", err)
+	}
+	return t, nil
+}
+
+// Apply implements consensus.StateMachine. Its result is an error or nil.
+func (s *state) Apply(_, _ uint64, data []byte) any {
+	if len(data) == 0 {
+		return nil
+	}
+	var c command
+	if _, err := c.UnmarshalMsg(data); err != nil {
+		return fmt.Errorf("decode a command: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cut = raise(s.cut, c.Cover)
+	if len(c.Topology) == 0 {
+		return nil
+	}
+	t, err := decodeTopology(c.Topology)
+	if err != nil {
+		return err
+	}
+	if s.topology == nil || t.Version != s.topology.Version+1 {
+		return errStaleEdit
+	}
+	s.setTopology(t, c.Topology)
+	return nil
+}
+
+// raise returns the least cut that covers both arguments.
+func raise(cut cluster.Cut, positions []cluster.Position) cluster.Cut {
+	if cut.Covers(positions) {
+		return cut
+	}
+	cut = slices.Clone(cut)
+	for _, p := range positions {
+		if int(p.Group) < len(cut) {
+			cut[p.Group] = max(cut[p.Group], p.Index)
+		}
+	}
+	return cut
+}
+
+func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
+	s.topology, s.encoded = t, encoded
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// Snapshot implements consensus.StateMachine.
+func (s *state) Snapshot() []byte { return must(s.news(0).MarshalMsg(nil)) }
+
+// Restore implements consensus.StateMachine.
+func (s *state) Restore(_ uint64, data []byte) error {
+	var (
+		n   news
+		t   *cluster.Topology
+		err error
+	)
+	if len(data) > 0 {
+		if _, err = n.UnmarshalMsg(data); err == nil && len(n.Topology) > 0 {
+			t, err = decodeTopology(n.Topology)
+		}
+		if err != nil {
+			return fmt.Errorf("restore the control group: %w", err)
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.cut = n.Cut
+	s.setTopology(t, n.Topology)
+	return nil
+}
+
+// news returns the state for a node that has the given version of the topology.
+func (s *state) news(version uint64) *news {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := &news{Cut: s.cut}
+	if s.topology != nil && s.topology.Version > version {
+		n.Topology = s.encoded
+	}
+	return n
+}
+
+// layout returns the topology, and a channel that is closed when it changes.
+func (s *state) layout() (*cluster.Topology, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.topology, s.changed
+}

@@ -1,0 +1,186 @@
+// Package node assembles one node from a clock, a network and a disk. It opens no socket, so that a
+// simulation can run it; package server puts it in a process.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/consensus"
+	"github.com/shardline/shardline/internal/control"
+	"github.com/shardline/shardline/internal/durable"
+	"github.com/shardline/shardline/internal/holder"
+	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/query"
+	"github.com/shardline/shardline/internal/rpc"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+// The directories inside a node's own.
+const (
+	LogDir   = "log"
+	SliceDir = "slices"
+)
+
+// ErrRemoved is what Run returns when the node is no longer a member.
+var ErrRemoved = errors.New("this node was removed from its cluster; empty its directory to join as a new one")
+
+// Config is what a Node runs on.
+type Config struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	FS      vfs.FS
+	Dir     string
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+
+	// Topology is any committed layout of the cluster. The disk's copy is used if it is newer.
+	Topology *cluster.Topology
+	// Create says that Topology is the first of a new cluster, and that this node has yet to store its
+	// groups' first states. It has no effect once the disk has a topology.
+	Create bool
+	// Self is how the node can be reached now. If it has no Addr, the topology's entry stays as it is.
+	Self cluster.Node
+
+	HeadBytes  int64 // for unsealed points
+	QueryBytes int64 // for all queries together
+	Cores      int
+	DeadAfter  time.Duration // zero is control.DefaultDeadAfter
+}
+
+// Node is the parts of one node, which work while Run runs.
+type Node struct {
+	Host    *consensus.Host
+	Control *control.Client
+	Store   *holder.Store
+	Home    *home.Service
+	Query   *query.Engine
+
+	cfg     Config
+	service *control.Service
+
+	mu       sync.Mutex
+	replicas []cluster.GroupID // those that are started
+	followed uint64            // the version of the topology that replicas follows
+	ready    bool
+}
+
+// Open reads the node's directory. Run must follow, as it closes what Open opened.
+func Open(cfg Config) (*Node, error) {
+	create, err := cfg.prepareDir()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{cfg: cfg}
+	n.Store, err = holder.Open(holder.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Log: cfg.Log, Metrics: cfg.Metrics,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the slices: %w", err)
+	}
+	n.Host, err = consensus.Open(consensus.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	if create {
+		if err := n.create(); err != nil {
+			closed, cancel := context.WithCancel(context.Background())
+			cancel()
+			_ = n.Host.Run(closed) // closes the log
+			return nil, err
+		}
+	}
+	n.Control = control.NewClient(control.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Host: n.Host, Log: cfg.Log, Metrics: cfg.Metrics,
+		Topology: cfg.Topology, Self: cfg.Self, DeadAfter: cfg.DeadAfter,
+	})
+	n.service = control.NewService(n.Control)
+	n.Home = home.New(home.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Host: n.Host, Control: n.Control, Router: n.Control.Router(), Store: n.Store,
+		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes,
+	})
+	n.Query = query.New(query.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,
+		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores,
+	})
+	return n, nil
+}
+
+func (cfg *Config) path(name string) string { return cfg.FS.PathJoin(cfg.Dir, name) }
+
+// prepareDir makes the directories and settles the topology. It reports whether groups must be created.
+func (cfg *Config) prepareDir() (create bool, err error) {
+	self, saved, err := control.LoadTopology(cfg.FS, cfg.path(control.TopologyFile))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		create = cfg.Create
+	case errors.Is(err, control.ErrDamaged):
+		cfg.Log.Warn("replacing a damaged file", "error", err)
+	case err != nil:
+		return false, err
+	case self != cfg.Net.Self() || saved.ClusterID != cfg.Topology.ClusterID:
+		return false, fmt.Errorf("%s belongs to node %d of cluster %x, not to node %d of cluster %x",
+			cfg.Dir, self, saved.ClusterID, cfg.Net.Self(), cfg.Topology.ClusterID)
+	case saved.Version > cfg.Topology.Version:
+		cfg.Topology = saved
+	}
+	if create { // an interrupted creation has started no replica, so its log holds no promise
+		if err := cfg.FS.RemoveAll(cfg.path(LogDir)); err != nil {
+			return false, err
+		}
+	}
+	return create, errors.Join(durable.MkdirAll(cfg.FS, cfg.path(LogDir)), durable.MkdirAll(cfg.FS, cfg.path(SliceDir)))
+}
+
+// create stores the first state of this node's groups. Saving the topology marks that as done.
+func (n *Node) create() error {
+	t := n.cfg.Topology
+	for _, id := range t.GroupIDs() {
+		var snapshot []byte
+		if voters := t.Group(id).Replicas; slices.Contains(voters, n.cfg.Net.Self()) {
+			if id == cluster.ControlGroup {
+				snapshot = control.FirstSnapshot(t)
+			}
+			if err := n.Host.Create(id, voters, snapshot); err != nil {
+				return fmt.Errorf("create group %d: %w", id, err)
+			}
+		}
+	}
+	return n.save(t)
+}
+
+func (n *Node) save(t *cluster.Topology) error {
+	return control.SaveTopology(n.cfg.FS, n.cfg.path(control.TopologyFile), n.cfg.Net.Self(), t)
+}
+
+// Run runs the node until ctx ends, its disk fails or it is removed. The directory may then be opened again.
+func (n *Node) Run(ctx context.Context) error {
+	running, stop := context.WithCancel(ctx)
+	defer stop()
+	endless := func(run func(context.Context)) func(context.Context) error {
+		return func(ctx context.Context) error { run(ctx); return nil }
+	}
+	parts := []func(context.Context) error{
+		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
+	}
+	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
+		err := parts[i](running)
+		if err == nil || running.Err() != nil {
+			return nil
+		}
+		stop()
+		return err
+	})
+}

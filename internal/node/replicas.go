@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/route"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+// followTopology starts and removes replicas as the topology changes, until ctx ends.
+func (n *Node) followTopology(ctx context.Context) error {
+	for {
+		t, changed := n.Control.Watch()
+		if err := n.follow(t); err != nil {
+			return err
+		}
+		if t.Node(n.cfg.Net.Self()).State == cluster.Removed {
+			return ErrRemoved
+		}
+		if err := n.cfg.Runtime.Wait(ctx, changed, sched.Forever); err != nil {
+			return err
+		}
+	}
+}
+
+// follow saves the topology first, so that the disk never holds a replica that its topology would delete.
+func (n *Node) follow(t *cluster.Topology) error {
+	if err := n.save(t); err != nil {
+		return fmt.Errorf("save the topology: %w", err)
+	}
+	var replicas []cluster.GroupID
+	for _, id := range t.GroupIDs() {
+		g, started := t.Group(id), slices.Contains(n.replicas, id)
+		if slices.Contains(g.Members(), n.cfg.Net.Self()) {
+			if !started {
+				if err := n.startReplica(id, g); err != nil {
+					return fmt.Errorf("start a replica of %s: %w", route.Name(id), err)
+				}
+			}
+			n.Host.SetMembers(id, g.Replicas, g.Leaving)
+			replicas = append(replicas, id)
+		} else if started {
+			if err := n.Host.Remove(id); err != nil {
+				return fmt.Errorf("remove the replica of %s: %w", route.Name(id), err)
+			}
+			if id != cluster.ControlGroup {
+				n.Home.RemoveReplica(id)
+			}
+		}
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.replicas, n.followed = replicas, t.Version
+	return nil
+}
+
+func (n *Node) startReplica(id cluster.GroupID, g cluster.Group) error {
+	if id == cluster.ControlGroup {
+		return n.Host.Start(id, n.service.StateMachine(), g.Members())
+	}
+	return n.Host.Start(id, n.Home.AddReplica(id), g.Members())
+}
+
+// Health returns nil while the node can serve requests, or else the reason.
+func (n *Node) Health() error {
+	if !n.Control.InContact() {
+		return errors.New("the control group does not answer")
+	}
+	return nil
+}
+
+// CaughtUp returns nil if each replica has all that was committed before it started, or else the reason.
+func (n *Node) CaughtUp() error {
+	if err := n.Health(); err != nil {
+		return err
+	}
+	n.mu.Lock()
+	replicas, followed := n.replicas, n.followed
+	n.mu.Unlock()
+	if followed < n.Control.Topology().Version {
+		return errors.New("the replicas are being started")
+	}
+	for _, id := range replicas {
+		if !n.Host.Status(id).CaughtUp {
+			return fmt.Errorf("the replica of %s is catching up", route.Name(id))
+		}
+	}
+	return nil
+}
+
+// Ready returns nil once the node has caught up and restored its slices, or else the reason. It then stays
+// ready while it is healthy: a replica that it gains later is not yet counted on.
+func (n *Node) Ready() error {
+	n.mu.Lock()
+	ready := n.ready
+	n.mu.Unlock()
+	if ready {
+		return n.Health()
+	}
+	if err := n.CaughtUp(); err != nil {
+		return err
+	}
+	if !n.Home.Restored() {
+		return errors.New("the slices are being restored")
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.ready = true
+	return nil
+}
