@@ -17,6 +17,8 @@ type commands struct {
 	// Moving data.
 
 	// Trying and measuring.
+	Demo  demoCommand  `cmd:"" help:"Start a cluster with made-up wind turbines, and serve their charts."`
+	Bench benchCommand `cmd:"" help:"Measure dashboards and writes on a made-up fleet, and check the answers."`
 }
 
 func main() {

@@ -57,9 +57,12 @@ func (f *Fleet) Series(i int) series.Series {
 	return series.Series{Name: f.sensor(i).name, Device: series.NewDevice(map[string]string{
 		"_measurement": f.name,
 		"site":         "S" + strconv.Itoa(device/devicesPerSite),
-		"turbine":      "T" + strconv.Itoa(device),
+		"turbine":      Turbine(device),
 	})}
 }
+
+// Turbine returns a device's turbine label, which no other device of its fleet has.
+func Turbine(device int) string { return "T" + strconv.Itoa(device) }
 
 // Index returns the number of s, if it is in the fleet.
 func (f *Fleet) Index(s series.Series) (int, bool) {

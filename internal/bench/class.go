@@ -1,0 +1,93 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const day = 24 * time.Hour
+
+// Length is a duration that may also be written in days, as in 90d.
+type Length time.Duration
+
+// UnmarshalText reads a Length.
+func (l *Length) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	if days, ok := strings.CutSuffix(string(text), "d"); ok {
+		d, err = time.ParseDuration(days + "h")
+		d = min(d, 100*365*time.Hour) * 24
+	}
+	if err != nil || d < 0 {
+		return fmt.Errorf("%q is not a length of time, such as 15m, 6h or 90d", text)
+	}
+	*l = Length(d)
+	return nil
+}
+
+func (l Length) String() string {
+	for _, unit := range []struct {
+		length time.Duration
+		suffix string
+	}{{day, "d"}, {time.Hour, "h"}, {time.Minute, "m"}} {
+		if l > 0 && time.Duration(l)%unit.length == 0 {
+			return strconv.FormatInt(int64(time.Duration(l)/unit.length), 10) + unit.suffix
+		}
+	}
+	return time.Duration(l).String()
+}
+
+// Class is a kind of dashboard.
+type Class struct {
+	Range  Length
+	Series int // 0 for mixed widths
+	Weight int
+}
+
+var classForm = regexp.MustCompile(`^([^x:]+)(?:x([1-9]\d{0,5}))?(?::([1-9]\d{0,5}))?$`)
+
+// UnmarshalText reads RANGE[xSERIES][:WEIGHT].
+func (c *Class) UnmarshalText(text []byte) error {
+	parts := classForm.FindStringSubmatch(string(text))
+	if parts == nil || c.Range.UnmarshalText([]byte(parts[1])) != nil || c.Range == 0 {
+		return fmt.Errorf("class %q is not RANGE[xSERIES][:WEIGHT], such as 1h, 1d:40 or 90dx200:3", text)
+	}
+	c.Series, _ = strconv.Atoi(parts[2]) // 0 if absent
+	weight, _ := strconv.Atoi(parts[3])
+	c.Weight = max(weight, 1)
+	return nil
+}
+
+func (c Class) String() string {
+	if c.Series == 0 {
+		return c.Range.String()
+	}
+	return fmt.Sprintf("%sx%d", c.Range, c.Series)
+}
+
+// DrawRange returns a random range within [first, last), up to 1% shorter than the class's.
+func (c Class) DrawRange(first, last int64) (start, end int64) {
+	length := max(1, min(int64(c.Range)-rand.Int64N(int64(c.Range)/100+1), last-first))
+	end = last - rand.Int64N(max(0, last-first-length)+1)
+	return end - length, end
+}
+
+// usualClasses returns the part of the usual mix that fits a history: mostly the last day, and
+// now and then the widest dashboard over all of it.
+func usualClasses(history Length, width int) []Class {
+	if history == 0 {
+		return []Class{{Length(time.Hour), 0, 97}, {Length(time.Hour), width, 3}}
+	}
+	longest := min(history, Length(90*day))
+	classes := slices.DeleteFunc([]Class{
+		{Length(time.Hour), 0, 35}, {Length(day), 0, 45}, {Length(7 * day), 0, 10}, {Length(30 * day), 0, 4}, {Length(90 * day), 0, 3},
+	}, func(c Class) bool { return c.Range > history })
+	if len(classes) == 0 {
+		classes = []Class{{longest, 0, 97}}
+	}
+	return append(classes, Class{longest, width, 3})
+}

@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/series"
+)
+
+func TestClassForms(t *testing.T) {
+	for text, want := range map[string]Class{
+		"1h":        {Length(time.Hour), 0, 1},
+		"1.5d:40":   {Length(36 * time.Hour), 0, 40},
+		"90dx200:3": {Length(90 * day), 200, 3},
+		"":          {}, "0s": {}, "-1d": {}, "1hx0": {}, "1h:": {}, "soon": {},
+	} {
+		var got Class
+		if err := got.UnmarshalText([]byte(text)); (err != nil) != (want == Class{}) || err == nil && got != want {
+			t.Errorf("%q: got %+v, %v; want %+v", text, got, err, want)
+		}
+	}
+}
+
+func TestPanelsSelectTheBoardOnce(t *testing.T) {
+	f := mustFleet(t, "scada", 5)
+	for rank := range uint64(20) {
+		b := newBoard(f, rank, maxWidth)
+		var selected []int
+		for _, panel := range b.panels(20) {
+			selector, err := series.ParseSelector(panel.selector(f))
+			if err != nil {
+				t.Fatal(err)
+			}
+			for i := range f.Len() {
+				if selector.Matches(f.Series(i)) {
+					selected = append(selected, i)
+				}
+			}
+		}
+		slices.Sort(selected)
+		if want := slices.Sorted(slices.Values(b.series(f))); len(want) != maxWidth || !slices.Equal(selected, want) {
+			t.Fatalf("board %d: the panels select %v, want %v", rank, selected, want)
+		}
+	}
+}
+
+func TestLinePlansCoverEveryPointOnce(t *testing.T) {
+	for _, order := range []Order{Oldest, Newest, Shuffled, Threaded} {
+		for name, devices := range map[string]int{"wide": 400, "thin": 12_000, "walk": 200} {
+			o := DefaultOptions()
+			o.Fleet, o.Lines = mustFleet(t, name, devices), order
+			const end = someTime + int64(4*time.Minute)
+			before, measured := planLines(&o, someTime, end)
+			covered := make([]int64, devices)
+			for _, r := range slices.Concat(before, measured) {
+				for device := r.devices.from; device < r.devices.to; device++ {
+					covered[device] += r.end - r.start
+				}
+			}
+			if slices.Min(covered) != end-someTime || slices.Max(covered) != end-someTime {
+				t.Errorf("%s, %s: devices are covered for %d to %d ns", name, order, slices.Min(covered), slices.Max(covered))
+			}
+			sender := newLineSender(nil, o.Fleet)
+			if sender.render(measured[0]); sender.points != o.BatchPoints {
+				t.Errorf("%s, %s: a request has %d points, want %d", name, order, sender.points, o.BatchPoints)
+			}
+		}
+	}
+}
+
+func TestAFaultWindowTakesTheRequestsThatItDelays(t *testing.T) {
+	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
+	windows := []window{{start: at(10), end: at(20)}, {start: at(20), end: at(30), fault: true}, {start: at(30), end: at(40)}}
+	var log eventLog
+	for _, a := range []attempt{
+		{due: at(8), done: at(11)}, // in the warm-up
+		{due: at(11), done: at(12)},
+		{due: at(19), done: at(23)},
+		{due: at(29), done: at(35), err: errors.New("late")},
+		{due: at(31), done: at(33)},
+	} {
+		log.addDashboard(opened{attempt: a})
+	}
+	for i, want := range []Waits{{1, 0, "", 1000, 1000, 1000}, {2, 1, "late", 4000, 6000, 6000}, {1, 0, "", 2000, 2000, 2000}} {
+		if got := log.summarize(windows, i, nil).Dashboards.Waits; got != want {
+			t.Errorf("window %d: got %+v, want %+v", i, got, want)
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Report is the outcome of a run.
+type Report struct {
+	Fleet   string   `json:"fleet"`
+	Series  int      `json:"series"`
+	Nodes   int      `json:"nodes"`
+	Windows []Window `json:"windows"`
+	Checks  Checks   `json:"checks"`
+	// HighestRate is the last step's rate at which no dashboard failed and every class had a p99 under a second.
+	HighestRate float64 `json:"highest_rate,omitempty"`
+}
+
+// Window is the figures of one stretch of a run.
+type Window struct {
+	Name    string    `json:"name"`
+	Start   time.Time `json:"start"`
+	Seconds float64   `json:"seconds"`
+	Usage   Usage     `json:"usage"`
+
+	Dashboards Views   `json:"dashboards"`
+	Classes    []Views `json:"classes,omitempty"`
+	Burst      Views   `json:"burst,omitzero"` // these are in their classes too
+	// CPUPerDashboard is the CPU-seconds of all nodes, live writes included, for each answered dashboard.
+	CPUPerDashboard float64 `json:"cpu_s_per_dashboard,omitempty"`
+	// ReadBytesPerDashboard is what all nodes read from disk for each cold dashboard.
+	ReadBytesPerDashboard float64 `json:"read_bytes_per_dashboard,omitempty"`
+
+	Writes       Waits   `json:"writes"`
+	Points       int64   `json:"points_written"`
+	Replays      int64   `json:"replays"`
+	PointsPerCPU float64 `json:"points_per_cpu_s,omitempty"` // if there were no dashboards
+}
+
+// Waits describes some requests. The percentiles include those that failed.
+type Waits struct {
+	Count      int     `json:"count"`
+	Errors     int     `json:"errors"`
+	FirstError string  `json:"first_error,omitempty"`
+	P50        float64 `json:"p50_ms"`
+	P99        float64 `json:"p99_ms"`
+	Max        float64 `json:"max_ms"`
+}
+
+// Views describes some dashboards.
+type Views struct {
+	Name string `json:"name"`
+	Waits
+	MeanSeries float64 `json:"mean_series"`
+	MeanCost   Cost    `json:"mean_cost"`
+}
+
+func summarizeWaits(attempts []attempt) Waits {
+	w := Waits{Count: len(attempts)}
+	if len(attempts) == 0 {
+		return w
+	}
+	var waits []time.Duration
+	for _, a := range attempts {
+		waits = append(waits, a.wait())
+		if a.err != nil {
+			if w.Errors++; w.Errors == 1 {
+				w.FirstError = a.err.Error()
+			}
+		}
+	}
+	slices.Sort(waits)
+	percentile := func(p float64) float64 { return waits[int(math.Ceil(p*float64(len(waits))))-1].Seconds() * 1000 }
+	w.P50, w.P99, w.Max = percentile(0.5), percentile(0.99), percentile(1)
+	return w
+}
+
+func summarizeViews(name string, all []opened, keep func(opened) bool) Views {
+	kept := slices.DeleteFunc(slices.Clone(all), func(o opened) bool { return !keep(o) })
+	var attempts []attempt
+	for _, o := range kept {
+		attempts = append(attempts, o.attempt)
+	}
+	v := Views{Name: name, Waits: summarizeWaits(attempts)}
+	for _, o := range kept {
+		v.MeanSeries += float64(o.series) / float64(v.Count)
+		if o.err == nil {
+			v.MeanCost.addScaled(o.cost, 1/float64(v.Count-v.Errors))
+		}
+	}
+	return v
+}
+
+// summarize returns the figures of windows[i].
+func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	in := windows[i]
+	w := Window{Name: in.name, Start: in.start, Seconds: in.end.Sub(in.start).Seconds(), Usage: in.usage, Points: in.bulkPoints}
+
+	views := slices.DeleteFunc(slices.Clone(l.dashboards), func(o opened) bool { return windowOf(windows, o.attempt) != i })
+	w.Dashboards = summarizeViews("all", views, func(opened) bool { return true })
+	for k, class := range classes {
+		if v := summarizeViews(class.String(), views, func(o opened) bool { return o.class == k }); v.Count > 0 {
+			w.Classes = append(w.Classes, v)
+		}
+	}
+	if v := summarizeViews("burst", views, func(o opened) bool { return o.burst }); v.Count > 0 {
+		w.Burst = v
+	}
+	if answered := float64(w.Dashboards.Count - w.Dashboards.Errors); answered > 0 {
+		w.CPUPerDashboard, w.ReadBytesPerDashboard = w.Usage.CPUSeconds/answered, float64(in.readBytes)/answered
+	}
+
+	var writes []attempt
+	for _, write := range l.writes {
+		if windowOf(windows, write.attempt) != i {
+			continue
+		}
+		if writes = append(writes, write.attempt); write.err == nil {
+			w.Points, w.Replays = w.Points+int64(write.points), w.Replays+int64(write.replays)
+		}
+	}
+	w.Writes = summarizeWaits(writes)
+	if len(views) == 0 && w.Usage.CPUSeconds > 0 {
+		w.PointsPerCPU = float64(w.Points) / w.Usage.CPUSeconds
+	}
+	return w
+}

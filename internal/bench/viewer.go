@@ -1,0 +1,119 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/client"
+)
+
+// patience is how long a viewer waits before it counts a dashboard as failed.
+const patience = 20 * time.Second
+
+// draw returns a dashboard that is due at the given time.
+func (r *run) draw(w *workload, class int, due time.Time) dashboard {
+	last := r.loadedUntil
+	if r.live() {
+		last = due.UnixNano()
+	}
+	d := w.draw(class, r.origin, last, r.live())
+	d.due = due
+	return d
+}
+
+// arrive opens dashboards at random moments until ctx ends, whether or not earlier ones have been
+// answered. It returns when all have been, or when outer ends.
+func (r *run) arrive(ctx, outer context.Context, perSecond float64) {
+	var open sync.WaitGroup
+	w := newWorkload(r.Fleet, r.Classes)
+	for due := time.Now(); perSecond > 0; {
+		due = due.Add(time.Duration(w.ExpFloat64() / perSecond * 1e9))
+		d := r.draw(w, w.drawClass(), due)
+		if !sleepUntil(ctx, due) {
+			break
+		}
+		open.Go(func() { r.open(outer, d) })
+	}
+	open.Wait()
+}
+
+// burst opens the burst's dashboards from now on, and returns when all are answered.
+func (r *run) burst(ctx context.Context) {
+	var open sync.WaitGroup
+	w, began := newWorkload(r.Fleet, r.Classes), time.Now()
+	for range r.Burst {
+		d := r.draw(w, w.drawClass(), began.Add(rand.N(r.BurstWithin+1)))
+		d.burst = true
+		open.Go(func() {
+			if sleepUntil(ctx, d.due) {
+				r.open(ctx, d)
+			}
+		})
+	}
+	open.Wait()
+}
+
+// open asks for a dashboard, all panels at once, and logs its wait from when it was due.
+func (r *run) open(ctx context.Context, d dashboard) opened {
+	var last arrival
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, arrivalKey{}, &last), patience)
+	defer cancel()
+	checked := r.checker.wants(d.class)
+	panels := d.board.panels(r.Panels)
+	costs := make([]client.Cost, len(panels))
+	var group errgroup.Group
+	for i, panel := range panels {
+		group.Go(func() (err error) {
+			costs[i], err = r.openPanel(ctx, d, panel, checked, len(panels))
+			return err
+		})
+	}
+	result := opened{class: d.class, burst: d.burst, series: len(d.board.devices) * len(d.board.fields)}
+	result.err = group.Wait()
+	result.due, result.done = d.due, time.Now()
+	if at := last.at.Load(); at != nil && result.err == nil {
+		result.done = *at
+	}
+	for _, c := range costs {
+		result.cost.add(c)
+	}
+	r.log.addDashboard(result)
+	return result
+}
+
+func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked bool, panels int) (client.Cost, error) {
+	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, JSON: r.JSON, Discard: !checked}
+	req.Selectors, req.Start, req.End = []string{panel.selector(r.Fleet)}, client.Nanos(d.start), client.Nanos(d.end)
+	var claims []claim
+	if checked {
+		for _, i := range panel.series(r.Fleet) {
+			claims = append(claims, claim{series: i, start: d.start, end: d.end, ackedUntil: r.ackedUntil(i / r.Fleet.Fields())})
+		}
+	}
+	answer, err := r.target.Chart(ctx, req)
+	if err != nil {
+		return client.Cost{}, err
+	}
+	defer answer.Release()
+	if checked {
+		r.checker.keep(claims, answer.Lines, (r.CheckSeries+panels-1)/panels)
+	}
+	return answer.Cost, nil
+}
+
+// ackedUntil returns the time before which a device's points are known to be stored.
+func (r *run) ackedUntil(device int) int64 {
+	if r.feed != nil {
+		if t, ok := r.feed.ackedUntil(device); ok {
+			return t
+		}
+	}
+	if own := r.Part.devices(r.Fleet); r.End.IsZero() && (device < own.from || device >= own.to) {
+		return r.origin // another generator's progress is not known
+	}
+	return r.loadedUntil
+}
