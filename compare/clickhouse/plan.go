@@ -1,0 +1,56 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/internal/bench"
+	"github.com/shardline/shardline/internal/chart"
+)
+
+const points = chart.DefaultPoints
+
+// oneThread suits queries that already run side by side: it cuts their CPU time by up to four times.
+const oneThread = "SETTINGS max_threads = 1, optimize_move_to_prewhere = 0, use_query_condition_cache = 0"
+
+// plan is a way to ask ClickHouse for a dashboard.
+type plan struct {
+	name     string
+	pieces   int // queries that share the series
+	settings string
+}
+
+// plansFor returns the plan with the shortest wait, and then any that may use less CPU.
+func plansFor(class bench.Class) []plan {
+	grouped := plan{"16 GROUP BYs", parallel, oneThread}
+	switch length := time.Duration(class.Range); {
+	case length <= time.Hour:
+		return []plan{grouped, {"one GROUP BY", 1, ""}}
+	case length <= 24*time.Hour:
+		return []plan{grouped}
+	case length <= 7*24*time.Hour:
+		return []plan{{"a query a series", rig.Series, oneThread}, grouped}
+	}
+	return []plan{{"a query a series", rig.Series, oneThread}}
+}
+
+func (p plan) queries(start, end int64) []string {
+	sample := fmt.Sprintf("largestTriangleThreeBuckets(%d)(ts, value) FROM points "+
+		"WHERE ts >= fromUnixTimestamp64Nano(%d) AND ts < fromUnixTimestamp64Nano(%d)", points, start, end)
+	queries := make([]string, p.pieces)
+	for i := range queries {
+		var series []string
+		for s := rig.Series * i / p.pieces; s < rig.Series*(i+1)/p.pieces; s++ {
+			series = append(series, strconv.Itoa(s))
+		}
+		if len(series) == 1 {
+			queries[i] = fmt.Sprintf("SELECT %s AND series = %s %s", sample, series[0], p.settings)
+		} else {
+			queries[i] = fmt.Sprintf("SELECT series, %s AND series IN (%s) GROUP BY series %s", sample, strings.Join(series, ","), p.settings)
+		}
+	}
+	return queries
+}

@@ -1,0 +1,157 @@
+// Package rig holds what the comparisons share: a cluster of six nodes with a fixed history, which
+// later runs reuse.
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/shardline/shardline/internal/bench"
+	"github.com/shardline/shardline/internal/fleet"
+	"github.com/shardline/shardline/internal/local"
+)
+
+// The size of the cluster and of a dashboard.
+const (
+	Nodes  = 6
+	Copies = 3
+	Series = 200
+)
+
+// End is where the history ends.
+var End = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
+
+// Flags are the flags of every comparison.
+type Flags struct {
+	Dir      string         `required:"" type:"path" help:"Where to keep the data. A later run reuses it."`
+	History  bench.Length   `default:"90d" help:"How much history to load."`
+	Ranges   []bench.Length `default:"1h,1d,7d,90d" help:"The dashboards' ranges. Those longer than the history are left out."`
+	Rounds   int            `default:"3" help:"How often to take each measurement, in turn with the others."`
+	Duration time.Duration  `default:"3s" help:"How long each measurement lasts."`
+	Port     int            `help:"The nodes' first port (default: any that are free)."`
+	Binary   string         `type:"existingfile" help:"The shardline program to measure (default: build this checkout)."`
+}
+
+// Main parses the command line into a command, and calls its Run method.
+func Main(description string, command any) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	cli := kong.Parse(command, kong.Description(description), kong.BindTo(ctx, (*context.Context)(nil)))
+	cli.FatalIfErrorf(cli.Run())
+}
+
+// Validate is called by the flag parser.
+func (f *Flags) Validate() error {
+	if f.Rounds < 1 || f.History == 0 {
+		return errors.New("--rounds and --history must be positive")
+	}
+	return nil
+}
+
+// Classes returns a full dashboard for each range.
+func (f *Flags) Classes() []bench.Class {
+	var classes []bench.Class
+	for _, length := range f.Ranges {
+		if length > 0 && length <= f.History {
+			classes = append(classes, bench.Class{Range: length, Series: Series, Weight: 1})
+		}
+	}
+	return classes
+}
+
+// Cluster is a running cluster that holds one shape of signal.
+type Cluster struct {
+	*bench.Target
+	// Options measures one dashboard at a time on the loaded history.
+	Options bench.Options
+	Dir     string
+	// Checked counts the series that were found equal to the reference.
+	Checked int
+}
+
+// Start starts the cluster for a shape, and loads what it lacks.
+func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
+	if f.Binary == "" {
+		f.Binary = filepath.Join(f.Dir, "shardline")
+		build := exec.CommandContext(ctx, "go", "build", "-o", f.Binary, "github.com/shardline/shardline/cmd/shardline")
+		if output, err := build.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("build shardline: %w\n%s", err, output)
+		}
+	}
+	c := &Cluster{Options: bench.DefaultOptions(), Dir: filepath.Join(f.Dir, shape+"-"+f.History.String())}
+	o := &c.Options
+	o.History, o.End, o.Serial, o.Duration, o.WarmUp, o.Checks = f.History, End, true, f.Duration, f.Duration/3, 1
+	var err error
+	if o.Fleet, err = fleet.New(shape, Series, o.Seed); err != nil {
+		return nil, err
+	}
+	if c.Target, err = bench.Start(ctx, local.Options{Binary: f.Binary, Nodes: Nodes, Dir: c.Dir, Port: f.Port}); err != nil {
+		return nil, err
+	}
+	load := c.Options
+	load.LoadOnly, load.Progress = true, bench.ProgressBar("loading "+shape)
+	if _, err = bench.Run(ctx, c.Target, load); err == nil {
+		err = c.WaitIdle(ctx)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	o.NoLoad = true
+	return c, nil
+}
+
+// Measure runs one class, and returns its windows. A wrong answer or a failed request is an error.
+func (c *Cluster) Measure(ctx context.Context, class bench.Class, change func(*bench.Options)) ([]bench.Window, error) {
+	o := c.Options
+	o.Classes = []bench.Class{class}
+	change(&o)
+	report, err := bench.Run(ctx, c.Target, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := report.Err(); err != nil {
+		report.Print(os.Stderr)
+		return nil, err
+	}
+	c.Checked += report.Checks.Exact
+	return report.Windows, nil
+}
+
+// BytesPerCopy returns the size of all the nodes' files, logs included, for one copy of the data.
+func (c *Cluster) BytesPerCopy() (float64, error) {
+	size, err := c.DiskBytes()
+	return float64(size) / Copies, err
+}
+
+// Timing is the measurements of one kind of dashboard, one for each round, in milliseconds.
+type Timing struct{ Wall, CPU Rounds }
+
+// Add adds a round.
+func (t *Timing) Add(w bench.Window) {
+	t.Wall, t.CPU = append(t.Wall, w.Dashboards.P50), append(t.CPU, w.CPUPerDashboard*1000)
+}
+
+// Rounds is one figure from each round.
+type Rounds []float64
+
+// Median returns the middle figure.
+func (r Rounds) Median() float64 {
+	sorted := slices.Sorted(slices.Values(r))
+	return (sorted[len(r)/2] + sorted[(len(r)-1)/2]) / 2
+}
+
+// String gives the median, and the lowest and highest.
+func (r Rounds) String() string {
+	return fmt.Sprintf("%.1f (%.1f-%.1f)", r.Median(), slices.Min(r), slices.Max(r))
+}
