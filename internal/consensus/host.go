@@ -1,14 +1,23 @@
-// Package consensus runs all the Raft replicas of one node over one log.
+// Package consensus runs all the Raft replicas of one node over one log. docs/replication.md
+// describes take-over, the restart rule and membership changes.
 package consensus
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/raftlog"
 	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/sched"
 )
@@ -30,72 +39,236 @@ type Config struct {
 	Runtime sched.Runtime
 	Net     rpc.Network
 	FS      vfs.FS
-	Dir     string
+	Dir     string // for the Host alone
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	Tuning  Tuning
 }
 
-// Status is a replica's view of its group.
-type Status struct {
-	Running          bool
-	Leader           cluster.NodeID // zero if unknown
-	Leading          bool           // this replica leads, and has applied an entry of its own term
-	Term             uint64
-	Commit, Applied  uint64
-	Voters, Learners []cluster.NodeID
-	CaughtUp         bool // it has applied all that was committed before it started
+// Tuning holds the sizes that a simulation makes small. Zero is the default.
+type Tuning struct {
+	SegmentBytes      int64
+	CheckpointBytes   int64 // of log between checkpoints, at least
+	CheckpointEntries int64 // between checkpoints, at most
+	ChunkBytes        int64 // of a checkpoint in one call
 }
 
 // Host is the replicas of one node.
-type Host struct{}
+type Host struct {
+	rt      sched.Runtime
+	net     rpc.Network
+	self    cluster.NodeID
+	log     *slog.Logger
+	tuning  Tuning
+	metrics *metrics
+	disk    *raftlog.Log
 
-// Open reads the node's log.
-func Open(cfg Config) (*Host, error) { panic("todo") }
+	ctx  context.Context // ends when the host stops, with the reason
+	stop context.CancelCauseFunc
 
-// Run drives the replicas until ctx ends or the disk fails, and then closes the log.
-func (h *Host) Run(ctx context.Context) error { panic("todo") }
+	writer         writer
+	peers          peers
+	wake           sched.Signal
+	regroup        atomic.Bool   // the set of peers may have changed
+	segment        atomic.Uint64 // the log's newest
+	checkpointJobs atomic.Int32
+	transfers      sched.Semaphore
 
-// Create durably stores the first state of a new group, before Start. Every voter must get the same
-// arguments. Only the explicit creation of a cluster may call it.
-func (h *Host) Create(group cluster.GroupID, voters []cluster.NodeID, snapshot []byte) error {
-	panic("todo")
+	jobsMu sync.Mutex
+	jobs   int
+	idle   sched.Signal
+
+	mu       sync.RWMutex // never held while taking a replica's lock
+	replicas map[cluster.GroupID]*replica
+	ordered  []*replica     // replaced, never changed
+	stored   raftlog.Groups // the groups that do not run
+	created  map[cluster.GroupID]bool
 }
 
-// Start runs a replica from what is stored, which may be old or nothing. It is silent until the group's
-// other members, found through peers, have told it how far it must catch up.
-func (h *Host) Start(group cluster.GroupID, sm StateMachine, peers []cluster.NodeID) error {
-	panic("todo")
+// Open reads the node's log. It sets a damaged log aside, so that the replicas are rebuilt from their
+// peers, but fails with raftlog.ErrDamaged if a group has no other voter.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{
+		rt: cfg.Runtime, net: cfg.Net, self: cfg.Net.Self(), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		tuning: Tuning{
+			SegmentBytes:      cmp.Or(cfg.Tuning.SegmentBytes, 16<<20),
+			CheckpointBytes:   cmp.Or(cfg.Tuning.CheckpointBytes, 8<<20),
+			CheckpointEntries: cmp.Or(cfg.Tuning.CheckpointEntries, 20_000),
+			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
+		},
+		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
+		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
+	}
+	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand}
+	var err error
+	h.disk, h.stored, err = raftlog.Open(diskCfg)
+	damaged := errors.Is(err, raftlog.ErrDamaged)
+	if damaged {
+		err = h.replaceLog(diskCfg, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if h.metrics = newMetrics(h, cfg.Metrics); damaged {
+		h.metrics.damage.Inc()
+	}
+	h.ctx, h.stop = context.WithCancelCause(context.Background())
+	h.net.Receive(quickLane, h.receive)
+	h.net.Receive(bulkLane, h.receive)
+	chunkMethod.Handle(h.net, h.receiveChunk)
+	return h, nil
 }
 
-// SetMembers names the nodes that the group should run on, the preferred leader first. While this replica
-// leads, it moves the membership and the lead there in safe steps. Others are nodes that may still be members.
-func (h *Host) SetMembers(group cluster.GroupID, want, others []cluster.NodeID) { panic("todo") }
-
-// Remove stops a replica that is no longer a member, and deletes its data.
-func (h *Host) Remove(group cluster.GroupID) error { panic("todo") }
-
-// Override makes this replica the group's only voter, accepting that entries may be lost, and moves its
-// log past minIndex. It is the operator's way out of a lost majority.
-func (h *Host) Override(ctx context.Context, group cluster.GroupID, minIndex uint64) error {
-	panic("todo")
+func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
+	for _, g := range h.stored {
+		if h.onlyCopy(g) {
+			return errOnlyCopy(damage)
+		}
+	}
+	aside, err := raftlog.SetAside(cfg)
+	if err != nil {
+		return fmt.Errorf("set a damaged log aside: %w", err)
+	}
+	h.log.Error("the log is damaged; its replicas will be rebuilt from their peers", "error", damage, "moved_to", aside)
+	h.disk, h.stored, err = raftlog.Open(cfg)
+	return err
 }
 
-// Propose commits and applies data, and returns its index and Apply's result. On a follower it fails
-// with cluster.NotLeader. After any error the entry may or may not commit.
-func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) (uint64, any, error) {
-	panic("todo")
+func (h *Host) onlyCopy(g *raftlog.Group) bool {
+	return slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
 }
 
-// ReadBarrier returns, on the leader, once the state machine holds all that was committed before the call.
-func (h *Host) ReadBarrier(ctx context.Context, group cluster.GroupID) error { panic("todo") }
-
-// WaitApplied returns once this replica has applied the committed entry at index.
-func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uint64) error {
-	panic("todo")
+func errOnlyCopy(damage error) error {
+	return fmt.Errorf("%w; no other node has a copy, so restore this node's directory from a backup", damage)
 }
 
-// Status is cheap, and never waits for the disk.
-func (h *Host) Status(group cluster.GroupID) Status { panic("todo") }
+// Run drives the replicas until ctx ends or the disk fails, and then closes the log. Only a failure is an error.
+func (h *Host) Run(ctx context.Context) error {
+	var (
+		pulseAt = h.rt.Now()
+		wakeAt  = pulseAt
+		peers   []peer
+	)
+	h.requestTrim()
+	for ctx.Err() == nil && h.ctx.Err() == nil {
+		now := h.rt.Now()
+		if h.regroup.Swap(false) {
+			h.watchPeers()
+		}
+		disk := h.writer.lag(now)
+		next := h.peers.judge(now, max(now-wakeAt, 0), disk)
+		pulsed := now >= pulseAt
+		if pulsed {
+			pulseAt, peers = now+pulseInterval, h.peers.pulses(peers[:0])
+			for _, p := range peers {
+				h.send(p.id, kindPulse, 0, &pulse{Watching: p.watched, Deaf: p.unheard, DiskNanos: int64(disk)})
+			}
+		}
+		wakeAt = min(next, pulseAt, h.tickReplicas(pulsed))
+		_ = h.rt.Wait(ctx, h.wake, max(wakeAt-h.rt.Now(), 0))
+	}
+	return h.close()
+}
 
-// Silent reports whether a node that shares a group with this one has stopped answering.
-func (h *Host) Silent(node cluster.NodeID) bool { panic("todo") }
+// tickReplicas passes over a replica that is busy, perhaps reading the disk, so that pulses never wait for it.
+func (h *Host) tickReplicas(pulsed bool) time.Duration {
+	next, now := never, h.rt.Now()
+	for _, r := range h.all() {
+		r.owedTick = r.owedTick || pulsed
+		if !r.mu.TryLock() {
+			next = min(next, now+campaignStagger/5)
+			continue
+		}
+		if !r.stopped && h.ctx.Err() == nil {
+			next = min(next, r.tick(now, r.owedTick))
+		}
+		r.owedTick = false
+		r.mu.Unlock()
+	}
+	return next
+}
+
+func (h *Host) watchPeers() {
+	var nodes []cluster.NodeID
+	for _, r := range h.all() {
+		v := r.view.Load()
+		nodes = append(append(append(nodes, v.Voters...), v.Learners...), v.Leader)
+	}
+	slices.Sort(nodes)
+	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), h.rt.Now())
+}
+
+var errClosed = errors.New("the node is stopping")
+
+func (h *Host) close() error {
+	h.stop(errClosed)
+	for _, r := range h.all() {
+		r.halt()
+	}
+	for {
+		h.jobsMu.Lock()
+		jobs := h.jobs
+		h.jobsMu.Unlock()
+		if jobs == 0 {
+			break
+		}
+		_ = h.rt.Wait(context.Background(), h.idle, sched.Forever)
+	}
+	closeErr := h.disk.Close()
+	if err := context.Cause(h.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return closeErr
+}
+
+// spawn runs a job that Run waits for, unless the host has stopped.
+func (h *Host) spawn(job func()) bool {
+	h.jobsMu.Lock()
+	defer h.jobsMu.Unlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	h.jobs++
+	h.rt.Go(func() {
+		job()
+		h.jobsMu.Lock()
+		defer h.jobsMu.Unlock()
+		h.jobs--
+		h.idle.Notify()
+	})
+	return true
+}
+
+func (h *Host) all() []*replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.ordered
+}
+
+func (h *Host) replica(group cluster.GroupID) (*replica, error) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if r := h.replicas[group]; r != nil {
+		return r, nil
+	}
+	return nil, errNoReplica(h.self, group)
+}
+
+// with runs f under a running replica's lock.
+func (h *Host) with(group cluster.GroupID, f func(*replica)) error {
+	r, err := h.replica(group)
+	if err == nil && !r.do(func() { f(r) }) {
+		return errNoReplica(h.self, group)
+	}
+	return err
+}
+
+func (h *Host) wait(ctx context.Context, done <-chan struct{}) error {
+	return h.rt.Wait(ctx, done, sched.Forever)
+}
+
+// Silent reports whether a node that shares a group with this one has stopped answering, or its disk has.
+func (h *Host) Silent(node cluster.NodeID) bool {
+	p := h.peers.get(node)
+	return p.silent() || p.watched && stalled(p.disk, h.writer.lag(h.rt.Now()))
+}

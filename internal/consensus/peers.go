@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+const (
+	pulseInterval = 75 * time.Millisecond
+	silenceLimit  = 260 * time.Millisecond // three pulses and some slack
+	maxLeniency   = time.Second
+	minProbation  = 3 * time.Second
+	maxProbation  = time.Minute
+)
+
+// peers decides, once for each pair of nodes, whether the other is alive. A wrong verdict costs an
+// election, never an answer.
+type peers struct {
+	mu     sync.Mutex
+	list   []*peer       // sorted by id
+	jitter time.Duration // how late this node's own timers have been lately
+}
+
+type peer struct {
+	id        cluster.NodeID
+	watched   bool          // it shares a group with this node
+	askedTill time.Duration // it wants pulses until then
+	heard     time.Duration // when its last pulse came
+	unheard   bool
+	deaf      bool // it does not hear this node
+	disk      time.Duration
+
+	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
+	steadyAt, probation time.Duration
+}
+
+func (p *peer) silent() bool { return p.watched && (p.unheard || p.deaf) }
+
+func (p *peer) distrust(now time.Duration) {
+	if now > p.steadyAt+maxProbation {
+		p.probation = 0
+	}
+	if now >= p.steadyAt {
+		p.probation = min(max(2*p.probation, minProbation), maxProbation)
+	}
+	p.steadyAt = now + p.probation
+}
+
+func (ps *peers) search(id cluster.NodeID) (int, bool) {
+	return slices.BinarySearchFunc(ps.list, id, func(p *peer, id cluster.NodeID) int { return cmp.Compare(p.id, id) })
+}
+
+func (ps *peers) findOrAdd(id cluster.NodeID, now time.Duration) *peer {
+	i, found := ps.search(id)
+	if !found {
+		ps.list = slices.Insert(ps.list, i, &peer{id: id, heard: now})
+	}
+	return ps.list[i]
+}
+
+func (ps *peers) get(id cluster.NodeID) peer {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if i, found := ps.search(id); found {
+		return *ps.list[i]
+	}
+	return peer{}
+}
+
+// watch replaces the set of nodes that share a group with this one.
+func (ps *peers) watch(ids []cluster.NodeID, now time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, id := range ids {
+		if p := ps.findOrAdd(id, now); !p.watched {
+			p.heard = now
+		}
+	}
+	for _, p := range ps.list {
+		p.watched = slices.Contains(ids, p.id)
+	}
+}
+
+// hear takes a pulse, and reports whether it changed the verdict on its sender.
+func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.findOrAdd(from, now)
+	was := p.silent()
+	p.heard, p.unheard, p.deaf, p.disk = now, false, m.Deaf, time.Duration(m.DiskNanos)
+	if m.Watching {
+		p.askedTill = now + time.Second
+	}
+	return p.silent() != was
+}
+
+// judge updates the verdicts, and returns when one may next change. late is how long this node overslept:
+// time in which it could not have heard anybody, and a sign that others on the machine are slow too.
+func (ps *peers) judge(now, late, ownDisk time.Duration) (next time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.jitter = min(max(late, ps.jitter-ps.jitter/32), maxLeniency/2)
+	next = now + pulseInterval
+	ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool { return !p.watched && now > p.askedTill })
+	for _, p := range ps.list {
+		p.heard = min(p.heard+late, now)
+		deadline := p.heard + silenceLimit + 2*ps.jitter
+		if p.unheard = p.watched && (p.unheard || now >= deadline); p.watched && !p.unheard {
+			next = min(next, deadline)
+		}
+		if p.silent() || stalled(p.disk, ownDisk) {
+			p.distrust(now)
+		}
+	}
+	return next
+}
+
+// stalled reports whether a disk is slow in itself, and not only as busy as another.
+func stalled(disk, other time.Duration) bool { return disk > 200*time.Millisecond+4*other }
+
+// pulses returns every peer that should get a pulse.
+func (ps *peers) pulses(into []peer) []peer {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range ps.list {
+		into = append(into, *p)
+	}
+	return into
+}
+
+// silent reports whether messages are lost in either direction.
+func (ps *peers) silent(id cluster.NodeID) bool {
+	p := ps.get(id)
+	return p.silent()
+}
+
+// fading reports whether a node is silent or about to be. Two survivors never notice at the same instant.
+func (ps *peers) fading(id cluster.NodeID, now time.Duration) bool {
+	p := ps.get(id)
+	return p.silent() || p.watched && now-p.heard > silenceLimit-pulseInterval
+}
