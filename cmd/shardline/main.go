@@ -13,6 +13,13 @@ import (
 // commands lists the subcommands. Each has a file of its own, with a Run(context.Context) error.
 type commands struct {
 	// Running a cluster.
+	Up      upCommand      `cmd:"" help:"Run a cluster on this machine."`
+	Node    nodeCommand    `cmd:"" help:"Run one node."`
+	Create  createCommand  `cmd:"" help:"Make a new cluster of nodes that are waiting."`
+	Secure  secureCommand  `cmd:"" help:"Make the secret, tokens and certificate for a cluster of real machines."`
+	Status  statusCommand  `cmd:"" help:"Show the nodes, their balance and lag, and anything short of copies."`
+	Admin   adminCommand   `cmd:"" help:"Drain and remove nodes, set retention, or override a lost majority."`
+	Version versionCommand `cmd:"" help:"Print the version."`
 
 	// Moving data.
 

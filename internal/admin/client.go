@@ -102,3 +102,30 @@ func (c *Client) Writable(ctx context.Context) (*Layout, error) {
 	layout := new(Layout)
 	return layout, c.do(ctx, http.MethodGet, WritablePath, nil, layout)
 }
+
+// Status surveys the cluster.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	status := new(Status)
+	return status, c.do(ctx, http.MethodGet, StatusPath, nil, status)
+}
+
+// ChangeNode starts an action on a member. Repeating it is safe.
+func (c *Client) ChangeNode(ctx context.Context, name string, action NodeAction) error {
+	return c.do(ctx, http.MethodPost, NodePath, NodeChange{name, action}, nil)
+}
+
+// Retention returns the rules in the order in which they are tried, after making the change, if there is one.
+func (c *Client) Retention(ctx context.Context, change *RetentionChange) (rules []RetentionRule, err error) {
+	if change == nil {
+		err = c.do(ctx, http.MethodGet, RetentionPath, nil, &rules)
+	} else {
+		err = c.do(ctx, http.MethodPost, RetentionPath, change, &rules)
+	}
+	return rules, err
+}
+
+// Override gives up on the lost nodes, and revives the groups that cannot work without them.
+func (c *Client) Override(ctx context.Context, lost []string) (*Overridden, error) {
+	result := new(Overridden)
+	return result, c.do(ctx, http.MethodPost, OverridePath, Override{lost}, result)
+}

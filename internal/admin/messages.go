@@ -15,3 +15,87 @@ type Layout struct {
 	Slice     time.Duration `json:"slice_ns"`
 	Groups    int           `json:"groups"`
 }
+
+// Status is the state of a whole cluster.
+type Status struct {
+	Layout
+	Version   uint64          `json:"topology_version"`
+	Nodes     []NodeStatus    `json:"nodes"`
+	Replicas  []GroupStatus   `json:"group_list"` // the control group comes first
+	Retention []RetentionRule `json:"retention"`
+	// Problems is empty when every node answers, every group has a leader and everything has all its copies.
+	Problems []string `json:"problems"`
+	// Moving counts the replicas and files that are on their way to other nodes.
+	Moving int64 `json:"moving"`
+}
+
+// NodeStatus is one member. Removed nodes are left out.
+type NodeStatus struct {
+	ID       uint32        `json:"id"`
+	Name     string        `json:"name"`
+	HTTP     string        `json:"http"`
+	Addr     string        `json:"addr"`
+	Domain   string        `json:"failure_domain"`
+	State    string        `json:"state"`
+	Silence  time.Duration `json:"silence_ns"` // since its last heartbeat
+	Replicas int           `json:"replicas"`
+	Leads    int           `json:"leads"`
+	Lag      uint64        `json:"lag_entries"` // of its replica that is furthest behind
+	Bytes    int64         `json:"slice_bytes"`
+}
+
+// GroupStatus is one Raft group. Its sizes are zero if Counted is false.
+type GroupStatus struct {
+	Name     string   `json:"name"`
+	Leader   string   `json:"leader"`
+	Replicas []string `json:"replicas"`
+	Leaving  []string `json:"leaving"`
+	Running  int      `json:"running"` // replicas that answer and have caught up
+
+	Counted        bool  `json:"counted"`
+	Series         int64 `json:"series"`
+	HeadPoints     int64 `json:"head_points"`
+	SealedPoints   int64 `json:"sealed_points"`
+	Files          int64 `json:"files"`
+	FileBytes      int64 `json:"file_bytes"`
+	ShortFiles     int64 `json:"short_files"`
+	MisplacedFiles int64 `json:"misplaced_files"`
+}
+
+// NodeAction is something to do to a member.
+type NodeAction string
+
+// Remove is refused with the status 409 until the node is drained.
+const (
+	Drain   NodeAction = "drain"
+	Undrain NodeAction = "undrain"
+	Remove  NodeAction = "remove"
+)
+
+// NodeChange asks for an action on the member of that name.
+type NodeChange struct {
+	Name   string     `json:"name"`
+	Action NodeAction `json:"action"`
+}
+
+// RetentionRule keeps the series that Selector matches for Keep; zero is forever. An empty Selector matches all.
+type RetentionRule struct {
+	Selector string        `json:"selector"`
+	Keep     time.Duration `json:"keep_ns"`
+}
+
+// RetentionChange sets a rule, or deletes the rule with its selector.
+type RetentionChange struct {
+	RetentionRule
+	Delete bool `json:"delete"`
+}
+
+// Override asks to go on without nodes that are lost for good, although they may have the only copies of some writes.
+type Override struct {
+	Lost []string `json:"lost"`
+}
+
+// Overridden says which groups were restarted from a single replica.
+type Overridden struct {
+	Groups []string `json:"groups"`
+}

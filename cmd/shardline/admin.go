@@ -1,0 +1,153 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+// operatorFlags say which cluster to administer.
+type operatorFlags struct {
+	URL    []string `name:"url" default:"http://127.0.0.1:8400" help:"A node's address. Given several, the first that answers is used."`
+	Token  string   `env:"SHARDLINE_ADMIN_TOKEN,SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN" help:"The admin token."`
+	CACert string   `name:"ca-cert" type:"path" help:"Trust this certificate instead of the system's."`
+}
+
+func (f *operatorFlags) connect(ctx context.Context) (*admin.Client, error) {
+	client := http.DefaultClient
+	if f.CACert != "" {
+		pem, err := os.ReadFile(f.CACert)
+		if err != nil {
+			return nil, err
+		}
+		trusted := x509.NewCertPool()
+		if !trusted.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no certificate", f.CACert)
+		}
+		client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}}}
+	}
+	failures := errors.New("no node answers")
+	for _, url := range f.URL {
+		if !strings.Contains(url, "://") {
+			url = "http://" + url
+		}
+		node := &admin.Client{URL: url, Token: f.Token, HTTP: client}
+		brief, cancel := context.WithTimeout(ctx, 3*time.Second)
+		err := node.Listening(brief)
+		cancel()
+		if err == nil {
+			return node, nil
+		}
+		failures = errors.Join(failures, err)
+	}
+	return nil, failures
+}
+
+// waitUntil repeats try while the node says "not yet", and reports why now and then.
+func waitUntil(ctx context.Context, try func() error) error {
+	for told, pause := time.Now(), 50*time.Millisecond; ; pause = min(2*pause, time.Second) {
+		err := try()
+		if e, ok := errors.AsType[*admin.Error](err); !ok || e.Status != http.StatusConflict && e.Status != http.StatusServiceUnavailable {
+			return err
+		}
+		if time.Since(told) > 5*time.Second {
+			told = time.Now()
+			fmt.Fprintln(os.Stderr, "waiting:", err)
+		}
+		if sched.Sleep(ctx, sched.Real, pause) != nil {
+			return err
+		}
+	}
+}
+
+type adminCommand struct {
+	operatorFlags
+	Drain     drainCommand     `cmd:"" help:"Start moving a node's replicas and files to other nodes."`
+	Undrain   undrainCommand   `cmd:"" help:"Let a draining node take copies again."`
+	Remove    removeCommand    `cmd:"" help:"Drain a node, wait for that, and end its membership."`
+	Retention retentionCommand `cmd:"" help:"Show or change how long points are kept."`
+	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
+}
+
+func (*adminCommand) Help() string {
+	return `Examples:
+
+  shardline admin remove node-3 --url https://a:8400
+  shardline admin retention --keep 90d
+  shardline admin retention --keep 1y --match 'vibration{rate="100Hz"}'`
+}
+
+type nodeArgument struct {
+	Node string `arg:"" help:"The node's name, as status shows it."`
+}
+
+func (a nodeArgument) change(ctx context.Context, parent *adminCommand, action admin.NodeAction, outcome string) error {
+	node, err := parent.connect(ctx)
+	if err == nil && action == admin.Remove {
+		err = node.ChangeNode(ctx, a.Node, admin.Drain)
+	}
+	if err == nil {
+		err = waitUntil(ctx, func() error { return node.ChangeNode(ctx, a.Node, action) })
+	}
+	if err == nil {
+		fmt.Println(a.Node, outcome)
+	}
+	return err
+}
+
+type (
+	drainCommand   struct{ nodeArgument }
+	undrainCommand struct{ nodeArgument }
+	removeCommand  struct{ nodeArgument }
+)
+
+func (c *drainCommand) Run(ctx context.Context, parent *adminCommand) error {
+	return c.change(ctx, parent, admin.Drain, "is draining")
+}
+
+func (c *undrainCommand) Run(ctx context.Context, parent *adminCommand) error {
+	return c.change(ctx, parent, admin.Undrain, "takes copies again")
+}
+
+func (c *removeCommand) Run(ctx context.Context, parent *adminCommand) error {
+	return c.change(ctx, parent, admin.Remove, "is removed, and its directory can be deleted")
+}
+
+type overrideCommand struct {
+	Lost           []string `arg:"" help:"The names of the lost nodes."`
+	AcceptDataLoss bool     `required:"" env:"-" help:"Confirm that acknowledged writes may be lost."`
+}
+
+func (*overrideCommand) Help() string {
+	return `For groups that cannot elect a leader because too many of their nodes are gone. Each is restarted from its
+most advanced remaining replica. The lost nodes are removed: empty their directories before starting them again.
+
+Example:
+
+  shardline admin override node-1 node-2 --accept-data-loss`
+}
+
+func (c *overrideCommand) Run(ctx context.Context, parent *adminCommand) error {
+	node, err := parent.connect(ctx)
+	if err != nil {
+		return err
+	}
+	result, err := node.Override(ctx, c.Lost)
+	if err != nil {
+		return err
+	}
+	for _, g := range result.Groups {
+		fmt.Println(g, "was restarted from one replica")
+	}
+	fmt.Println("removed", strings.Join(c.Lost, ", "))
+	return nil
+}

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/server"
+)
+
+type nodeCommand struct {
+	Dir           string   `required:"" type:"path" help:"Directory for this node's data."`
+	HTTP          string   `name:"http" default:"127.0.0.1:8400" help:"Address for clients."`
+	Listen        string   `default:"127.0.0.1:8401" help:"Address for other nodes."`
+	Advertise     string   `placeholder:"HOST:PORT" help:"How other nodes reach --listen, if that differs."`
+	Seed          []string `placeholder:"HOST:PORT" help:"The --listen addresses of a few nodes. Give every node the same ones."`
+	Name          string   `help:"Name by which the node is known again after losing its disk (default: its advertised address)."`
+	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
+
+	Secret     string `group:"Security" help:"Cluster secret, from which nodes derive mutual TLS. Needed off loopback."`
+	ReadToken  string `group:"Security" help:"Token for queries and /metrics."`
+	WriteToken string `group:"Security" help:"Token for those and for writes. Needed off loopback."`
+	AdminToken string `group:"Security" help:"Token for those and for administration (default: the write token)."`
+	TLSCert    string `group:"Security" name:"tls-cert" type:"path" help:"Certificate for HTTPS, in PEM."`
+	TLSKey     string `group:"Security" name:"tls-key" type:"path" help:"Its private key."`
+
+	Memory    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine)."`
+	Cores     uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
+	DeadAfter time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
+	SlowQuery time.Duration `group:"Tuning" default:"1s" help:"Log queries that take longer."`
+	LogLevel  slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
+	LogFormat string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
+}
+
+func (*nodeCommand) Help() string {
+	return `A node joins the cluster that its seeds belong to. If they have none, it waits for "shardline create".
+
+Examples:
+
+  shardline node --dir data
+  shardline node --dir /var/lib/shardline --http :8400 --listen :8401 --seed a:8401,b:8401,c:8401`
+}
+
+func (c *nodeCommand) Run(ctx context.Context) error {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	return server.Run(ctx, server.Config{
+		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
+		Secret: c.Secret, Tokens: api.Tokens{Read: c.ReadToken, Write: c.WriteToken, Admin: c.AdminToken},
+		CertFile: c.TLSCert, KeyFile: c.TLSKey,
+		Memory: int64(c.Memory), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
+		Version: buildVersion(), Log: slog.New(handler),
+	})
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/common/model"
+)
+
+// byteSize is a flag such as 512MiB or 4GB.
+type byteSize int64
+
+func (b *byteSize) UnmarshalText(text []byte) error {
+	size, err := humanize.ParseBytes(string(text))
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 512MiB or 4GB", text)
+	}
+	*b = byteSize(size)
+	return nil
+}
+
+// longDuration is a positive duration that may also count days, weeks and years.
+type longDuration time.Duration
+
+func (d *longDuration) UnmarshalText(text []byte) error {
+	value, err := time.ParseDuration(string(text))
+	if long, failed := model.ParseDuration(string(text)); failed == nil {
+		value, err = time.Duration(long), nil
+	}
+	if err != nil || value <= 0 {
+		return fmt.Errorf("%q is not a positive duration such as 90s, 12h, 30d or 1y", text)
+	}
+	*d = longDuration(value)
+	return nil
+}
+
+func (d longDuration) String() string { return model.Duration(d).String() }

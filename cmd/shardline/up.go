@@ -1,0 +1,54 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/shardline/shardline/internal/local"
+)
+
+// layoutFlags are fixed when a cluster is created.
+type layoutFlags struct {
+	Slice  longDuration `placeholder:"DURATION" help:"Longest time that one stored slice may span (default: 7d)."`
+	Groups uint16       `placeholder:"N" help:"Number of home groups (default: two a node, from 16 to 256)."`
+}
+
+type upCommand struct {
+	Nodes int    `default:"3" help:"Number of nodes."`
+	Dir   string `required:"" type:"path" help:"Directory for the cluster. If it has one already, that is reopened."`
+	Port  int    `default:"8400" help:"Node i serves HTTP on this port plus i. As many ports again follow, for the nodes' own traffic."`
+	layoutFlags
+	Memory   byteSize `placeholder:"SIZE" help:"Memory limit of each node (default: half of the machine, divided between them)."`
+	NodeArgs []string `arg:"" optional:"" env:"-" help:"More flags for every node, after --."`
+}
+
+func (*upCommand) Help() string {
+	return `Starts node processes on loopback, lists them in DIR/cluster.json, and stays in the foreground.
+Ctrl-C stops them. A node that dies is not restarted: run its argv from cluster.json.
+
+Examples:
+
+  shardline up --dir data
+  shardline up --nodes 6 --dir data --port 9000 --slice 1d -- --log-level debug`
+}
+
+func (c *upCommand) Run(ctx context.Context) error {
+	cluster, err := local.Start(ctx, local.Options{
+		Nodes: c.Nodes, Dir: c.Dir, Port: c.Port, Slice: time.Duration(c.Slice), Groups: int(c.Groups),
+		Memory: int64(c.Memory), Args: c.NodeArgs, Outlive: true,
+		Token: cmp.Or(os.Getenv("SHARDLINE_ADMIN_TOKEN"), os.Getenv("SHARDLINE_WRITE_TOKEN")),
+	})
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	defer cluster.Stop()
+	fmt.Printf("ready: %d nodes in %s, the first at %s\n", c.Nodes, c.Dir, cluster.URLs()[0])
+	<-ctx.Done()
+	return nil
+}

@@ -1,0 +1,129 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/control"
+	"github.com/shardline/shardline/internal/route"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// maxRetentionRules bounds the work for each new series.
+const maxRetentionRules = 100
+
+// ErrNotDrained is wrapped by the refusal to remove a node that still holds copies.
+var ErrNotDrained = errors.New("is not drained yet")
+
+// ChangeNode drains, undrains or removes a member.
+func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
+	if _, err := n.Control.ReadCut(ctx); err != nil {
+		return err
+	}
+	t := n.Control.Topology()
+	member, ok := t.Named(change.Name)
+	if !ok {
+		if change.Action == admin.Remove && slices.ContainsFunc(t.Nodes, func(m cluster.Node) bool { return m.Name == change.Name }) {
+			return nil
+		}
+		return cluster.Errorf(cluster.BadRequest, "no node is named %q", change.Name)
+	}
+	var edit func(*cluster.Topology, cluster.NodeID) error
+	switch change.Action {
+	case admin.Drain:
+		edit = control.Drain
+	case admin.Undrain:
+		edit = control.Undrain
+	case admin.Remove:
+		if err := n.checkDrained(ctx, t, member); err != nil {
+			return err
+		}
+		edit = control.Remove
+	default:
+		return cluster.Errorf(cluster.BadRequest, "action is %q, want drain, undrain or remove", change.Action)
+	}
+	return n.Control.Edit(ctx, func(t *cluster.Topology) error { return edit(t, member.ID) })
+}
+
+func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member cluster.Node) error {
+	if member.State == cluster.Active {
+		return fmt.Errorf("%s %w: it is active", member.Name, ErrNotDrained)
+	}
+	if count := control.ReplicasOn(t, member.ID); count > 0 {
+		return fmt.Errorf("%s %w: it has %d replicas", member.Name, ErrNotDrained, count)
+	}
+	var size int64
+	for _, g := range n.survey(ctx, t, true)[1:] {
+		// A leader with an older topology could still give the node a file.
+		if g.summary == nil || g.views[g.leader].TopologyVersion < t.Version {
+			return fmt.Errorf("%s %w: %s has not counted its files", member.Name, ErrNotDrained, route.Name(g.id))
+		}
+		if int(member.ID) < len(g.summary.BytesByNode) {
+			size += g.summary.BytesByNode[member.ID]
+		}
+	}
+	if size > 0 {
+		return fmt.Errorf("%s %w: it has %d bytes of slices", member.Name, ErrNotDrained, size)
+	}
+	return nil
+}
+
+// Retention returns the committed rules.
+func (n *Node) Retention(ctx context.Context) ([]admin.RetentionRule, error) {
+	_, err := n.Control.ReadCut(ctx)
+	return retentionOf(n.Control.Topology()), err
+}
+
+func retentionOf(t *cluster.Topology) []admin.RetentionRule {
+	rules := make([]admin.RetentionRule, len(t.Retention))
+	for i, r := range t.Retention {
+		rules[i] = admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos)}
+	}
+	return rules
+}
+
+// ChangeRetention sets or deletes one rule.
+func (n *Node) ChangeRetention(ctx context.Context, change admin.RetentionChange) ([]admin.RetentionRule, error) {
+	rule := cluster.RetentionRule{Selector: strings.TrimSpace(change.Selector), KeepNanos: int64(change.Keep)}
+	if rule.KeepNanos < 0 {
+		return nil, cluster.Errorf(cluster.BadRequest, "keep_ns is negative")
+	}
+	if rule.Selector != "" {
+		if _, err := series.ParseSelector(rule.Selector); err != nil {
+			return nil, cluster.Errorf(cluster.BadRequest, "selector: %v", err)
+		}
+	}
+	same := func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector }
+	if change.Delete {
+		if _, err := n.Control.ReadCut(ctx); err != nil {
+			return nil, err
+		}
+		if !slices.ContainsFunc(n.Control.Topology().Retention, same) {
+			return nil, cluster.Errorf(cluster.BadRequest, "no rule has the selector %q", rule.Selector)
+		}
+	}
+	err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
+		switch i := slices.IndexFunc(t.Retention, same); {
+		case change.Delete:
+			t.Retention = slices.DeleteFunc(t.Retention, same)
+		case i >= 0:
+			t.Retention[i] = rule
+		case len(t.Retention) >= maxRetentionRules:
+			return cluster.Errorf(cluster.BadRequest, "there are %d retention rules, which is the limit", len(t.Retention))
+		default: // the rule for all series stays last
+			at := len(t.Retention)
+			if at > 0 && t.Retention[at-1].Selector == "" {
+				at--
+			}
+			t.Retention = slices.Insert(t.Retention, at, rule)
+		}
+		return nil
+	})
+	return retentionOf(n.Control.Topology()), err
+}

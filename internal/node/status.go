@@ -1,0 +1,158 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/route"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+const (
+	surveyWidth = 64
+	surveyLimit = 2 * time.Second
+	// lateHeartbeat is well past the longest period between heartbeats.
+	lateHeartbeat = 5 * time.Second
+)
+
+// groupSurvey is what a group's members say of it.
+type groupSurvey struct {
+	id      cluster.GroupID
+	members []cluster.NodeID
+	views   []route.Replica
+	leader  int           // an index into members, or -1
+	summary *home.Summary // nil if unknown
+}
+
+func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) []groupSurvey {
+	ids := t.GroupIDs()
+	groups := make([]groupSurvey, len(ids))
+	_ = sched.Each(n.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
+		g := groupSurvey{id: ids[i], members: t.Group(ids[i]).Members(), leader: -1}
+		g.views = n.Control.Router().Survey(ctx, g.members, g.id)
+		for m, v := range g.views {
+			if v.Leading && (g.leader < 0 || v.Term > g.views[g.leader].Term) {
+				g.leader = m
+			}
+		}
+		if summarize && g.leader >= 0 && g.id != cluster.ControlGroup {
+			ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, surveyLimit)
+			defer cancel()
+			if summary, err := n.Home.Summary(ctx, g.id); err == nil {
+				g.summary = summary
+			}
+		}
+		groups[i] = g
+		return nil
+	})
+	return groups
+}
+
+func layoutOf(t *cluster.Topology) admin.Layout {
+	return admin.Layout{ClusterID: strconv.FormatUint(t.ClusterID, 16), Slice: time.Duration(t.SliceNanos), Groups: len(t.Groups)}
+}
+
+// Writable returns the cluster's layout if every group has a leader.
+func (n *Node) Writable(ctx context.Context) (admin.Layout, error) {
+	t := n.Control.Topology()
+	for _, g := range n.survey(ctx, t, false) {
+		if g.leader < 0 {
+			return admin.Layout{}, cluster.Errorf(cluster.Unavailable, "%s has no leader", route.Name(g.id))
+		}
+	}
+	return layoutOf(t), nil
+}
+
+// Status surveys the cluster. It reports what it can, also when the control group is down.
+func (n *Node) Status(ctx context.Context) *admin.Status {
+	brief, cancel := n.cfg.Runtime.WithTimeout(ctx, surveyLimit)
+	defer cancel()
+	_, _ = n.Control.ReadCut(brief) // brings the latest topology; a failure shows in the survey
+	silences, _ := n.Control.Silences(brief)
+	t := n.Control.Topology()
+	return report(t, silences, n.survey(ctx, t, true))
+}
+
+func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.Status {
+	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, Retention: retentionOf(t), Problems: []string{}}
+	for i, m := range t.Nodes {
+		ns := admin.NodeStatus{ID: uint32(m.ID), Name: m.Name, HTTP: m.HTTP, Addr: m.Addr, Domain: m.Domain, State: m.State.String()}
+		if i < len(silences) {
+			ns.Silence = time.Duration(silences[i])
+		}
+		if m.State == cluster.Dead {
+			s.Problems = append(s.Problems, m.Name+" is dead")
+		} else if m.State != cluster.Removed && ns.Silence > lateHeartbeat {
+			s.Problems = append(s.Problems, fmt.Sprintf("%s has been silent for %s", m.Name, ns.Silence.Round(time.Second)))
+		}
+		s.Nodes = append(s.Nodes, ns)
+	}
+	for _, g := range groups {
+		s.Replicas = append(s.Replicas, reportGroup(s, t, g))
+	}
+	s.Nodes = slices.DeleteFunc(s.Nodes, func(ns admin.NodeStatus) bool { return ns.State == cluster.Removed.String() })
+	return s
+}
+
+// reportGroup also adds the group's share to the nodes' figures, and its problems.
+func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.GroupStatus {
+	layout := t.Group(g.id)
+	gs := admin.GroupStatus{Name: route.Name(g.id), Replicas: names(t, layout.Replicas), Leaving: names(t, layout.Leaving)}
+	problem := func(format string, args ...any) {
+		s.Problems = append(s.Problems, gs.Name+" "+fmt.Sprintf(format, args...))
+	}
+	for m, v := range g.views {
+		ns := &s.Nodes[g.members[m]-1]
+		ns.Replicas++
+		if v.CaughtUp {
+			gs.Running++
+		}
+		if g.leader >= 0 && v.Running {
+			ns.Lag = max(ns.Lag, g.views[g.leader].Commit-min(v.Applied, g.views[g.leader].Commit))
+		}
+	}
+	s.Moving += int64(len(layout.Leaving))
+	if gs.Running < len(layout.Replicas) {
+		problem("has %d of %d replicas", gs.Running, len(layout.Replicas))
+	}
+	if g.leader < 0 {
+		problem("has no leader")
+		return gs
+	}
+	leader := &s.Nodes[g.members[g.leader]-1]
+	gs.Leader = leader.Name
+	leader.Leads++
+	sum := g.summary
+	if sum == nil {
+		if g.id != cluster.ControlGroup {
+			problem("did not count its files in time")
+		}
+		return gs
+	}
+	gs.Counted, gs.Series, gs.HeadPoints, gs.SealedPoints = true, sum.Series, sum.HeadPoints, sum.SealedPoints
+	gs.Files, gs.FileBytes, gs.ShortFiles, gs.MisplacedFiles = sum.Files, sum.FileBytes, sum.ShortFiles, sum.MisplacedFiles
+	s.Moving += sum.MisplacedFiles
+	if sum.ShortFiles > 0 {
+		problem("has %d files short of copies", sum.ShortFiles)
+	}
+	for id, size := range sum.BytesByNode {
+		if id >= 1 && id <= len(s.Nodes) {
+			s.Nodes[id-1].Bytes += size
+		}
+	}
+	return gs
+}
+
+func names(t *cluster.Topology, ids []cluster.NodeID) []string {
+	list := make([]string, len(ids))
+	for i, id := range ids {
+		list[i] = t.Node(id).Name
+	}
+	return list
+}

@@ -1,0 +1,128 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/influxql"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/web"
+)
+
+const (
+	adminTimeout   = 20 * time.Second
+	maxAdminBytes  = 1 << 20
+	profilesPrefix = "/debug/pprof/"
+	adminPrefix    = "/api/v1/admin"
+)
+
+// refuse answers as a process with no node, for the given reason.
+func (s *server) refuse(reason string) {
+	down := func(context.Context) error { return errors.New(reason) }
+	mux := s.adminMux()
+	mux.Handle("/", answer(func(context.Context, struct{}) (any, error) { return nil, errors.New(reason) }))
+	s.install(api.Config{
+		Backend: api.Backend{Groups: func() int { return 0 }, Health: down, Ready: down},
+		Metrics: s.newMetrics(), Admin: mux,
+	})
+}
+
+// serve answers as a running node.
+func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
+	mux := s.adminMux()
+	mux.Handle("GET "+admin.StatusPath, answer(func(ctx context.Context, _ struct{}) (*admin.Status, error) { return n.Status(ctx), nil }))
+	mux.Handle("GET "+admin.WritablePath, answer(func(ctx context.Context, _ struct{}) (admin.Layout, error) { return n.Writable(ctx) }))
+	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
+	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
+	mux.Handle("POST "+admin.RetentionPath, answer(n.ChangeRetention))
+	mux.Handle("POST "+admin.NodePath, answer(func(ctx context.Context, c admin.NodeChange) (any, error) { return c, n.ChangeNode(ctx, c) }))
+	groups := len(n.Control.Topology().Groups)
+	s.install(api.Config{
+		Backend: api.Backend{
+			Querier: n.Query, Writer: n.Home, Groups: func() int { return groups },
+			Health: func(context.Context) error { return n.Health() },
+			Ready:  func(context.Context) error { return n.Ready() },
+		},
+		Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
+	})
+}
+
+func (s *server) install(cfg api.Config) {
+	cfg.Tokens, cfg.MemoryBytes, cfg.SlowQuery = s.cfg.Tokens, s.cfg.Memory/5, s.cfg.SlowQuery
+	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
+	inner := api.New(cfg)
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, profilesPrefix) { // it needs the operator's token
+			r = r.Clone(r.Context())
+			r.URL.Path, r.URL.RawPath = adminPrefix+r.URL.Path, ""
+		}
+		inner.ServeHTTP(w, r)
+	})
+	s.handler.Store(&handler)
+}
+
+// adminMux has the endpoints that need no running node.
+func (s *server) adminMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+admin.CreatePath, answer(s.lobby.create))
+	// There is no cmdline, which could show the secret.
+	mux.Handle(adminPrefix+profilesPrefix, http.StripPrefix(adminPrefix, http.HandlerFunc(pprof.Index)))
+	mux.HandleFunc(adminPrefix+profilesPrefix+"profile", pprof.Profile)
+	mux.HandleFunc(adminPrefix+profilesPrefix+"trace", pprof.Trace)
+	return mux
+}
+
+// answer serves f with JSON in and out.
+func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if r.Method == http.MethodPost {
+			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAdminBytes))
+			if _, ignored := any(in).(struct{}); !ignored {
+				decoder.DisallowUnknownFields()
+			}
+			if err := decoder.Decode(&in); err != nil {
+				fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
+				return
+			}
+		}
+		limit := adminTimeout
+		if r.URL.Path == admin.CreatePath {
+			limit = creationTimeout
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), limit)
+		defer cancel()
+		out, err := f(ctx, in)
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		writeJSON(w, http.StatusOK, out)
+	}
+}
+
+func fail(w http.ResponseWriter, err error) {
+	status, code := http.StatusServiceUnavailable, string(cluster.AsError(err).Code)
+	if cluster.Is(err, cluster.BadRequest) {
+		status = http.StatusBadRequest
+	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, errExists) {
+		status, code = http.StatusConflict, "conflict"
+	}
+	writeJSON(w, status, admin.Error{Code: code, Message: err.Error()})
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // fails if the client has left
+}
