@@ -1,5 +1,5 @@
-// Package rig holds what the comparisons share: a cluster of six nodes with a fixed history, which
-// later runs reuse.
+// Package rig holds what the comparisons share: their flags, and a cluster of six nodes with a fixed
+// history, which later runs reuse.
 package rig
 
 import (
@@ -31,15 +31,40 @@ const (
 // End is where the history ends.
 var End = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
-// Flags are the flags of every comparison.
+// Setup is the flags of every comparison.
+type Setup struct {
+	Dir    string `required:"" type:"path" help:"Where to keep the data."`
+	Rounds int    `default:"3" help:"How often to take each measurement, in turn with the others."`
+	Port   int    `help:"The nodes' first port (default: any that are free)."`
+	Binary string `type:"existingfile" help:"The shardline program to measure (default: build this checkout)."`
+}
+
+// StartNodes starts or reopens a cluster in dir.
+func (s *Setup) StartNodes(ctx context.Context, nodes int, dir string) (*bench.Target, error) {
+	if s.Binary == "" {
+		s.Binary = filepath.Join(s.Dir, "shardline")
+		build := exec.CommandContext(ctx, "go", "build", "-o", s.Binary, "github.com/shardline/shardline/cmd/shardline")
+		if output, err := build.CombinedOutput(); err != nil {
+			return nil, fmt.Errorf("build shardline: %w\n%s", err, output)
+		}
+	}
+	return bench.Start(ctx, local.Options{Binary: s.Binary, Nodes: nodes, Dir: dir, Port: s.Port})
+}
+
+// Validate is called by the flag parser.
+func (s *Setup) Validate() error {
+	if s.Rounds < 1 {
+		return errors.New("--rounds must be positive")
+	}
+	return nil
+}
+
+// Flags are the flags of the comparisons of dashboards.
 type Flags struct {
-	Dir      string         `required:"" type:"path" help:"Where to keep the data. A later run reuses it."`
+	Setup    `embed:""`
 	History  bench.Length   `default:"90d" help:"How much history to load."`
 	Ranges   []bench.Length `default:"1h,1d,7d,90d" help:"The dashboards' ranges. Those longer than the history are left out."`
-	Rounds   int            `default:"3" help:"How often to take each measurement, in turn with the others."`
 	Duration time.Duration  `default:"3s" help:"How long each measurement lasts."`
-	Port     int            `help:"The nodes' first port (default: any that are free)."`
-	Binary   string         `type:"existingfile" help:"The shardline program to measure (default: build this checkout)."`
 }
 
 // Main parses the command line into a command, and calls its Run method.
@@ -48,14 +73,6 @@ func Main(description string, command any) {
 	defer stop()
 	cli := kong.Parse(command, kong.Description(description), kong.BindTo(ctx, (*context.Context)(nil)))
 	cli.FatalIfErrorf(cli.Run())
-}
-
-// Validate is called by the flag parser.
-func (f *Flags) Validate() error {
-	if f.Rounds < 1 || f.History == 0 {
-		return errors.New("--rounds and --history must be positive")
-	}
-	return nil
 }
 
 // Classes returns a full dashboard for each range.
@@ -81,13 +98,6 @@ type Cluster struct {
 
 // Start starts the cluster for a shape, and loads what it lacks.
 func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
-	if f.Binary == "" {
-		f.Binary = filepath.Join(f.Dir, "shardline")
-		build := exec.CommandContext(ctx, "go", "build", "-o", f.Binary, "github.com/shardline/shardline/cmd/shardline")
-		if output, err := build.CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("build shardline: %w\n%s", err, output)
-		}
-	}
 	c := &Cluster{Options: bench.DefaultOptions(), Dir: filepath.Join(f.Dir, shape+"-"+f.History.String())}
 	o := &c.Options
 	o.History, o.End, o.Serial, o.Duration, o.WarmUp, o.Checks = f.History, End, true, f.Duration, f.Duration/3, 1
@@ -95,13 +105,13 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	if o.Fleet, err = fleet.New(shape, Series, o.Seed); err != nil {
 		return nil, err
 	}
-	if c.Target, err = bench.Start(ctx, local.Options{Binary: f.Binary, Nodes: Nodes, Dir: c.Dir, Port: f.Port}); err != nil {
+	if c.Target, err = f.StartNodes(ctx, Nodes, c.Dir); err != nil {
 		return nil, err
 	}
 	load := c.Options
 	load.LoadOnly, load.Progress = true, bench.ProgressBar("loading "+shape)
 	if _, err = bench.Run(ctx, c.Target, load); err == nil {
-		err = c.WaitIdle(ctx)
+		_, err = c.WaitIdle(ctx)
 	}
 	if err != nil {
 		c.Close()
@@ -153,5 +163,9 @@ func (r Rounds) Median() float64 {
 
 // String gives the median, and the lowest and highest.
 func (r Rounds) String() string {
-	return fmt.Sprintf("%.1f (%.1f-%.1f)", r.Median(), slices.Min(r), slices.Max(r))
+	digits := 1
+	if r.Median() < 10 {
+		digits = 2
+	}
+	return fmt.Sprintf("%.[1]*[2]f (%.[1]*[3]f-%.[1]*[4]f)", digits, r.Median(), slices.Min(r), slices.Max(r))
 }

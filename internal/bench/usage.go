@@ -119,18 +119,20 @@ func (u usage) since(before usage) Usage {
 }
 
 // WaitIdle waits, for two minutes at most, until the nodes have finished compacting and copying.
-func (t *Target) WaitIdle(ctx context.Context) error {
+// It returns the CPU-seconds that this took.
+func (t *Target) WaitIdle(ctx context.Context) (cpuSeconds float64, err error) {
 	const idleCoresPerNode = 0.05
 	before := t.usage(ctx)
 	for range 120 {
 		if !sleepUntil(ctx, time.Now().Add(time.Second)) {
-			return ctx.Err()
+			return 0, ctx.Err()
 		}
 		now := t.usage(ctx)
-		if now.since(before).CPUSeconds < idleCoresPerNode*float64(len(t.urls)) {
+		used := now.since(before).CPUSeconds
+		if used < idleCoresPerNode*float64(len(t.urls)) {
 			break
 		}
-		before = now
+		cpuSeconds, before = cpuSeconds+used, now
 	}
-	return nil
+	return cpuSeconds, nil
 }

@@ -1,0 +1,157 @@
+// Command ingest measures points per CPU-second: against VictoriaMetrics, in each order of backfill, and in bulk.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/internal/bench"
+	"github.com/shardline/shardline/internal/fleet"
+	"github.com/shardline/shardline/internal/local"
+)
+
+// series is how many there are. Each line protocol request has one point of each.
+const series = 12_000
+
+type command struct {
+	rig.Setup `embed:""`
+	Peer      string       `default:"victoria-metrics" help:"The VictoriaMetrics program."`
+	History   bench.Length `default:"2h" help:"How much data to send by line protocol: 54 million points an hour."`
+	Workers   int          `default:"8" help:"Requests in flight."`
+	Only      []string     `default:"peer,backfill,bulk" enum:"peer,backfill,bulk" help:"What to measure."`
+}
+
+func main() { rig.Main("Measure ingest in points per CPU-second of all nodes.", &command{}) }
+
+// trial is one way to fill an empty system.
+type trial struct {
+	nodes   int // 0 for the peer
+	fleet   string
+	devices int
+	order   bench.Order // "" for bulk
+
+	perCPU, perSecond, p99 rig.Rounds
+}
+
+func (c *command) trials() []*trial {
+	var trials []*trial
+	add := func(part string, t trial) {
+		if slices.Contains(c.Only, part) {
+			trials = append(trials, &t)
+		}
+	}
+	for _, nodes := range []int{0, 1, rig.Copies} {
+		add("peer", trial{nodes: nodes, fleet: "wide", devices: series / 60, order: bench.Oldest})
+		add("peer", trial{nodes: nodes, fleet: "thin", devices: series, order: bench.Oldest})
+	}
+	for _, order := range []bench.Order{bench.Newest, bench.Shuffled, bench.Threaded} {
+		add("backfill", trial{nodes: rig.Copies, fleet: "wide", devices: series / 60, order: order})
+	}
+	for _, nodes := range []int{1, rig.Copies} {
+		add("bulk", trial{nodes: nodes, fleet: "walk", devices: rig.Series})
+	}
+	return trials
+}
+
+func (c *command) Run(ctx context.Context) error {
+	if err := os.MkdirAll(c.Dir, 0o755); err != nil {
+		return err
+	}
+	trials := c.trials()
+	for round := range c.Rounds {
+		for _, t := range trials {
+			fmt.Fprintf(os.Stderr, "round %d of %d: %s\n", round+1, c.Rounds, t)
+			if err := c.measure(ctx, t); err != nil {
+				return fmt.Errorf("%s: %w", t, err)
+			}
+		}
+	}
+	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Trial | M points per CPU-s | M points/s | Acknowledgement p99, ms |\n|---|---|---|---|\n")
+	for _, t := range trials {
+		p99 := ""
+		if t.order != "" {
+			p99 = t.p99.String()
+		}
+		fmt.Printf("| %s | %s | %s | %s |\n", t, t.perCPU, t.perSecond, p99)
+	}
+	return nil
+}
+
+func (t *trial) String() string {
+	system := map[int]string{0: "VictoriaMetrics", 1: "Shardline, 1 node", rig.Copies: "Shardline, 3 copies"}[t.nodes]
+	if t.order == "" {
+		return system + ", bulk"
+	}
+	return fmt.Sprintf("%s, %d-field lines, %s", system, series/t.devices, t.order)
+}
+
+// measure counts all CPU time until the system is idle again, so sealing and merging are included.
+func (c *command) measure(ctx context.Context, t *trial) (err error) {
+	o := bench.DefaultOptions()
+	o.History, o.Lines, o.Workers, o.LoadOnly, o.NoSeal = c.History, t.order, c.Workers, true, t.nodes == 0
+	if t.order == "" {
+		o.History = bench.Length(21 * 24 * time.Hour)
+	}
+	if o.Fleet, err = fleet.New(t.fleet, t.devices, o.Seed); err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp(c.Dir, "ingest-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	target, stop, err := c.start(ctx, t.nodes, dir)
+	if err != nil {
+		return err
+	}
+	defer stop()
+	report, err := bench.Run(ctx, target, o)
+	if err != nil {
+		return err
+	}
+	afterwards, err := target.WaitIdle(ctx)
+	w := report.Windows[0]
+	t.perCPU = append(t.perCPU, float64(w.Points)/1e6/(w.Usage.CPUSeconds+afterwards))
+	t.perSecond, t.p99 = append(t.perSecond, float64(w.Points)/1e6/w.Seconds), append(t.p99, w.Writes.P99)
+	return err
+}
+
+func (c *command) start(ctx context.Context, nodes int, dir string) (target *bench.Target, stop func(), err error) {
+	if nodes > 0 {
+		target, err = c.StartNodes(ctx, nodes, dir)
+		return target, target.Close, err
+	}
+	port := c.Port
+	if port == 0 {
+		if port, err = local.FreePorts(1); err != nil {
+			return nil, nil, err
+		}
+	}
+	address := "127.0.0.1:" + strconv.Itoa(port)
+	if target, err = bench.Connect(client.Config{URLs: []string{address}}); err != nil {
+		return nil, nil, err
+	}
+	peer := exec.CommandContext(ctx, c.Peer, "-storageDataPath", dir, "-httpListenAddr", address, "-loggerLevel", "ERROR")
+	peer.Stderr = os.Stderr
+	if err := peer.Start(); err != nil {
+		return nil, nil, err
+	}
+	stop = func() {
+		target.Close()
+		_ = peer.Process.Kill() // its data is thrown away
+		_ = peer.Wait()
+	}
+	if err := target.Health(ctx); err != nil {
+		stop()
+		return nil, nil, err
+	}
+	return target, stop, nil
+}
