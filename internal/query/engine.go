@@ -1,28 +1,56 @@
 // Package query answers chart requests: it plans at the gateway, and does each step where the points lie.
+//
+// A query reads a cut (snapshot.go), asks a replica of each home group where its series' points are
+// (resolve.go, describe.go), reserves memory (budget.go, gate.go), cuts each series into pieces (plan.go)
+// and runs package stitch's jobs on them (jobs.go, work.go). Every exchange is a round of at most one
+// request to a node, which moves to other copies when a node fails or lags (round.go, peers.go).
 package query
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/control"
-	"github.com/shardline/shardline/internal/holder"
+	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/home"
 	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/sched"
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/slice"
+	"github.com/shardline/shardline/internal/stitch"
 )
+
+// Control is what an Engine needs of a control.Client.
+type Control interface {
+	Topology() *cluster.Topology
+	ReadCut(ctx context.Context) (cluster.Cut, error)
+	KnownCut() cluster.Cut
+}
+
+// Home is what an Engine needs of a home.Service.
+type Home interface {
+	Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error)
+	Hold(ctx context.Context, cut cluster.Cut) error
+}
+
+// Store is what an Engine needs of a holder.Store.
+type Store interface {
+	Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error
+}
 
 // Config is what an Engine runs on.
 type Config struct {
 	Runtime     sched.Runtime
 	Net         rpc.Network
-	Control     *control.Client
-	Home        *home.Service
-	Store       *holder.Store
+	Control     Control
+	Home        Home
+	Store       Store
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 	MemoryBytes int64 // what all queries together may hold on this node
@@ -30,25 +58,88 @@ type Config struct {
 }
 
 // Engine is a node's gateway and its worker for other gateways. Its errors are *cluster.Error.
-type Engine struct{}
+type Engine struct {
+	cfg     Config
+	rt      sched.Runtime
+	metrics *metrics
+	peers   *peers
+	memory  *gate        // as a gateway, in bytes
+	cores   *gate        // as a worker
+	queries atomic.Int64 // open at this gateway
+	backlog atomic.Int64 // the work that this worker has taken and not finished
+}
+
+// maxQueries bounds the requests that are open at one gateway, and so every queue.
+const maxQueries = 8192
 
 // New returns an Engine that answers other nodes.
-func New(cfg Config) *Engine { panic("todo") }
-
-// Chart returns the whole answer or an error.
-func (e *Engine) Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error) {
-	panic("todo")
+func New(cfg Config) *Engine {
+	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
+	cfg.MemoryBytes = max(cfg.MemoryBytes, 2*chart.BudgetBytes)
+	cores := int64(cfg.Cores)
+	e := &Engine{
+		cfg:   cfg,
+		rt:    cfg.Runtime,
+		peers: newPeers(cfg.Runtime, cfg.Net, cfg.Log),
+		// One flow may not take all the memory, nor start more work than the cores can finish soon.
+		memory: newGate(cfg.Runtime, cfg.MemoryBytes, min(cfg.MemoryBytes/2, max(8, cores)*32<<20)),
+		// The extra places let other flows past one that has long steps running on every core.
+		cores: newGate(cfg.Runtime, cores+cores/4+1, cores),
+	}
+	e.metrics = newMetrics(cfg.Metrics, e)
+	cfg.Net.Handle(resolveMethod, e.serveResolve)
+	cfg.Net.Handle(workMethod, e.serveWork)
+	return e
 }
 
-// Series returns the snapshot's token, and the first limit series of the scope in series.Compare order.
-func (e *Engine) Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
-	panic("todo")
+// query is one request at its gateway. It is for one goroutine.
+type query struct {
+	*Engine
+	scope  *chart.Scope
+	spec   stitch.Spec
+	topo   *cluster.Topology
+	cut    cluster.Cut
+	client string
+	class  class
+	began  time.Duration
+	salt   uint64
+	nodes  []nodeUse // by NodeID
+	cost   chart.Cost
+
+	mentions int // counts the work requests that it has encoded
 }
 
-// Export calls begin with the snapshot's token, and then emit with all raw points of the scope, in pieces,
-// series by series and in time order. It keeps its snapshot alive; scope.Timeout limits each step.
-func (e *Engine) Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
-	emit func(s series.Series, t []int64, v []float64) error,
-) error {
-	panic("todo")
+// begin checks a scope and counts the query as open. The caller must call end.
+func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
+	if scope.Start >= scope.End {
+		return nil, cluster.Errorf(cluster.BadRequest, "start: must be before end")
+	}
+	if scope.Timeout < 0 || scope.Timeout > chart.MaxTimeout {
+		return nil, cluster.Errorf(cluster.BadRequest, "timeout: must be positive and at most %v", chart.MaxTimeout)
+	}
+	for _, text := range scope.Selectors {
+		if _, err := series.ParseSelector(text); err != nil {
+			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+		}
+	}
+	q := &query{
+		Engine: e, scope: scope, spec: stitch.Spec{Start: scope.Start, End: scope.End},
+		topo: e.cfg.Control.Topology(), client: client, began: e.rt.Now(), salt: e.rt.Rand(),
+	}
+	if q.topo == nil {
+		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())
+	}
+	if e.queries.Add(1) > maxQueries {
+		q.end()
+		return nil, cluster.Errorf(cluster.Overloaded, "this node has %d queries open; try again shortly", maxQueries)
+	}
+	return q, nil
+}
+
+func (q *query) end() { q.queries.Add(-1) }
+
+func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
+
+func (q *query) ticket() ticket {
+	return ticket{Client: q.client, Class: uint8(q.class), Age: q.rt.Now() - q.began}
 }

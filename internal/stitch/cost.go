@@ -30,3 +30,11 @@ func (s *Spec) GapBytes(rawPoints int64, slices int) int64 {
 	fit := uint64(s.End-s.Start) / uint64(s.GapNanos)
 	return 4*PointBytes*int64(min(fit, uint64(rawPoints), uint64(s.MaxGaps))) + 128*int64(slices)
 }
+
+// BytesPerPoint returns the most that one more of s.Points adds to Bytes.
+func (s *Spec) BytesPerPoint() int64 {
+	if s.Method == chart.M4 {
+		return 8 * PointBytes
+	}
+	return 4 * PointBytes
+}

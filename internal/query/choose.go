@@ -1,0 +1,82 @@
+package query
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+// nodeUse is one query's view of a node.
+type nodeUse struct {
+	used   bool // it has had a call
+	failed bool // it has failed this query, whatever it does for others
+	// The rest holds from one call of forget to the next.
+	assessed bool
+	health   health
+	load     int64
+	offers   int   // how many tasks it could take
+	call     *call // being filled
+}
+
+// node returns the query's view of a node. The pointer is valid until the next call.
+func (q *query) node(id cluster.NodeID) *nodeUse {
+	if int(id) >= len(q.nodes) {
+		q.nodes = append(q.nodes, make([]nodeUse, max(int(id), len(q.topo.Nodes))+1-len(q.nodes))...)
+	}
+	n := &q.nodes[id]
+	if !n.assessed {
+		n.assessed = true
+		if n.health, n.load = q.peers.assess(id); n.failed {
+			n.health = max(n.health, shunned)
+		}
+	}
+	return n
+}
+
+// forget makes node look at each node afresh.
+func (q *query) forget() {
+	for i, n := range q.nodes {
+		q.nodes[i] = nodeUse{used: n.used, failed: n.failed}
+	}
+}
+
+// sites is where some work can be done.
+type sites struct {
+	nodes []cluster.NodeID // at most 64
+	near  int              // the first near have all the points; the others would have to fetch a file
+	last  cluster.NodeID   // where it was done last, and its pages are warm
+}
+
+// choose returns the index of the best node for a task that it has not tried, or -1. A node that is down
+// or far is a last resort, and is chosen only if it is no worse than worst, or far is set.
+//
+// Among equally healthy nodes it is the one with least work, counting the price of one more call and of
+// moving the result. So a small query stays on few nodes, and a large one spreads over all copies.
+func (q *query) choose(t *task, tasks int, worst health, far bool) int {
+	const tier = 1 << 50
+	self, price := q.cfg.Net.Self(), int64(q.cfg.Cores)*chunkWork
+	best, least := -1, int64(math.MaxInt64)
+	for i, id := range t.nodes {
+		n := q.node(id)
+		if t.tried&(1<<i) != 0 || n.health > worst || i >= t.near && !far {
+			continue
+		}
+		if id == t.last && n.health == healthy && i < t.near {
+			return i
+		}
+		score := n.load + int64((q.salt^uint64(id))*0x9e3779b97f4a7c15>>56)
+		switch {
+		case id == self:
+			score -= price / 2
+		case n.call == nil:
+			score += price - price/2*int64(n.offers)/int64(tasks)
+		}
+		if i >= t.near {
+			score += 2 * tier
+		}
+		if score += [...]int64{healthy: 0, shunned: tier, down: 4 * tier}[n.health]; score < least {
+			best, least = i, score
+		}
+	}
+	return best
+}

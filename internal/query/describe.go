@@ -1,0 +1,203 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/stitch"
+)
+
+const (
+	// catchUpTime is how long a replica may take to apply a query's index before another is asked.
+	catchUpTime = 200 * time.Millisecond
+	// shortHead is the most unsealed points that travel merely to save a piece.
+	shortHead = 128
+)
+
+// serveResolve describes the selected series of groups that have a replica here.
+func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+	var req resolveRequest
+	if _, err := req.UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", resolveMethod, err)
+	}
+	d := describer{spec: req.Spec.spec(), req: &req}
+	sel := home.Selection{First: d.spec.Start, Last: d.spec.End - 1, NamesOnly: req.Names > 0}
+	if d.spec.Method != "" {
+		sel.MaxSeries = maxSeries
+	}
+	if req.All {
+		sel.Selectors = []series.Selector{{}}
+	}
+	for _, text := range req.Selectors {
+		selector, err := series.ParseSelector(text)
+		if err != nil {
+			return nil, fmt.Errorf("decode %s: %w", resolveMethod, err)
+		}
+		sel.Selectors = append(sel.Selectors, selector)
+	}
+	turn := e.turnOf(req.Ticket)
+	patience, cancel := e.rt.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	out := reply{Results: make([]result, len(req.Groups))}
+	for i, ask := range req.Groups {
+		if err := e.awaitIndex(patience, groupAt{Group: ask.Group, Index: ask.Index}); err != nil {
+			out.Results[i].Err = cluster.AsError(err)
+		}
+	}
+	err := turn.run(ctx, func() error {
+		for i, ask := range req.Groups {
+			if out.Results[i].Err == nil {
+				sel.Exact = ask.Exact
+				out.Results[i] = d.describe(e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel))
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	out.Backlog = e.backlog.Load()
+	return out.MarshalMsg(nil)
+}
+
+// awaitIndex waits until the local replica has applied an index, so that no core is held meanwhile.
+func (e *Engine) awaitIndex(ctx context.Context, at groupAt) error {
+	if _, err := e.cfg.Home.Read(ctx, at.Group, at.Index, &home.Selection{NamesOnly: true, Layout: at.Layout}); err != nil {
+		return fmt.Errorf("read group %d at index %d: %w", at.Group, at.Index, err)
+	}
+	return nil
+}
+
+// describer turns readings into plans.
+type describer struct {
+	spec  *stitch.Spec
+	req   *resolveRequest
+	bytes int64 // billed for all groups so far
+
+	// These are reused from group to group.
+	plan     groupPlan
+	files    map[cluster.FileID]uint32
+	segments []segment
+	runs     []uint32
+	travel   int
+}
+
+func (d *describer) describe(reading *home.Reading, err error) result {
+	if cluster.Is(err, cluster.OverBudget) {
+		err = tooManySeries()
+	}
+	if err != nil {
+		return result{Err: cluster.AsError(err)}
+	}
+	d.plan = groupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
+	if d.req.Names > 0 {
+		d.list(reading.Views)
+	} else {
+		d.files, d.segments, d.runs, d.travel = map[cluster.FileID]uint32{}, d.segments[:0], d.runs[:0], d.req.Travel
+		for i := range reading.Views {
+			d.add(&reading.Views[i])
+		}
+	}
+	if d.bytes > chart.BudgetBytes {
+		d.plan.Files, d.plan.Series = nil, nil
+	}
+	data, _ := d.plan.MarshalMsg(nil) // cannot fail
+	return result{Data: data}
+}
+
+func (d *describer) list(views []home.View) {
+	for _, view := range views {
+		if d.req.After == (series.Series{}) || series.Compare(view.Series, d.req.After) > 0 {
+			d.plan.Series = append(d.plan.Series, seriesPlan{Series: view.Series})
+		}
+	}
+	if len(d.plan.Series) > d.req.Names {
+		slices.SortFunc(d.plan.Series, func(a, b seriesPlan) int { return series.Compare(a.Series, b.Series) })
+		d.plan.Series = d.plan.Series[:d.req.Names]
+	}
+	d.plan.Bill.Series = int64(len(d.plan.Series))
+}
+
+// add cuts a series into segments, and bills it.
+func (d *describer) add(view *home.View) {
+	first, last := view.First, d.spec.End-1
+	if first > last {
+		return
+	}
+	firstSegment, firstRun := len(d.segments), len(d.runs)
+	var loose []byte
+	t, v := view.T, view.V
+	// take removes the unsealed points before limit, or up to it, and returns them.
+	take := func(limit int64, inclusive bool) ([]int64, []float64) {
+		n, found := slices.BinarySearch(t, limit)
+		if found && inclusive {
+			n++
+		}
+		times, values := t[:n], v[:n]
+		t, v = t[n:], v[n:]
+		return times, values
+	}
+	finish := func(s segment, times []int64, values []float64) {
+		if s.Runs == 0 {
+			if len(times) == 0 {
+				return
+			}
+			s = segment{First: times[0], Last: times[len(times)-1], Exact: true}
+		}
+		s.Count += int64(len(times))
+		if s.AtHome = len(times) > d.travel || s.Runs == 0 && len(times) > shortHead; !s.AtHome {
+			s.Loose, d.travel = int32(len(times)), d.travel-len(times)
+			loose = stitch.AppendColumns(loose, times, values)
+		}
+		d.segments = append(d.segments, s)
+	}
+
+	take(first, false)
+	for runs := view.Runs; len(runs) > 0; {
+		s := segment{Exact: true}
+		for ; len(runs) > 0 && (s.Runs == 0 || runs[0].First <= s.Last); runs = runs[1:] {
+			run := &runs[0]
+			if run.Last < first || run.First > last {
+				continue
+			}
+			if s.Runs == 0 {
+				s.First, s.Last = max(run.First, first), first
+			}
+			s.Last = max(s.Last, min(run.Last, last))
+			s.Count, s.Runs, s.Exact = s.Count+run.Count, s.Runs+1, s.Exact && run.First >= first && run.Last <= last
+			d.runs = append(d.runs, d.file(run.File))
+		}
+		if s.Runs > 0 {
+			times, values := take(s.First, false)
+			finish(segment{}, times, values)
+			times, values = take(s.Last, true)
+			finish(s, times, values)
+		}
+	}
+	times, values := take(last, true)
+	finish(segment{}, times, values)
+
+	if len(d.segments) == firstSegment {
+		return
+	}
+	p := seriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose}
+	d.plan.Series = append(d.plan.Series, p)
+	b := billFor(d.spec, &p)
+	d.plan.Bill.add(b)
+	d.bytes += b.Bytes
+}
+
+func (d *describer) file(ref *cluster.FileRef) uint32 {
+	i, ok := d.files[ref.ID]
+	if !ok {
+		i = uint32(len(d.plan.Files))
+		d.files[ref.ID], d.plan.Files = i, append(d.plan.Files, *ref)
+	}
+	return i
+}

@@ -1,0 +1,166 @@
+package query
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/stitch"
+)
+
+const (
+	exportNames  = 64 << 10  // series listed at a time
+	exportSeries = 512       // series planned at a time
+	pagePoints   = 64 << 10  // points in one step, and one call of emit
+	batchPoints  = 512 << 10 // points in one round
+	batchPages   = 4 << 10
+)
+
+// Export calls begin with the snapshot's token, and then emit with all raw points of the scope, in pieces,
+// series by series and in time order. It keeps its snapshot alive; scope.Timeout limits each step.
+// A scope that names no series has all. The columns are valid only during emit, and errors from begin and
+// emit are returned as they are.
+func (e *Engine) Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
+	emit func(s series.Series, t []int64, v []float64) error,
+) error {
+	q, err := e.begin(scope, "")
+	if err != nil {
+		return e.metrics.failed(ctx, err)
+	}
+	defer q.end()
+	q.class = export
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	x := &exporter{query: q, emit: emit}
+	if err := x.step(ctx, q.openSnapshot); err != nil {
+		return err
+	}
+	e.rt.Go(func() { e.hold(ctx, q) })
+	for after := (series.Series{}); ; {
+		var names []series.Series
+		err := x.step(ctx, func(ctx context.Context) (err error) {
+			names, err = q.list(ctx, after, exportNames)
+			return err
+		})
+		if err == nil && after == (series.Series{}) {
+			err = begin(q.token())
+		}
+		if err != nil {
+			return err
+		}
+		for some := range slices.Chunk(names, exportSeries) {
+			if err := x.exportSeries(ctx, some); err != nil {
+				return err
+			}
+		}
+		if len(names) < exportNames {
+			return nil
+		}
+		after = names[len(names)-1]
+	}
+}
+
+// hold keeps a query's cut readable until ctx ends. If it cannot, a later step finds the cut expired.
+func (e *Engine) hold(ctx context.Context, q *query) {
+	const every = chart.SnapshotLife / 6
+	// A fresh cut needs no help for a while, but a token may be about to expire.
+	for first := q.scope.Snapshot != ""; first || sched.Sleep(ctx, e.rt, every) == nil; first = false {
+		limited, cancel := e.rt.WithTimeout(ctx, every)
+		if err := e.cfg.Home.Hold(limited, q.cut); err != nil && ctx.Err() == nil {
+			e.peers.log.Warn("an export could not renew its snapshot", "error", err)
+		}
+		cancel()
+	}
+}
+
+type exporter struct {
+	*query
+	emit   func(s series.Series, t []int64, v []float64) error
+	pages  []*stitch.Page // of the next round
+	owners []*plan        // of each page
+	points int64
+	t      []int64
+	v      []float64
+}
+
+// step runs f under the timeout, as if the query had just begun.
+func (x *exporter) step(ctx context.Context, f func(context.Context) error) error {
+	limited, cancel := x.rt.WithTimeout(ctx, x.timeout())
+	defer cancel()
+	x.began, x.topo, x.nodes = x.rt.Now(), x.cfg.Control.Topology(), nil
+	if err := f(limited); err != nil {
+		return x.metrics.failed(ctx, err)
+	}
+	return nil
+}
+
+func (x *exporter) exportSeries(ctx context.Context, names []series.Series) error {
+	var groups []*group
+	err := x.step(ctx, func(ctx context.Context) (err error) {
+		groups, err = x.resolve(ctx, resolveRequest{}, names)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	plans := plansOf(groups)
+	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
+	for i := range plans {
+		p := &plans[i]
+		x.cutPieces(p, false)
+		for k := range p.pieces {
+			if err := x.exportPiece(ctx, p, k); err != nil {
+				return err
+			}
+		}
+	}
+	return x.flush(ctx)
+}
+
+func (x *exporter) exportPiece(ctx context.Context, p *plan, piece int) error {
+	count := p.Segments[piece].Count
+	for from := int64(0); from < count; from += pagePoints {
+		page := &stitch.Page{Piece: piece, From: from, Count: min(pagePoints, count-from)}
+		x.pages, x.owners, x.points = append(x.pages, page), append(x.owners, p), x.points+page.Count
+		if x.points < batchPoints && len(x.pages) < batchPages {
+			continue
+		}
+		if err := x.flush(ctx); err != nil {
+			return err
+		}
+		if int64(page.Points.Len()) < page.Count { // the range cuts the piece, and it has ended
+			break
+		}
+	}
+	return nil
+}
+
+// flush fetches the waiting pages in one round, and emits them.
+func (x *exporter) flush(ctx context.Context) error {
+	var plans []plan
+	for i, p := range x.owners {
+		if i == 0 || p != x.owners[i-1] {
+			plans = append(plans, *p)
+		}
+		last := &plans[len(plans)-1]
+		last.active = append(last.active, x.pages[i])
+	}
+	bytes := 2*stitch.PointBytes*x.points + seriesBytes
+	if err := x.step(ctx, func(ctx context.Context) error { return x.reserve(ctx, bytes, func() {}) }); err != nil {
+		return err
+	}
+	err := x.step(ctx, func(ctx context.Context) error { return x.runJobs(ctx, plans, nil) })
+	sender := flowKey{x.client, sending}
+	x.memory.exchange(x.flow(), bytes, sender, bytes/2)
+	defer x.memory.release(sender, bytes/2)
+	for i := 0; i < len(x.pages) && err == nil; i++ {
+		if x.t, x.v = x.pages[i].Points.AppendTo(x.t[:0], x.v[:0]); len(x.t) > 0 {
+			err = x.emit(x.owners[i].Series, x.t, x.v)
+		}
+	}
+	clear(x.pages)
+	x.pages, x.owners, x.points = x.pages[:0], x.owners[:0], 0
+	return err
+}

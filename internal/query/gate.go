@@ -1,0 +1,177 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/sched"
+)
+
+// flowKey names the queries that share one place in line.
+type flowKey struct {
+	client string
+	class  class
+}
+
+// gate shares out a resource. Of the flows that wait, the one that holds least goes next, and within a
+// flow the oldest query. So a flood delays only its own kind, and a query that has begun is finished
+// before newer ones are started.
+type gate struct {
+	rt      sched.Runtime
+	perFlow int64
+
+	mu      sync.Mutex
+	free    int64
+	flows   map[flowKey]*flow
+	waiting []*flow // those with waiters, in the order of their last turn
+	waiters int
+}
+
+type flow struct {
+	key     flowKey
+	held    int64
+	waiters []*waiter // oldest first
+}
+
+type waiter struct {
+	born    time.Duration
+	size    int64
+	granted chan struct{}
+}
+
+func newGate(rt sched.Runtime, capacity, perFlow int64) *gate {
+	return &gate{rt: rt, free: capacity, perFlow: perFlow, flows: map[flowKey]*flow{}}
+}
+
+// tryAcquire takes size if that needs no waiting. If not, it returns how old the flow's oldest waiter is.
+func (g *gate) tryAcquire(key flowKey, size int64) (ok bool, oldest time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f := g.flow(key)
+	defer g.forgetIfIdle(f)
+	if len(f.waiters) > 0 {
+		return false, g.rt.Now() - f.waiters[0].born
+	}
+	if next := g.next(); size > g.free || !g.mayGrow(f, size) || next >= 0 && g.waiting[next].held <= f.held {
+		return false, 0
+	}
+	f.held, g.free = f.held+size, g.free-size
+	return true, 0
+}
+
+// acquire waits for size, for a query that began at born. It fails only when ctx ends.
+func (g *gate) acquire(ctx context.Context, key flowKey, born time.Duration, size int64) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if ok, _ := g.tryAcquire(key, size); ok {
+		return nil
+	}
+	w := &waiter{born: born, size: size, granted: make(chan struct{})}
+	g.mu.Lock()
+	f := g.flow(key)
+	if len(f.waiters) == 0 {
+		g.waiting = append(g.waiting, f)
+	}
+	at := len(f.waiters)
+	for at > 0 && f.waiters[at-1].born > born {
+		at--
+	}
+	f.waiters = slices.Insert(f.waiters, at, w)
+	g.waiters++
+	g.grant()
+	g.mu.Unlock()
+
+	err := g.rt.Wait(ctx, w.granted, sched.Forever)
+	if err == nil {
+		return nil
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if i := slices.Index(f.waiters, w); i < 0 {
+		f.held, g.free = f.held-size, g.free+size
+	} else {
+		f.waiters = slices.Delete(f.waiters, i, i+1)
+		g.waiters--
+		g.waiting = slices.DeleteFunc(g.waiting, func(f *flow) bool { return len(f.waiters) == 0 })
+	}
+	g.forgetIfIdle(f)
+	g.grant()
+	return err
+}
+
+func (g *gate) release(key flowKey, size int64) { g.exchange(key, size, key, 0) }
+
+// exchange gives back what one flow holds, and lets another keep a part of it.
+func (g *gate) exchange(from flowKey, size int64, to flowKey, kept int64) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if kept > 0 {
+		g.flow(to).held += kept
+	}
+	f := g.flow(from)
+	f.held, g.free = f.held-size, g.free+size-kept
+	g.forgetIfIdle(f)
+	g.grant()
+}
+
+// grant serves waiters until the next in line does not fit. Nobody passes it, so large ones do not starve.
+func (g *gate) grant() {
+	for i := g.next(); i >= 0 && g.waiting[i].waiters[0].size <= g.free; i = g.next() {
+		f := g.waiting[i]
+		w := f.waiters[0]
+		f.waiters[0], f.waiters = nil, f.waiters[1:]
+		f.held, g.free = f.held+w.size, g.free-w.size
+		g.waiters--
+		if g.waiting = slices.Delete(g.waiting, i, i+1); len(f.waiters) > 0 {
+			g.waiting = append(g.waiting, f)
+		}
+		close(w.granted)
+	}
+}
+
+// next returns the index of the waiting flow whose turn it is, or -1.
+func (g *gate) next() int {
+	best := -1
+	for i, f := range g.waiting {
+		if g.mayGrow(f, f.waiters[0].size) && (best < 0 || f.held < g.waiting[best].held) {
+			best = i
+		}
+	}
+	return best
+}
+
+func (g *gate) mayGrow(f *flow, size int64) bool { return f.held == 0 || f.held+size <= g.perFlow }
+
+func (g *gate) flow(key flowKey) *flow {
+	f := g.flows[key]
+	if f == nil {
+		f = &flow{key: key}
+		g.flows[key] = f
+	}
+	return f
+}
+
+func (g *gate) forgetIfIdle(f *flow) {
+	if f.held == 0 && len(f.waiters) == 0 {
+		delete(g.flows, f.key)
+	}
+}
+
+// holding returns what one flow holds.
+func (g *gate) holding(key flowKey) int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if f := g.flows[key]; f != nil {
+		return f.held
+	}
+	return 0
+}
+
+func (g *gate) state() (free int64, waiters int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.free, g.waiters
+}

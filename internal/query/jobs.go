@@ -1,0 +1,104 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/stitch"
+)
+
+// mergedCuts is how often a series may be cut into long pieces, before each segment goes by itself.
+const mergedCuts = 2
+
+// steps is a round of the jobs' steps.
+type steps struct {
+	q      *query
+	round  stitch.Round
+	owners []owner     // of each step
+	req    workRequest // reused
+}
+
+type owner struct {
+	plan *plan
+	job  stitch.Job
+}
+
+// runJobs runs the plans' jobs to their end, all in the same rounds. When a plan must be cut again it
+// calls restart, which replaces the plan's pieces and jobs.
+func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) error {
+	s := &steps{q: q}
+	var tasks []task
+	for {
+		s.round.Steps, s.owners, tasks = s.round.Steps[:0], s.owners[:0], tasks[:0]
+		q.forget()
+		for i := range plans {
+			p := &plans[i]
+			if p.recut {
+				restart(p)
+			}
+			still := p.active[:0]
+			for _, job := range p.active {
+				job.Ask(&s.round)
+				if len(s.round.Steps) > len(tasks) {
+					still = append(still, job)
+				}
+				for _, step := range s.round.Steps[len(tasks):] {
+					s.owners = append(s.owners, owner{p, job})
+					tasks = append(tasks, task{sites: &p.pieces[step.Piece].sites, work: int64(step.Work)})
+				}
+			}
+			p.active = still
+		}
+		if len(tasks) == 0 {
+			return nil
+		}
+		err := q.runRound(ctx, s, tasks)
+		if _, ok := errors.AsType[*timeoutError](err); ok {
+			return unavailable(err.Error(), append(s.unanswered(tasks), q.outOfReach(plans)...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *steps) request(tasks []int32) (string, []byte) {
+	s.q.mentions++
+	req := &s.req
+	*req = workRequest{s.q.ticket(), toWire(&s.q.spec), req.Groups[:0], req.Files[:0], req.Runs[:0], req.Tasks[:0]}
+	for _, i := range tasks {
+		step, p := &s.round.Steps[i], s.owners[i].plan
+		g, pc := p.group, &p.pieces[step.Piece]
+		if g.request != s.q.mentions {
+			g.mention = mention{s.q.mentions, len(req.Groups)}
+			req.Groups = append(req.Groups, g.at)
+		}
+		for _, run := range pc.runs {
+			if g.sent[run].request != s.q.mentions {
+				g.sent[run] = mention{s.q.mentions, len(req.Files)}
+				req.Files = append(req.Files, g.Files[run])
+			}
+			req.Runs = append(req.Runs, uint32(g.sent[run].index))
+		}
+		t := workTask{
+			Group: g.index, ID: p.ID, First: pc.first, Last: pc.last, Runs: len(pc.runs), AtHome: pc.atHome,
+			Work: step.Work, Question: step.Question,
+		}
+		if !pc.atHome {
+			t.Loose = pc.loose
+		}
+		req.Tasks = append(req.Tasks, t)
+	}
+	body, _ := req.MarshalMsg(nil) // cannot fail
+	return workMethod, body
+}
+
+func (s *steps) accept(task int32, data []byte) error {
+	return s.owners[task].job.Accept(s.round.Steps[task].Piece, data)
+}
+
+func (s *steps) withdraw(task int32) bool {
+	p := s.owners[task].plan
+	p.recut = p.recut || len(p.pieces[s.round.Steps[task].Piece].segments) > 1
+	return p.recut
+}

@@ -1,0 +1,126 @@
+package query
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/series"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:tuple ticket wireSpec reply result resolveRequest groupAsk groupPlan seriesPlan segment workRequest groupAt workTask
+//msgp:replace cluster.GroupID with:uint32
+
+const (
+	resolveMethod = "query.Resolve" // resolveRequest; each result is a groupPlan
+	workMethod    = "query.Work"    // workRequest; each result is a stitch.Worker's answer
+	pingMethod    = "query.Ping"
+)
+
+// ticket is a query's place in a worker's queue.
+type ticket struct {
+	Client string
+	Class  uint8
+	Age    time.Duration
+}
+
+// wireSpec is a stitch.Spec.
+type wireSpec struct {
+	Method     string
+	Start, End int64
+	Points     int
+	GapNanos   int64
+	MaxGaps    int
+}
+
+// reply answers both kinds of request, with a result for each group or task.
+type reply struct {
+	Backlog int64
+	Results []result
+}
+
+type result struct {
+	Err  *cluster.Error
+	Data []byte `msg:",zerocopy"`
+}
+
+type resolveRequest struct {
+	Ticket    ticket
+	Spec      wireSpec // without a method, nothing is charged to the budget
+	All       bool
+	Selectors []string
+	Groups    []groupAsk
+	Travel    int // how many unsealed points each group may send along
+	// If Names is positive, each group lists only the names of its first Names series after After.
+	Names int
+	After series.Series
+}
+
+type groupAsk struct {
+	Group cluster.GroupID
+	Index uint64
+	Exact []series.Series
+}
+
+// groupPlan says where the points of a group's chosen series lie.
+type groupPlan struct {
+	Layout uint64
+	Bill   bill
+	Files  []cluster.FileRef
+	Series []seriesPlan // left out when the bill alone is over budget
+}
+
+//msgp:tuple bill
+
+// bill is what some series are charged.
+type bill struct {
+	Series     int64
+	RawPoints  int64 // at most
+	Bytes      int64
+	FixedBytes int64 // the part of Bytes that fewer points would not save
+}
+
+type seriesPlan struct {
+	ID       uint32
+	Series   series.Series
+	Segments []segment
+	Runs     []uint32 // of each segment in turn, as indexes in groupPlan.Files
+	Loose    []byte   `msg:",zerocopy"` // likewise, as stitch.Points
+}
+
+// segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points
+// among them, or the unsealed points between two such. Segments are in time order and clipped to the range.
+type segment struct {
+	First, Last int64
+	Count       int64
+	Runs        int32
+	Loose       int32 // unsealed points that travel with the plan
+	Exact       bool  // if not, the range cuts a run and Count is an upper bound
+	AtHome      bool  // it has unsealed points that do not travel
+}
+
+type workRequest struct {
+	Ticket ticket
+	Spec   wireSpec
+	Groups []groupAt
+	Files  []cluster.FileRef
+	Runs   []uint32 // of each task in turn, as indexes in Files
+	Tasks  []workTask
+}
+
+type groupAt struct {
+	Group         cluster.GroupID
+	Index, Layout uint64
+}
+
+// workTask is a stitch.Step and its piece.
+type workTask struct {
+	Group       int // an index in Groups
+	ID          uint32
+	First, Last int64
+	Runs        int
+	AtHome      bool
+	Work        int
+	Loose       []byte `msg:",zerocopy"`
+	Question    []byte `msg:",zerocopy"`
+}

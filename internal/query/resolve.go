@@ -1,0 +1,100 @@
+package query
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/stitch"
+)
+
+const (
+	travelPoints      = 128 << 10 // unsealed points that a query's plans may carry
+	leastTravelPoints = 4 << 10   // for one group
+	resolveWork       = 200       // for one group
+)
+
+// resolution is the round that asks each home group about its series.
+type resolution struct {
+	q      *query
+	req    resolveRequest // without a ticket, and with all groups
+	groups []*group       // nil until answered
+}
+
+// resolve asks the groups that may have the selected series, and returns the plans of those that have some.
+func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.Series) ([]*group, error) {
+	asks := make([]groupAsk, len(q.topo.Groups))
+	for _, s := range exact {
+		ask := &asks[cluster.HomeOf(s.Device, len(asks))]
+		ask.Exact = append(ask.Exact, s)
+	}
+	var tasks []task
+	for g, ask := range asks {
+		if req.All || len(req.Selectors) > 0 || len(ask.Exact) > 0 {
+			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
+			req.Groups = append(req.Groups, ask)
+			members := q.topo.Groups[g].Members()
+			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: resolveWork})
+		}
+	}
+	req.Spec, req.Travel = toWire(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
+	r := &resolution{q: q, req: req, groups: make([]*group, len(tasks))}
+	err := q.runRound(ctx, r, tasks)
+	var found []*group
+	for i, g := range r.groups {
+		if g != nil && g.Bill.Series > 0 {
+			g.replicas = tasks[i].sites
+			found = append(found, g)
+		}
+	}
+	if _, ok := errors.AsType[*timeoutError](err); ok {
+		return nil, unavailable(err.Error(), append(r.unanswered(), q.outOfReach(plansOf(found))...))
+	}
+	return found, err
+}
+
+func (r *resolution) request(tasks []int32) (string, []byte) {
+	req := r.req
+	req.Ticket, req.Groups = r.q.ticket(), make([]groupAsk, len(tasks))
+	for k, i := range tasks {
+		req.Groups[k] = r.req.Groups[i]
+	}
+	body, _ := req.MarshalMsg(nil) // generated code fails only on types that these messages lack
+	return resolveMethod, body
+}
+
+func (r *resolution) accept(task int32, data []byte) error {
+	ask := &r.req.Groups[task]
+	g := &group{at: groupAt{Group: ask.Group, Index: ask.Index}}
+	if _, err := g.UnmarshalMsg(data); err != nil {
+		return err
+	}
+	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
+	r.groups[task] = g
+	return nil
+}
+
+func (*resolution) withdraw(int32) bool { return false }
+
+// unanswered names what the groups that did not answer might have had.
+func (r *resolution) unanswered() []cluster.Gap {
+	missing := chart.Scope{Start: r.q.scope.Start, End: r.q.scope.End, Selectors: r.req.Selectors}
+	for i, g := range r.groups {
+		if g == nil {
+			missing.Exact = append(missing.Exact, r.req.Groups[i].Exact...)
+		}
+	}
+	return gapsOf(&missing)
+}
+
+func toWire(s *stitch.Spec) wireSpec {
+	return wireSpec{string(s.Method), s.Start, s.End, s.Points, s.GapNanos, s.MaxGaps}
+}
+
+func (s *wireSpec) spec() *stitch.Spec {
+	return &stitch.Spec{
+		Method: chart.Method(s.Method), Start: s.Start, End: s.End, Points: s.Points, GapNanos: s.GapNanos, MaxGaps: s.MaxGaps,
+	}
+}

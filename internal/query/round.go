@@ -1,0 +1,301 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+const (
+	tick       = 10 * time.Millisecond // how often a round looks for late calls
+	leastStuck = 300 * time.Millisecond
+	firstRetry = 20 * time.Millisecond
+	lastRetry  = 250 * time.Millisecond
+)
+
+// task is a part of a round that any of several nodes can do.
+type task struct {
+	*sites
+	work     int64
+	tried    uint64 // a bit for each of nodes
+	running  uint64
+	hopes    int8 // running calls that have not been given up
+	done     bool
+	stranded bool
+}
+
+// errand is what the tasks of a round mean. Only the query's goroutine calls it.
+type errand interface {
+	// request encodes a request for some tasks.
+	request(tasks []int32) (method string, body []byte)
+	// accept takes a task's result.
+	accept(task int32, data []byte) error
+	// withdraw is called when a task has nowhere left to go. It reports whether the task will be planned anew.
+	withdraw(task int32) bool
+}
+
+type call struct {
+	node     cluster.NodeID
+	tasks    []int32
+	work     int64
+	hedgeFor *call
+	sent     time.Duration
+	late     time.Duration // after sent
+
+	hedged, givenUp, over bool
+
+	// The call's goroutine sets these, before it hands the call back.
+	reply reply
+	size  int
+	err   error
+}
+
+// timeoutError says that a round ended with tasks left.
+type timeoutError struct{ lastFailure error }
+
+func (e *timeoutError) Error() string {
+	if e.lastFailure == nil {
+		return "some data could not be reached in time"
+	}
+	return "some data could not be reached in time: " + e.lastFailure.Error()
+}
+
+// round sends each task to one node, in one request a node, and then to others as the need arises.
+type round struct {
+	*query
+	ctx    context.Context
+	errand errand
+	tasks  []task
+	left   int
+	open   []*call
+
+	stranded    []int32 // tasks that have tried every node
+	retryAt     time.Duration
+	retryAfter  time.Duration
+	lastFailure error
+
+	wake     sched.Signal
+	mu       sync.Mutex
+	returned []*call
+}
+
+// runRound returns once every task is done. After a *timeoutError, those that are not were out of reach.
+func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &round{query: q, ctx: ctx, errand: e, tasks: tasks, left: len(tasks), wake: sched.NewSignal(), retryAfter: firstRetry}
+	q.cost.Rounds++
+	all := make([]int32, len(tasks))
+	for i := range all {
+		all[i] = int32(i)
+	}
+	r.send(all, down, nil)
+	for looked := q.rt.Now(); r.left > 0; {
+		slept := q.rt.Now()
+		if _ = q.rt.Wait(ctx, r.wake, tick); ctx.Err() != nil {
+			return &timeoutError{r.lastFailure}
+		}
+		r.mu.Lock()
+		returned := r.returned
+		r.returned = nil
+		r.mu.Unlock()
+		for _, c := range returned {
+			if err := r.receive(c); err != nil {
+				return err
+			}
+		}
+		// After oversleeping, this node was the slow one, and answers may be waiting to be read.
+		if now := q.rt.Now(); r.left > 0 && now-looked >= tick && (now-slept < 3*tick || now-looked > mostSilence) {
+			looked = now
+			r.chase(now)
+		}
+	}
+	return nil
+}
+
+// send starts calls for the tasks, on nodes no worse than worst. Unless it is a hedge, the tasks that
+// have no such node are withdrawn or left for later.
+func (r *round) send(tasks []int32, worst health, hedgeFor *call) (sent int) {
+	r.forget()
+	for _, i := range tasks {
+		if t := &r.tasks[i]; t.last == 0 {
+			for _, id := range t.nodes[:t.near] {
+				r.node(id).offers++
+			}
+		}
+	}
+	var calls []*call
+	for _, i := range tasks {
+		t := &r.tasks[i]
+		k := r.choose(t, len(tasks), worst, hedgeFor == nil)
+		if k < 0 {
+			if hedgeFor == nil {
+				r.strand(i)
+			}
+			continue
+		}
+		t.last, t.tried, t.running, t.hopes = t.nodes[k], t.tried|1<<k, t.running|1<<k, t.hopes+1
+		n := r.node(t.last)
+		if n.call == nil {
+			n.call = &call{node: t.last, hedgeFor: hedgeFor}
+			calls = append(calls, n.call)
+		}
+		n.call.tasks, n.call.work, n.load = append(n.call.tasks, i), n.call.work+t.work, n.load+t.work
+	}
+	for _, c := range calls {
+		r.start(c)
+	}
+	return len(calls)
+}
+
+func (r *round) start(c *call) {
+	method, body := r.errand.request(c.tasks)
+	if n := r.node(c.node); !n.used {
+		n.used = true
+		r.cost.Nodes++
+	}
+	r.cost.Requests++
+	r.moved(c.node, len(body))
+	c.sent, c.late = r.rt.Now(), r.peers.called(c.node, c.work)
+	r.open = append(r.open, c)
+	r.rt.Go(func() {
+		data, err := r.cfg.Net.Call(r.ctx, c.node, method, body)
+		if err == nil {
+			if _, err = c.reply.UnmarshalMsg(data); err == nil && len(c.reply.Results) != len(c.tasks) {
+				err = fmt.Errorf("got %d results, want %d", len(c.reply.Results), len(c.tasks))
+			}
+		}
+		c.size, c.err = len(data), err
+		r.peers.returned(c, r.ctx.Err() != nil)
+		r.mu.Lock()
+		r.returned = append(r.returned, c)
+		r.mu.Unlock()
+		r.wake.Notify()
+	})
+}
+
+func (r *round) moved(node cluster.NodeID, bytes int) {
+	if node != r.cfg.Net.Self() {
+		r.cost.MovedBytes += int64(bytes)
+	}
+}
+
+// receive takes the results of a call, and sends the tasks that failed elsewhere.
+func (r *round) receive(c *call) error {
+	c.over = true
+	r.moved(c.node, c.size)
+	failure := c.err
+	for k, i := range c.tasks {
+		t := &r.tasks[i]
+		t.running &^= 1 << slices.Index(t.nodes, c.node)
+		if t.done || c.err != nil {
+			continue
+		}
+		if err := c.reply.Results[k].Err; err != nil {
+			if err.Code != cluster.Unavailable && err.Code != cluster.Overloaded {
+				return err
+			}
+			failure = err
+			continue
+		}
+		if err := r.errand.accept(i, c.reply.Results[k].Data); err != nil {
+			return fmt.Errorf("the answer of node %d: %w", c.node, err)
+		}
+		t.done = true
+		r.left--
+	}
+	if failure != nil {
+		r.lastFailure = fmt.Errorf("node %d: %w", c.node, failure)
+		if c.err == nil {
+			r.peers.shun(c.node)
+		}
+		r.giveUp(c, down, "failed")
+	} else if first := c.hedgeFor; first != nil && !first.over && 2*(r.rt.Now()-c.sent) < c.sent-first.sent {
+		r.peers.shun(first.node)
+	}
+	return nil
+}
+
+// giveUp stops counting on a call. Its answer is still welcome.
+func (r *round) giveUp(c *call, worst health, cause string) {
+	if c.givenUp {
+		return
+	}
+	c.givenUp, r.node(c.node).failed = true, true
+	var orphans []int32
+	for _, i := range c.tasks {
+		t := &r.tasks[i]
+		if t.hopes--; t.hopes == 0 && !t.done {
+			orphans = append(orphans, i)
+		}
+	}
+	if len(orphans) > 0 {
+		r.countHedge(cause)
+		r.send(orphans, worst, nil)
+	}
+}
+
+func (r *round) countHedge(cause string) {
+	r.cost.Hedges++
+	r.metrics.hedges.WithLabelValues(cause).Inc()
+}
+
+func (r *round) strand(i int32) {
+	switch t := &r.tasks[i]; {
+	case r.errand.withdraw(i):
+		t.done = true
+		r.left--
+	case !t.stranded:
+		if len(r.stranded) == 0 {
+			r.retryAt = r.rt.Now() + r.retryAfter
+		}
+		t.stranded, r.stranded = true, append(r.stranded, i)
+	}
+}
+
+// chase acts on the calls that are overdue, and retries stranded tasks.
+func (r *round) chase(now time.Duration) {
+	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
+	for _, c := range r.open { // hedges are appended, and wait for the next look
+		switch age := now - c.sent; {
+		case r.peers.silent(c.node, c.sent):
+			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
+			r.giveUp(c, shunned, "silent")
+		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge():
+			r.peers.shun(c.node)
+			r.giveUp(c, healthy, "stuck")
+		case age > c.late && !c.hedged && c.hedgeFor == nil && r.peers.mayHedge():
+			c.hedged = true
+			if r.send(slices.DeleteFunc(slices.Clone(c.tasks), r.isDone), healthy, c) > 0 {
+				r.countHedge("late")
+			}
+		}
+	}
+	if len(r.stranded) == 0 || now < r.retryAt {
+		return
+	}
+	again := slices.DeleteFunc(r.stranded, r.isDone)
+	r.stranded, r.retryAfter = nil, min(2*r.retryAfter, lastRetry)
+	for _, i := range again {
+		t := &r.tasks[i]
+		t.tried, t.stranded = t.running, false
+	}
+	r.send(again, down, nil)
+	if r.retryAfter > 2*firstRetry { // the query may fail, and must then know all that is out of reach
+		for _, n := range r.topo.Nodes {
+			if n.State != cluster.Removed {
+				r.peers.silent(n.ID, now-time.Second)
+			}
+		}
+	}
+}
+
+var errSilent = errors.New("no answer")
+
+func (r *round) isDone(i int32) bool { return r.tasks[i].done }

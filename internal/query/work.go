@@ -1,0 +1,218 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/slice"
+	"github.com/shardline/shardline/internal/stitch"
+)
+
+const (
+	// chunkWork is how much a core does in one turn: a millisecond or less.
+	chunkWork = 4000
+	// keptScratchBytes is the largest buffer that is worth reusing.
+	keptScratchBytes = 1 << 20
+)
+
+// turn is a query's claim on this node's cores.
+type turn struct {
+	cores *gate
+	flow  flowKey
+	born  time.Duration
+}
+
+func (e *Engine) turnOf(t ticket) turn {
+	return turn{e.cores, flowKey{t.Client, class(t.Class)}, e.rt.Now() - t.Age}
+}
+
+// run calls f once a core is free, unless ctx ends first.
+func (t turn) run(ctx context.Context, f func() error) error {
+	if err := t.cores.acquire(ctx, t.flow, t.born, 1); err != nil {
+		return err
+	}
+	defer t.cores.release(t.flow, 1) // also when a mapped page cannot be read, which panics
+	return f()
+}
+
+// workCall is one request at a worker.
+type workCall struct {
+	*Engine
+	workRequest
+	spec    *stitch.Spec
+	turn    turn
+	runsAt  []int // where each task's runs begin, and where the last one's end
+	results []result
+}
+
+// chunk is the tasks [from, to), which are of one group.
+type chunk struct {
+	from, to int
+	work     int64
+	out      *[]byte // holds its results' data
+}
+
+type scratch struct {
+	stitch.Worker
+	refs   []cluster.FileRef
+	files  []uint32 // the index in the request of each ref, ascending
+	runs   []slice.Run
+	ids    []uint32
+	times  []int64
+	values []float64
+}
+
+var (
+	scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+	outPool     = sync.Pool{New: func() any { return new([]byte) }}
+)
+
+// serveWork answers steps, on as many cores as are free.
+func (e *Engine) serveWork(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+	w := &workCall{Engine: e}
+	if _, err := w.UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", workMethod, err)
+	}
+	w.spec, w.turn = w.Spec.spec(), e.turnOf(w.Ticket)
+	w.runsAt, w.results = make([]int, len(w.Tasks)+1), make([]result, len(w.Tasks))
+	var chunks []chunk
+	var total int64
+	for i := range w.Tasks {
+		t := &w.Tasks[i]
+		if n := len(chunks); n == 0 || chunks[n-1].work >= chunkWork || w.Tasks[i-1].Group != t.Group {
+			chunks = append(chunks, chunk{from: i, out: outPool.Get().(*[]byte)})
+		}
+		c := &chunks[len(chunks)-1]
+		c.to, c.work, total = i+1, c.work+int64(t.Work), total+int64(t.Work)
+		w.runsAt[i+1] = w.runsAt[i] + t.Runs
+	}
+	e.backlog.Add(total)
+	_ = sched.Each(e.rt, len(chunks), min(e.cfg.Cores, int(total/chunkWork)+1), func(i int) error {
+		defer e.backlog.Add(-chunks[i].work)
+		*chunks[i].out = (*chunks[i].out)[:0]
+		w.runChunk(ctx, chunks[i])
+		return nil
+	})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	data, err := (&reply{Backlog: e.backlog.Load(), Results: w.results}).MarshalMsg(nil)
+	for _, c := range chunks {
+		if cap(*c.out) <= keptScratchBytes {
+			outPool.Put(c.out)
+		}
+	}
+	return data, err
+}
+
+// runChunk fills in a chunk's results. One bad file fails only the tasks that need it.
+func (w *workCall) runChunk(ctx context.Context, c chunk) {
+	if ctx.Err() != nil {
+		return
+	}
+	var err error
+	if slices.ContainsFunc(w.Tasks[c.from:c.to], func(t workTask) bool { return t.AtHome }) {
+		at := w.Groups[w.Tasks[c.from].Group]
+		patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
+		err = w.awaitIndex(patience, at)
+		cancel()
+	}
+	behind := err
+	if err == nil {
+		if err = w.answer(ctx, c); err == nil {
+			return
+		}
+	}
+	for i := c.from; i < c.to && ctx.Err() == nil; i++ {
+		if behind != nil && w.Tasks[i].AtHome {
+			err = behind
+		} else if c.to-c.from > 1 {
+			err = w.answer(ctx, chunk{from: i, to: i + 1, out: c.out})
+		}
+		if err != nil {
+			w.results[i] = result{Err: cluster.AsError(err)}
+		}
+	}
+}
+
+func (w *workCall) answer(ctx context.Context, c chunk) error {
+	s := scratchPool.Get().(*scratch)
+	s.files = append(s.files[:0], w.Runs[w.runsAt[c.from]:w.runsAt[c.to]]...)
+	slices.Sort(s.files)
+	s.files, s.refs = slices.Compact(s.files), s.refs[:0]
+	for _, i := range s.files {
+		s.refs = append(s.refs, w.Files[i])
+	}
+	// Files are opened before a core is taken, as they may have to be fetched.
+	err := w.cfg.Store.Read(ctx, s.refs, func(files []*slice.File) error {
+		return w.turn.run(ctx, func() error {
+			heads, err := w.readHeads(ctx, c, s)
+			for i := c.from; i < c.to && err == nil; i++ {
+				if err = w.load(i, s, files, heads); err == nil {
+					from := len(*c.out)
+					*c.out, err = s.Answer(*c.out, w.spec, w.Tasks[i].Question)
+					w.results[i].Data = (*c.out)[from:]
+				}
+			}
+			return err
+		})
+	})
+	if err == nil && s.ScratchBytes() <= keptScratchBytes {
+		s.Part.Reset(nil, nil, nil, 0, 0)
+		scratchPool.Put(s)
+	}
+	return err
+}
+
+// readHeads returns the unsealed points that a chunk needs from this node's replica.
+func (w *workCall) readHeads(ctx context.Context, c chunk, s *scratch) ([]home.View, error) {
+	at := w.Groups[w.Tasks[c.from].Group]
+	sel := home.Selection{IDs: s.ids[:0], First: w.spec.End - 1, Last: w.spec.Start, Layout: at.Layout}
+	for i := c.from; i < c.to; i++ {
+		if t := &w.Tasks[i]; t.AtHome {
+			sel.IDs, sel.First, sel.Last = append(sel.IDs, t.ID), min(sel.First, t.First), max(sel.Last, t.Last)
+		}
+	}
+	if len(sel.IDs) == 0 {
+		return nil, nil
+	}
+	slices.Sort(sel.IDs)
+	sel.IDs = slices.Compact(sel.IDs)
+	s.ids = sel.IDs
+	reading, err := w.cfg.Home.Read(ctx, at.Group, at.Index, &sel)
+	if err != nil {
+		return nil, err
+	}
+	return reading.Views, nil
+}
+
+// load points the worker at task i's piece.
+func (w *workCall) load(i int, s *scratch, files []*slice.File, heads []home.View) error {
+	t := &w.Tasks[i]
+	s.runs = s.runs[:0]
+	for _, file := range w.Runs[w.runsAt[i]:w.runsAt[i+1]] {
+		k, _ := slices.BinarySearch(s.files, file)
+		run, err := files[k].Run(t.ID)
+		if err != nil {
+			return fmt.Errorf("file %v: %w", s.refs[k].ID, err)
+		}
+		s.runs = append(s.runs, run)
+	}
+	if !t.AtHome {
+		s.times, s.values = stitch.Points(t.Loose).AppendTo(s.times[:0], s.values[:0])
+		s.Part.Reset(s.runs, s.times, s.values, t.First, t.Last)
+		return nil
+	}
+	k := slices.IndexFunc(heads, func(v home.View) bool { return v.ID == t.ID })
+	if k < 0 {
+		return fmt.Errorf("group %d has no series %d", w.Groups[t.Group].Group, t.ID)
+	}
+	s.Part.Reset(s.runs, heads[k].T, heads[k].V, t.First, t.Last)
+	return nil
+}
