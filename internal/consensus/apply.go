@@ -36,7 +36,7 @@ func (r *replica) runTasks() {
 		}
 		for _, t := range tasks {
 			switch {
-			case r.host.ctx.Err() != nil:
+			case r.host.ctx.Err() != nil || !r.view.Load().Running:
 				return
 			case t.entries != nil:
 				r.apply(t.entries)
@@ -73,6 +73,9 @@ func (r *replica) apply(m *pb.Message) {
 			r.finishProposals(result)
 		})
 		if !running {
+			r.mu.Lock()
+			r.applied = positionOf(e) // Override goes on from here
+			r.mu.Unlock()
 			return
 		}
 	}

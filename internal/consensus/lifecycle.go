@@ -228,13 +228,17 @@ func (r *replica) override(minIndex uint64) (*replica, error) {
 	if err := errors.Join(r.haltAndWait(), h.store(raftlog.Update{})); err != nil {
 		return nil, err
 	}
-	// The applier was cut short, so start from the checkpoint. Every stored entry may have been
-	// acknowledged, so all of them count.
-	from := s.state.Checkpoint.Position.Index
-	data, err := h.disk.ReadCheckpoint(r.group, from)
-	if err == nil {
-		err = r.sm.Restore(from, data)
+	var (
+		from = r.applied.Index
+		data []byte
+		err  error
+	)
+	if index := s.state.Checkpoint.Position.Index; from < index { // it came from a leader just now
+		if data, err = h.disk.ReadCheckpoint(r.group, index); err == nil {
+			from, err = index, r.sm.Restore(index, data)
+		}
 	}
+	// Every stored entry may have been acknowledged, so all of them count.
 	for err == nil && from < s.last().Index {
 		entries, _ := s.Entries(from+1, s.last().Index+1, cacheBytes)
 		if err = context.Cause(h.ctx); err != nil {

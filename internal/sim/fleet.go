@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+// Fleet is a set of machines that run one program, and the faults that strike them.
+type Fleet struct {
+	World    *World
+	Network  *Network
+	Machines []*Machine
+	// Counts says how often each fault, and each fault at each moment, has struck.
+	Counts map[string]int
+
+	program Program
+	out     io.Writer
+	trap    *trap
+	healed  bool
+	lost    *Machine // its disk lost data, which may not be repaired yet
+}
+
+// Program is what runs on each machine.
+type Program interface {
+	// Run is the machine's process. If it returns, the machine starts it again soon.
+	Run(ctx context.Context, m *Machine) error
+	// Repaired reports whether a running machine has made up for all that its disk lost before it started.
+	Repaired(m *Machine) bool
+}
+
+// Machine is one node's place in the world.
+type Machine struct {
+	ID     cluster.NodeID
+	Disk   *Disk
+	Starts int
+	// These belong to the present process, which is nil while the machine is down.
+	Process *Process
+	Net     *Endpoint
+	FS      vfs.FS
+	Log     *slog.Logger
+
+	fleet   *Fleet
+	backups []*Disk
+	busy    bool // a fault is keeping it down or paused
+	retired bool
+	stop    context.CancelFunc
+}
+
+// NewFleet returns a fleet with no machines. SHARDLINE_SIM_LOG=1 prints what happens in it.
+func NewFleet(w *World, program Program) *Fleet {
+	f := &Fleet{World: w, Network: w.NewNetwork(), Counts: map[string]int{}, program: program}
+	if os.Getenv("SHARDLINE_SIM_LOG") != "" {
+		f.out = os.Stdout
+	}
+	return f
+}
+
+// Logf adds a line to the printed history.
+func (f *Fleet) Logf(format string, args ...any) {
+	if f.out != nil {
+		_, _ = fmt.Fprintf(f.out, "%10.4f  %s\n", f.World.now.Seconds(), fmt.Sprintf(format, args...))
+	}
+}
+
+// Add starts a machine with an empty disk and the next node ID.
+func (f *Fleet) Add() *Machine {
+	m := &Machine{ID: cluster.NodeID(len(f.Machines) + 1), Disk: f.World.NewDisk(), fleet: f, Log: slog.New(slog.DiscardHandler)}
+	if f.out != nil {
+		m.Log = slog.New(slog.NewTextHandler(f.out, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.String("t", fmt.Sprintf("%.4f", f.World.now.Seconds()))
+			}
+			return a
+		}})).With("self", m.ID)
+	}
+	f.Machines = append(f.Machines, m)
+	m.Start()
+	return m
+}
+
+// Start starts the machine's program, unless it runs.
+func (m *Machine) Start() {
+	if m.Process != nil || m.retired {
+		return
+	}
+	f, w := m.fleet, m.fleet.World
+	p := w.NewProcess()
+	m.Process, m.Net, m.FS = p, f.Network.Attach(m.ID, p), m.Disk.Mount(p)
+	m.Net.OnCall = func(method string) { f.spring(m, method) }
+	m.Disk.OnSync = func(path string) { f.spring(m, path) }
+	m.Starts++
+	ctx, stop := context.WithCancel(context.Background())
+	m.stop = stop
+	f.Logf("node %d starts", m.ID)
+	p.Go(func() {
+		err := f.program.Run(ctx, m)
+		f.Logf("node %d exits: %v", m.ID, err)
+		w.main.Go(func() {
+			if m.Process == p {
+				m.Kill()
+				if w.main.Sleep(w.Between(0, time.Second)); !m.busy {
+					m.Start()
+				}
+			}
+		})
+	})
+}
+
+// Kill ends the machine's process. The disk keeps what was written, synced or not.
+func (m *Machine) Kill() {
+	if m.Process != nil {
+		m.Net.Kill()
+		m.Process = nil
+	}
+}
+
+// Retire turns the machine off for good.
+func (m *Machine) Retire() {
+	m.retired = true
+	m.Kill()
+}
+
+// Backup keeps a copy of the disk, which a later fault may put back.
+func (m *Machine) Backup() { m.backups = append(m.backups, m.Disk.Copy()) }
+
+// InService returns the machines that are not retired.
+func (f *Fleet) InService() []*Machine {
+	return slices.DeleteFunc(slices.Clone(f.Machines), func(m *Machine) bool { return m.retired })
+}
+
+// Any returns a random machine that is not retired. It may be down.
+func (f *Fleet) Any() *Machine {
+	machines := f.InService()
+	return machines[f.World.Rand.IntN(len(machines))]
+}
+
+// Await polls until ok returns nil, and fails the run with its last error after limit.
+func (f *Fleet) Await(limit time.Duration, ok func() error) {
+	w := f.World
+	for deadline := w.now + limit; ; w.main.Sleep(50 * time.Millisecond) {
+		err := ok()
+		if err == nil {
+			return
+		}
+		if w.now > deadline {
+			w.Failf("no progress in %v: %v", limit, err)
+		}
+	}
+}

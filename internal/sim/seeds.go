@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/shardline/shardline/internal/sched"
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Err    error
+	Trace  uint64
+	Counts map[string]int
+}
+
+// Simulate runs main in a new World, with a fleet that runs the program.
+func Simulate(seed uint64, program Program, main func(*Fleet)) Result {
+	w := NewWorld(seed)
+	f := NewFleet(w, program)
+	err := w.Run(func() { main(f) })
+	f.Counts["steps"], f.Counts["virtual seconds"] = int(w.steps), int(w.now.Seconds())
+	return Result{err, w.trace, f.Counts}
+}
+
+// Seeds runs seeds 1 to quick on all cores, or those that SHARDLINE_SEEDS names ("7" or "1-10000"),
+// and returns the sums of their counts. It stops early once many have failed.
+func Seeds(t *testing.T, quick int, run func(seed uint64) Result) map[string]int {
+	const maxFailures = 20
+	first, last := 1, quick
+	if text := os.Getenv("SHARDLINE_SEEDS"); text != "" {
+		switch n, _ := fmt.Sscanf(text, "%d-%d", &first, &last); n {
+		case 0:
+			t.Fatalf("SHARDLINE_SEEDS is %q, want a number or a range such as 1-10000", text)
+		case 1:
+			last = first
+		}
+	}
+	var (
+		mu       sync.Mutex
+		totals   = map[string]int{}
+		failures atomic.Int32
+	)
+	_ = sched.Each(sched.Real, last-first+1, runtime.GOMAXPROCS(0), func(i int) error {
+		if failures.Load() >= maxFailures {
+			return nil
+		}
+		result := run(uint64(first + i))
+		if result.Err != nil {
+			failures.Add(1)
+			t.Errorf("seed %d: %v", first+i, result.Err)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		totals["seeds"]++
+		for name, count := range result.Counts {
+			totals[name] += count
+		}
+		return nil
+	})
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%12d  %s", totals[name], name)
+	}
+	return totals
+}
+
+// Repeats checks that each of the first seeds gives the same history twice, and another than the seed before.
+func Repeats(t *testing.T, seeds uint64, run func(seed uint64) Result) {
+	var before uint64
+	for seed := uint64(1); seed <= seeds; seed++ {
+		first, second := run(seed), run(seed)
+		if first.Trace != second.Trace || !maps.Equal(first.Counts, second.Counts) {
+			t.Errorf("seed %d gave trace %x in %d steps, and then %x in %d", seed, first.Trace, first.Counts["steps"], second.Trace, second.Counts["steps"])
+		}
+		if first.Trace == before {
+			t.Errorf("seeds %d and %d have the same trace", seed-1, seed)
+		}
+		before = first.Trace
+	}
+}
