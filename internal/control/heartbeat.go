@@ -49,21 +49,17 @@ func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {
 	defer cancel()
 	t := c.Topology()
 	peer := t.Nodes[c.cfg.Runtime.Rand()%uint64(len(t.Nodes))]
-	if peer.State == cluster.Removed {
-		return
-	}
-	if n, err := methodGossip.Call(ctx, c.cfg.Net, peer.ID, &request{Version: t.Version}); err == nil {
-		if err := c.learnEncoded(n.Topology); err != nil {
-			c.cfg.Log.Warn("bad topology", "from", peer.Name, "error", err)
-		}
+	if peer.State != cluster.Removed {
+		_, _ = c.Poll(ctx, peer.ID) // next time, another may answer
 	}
 }
 
 func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
+	n := &news{Cut: c.KnownCut()}
 	if t := c.Topology(); t.Version > req.Version {
-		return &news{Topology: must(t.MarshalMsg(nil))}, nil
+		n.Topology = must(t.MarshalMsg(nil))
 	}
-	return &news{}, nil
+	return n, nil
 }
 
 // InContact reports whether the control leader has answered lately. The limit outlasts a change of leader

@@ -42,7 +42,7 @@ var (
 	methodPropose   = rpc.NewMethod[request, news]("control.Propose")
 	methodHeartbeat = rpc.NewMethod[heartbeat, news]("control.Heartbeat")
 	methodSilences  = rpc.NewMethod[rpc.Empty, silences]("control.Silences")
-	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any node answers, with no cut
+	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any node answers, with what it has heard
 )
 
 // must drops the error of generated code that only appends to a buffer.

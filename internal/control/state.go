@@ -17,6 +17,7 @@ type state struct {
 	topology *cluster.Topology // nil until the first snapshot
 	encoded  []byte            // of topology
 	changed  chan struct{}     // closed when topology is replaced
+	recovery *Recovery         // set during an override
 }
 
 var errStaleEdit = errors.New("the topology has changed meanwhile")
@@ -84,7 +85,15 @@ func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
 }
 
 // Snapshot implements consensus.StateMachine.
-func (s *state) Snapshot() []byte { return must(s.news(0).MarshalMsg(nil)) }
+func (s *state) Snapshot() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := &news{Cut: s.cut, Topology: s.encoded}
+	if s.recovery != nil {
+		n = s.recovered()
+	}
+	return must(n.MarshalMsg(nil))
+}
 
 // Restore implements consensus.StateMachine.
 func (s *state) Restore(_ uint64, data []byte) error {

@@ -56,6 +56,8 @@ type Config struct {
 	QueryBytes int64 // for all queries together
 	Cores      int
 	DeadAfter  time.Duration // zero is control.DefaultDeadAfter
+	LogTuning  consensus.Tuning
+	HomeTuning home.Tuning
 }
 
 // Node is the parts of one node, which work while Run runs.
@@ -66,8 +68,9 @@ type Node struct {
 	Home    *home.Service
 	Query   *query.Engine
 
-	cfg     Config
-	service *control.Service
+	cfg      Config
+	service  *control.Service
+	changing sched.Semaphore // held while replicas are started, removed or overridden
 
 	mu       sync.Mutex
 	replicas []cluster.GroupID // those that are started
@@ -81,7 +84,7 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg}
+	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
 	n.Store, err = holder.Open(holder.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Log: cfg.Log, Metrics: cfg.Metrics,
 	})
@@ -89,7 +92,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("open the slices: %w", err)
 	}
 	n.Host, err = consensus.Open(consensus.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics,
+		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -109,12 +112,13 @@ func Open(cfg Config) (*Node, error) {
 	n.service = control.NewService(n.Control)
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Host: n.Host, Control: n.Control, Router: n.Control.Router(), Store: n.Store,
-		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes,
+		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Tuning: cfg.HomeTuning,
 	})
 	n.Query = query.New(query.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores,
 	})
+	methodRevive.Handle(cfg.Net, n.revive)
 	return n, nil
 }
 

@@ -27,12 +27,15 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 		return err
 	}
 	t := n.Control.Topology()
-	member, ok := t.Named(change.Name)
+	member, ok := lastNamed(t, change.Name)
 	if !ok {
-		if change.Action == admin.Remove && slices.ContainsFunc(t.Nodes, func(m cluster.Node) bool { return m.Name == change.Name }) {
-			return nil
-		}
 		return cluster.Errorf(cluster.BadRequest, "no node is named %q", change.Name)
+	}
+	if member.State == cluster.Removed {
+		if change.Action == admin.Undrain {
+			return cluster.Errorf(cluster.BadRequest, "%s was removed", change.Name)
+		}
+		return nil
 	}
 	var edit func(*cluster.Topology, cluster.NodeID) error
 	switch change.Action {
@@ -49,6 +52,16 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 		return cluster.Errorf(cluster.BadRequest, "action is %q, want drain, undrain or remove", change.Action)
 	}
 	return n.Control.Edit(ctx, func(t *cluster.Topology) error { return edit(t, member.ID) })
+}
+
+// lastNamed also finds a removed node, so that an operator can repeat a command.
+func lastNamed(t *cluster.Topology, name string) (cluster.Node, bool) {
+	for _, m := range slices.Backward(t.Nodes) {
+		if m.Name == name {
+			return m, true
+		}
+	}
+	return cluster.Node{}, false
 }
 
 func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member cluster.Node) error {

@@ -15,7 +15,7 @@ import (
 func (n *Node) followTopology(ctx context.Context) error {
 	for {
 		t, changed := n.Control.Watch()
-		if err := n.follow(t); err != nil {
+		if err := n.follow(ctx, t); err != nil {
 			return err
 		}
 		if t.Node(n.cfg.Net.Self()).State == cluster.Removed {
@@ -28,11 +28,16 @@ func (n *Node) followTopology(ctx context.Context) error {
 }
 
 // follow saves the topology first, so that the disk never holds a replica that its topology would delete.
-func (n *Node) follow(t *cluster.Topology) error {
+func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
+	if err := n.changing.Acquire(ctx, n.cfg.Runtime); err != nil {
+		return err
+	}
+	defer n.changing.Release()
 	if err := n.save(t); err != nil {
 		return fmt.Errorf("save the topology: %w", err)
 	}
 	var replicas []cluster.GroupID
+	stored := n.Host.Stored()
 	for _, id := range t.GroupIDs() {
 		g, started := t.Group(id), slices.Contains(n.replicas, id)
 		if slices.Contains(g.Members(), n.cfg.Net.Self()) {
@@ -43,11 +48,11 @@ func (n *Node) follow(t *cluster.Topology) error {
 			}
 			n.Host.SetMembers(id, g.Replicas, g.Leaving)
 			replicas = append(replicas, id)
-		} else if started {
+		} else if started || slices.Contains(stored, id) {
 			if err := n.Host.Remove(id); err != nil {
 				return fmt.Errorf("remove the replica of %s: %w", route.Name(id), err)
 			}
-			if id != cluster.ControlGroup {
+			if started && id != cluster.ControlGroup {
 				n.Home.RemoveReplica(id)
 			}
 		}

@@ -30,7 +30,7 @@ const (
 func (s *server) refuse(reason string) {
 	down := func(context.Context) error { return errors.New(reason) }
 	mux := s.adminMux()
-	mux.Handle("/", answer(func(context.Context, struct{}) (any, error) { return nil, errors.New(reason) }))
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fail(w, errors.New(reason)) })
 	s.install(api.Config{
 		Backend: api.Backend{Groups: func() int { return 0 }, Health: down, Ready: down},
 		Metrics: s.newMetrics(), Admin: mux,
@@ -46,6 +46,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
 	mux.Handle("POST "+admin.RetentionPath, answer(n.ChangeRetention))
 	mux.Handle("POST "+admin.NodePath, answer(func(ctx context.Context, c admin.NodeChange) (any, error) { return c, n.ChangeNode(ctx, c) }))
+	mux.Handle("POST "+admin.OverridePath, answer(n.Override))
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{
@@ -88,9 +89,7 @@ func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerF
 		var in In
 		if r.Method == http.MethodPost {
 			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAdminBytes))
-			if _, ignored := any(in).(struct{}); !ignored {
-				decoder.DisallowUnknownFields()
-			}
+			decoder.DisallowUnknownFields()
 			if err := decoder.Decode(&in); err != nil {
 				fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
 				return

@@ -1,0 +1,172 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/control"
+	"github.com/shardline/shardline/internal/route"
+	"github.com/shardline/shardline/internal/rpc"
+	"github.com/shardline/shardline/internal/sched"
+)
+
+//go:generate go tool msgp -file override.go -o override_gen.go -io=false -tests=false -unexported
+//msgp:tuple revival
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+// electionGrace lets groups that can still elect a leader do so.
+const electionGrace = 2 * time.Second
+
+// revival asks a node to restart a group from its replica.
+type revival struct {
+	Group    cluster.GroupID
+	Topology cluster.Topology
+	Cut      cluster.Cut
+	Lost     []cluster.NodeID
+}
+
+var methodRevive = rpc.NewMethod[revival, rpc.Empty]("node.Revive")
+
+// Override removes the lost nodes, and restarts each group that has no leader without them from its most
+// advanced replica. It is safe to repeat after a failure.
+//
+// Home groups go first, and leap past every index that a cut can name. The control group then starts from
+// their committed positions. So the cut neither goes backwards nor points past a log.
+func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overridden, error) {
+	lost, cut, err := n.findLost(ctx, req.Lost)
+	if err != nil {
+		return nil, err
+	}
+	t := n.Control.Topology()
+	groups := n.survey(ctx, t, false)
+	if slices.ContainsFunc(groups, func(g groupSurvey) bool { return g.leader < 0 }) {
+		_ = sched.Sleep(ctx, n.cfg.Runtime, electionGrace)
+		groups = n.survey(ctx, t, false)
+	}
+	heirs, hopeless := map[cluster.GroupID]cluster.NodeID{}, error(nil)
+	for _, g := range groups {
+		if g.leader >= 0 {
+			continue
+		}
+		if heirs[g.id], err = chooseHeir(t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
+			hopeless = errors.Join(hopeless, err)
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	result := &admin.Overridden{Groups: []string{}}
+	revive := func(id cluster.GroupID) error {
+		if heirs[id] == 0 {
+			return nil
+		}
+		if _, err := methodRevive.Call(ctx, n.cfg.Net, heirs[id], &revival{id, *t, slices.Clone(cut), lost}); err != nil {
+			return fmt.Errorf("restart %s on %s: %w", route.Name(id), t.Node(heirs[id]).Name, err)
+		}
+		return nil
+	}
+	if err := sched.Each(n.cfg.Runtime, len(t.Groups), surveyWidth, func(g int) error { return revive(cluster.GroupID(g)) }); err != nil {
+		return nil, err
+	}
+	var positions []cluster.Position
+	for _, g := range n.survey(ctx, t, false)[1:] {
+		for _, v := range g.views {
+			cut[g.id] = max(cut[g.id], v.Commit)
+		}
+		positions = append(positions, cluster.Position{Group: g.id, Index: cut[g.id]})
+	}
+	if err := revive(cluster.ControlGroup); err != nil {
+		return nil, err
+	}
+	for _, id := range t.GroupIDs() {
+		if heirs[id] != 0 {
+			result.Groups = append(result.Groups, route.Name(id))
+		}
+	}
+	if err := n.Control.Cover(ctx, positions); err != nil {
+		return nil, err
+	}
+	if hopeless != nil { // the lost nodes stay members, so that one can come back from a backup
+		return nil, cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", hopeless)
+	}
+	return result, n.Control.Edit(ctx, func(t *cluster.Topology) error {
+		control.Abandon(t, lost)
+		return nil
+	})
+}
+
+// findLost checks that the named nodes are silent. It gathers the newest topology and cut that any node knows.
+func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.NodeID, cut cluster.Cut, err error) {
+	if len(names) == 0 {
+		return nil, nil, cluster.Errorf(cluster.BadRequest, "lost names no node")
+	}
+	t := n.Control.Topology()
+	cuts, answers := make([]cluster.Cut, len(t.Nodes)), make([]bool, len(t.Nodes))
+	_ = sched.Each(n.cfg.Runtime, len(t.Nodes), surveyWidth, func(i int) error {
+		ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, surveyLimit)
+		defer cancel()
+		cut, err := n.Control.Poll(ctx, t.Nodes[i].ID)
+		cuts[i], answers[i] = cut, err == nil
+		return nil
+	})
+	cut = make(cluster.Cut, len(t.Groups))
+	for _, known := range cuts {
+		for g, index := range known {
+			cut[g] = max(cut[g], index)
+		}
+	}
+	for _, name := range names {
+		member, ok := lastNamed(t, name)
+		if !ok {
+			return nil, nil, cluster.Errorf(cluster.BadRequest, "no node is named %q", name)
+		}
+		if answers[member.ID-1] {
+			return nil, nil, cluster.Errorf(cluster.BadRequest, "%s is not lost: it answers", name)
+		}
+		lost = append(lost, member.ID)
+	}
+	return lost, cut, nil
+}
+
+var errNoCopy = errors.New("has no replica left")
+
+// chooseHeir returns the surviving replica of a leaderless group that has the most.
+func chooseHeir(t *cluster.Topology, g groupSurvey, lost []cluster.NodeID) (heir cluster.NodeID, err error) {
+	var best uint64
+	for i, id := range g.members {
+		if slices.Contains(lost, id) || t.Node(id).State == cluster.Removed {
+			continue
+		}
+		if !g.views[i].Running {
+			return 0, cluster.Errorf(cluster.BadRequest, "%s also waits for %s: start it, or name it as lost", route.Name(g.id), t.Node(id).Name)
+		}
+		if g.views[i].Commit > best {
+			heir, best = id, g.views[i].Commit
+		}
+	}
+	if heir == 0 {
+		return 0, fmt.Errorf("%s %w", route.Name(g.id), errNoCopy)
+	}
+	return heir, nil
+}
+
+func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
+	if err := n.changing.Acquire(ctx, n.cfg.Runtime); err != nil {
+		return nil, err
+	}
+	defer n.changing.Release()
+	var err error
+	if r.Group == cluster.ControlGroup {
+		err = n.service.Override(ctx, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Lost})
+	} else {
+		err = n.Host.Override(ctx, r.Group, r.Cut[r.Group])
+	}
+	g := n.Control.Topology().Group(r.Group)
+	n.Host.SetMembers(r.Group, g.Replicas, g.Leaving)
+	return &rpc.Empty{}, err
+}
