@@ -1,28 +1,41 @@
-// Package durable replaces small files so that a crash leaves the old contents or the new.
+// Package durable replaces files so that a crash leaves the old contents or the new.
 package durable
 
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// WriteFile writes data aside, syncs it, renames it to path and syncs the directory.
+// AsideSuffix ends the name of a file that is still being written.
+const AsideSuffix = ".tmp"
+
+// WriteFile replaces the file at path with data.
 func WriteFile(fs vfs.FS, path string, data []byte) error {
-	aside := path + ".tmp"
+	return Write(fs, path, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}
+
+// Write has fill write a file aside, syncs it, renames it to path and syncs the directory.
+func Write(fs vfs.FS, path string, fill func(io.Writer) error) error {
+	aside := path + AsideSuffix
 	f, err := fs.Create(aside, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(data); err == nil {
+	if err = fill(f); err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
-		return fmt.Errorf("write %s: %w", aside, err)
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fs.Rename(aside, path)
 	}
-	if err := fs.Rename(aside, path); err != nil {
-		return err
+	if err != nil {
+		_ = fs.Remove(aside)
+		return fmt.Errorf("write %s: %w", aside, err)
 	}
 	return SyncDir(fs, fs.PathDir(path))
 }

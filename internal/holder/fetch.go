@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/sched"
 )
@@ -125,31 +125,20 @@ func (s *Store) serveChunk(_ context.Context, _ cluster.NodeID, data []byte) ([]
 }
 
 // publish stores what write produces, if it has ref's checksum. On success the file is durable under its
-// final name. On failure no file has changed. The caller has claimed the ID.
+// final name. The caller has claimed the ID.
 func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error {
-	fs := s.cfg.FS
 	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size}
-	temp := s.path(c) + tempSuffix
-	file, err := fs.Create(temp, vfs.WriteCategoryUnspecified)
+	err := durable.Write(s.cfg.FS, s.path(c), func(file io.Writer) error {
+		hash := xxhash.New()
+		if err := write(io.MultiWriter(hash, file)); err != nil {
+			return err
+		}
+		if sum := hash.Sum64(); sum != ref.Checksum {
+			return fmt.Errorf("the copy has checksum %x, want %x", sum, ref.Checksum)
+		}
+		return nil
+	})
 	if err != nil {
-		return err
-	}
-	hash := xxhash.New()
-	err = write(io.MultiWriter(hash, file))
-	if sum := hash.Sum64(); err == nil && sum != ref.Checksum {
-		err = fmt.Errorf("the copy has checksum %x, want %x", sum, ref.Checksum)
-	}
-	if err == nil {
-		err = file.Sync()
-	}
-	if err = cmp.Or(err, file.Close()); err == nil {
-		err = fs.Rename(temp, s.path(c))
-	}
-	if err != nil {
-		_ = fs.Remove(temp)
-		return err
-	}
-	if err := syncDir(fs, s.cfg.Dir); err != nil {
 		return err
 	}
 	s.fetchedBytes.Add(float64(ref.Size))

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/durable"
 	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/sched"
 )
@@ -61,10 +62,7 @@ type localCopy struct {
 	mapping  *mapping
 }
 
-const (
-	nameFormat = "%d-%d-%d-%x.slice"
-	tempSuffix = ".tmp"
-)
+const nameFormat = "%d-%d-%d-%x.slice"
 
 // Open lists the files in cfg.Dir and starts answering other nodes.
 func Open(cfg Config) (*Store, error) {
@@ -93,14 +91,12 @@ func Open(cfg Config) (*Store, error) {
 
 func (s *Store) list() error {
 	fs := s.cfg.FS
-	if err := fs.MkdirAll(s.cfg.Dir, 0o755); err != nil {
+	if err := durable.MkdirAll(fs, s.cfg.Dir); err != nil {
 		return err
 	}
 	// A process that was killed may have renamed a file without syncing the directory.
-	for _, dir := range []string{fs.PathDir(s.cfg.Dir), s.cfg.Dir} {
-		if err := syncDir(fs, dir); err != nil {
-			return err
-		}
+	if err := durable.SyncDir(fs, s.cfg.Dir); err != nil {
+		return err
 	}
 	names, err := fs.List(s.cfg.Dir)
 	if err != nil {
@@ -109,7 +105,7 @@ func (s *Store) list() error {
 	slices.Sort(names)
 	for _, name := range names {
 		path := fs.PathJoin(s.cfg.Dir, name)
-		if strings.HasSuffix(name, tempSuffix) {
+		if strings.HasSuffix(name, durable.AsideSuffix) {
 			if err := fs.Remove(path); err != nil {
 				return err
 			}
@@ -127,14 +123,6 @@ func (s *Store) list() error {
 		s.copies[c.id] = c
 	}
 	return nil
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(dir.Sync(), dir.Close())
 }
 
 func (s *Store) path(c *localCopy) string {
