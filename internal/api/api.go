@@ -2,15 +2,19 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/shardline/shardline/internal/batch"
 	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/series"
 )
 
@@ -54,8 +58,10 @@ type Config struct {
 	MemoryBytes int64
 	// SlowQuery is the wait above which a query is logged. The default is one second.
 	SlowQuery time.Duration
-	Version   string
-	Log       *slog.Logger
+	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
+	SpoolDir string
+	Version  string
+	Log      *slog.Logger
 	// Metrics gains the API's own metrics, and is served at /metrics.
 	Metrics *prometheus.Registry
 
@@ -67,4 +73,118 @@ type Config struct {
 
 // New returns the handler of all HTTP requests. It sets deadlines on bodies and answers itself, so the
 // http.Server needs only ReadHeaderTimeout and IdleTimeout, and must have no ReadTimeout or WriteTimeout.
-func New(cfg Config) http.Handler { panic("todo") }
+func New(cfg Config) http.Handler {
+	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 512<<20)
+	cfg.SlowQuery = cmp.Or(cfg.SlowQuery, time.Second)
+	cfg.Version = cmp.Or(cfg.Version, "dev")
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
+	s := &server{Config: cfg, mux: http.NewServeMux(), guard: newGuard(cfg.Tokens), memory: newAllowance(cfg.MemoryBytes)}
+	s.metrics = newMetrics(s)
+
+	s.route("/health", "GET", anyone, s.status(cfg.Health, "pass"))
+	s.route("/ready", "GET", anyone, s.status(cfg.Ready, "ready"))
+	s.route("/ping", "GET", anyone, s.ping)
+	s.route("/metrics", "GET", reader, mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
+
+	s.route("/write", "POST", writer, s.joined(s.writeLines))
+	s.route("/api/v2/write", "POST", writer, s.joined(s.writeLines))
+	s.route("/api/v1/write", "POST", writer, s.joined(s.writeRemote))
+	s.route("/api/v1/bulk", "POST", writer, s.joined(s.writeBulk))
+
+	s.route("/api/v1/chart", "POST", reader, s.joined(s.chart))
+	s.route("/api/v1/export", "POST", reader, s.joined(s.export))
+	s.route("/api/v1/series", "GET", reader, s.joined(s.listSeries))
+	s.route("/api/v1/labels", "GET", reader, s.joined(s.listLabels))
+	s.route("/api/v1/labels/{name}/values", "GET", reader, s.joined(s.listValues))
+	s.route("/query", "", reader, s.joined(mount(cfg.InfluxQL)))
+
+	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
+	s.route("/api/v1/admin/", "", admin, mount(cfg.Admin))
+	s.route("/api/", "", anyone, mount(nil))
+	s.route("/", "GET", anyone, mount(cfg.Page))
+	return s.mux
+}
+
+type server struct {
+	Config
+
+	mux     *http.ServeMux
+	guard   *guard
+	memory  *allowance
+	metrics *metrics
+
+	charts, exports, compressing atomic.Int64 // in progress
+	spooledBytes                 atomic.Int64
+}
+
+// handler answers a request, or returns the error to answer with.
+type handler func(w *response, r *http.Request) error
+
+// route serves a path to those who have the role. An empty method is any.
+func (s *server) route(path, method string, needs role, serve handler) {
+	observe := s.metrics.forRoute(path)
+	s.mux.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {
+		start, w := time.Now(), newResponse(out, r)
+		defer func() { observe(w.status, time.Since(start)) }()
+		err := s.guard.check(r, needs)
+		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
+			w.Header().Set("Allow", method)
+			err = failf(http.StatusMethodNotAllowed, "%.100s takes %s", r.URL.Path, method)
+		}
+		if err == nil {
+			err = serve(w, r)
+		}
+		if err != nil {
+			w.fail(err)
+		}
+	})
+}
+
+// joined holds back requests until the node knows its cluster.
+func (s *server) joined(serve handler) handler {
+	return func(w *response, r *http.Request) error {
+		if s.Groups() == 0 {
+			return cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")
+		}
+		return serve(w, r)
+	}
+}
+
+func mount(h http.Handler) handler {
+	return func(w *response, r *http.Request) error {
+		if h == nil {
+			return failf(http.StatusNotFound, "there is nothing at %.100s", r.URL.Path)
+		}
+		h.ServeHTTP(w, r)
+		return nil
+	}
+}
+
+// status answers in the form that Influx's clients expect of a health check.
+func (s *server) status(check func(context.Context) error, word string) handler {
+	return func(w *response, r *http.Request) error {
+		if err := check(r.Context()); err != nil {
+			return cluster.Errorf(cluster.Unavailable, "%v", err)
+		}
+		w.json(http.StatusOK, map[string]string{"name": "shardline", "status": word, "version": s.Version})
+		return nil
+	}
+}
+
+func (s *server) ping(w *response, _ *http.Request) error {
+	w.Header().Set("X-Influxdb-Build", "Shardline")
+	w.Header().Set("X-Influxdb-Version", s.Version)
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (s *server) seal(w *response, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), sealTimeout)
+	defer cancel()
+	if err := s.Writer.Seal(ctx); err != nil {
+		return err
+	}
+	w.WriteHeader(http.StatusNoContent)
+	return nil
+}

@@ -202,5 +202,5 @@ func textAt(column arrow.Array, i int) string {
 
 func bytesAt(column arrow.Array, i int) []byte {
 	text := textAt(column, i)
-	return unsafe.Slice(unsafe.StringData(text), len(text)) //nolint:gosec // only read
+	return unsafe.Slice(unsafe.StringData(text), len(text)) // only read
 }

@@ -48,10 +48,13 @@ func (b *Builder) Reset() {
 // Points returns the number of points added.
 func (b *Builder) Points() int { return len(b.t) }
 
+// BytesPerPoint is the memory that a point of a long column needs, in a Builder and then in its Part.
+const BytesPerPoint = 32
+
 // Bytes estimates the memory that the Builder and its Parts will need for what was added.
 func (b *Builder) Bytes() int64 {
-	const perPoint, perPiece, perRow, perText = 32, 24, 24, 48
-	return int64(perPoint*len(b.t) + perPiece*len(b.pieces) + perRow*len(b.rows) +
+	const perPiece, perRow, perText = 24, 24, 48
+	return int64(BytesPerPoint*len(b.t) + perPiece*len(b.pieces) + perRow*len(b.rows) +
 		perText*(b.devices.len()+b.names.len()) + 2*(len(b.devices.text)+len(b.names.text)))
 }
 
@@ -66,7 +69,7 @@ func (b *Builder) Series(device DeviceID, name NameID) series.Series {
 	return series.Series{Name: string(b.names.at(uint32(name))), Device: string(b.devices.at(uint32(device)))}
 }
 
-// BeginLine sets the device and the line of the points that Add and AddPoints add next.
+// BeginLine sets the device and the line of the points that are added next.
 func (b *Builder) BeginLine(device DeviceID, line int) {
 	b.rows = append(b.rows, row{device, uint32(len(b.pieces)), line})
 }
@@ -76,6 +79,16 @@ func (b *Builder) Add(name NameID, t int64, v float64) {
 	at := uint32(len(b.t))
 	b.pieces = append(b.pieces, piece{name, at, at + 1})
 	b.t, b.v = append(b.t, t), append(b.v, v)
+}
+
+// AddFields adds a point of each name to the current line, all at one time.
+func (b *Builder) AddFields(names []NameID, t int64, v []float64) {
+	at, pieces, times, values := uint32(len(b.t)), b.pieces, b.t, b.v
+	for i, name := range names {
+		pieces, times, values = append(pieces, piece{name, at, at + 1}), append(times, t), append(values, v[i])
+		at++
+	}
+	b.pieces, b.t, b.v = pieces, times, values
 }
 
 // AddPoints adds points of one series, in any order. The first is on the current line, and the others follow.

@@ -17,7 +17,7 @@ const (
 	NonFinite      Reason = "non_finite"
 	InexactInteger Reason = "inexact_integer"
 	BadSeries      Reason = "bad_series"
-	Histogram      Reason = "histogram"
+	Unsupported    Reason = "unsupported"
 )
 
 // ListedRefusals is how many refusals an answer lists.

@@ -57,7 +57,7 @@ func (b *Builder) Split(groups int) []Part {
 	s.firstDevice, s.nextDevice = filled(s.firstDevice, groups), filled(s.nextDevice, b.devices.len())
 	for d := b.devices.len() - 1; d >= 0; d-- {
 		text := b.devices.at(uint32(d))
-		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) //nolint:gosec // only hashed
+		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) // only hashed
 		s.nextDevice[d], s.firstDevice[g] = s.firstDevice[g], uint32(d)
 	}
 	s.lastPiece, s.nameIndex = filled(s.lastPiece, b.names.len()), filled(s.nameIndex, b.names.len())

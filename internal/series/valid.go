@@ -2,6 +2,7 @@ package series
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -63,4 +64,24 @@ func AppendDevice(dst []byte, labels []RawLabel) ([]byte, error) {
 		}
 	}
 	return dst, nil
+}
+
+// WithLabel returns a device with one more label, which it must not have yet.
+func WithLabel(d Device, name, value string) (Device, error) {
+	labels := []RawLabel{{[]byte(name), []byte(value)}}
+	for n, v := range Labels(d) {
+		labels = append(labels, RawLabel{[]byte(n), []byte(v)})
+	}
+	device, err := AppendDevice(nil, labels)
+	return string(device), err
+}
+
+// New checks a name and labels, and returns their series.
+func New(name string, labels map[string]string) (Series, error) {
+	raw := make([]RawLabel, 0, len(labels))
+	for n, v := range labels {
+		raw = append(raw, RawLabel{[]byte(n), []byte(v)})
+	}
+	device, err := AppendDevice(nil, raw)
+	return Series{Name: name, Device: string(device)}, cmp.Or(CheckName([]byte(name)), err)
 }

@@ -1,0 +1,169 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/klauspost/compress/gzip"
+
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+// body reads a request's bytes as they were sent, and gives up on a sender that is too slow.
+type body struct {
+	w   *response
+	r   io.Reader
+	err error
+
+	mu           sync.Mutex
+	waitingSince time.Time     // zero unless a Read is in progress
+	lag          time.Duration // behind lowestBytesPerSec
+	hurriedLag   time.Duration // behind hurriedBytesPerSec
+}
+
+// These are 503s because the senders of writes drop a batch on any 4xx.
+var (
+	errSlowSender = cluster.Errorf(cluster.Unavailable, "the body came too slowly: try again")
+	errBrokenBody = cluster.Errorf(cluster.Unavailable, "the body was cut short: try again")
+)
+
+func (b *body) Read(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.mu.Lock()
+	b.waitingSince = time.Now()
+	b.w.readWithin(sendPatience - b.lag)
+	b.mu.Unlock()
+
+	n, err := b.r.Read(p)
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	waited, earned := time.Since(b.waitingSince), time.Duration(n)*time.Second
+	b.lag = max(0, b.lag+waited-earned/lowestBytesPerSec)
+	b.hurriedLag = max(0, b.hurriedLag+waited-earned/hurriedBytesPerSec)
+	b.waitingSince, b.w.unread = time.Time{}, b.r
+	switch {
+	case err == nil:
+	case errors.Is(err, io.EOF):
+		b.err, b.w.unread = io.EOF, nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		b.err = errSlowSender
+	default:
+		b.err = errBrokenBody
+	}
+	if b.err == nil || b.w.unread == nil {
+		// The time until the next Read is this node's, and must not count against the sender.
+		_ = b.w.control.SetReadDeadline(time.Time{})
+	}
+	return n, b.err
+}
+
+// evictIfSlow fails the Read in progress if the sender is far behind. Any goroutine may call it.
+func (b *body) evictIfSlow(now time.Time) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.waitingSince.IsZero() && b.hurriedLag+now.Sub(b.waitingSince) > hurriedPatience {
+		b.w.readWithin(-time.Second)
+	}
+}
+
+// capped fails once more than limit bytes have been read.
+type capped struct {
+	r           io.Reader
+	read, limit int64
+}
+
+func (c *capped) Read(p []byte) (int, error) {
+	n, err := c.r.Read(p)
+	if c.read += int64(n); c.read > c.limit {
+		return 0, tooLarge(c.limit)
+	}
+	return n, err
+}
+
+func tooLarge(limit int64) error {
+	return failf(http.StatusRequestEntityTooLarge, "the body is over the limit of %d bytes: send it in smaller pieces", limit)
+}
+
+// input is a request's body, with the memory that the request holds.
+type input struct {
+	io.Reader
+	*lease
+
+	gzip *gzip.Reader
+}
+
+const noLimit = math.MaxInt64
+
+var gzipReaders pool[gzip.Reader]
+
+// openRaw returns the body as it was sent. The caller must close it.
+func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, error) {
+	if r.ContentLength > limit {
+		return nil, tooLarge(limit)
+	}
+	b := &body{w: w, r: r.Body}
+	return &input{Reader: &capped{r: b, limit: limit}, lease: s.memory.lease(b)}, nil
+}
+
+// open is openRaw for a body that may be gzipped. The limit applies before and after.
+func (s *server) open(w *response, r *http.Request, limit int64) (*input, error) {
+	switch encoding := strings.ToLower(r.Header.Get("Content-Encoding")); encoding {
+	case "", "identity":
+		return s.openRaw(w, r, limit)
+	case "gzip", "x-gzip":
+		in, err := s.openRaw(w, r, limit)
+		if err != nil {
+			return nil, err
+		}
+		in.gzip = gzipReaders.get()
+		if err := in.gzip.Reset(in.Reader); err != nil {
+			return nil, orBadRequest(err, "gzip body")
+		}
+		in.Reader = &capped{r: in.gzip, limit: limit}
+		return in, nil
+	default:
+		return nil, failf(http.StatusUnsupportedMediaType, "Content-Encoding: %.32q is not supported: use gzip or none", encoding)
+	}
+}
+
+func (in *input) close() {
+	in.release()
+	if in.gzip != nil {
+		gzipReaders.Put(in.gzip)
+	}
+}
+
+// readAll appends the whole body to dst. It leases weight bytes for each, to cover what they are parsed into.
+func (in *input) readAll(ctx context.Context, dst []byte, weight int64) ([]byte, error) {
+	for {
+		dst = slices.Grow(dst, max(4<<10, len(dst)/4))
+		n, err := in.Read(dst[len(dst):cap(dst)])
+		if dst = dst[:len(dst)+n]; err != nil && !errors.Is(err, io.EOF) {
+			return nil, orBadRequest(err, "body")
+		}
+		if tooMuch := in.atLeast(ctx, weight*int64(len(dst))); tooMuch != nil || err != nil {
+			return dst, tooMuch
+		}
+	}
+}
+
+// finish reads to the end of a body whose content has ended, which checks gzip's checksum.
+func (in *input) finish() error {
+	_, err := io.ReadFull(in, make([]byte, 1))
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return cmp.Or(err, errors.New("more bytes follow the end of the stream"))
+}

@@ -1,0 +1,241 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/series"
+)
+
+const (
+	// bulkPartPoints is the most points that go to a group at once.
+	bulkPartPoints = 2 << 20
+	bulkInFlight   = 4
+	// bulkAtomicPoints is the length of stream up to which each device's points still go in one part.
+	bulkAtomicPoints = 100_000
+	// bulkMemoryWait is how long a stream that can free nothing waits for memory.
+	bulkMemoryWait = 10 * time.Second
+)
+
+// loader stores an Arrow stream of any length in bounded memory.
+//
+// It gathers points for each group apart, so that parts are large enough to go straight into files whatever
+// the number of groups. A group has one part in flight at a time, so that the earlier of two points wins.
+type loader struct {
+	server   *server
+	ctx      context.Context
+	lease    *lease
+	database string
+
+	waiting  []*load // by group; nil if it has no points
+	flying   []bool  // by group
+	inFlight int
+	landed   chan *load
+
+	readerBytes, waitingBytes, flyingBytes int64
+
+	points int // read so far; a point's line is its number
+	report batch.Report
+	err    error // of the first part that failed
+}
+
+// load is points for one group.
+type load struct {
+	builder batch.Builder
+	group   cluster.GroupID
+	report  batch.Report
+	err     error
+}
+
+var loads pool[load]
+
+func (s *server) writeBulk(w *response, r *http.Request) error {
+	_, database, err := writeParams(r)
+	if err != nil {
+		return err
+	}
+	in, err := s.open(w, r, noLimit)
+	if err != nil {
+		return err
+	}
+	defer in.close()
+	l := &loader{
+		server: s, ctx: r.Context(), lease: in.lease, database: database,
+		waiting: make([]*load, s.Groups()), flying: make([]bool, s.Groups()), landed: make(chan *load),
+	}
+	if err = l.read(in); err == nil {
+		l.sendAll()
+	}
+	for l.inFlight > 0 {
+		l.land()
+	}
+	if err = cmp.Or(l.err, err); err != nil {
+		return orBadRequest(err, "body")
+	}
+	return s.answerWrite(w, &l.report)
+}
+
+func (l *loader) read(in *input) error {
+	rows, err := arrowio.NewBoundedReader(in, func(bytes int64) error {
+		l.readerBytes += bytes
+		return l.makeRoom(0)
+	})
+	for err == nil {
+		var row *chart.Line
+		switch row, err = rows.Next(); {
+		case errors.Is(err, io.EOF):
+			return in.finish()
+		case errors.Is(err, arrowio.ErrBadSeries):
+			err = l.refuseRow(row, err)
+		case err == nil:
+			err = l.addRow(row)
+		}
+	}
+	return err
+}
+
+// refuse counts the next n points, and lists them as one.
+func (l *loader) refuse(n int, refusal func() batch.Refusal) {
+	if l.report.Refused += n; len(l.report.First) < batch.ListedRefusals && n > 0 {
+		l.report.First = append(l.report.First, refusal())
+	}
+	l.points += n
+}
+
+func (l *loader) refuseRow(row *chart.Line, why error) error {
+	l.refuse(len(row.T), func() batch.Refusal {
+		return batch.Refusal{Line: l.points + 1, Reason: batch.BadSeries, Message: why.Error()}
+	})
+	return nil
+}
+
+func (l *loader) addRow(row *chart.Line) (err error) {
+	s := row.Series
+	if l.database != "" {
+		if s.Device, err = series.WithLabel(s.Device, series.DatabaseLabel, l.database); err != nil {
+			return l.refuseRow(row, err)
+		}
+	}
+	group := cluster.HomeOf(s.Device, len(l.waiting))
+	for t, v := row.T, row.V; len(t) > 0; {
+		n := finitePrefix(v[:min(len(v), 64<<10)])
+		if n == 0 {
+			n = 1
+			l.refuse(n, func() batch.Refusal {
+				return batch.Refusal{Line: l.points + 1, Reason: batch.NonFinite, Series: s.String(), T: new(t[0])}
+			})
+		} else if err := l.add(group, s, t[:n], v[:n]); err != nil {
+			return err
+		}
+		t, v = t[n:], v[n:]
+	}
+	return nil
+}
+
+func finitePrefix(values []float64) int {
+	const exponent = 0x7ff << 52
+	for i, v := range values {
+		if math.Float64bits(v)&exponent == exponent {
+			return i
+		}
+	}
+	return len(values)
+}
+
+func (l *loader) add(group cluster.GroupID, s series.Series, t []int64, v []float64) error {
+	if next := l.waiting[group]; next != nil && next.builder.Points()+len(t) > bulkPartPoints {
+		l.send(next)
+	}
+	if err := l.makeRoom(batch.BytesPerPoint * int64(len(t))); err != nil {
+		return err
+	}
+	if l.waiting[group] == nil {
+		l.waiting[group] = loads.get()
+		l.waiting[group].group = group
+	}
+	b := &l.waiting[group].builder
+	l.waitingBytes -= b.Bytes()
+	b.AddColumn(s.Device, s.Name, t, v, l.points+1)
+	l.waitingBytes += b.Bytes()
+	l.points += len(t)
+	return nil
+}
+
+// makeRoom leases what the loader holds, and more. If memory is short it first stores what it has gathered.
+func (l *loader) makeRoom(more int64) error {
+	maySend := l.points > bulkAtomicPoints
+	if maySend && l.waitingBytes > l.server.MemoryBytes/4 {
+		l.send(l.largest())
+	}
+	for l.err == nil {
+		need := l.readerBytes + l.waitingBytes + l.flyingBytes + more
+		switch {
+		case need <= l.lease.held || l.lease.tryResize(need+1<<20) == nil:
+			return nil
+		case l.inFlight > 0:
+			l.land()
+		case maySend && l.waitingBytes > 0:
+			l.send(l.largest())
+		default:
+			return l.lease.resize(l.ctx, need, bulkMemoryWait)
+		}
+	}
+	return l.err
+}
+
+func (l *loader) largest() *load {
+	size := func(x *load) int64 {
+		if x == nil {
+			return 0
+		}
+		return x.builder.Bytes()
+	}
+	return slices.MaxFunc(l.waiting, func(a, b *load) int { return cmp.Compare(size(a), size(b)) })
+}
+
+func (l *loader) sendAll() {
+	for _, next := range l.waiting {
+		if next != nil {
+			l.send(next)
+		}
+	}
+}
+
+// send starts storing a load. The limit on loads in flight is by size, as small ones mostly wait for the log.
+func (l *loader) send(next *load) {
+	for l.flying[next.group] || l.flyingBytes >= bulkInFlight*bulkPartPoints*batch.BytesPerPoint {
+		l.land()
+	}
+	if l.err != nil {
+		return
+	}
+	bytes := next.builder.Bytes()
+	l.waiting[next.group], l.flying[next.group] = nil, true
+	l.waitingBytes, l.flyingBytes, l.inFlight = l.waitingBytes-bytes, l.flyingBytes+bytes, l.inFlight+1
+	go func() {
+		_, next.err = l.server.store(l.ctx, &next.builder, &next.report)
+		l.landed <- next
+	}()
+}
+
+// land waits for a load in flight.
+func (l *loader) land() {
+	done := <-l.landed
+	l.flying[done.group], l.flyingBytes, l.inFlight = false, l.flyingBytes-done.builder.Bytes(), l.inFlight-1
+	l.lease.tryResize(min(l.lease.held, l.readerBytes+l.waitingBytes+l.flyingBytes))
+	l.err = cmp.Or(l.err, done.err)
+	l.report.Merge(&done.report)
+	done.builder.Reset()
+	done.report = batch.Report{}
+	loads.Put(done)
+}

@@ -1,0 +1,131 @@
+package api
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"runtime"
+	"strconv"
+	"time"
+
+	"github.com/munnerz/goautoneg"
+
+	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/chartjson"
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+func (s *server) chart(w *response, r *http.Request) error {
+	var body chartJSON
+	if err := s.readJSON(w, r, &body); err != nil {
+		return err
+	}
+	start := time.Now()
+	req, err := body.parse(start)
+	if err != nil {
+		return err
+	}
+	req.Client = clientOf(r)
+	others := s.charts.Add(1) - 1
+	answer, err := s.Querier.Chart(r.Context(), req)
+	s.charts.Add(-1)
+	s.observeChart(req, answer, err, time.Since(start))
+	if err != nil {
+		return withUnreachable(err, &req.Scope)
+	}
+
+	points := setCostHeaders(w.Header(), answer, time.Since(start))
+	w.Header().Set("Vary", "Accept, Accept-Encoding")
+	var pieces source
+	if goautoneg.Negotiate(r.Header.Get("Accept"), []string{"application/json", arrowio.ContentType}) == arrowio.ContentType {
+		w.Header().Set("Content-Type", arrowio.ContentType)
+		pieces = newArrowSource(answer, req.GapNanos > 0)
+	} else {
+		w.Header().Set("Content-Type", "application/json")
+		pieces = &jsonSource{pieces: chartjson.Split(answer, req.GapNanos > 0), width: encoders(int(others))}
+	}
+	if points > smallestCompressed {
+		if c := s.compressorFor(w, r); c != nil {
+			pieces = &compressedSource{from: pieces, compressor: c}
+		}
+	}
+	s.send(w, pieces, answer.Release)
+	return nil
+}
+
+// encoders returns how many pieces of an answer to encode at once: several if cores are idle, since that
+// shortens the wait, but not under load, since it costs CPU.
+func encoders(otherCharts int) int {
+	return min(max(runtime.GOMAXPROCS(0)/(2*otherCharts+1), 1), 4)
+}
+
+// clientOf names the sender for fair queueing. Users behind one proxy can be told apart by a header.
+func clientOf(r *http.Request) string {
+	host, _, _ := net.SplitHostPort(r.RemoteAddr)
+	if name := r.Header.Get("X-Shardline-Client"); name != "" {
+		return host + "/" + name[:min(len(name), 64)]
+	}
+	return host
+}
+
+// withUnreachable makes sure that an unavailable answer names ranges: if nothing narrower is known, all of them.
+func withUnreachable(err error, scope *chart.Scope) error {
+	f := asFailure(err)
+	if f.Code == string(cluster.Unavailable) && len(f.Unreachable) == 0 {
+		for _, selector := range scope.Selectors {
+			f.Unreachable = append(f.Unreachable, unreachable{selector, scope.Start, scope.End})
+		}
+		for _, exact := range scope.Exact {
+			f.Unreachable = append(f.Unreachable, unreachable{exact.String(), scope.Start, scope.End})
+		}
+	}
+	return f
+}
+
+// setCostHeaders returns the number of points in the answer.
+func setCostHeaders(h http.Header, answer *chart.Answer, took time.Duration) int64 {
+	var raw, points int64
+	for i := range answer.Lines {
+		raw, points = raw+answer.Lines[i].RawPoints, points+int64(len(answer.Lines[i].T))
+	}
+	set := func(name string, n int64) { h[name] = []string{strconv.FormatInt(n, 10)} }
+	set("X-Shardline-Raw-Points", raw)
+	set("X-Shardline-Points", points)
+	set("X-Shardline-Rounds", int64(answer.Cost.Rounds))
+	set("X-Shardline-Requests", int64(answer.Cost.Requests))
+	set("X-Shardline-Nodes", int64(answer.Cost.Nodes))
+	set("X-Shardline-Hedges", int64(answer.Cost.Hedges))
+	set("X-Shardline-Moved-Bytes", answer.Cost.MovedBytes)
+	set("X-Shardline-Reserved-Bytes", answer.Cost.ReservedBytes)
+	h.Set("X-Shardline-Snapshot", answer.Snapshot)
+	h.Set("Server-Timing", fmt.Sprintf("query;dur=%.3f", took.Seconds()*1000))
+	return points
+}
+
+// observeChart counts a chart's wait, and logs it if it was long.
+func (s *server) observeChart(req *chart.Request, answer *chart.Answer, err error, took time.Duration) {
+	class, outcome := rangeClass(req.Start, req.End), "ok"
+	if err != nil {
+		outcome = asFailure(err).Code
+	}
+	s.metrics.chartWait.WithLabelValues(class, outcome).Observe(took.Seconds())
+	if took < s.SlowQuery {
+		return
+	}
+	var first string
+	if len(req.Selectors) > 0 {
+		first = req.Selectors[0]
+	} else {
+		first = req.Exact[0].String()
+	}
+	attrs := []any{
+		"took", took, "outcome", outcome, "client", req.Client, "method", req.Method, "points", req.Points,
+		"start", req.Start, "end", req.End, "items", len(req.Selectors) + len(req.Exact), "first", fmt.Sprintf("%.200s", first),
+	}
+	if err == nil {
+		attrs = append(attrs, "series", len(answer.Lines), "rounds", answer.Cost.Rounds, "nodes", answer.Cost.Nodes,
+			"hedges", answer.Cost.Hedges, "moved_bytes", answer.Cost.MovedBytes)
+	}
+	s.Log.Warn("slow query", attrs...)
+}

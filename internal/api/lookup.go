@@ -1,0 +1,132 @@
+package api
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/chartjson"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// everySeries is the selector of a look-up that gives none.
+const everySeries = `{__name__!=""}`
+
+func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
+	params, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return nil, 0, badField("query string", "%v", err)
+	}
+	scope, err = parseSettings(params.Get("start"), params.Get("end"), params.Get("snapshot"), params.Get("timeout"), time.Now())
+	if err != nil {
+		return nil, 0, err
+	}
+	selectors := selectorList{scope: scope}
+	for _, text := range slices.Concat(params["match"], params["match[]"]) {
+		if err := selectors.add(text); err != nil {
+			return nil, 0, badField("match", "%v", err)
+		}
+	}
+	if len(scope.Selectors) == 0 {
+		scope.Selectors = []string{everySeries}
+	}
+	if limit = defaultListed; params.Has("limit") {
+		if limit, err = strconv.Atoi(params.Get("limit")); err != nil || limit < 1 || limit > maxListed {
+			return nil, 0, badField("limit", "it must be an integer from 1 to %d", maxListed)
+		}
+	}
+	return scope, limit, nil
+}
+
+// find returns the first limit series of a scope, and whether there are more.
+func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (snapshot string, found []series.Series, more bool, err error) {
+	if snapshot, found, err = s.Querier.Series(r.Context(), scope, limit+1); err != nil {
+		return "", nil, false, withUnreachable(err, scope)
+	}
+	return snapshot, found[:min(len(found), limit)], len(found) > limit, nil
+}
+
+func (s *server) listSeries(w *response, r *http.Request) error {
+	scope, limit, err := parseLookup(r)
+	if err != nil {
+		return err
+	}
+	snapshot, found, more, err := s.find(r, scope, limit)
+	if err != nil {
+		return err
+	}
+	token, _ := json.Marshal(snapshot) // a string always encodes
+	w.Header().Set("Content-Type", "application/json")
+	s.send(w, &seriesSource{head: fmt.Sprintf(`{"snapshot":%s,"truncated":%t,"series":[`, token, more), rest: found}, nil)
+	return nil
+}
+
+// seriesSource encodes a list of series.
+type seriesSource struct {
+	head string // what precedes the next series
+	rest []series.Series
+	done bool
+}
+
+func (s *seriesSource) next() *bytes.Buffer {
+	if s.done {
+		return nil
+	}
+	b := buffers.get()
+	for ; len(s.rest) > 0 && b.Len() < 128<<10; s.head, s.rest = ",", s.rest[1:] {
+		b.Write(append(chartjson.AppendSeries(append(append(b.AvailableBuffer(), s.head...), '{'), s.rest[0]), '}'))
+	}
+	if s.done = len(s.rest) == 0; s.done {
+		b.WriteString(strings.TrimSuffix(s.head, ",") + "]}\n")
+	}
+	return b
+}
+
+func (s *seriesSource) close() { s.rest = nil }
+
+func (s *server) listLabels(w *response, r *http.Request) error {
+	return s.listDistinct(w, r, "labels", func(one series.Series, seen map[string]bool) {
+		for name := range series.Labels(one.Device) {
+			seen[name] = true
+		}
+	})
+}
+
+func (s *server) listValues(w *response, r *http.Request) error {
+	label := r.PathValue("name")
+	return s.listDistinct(w, r, "values", func(one series.Series, seen map[string]bool) {
+		if label == series.NameLabel {
+			seen[one.Name] = true
+		} else if value := series.Value(one.Device, label); value != "" {
+			seen[value] = true
+		}
+	})
+}
+
+// listDistinct answers with the sorted strings that collect finds in the matching series.
+func (s *server) listDistinct(w *response, r *http.Request, key string, collect func(series.Series, map[string]bool)) error {
+	scope, limit, err := parseLookup(r)
+	if err != nil {
+		return err
+	}
+	snapshot, found, more, err := s.find(r, scope, maxListed)
+	if err != nil {
+		return err
+	}
+	seen := map[string]bool{}
+	for _, one := range found {
+		collect(one, seen)
+	}
+	list := slices.AppendSeq([]string{}, maps.Keys(seen))
+	slices.Sort(list)
+	w.json(http.StatusOK, map[string]any{"snapshot": snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit})
+	return nil
+}

@@ -1,0 +1,72 @@
+package api
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	requests                   *prometheus.CounterVec
+	requestWait, chartWait     *prometheus.HistogramVec
+	written, replayed, refused prometheus.Counter
+}
+
+var waitBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 30}
+
+func newMetrics(s *server) *metrics {
+	// These fail only if the node has registered them already.
+	_ = s.Metrics.Register(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	_ = s.Metrics.Register(collectors.NewGoCollector())
+
+	with := promauto.With(s.Metrics)
+	gauge := func(name, help string, read func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	gauge("shardline_http_request_memory_bytes", "Memory held by request bodies in progress.", s.memory.inUse)
+	gauge("shardline_http_spooled_bytes", "Answers on disk, waiting for slow readers.", s.spooledBytes.Load)
+	gauge("shardline_http_exports", "Exports in progress.", s.exports.Load)
+	points := with.NewCounterVec(prometheus.CounterOpts{
+		Name: "shardline_http_points_total", Help: "Points sent to this node, by what became of them.",
+	}, []string{"outcome"})
+	return &metrics{
+		requests: with.NewCounterVec(prometheus.CounterOpts{
+			Name: "shardline_http_requests_total", Help: "HTTP requests, by route and status.",
+		}, []string{"route", "status"}),
+		requestWait: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "shardline_http_request_seconds", Help: "Time from a request's headers to its last byte.", Buckets: waitBuckets,
+		}, []string{"route"}),
+		chartWait: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "shardline_http_chart_seconds", Help: "Time to compute a chart, by the length of its range.", Buckets: waitBuckets,
+		}, []string{"range", "outcome"}),
+		written:  points.WithLabelValues("stored"),
+		replayed: points.WithLabelValues("replayed"),
+		refused:  points.WithLabelValues("refused"),
+	}
+}
+
+func (m *metrics) forRoute(route string) func(status int, took time.Duration) {
+	return func(status int, took time.Duration) {
+		m.requests.WithLabelValues(route, strconv.Itoa(status)).Inc()
+		m.requestWait.WithLabelValues(route).Observe(took.Seconds())
+	}
+}
+
+// rangeClass names the nearest usual length of a range.
+func rangeClass(start, end int64) string {
+	switch hours := (uint64(end) - uint64(start)) / uint64(time.Hour); {
+	case hours < 5:
+		return "hour"
+	case hours < 3*24:
+		return "day"
+	case hours < 15*24:
+		return "week"
+	case hours < 50*24:
+		return "month"
+	default:
+		return "longer"
+	}
+}

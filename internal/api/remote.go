@@ -1,0 +1,82 @@
+package api
+
+import (
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/snappy"
+
+	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/remotewrite"
+)
+
+// writeRemote takes Prometheus remote write.
+func (s *server) writeRemote(w *response, r *http.Request) error {
+	version, err := remotewrite.VersionOf(r.Header.Get("Content-Type"))
+	if err != nil {
+		return failf(http.StatusUnsupportedMediaType, "Content-Type: %v", err)
+	}
+	if encoding := r.Header.Get("Content-Encoding"); encoding != "" && !strings.EqualFold(encoding, "snappy") {
+		return failf(http.StatusUnsupportedMediaType, "Content-Encoding: %.32q is not supported: use snappy", encoding)
+	}
+	setWritten(w, version, 0)
+	_, database, err := writeParams(r)
+	if err != nil {
+		return err
+	}
+	in, err := s.openRaw(w, r, remotewrite.MaxMessageBytes)
+	if err != nil {
+		return err
+	}
+	defer in.close()
+	ws := workspaces.get()
+	defer ws.recycle()
+
+	ctx := r.Context()
+	if ws.buffer, err = in.readAll(ctx, ws.buffer[:0], 2); err != nil {
+		return err
+	}
+	sent := len(ws.buffer)
+	size, err := snappy.DecodedLen(ws.buffer)
+	if err != nil {
+		return badField("snappy body", "%v", err)
+	}
+	if size > remotewrite.MaxMessageBytes {
+		return tooLarge(remotewrite.MaxMessageBytes)
+	}
+	held := int64(sent + 3*size) // the message, and an index of its symbols
+	if err := in.atLeast(ctx, held); err != nil {
+		return err
+	}
+	ws.buffer = slices.Grow(ws.buffer, size)
+	message, err := snappy.Decode(ws.buffer[sent:sent+size], ws.buffer[:sent])
+	if err != nil {
+		return badField("snappy body", "%v", err)
+	}
+
+	var report batch.Report
+	decoder := remotewrite.Decoder{
+		Version: version, Database: database, Builder: &ws.builder, Report: &report,
+		Grown: func() error { return in.atLeast(ctx, held+ws.builder.Bytes()) },
+	}
+	if err := decoder.Decode(message); err != nil {
+		return orBadRequest(err, "body")
+	}
+	stored, err := s.store(ctx, &ws.builder, &report)
+	if err != nil {
+		return err
+	}
+	// A sender takes a count that falls short for lost data, so stale markers count as written.
+	setWritten(w, version, stored+decoder.Stale)
+	return s.answerWrite(w, &report)
+}
+
+func setWritten(w *response, version remotewrite.Version, samples int) {
+	if version == remotewrite.V2 {
+		w.Header().Set("X-Prometheus-Remote-Write-Samples-Written", strconv.Itoa(samples))
+		w.Header().Set("X-Prometheus-Remote-Write-Histograms-Written", "0")
+		w.Header().Set("X-Prometheus-Remote-Write-Exemplars-Written", "0")
+	}
+}

@@ -1,0 +1,246 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// scopeJSON is the body of an export.
+type scopeJSON struct {
+	Series   []json.RawMessage `json:"series"`
+	Start    scalar            `json:"start"`
+	End      scalar            `json:"end"`
+	Snapshot string            `json:"snapshot"`
+	Timeout  string            `json:"timeout"`
+}
+
+// chartJSON is the body of a chart request.
+type chartJSON struct {
+	scopeJSON
+
+	Points scalar `json:"points"`
+	Method string `json:"method"`
+	Gaps   scalar `json:"gaps"`
+}
+
+// scalar is a JSON string, or the text of any other value, so that no nanosecond passes through a float.
+// It is empty if absent or null.
+type scalar string
+
+func (s *scalar) UnmarshalJSON(text []byte) error {
+	if text[0] == '"' || text[0] == 'n' {
+		return json.Unmarshal(text, (*string)(s))
+	}
+	*s = scalar(text)
+	return nil
+}
+
+// readJSON decodes a query's body into dst.
+func (s *server) readJSON(w *response, r *http.Request, dst any) error {
+	in, err := s.open(w, r, maxQueryBytes)
+	if err != nil {
+		return err
+	}
+	defer in.close()
+	text, err := in.readAll(r.Context(), nil, 8)
+	if err != nil {
+		return err
+	}
+	return decodeStrictly(text, dst, "body")
+}
+
+// decodeStrictly refuses unknown fields: a misspelt "snapshot" would silently read another one.
+func decodeStrictly(text []byte, dst any, where string) error {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(dst)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok {
+		field := strings.TrimPrefix(wrong.Field, "scopeJSON.")
+		if where != "body" || field == "" {
+			field = strings.TrimSuffix(where+"."+field, ".")
+		}
+		return badField(field, "it cannot be a JSON %s", wrong.Value)
+	}
+	switch {
+	case errors.Is(err, io.EOF):
+		return badField(where, "it is empty, and must be a JSON object")
+	case err != nil:
+		return badField(where, "%.200s", strings.TrimPrefix(err.Error(), "json: "))
+	case len(bytes.TrimSpace(text[decoder.InputOffset():])) > 0:
+		return badField(where, "more text follows the JSON object")
+	default:
+		return nil
+	}
+}
+
+var fewestPoints = map[chart.Method]int{chart.LTTB: 3, chart.LTTBTime: 4, chart.M4: 1}
+
+func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
+	scope, err := in.scopeJSON.parse(now)
+	switch {
+	case err != nil:
+		return nil, err
+	case in.Start == "":
+		return nil, badField("start", "it is missing")
+	case in.End == "":
+		return nil, badField("end", "it is missing")
+	}
+	req := &chart.Request{Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints}
+	fewest, ok := fewestPoints[req.Method]
+	if !ok {
+		return nil, badField("method", "%.32q is not one of lttb, lttb-time and m4", in.Method)
+	}
+	if in.Points != "" {
+		// Only the budget limits points, so a number past int64 stands for the largest.
+		req.Points, err = strconv.Atoi(string(in.Points))
+		if errors.Is(err, strconv.ErrSyntax) || req.Points < fewest {
+			return nil, badField("points", "%s needs an integer of at least %d, and got %.32s", req.Method, fewest, in.Points)
+		}
+	}
+	if in.Gaps != "" {
+		if req.GapNanos, err = strconv.ParseInt(string(in.Gaps), 10, 64); err != nil {
+			var d time.Duration
+			d, err = parseDuration(string(in.Gaps))
+			req.GapNanos = int64(d)
+		}
+		if err != nil || req.GapNanos <= 0 {
+			return nil, badField("gaps", "%.32q is not a positive duration, such as \"10m\", or integer of nanoseconds", in.Gaps)
+		}
+	}
+	return req, nil
+}
+
+func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
+	scope, err := parseSettings(string(in.Start), string(in.End), in.Snapshot, in.Timeout, now)
+	if err != nil {
+		return nil, err
+	}
+	if len(in.Series) == 0 {
+		return nil, badField("series", "it must list at least one selector or series")
+	}
+	selectors := selectorList{scope: scope}
+	for i, item := range in.Series {
+		where := "series[" + strconv.Itoa(i) + "]"
+		switch item[0] {
+		case '"':
+			var text string
+			_ = json.Unmarshal(item, &text) // the whole body has been checked
+			err = selectors.add(text)
+		case '{':
+			err = addExact(scope, item, where)
+		default:
+			err = errors.New("it must be a selector, or an object with name and labels")
+		}
+		if err != nil {
+			return nil, orBadRequest(err, where)
+		}
+	}
+	return scope, nil
+}
+
+func addExact(scope *chart.Scope, item []byte, where string) error {
+	var exact struct {
+		Name   string            `json:"name"`
+		Labels map[string]string `json:"labels"`
+	}
+	if len(scope.Exact) == maxExactSeries {
+		return fmt.Errorf("a request may name at most %d series", maxExactSeries)
+	}
+	if err := decodeStrictly(item, &exact, where); err != nil {
+		return err
+	}
+	s, err := series.New(exact.Name, exact.Labels)
+	scope.Exact = append(scope.Exact, s)
+	return err
+}
+
+// selectorList checks selectors as it adds them to a scope.
+type selectorList struct {
+	scope *chart.Scope
+	bytes int
+}
+
+func (l *selectorList) add(text string) error {
+	if l.bytes += len(text); l.bytes > maxSelectorBytes || len(l.scope.Selectors) == maxSelectors {
+		return fmt.Errorf("a request may have at most %d selectors, of %d bytes in all", maxSelectors, maxSelectorBytes)
+	}
+	if _, err := series.ParseSelector(text); err != nil {
+		return fmt.Errorf("%.100q is not a valid selector: %.300s", text, err.Error())
+	}
+	l.scope.Selectors = append(l.scope.Selectors, text)
+	return nil
+}
+
+// parseSettings reads all of a scope but its series. The range defaults to all time.
+func parseSettings(start, end, snapshot, timeout string, now time.Time) (scope *chart.Scope, err error) {
+	scope = &chart.Scope{Snapshot: snapshot, Timeout: chart.DefaultTimeout}
+	if scope.Start, err = parseTime(start, now, math.MinInt64); err != nil {
+		return nil, badField("start", "%v", err)
+	}
+	if scope.End, err = parseTime(end, now, math.MaxInt64); err != nil {
+		return nil, badField("end", "%v", err)
+	}
+	if scope.End <= scope.Start {
+		return nil, badField("end", "it must be after start, but start is %d and end is %d", scope.Start, scope.End)
+	}
+	if timeout != "" {
+		if scope.Timeout, err = parseDuration(timeout); err != nil || scope.Timeout <= 0 || scope.Timeout > chart.MaxTimeout {
+			return nil, badField("timeout", "%.32q is not a positive duration of at most %s, such as \"5s\"", timeout, chart.MaxTimeout)
+		}
+	}
+	return scope, nil
+}
+
+// parseTime reads integer nanoseconds, RFC 3339, or now with an optional offset.
+func parseTime(text string, now time.Time, absent int64) (int64, error) {
+	if text == "" {
+		return absent, nil
+	}
+	nanos, err := strconv.ParseInt(text, 10, 64)
+	if err == nil {
+		return nanos, nil
+	}
+	t, err := time.Parse(time.RFC3339Nano, strings.ToUpper(text))
+	if text == "now" {
+		t, err = now, nil
+	} else if offset, ok := strings.CutPrefix(text, "now-"); ok {
+		t, err = shift(now, offset, -1)
+	} else if offset, ok := strings.CutPrefix(text, "now+"); ok {
+		t, err = shift(now, offset, 1)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("%.64q is not a 64-bit integer of nanoseconds, an RFC 3339 time, or like now-1h", text)
+	}
+	if t.Before(time.Unix(0, math.MinInt64)) || t.After(time.Unix(0, math.MaxInt64)) {
+		return 0, fmt.Errorf("%.64q is outside 1677 to 2262, which 64 bits of nanoseconds span", text)
+	}
+	return t.UnixNano(), nil
+}
+
+func shift(now time.Time, offset string, sign time.Duration) (time.Time, error) {
+	d, err := parseDuration(offset)
+	return now.Add(sign * d), err //nolint:durationcheck // sign is 1 or -1
+}
+
+// parseDuration reads Go's durations, such as 1.5h, and Prometheus', which add d, w and y.
+func parseDuration(text string) (time.Duration, error) {
+	if d, err := time.ParseDuration(text); err == nil && d >= 0 {
+		return d, nil
+	}
+	d, err := model.ParseDuration(text)
+	return time.Duration(d), err
+}

@@ -1,0 +1,181 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/cluster"
+)
+
+// response is a ResponseWriter that gives up on a client that has gone silent.
+type response struct {
+	http.ResponseWriter
+
+	control *http.ResponseController
+	status  int
+	// unread is the request's body, while some of it may be on its way.
+	unread io.Reader
+}
+
+func newResponse(out http.ResponseWriter, r *http.Request) *response {
+	w := &response{ResponseWriter: out, control: http.NewResponseController(out)}
+	w.Header().Set("X-Content-Type-Options", "nosniff")
+	if r.ContentLength != 0 {
+		w.readWithin(sendPatience)
+		if r.Header.Get("Expect") == "" {
+			w.unread = r.Body
+		}
+	}
+	return w
+}
+
+// Unwrap serves http.ResponseController.
+func (w *response) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+// Setting a deadline fails only on a closed connection, which the next read or write reports.
+func (w *response) readWithin(d time.Duration)  { _ = w.control.SetReadDeadline(time.Now().Add(d)) }
+func (w *response) writeWithin(d time.Duration) { _ = w.control.SetWriteDeadline(time.Now().Add(d)) }
+
+func (w *response) WriteHeader(status int) {
+	w.status = status
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *response) Write(p []byte) (int, error) { return w.write(p, readPatience) }
+
+// write sends p in steps, so that patience bounds a stall and not the whole transfer.
+func (w *response) write(p []byte, patience time.Duration) (n int, err error) {
+	if w.status == 0 {
+		w.status = http.StatusOK
+	}
+	for n < len(p) && err == nil {
+		var step int
+		w.writeWithin(patience)
+		step, err = w.ResponseWriter.Write(p[n:min(len(p), n+512<<10)])
+		n += step
+	}
+	return n, err
+}
+
+func (w *response) json(status int, body any) {
+	text, _ := json.Marshal(body) // every body here is made of strings and integers
+	w.jsonText(status, append(text, '\n'))
+}
+
+func (w *response) jsonText(status int, text []byte) {
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)))
+	w.WriteHeader(status)
+	_, _ = w.Write(text) // a client that has left needs no answer
+}
+
+// failure is the body of every error.
+type failure struct {
+	status int
+
+	Code    string `json:"code"`
+	Message string `json:"message"`
+	Echo    string `json:"error"` // where Influx 1's clients look for the message
+
+	RefusedCount int             `json:"refused_count,omitempty"`
+	Refused      []batch.Refusal `json:"refused,omitempty"`
+	NeededBytes  int64           `json:"needed_bytes,omitempty"`
+	LimitBytes   int64           `json:"limit_bytes,omitempty"`
+	Unreachable  []unreachable   `json:"unreachable,omitzero"`
+}
+
+type unreachable struct {
+	Series string `json:"series"`
+	Start  int64  `json:"start"`
+	End    int64  `json:"end"`
+}
+
+func (f *failure) Error() string { return f.Message }
+
+var codeOfStatus = map[int]string{
+	http.StatusBadRequest:            string(cluster.BadRequest),
+	http.StatusUnauthorized:          "unauthorized",
+	http.StatusForbidden:             "forbidden",
+	http.StatusNotFound:              "not_found",
+	http.StatusMethodNotAllowed:      "method_not_allowed",
+	http.StatusRequestEntityTooLarge: "too_large",
+	http.StatusUnsupportedMediaType:  "unsupported_media_type",
+}
+
+func failf(status int, format string, args ...any) *failure {
+	return &failure{status: status, Code: codeOfStatus[status], Message: fmt.Sprintf(format, args...)}
+}
+
+// badField says which field of a request is wrong, and why.
+func badField(field, format string, args ...any) *failure {
+	return failf(http.StatusBadRequest, "%s: %s", field, fmt.Sprintf(format, args...))
+}
+
+// orBadRequest blames err on the request, unless it already says what kind of failure it is.
+func orBadRequest(err error, field string) error {
+	_, ours := errors.AsType[*failure](err)
+	if _, expected := errors.AsType[*cluster.Error](err); ours || expected || err == nil {
+		return err
+	}
+	return badField(field, "%v", err)
+}
+
+// Telegraf drops a batch, where it should retry, if a 5xx holds one of these phrases.
+var telegrafTraps = strings.NewReplacer(
+	"partial write", "incomplete write", "unable to parse", "cannot parse",
+	"points beyond retention policy", "points past retention", "hinted handoff queue not empty", "queue not empty")
+
+func asFailure(err error) *failure {
+	if f, ok := errors.AsType[*failure](err); ok {
+		return f
+	}
+	e := cluster.AsError(err)
+	f := &failure{status: http.StatusServiceUnavailable, Code: string(e.Code), Message: telegrafTraps.Replace(e.Message)}
+	switch e.Code {
+	case cluster.BadRequest:
+		f.status = http.StatusBadRequest
+	case cluster.SnapshotExpired:
+		f.status = http.StatusGone
+	case cluster.OverBudget:
+		f.status, f.NeededBytes, f.LimitBytes = http.StatusUnprocessableEntity, e.NeededBytes, e.LimitBytes
+	case cluster.Overloaded:
+	default:
+		f.Code = string(cluster.Unavailable)
+		for _, gap := range e.Unreachable {
+			f.Unreachable = append(f.Unreachable, unreachable(gap))
+		}
+	}
+	return f
+}
+
+// fail answers with an error.
+func (w *response) fail(err error) {
+	f := *asFailure(err)
+	f.Echo = f.Message
+	switch f.status {
+	case http.StatusServiceUnavailable:
+		w.Header().Set("Retry-After", "1")
+	case http.StatusUnauthorized:
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	if w.unread == nil {
+		w.json(f.status, &f)
+		return
+	}
+	// A client that is still sending would see a broken pipe in place of the answer, so send that at once and
+	// then take the rest of the body for a moment.
+	_ = w.control.EnableFullDuplex() // HTTP/2 needs none
+	w.Header().Set("Connection", "close")
+	w.json(f.status, &f)
+	if w.control.Flush() == nil {
+		w.readWithin(2 * time.Second)
+		_, _ = io.Copy(io.Discard, w.unread)
+	}
+}

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"bytes"
+
+	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/chartjson"
+)
+
+// source encodes an answer a piece at a time. It writes only to memory, so it cannot fail.
+type source interface {
+	// next returns the next piece, or nil after the last. The caller gives it back to the pool.
+	next() *bytes.Buffer
+	// close ends all use of the answer.
+	close()
+}
+
+var buffers pool[bytes.Buffer]
+
+func recycle(b *bytes.Buffer) {
+	if b.Cap() <= 2<<20 {
+		b.Reset()
+		buffers.Put(b)
+	}
+}
+
+// jsonSource encodes up to width pieces at once.
+type jsonSource struct {
+	pieces  []chartjson.Piece
+	width   int
+	started []chan *bytes.Buffer
+}
+
+func encodePiece(piece chartjson.Piece) *bytes.Buffer {
+	b := buffers.get()
+	*b = *bytes.NewBuffer(piece.Append(b.AvailableBuffer()))
+	return b
+}
+
+func (s *jsonSource) next() *bytes.Buffer {
+	if len(s.started) == 0 && len(s.pieces) > 0 && (s.width == 1 || len(s.pieces) == 1) {
+		piece := s.pieces[0]
+		s.pieces = s.pieces[1:]
+		return encodePiece(piece)
+	}
+	for ; len(s.pieces) > 0 && len(s.started) < s.width; s.pieces = s.pieces[1:] {
+		piece, done := s.pieces[0], make(chan *bytes.Buffer, 1)
+		s.started = append(s.started, done)
+		go func() { done <- encodePiece(piece) }()
+	}
+	if len(s.started) == 0 {
+		return nil
+	}
+	done := s.started[0]
+	s.started = s.started[1:]
+	return <-done
+}
+
+func (s *jsonSource) close() {
+	for _, done := range s.started {
+		recycle(<-done)
+	}
+}
+
+// sink lets an encoder that was made for one io.Writer fill one buffer after another.
+type sink struct{ *bytes.Buffer }
+
+// fill returns a buffer, once step has written to it or has returned false.
+func (s *sink) fill(step func() bool) *bytes.Buffer {
+	s.Buffer = buffers.get()
+	for s.Len() == 0 && step() {
+	}
+	return s.Buffer
+}
+
+type arrowSource struct {
+	sink
+	writer *arrowio.Writer // nil once closed
+	lines  []chart.Line
+}
+
+func newArrowSource(answer *chart.Answer, gaps bool) *arrowSource {
+	s := &arrowSource{lines: answer.Lines}
+	s.writer = arrowio.NewWriter(&s.sink, arrowio.Header{
+		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Chart: true, Gaps: gaps,
+	})
+	return s
+}
+
+func (s *arrowSource) next() *bytes.Buffer {
+	if s.writer == nil {
+		return nil
+	}
+	return s.fill(func() bool {
+		if len(s.lines) == 0 {
+			must(s.writer.Close())
+			s.writer = nil
+			return false
+		}
+		must(s.writer.WriteLine(&s.lines[0]))
+		s.lines = s.lines[1:]
+		return true
+	})
+}
+
+func (s *arrowSource) close() {}
+
+type compressedSource struct {
+	sink
+	from       source
+	compressor *compressor
+	started    bool
+}
+
+func (s *compressedSource) next() *bytes.Buffer {
+	if s.compressor == nil {
+		return nil
+	}
+	return s.fill(func() bool {
+		if !s.started {
+			s.started = true
+			s.compressor.Reset(&s.sink)
+		}
+		piece := s.from.next()
+		if piece == nil {
+			must(s.compressor.Close())
+			s.compressor.release()
+			s.compressor = nil
+			return false
+		}
+		_, err := s.compressor.Write(piece.Bytes())
+		must(err)
+		recycle(piece)
+		return true
+	})
+}
+
+func (s *compressedSource) close() {
+	s.from.close()
+	if s.compressor != nil {
+		s.compressor.release()
+	}
+}
+
+// must is for encoders that write to memory, where an error is a bug.
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}

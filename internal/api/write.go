@@ -1,0 +1,142 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/lineproto"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// workspace is the memory that a write request reuses.
+type workspace struct {
+	builder batch.Builder
+	parser  lineproto.Parser
+	buffer  []byte
+}
+
+var workspaces pool[workspace]
+
+// recycle keeps only workspaces of an ordinary size, since a small request would not account for a huge one.
+func (ws *workspace) recycle() {
+	if ws.builder.Bytes()+int64(cap(ws.buffer)) < 8<<20 {
+		ws.builder.Reset()
+		workspaces.Put(ws)
+	}
+}
+
+// writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
+func writeParams(r *http.Request) (params url.Values, database string, err error) {
+	if params, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return nil, "", badField("query string", "%v", err)
+	}
+	db, bucket := params.Get("db"), params.Get("bucket")
+	if db != "" && bucket != "" && db != bucket {
+		return nil, "", badField("bucket", "it differs from db: give one of them")
+	}
+	if database = cmp.Or(db, bucket); database != "" && series.CheckName([]byte(database)) != nil {
+		return nil, "", badField("db", "it must be UTF-8 of at most %d bytes", series.MaxNameBytes)
+	}
+	return params, database, nil
+}
+
+// writeLines takes line protocol. It parses the body as it arrives, but stores nothing until it has all of it,
+// because a device's points become visible together.
+func (s *server) writeLines(w *response, r *http.Request) error {
+	params, database, err := writeParams(r)
+	if err != nil {
+		return err
+	}
+	precision, err := lineproto.ParsePrecision(params.Get("precision"))
+	if err != nil {
+		return badField("precision", "%v", err)
+	}
+	in, err := s.open(w, r, maxWriteBytes)
+	if err != nil {
+		return err
+	}
+	defer in.close()
+	ws := workspaces.get()
+	defer ws.recycle()
+
+	var report batch.Report
+	ws.parser.Reset(&ws.builder, &report, lineproto.Options{Database: database, Precision: precision, Now: time.Now().UnixNano()})
+	if err := ws.parseLines(r.Context(), in); err != nil {
+		return orBadRequest(err, "body")
+	}
+	if _, err := s.store(r.Context(), &ws.builder, &report); err != nil {
+		return err
+	}
+	return s.answerWrite(w, &report)
+}
+
+func (ws *workspace) parseLines(ctx context.Context, in *input) error {
+	const pieceBytes = 128 << 10
+	ws.buffer = ws.buffer[:0]
+	for ended := false; ; {
+		// The piece grows with a long line, so that the line is not scanned again and again.
+		size := len(ws.buffer) + max(pieceBytes, len(ws.buffer))
+		if err := in.atLeast(ctx, int64(size)+ws.builder.Bytes()); err != nil || ended {
+			return err
+		}
+		data := slices.Grow(ws.buffer, size-len(ws.buffer))
+		for len(data) < size && !ended {
+			n, err := in.Read(data[len(data):size])
+			if ended = errors.Is(err, io.EOF); err != nil && !ended {
+				return err
+			}
+			data = data[:len(data)+n]
+		}
+		ws.buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])]
+	}
+}
+
+// store writes the builder's points, adds what became of them to report, and returns how many are now stored.
+func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Report) (int, error) {
+	if b.Points() == 0 {
+		return 0, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(b.Points())*writeTimeoutPerPoint)
+	defer cancel()
+	parts := b.Split(s.Groups())
+	outcomes, err := s.Writer.Write(ctx, parts)
+	if err != nil {
+		// Whatever the cause, some parts may be stored and others not, and only a 503 says so.
+		code := cluster.Unavailable
+		if cluster.Is(err, cluster.Overloaded) {
+			code = cluster.Overloaded
+		}
+		return 0, cluster.Errorf(code, "some points may not be stored, so send the request again: %v", err)
+	}
+	refused, replays := report.Refused, report.Replays
+	report.AddOutcomes(b, parts, outcomes)
+	stored := b.Points() - (report.Refused - refused)
+	s.metrics.written.Add(float64(stored - (report.Replays - replays)))
+	return stored, nil
+}
+
+func (s *server) answerWrite(w *response, report *batch.Report) error {
+	s.metrics.replayed.Add(float64(report.Replays))
+	s.metrics.refused.Add(float64(report.Refused))
+	w.Header().Set("X-Shardline-Replays", strconv.Itoa(report.Replays))
+	if report.Refused == 0 {
+		w.WriteHeader(http.StatusNoContent)
+		return nil
+	}
+	first := report.First[0]
+	return &failure{
+		status: http.StatusBadRequest, Code: "refused_points", RefusedCount: report.Refused, Refused: report.First,
+		Message: fmt.Sprintf("%d refused, and all other points are stored; the first is on line %d: %s: %s",
+			report.Refused, first.Line, first.Reason, cmp.Or(first.Message, first.Series)),
+	}
+}

@@ -1,0 +1,46 @@
+package remotewrite
+
+import "google.golang.org/protobuf/encoding/protowire"
+
+// fields walks the fields of a protobuf message.
+type fields struct {
+	rest []byte
+	err  error
+
+	number protowire.Number
+	kind   protowire.Type
+	size   int    // of what follows the tag
+	value  uint64 // of a varint or a fixed64
+	bytes  []byte
+}
+
+func (f *fields) is(number protowire.Number, kind protowire.Type) bool {
+	return f.number == number && f.kind == kind
+}
+
+// next moves to the next field. It returns false at the end, and on damage, which sets err.
+func (f *fields) next() bool {
+	if len(f.rest) == 0 {
+		return false
+	}
+	var n int
+	f.size, f.bytes = -1, nil
+	if f.number, f.kind, n = protowire.ConsumeTag(f.rest); n > 0 {
+		switch f.rest = f.rest[n:]; f.kind {
+		case protowire.VarintType:
+			f.value, f.size = protowire.ConsumeVarint(f.rest)
+		case protowire.Fixed64Type:
+			f.value, f.size = protowire.ConsumeFixed64(f.rest)
+		case protowire.BytesType:
+			f.bytes, f.size = protowire.ConsumeBytes(f.rest)
+		default:
+			f.size = protowire.ConsumeFieldValue(f.number, f.kind, f.rest)
+		}
+	}
+	if f.size < 0 {
+		f.err = errDamaged
+		return false
+	}
+	f.rest = f.rest[f.size:]
+	return true
+}
