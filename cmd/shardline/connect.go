@@ -1,0 +1,76 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/importer"
+)
+
+// connectFlags say which cluster a data command talks to.
+type connectFlags struct {
+	URL    []string `name:"url" group:"Cluster" default:"http://127.0.0.1:8400" help:"A node's address. Give several to carry on when one fails."`
+	Token  string   `group:"Cluster" env:"SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN,SHARDLINE_READ_TOKEN" help:"The read or write token."`
+	CACert string   `name:"ca-cert" group:"Cluster" type:"path" help:"Trust this certificate instead of the system's."`
+}
+
+// A person waiting for an answer wants to hear of trouble sooner than a long transfer does.
+const (
+	lookupRetry   = 2 * time.Second
+	transferRetry = time.Minute
+)
+
+func (f *connectFlags) dial(retryFor time.Duration) (*client.Client, error) {
+	return client.New(client.Config{URLs: f.URL, Token: f.Token, CAFile: f.CACert, RetryFor: retryFor})
+}
+
+// explain adds to a client's error what the user can do, or which data is missing.
+func explain(err error) error {
+	refusal, _ := errors.AsType[*client.Error](err)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return fmt.Errorf("%w (is a cluster running there? see --url and `shardline up`)", err)
+	case refusal == nil:
+		return err
+	case refusal.Status == http.StatusUnauthorized || refusal.Status == http.StatusForbidden:
+		return fmt.Errorf("%w (see --token)", err)
+	}
+	const shown = 20
+	var ranges strings.Builder
+	for _, u := range refusal.Unreachable[:min(len(refusal.Unreachable), shown)] {
+		fmt.Fprintf(&ranges, "\n  %s from %s to %s", u.Series, client.At(time.Unix(0, u.Start)), client.At(time.Unix(0, u.End)))
+	}
+	if more := len(refusal.Unreachable) - shown; more > 0 {
+		fmt.Fprintf(&ranges, "\n  and %d more ranges", more)
+	}
+	return fmt.Errorf("%w%s", err, &ranges)
+}
+
+// rangeFlags limit a command to [start, end).
+type rangeFlags struct {
+	Start timeFlag `placeholder:"TIME" help:"The range's start: RFC 3339, a UTC date, Unix nanoseconds, or a form like now-1h (default: the first point)."`
+	End   timeFlag `placeholder:"TIME" help:"The range's end, which it does not include (default: after the last point)."`
+}
+
+type timeFlag struct{ client.Time }
+
+func (t *timeFlag) UnmarshalText(text []byte) error {
+	t.Time = client.Time(text)
+	if day, err := time.Parse(time.DateOnly, string(text)); err == nil {
+		t.Time = client.At(day)
+	}
+	return nil
+}
+
+// zoneFlag is a time zone or a fixed offset.
+type zoneFlag struct{ zone *time.Location }
+
+func (z *zoneFlag) UnmarshalText(text []byte) (err error) {
+	z.zone, err = importer.ParseZone(string(text))
+	return err
+}

@@ -1,0 +1,213 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"time"
+	"unicode/utf8"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/importer"
+	"github.com/shardline/shardline/internal/render"
+)
+
+type importCommand struct {
+	Files []string `arg:"" name:"file" help:"CSV, TSV, line protocol, Parquet or an export, plain or compressed. A dash is standard input."`
+	connectFlags
+	DryRun bool   `help:"Check the file and say what would be stored, without a cluster."`
+	Format string `enum:",csv,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, line-protocol, parquet or arrow (default: from the content)."`
+
+	TagColumn    []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column that says which device a row is of. It becomes a label. Repeatable."`
+	SkipColumn   []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column to leave out. Repeatable."`
+	SkipTagCheck bool              `group:"Series" help:"Go on although a column seems to name devices and is not a tag."`
+	Measurement  string            `group:"Series" placeholder:"NAME" help:"The label _measurement (default: the file's name less its extension)."`
+	Label        map[string]string `group:"Series" mapsep:"none" placeholder:"NAME=VALUE" help:"A label for every series. Repeatable."`
+	DB           string            `group:"Series" name:"db" placeholder:"NAME" help:"The label _db, which is Grafana's database."`
+
+	TimeColumn   []string `group:"Times" sep:"none" placeholder:"NAME" help:"The column of times (default: the first that holds them). Give two for a date and a time of day."`
+	Timezone     zoneFlag `group:"Times" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/Berlin or +01:00 (default: UTC)."`
+	DayFirst     bool     `group:"Times" xor:"order" help:"01/02/2024 is in February."`
+	MonthFirst   bool     `group:"Times" xor:"order" help:"01/02/2024 is in January."`
+	RepeatedHour string   `group:"Times" enum:",first,second,in-order" default:"" help:"Which pass of the hour repeated at the end of summer time a row is in: in-order, first or second."`
+	Epoch        string   `group:"Times" enum:",s,ms,us,ns,excel" default:"" placeholder:"UNIT" help:"The unit of numeric times: s, ms, us, ns or excel."`
+	TimeFormat   string   `group:"Times" placeholder:"LAYOUT" help:"How the file would write 2006-01-02 15:04:05, such as '06/01/02 15h04'."`
+
+	Delimiter   string `group:"Text" placeholder:"CHAR" help:"What separates cells: one character, or tab."`
+	Decimal     string `group:"Text" enum:",point,comma" default:"" placeholder:"MARK" help:"The decimal mark: point or comma."`
+	HeadingLine uint16 `group:"Text" placeholder:"N" help:"The line that holds the headings."`
+	Encoding    string `group:"Text" placeholder:"NAME" help:"Such as windows-1252 (default: UTF-8, or what a byte-order mark says)."`
+}
+
+func (*importCommand) Help() string {
+	return `Each numeric column becomes a series named by its heading. The whole file is checked before anything is stored, and
+if it can be read in two ways the import stops and names the flag to pass. The exit status is 0 only if every numeric cell is
+now stored. Running it again, also after an interruption, is safe.
+
+Examples:
+
+  shardline import scada.csv
+  shardline import farm.csv.gz --tag-column StationId --timezone Europe/London --day-first
+  shardline import backup.arrows.zst --url http://10.0.0.1:8400 --url http://10.0.0.2:8400`
+}
+
+func (c *importCommand) options() (importer.Options, error) {
+	opts := importer.Options{
+		Format: importer.Format(c.Format), Labels: map[string]string{}, Database: c.DB,
+		Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: map[string]byte{"point": '.', "comma": ','}[c.Decimal],
+		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
+		Zone: c.Timezone.zone, RepeatedHour: importer.RepeatedHour(c.RepeatedHour), Epoch: c.Epoch, TimeLayout: c.TimeFormat,
+	}
+	maps.Copy(opts.Labels, c.Label)
+	if c.Measurement != "" {
+		opts.Labels["_measurement"] = c.Measurement
+	}
+	if c.DayFirst {
+		opts.DateOrder = importer.DayFirst
+	} else if c.MonthFirst {
+		opts.DateOrder = importer.MonthFirst
+	}
+	switch first, size := utf8.DecodeRuneInString(c.Delimiter); {
+	case c.Delimiter == "":
+	case c.Delimiter == "tab" || c.Delimiter == `\t`:
+		opts.Delimiter = '\t'
+	case size == len(c.Delimiter) && first != '"':
+		opts.Delimiter = first
+	default:
+		return opts, fmt.Errorf("--delimiter %q is not one character, or the word tab", c.Delimiter)
+	}
+	if c.RepeatedHour != "" && opts.Zone == nil {
+		return opts, errors.New("--repeated-hour needs --timezone")
+	}
+	return opts, nil
+}
+
+func (c *importCommand) Run(ctx context.Context) error {
+	opts, err := c.options()
+	if err != nil {
+		return err
+	}
+	var cluster *client.Client
+	if !c.DryRun {
+		if cluster, err = c.dialChecked(ctx); err != nil {
+			return explain(err)
+		}
+		defer cluster.Close()
+	}
+	var failures []error
+	for _, path := range c.Files {
+		if err := c.importFile(ctx, cluster, path, opts); err != nil {
+			failures = append(failures, fmt.Errorf("%s: %w", path, err))
+			if _, refused := errors.AsType[*client.Error](err); refused || ctx.Err() != nil {
+				break
+			}
+		}
+	}
+	return errors.Join(failures...)
+}
+
+// dialChecked fails at once on a wrong address, and not after the file has been read and the retries have run out.
+func (f *connectFlags) dialChecked(ctx context.Context) (*client.Client, error) {
+	brief, err := f.dial(lookupRetry)
+	if err != nil {
+		return nil, err
+	}
+	defer brief.Close()
+	err = brief.Health(ctx)
+	if _, answered := errors.AsType[*client.Error](err); err != nil && !answered {
+		return nil, err
+	}
+	return f.dial(transferRetry)
+}
+
+func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, path string, opts importer.Options) error {
+	var bar transferBar
+	opts.Progress = bar.show
+	began := time.Now()
+	report, err := importer.Run(ctx, cluster, path, os.Stdin, opts)
+	bar.clear()
+	switch {
+	case err != nil && !report.Sent:
+		return fmt.Errorf("%w (nothing was stored)", explain(err))
+	case err != nil:
+		return fmt.Errorf("%w\nPart of the file may be stored. Run the same command again to finish it", explain(err))
+	}
+	c.summarize(os.Stdout, path, report, time.Since(began))
+	if report.Refused == 0 {
+		return nil
+	}
+	for _, p := range report.Problems {
+		fmt.Fprintf(os.Stderr, "%s %d: %s\n", report.Unit, p.Line, render.Plain(p.Text))
+	}
+	if report.Conflicts > 0 && report.Format == importer.Delimited {
+		fmt.Fprintln(os.Stderr, "A timestamp keeps its first value. If times repeat because the file holds several devices, see --tag-column;\n"+
+			"if they repeat because summer time ended, see --timezone and --repeated-hour.")
+	}
+	if c.DryRun {
+		return fmt.Errorf("%s cannot be stored", quantity(report.Refused, "value"))
+	}
+	return fmt.Errorf("%s refused (%d listed above); the rest is stored", quantity(report.Refused, "value"), len(report.Problems))
+}
+
+func quantity[N int | int64](n N, noun string) string {
+	return humanize.Comma(int64(n)) + " " + english.PluralWord(int(n), noun, "")
+}
+
+func (c *importCommand) summarize(out io.Writer, path string, r *importer.Report, took time.Duration) {
+	what := quantity(r.Rows, "line")
+	if r.Format != importer.LineProtocol {
+		what = fmt.Sprintf("%s in %s series", quantity(r.Points, "point"), humanize.Comma(int64(r.Series)))
+	}
+	if c.DryRun {
+		fmt.Fprintf(out, "%s: would store %s\n", path, what)
+	} else {
+		fmt.Fprintf(out, "%s: imported %s in %v\n", path, what, took.Round(time.Millisecond))
+	}
+	if r.Series > 0 {
+		fmt.Fprintf(out, "  from %s to %s\n", client.At(time.Unix(0, r.First)), client.At(time.Unix(0, r.Last)))
+	}
+	if r.Replays > 0 {
+		fmt.Fprintf(out, "  already stored: %s\n", quantity(r.Replays, "point"))
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintf(out, "  %s\n", render.Plain(note))
+	}
+}
+
+// transferBar shows one phase after another, if standard error is a terminal.
+type transferBar struct {
+	phase string
+	done  int64
+	bar   *progressbar.ProgressBar
+}
+
+// show takes a total of -1 when it is unknown.
+func (b *transferBar) show(phase string, done, total int64) {
+	if phase != b.phase || done < b.done {
+		b.clear()
+		b.phase = phase
+		if total != 0 && term.IsTerminal(int(os.Stderr.Fd())) {
+			b.bar = progressbar.NewOptions64(total, progressbar.OptionSetDescription(phase), progressbar.OptionSetWriter(os.Stderr),
+				progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetWidth(25),
+				progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionThrottle(100*time.Millisecond))
+		}
+	}
+	if b.done = done; b.bar != nil {
+		_ = b.bar.Set64(done) // it fails only to draw
+	}
+}
+
+func (b *transferBar) clear() {
+	if b.bar != nil {
+		_ = b.bar.Clear()
+		b.bar = nil
+	}
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/render"
+)
+
+type queryCommand struct {
+	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
+	connectFlags
+	rangeFlags
+	Points   int           `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
+	Method   string        `enum:"lttb,lttb-time,m4" default:"lttb" help:"lttb, lttb-time or m4."`
+	Format   string        `short:"f" enum:"table,csv,json,arrow,chart" default:"table" env:"-" help:"table, csv, json, arrow or chart."`
+	Gaps     longDuration  `placeholder:"DURATION" help:"Also find silences longer than this. A chart is not drawn across them."`
+	Snapshot string        `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
+	Timeout  time.Duration `placeholder:"5s" help:"How long the cluster may try to reach the data."`
+	Timezone zoneFlag      `placeholder:"ZONE" help:"The zone in which to show times (default: UTC)."`
+}
+
+func (*queryCommand) Help() string {
+	return `Examples:
+
+  shardline query 'power{turbine="T7"}' --start now-1d --format chart
+  shardline query '{site="north"}' --start 2024-07-01 --end 2024-08-01 --method m4 -n 800 -f csv > july.csv`
+}
+
+func (c *queryCommand) Run(ctx context.Context) error {
+	cluster, err := c.dial(lookupRetry)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return explain(c.query(ctx, cluster))
+}
+
+func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error {
+	if c.Format == "arrow" && term.IsTerminal(int(os.Stdout.Fd())) {
+		return errors.New("the Arrow format is binary: redirect it to a file or a pipe")
+	}
+	width := terminalWidth()
+	req := &client.ChartRequest{
+		Scope: client.Scope{
+			Selectors: c.Selectors, Snapshot: c.Snapshot, Timeout: c.Timeout,
+			Start: cmp.Or(c.Start.Time, client.Nanos(math.MinInt64)), End: cmp.Or(c.End.Time, client.Nanos(math.MaxInt64)),
+		},
+		Method: client.Method(c.Method), Points: c.Points, Gaps: time.Duration(c.Gaps), JSON: c.Format == "json",
+	}
+	// These need a range that fits the data, since they divide it.
+	if (c.Start.Time == "" || c.End.Time == "") && req.Method != client.LTTB || c.Format == "chart" {
+		if err := c.fit(ctx, cluster, req, render.PlotDots(width)); err != nil {
+			return err
+		}
+	}
+	if c.Format == "json" || c.Format == "arrow" {
+		_, err := cluster.CopyChart(ctx, os.Stdout, req)
+		return err
+	}
+	began := time.Now()
+	answer, err := cluster.Chart(ctx, req)
+	if err != nil {
+		return err
+	}
+	took := time.Since(began).Round(100 * time.Microsecond)
+	if err := c.print(answer, width); err != nil {
+		return err
+	}
+	if len(answer.Lines) == 0 {
+		fmt.Fprintln(os.Stderr, "No series matches and has points in this range. `shardline series` lists them.")
+	} else if c.Format != "csv" {
+		fmt.Fprintf(os.Stderr, "%s of %s in %v, at snapshot %s\n", humanize.Comma(answer.Cost.Points),
+			quantity(answer.Cost.RawPoints, "point"), took, answer.Snapshot)
+	}
+	return nil
+}
+
+// fit closes the open ends of a request's range on the data, and suits a terminal chart to its width.
+func (c *queryCommand) fit(ctx context.Context, cluster *client.Client, req *client.ChartRequest, dots int) error {
+	ends, err := cluster.Chart(ctx, &client.ChartRequest{Scope: req.Scope, Points: 3})
+	if err != nil || len(ends.Lines) == 0 {
+		return err
+	}
+	start, end, slowest := int64(math.MaxInt64), int64(math.MinInt64), uint64(0)
+	for _, line := range ends.Lines {
+		first, last := line.T[0], line.T[len(line.T)-1]
+		start, end = min(start, first), max(end, last+1)
+		slowest = max(slowest, uint64(last-first)/uint64(line.RawPoints))
+	}
+	if c.Start.Time != "" {
+		start = ends.Start
+	}
+	if c.End.Time != "" {
+		end = ends.End
+	}
+	req.Snapshot, req.Start, req.End = ends.Snapshot, client.Nanos(start), client.Nanos(end)
+	if c.Format == "chart" {
+		// An outage is a silence that is both visible and well above the mean interval.
+		outage := 3 * min(max(uint64(end-start)/uint64(dots), slowest), math.MaxInt64/3)
+		req.Points, req.Gaps = cmp.Or(req.Points, dots), cmp.Or(req.Gaps, time.Duration(outage))
+	}
+	return nil
+}
+
+func (c *queryCommand) print(answer *client.Chart, width int) error {
+	zone := cmp.Or(c.Timezone.zone, time.UTC)
+	switch c.Format {
+	case "chart":
+		return render.Plot(os.Stdout, answer.Lines, answer.Start, answer.End, width, zone)
+	case "table":
+		return render.Table(os.Stdout, answer.Lines, zone)
+	}
+	out := render.NewCSV(os.Stdout, zone)
+	for _, line := range answer.Lines {
+		if err := out.Write(client.Points{Series: line.Series, T: line.T, V: line.V}); err != nil {
+			return err
+		}
+	}
+	return out.Close()
+}
+
+func terminalWidth() int {
+	if width, _, err := term.GetSize(int(os.Stdout.Fd())); err == nil && width > 0 {
+		return width
+	}
+	return 100
+}

@@ -1,0 +1,149 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+)
+
+// maxRecordBytes keeps a quote that never closes from pulling the whole file into memory.
+const maxRecordBytes = 16 << 20
+
+var errLongRecord = fmt.Errorf("it is longer than %d bytes, or has a quote that is never closed", maxRecordBytes)
+
+// recordLimit counts what has been read since the last record, and remembers the last byte.
+type recordLimit struct {
+	io.Reader
+	pending int
+	total   int64
+	last    byte
+}
+
+func (l *recordLimit) Read(p []byte) (int, error) {
+	if l.pending > maxRecordBytes {
+		return 0, errLongRecord
+	}
+	n, err := l.Reader.Read(p)
+	if n > 0 {
+		l.pending, l.total, l.last = l.pending+n, l.total+int64(n), p[n-1]
+	}
+	return n, err
+}
+
+// readRecords calls visit with each record of delimited text. A row's cut only says that no line break ends it.
+func readRecords(text io.Reader, delimiter rune, visit func(*row) error) error {
+	limit := &recordLimit{Reader: text}
+	in := csv.NewReader(bufio.NewReaderSize(limit, readBytes))
+	in.Comma, in.FieldsPerRecord, in.ReuseRecord = delimiter, -1, true
+	in.LazyQuotes = true                    // a text cell such as 5" pipe is common; checkQuotes catches the harm
+	in.TrimLeadingSpace = delimiter != '\t' // it would take a tab for space, and lose empty cells
+	var r row
+	for {
+		cells, err := in.Read()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("after line %d: %w", r.line, err)
+		}
+		for i, cell := range cells {
+			cells[i] = strings.TrimSpace(cell)
+		}
+		r.line, _ = in.FieldPos(0)
+		r.cells, r.cut, limit.pending = cells, in.InputOffset() == limit.total && limit.last != '\n', 0
+		if err := visit(&r); err != nil {
+			return err
+		}
+	}
+}
+
+func (j *job) openDelimited(times *timeline) (*table, error) {
+	head, err := j.source.head(j.Encoding)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Contains(head, []byte("\n")) && bytes.Count(head, []byte("\r")) > 1 {
+		return nil, errors.New("the lines end in a bare carriage return: save the file with LF or CRLF line ends")
+	}
+	if bytes.Count(head, []byte{0}) > len(head)/8 {
+		return nil, errors.New("this is not UTF-8 text: if it is UTF-16 without a byte-order mark, pass --encoding utf-16le")
+	}
+	s := j.bestSample(head, times)
+	heading, err := s.findLayout(&j.Options)
+	if err != nil {
+		return nil, err
+	}
+	t := &table{headings: heading.cells, time: s.time, likelyDot: s.delimiter == ','}
+	j.report.note("the headings are on line %d, and the time is in %q", heading.line, t.timeText(heading))
+	t.rows = func(phase string, visit func(*row) error) error {
+		return j.source.readText(phase, j.Encoding, func(text io.Reader) error {
+			return readRecords(text, s.delimiter, func(r *row) error {
+				if r.line <= heading.line || r.line < s.firstLine && t.isUnitRow(r) {
+					return nil
+				}
+				r.cut = r.cut && len(r.cells) < len(t.headings)
+				if again, err := t.isHeadingAgain(r); again || err != nil {
+					return err
+				}
+				if err := t.checkQuotes(r, s.delimiter); err != nil {
+					return err
+				}
+				return visit(r)
+			})
+		})
+	}
+	return t, nil
+}
+
+// isUnitRow reports whether a row above the data describes the columns. It may hold numbers, such as heights.
+func (t *table) isUnitRow(r *row) bool {
+	when := t.timeText(r)
+	if strings.ContainsAny(when, "123456789") && !strings.Contains(when, "UTC") {
+		return false
+	}
+	return strings.TrimSpace(when) != "" || slices.ContainsFunc(r.cells, func(cell string) bool {
+		f, _ := classify(cell)
+		return f == text
+	})
+}
+
+// isHeadingAgain finds the seams of files that were joined. Other headings there would put values in the wrong series.
+func (t *table) isHeadingAgain(r *row) (bool, error) {
+	when, heading := r.cell(t.time[0]), t.headings[t.time[0]]
+	if heading == "" || when != "" && isDigit(when[len(when)-1]) && isDigit(when[0]) && !isPlainNumber(heading) {
+		return false, nil
+	}
+	if len(r.cells) > 0 {
+		r.cells[0] = strings.Trim(r.cells[0], "\ufeff\"")
+	}
+	if !slices.Contains(r.cells, heading) {
+		return false, nil
+	}
+	for c := range max(len(r.cells), len(t.headings)) {
+		if r.cell(c) != (&row{cells: t.headings}).cell(c) {
+			return true, fmt.Errorf("line %d starts another table, with other headings: import each table from a file of its own", r.line)
+		}
+	}
+	return true, nil
+}
+
+// checkQuotes finds a stray quote that has swallowed the rows after it.
+func (t *table) checkQuotes(r *row, delimiter rune) error {
+	for _, cell := range r.cells {
+		if strings.IndexByte(cell, '\n') < 0 {
+			continue
+		}
+		for _, line := range strings.Split(cell, "\n")[1:] {
+			cells := row{cells: strings.Split(line, string(delimiter))}
+			when := strings.Trim(cells.cell(t.time[0]), `" `)
+			if _, isDate := parseStamp(when); len(cells.cells) > 1 && (isDate || isPlainNumber(when)) {
+				return fmt.Errorf("line %d has a quote that is not closed, and it hides the rows after it", r.line)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// excel is the --epoch of spreadsheets' serial dates: local days since 1899-12-30.
+const excel = "excel"
+
+// epochDigits holds the power of ten that turns each unit into nanoseconds.
+var epochDigits = map[string]int{"s": 9, "ms": 6, "us": 3, "ns": 0}
+
+// Counts that fall between these dates do so in only one unit, since the units are a thousand times apart.
+const (
+	earliestLikely = 631152000  // 1990
+	latestLikely   = 4102444800 // 2100
+)
+
+var errOutOfRange = errors.New("lies outside the years 1678 to 2262")
+
+// epochRange is the evidence for the unit of a file's numeric times.
+type epochRange struct {
+	low, high         float64
+	lowLine, highLine int
+	count             int
+}
+
+func (r *epochRange) add(v float64, line int) {
+	if r.count == 0 || v < r.low {
+		r.low, r.lowLine = v, line
+	}
+	if r.count == 0 || v > r.high {
+		r.high, r.highLine = v, line
+	}
+	r.count++
+}
+
+// unit returns the only unit that makes every time a likely date.
+func (r *epochRange) unit(place, choices string) (string, error) {
+	for unit, digits := range epochDigits {
+		perSecond := math.Pow10(9 - digits)
+		if r.low >= earliestLikely*perSecond && r.high < latestLikely*perSecond {
+			return unit, nil
+		}
+	}
+	return "", fmt.Errorf("the times are numbers from %s (%s %d) to %s (%s %d), which are not dates between 1990 and 2100 in any one unit: "+
+		"pass --epoch %s", strconv.FormatFloat(r.low, 'f', -1, 64), place, r.lowLine,
+		strconv.FormatFloat(r.high, 'f', -1, 64), place, r.highLine, choices)
+}
+
+// parseEpoch turns a plain number into nanoseconds by moving its decimal mark, since a float64 would lose them.
+func parseEpoch(s, unit string) (int64, error) {
+	shift := epochDigits[unit]
+	if n, err := strconv.ParseInt(s, 10, 64); err == nil {
+		scale := int64(math.Pow10(shift))
+		if n > math.MaxInt64/scale || n < math.MinInt64/scale {
+			return 0, errOutOfRange
+		}
+		return n * scale, nil
+	}
+	s, exponent, scientific := strings.Cut(strings.ToLower(strings.Replace(s, ",", ".", 1)), "e")
+	integer, fraction, _ := strings.Cut(s, ".")
+	if scientific {
+		power, err := strconv.Atoi(exponent)
+		if err != nil || power < -30 || power > 30 {
+			return 0, errOutOfRange
+		}
+		if power > len(fraction) {
+			return 0, errors.New("has lost its last digits to scientific notation")
+		}
+		shift += power
+	}
+	sign := integer[:skipSign(integer, 0)]
+	digits := "0" + integer[len(sign):] + fraction
+	if shift -= len(fraction); shift >= 0 {
+		digits += strings.Repeat("0", shift)
+	} else if kept := max(len(digits)+shift, 1); strings.Trim(digits[kept:], "0") == "" {
+		digits = digits[:kept]
+	} else {
+		return 0, errors.New("is finer than a nanosecond")
+	}
+	n, err := strconv.ParseInt(sign+digits, 10, 64)
+	if err != nil {
+		return 0, errOutOfRange
+	}
+	return n, nil
+}
+
+// parseSerial returns the clock's reading for a spreadsheet's date, to the millisecond as spreadsheets keep it.
+func parseSerial(s string) (time.Time, error) {
+	const unixEpochDay, lastDay = 25569, 132000
+	days, err := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64)
+	if err != nil || days < 0 || days > lastDay {
+		return time.Time{}, errOutOfRange
+	}
+	return time.UnixMilli(int64(math.Round((days - unixEpochDay) * 86400e3))).UTC(), nil
+}

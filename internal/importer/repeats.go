@@ -1,0 +1,124 @@
+package importer
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"regexp"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// maxSampledCells bounds the memory of a repeats.
+const maxSampledCells = 1 << 18
+
+var (
+	// deviceID matches headings that name a device whatever the cells hold, and deviceWord those that do if they hold text.
+	deviceID   = regexp.MustCompile(`(?i)^((wind[ _-]?)?(turbine|wtg|station)|(wind[ _-]?)?(turbine|wtg|station|device|asset|machine|sensor|site|unit)[ _-]?(id|name|no|nr|number))$`)
+	deviceWord = regexp.MustCompile(`(?i)^(device|asset|machine|sensor|site)$`)
+)
+
+// repeats finds tables that hold several devices but were not told which column names them. Storing one
+// would mix the devices in one series for good.
+//
+// It follows a sample of the times, chosen by hash so that a time is either always in it or never. That
+// works on a file of any size, whether the devices alternate or follow one another.
+type repeats struct {
+	table *table
+	limit uint64 // a time is in the sample if its hash is at most this
+	times map[uint64]*sampledTime
+	key   []byte
+}
+
+// sampledTime is the rows of one device at one time.
+type sampledTime struct {
+	line, againLine int
+	cells           []uint64 // hashes of the first row's values
+	differing       int      // later rows that differ from the first
+	differs         []int    // how many of those do so in each column
+}
+
+func newRepeats(t *table) *repeats {
+	return &repeats{table: t, limit: math.MaxUint64, times: map[uint64]*sampledTime{}}
+}
+
+func (p *repeats) observe(r *row, when string) {
+	p.key = p.table.appendDevice(append(append(p.key[:0], when...), 0xff), r)
+	hash := xxhash.Sum64(p.key)
+	if hash > p.limit {
+		return
+	}
+	cells := make([]uint64, len(p.table.values))
+	for i, c := range p.table.values {
+		if cells[i] = xxhash.Sum64String(r.cell(c)); r.floats != nil {
+			cells[i] ^= math.Float64bits(r.floats[c])
+		}
+	}
+	if seen := p.times[hash]; seen != nil {
+		seen.compare(cells, r.line)
+		return
+	}
+	p.times[hash] = &sampledTime{line: r.line, cells: cells}
+	if len(p.times) > max(maxSampledCells/(len(cells)+16), 64) {
+		p.limit /= 2
+		maps.DeleteFunc(p.times, func(hash uint64, _ *sampledTime) bool { return hash > p.limit })
+	}
+}
+
+func (s *sampledTime) compare(cells []uint64, line int) {
+	differs := false
+	for i := range cells {
+		if cells[i] == s.cells[i] {
+			continue
+		}
+		if s.differs == nil {
+			s.differs, s.againLine = make([]int, len(cells)), line
+		}
+		s.differs[i]++
+		differs = true
+	}
+	if differs {
+		s.differing++
+	}
+}
+
+// check returns an error if some column seems to name devices.
+func (p *repeats) check(columns []*column, place string) error {
+	const advice = "pass --tag-column %q to keep them apart, or --skip-tag-check if it is one device"
+	for _, c := range columns {
+		if c.varies && c.couldBeName() && (deviceID.MatchString(c.name) || c.numbers() == 0 && deviceWord.MatchString(c.name)) {
+			return fmt.Errorf("the column %q has several values, so the file seems to hold several devices: "+advice, c.name, c.name)
+		}
+	}
+	differing := 0
+	var first *sampledTime
+	for _, s := range p.times {
+		if differing += s.differing; s.differing > 0 && (first == nil || s.againLine < first.againLine) {
+			first = s
+		}
+	}
+	// Two devices repeat every time. A clock that was set back repeats a few, and those are conflicts.
+	common := 3*differing > len(p.times)
+	var best *column
+	mostDiffers := 0
+	for i, c := range columns {
+		differs, distinct := 0, map[uint64]bool{}
+		for _, s := range p.times {
+			if distinct[s.cells[i]] = true; s.differs != nil {
+				differs += s.differs[i]
+			}
+		}
+		explains := common && 2*differs >= differing || c.numbers() == 0 && differs == differing && differs >= 3
+		if explains && differs > mostDiffers && c.couldBeName() && len(distinct) <= (len(p.times)+1)/2 {
+			best, mostDiffers = c, differs
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return fmt.Errorf("%ss %d and %d have the same time, as others do, and %q tells such rows apart, so the file seems to hold several devices: "+advice,
+		place, first.line, first.againLine, best.name, best.name)
+}
+
+// couldBeName reports whether the column holds only text and whole numbers.
+func (c *column) couldBeName() bool { return c.numbers() == c.counts[whole] }

@@ -1,0 +1,198 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+const (
+	readBytes = 256 << 10
+	// headBytes is how much of a text file shows its layout.
+	headBytes = 1 << 20
+)
+
+// source is a file that can be read several times. It keeps the size that the file had at first, so that
+// every reading sees the same bytes of a file that is still growing.
+type source struct {
+	ctx      context.Context
+	file     *os.File
+	size     int64
+	stem     string // the base name less its extensions
+	progress func(phase string, done, total int64)
+}
+
+func openSource(ctx context.Context, path string, stdin io.Reader, progress func(string, int64, int64)) (*source, error) {
+	if progress == nil {
+		progress = func(string, int64, int64) {}
+	}
+	s := &source{ctx: ctx, progress: progress}
+	if path == "-" {
+		return s, s.spool(stdin)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		s.file, s.size, s.stem = file, info.Size(), stem(path)
+		return s, nil
+	}
+	defer file.Close()
+	return s, s.spool(file)
+}
+
+func stem(path string) string {
+	name := filepath.Base(path)
+	if ext := strings.ToLower(filepath.Ext(name)); ext == ".gz" || ext == ".zst" {
+		name = name[:len(name)-len(ext)]
+	}
+	return strings.TrimSuffix(name, filepath.Ext(name))
+}
+
+// spool makes a temporary copy of r the source's file.
+func (s *source) spool(r io.Reader) error {
+	file, err := os.CreateTemp("", "shardline-import-")
+	if err != nil {
+		return err
+	}
+	// The open file outlives its name, and so leaves nothing behind however the process ends.
+	removed := os.Remove(file.Name())
+	size, err := io.Copy(file, r)
+	if err = errors.Join(removed, err); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	s.Close()
+	s.file, s.size = file, size
+	return nil
+}
+
+func (s *source) Close() {
+	if s.file != nil {
+		_ = s.file.Close() // it holds nothing to keep
+	}
+}
+
+// meter reports progress, and ends a reading when the import is interrupted.
+type meter struct {
+	*source
+	phase string
+	done  int64
+}
+
+func (m *meter) Read(p []byte) (int, error) {
+	if err := m.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := io.NewSectionReader(m.file, 0, m.size).ReadAt(p, m.done)
+	if m.done += int64(n); m.phase != "" {
+		m.progress(m.phase, m.done, m.size)
+	}
+	return n, err
+}
+
+// read passes the decompressed bytes to use. An empty phase shows no progress.
+func (s *source) read(phase string, use func(io.Reader) error) error {
+	raw := bufio.NewReaderSize(&meter{source: s, phase: phase}, readBytes)
+	magic, _ := raw.Peek(4) // a failure recurs at the first Read
+	switch {
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		r, err := gzip.NewReader(raw)
+		if err != nil {
+			return fmt.Errorf("gzip: %w", err)
+		}
+		return use(decompressed{r})
+	case string(magic) == "\x28\xb5\x2f\xfd":
+		r, err := zstd.NewReader(raw)
+		if err != nil {
+			return err
+		}
+		defer r.Close()
+		return use(decompressed{r})
+	}
+	return use(raw)
+}
+
+// decompressed says what a decompressor's errors mean.
+type decompressed struct{ io.Reader }
+
+func (d decompressed) Read(p []byte) (int, error) {
+	n, err := d.Reader.Read(p)
+	if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, context.Canceled) {
+		err = fmt.Errorf("the compressed file is cut short or damaged (%v)", err)
+	}
+	return n, err
+}
+
+// readText is read for text, which it passes on as UTF-8.
+func (s *source) readText(phase, encodingName string, use func(io.Reader) error) error {
+	stated := encoding.Nop
+	if encodingName != "" {
+		var err error
+		if stated, err = htmlindex.Get(encodingName); err != nil {
+			return fmt.Errorf("--encoding %q is unknown: try utf-8, utf-16le, windows-1252 or shift_jis", encodingName)
+		}
+	}
+	return s.read(phase, func(r io.Reader) error {
+		return use(transform.NewReader(r, unicode.BOMOverride(stated.NewDecoder())))
+	})
+}
+
+// head returns the first lines of a text file.
+func (s *source) head(encodingName string) (head []byte, err error) {
+	err = s.readText("", encodingName, func(r io.Reader) error {
+		head, err = io.ReadAll(io.LimitReader(r, headBytes))
+		return err
+	})
+	if end := bytes.LastIndexByte(head, '\n'); len(head) == headBytes && end >= 0 {
+		head = head[:end+1]
+	}
+	return head, err
+}
+
+// linePoint matches the start of line protocol: a measurement, any tags, and a field.
+var linePoint = regexp.MustCompile(`^(\\.|[^ ,\\])+(,(\\.|[^ ,=\\])+=(\\.|[^ ,\\])+)* +(\\.|[^ ,=\\])+=[-+\d".tTfF]`)
+
+// format tells the formats apart by content, since names like .txt and .dat say nothing.
+func (s *source) format(encodingName string) (Format, error) {
+	head, err := s.head(encodingName)
+	starts := func(magic string) bool { return bytes.HasPrefix(head, []byte(magic)) }
+	switch {
+	case err != nil:
+		return "", err
+	case len(bytes.TrimSpace(head)) == 0:
+		return "", errors.New("the file is empty")
+	case starts("PAR1"):
+		return Parquet, nil
+	case starts("\xff\xff\xff\xff"), starts("ARROW1"):
+		return Arrow, nil
+	case starts("PK\x03\x04"), starts("\xd0\xcf\x11\xe0"):
+		return "", errors.New("this is a ZIP archive or an Excel workbook: unpack it, or save the sheet as CSV")
+	}
+	points, others := 0, 0
+	for line := range bytes.Lines(head[:min(len(head), readBytes)]) {
+		if line = bytes.TrimSpace(line); linePoint.Match(line) {
+			points++
+		} else if !isPreamble(line) {
+			others++
+		}
+	}
+	if points > 0 && points >= others {
+		return LineProtocol, nil
+	}
+	return Delimited, nil
+}

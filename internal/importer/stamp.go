@@ -1,0 +1,217 @@
+package importer
+
+import (
+	"strings"
+	"time"
+)
+
+// stamp is a date and time as written.
+type stamp struct {
+	year, month, day int
+	// swappable says that the day and month were numbers before the year. They are held day first.
+	swappable bool
+	shortYear bool // it had two digits, so it may not be the year at all
+	hasClock  bool
+	clock     time.Duration // since midnight
+	zoned     bool
+	offset    time.Duration
+}
+
+// cursor reads a time from left to right. The time package takes one layout at a time, and cannot say that
+// a text fits two; trying a list of layouts on every row would also dominate the import.
+type cursor struct {
+	s string
+	i int
+}
+
+func (c *cursor) done() bool { return c.i == len(c.s) }
+
+// take passes one byte, if it is among the given.
+func (c *cursor) take(any string) bool {
+	if c.done() || strings.IndexByte(any, c.s[c.i]) < 0 {
+		return false
+	}
+	c.i++
+	return true
+}
+
+func (c *cursor) skipSpace() {
+	for c.take(" ") || c.takeWord("\u00a0") || c.takeWord("\u202f") {
+	}
+}
+
+func (c *cursor) takeWord(word string) bool {
+	if len(c.s)-c.i < len(word) || !strings.EqualFold(c.s[c.i:c.i+len(word)], word) {
+		return false
+	}
+	c.i += len(word)
+	return true
+}
+
+// number reads up to most digits, and returns how many there were.
+func (c *cursor) number(most int) (value, digits int) {
+	for ; digits < most && !c.done() && isDigit(c.s[c.i]); digits++ {
+		value = 10*value + int(c.s[c.i]-'0')
+		c.i++
+	}
+	return value, digits
+}
+
+// name reads an English name, in full or in three letters, and returns its number from first on, or -1.
+func (c *cursor) name(first, last int, spell func(int) string) int {
+	if c.done() || isDigit(c.s[c.i]) {
+		return -1
+	}
+	for n := first; n <= last; n++ {
+		if word := spell(n); c.takeWord(word) || word == "September" && c.takeWord("Sept") || c.takeWord(word[:3]) {
+			return n
+		}
+	}
+	return -1
+}
+
+func (c *cursor) monthName() int {
+	return c.name(1, 12, func(n int) string { return time.Month(n).String() })
+}
+
+func (c *cursor) dateSeparator() bool {
+	if !c.take("-/., ") {
+		return false
+	}
+	c.skipSpace()
+	return true
+}
+
+// parseStamp reads a date, with or without a time of day and a zone.
+func parseStamp(s string) (st stamp, ok bool) {
+	c := cursor{s: s}
+	if c.name(0, 6, func(n int) string { return time.Weekday(n).String() }) >= 0 {
+		c.dateSeparator()
+	}
+	if !c.date(&st) {
+		return st, false
+	}
+	if c.done() {
+		return st, true
+	}
+	c.take("Tt_,")
+	c.skipSpace()
+	return st, c.clock(&st) && c.zone(&st) && c.done()
+}
+
+// isClock reports whether s is a time of day alone.
+func isClock(s string) bool {
+	c := cursor{s: s}
+	return strings.Contains(s, ":") && c.clock(&stamp{}) && c.zone(&stamp{}) && c.done()
+}
+
+func (c *cursor) date(st *stamp) bool {
+	var value, digits [3]int // a month's name has -1 digits
+	for k := range value {
+		if k > 0 && !c.dateSeparator() && digits[k-1] > 0 && (c.done() || isDigit(c.s[c.i])) {
+			return false
+		}
+		if value[k], digits[k] = c.monthName(), -1; value[k] < 0 {
+			value[k], digits[k] = c.number(8)
+		}
+		if k == 0 && digits[0] == 8 { // 20240131
+			st.year, st.month, st.day = value[0]/10000, value[0]/100%100, value[0]%100
+			return st.year >= 1900 && st.year <= 2200 && st.valid()
+		}
+		if digits[k] == 0 || digits[k] == 3 || digits[k] > 4 {
+			return false
+		}
+	}
+	switch {
+	case digits[0] == 4:
+		st.year, st.month, st.day = value[0], value[1], value[2]
+		return digits[2] > 0 && st.valid()
+	case digits[2] < 2, digits[0] < 0 && digits[1] < 0:
+		return false
+	case digits[0] < 0:
+		st.month, st.day = value[0], value[1]
+	default:
+		st.day, st.month, st.swappable = value[0], value[1], digits[1] > 0
+	}
+	if st.year, st.shortYear = value[2], digits[2] == 2; st.shortYear {
+		st.year = 1969 + (st.year+31)%100 // as POSIX has it: 69 is 1969, and 68 is 2068
+	}
+	return st.valid() || st.swappable && st.swapped().valid()
+}
+
+func (st stamp) swapped() stamp {
+	st.day, st.month = st.month, st.day
+	return st
+}
+
+func (st stamp) valid() bool {
+	return st.month >= 1 && st.month <= 12 && st.day >= 1 && (st.day <= 28 || st.midnight().Day() == st.day)
+}
+
+func (st stamp) midnight() time.Time {
+	return time.Date(st.year, time.Month(st.month), st.day, 0, 0, 0, 0, time.UTC)
+}
+
+// wall returns what the clock showed, as if in UTC.
+func (st stamp) wall() time.Time { return st.midnight().Add(st.clock) }
+
+func (c *cursor) clock(st *stamp) bool {
+	hour, hourDigits := c.number(2)
+	separated := c.take(":.")
+	minute, digits := c.number(2)
+	if hourDigits == 0 || digits != 2 {
+		return false
+	}
+	second, nanos := 0, 0
+	if c.take(":.") == separated && !c.done() && isDigit(c.s[c.i]) {
+		// In 12:30.5 the fraction is not a number of seconds.
+		if separated && c.s[c.i-1] != c.s[c.i-4] {
+			return false
+		}
+		if second, digits = c.number(2); digits != 2 {
+			return false
+		}
+		if c.take(".,") {
+			for nanos, digits = c.number(9); digits < 9; digits++ {
+				nanos *= 10
+			}
+			for c.take("0") { // any other digit is finer than a nanosecond, and fails below
+			}
+		}
+	}
+	c.skipSpace()
+	if pm := c.takeWord("pm") || c.takeWord("p.m."); pm || c.takeWord("am") || c.takeWord("a.m.") {
+		if hour > 12 {
+			return false
+		}
+		if hour %= 12; pm {
+			hour += 12
+		}
+	}
+	st.hasClock = true
+	st.clock = time.Duration(3600*hour+60*minute+second)*time.Second + time.Duration(nanos)
+	return minute < 60 && second < 60 && st.clock <= 24*time.Hour // loggers write 24:00 for the end of a day
+}
+
+func (c *cursor) zone(st *stamp) bool {
+	if c.skipSpace(); c.done() {
+		return true
+	}
+	st.zoned = c.take("Zz") || c.takeWord("UTC") || c.takeWord("GMT")
+	negative := c.take("-")
+	if !negative && !c.take("+") {
+		return true
+	}
+	hours, digits := c.number(2)
+	c.take(":")
+	minutes, minuteDigits := c.number(2)
+	st.zoned, st.offset = true, time.Duration(60*hours+minutes)*time.Minute
+	if negative {
+		st.offset = -st.offset
+	}
+	if c.take(" ") { // after an offset, a name such as CET adds nothing
+		for c.take("ABCDEFGHIJKLMNOPQRSTUVWXYZ") {
+		}
+	}
+	return digits > 0 && hours <= 18 && minutes < 60 && minuteDigits != 1
+}

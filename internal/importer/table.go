@@ -1,0 +1,171 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shardline/shardline/internal/series"
+)
+
+// row is one record of a table. Its slices are valid until the next.
+type row struct {
+	line   int
+	cells  []string  // trimmed; there may be fewer or more than headings
+	floats []float64 // if not nil, the value of each column that has no text, or NaN
+	cut    bool      // the file ends in the middle of it
+}
+
+func (r *row) cell(column int) string {
+	if column < len(r.cells) {
+		return r.cells[column]
+	}
+	return ""
+}
+
+// table is a file of rows, with a time in each.
+type table struct {
+	headings []string
+	time     []int // the column of the time, or those of the date and the time of day
+	// likelyDot says that 1.234 has a decimal point unless its own column shows otherwise.
+	likelyDot bool
+	// rows calls visit with each row below the headings.
+	rows func(phase string, visit func(*row) error) error
+
+	tags, values []int // the other columns, by role
+}
+
+func (j *job) importTable(ctx context.Context, open func(*timeline) (*table, error)) error {
+	labels, err := j.tableLabels()
+	if err != nil {
+		return err
+	}
+	times := j.newTimeline()
+	t, err := open(times)
+	if err != nil {
+		return err
+	}
+	if err := t.assignRoles(&j.Options, labels); err != nil {
+		return err
+	}
+	columns, err := j.survey(t, times)
+	if err != nil {
+		return err
+	}
+	if times.local && j.Zone != nil {
+		if err := checkClockChanges(t, times); err != nil {
+			return err
+		}
+	}
+	return j.load(ctx, t, times, columns, labels)
+}
+
+// checkClockChanges finds local times without one meaning. It needs the date order, and so a reading of its own.
+func checkClockChanges(t *table, times *timeline) error {
+	times.rewind()
+	var device []byte
+	return t.rows(checking, func(r *row) error {
+		device = t.appendDevice(device[:0], r)
+		when := t.timeText(r)
+		_, err := times.instant(when, device)
+		if errors.As(err, &clockChangeError{}) {
+			return fmt.Errorf("%s %d: %q %w", times.place, r.line, when, err)
+		}
+		return nil
+	})
+}
+
+func (t *table) timeText(r *row) string {
+	if len(t.time) == 2 {
+		return r.cell(t.time[0]) + " " + r.cell(t.time[1])
+	}
+	return r.cell(t.time[0])
+}
+
+// appendDevice appends a key for the row's tags.
+func (t *table) appendDevice(key []byte, r *row) []byte {
+	for _, c := range t.tags {
+		key = append(append(key, r.cell(c)...), 0xff)
+	}
+	return key
+}
+
+// name returns the heading of a column, or makes one up.
+func (t *table) name(column int) string {
+	if t.headings[column] == "" {
+		return "column_" + strconv.Itoa(column+1)
+	}
+	return t.headings[column]
+}
+
+// find returns the columns that a flag names.
+func (t *table) find(flag string, names []string) ([]int, error) {
+	var columns []int
+	for _, name := range names {
+		var found []int
+		for c := range t.headings {
+			if t.name(c) == name {
+				found = append(found, c)
+			}
+		}
+		if len(found) == 0 {
+			return nil, fmt.Errorf("%s %q is not a heading; the headings are %.1000s", flag, name, quoteAll(t.headings))
+		}
+		columns = append(columns, found...)
+	}
+	return columns, nil
+}
+
+func quoteAll(names []string) string {
+	quoted := make([]string, len(names))
+	for i, name := range names {
+		quoted[i] = strconv.Quote(name)
+	}
+	return strings.Join(quoted, ", ")
+}
+
+func (t *table) assignRoles(opts *Options, labels map[string]string) (err error) {
+	if t.tags, err = t.find("--tag-column", opts.TagColumns); err != nil {
+		return err
+	}
+	for i, c := range t.tags {
+		repeated := slices.ContainsFunc(t.tags[:i], func(other int) bool { return t.name(other) == t.name(c) })
+		if _, stated := opts.Labels[t.name(c)]; repeated || stated || slices.Contains(t.time, c) {
+			return fmt.Errorf("--tag-column %q is already the time, a label or another tag", t.name(c))
+		}
+	}
+	if err := checkLabels(labels); err != nil {
+		return err
+	}
+	skipped, err := t.find("--skip-column", opts.SkipColumns)
+	for c := range t.headings {
+		if !slices.Contains(t.time, c) && !slices.Contains(t.tags, c) && !slices.Contains(skipped, c) {
+			t.values = append(t.values, c)
+		}
+	}
+	return err
+}
+
+func checkLabels(labels map[string]string) error {
+	raw := make([]series.RawLabel, 0, len(labels))
+	for name, value := range labels {
+		if err := errors.Join(checkText(name), checkText(value)); err != nil {
+			return err
+		}
+		raw = append(raw, series.RawLabel{Name: []byte(name), Value: []byte(value)})
+	}
+	_, err := series.AppendDevice(nil, raw)
+	return err
+}
+
+// checkText keeps wrongly decoded text out of series' names, where it would stay for good.
+func checkText(s string) error {
+	if strings.ContainsRune(s, utf8.RuneError) {
+		return fmt.Errorf("%.80q is not UTF-8: pass the file's encoding, such as --encoding windows-1252", s)
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// example is a cell to quote in a message.
+type example struct {
+	line int
+	text string
+}
+
+func (e *example) keepFirst(line int, text string) {
+	if e.line == 0 {
+		*e = example{line, strings.Clone(text)}
+	}
+}
+
+// timeline reads a table's time column: observe sees every time, settle decides, and then instant converts.
+type timeline struct {
+	layout string
+	epoch  string
+	order  DateOrder
+	clock  localClock
+	place  string // "line" or "row"
+
+	dates                              int
+	dayFirst, monthFirst, either, tiny example // tiny has a two-digit year
+	local                              bool    // some time has no zone
+	numbers                            epochRange
+	numbersAreDates                    int // how many also read as 20240131 or 202401311200
+	numbersAreHours                    int // how many also read as 2024013112
+}
+
+func (j *job) newTimeline() *timeline {
+	return &timeline{
+		layout: j.TimeLayout, epoch: j.Epoch, order: j.DateOrder, place: j.report.Unit,
+		clock: localClock{zone: j.Zone, repeated: j.RepeatedHour},
+	}
+}
+
+func isPlainNumber(s string) bool {
+	_, plain := classify(s)
+	return plain
+}
+
+// isDate reports whether s is a time in words or in the stated layout, as opposed to a number.
+func (tl *timeline) isDate(s string) bool {
+	if tl.layout != "" {
+		_, err := time.Parse(tl.layout, s)
+		return err == nil
+	}
+	_, ok := parseStamp(s)
+	return ok && !isPlainNumber(s)
+}
+
+// observe gathers evidence from one time, and reports whether it is one.
+func (tl *timeline) observe(s string, line int) bool {
+	if tl.layout != "" {
+		tl.local = true
+		return tl.isDate(s)
+	}
+	st, ok := parseStamp(s)
+	if isPlainNumber(s) {
+		v, _ := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64) // an overflow is infinite, and in no unit's range
+		tl.numbers.add(v, line)
+		if ok {
+			tl.numbersAreDates++
+		} else if len(s) == len("2024013112") {
+			if _, ok := parseStamp(s + "00"); ok {
+				tl.numbersAreHours++
+			}
+		}
+		return true
+	}
+	if !ok {
+		return false
+	}
+	tl.dates++
+	tl.local = tl.local || !st.zoned
+	switch {
+	case !st.swappable:
+	case st.shortYear:
+		tl.tiny.keepFirst(line, s)
+	case st.day > 12:
+		tl.dayFirst.keepFirst(line, s)
+	case st.month > 12:
+		tl.monthFirst.keepFirst(line, s)
+	case st.day != st.month:
+		tl.either.keepFirst(line, s)
+	}
+	return true
+}
+
+// settle decides how the times are read, and notes each decision that the user did not make.
+func (tl *timeline) settle(report *Report) error {
+	if err := tl.settleOrder(report); err != nil {
+		return err
+	}
+	// Among dates, a stray number is a bad time and not a count since 1970.
+	if tl.epoch == "" && tl.numbers.count > tl.dates {
+		switch tl.numbers.count {
+		case tl.numbersAreDates:
+			tl.local = true
+		case tl.numbersAreHours:
+			return fmt.Errorf("%s %d: %.0f can be seconds since 1970 or a date and hour: pass --epoch s or --time-format 2006010215",
+				tl.place, tl.numbers.lowLine, tl.numbers.low)
+		default:
+			var err error
+			if tl.epoch, err = tl.numbers.unit(tl.place, "s, ms, us, ns or excel, or name another column with --time-column"); err != nil {
+				return err
+			}
+			report.note("times count %s since 1970, the only unit that gives likely dates", tl.epoch)
+		}
+	}
+	if tl.local = tl.local || tl.epoch == excel; tl.local && tl.clock.zone == nil {
+		report.note("times name no zone, and are read as UTC (see --timezone)")
+	}
+	return nil
+}
+
+func (tl *timeline) settleOrder(report *Report) error {
+	day, month := tl.dayFirst, tl.monthFirst
+	switch {
+	case day.line > 0 && month.line > 0:
+		return fmt.Errorf("%s %d has the day first (%q) and %s %d has the month first (%q): give the file one order",
+			tl.place, day.line, day.text, tl.place, month.line, month.text)
+	case tl.order == MonthFirst && day.line > 0:
+		return fmt.Errorf("%s %d: %q does not have the month first: pass --day-first", tl.place, day.line, day.text)
+	case tl.order == DayFirst && month.line > 0:
+		return fmt.Errorf("%s %d: %q does not have the day first: pass --month-first", tl.place, month.line, month.text)
+	case tl.order != 0:
+	case tl.tiny.line > 0:
+		return fmt.Errorf("%s %d: the date in %q is ambiguous, because any of its numbers may be the year: pass --day-first or "+
+			"--month-first if the year is last, or else --time-format", tl.place, tl.tiny.line, tl.tiny.text)
+	case day.line > 0:
+		tl.order = DayFirst
+		report.note("dates have the day first, as %s %d shows (%s)", tl.place, day.line, day.text)
+	case month.line > 0:
+		tl.order = MonthFirst
+		report.note("dates have the month first, as %s %d shows (%s)", tl.place, month.line, month.text)
+	case tl.either.line > 0:
+		return fmt.Errorf("%s %d: the day/month order of %q is ambiguous, and no date in the file settles it: pass --day-first or --month-first",
+			tl.place, tl.either.line, tl.either.text)
+	}
+	return nil
+}
+
+// rewind prepares for a reading from the first row.
+func (tl *timeline) rewind() { tl.clock.latest = map[string]time.Time{} }
+
+var (
+	errNotATime = errors.New("is not a time that import can read (see --time-format)")
+
+	firstInstant, lastInstant = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
+)
+
+// instant returns a time in Unix nanoseconds. Its errors continue a sentence that starts with the time.
+func (tl *timeline) instant(s string, device []byte) (int64, error) {
+	if tl.epoch != "" && tl.epoch != excel && isPlainNumber(s) {
+		return parseEpoch(s, tl.epoch)
+	}
+	t, zoned, err := tl.reading(s)
+	if err == nil && !zoned {
+		t, err = tl.clock.instant(t, device)
+	}
+	if t.Before(firstInstant) || t.After(lastInstant) {
+		return 0, cmp.Or(err, errOutOfRange)
+	}
+	return t.UnixNano(), err
+}
+
+// reading returns an instant if the text names its zone, and otherwise what the local clock showed.
+func (tl *timeline) reading(s string) (t time.Time, zoned bool, err error) {
+	if tl.layout != "" {
+		if t, err = time.Parse(tl.layout, s); err != nil {
+			return t, false, errors.New("does not fit --time-format")
+		}
+		return t, strings.Contains(tl.layout, "-07") || strings.Contains(tl.layout, "Z07"), nil
+	}
+	if tl.epoch == excel && isPlainNumber(s) {
+		t, err = parseSerial(s)
+		return t, false, err
+	}
+	st, ok := parseStamp(s)
+	if st.swappable && tl.order == MonthFirst {
+		st = st.swapped()
+	}
+	if !ok || !st.valid() {
+		return t, false, errNotATime
+	}
+	return st.wall().Add(-st.offset), st.zoned, nil
+}

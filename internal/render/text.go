@@ -1,0 +1,100 @@
+// Package render writes points for people: as a table, as CSV, and as a chart in the terminal.
+package render
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/client"
+)
+
+// appendValue writes the shortest text that reads back as the same float64.
+func appendValue(b []byte, v float64) []byte {
+	if size := math.Abs(v); v != 0 && (size < 1e-6 || size >= 1e15) {
+		return strconv.AppendFloat(b, v, 'e', -1, 64)
+	}
+	if v == 0 && math.Signbit(v) {
+		return append(b, "-0.0"...)
+	}
+	return strconv.AppendFloat(b, v, 'f', -1, 64)
+}
+
+func appendTime(b []byte, t int64, zone *time.Location) []byte {
+	local := time.Unix(0, t).In(zone)
+	if _, offset := local.Zone(); offset%60 != 0 { // RFC 3339 cannot spell the offsets of old local mean times
+		local = local.UTC()
+	}
+	return local.AppendFormat(b, time.RFC3339Nano)
+}
+
+// Plain returns text with control characters escaped, so that a label cannot drive the terminal.
+func Plain(text string) string {
+	if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsGraphic(r) }) {
+		return strconv.QuoteToGraphic(text)
+	}
+	return text
+}
+
+// CSV writes the columns series, time and value.
+//
+// A series is written as its selector, which starts with a letter, an underscore, a colon or a brace.
+// So no name or label can become a spreadsheet's formula.
+type CSV struct {
+	out  *bufio.Writer
+	zone *time.Location
+}
+
+// NewCSV writes the headings.
+func NewCSV(w io.Writer, zone *time.Location) *CSV {
+	c := &CSV{out: bufio.NewWriterSize(w, 64<<10), zone: zone}
+	fmt.Fprintln(c.out, "series,time,value")
+	return c
+}
+
+// Write writes some points of one series.
+func (c *CSV) Write(p client.Points) error {
+	name := `"` + strings.ReplaceAll(p.String(), `"`, `""`) + `",`
+	for i, t := range p.T {
+		b := appendTime(append(c.out.AvailableBuffer(), name...), t, c.zone)
+		if _, err := c.out.Write(append(appendValue(append(b, ','), p.V[i]), '\n')); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Close writes what is buffered.
+func (c *CSV) Close() error { return c.out.Flush() }
+
+func caption(line *client.Line) string {
+	return fmt.Sprintf("%s  %d of %d points", line.Series, len(line.T), line.RawPoints)
+}
+
+// Table writes each line's points under its name, and then its gaps.
+func Table(w io.Writer, lines []client.Line, zone *time.Location) error {
+	out := bufio.NewWriter(w)
+	for i := range lines {
+		line := &lines[i]
+		if i > 0 {
+			fmt.Fprintln(out)
+		}
+		fmt.Fprintln(out, caption(line))
+		times, width := make([][]byte, len(line.T)), 0
+		for k, t := range line.T {
+			times[k] = appendTime(nil, t, zone)
+			width = max(width, len(times[k]))
+		}
+		for k, v := range line.V {
+			fmt.Fprintf(out, "  %-*s  %s\n", width, times[k], appendValue(nil, v))
+		}
+		for _, gap := range line.Gaps {
+			fmt.Fprintf(out, "  no points between %s and %s\n", appendTime(nil, gap.T[0], zone), appendTime(nil, gap.T[1], zone))
+		}
+	}
+	return out.Flush()
+}
