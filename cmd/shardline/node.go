@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"os"
 	"time"
 
 	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/server"
 )
 
@@ -49,11 +51,20 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	if c.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
-	return server.Run(ctx, server.Config{
+	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		Secret: c.Secret, Tokens: api.Tokens{Read: c.ReadToken, Write: c.WriteToken, Admin: c.AdminToken},
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
 		Memory: int64(c.Memory), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Version: buildVersion(), Log: slog.New(handler),
 	})
+	if errors.Is(err, node.ErrRemoved) {
+		return removedError{err}
+	}
+	return err
 }
+
+// removedError has an exit code of its own, so that a supervisor knows not to start the node again.
+type removedError struct{ error }
+
+func (removedError) ExitCode() int { return 3 }

@@ -32,6 +32,9 @@ const (
 	SliceDir = "slices"
 )
 
+// StopGrace is how long requests in progress get when a node stops or is removed.
+const StopGrace = 3 * time.Second
+
 // ErrRemoved is what Run returns when the node is no longer a member.
 var ErrRemoved = errors.New("this node was removed from its cluster; empty its directory to join as a new one")
 

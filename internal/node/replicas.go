@@ -19,6 +19,7 @@ func (n *Node) followTopology(ctx context.Context) error {
 			return err
 		}
 		if t.Node(n.cfg.Net.Self()).State == cluster.Removed {
+			_ = sched.Sleep(ctx, n.cfg.Runtime, StopGrace)
 			return ErrRemoved
 		}
 		if err := n.cfg.Runtime.Wait(ctx, changed, sched.Forever); err != nil {

@@ -27,14 +27,12 @@ import (
 	"github.com/shardline/shardline/internal/transport"
 )
 
-// stopGrace is how long requests in progress get when the process is told to stop.
-const stopGrace = 3 * time.Second
-
 type server struct {
 	cfg       Config
 	self      cluster.Node // without its ID
 	transport *transport.Transport
 	lobby     *lobby
+	web       *http.Server
 	node      atomic.Pointer[node.Node] // nil while none runs
 	handler   atomic.Pointer[http.Handler]
 }
@@ -65,8 +63,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	s.refuse("this node is waiting for its cluster; `shardline create` makes a new one")
-	web, err := s.serveHTTP()
-	if err != nil {
+	if s.web, err = s.serveHTTP(); err != nil {
 		return err
 	}
 	cfg.Log.Info("started", "name", self.Name, "http", cfg.HTTP, "listen", cfg.Listen, "version", cfg.Version)
@@ -74,12 +71,12 @@ func Run(ctx context.Context, cfg Config) error {
 	// The node outlives ctx, to finish the requests in progress.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	defer context.AfterFunc(ctx, func() { shutDown(web); stop() })()
+	defer context.AfterFunc(ctx, func() { s.shutDown(); stop() })()
 	if err = s.keepRunning(running); running.Err() != nil {
 		cfg.Log.Info("stopped")
 		return nil
 	}
-	shutDown(web)
+	s.shutDown()
 	return err
 }
 
@@ -109,11 +106,23 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	return web, nil
 }
 
-func shutDown(web *http.Server) {
-	ctx, cancel := context.WithTimeout(context.Background(), stopGrace)
+func (s *server) shutDown() {
+	ctx, cancel := context.WithTimeout(context.Background(), node.StopGrace)
 	defer cancel()
-	if web.Shutdown(ctx) != nil {
-		_ = web.Close()
+	if s.web.Shutdown(ctx) != nil {
+		_ = s.web.Close()
+	}
+}
+
+// leaveWhenRemoved turns new clients away while the node can still finish the requests that it has.
+func (s *server) leaveWhenRemoved(ctx context.Context, n *node.Node, id cluster.NodeID) {
+	for ctx.Err() == nil {
+		t, changed := n.Control.Watch()
+		if t.Node(id).State == cluster.Removed {
+			s.shutDown()
+			return
+		}
+		_ = sched.Real.Wait(ctx, changed, sched.Forever)
 	}
 }
 
@@ -173,5 +182,6 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.lobby.stayInTouch(ctx, n)
+	go s.leaveWhenRemoved(ctx, n, m.id)
 	return true, n.Run(ctx)
 }
