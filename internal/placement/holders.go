@@ -81,7 +81,8 @@ func (h *Holders) sidesOf(group uint64) (sides [2][]cluster.NodeID) {
 		mine, other := &sides[side], &sides[1-side]
 		for i := len(*other) - 1; i >= 0 && !h.enough(*mine); i-- {
 			n := (*other)[i]
-			if rest := slices.Delete(slices.Clone(*other), i, i+1); h.fits(*mine, n) && h.enough(rest) {
+			rest := slices.Delete(slices.Clone(*other), i, i+1)
+			if h.fits(*mine, n) && h.enough(rest) || h.domain.has(rest, n) && !h.domain.has(*mine, n) {
 				*mine, *other = append(*mine, n), rest
 			}
 		}
@@ -103,7 +104,8 @@ func (h *Holders) fits(chosen []cluster.NodeID, n cluster.NodeID) bool {
 func (h *Holders) place(phase uint64) []cluster.NodeID {
 	all := make([]cluster.NodeID, 0, h.groups*h.copies)
 	load := make([]int, len(h.domain))
-	share := (h.groups*h.copies*9/8)/max(1, len(h.nodes)) + 1
+	// One more than the mean, rounded up. With no slack, one change of members would ripple through all groups.
+	share := (h.groups*h.copies-1)/max(1, len(h.nodes)) + 2
 	for g, sides := range h.sides {
 		own, other := rank(sides[phase&1], hash(uint64(g), phase+1)), sides[1-phase&1]
 		// A side that is too small borrows, from another node each time.

@@ -34,7 +34,7 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 	for moved := true; moved; {
 		moved = false
 		for g := range cluster.GroupID(groups) {
-			moved = p.even(g) || moved
+			moved = p.even(g, 0) || moved
 			t.Groups[g].Leaving = nil
 		}
 	}
@@ -48,7 +48,12 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
 	moved := map[cluster.GroupID]bool{}
-	for _, step := range []func(cluster.GroupID) bool{p.repair, p.separate, p.even} {
+	steps := []func(cluster.GroupID) bool{p.repair, p.separate}
+	// The heaviest nodes give first, or a node that gave would have to be filled again.
+	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
+		steps = append(steps, func(g cluster.GroupID) bool { return p.even(g, level) })
+	}
+	for _, step := range steps {
 		for _, g := range t.GroupIDs() {
 			if len(moved) < limit && !moved[g] && movable(g) && step(g) {
 				moved[g] = true
@@ -165,8 +170,17 @@ func (p *planner) separate(id cluster.GroupID) bool {
 	return false
 }
 
-// even moves a replica to a node that has at least two fewer.
-func (p *planner) even(id cluster.GroupID) bool {
+// lightest returns the fewest replicas that an active node has.
+func (p *planner) lightest() int {
+	least := len(p.t.Groups)
+	for _, n := range p.active {
+		least = min(least, p.load[n])
+	}
+	return least
+}
+
+// even moves a replica from a node that has at least level, to one that has at least two fewer.
+func (p *planner) even(id cluster.GroupID, level int) bool {
 	g := p.t.Group(id)
 	if len(g.Leaving) > 0 || id == cluster.ControlGroup { // every chart would feel its move
 		return false
@@ -175,6 +189,9 @@ func (p *planner) even(id cluster.GroupID) bool {
 	slices.Reverse(heaviest) // on a tie, spare the leader
 	slices.SortStableFunc(heaviest, func(a, b cluster.NodeID) int { return p.load[b] - p.load[a] })
 	for _, old := range heaviest {
+		if p.load[old] < level {
+			break
+		}
 		keep := without(g.Replicas, old)
 		n := p.best(id, keep)
 		if n != 0 && p.load[old] >= p.load[n]+2 && p.domain.span(append(keep, n)) >= p.domain.span(g.Replicas) {
