@@ -160,8 +160,12 @@ func (c *deviceCache) build(key []byte) (err error) {
 		if len(name) == 0 || at == len(key) || key[at] != '=' {
 			return errTag
 		}
-		at++
-		value := next(keyStops)
+		start := len(c.text)
+		if at++; at < len(key) && key[at] == '=' { // Influx lets a value begin with one
+			c.text, at = append(c.text, '='), at+1
+		}
+		next(keyStops)
+		value := c.text[start:]
 		if len(value) == 0 || at < len(key) && key[at] != ',' {
 			return errTag
 		}

@@ -86,9 +86,9 @@ type Decoder struct {
 // Decode reads a decompressed message. After an error nothing in the Builder may be stored.
 func (d *Decoder) Decode(message []byte) error {
 	d.message = message
-	seriesField := protowire.Number(requestSeriesV1)
+	seriesField, otherField := protowire.Number(requestSeriesV1), protowire.Number(requestSeriesV2)
 	if d.Version == V2 {
-		seriesField = requestSeriesV2
+		seriesField, otherField = otherField, seriesField
 		f := fields{rest: message}
 		for f.next() {
 			if f.is(requestSymbolsV2, protowire.BytesType) {
@@ -98,6 +98,9 @@ func (d *Decoder) Decode(message []byte) error {
 	}
 	f := fields{rest: message}
 	for f.next() {
+		if f.is(otherField, protowire.BytesType) {
+			return fmt.Errorf("%w of version %d.0, which Content-Type names", errDamaged, d.Version)
+		}
 		if f.is(seriesField, protowire.BytesType) {
 			d.line++
 			if err := d.timeSeries(f.bytes); err != nil {
