@@ -104,8 +104,8 @@ func (h *Holders) fits(chosen []cluster.NodeID, n cluster.NodeID) bool {
 func (h *Holders) place(phase uint64) []cluster.NodeID {
 	all := make([]cluster.NodeID, 0, h.groups*h.copies)
 	load := make([]int, len(h.domain))
-	// One more than the mean, rounded up. With no slack, one change of members would ripple through all groups.
-	share := (h.groups*h.copies-1)/max(1, len(h.nodes)) + 2
+	// One more than the rounded mean. With no slack, one change of members would ripple through all groups.
+	share := (h.groups*h.copies+len(h.nodes)/2)/max(1, len(h.nodes)) + 1
 	for g, sides := range h.sides {
 		own, other := rank(sides[phase&1], hash(uint64(g), phase+1)), sides[1-phase&1]
 		// A side that is too small borrows, from another node each time.

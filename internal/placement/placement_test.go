@@ -152,7 +152,11 @@ func TestHoldersAreEvenAndStable(t *testing.T) {
 		mean := float64(len(top.Groups)*cluster.Copies) / float64(nodes)
 		onJoin, onDeath := moved(top, grow(top, "new"))*float64(nodes+1), moved(top, dead)*float64(nodes)
 		t.Logf("%d nodes: busiest %d of mean %.1f; a join moves %.2f shares, a death %.2f", nodes, most, mean, onJoin, onDeath)
-		if float64(most) > max(1.5*mean, mean+2) || onJoin > 3 || onDeath > 3 {
+		limit := 2.0
+		if nodes > bandNodes {
+			limit *= 2 // as one node enters a band, another leaves it
+		}
+		if float64(most) > max(1.5*mean, mean+2) || onJoin > limit || onDeath > limit {
 			t.Errorf("%d nodes are uneven or unstable", nodes)
 		}
 	}
