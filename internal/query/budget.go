@@ -130,6 +130,8 @@ func (q *query) reserve(ctx context.Context, bytes int64, beforeWait func()) err
 		return busy()
 	}
 	beforeWait()
+	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()*2/3-(q.rt.Now()-q.began), 0))
+	defer cancel()
 	if q.memory.acquire(ctx, q.flow(), q.began, bytes) != nil {
 		return busy()
 	}

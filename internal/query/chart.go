@@ -69,6 +69,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	var kept int64
+	admitted := q.rt.Now()
 	defer func() { q.memory.exchange(q.flow(), q.cost.ReservedBytes, flowKey{q.client, sending}, kept) }()
 	if waited {
 		if groups, err = q.resolve(ctx, ask, q.scope.Exact); err != nil {
@@ -97,6 +98,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err := q.runJobs(ctx, plans, start); err != nil {
 		return nil, err
 	}
+
+	q.memory.pace(q.flow(), q.cost.ReservedBytes, q.rt.Now()-admitted)
 
 	cols := columnPool.Get().(*columns)
 	lines, size, err := q.lines(plans, cols)

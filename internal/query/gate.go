@@ -32,6 +32,7 @@ type gate struct {
 type flow struct {
 	key     flowKey
 	held    int64
+	limit   int64
 	waiters []*waiter // oldest first
 }
 
@@ -117,6 +118,17 @@ func (g *gate) exchange(from flowKey, size int64, to flowKey, kept int64) {
 	g.grant()
 }
 
+// pace is told how long a query that holds size took once it was admitted. It limits the flow to as
+// many at once as would take about paceTarget, so that the rest wait here, where giving up wastes nothing.
+func (g *gate) pace(key flowKey, size int64, took time.Duration) {
+	const paceTarget, leastAtOnce = 500 * time.Millisecond, 4
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f := g.flow(key)
+	fits := float64(f.held) * float64(paceTarget) / float64(max(took, 1))
+	f.limit = int64(min(float64(g.perFlow), max(fits, float64(leastAtOnce*size))))
+}
+
 // grant serves waiters until the next in line does not fit. Nobody passes it, so large ones do not starve.
 func (g *gate) grant() {
 	for i := g.next(); i >= 0 && g.waiting[i].waiters[0].size <= g.free; i = g.next() {
@@ -143,12 +155,12 @@ func (g *gate) next() int {
 	return best
 }
 
-func (g *gate) mayGrow(f *flow, size int64) bool { return f.held == 0 || f.held+size <= g.perFlow }
+func (g *gate) mayGrow(f *flow, size int64) bool { return f.held == 0 || f.held+size <= f.limit }
 
 func (g *gate) flow(key flowKey) *flow {
 	f := g.flows[key]
 	if f == nil {
-		f = &flow{key: key}
+		f = &flow{key: key, limit: g.perFlow}
 		g.flows[key] = f
 	}
 	return f

@@ -44,7 +44,8 @@ const (
 // A late call says little by itself: the node may be paused, or as busy as all the others. So a node
 // that has gone quiet is sent a ping, which waits in no queue. If that is not answered either, all its
 // work moves at once, and no query goes there until a ping is answered. If the node is merely behind,
-// its work is sent to a second copy only within an allowance, so that a full cluster is not made fuller.
+// its work is sent to a second copy only if another is idler, and within an allowance, so
+// that a full cluster is not made fuller.
 type peers struct {
 	rt  sched.Runtime
 	net rpc.Network
@@ -88,15 +89,19 @@ func (ps *peers) peer(id cluster.NodeID) *peer {
 	return p
 }
 
+func (p *peer) load(now time.Duration) int64 {
+	if now-p.heard < backlogMemory {
+		return p.sent + p.backlog
+	}
+	return p.sent
+}
+
 // assess returns a node's health and about how much work it has waiting.
 func (ps *peers) assess(id cluster.NodeID) (health, int64) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p, now := ps.peer(id), ps.rt.Now()
-	load := p.sent
-	if now-p.heard < backlogMemory {
-		load += p.backlog
-	}
+	load := p.load(now)
 	switch {
 	case ps.isSilent(id, p, now) || p.down:
 		if now-p.pingSent > pingSpacing {
@@ -227,11 +232,18 @@ func (ps *peers) returned(c *call, cancelled bool) {
 	}
 }
 
-// mayHedge takes one hedge from the allowance, if there is one.
-func (ps *peers) mayHedge() bool {
+// mayHedge takes one hedge from the allowance, if there is one and some node is much idler than the late one.
+func (ps *peers) mayHedge(late cluster.NodeID) bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	now := ps.rt.Now()
+	idler, limit := len(ps.byID) == 1, ps.peer(late).load(now)/4
+	for _, p := range ps.byID {
+		idler = idler || !p.down && p.load(now) <= limit
+	}
+	if !idler {
+		return false
+	}
 	ps.hedges, ps.hedgedAt = min(ps.hedges+hedgesPerSecond*(now-ps.hedgedAt).Seconds(), hedgeBurst), now
 	if ps.hedges < 1 {
 		return false

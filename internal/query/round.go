@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	tick       = 10 * time.Millisecond // how often a round looks for late calls
+	leastTick  = 10 * time.Millisecond // how often a young round looks for late calls
+	mostTick   = 100 * time.Millisecond
 	leastStuck = 300 * time.Millisecond
 	firstRetry = 20 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
@@ -96,8 +97,10 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 		all[i] = int32(i)
 	}
 	r.send(all, down, nil)
-	for looked := q.rt.Now(); r.left > 0; {
+	began := q.rt.Now()
+	for looked := began; r.left > 0; {
 		slept := q.rt.Now()
+		tick := min(max(leastTick, (slept-began)/8), mostTick)
 		if _ = q.rt.Wait(ctx, r.wake, tick); ctx.Err() != nil {
 			return &timeoutError{r.lastFailure}
 		}
@@ -267,10 +270,10 @@ func (r *round) chase(now time.Duration) {
 		case r.peers.silent(c.node, c.sent):
 			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
 			r.giveUp(c, shunned, "silent")
-		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge():
+		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge(c.node):
 			r.peers.shun(c.node)
 			r.giveUp(c, healthy, "stuck")
-		case age > c.late && !c.hedged && c.hedgeFor == nil && r.peers.mayHedge():
+		case age > c.late && !c.hedged && c.hedgeFor == nil && r.peers.mayHedge(c.node):
 			c.hedged = true
 			if r.send(slices.DeleteFunc(slices.Clone(c.tasks), r.isDone), healthy, c) > 0 {
 				r.countHedge("late")
