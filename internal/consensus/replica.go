@@ -114,7 +114,9 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 			return
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		r.noteFollower(from, senderBehind)
+		if r.noteFollower(from, senderBehind); r.acksOwnRemovalFromThree(m) {
+			return
+		}
 	}
 	if from == r.leader {
 		r.unheardTicks = 0

@@ -56,6 +56,16 @@ func (r *replica) proposeChange(kind pb.ConfChangeType, node cluster.NodeID) {
 	}
 }
 
+// acksOwnRemovalFromThree spots an acknowledgement that must not count. With it, a change to two voters
+// could commit on one of them alone, and the loss of that disk would leave no voter able to lead.
+func (r *replica) acksOwnRemovalFromThree(m *pb.Message) bool {
+	from := cluster.NodeID(m.GetFrom())
+	return m.GetType() == pb.MsgAppResp && !m.GetReject() && r.store.state.Members.IsVoter(from) &&
+		slices.ContainsFunc(r.store.pending, func(next raftlog.Members) bool {
+			return len(next.Voters) == 2 && !next.IsVoter(from) && m.GetIndex() >= next.Index
+		})
+}
+
 // situation is all that a leader's choice of the next step depends on.
 type situation struct {
 	self      cluster.NodeID

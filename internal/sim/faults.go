@@ -231,6 +231,7 @@ func (f *Fleet) jumpClock(m *Machine) {
 	p := m.Process
 	limit := []time.Duration{time.Second, time.Hour, 10 * 365 * 24 * time.Hour}[f.World.Rand.IntN(3)]
 	p.Skew = f.World.Between(-limit, limit)
+	m.MaxSkew = max(m.MaxSkew, p.Skew)
 	f.linger()
 	p.Skew = 0
 }

@@ -42,6 +42,8 @@ type Machine struct {
 	ID     cluster.NodeID
 	Disk   *Disk
 	Starts int
+	// MaxSkew is the furthest that its wall clock has been ahead.
+	MaxSkew time.Duration
 	// These belong to the present process, which is nil while the machine is down.
 	Process *Process
 	Net     *Endpoint

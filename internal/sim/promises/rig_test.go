@@ -1,0 +1,188 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/consensus"
+	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/placement"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// rig is a simulated cluster and its clients.
+type rig struct {
+	*sim.Fleet
+	ledger     *ledger
+	topologies []*cluster.Topology // what each machine is started with
+	nodes      map[*sim.Process]*node.Node
+	created    map[cluster.NodeID]bool
+	logTuning  consensus.Tuning
+	homeTuning home.Tuning
+	deadAfter  time.Duration
+	stopping   bool
+	clients    int
+}
+
+// simulate creates a cluster of one of the sizes, with thresholds so small that every path runs all the time.
+func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
+	r := &rig{nodes: map[*sim.Process]*node.Node{}, created: map[cluster.NodeID]bool{}}
+	return sim.Simulate(seed, r, func(f *sim.Fleet) {
+		w, rand := f.World, f.World.Rand
+		r.Fleet, r.ledger, r.deadAfter = f, newLedger(f), w.Between(3*time.Second, 15*time.Second)
+		r.logTuning = consensus.Tuning{SegmentBytes: 2 << 10 << rand.IntN(7), CheckpointEntries: 8 << rand.IntN(6), ChunkBytes: 2 << 10}
+		r.homeTuning = home.Tuning{
+			SealPoints: 32 << rand.IntN(5), SealAge: w.Between(time.Second, 20*time.Second), BulkPoints: bulkPoints,
+			FilePoints: 128 << rand.IntN(6), QuietAfter: w.Between(time.Second, 5*time.Second),
+			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), SurplusDelay: requestLimit, BulkJobs: 2,
+		}
+		members := make([]cluster.Node, sizes[rand.IntN(len(sizes))])
+		for i := range members {
+			members[i] = member(cluster.NodeID(i + 1))
+		}
+		topology := placement.NewTopology(seed, members, 1+rand.IntN(3), history/time.Duration(1+rand.IntN(6)))
+		for range members {
+			r.topologies = append(r.topologies, topology)
+			f.Add()
+		}
+		r.Await(5*time.Second, r.ready)
+		main(r)
+	})
+}
+
+func member(id cluster.NodeID) cluster.Node {
+	name := fmt.Sprint("node-", id)
+	return cluster.Node{Name: name, Addr: name, Domain: name}
+}
+
+// Run implements sim.Program.
+func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
+	topology := r.topologies[m.ID-1]
+	n, err := node.Open(node.Config{
+		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
+		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID],
+		HeadBytes: 64 << 20, QueryBytes: 256 << 20, Cores: 2, DeadAfter: r.deadAfter,
+		LogTuning: r.logTuning, HomeTuning: r.homeTuning,
+	})
+	if err != nil {
+		return err
+	}
+	if r.nodes[m.Process] = n; !r.created[m.ID] {
+		r.created[m.ID] = true
+		m.Backup()
+	}
+	if err = n.Run(ctx); errors.Is(err, node.ErrRemoved) {
+		r.World.Main().Go(m.Retire)
+	}
+	return err
+}
+
+// Repaired implements sim.Program. A node is ready before its scrub has found a damaged slice.
+func (r *rig) Repaired(m *sim.Machine) bool {
+	n := r.nodes[m.Process]
+	return n != nil && n.Ready() == nil && n.CaughtUp() == nil && damagedSlice(m) == ""
+}
+
+// damagedSlice returns a slice file that lacks the checksum in its name.
+func damagedSlice(m *sim.Machine) string {
+	for _, path := range m.Disk.Files() {
+		if strings.HasSuffix(path, ".slice") {
+			file, _ := m.FS.Open(path)
+			data, _ := io.ReadAll(file)
+			if !strings.HasSuffix(path, fmt.Sprintf("-%x.slice", xxhash.Sum64(data))) {
+				return path
+			}
+		}
+	}
+	return ""
+}
+
+var errNoAnswer = cluster.Errorf(cluster.Unavailable, "the node did not answer")
+
+// on runs a request in a node's process. What f stores counts only if the result is nil.
+func (r *rig) on(m *sim.Machine, limit time.Duration, f func(context.Context, *node.Node) error) error {
+	p := m.Process
+	if r.nodes[p] == nil {
+		r.World.Main().Sleep(time.Millisecond)
+		return errNoAnswer
+	}
+	var err error
+	answered := p.Do(limit+time.Second, func() {
+		ctx, cancel := p.WithTimeout(context.Background(), limit)
+		defer cancel()
+		err = f(ctx, r.nodes[p])
+	})
+	if !answered {
+		return errNoAnswer
+	}
+	return err
+}
+
+// every starts a client that calls f with random pauses of up to gap.
+func (r *rig) every(gap time.Duration, f func()) {
+	w := r.World
+	r.clients++
+	w.Main().Go(func() {
+		for !r.stopping {
+			f()
+			for until := w.Now() + w.Between(0, gap); w.Now() < until && !r.stopping; {
+				w.Main().Sleep(min(until-w.Now(), time.Second))
+			}
+		}
+		r.clients--
+	})
+}
+
+func (r *rig) stopClients() {
+	for r.stopping = true; r.clients > 0; {
+		r.World.Main().Sleep(100 * time.Millisecond)
+	}
+}
+
+func (r *rig) ready() error {
+	for _, m := range r.InService() {
+		n := r.nodes[m.Process]
+		if n == nil {
+			return fmt.Errorf("node %d is down", m.ID)
+		}
+		if err := errors.Join(n.Ready(), n.CaughtUp()); err != nil {
+			return fmt.Errorf("node %d: %w", m.ID, err)
+		}
+	}
+	return nil
+}
+
+// settled returns nil once every node is ready and every replica and file is where it belongs, undamaged.
+func (r *rig) settled() error {
+	if err := r.ready(); err != nil {
+		return err
+	}
+	r.World.Main().Sleep(time.Second)
+	for _, m := range r.InService() {
+		if path := damagedSlice(m); path != "" {
+			return fmt.Errorf("node %d still has the damaged %s", m.ID, path)
+		}
+	}
+	return r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		status := n.Status(ctx)
+		for _, m := range r.Machines {
+			if !slices.Contains(r.InService(), m) {
+				status.Problems = slices.DeleteFunc(status.Problems, func(p string) bool { return p == member(m.ID).Name+" is dead" })
+			}
+		}
+		if len(status.Problems) > 0 || status.Moving > 0 {
+			return fmt.Errorf("%d moves are under way; problems: %q; groups: %+v", status.Moving, status.Problems, status.Replicas)
+		}
+		return nil
+	})
+}
