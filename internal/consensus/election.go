@@ -80,7 +80,7 @@ func (r *replica) forgetLeader() {
 }
 
 // roleChanged follows a change of role, leader or term.
-func (r *replica) roleChanged(wasLeader, newTerm bool) {
+func (r *replica) roleChanged(wasLeader, newTerm, voted bool) {
 	if wasLeader {
 		r.resign()
 	}
@@ -91,7 +91,7 @@ func (r *replica) roleChanged(wasLeader, newTerm bool) {
 		r.takeLead()
 	case r.leader != 0:
 		r.attempts = 0
-	case wasLeader:
+	case wasLeader && !voted:
 		// Most often a member has restarted, and the best candidate is still this one.
 		r.campaignAt = 0
 		r.host.wake.Notify()

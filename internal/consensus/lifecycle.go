@@ -79,7 +79,7 @@ func (h *Host) Start(group cluster.GroupID, sm StateMachine, peers []cluster.Nod
 			h.log.Error("a checkpoint is damaged; the replica will be rebuilt from its peers", "group", group, "error", err)
 			h.metrics.damage.Inc()
 			h.disk.SetCheckpointAside(group, index)
-			if stored, err = h.dropData(group, stored.State); err != nil {
+			if stored, err = h.dropData(newStorage(h, group, stored)); err != nil {
 				return err
 			}
 			created = false
@@ -143,28 +143,29 @@ func (h *Host) Remove(group cluster.GroupID) error {
 	h.mu.RLock()
 	r, stored := h.replicas[group], h.stored[group]
 	h.mu.RUnlock()
-	var state raftlog.State
+	var s *storage
 	switch {
 	case r != nil:
 		if err := r.haltAndWait(); err != nil {
 			return err
 		}
-		state = r.store.state
-	case stored != nil:
-		state = stored.State
+		s = r.store
+	case stored != nil && stored.State.Checkpoint.Position.Index > 0:
+		s = newStorage(h, group, stored)
 	default:
 		return nil
 	}
-	if _, err := h.dropData(group, state); err != nil {
+	if _, err := h.dropData(s); err != nil {
 		return err
 	}
-	h.disk.RemoveCheckpoint(group, state.Checkpoint.Position.Index)
+	h.disk.RemoveCheckpoint(group, s.state.Checkpoint.Position.Index)
 	return nil
 }
 
 // dropData leaves of a group only what its peers may ask about.
-func (h *Host) dropData(group cluster.GroupID, state raftlog.State) (*raftlog.Group, error) {
-	state.Checkpoint = raftlog.Checkpoint{}
+func (h *Host) dropData(s *storage) (*raftlog.Group, error) {
+	group, state := s.group, s.state
+	state.Checkpoint, state.Pending = raftlog.Checkpoint{}, s.report().Pending
 	if err := h.store(raftlog.Update{Group: group, Reset: true, State: &state}); err != nil {
 		return nil, err
 	}

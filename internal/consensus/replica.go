@@ -144,7 +144,7 @@ func (r *replica) advance() {
 			r.role, r.leader = rd.RaftState, cluster.NodeID(rd.Lead)
 		}
 		if rd.SoftState != nil || r.term != term {
-			r.roleChanged(wasLeader, r.term != term)
+			r.roleChanged(wasLeader, r.term != term, rd.GetVote() != 0)
 		}
 		for _, m := range rd.Messages {
 			switch m.GetType() {
@@ -216,10 +216,10 @@ func (r *replica) write(update raftlog.Update, done func()) {
 
 func (r *replica) deliver(messages []*pb.Message) {
 	for _, m := range messages {
-		if cluster.NodeID(m.GetTo()) == r.host.self {
-			_ = r.raft.Step(m)
-		} else {
+		if cluster.NodeID(m.GetTo()) != r.host.self {
 			r.sendRaft(m)
+		} else if !r.acksOwnRemovalFromThree(m) {
+			_ = r.raft.Step(m)
 		}
 	}
 }

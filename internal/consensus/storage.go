@@ -28,7 +28,7 @@ type storage struct {
 	evicted     uint64 // entries up to this index have no Data in memory
 	cachedBytes int64
 
-	wantCheckpoint bool // a member needs a checkpoint that names it
+	wantCheckpoint bool // a follower needs one with the present membership
 }
 
 func newStorage(h *Host, group cluster.GroupID, stored *raftlog.Group) *storage {
@@ -53,7 +53,7 @@ func (s *storage) report() report {
 	last := s.last()
 	return report{
 		Silent: true, Term: max(s.state.Term, last.Term), Last: last,
-		Commit: s.state.Commit, Members: s.state.Members, Pending: slices.Clone(s.pending),
+		Commit: s.state.Commit, Members: s.state.Members, Pending: slices.Concat(s.state.Pending, s.pending),
 	}
 }
 
@@ -115,7 +115,7 @@ func (s *storage) commit(index uint64) (changed bool) {
 
 // reset replaces the whole log with a checkpoint.
 func (s *storage) reset(cp raftlog.Checkpoint) {
-	s.state.Checkpoint, s.state.Commit, s.state.Members = cp, cp.Position, cp.Members
+	s.state.Checkpoint, s.state.Commit, s.state.Members, s.state.Pending = cp, cp.Position, cp.Members, nil
 	s.base, s.entries, s.pending, s.evicted, s.cachedBytes = cp.Position, nil, nil, cp.Position.Index, 0
 }
 
@@ -197,8 +197,8 @@ func (s *storage) LastIndex() (uint64, error) { return s.last().Index, nil }
 // Snapshot implements raft.Storage. It only describes the checkpoint, whose data travels apart.
 func (s *storage) Snapshot() (*pb.Snapshot, error) {
 	cp := s.state.Checkpoint
-	// Raft refuses a snapshot that does not name its receiver.
-	if slices.ContainsFunc(s.state.Members.All(), func(n cluster.NodeID) bool { return !slices.Contains(cp.Members.All(), n) }) {
+	// An older membership may not name the receiver, or may name it as a voter that it no longer is.
+	if cp.Members.Index < s.state.Members.Index {
 		s.wantCheckpoint = true
 		s.host.wake.Notify()
 		return nil, raft.ErrSnapshotTemporarilyUnavailable

@@ -28,9 +28,6 @@ type Members struct {
 // IsVoter reports whether the node votes.
 func (m Members) IsVoter(node cluster.NodeID) bool { return slices.Contains(m.Voters, node) }
 
-// All returns the voters, then the learners.
-func (m Members) All() []cluster.NodeID { return slices.Concat(m.Voters, m.Learners) }
-
 // Checkpoint describes a stored state machine. The zero value is none.
 type Checkpoint struct {
 	Position Position
@@ -44,6 +41,7 @@ type State struct {
 	Commit     Position
 	Members    Members // as of Commit
 	Checkpoint Checkpoint
+	Pending    []Members // of a replica without data: the changes after Commit that its log had
 }
 
 type segmentHeader struct {

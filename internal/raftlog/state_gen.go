@@ -204,8 +204,8 @@ func (z Position) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Term)
 	o = msgp.AppendUint64(o, z.Vote)
 	// array header, size 2
@@ -222,6 +222,14 @@ func (z *State) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Checkpoint")
 		return
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pending)))
+	for za0001 := range z.Pending {
+		o, err = z.Pending[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -233,8 +241,8 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 6 {
+		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
 		return
 	}
 	z.Term, bts, err = msgp.ReadUint64Bytes(bts)
@@ -277,13 +285,34 @@ func (z *State) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Checkpoint")
 		return
 	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Pending")
+		return
+	}
+	if cap(z.Pending) >= int(zb0003) {
+		z.Pending = (z.Pending)[:zb0003]
+	} else {
+		z.Pending = make([]Members, zb0003)
+	}
+	for za0001 := range z.Pending {
+		bts, err = z.Pending[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pending", za0001)
+			return
+		}
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *State) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + z.Checkpoint.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + 1 + msgp.Uint64Size + msgp.Uint64Size + z.Members.Msgsize() + z.Checkpoint.Msgsize() + msgp.ArrayHeaderSize
+	for za0001 := range z.Pending {
+		s += z.Pending[za0001].Msgsize()
+	}
 	return
 }
 

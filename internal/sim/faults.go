@@ -91,7 +91,9 @@ func (f *Fleet) strike(fault fault, m *Machine, moment string) {
 		if f.Counts[fault.name]++; moment != "" {
 			f.Counts["fault at "+moment]++
 		}
+		f.striking++
 		fault.strike(f, m)
+		f.striking--
 	})
 }
 
@@ -114,9 +116,11 @@ func (f *Fleet) heal() {
 			m.Process.Skew = 0
 		}
 	}
-	for slices.ContainsFunc(f.Machines, func(m *Machine) bool { return m.busy }) {
+	for f.striking > 0 || slices.ContainsFunc(f.Machines, func(m *Machine) bool { return m.busy }) {
 		f.World.main.Sleep(pollInterval)
 	}
+	// Held messages still arrive, and a program whose disk failed just now has yet to start again.
+	f.World.main.Sleep(maxBreakDelay)
 }
 
 const pollInterval = 100 * time.Millisecond

@@ -22,11 +22,12 @@ type Fleet struct {
 	// Counts says how often each fault, and each fault at each moment, has struck.
 	Counts map[string]int
 
-	program Program
-	out     io.Writer
-	trap    *trap
-	healed  bool
-	lost    *Machine // its disk lost data, which may not be repaired yet
+	program  Program
+	out      io.Writer
+	trap     *trap
+	striking int // faults that are not over
+	healed   bool
+	lost     *Machine // its disk lost data, which may not be repaired yet
 }
 
 // Program is what runs on each machine.

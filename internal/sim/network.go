@@ -13,6 +13,9 @@ import (
 	"github.com/shardline/shardline/internal/sched"
 )
 
+// maxBreakDelay is the longest that a caller waits for a lost request or reply. No message takes as long.
+const maxBreakDelay = 3 * time.Second
+
 // Network carries messages between the processes of a World.
 type Network struct {
 	// Each message takes from MinDelay to MaxDelay. These are the chances that it is lost, that it comes
@@ -189,7 +192,7 @@ func (c *call) answer(reply []byte, err error) {
 
 // breakConnection fails a call whose request or reply was lost, as a transport does after a while.
 func (c *call) breakConnection() {
-	delay := c.from.net.world.Between(time.Millisecond, 3*time.Second)
+	delay := c.from.net.world.Between(time.Millisecond, maxBreakDelay)
 	c.finish(delay, nil, cluster.Errorf(cluster.Unavailable, "the connection to node %d broke", c.to))
 }
 

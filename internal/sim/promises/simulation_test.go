@@ -91,7 +91,7 @@ func (op *operator) act() {
 	case choice == 0 && !op.retention:
 		op.ledger.expiring = true
 		op.retention = nil == op.do("retention rules", func(ctx context.Context, n *node.Node) error {
-			_, err := n.ChangeRetention(ctx, admin.RetentionChange{Selector: `{turbine="T0"}`, Keep: keep})
+			_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: `{turbine="T0"}`, Keep: keep}})
 			return err
 		})
 	case choice == 1 && len(op.Machines) < maxMachines:
