@@ -1,0 +1,289 @@
+// Drives the page in Chromium against real clusters. Set SCREENSHOTS to a directory to keep a picture of each test.
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { after, before, test } from "node:test";
+import type { Browser, Page, Request } from "playwright-core";
+import { type Cluster, startBrowser, startCluster, write } from "./rig";
+
+const SECOND = 1_000_000_000n;
+const Y2010 = 1_262_304_000n * SECOND;
+const HOUR_2010 = "from=2010-01-01T00:00:00Z&to=2010-01-01T01:00:00Z";
+/** Odd, so that a float64 cannot hold it. */
+const BURST = 1_582_568_121_499_998_209n;
+const HOSTILE = `<img src=x onerror=alert(1)>";=1+1,'</script>{}`;
+
+let browser: Browser;
+let cluster: Cluster;
+
+const repeat = <T>(count: number, make: (i: number) => T) => Array.from({ length: count }, (_, i) => make(i));
+const second = (i: number) => Y2010 + BigInt(i) * SECOND;
+const voltage = (i: number) => 10_000 * Math.sin(i / 7);
+const panel = (text: string) => `panel=${encodeURIComponent(text)}`;
+
+before(async () => {
+  [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  const escaped = HOSTILE.replace(/[ ,=]/g, "\\$&");
+  await write(cluster, [
+    ...repeat(8000, (i) => `grid voltage=${voltage(i)} ${BURST + BigInt(i) * 20_000n}`),
+    ...repeat(3600, (i) => (i < 1200 || i >= 2400 ? `mast,site=north wind=${i % 7} ${second(i)}` : "")),
+    ...repeat(6, (i) => `mast,site=south wind=${i} ${second(600 * i)}`),
+    ...repeat(3, (i) => `odd,${escaped}=${escaped} ${escaped}=${[-1.7e308, 5e-324, 1.7e308][i]} ${second(900 * i)}`),
+  ]);
+  for (let first = 0; first < 200; first += 20) {
+    const turbine = (id: number) =>
+      repeat(1800, (i) => `scada,turbine=T${id} power=${id + ((i * i) % 31)} ${second(2 * i) + BigInt(id)}`);
+    await write(cluster, repeat(20, (i) => turbine(first + i)).flat());
+  }
+});
+
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+/** A test with a fresh page, which fails on a script error, a blocked resource or a request to another host. */
+function pageTest(name: string, body: (page: Page, charts: Request[]) => Promise<void>): void {
+  test(name, { timeout: 120_000 }, async () => {
+    const page = await browser.newPage({
+      baseURL: cluster.url,
+      timezoneId: "UTC",
+      viewport: { width: 1400, height: 800 },
+    });
+    const problems: string[] = [];
+    const charts: Request[] = [];
+    page.on("pageerror", (error) => problems.push(error.message));
+    page.on("dialog", (dialog) => problems.push(`dialog: ${dialog.message()}`));
+    page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && problems.push(message.text()));
+    page.on("request", (request) => {
+      if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest()) {
+        problems.push(`request to ${request.url()}`);
+      }
+      if (request.url().endsWith("/chart")) charts.push(request);
+    });
+    try {
+      await body(page, charts);
+      assert.deepEqual(problems, []);
+    } finally {
+      const { SCREENSHOTS } = process.env;
+      if (SCREENSHOTS) await page.screenshot({ path: `${SCREENSHOTS}/${name.replace(/\W+/g, "-")}.png` });
+      await page.close();
+    }
+  });
+}
+
+/** Waits until there are count panels in this state, all painted. */
+async function settled(page: Page, count = 1, state = "ready"): Promise<void> {
+  await page
+    .locator(`.panel[data-state=${state}] .plot[aria-busy=false]`)
+    .nth(count - 1)
+    .waitFor();
+}
+
+async function drag(page: Page, from: number, to: number): Promise<void> {
+  const box = (await page.locator(".u-over").first().boundingBox())!;
+  await page.mouse.move(box.x + from * box.width, box.y + 40);
+  await page.mouse.down();
+  await page.mouse.move(box.x + to * box.width, box.y + 40, { steps: 3 });
+  await page.mouse.up();
+}
+
+/** Whether anything is painted in this share of the first chart's width. */
+function inked(page: Page, from: number, to: number): Promise<boolean> {
+  return page
+    .locator(".traces")
+    .first()
+    .evaluate(
+      (canvas: HTMLCanvasElement, { from, to }) => {
+        const { data } = canvas
+          .getContext("2d")!
+          .getImageData(from * canvas.width, 0, (to - from) * canvas.width, canvas.height);
+        return data.some((byte) => byte > 0);
+      },
+      { from, to },
+    );
+}
+
+async function downloadCSV(page: Page): Promise<string[]> {
+  const [download] = await Promise.all([
+    page.waitForEvent("download"),
+    page.getByRole("button", { name: "CSV" }).click(),
+  ]);
+  return (await readFile(await download.path(), "utf8")).trimEnd().split("\r\n");
+}
+
+const cost = (page: Page) => page.locator(".cost").first().innerText();
+
+pageTest("with no view, it finds old data to show", async (page) => {
+  await page.goto("/");
+  await settled(page);
+  assert.match(page.url(), /from=2010-01-01T00:00:00Z/);
+  assert.ok(await inked(page, 0, 1));
+});
+
+pageTest("search opens a panel, and Back closes it", async (page) => {
+  await page.goto(`/#${HOUR_2010}`);
+  await page.getByRole("searchbox").fill("NORTH win");
+  await page.keyboard.press("Enter");
+  await settled(page);
+  assert.equal(await page.getByLabel("Selectors").inputValue(), 'wind{site="north"}');
+  assert.match(await cost(page), /^1 series · 2,400 raw points · 1,500 shown by lttb · [\d,]+ ms$/);
+  await page.goBack();
+  await page.getByText("Nothing to chart yet").waitFor();
+});
+
+pageTest("dragging zooms down to raw points at 50 kHz, and the CSV is exact", async (page) => {
+  await page.goto("/#panel=voltage");
+  await page.getByText("Show all data").click();
+  await page.getByText("8,000 raw points").waitFor();
+  for (let i = 0; i < 2; i++) {
+    await drag(page, 0.45, 0.52);
+    await settled(page);
+  }
+  assert.match(await cost(page), /^1 series · (3\d|4\d) raw points · all shown/);
+  const rows = (await downloadCSV(page)).slice(1);
+  assert.ok(rows.length >= 30);
+  for (const row of rows) {
+    const [, fraction, value] = /^"voltage{_measurement=""grid""}",2020-02-24T18:15:21\.(\d{9})Z,(.*)$/.exec(row)!;
+    const offset = BigInt(fraction!) - (BURST % SECOND);
+    assert.equal(offset % 20_000n, 0n);
+    assert.equal(Number(value), voltage(Number(offset / 20_000n)));
+  }
+  await page.reload();
+  await settled(page);
+  assert.deepEqual((await downloadCSV(page)).slice(1), rows);
+});
+
+pageTest("an outage is left blank, and a slow sensor is joined", async (page) => {
+  await page.goto(`/#${panel('wind{site="north"}')}&${HOUR_2010}`);
+  await settled(page);
+  const thirds = [await inked(page, 0.32, 0.33), await inked(page, 0.34, 0.66), await inked(page, 0.67, 0.68)];
+  assert.deepEqual(thirds, [true, false, true]);
+  await page.getByLabel("Gaps").selectOption("off");
+  await settled(page);
+  assert.ok(await inked(page, 0.49, 0.51));
+  await page.goto(`/#${panel('wind{site="south"}')}&${HOUR_2010}`);
+  await page.getByText("6 raw points").waitFor();
+  await settled(page);
+  assert.ok(await inked(page, 0.05, 0.1));
+});
+
+pageTest("panels share a snapshot and a cursor", async (page, charts) => {
+  await page.goto(`/#panel=wind&${panel('power{turbine="T3"}')}&${panel('wind; power{turbine="T4"}')}&${HOUR_2010}`);
+  await settled(page, 3);
+  const tokens = new Set(charts.map((chart) => chart.postDataJSON().snapshot).filter(Boolean));
+  assert.equal(tokens.size, 1);
+  const box = (await page.locator(".u-over").first().boundingBox())!;
+  await page.mouse.move(box.x + box.width / 6, box.y + box.height * 0.8, { steps: 2 });
+  await page.locator(".panel").nth(1).locator(".legend b", { hasText: /^\d+$/ }).waitFor();
+  assert.match(await page.locator(".tip > div:visible").innerText(), /2010-01-01 00:(09|10)/);
+});
+
+pageTest("the zone changes how times read, and not the range", async (page, charts) => {
+  await page.goto(`/#panel=wind&${HOUR_2010}`);
+  await page.getByLabel("Time zone").selectOption("Asia/Tokyo");
+  assert.equal(await page.getByLabel("From").inputValue(), "2010-01-01 09:00:00");
+  await page.getByLabel("From").fill("2010-01-01 09:30");
+  await page.keyboard.press("Enter");
+  await settled(page);
+  assert.match(charts.at(-1)!.postData()!, new RegExp(`"start":${second(1800)},"end":${second(3600)}`));
+  await page.getByLabel("From").fill("yesterday");
+  await page.keyboard.press("Enter");
+  await settled(page, 1, "failed");
+  assert.match(await page.locator("#notice").innerText(), /"yesterday" is not a time/);
+});
+
+pageTest("200 series are painted over many frames, by either method", async (page) => {
+  await page.goto(`/#panel=power&${HOUR_2010}`);
+  await settled(page);
+  assert.match(await cost(page), /^200 series · 360,000 raw points · 300,000 shown by lttb/);
+  assert.equal(await page.locator(".legend button").count(), 200);
+  const frames = await page.evaluate(async () => {
+    document.getElementById("m4")!.click();
+    let painting = 0;
+    while (document.querySelector("[data-state=loading], [aria-busy=true]")) {
+      await new Promise(requestAnimationFrame);
+      if (document.querySelector("[aria-busy=true]")) painting++;
+    }
+    return painting;
+  });
+  assert.ok(frames > 1, `${frames} frames`);
+  assert.match(await cost(page), /all shown/);
+  assert.match(page.url(), /method=m4/);
+});
+
+pageTest("a live view refreshes on lttb-time", async (page, charts) => {
+  const reading = (age: number) => `live pulse=${age} ${Date.now() - age}000000`;
+  await write(cluster, [reading(2000)]);
+  await page.goto("/#panel=pulse&from=now-5m&live=1");
+  await page.getByText("1 raw points").waitFor();
+  await write(cluster, [reading(1000)]);
+  await page.getByText("2 raw points").waitFor();
+  assert.deepEqual([...new Set(charts.map((chart) => chart.postDataJSON().method))], ["lttb-time"]);
+});
+
+pageTest("a new view cancels the request of the old one", async (page) => {
+  await page.goto(`/#panel=wind&${HOUR_2010}`);
+  await settled(page);
+  await page.route("**/chart", () => {}, { times: 1 }); // Never answered.
+  const [stale] = await Promise.all([page.waitForRequest("**/chart"), page.getByLabel("Later").click()]);
+  assert.equal(await page.locator(".panel").getAttribute("data-state"), "loading");
+  assert.ok(await page.getByRole("button", { name: "CSV" }).isDisabled());
+  const [failed] = await Promise.all([page.waitForEvent("requestfailed"), page.getByLabel("Later").click()]);
+  assert.equal(failed, stale);
+  assert.equal(failed.failure()?.errorText, "net::ERR_ABORTED");
+  await page.getByText("No points in this range").waitFor();
+});
+
+pageTest("hostile label text stays text", async (page) => {
+  await page.goto(`/#${HOUR_2010}`);
+  await page.getByRole("searchbox").fill("</script>");
+  await page.keyboard.press("Enter");
+  await settled(page);
+  await page.getByTitle("List the series").click();
+  await page.locator(".unfolded .open").click();
+  await settled(page, 2);
+  assert.deepEqual(
+    await page.locator(".legend span").allTextContents(),
+    repeat(2, () => `${HOSTILE} · ${HOSTILE}`),
+  );
+  await page.getByTitle("Close the panel").first().click();
+  await settled(page);
+  await page.locator(".u-over").hover({ position: { x: 200, y: 100 } });
+  assert.ok((await page.locator(".tip").innerText()).includes(HOSTILE));
+  assert.equal(await page.locator("main img, aside img").count(), 0);
+  const rows = (await downloadCSV(page)).slice(1);
+  const values = rows.map((row) => /^"{(?:[^"]|"")*}",[\dT:-]+Z,(.*)$/.exec(row)?.[1]);
+  assert.deepEqual(values, ["-1.7e+308", "5e-324", "1.7e+308"]);
+});
+
+pageTest("an empty cluster asks for its token, and says how to load data", async (page) => {
+  const guarded = await startCluster(1, {
+    SHARDLINE_READ_TOKEN: "r".repeat(32),
+    SHARDLINE_WRITE_TOKEN: "w".repeat(32),
+  });
+  try {
+    await page.goto(guarded.url);
+    await page.getByLabel("Token").fill("wrong");
+    await page.keyboard.press("Enter");
+    await page.getByText("That token was refused").waitFor();
+    await page.getByLabel("Token").fill("r".repeat(32));
+    await page.keyboard.press("Enter");
+    await page.getByText(`shardline import readings.csv --url ${guarded.url}`).waitFor();
+    assert.doesNotMatch(page.url(), /rrrr/);
+  } finally {
+    await guarded.stop();
+  }
+});
+
+// This one is last, because it breaks the cluster.
+pageTest("an unavailable answer replaces the chart with the missing ranges", async (page) => {
+  await page.goto(`/#panel=wind&${HOUR_2010}`);
+  await settled(page);
+  for (const pid of cluster.pids.slice(1)) process.kill(pid, "SIGKILL");
+  await page.getByLabel("Refresh").click();
+  await settled(page, 1, "failed");
+  assert.match(
+    await page.locator(".message li").first().innerText(),
+    /^2010-01-01 00:00:00 to 2010-01-01 01:00:00 wind/,
+  );
+  assert.ok(await page.locator(".missing div").first().isVisible());
+  assert.deepEqual([await inked(page, 0, 1), await cost(page)], [false, ""]);
+  assert.ok(await page.getByRole("button", { name: "CSV" }).isDisabled());
+});
