@@ -60,7 +60,7 @@ type walked struct {
 // askWalks follows the known walks as far as they lead, and asks for those that are missing.
 func (c *Chart) askWalks(r *Round) {
 	var buffers [2][maxEntries]entry
-	entries, guessing := append(buffers[c.settled%2][:0], c.entry), c.guesses > 0 && c.spare > 0
+	entries, guessing := append(buffers[c.settled%2][:0], c.entry), c.Guesses > 0 && c.spare > 0
 	for i := c.settled; i < len(c.pieces) && (guessing || len(entries) > 0); i++ {
 		p := &c.pieces[i]
 		exits, starts, lost := buffers[(i+1)%2][:0], len(p.walks), len(entries) == 0
@@ -87,7 +87,7 @@ func (c *Chart) askWalks(r *Round) {
 		}
 		if lost && guessing && p.touched > 1 {
 			if len(p.walks) == 0 {
-				for g := range c.guesses {
+				for g := range c.Guesses {
 					ask(entry{kind: startHigh + uint8(g)})
 				}
 			}

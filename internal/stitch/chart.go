@@ -20,10 +20,12 @@ const (
 
 // Chart is the Job of sampling one series.
 type Chart struct {
+	// Guesses is how many anchors each piece guesses at first: 0, 1 or 2. It affects only the cost.
+	Guesses int
+
 	spec    *Spec
 	pieces  []piece
 	phase   phase
-	guesses int
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -38,7 +40,7 @@ type piece struct {
 
 // NewChart returns the Job of sampling a series.
 func NewChart(spec *Spec, pieces []Piece) *Chart {
-	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), guesses: guessesFor(len(pieces))}
+	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), Guesses: guessesFor(len(pieces))}
 	for i, p := range pieces {
 		c.pieces[i].Piece = p
 	}

@@ -108,7 +108,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 
 		for guesses := range 3 {
 			job := NewChart(spec, pieces)
-			job.guesses = guesses
+			job.Guesses = guesses
 			cost := drive(t, &w, job, spec, shards)
 			gotT, gotV := job.AppendTo([]int64{7}, []float64{7})
 			if !awkward.Same(gotT[1:], gotV[1:], wantT, wantV) || job.RawPoints() != int64(len(raw)) || job.Len() < len(wantT) {

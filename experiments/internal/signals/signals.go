@@ -1,0 +1,78 @@
+// Package signals gives the sampling experiments their input: long series, cut into slice files.
+package signals
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/fleet"
+	"github.com/shardline/shardline/internal/slice"
+)
+
+// The 90 days that every signal covers.
+const (
+	Start = int64(1_760_000_000 * time.Second)
+	End   = Start + int64(90*24*time.Hour)
+)
+
+// Signal is one series.
+type Signal struct {
+	Name string
+	T    []int64
+	V    []float64
+}
+
+// Names lists some turbine sensors, and then the fleet's test shapes.
+var Names = []string{"wind_speed", "winding_temp_1", "vibration_1", "status", "energy", "walk", "ramp", "flat", "arc", "bits", "sentinel"}
+
+// Generate returns a signal of Names, thinned to at most 1 Hz.
+func Generate(name string) (*Signal, error) {
+	f, err := fleet.New(name, 1, 1)
+	if err != nil {
+		if f, err = fleet.New("scada", 1, 1); err != nil {
+			return nil, err
+		}
+	}
+	for i := range f.Len() {
+		if f.Len() > 1 && f.Series(i).Name != name {
+			continue
+		}
+		s, every := &Signal{Name: name}, max(1, int(f.Rate(i)))
+		var t []int64
+		var v []float64
+		for day := Start; day < End; day += int64(24 * time.Hour) {
+			t, v = f.Append(t[:0], v[:0], i, day, day+int64(24*time.Hour))
+			for k := 0; k < len(t); k += every {
+				s.T, s.V = append(s.T, t[k]), append(s.V, v[k])
+			}
+		}
+		return s, nil
+	}
+	return nil, fmt.Errorf("no signal is named %q", name)
+}
+
+// Shard is the points [From, To) of a signal, in a slice file.
+type Shard struct {
+	From, To int
+	Runs     []slice.Run
+}
+
+// Cut divides the signal into n shards.
+func (s *Signal) Cut(n int) ([]Shard, error) {
+	shards := make([]Shard, n)
+	for i := range shards {
+		from, to := i*len(s.T)/n, (i+1)*len(s.T)/n
+		var b slice.Builder
+		b.Add(0, s.T[from:to], s.V[from:to])
+		file, err := slice.Open(b.Finish())
+		if err != nil {
+			return nil, err
+		}
+		run, err := file.Run(0)
+		if err != nil {
+			return nil, err
+		}
+		shards[i] = Shard{from, to, []slice.Run{run}}
+	}
+	return shards, nil
+}
