@@ -129,7 +129,7 @@ func orBadRequest(err error, field string) error {
 
 // Telegraf drops a batch, where it should retry, if a 5xx holds one of these phrases.
 var telegrafTraps = strings.NewReplacer(
-	"partial write", "incomplete write", "unable to parse", "cannot parse",
+	"partial write", "incomplete write", "unable to parse", "cannot parse", "retention policy not found", "no such retention",
 	"points beyond retention policy", "points past retention", "hinted handoff queue not empty", "queue not empty")
 
 func asFailure(err error) *failure {

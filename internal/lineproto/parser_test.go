@@ -25,7 +25,7 @@ func parse(body string, opts Options, pieceBytes int) (out []string) {
 		held, body, last = append(held, body[:n]...), body[n:], n == 0
 		held = held[p.Parse(held, last):]
 	}
-	out = make([]string, b.Points())
+	out = slices.Repeat([]string{""}, b.Points())
 	var r batch.Reader
 	for _, part := range b.Split(1) {
 		indexes := b.Indexes(part)

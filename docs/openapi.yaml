@@ -1,0 +1,333 @@
+openapi: 3.0.3
+info:
+  title: Shardline
+  version: "1"
+  description: Exact chart samples of large time series. http-api.md, beside this file, has the rules and limits.
+  license: {name: Apache-2.0}
+servers:
+  - url: http://127.0.0.1:8400
+security: [{}, {bearer: []}, {basic: []}, {password: []}]
+
+paths:
+  /api/v2/write:
+    post:
+      operationId: writeLines
+      summary: Write Influx line protocol
+      parameters:
+        - {name: bucket, in: query, description: Becomes the label _db., schema: {type: string}}
+        - {name: org, in: query, description: Ignored., schema: {type: string}}
+        - $ref: "#/components/parameters/precision"
+        - $ref: "#/components/parameters/gzip"
+      requestBody: {$ref: "#/components/requestBodies/Lines"}
+      responses: &written
+        "204": {$ref: "#/components/responses/Written"}
+        "400": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/TryAgain"}
+        default: {$ref: "#/components/responses/Error"}
+  /write:
+    post:
+      operationId: writeLinesV1
+      summary: Write Influx line protocol, at Influx 1's path
+      parameters:
+        - $ref: "#/components/parameters/db"
+        - $ref: "#/components/parameters/precision"
+        - $ref: "#/components/parameters/gzip"
+      requestBody: {$ref: "#/components/requestBodies/Lines"}
+      responses: *written
+  /api/v1/write:
+    post:
+      operationId: writeRemote
+      summary: Prometheus remote write 1.0 or 2.0
+      parameters:
+        - $ref: "#/components/parameters/db"
+        - {name: Content-Encoding, in: header, schema: {type: string, enum: [snappy]}}
+      requestBody:
+        required: true
+        content:
+          application/x-protobuf: &binary {schema: {type: string, format: binary}}
+          application/x-protobuf;proto=io.prometheus.write.v2.Request: *binary
+      responses: *written
+  /api/v1/bulk:
+    post:
+      operationId: writeBulk
+      summary: Write an Arrow stream of any length, with the columns name, labels, t and v
+      parameters:
+        - $ref: "#/components/parameters/db"
+        - $ref: "#/components/parameters/gzip"
+      requestBody:
+        required: true
+        content: {application/vnd.apache.arrow.stream: *binary}
+      responses: *written
+
+  /api/v1/chart:
+    post:
+      operationId: chart
+      summary: Sample series at one snapshot
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/ChartRequest"}
+            example: {series: ['power{site="north"}'], start: now-1h, end: now, points: 1500}
+      responses:
+        "200":
+          description: The whole answer.
+          headers:
+            Server-Timing: {schema: {type: string}}
+            X-Shardline-Snapshot: {schema: {type: string}}
+            X-Shardline-Raw-Points: &count {schema: {type: integer, format: int64}}
+            X-Shardline-Points: *count
+            X-Shardline-Rounds: *count
+            X-Shardline-Requests: *count
+            X-Shardline-Nodes: *count
+            X-Shardline-Hedges: *count
+            X-Shardline-Moved-Bytes: *count
+            X-Shardline-Reserved-Bytes: *count
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Chart"}}
+            application/vnd.apache.arrow.stream: *binary
+        "503": {$ref: "#/components/responses/TryAgain"}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/export:
+    post:
+      operationId: export
+      summary: Stream raw points at one snapshot
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ExportRequest"}}}
+      responses:
+        "200":
+          description: The points. A failure breaks the connection before the end-of-stream marker.
+          headers: {X-Shardline-Snapshot: {schema: {type: string}}}
+          content: {application/vnd.apache.arrow.stream: *binary}
+        default: {$ref: "#/components/responses/Error"}
+
+  /api/v1/series:
+    get:
+      operationId: listSeries
+      summary: List series
+      parameters: &lookup
+        - {name: match, in: query, description: Selectors. The default is all series., schema: {type: array, items: {type: string}}}
+        - {name: start, in: query, schema: {type: string}}
+        - {name: end, in: query, schema: {type: string}}
+        - {name: snapshot, in: query, schema: {type: string}}
+        - {name: timeout, in: query, schema: {type: string, default: 5s}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100000, default: 10000}}
+      responses:
+        "200":
+          description: The series, sorted by name and then labels.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Listing"
+                  - {type: object, required: [series], properties: {series: {type: array, items: {$ref: "#/components/schemas/Series"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/labels:
+    get:
+      operationId: listLabels
+      summary: List the label names of the matching series
+      parameters: *lookup
+      responses:
+        "200":
+          description: The names, sorted.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Listing"
+                  - {type: object, required: [labels], properties: {labels: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/labels/{name}/values:
+    parameters:
+      - {name: name, in: path, required: true, description: "A label, or __name__.", schema: {type: string}}
+    get:
+      operationId: listValues
+      summary: List a label's values among the matching series
+      parameters: *lookup
+      responses:
+        "200":
+          description: The values, sorted.
+          content:
+            application/json:
+              schema:
+                allOf:
+                  - $ref: "#/components/schemas/Listing"
+                  - {type: object, required: [values], properties: {values: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /query:
+    get:
+      operationId: influxQL
+      summary: Run the InfluxQL subset that Grafana sends. POST takes the same fields as a form.
+      parameters:
+        - {name: q, in: query, required: true, schema: {type: string}}
+        - {name: db, in: query, schema: {type: string}}
+        - {name: epoch, in: query, schema: {type: string}}
+      responses:
+        default:
+          description: Results or an error, in Influx 1's form.
+          content: {application/json: {schema: {type: object}}}
+
+  /api/v1/admin/seal:
+    post:
+      operationId: seal
+      summary: Move every point acknowledged so far into sealed slices
+      responses:
+        "204": {description: Sealed.}
+        default: {$ref: "#/components/responses/Error"}
+  /health:
+    get:
+      operationId: health
+      summary: Whether this node can serve requests
+      security: []
+      responses: &status
+        "200":
+          description: It can, or it is.
+          content:
+            application/json:
+              schema: {type: object, properties: {name: {type: string}, status: {type: string}, version: {type: string}}}
+        "503": {$ref: "#/components/responses/TryAgain"}
+  /ready:
+    get:
+      operationId: ready
+      summary: Whether this node is caught up, with its slices restored
+      security: []
+      responses: *status
+  /ping:
+    get:
+      operationId: ping
+      summary: Whether the process is running
+      security: []
+      responses: {"204": {description: It is.}}
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics
+      responses:
+        "200": {description: Prometheus text., content: {text/plain: {schema: {type: string}}}}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+    basic: {type: http, scheme: basic, description: "Any user, with the token as password."}
+    password: {type: apiKey, in: query, name: p}
+  parameters:
+    db: {name: db, in: query, description: Becomes the label _db., schema: {type: string}}
+    precision: {name: precision, in: query, schema: {type: string, enum: [ns, "n", us, u, ms, s, m, h], default: ns}}
+    gzip: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, identity]}}
+  requestBodies:
+    Lines:
+      required: true
+      content:
+        text/plain: {schema: {type: string}, example: "scada,turbine=T7 power=1.5 1700000000000000000"}
+  responses:
+    Written:
+      description: Every point is durable.
+      headers: {X-Shardline-Replays: *count}
+    Refused:
+      description: With the code refused_points, all points but the refused ones are durable.
+      content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    TryAgain:
+      description: Overloaded or unavailable. Any part of a write may have been stored.
+      headers: {Retry-After: {schema: {type: integer}}}
+      content: *error
+    Error:
+      description: The code says what failed.
+      content: *error
+  schemas:
+    Nanos: {type: integer, format: int64, description: Unix time in nanoseconds.}
+    Time:
+      oneOf:
+        - $ref: "#/components/schemas/Nanos"
+        - {type: string, description: "Nanoseconds, RFC 3339, now, or like now-1h."}
+    Series:
+      type: object
+      required: [name]
+      properties:
+        name: {type: string}
+        labels: {type: object, additionalProperties: {type: string}}
+    Listing:
+      type: object
+      required: [snapshot, truncated]
+      properties: {snapshot: {type: string}, truncated: {type: boolean}}
+    ExportRequest:
+      type: object
+      required: [series]
+      properties:
+        series:
+          type: array
+          minItems: 1
+          items: {oneOf: [{type: string, description: A Prometheus selector.}, {$ref: "#/components/schemas/Series"}]}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        snapshot: {type: string, description: "From an earlier answer, within 30 s."}
+        timeout: {type: string, default: 5s}
+    ChartRequest:
+      allOf:
+        - $ref: "#/components/schemas/ExportRequest"
+        - type: object
+          required: [start, end]
+          properties:
+            points: {type: integer, minimum: 1, default: 1500}
+            method: {type: string, enum: [lttb, lttb-time, m4], default: lttb}
+            gaps:
+              description: List the gaps that are longer than this duration, or this many nanoseconds.
+              oneOf: [{type: string}, {type: integer, format: int64}]
+    Points:
+      type: object
+      required: [t, v]
+      properties:
+        t: {type: array, items: {$ref: "#/components/schemas/Nanos"}}
+        v: {type: array, items: {type: number, format: double}}
+    Chart:
+      type: object
+      required: [snapshot, start, end, series]
+      properties:
+        snapshot: {type: string}
+        start: {$ref: "#/components/schemas/Nanos"}
+        end: {$ref: "#/components/schemas/Nanos"}
+        series:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Series"
+              - $ref: "#/components/schemas/Points"
+              - type: object
+                required: [raw_points]
+                properties:
+                  raw_points: {type: integer, format: int64}
+                  gaps: {type: array, description: The raw points before and after each gap., items: {$ref: "#/components/schemas/Points"}}
+    Error:
+      type: object
+      required: [code, message]
+      properties:
+        code:
+          type: string
+          enum: [bad_request, refused_points, unauthorized, forbidden, not_found, method_not_allowed, snapshot_expired,
+                 too_large, unsupported_media_type, over_budget, overloaded, unavailable]
+        message: {type: string}
+        error: {type: string, description: The message again.}
+        needed_bytes: {type: integer, format: int64}
+        limit_bytes: {type: integer, format: int64}
+        unreachable:
+          type: array
+          items:
+            type: object
+            required: [series, start, end]
+            properties:
+              series: {type: string}
+              start: {$ref: "#/components/schemas/Nanos"}
+              end: {$ref: "#/components/schemas/Nanos"}
+        refused_count: {type: integer, format: int64}
+        refused:
+          type: array
+          maxItems: 100
+          items:
+            type: object
+            required: [line, reason]
+            properties:
+              line: {type: integer, format: int64}
+              reason: {type: string, enum: [conflict, too_old, syntax, string, non_finite, inexact_integer, bad_series, unsupported]}
+              series: {type: string}
+              t: {$ref: "#/components/schemas/Nanos"}
+              message: {type: string}
