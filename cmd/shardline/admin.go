@@ -2,8 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
@@ -11,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/sched"
 )
@@ -23,24 +22,16 @@ type operatorFlags struct {
 }
 
 func (f *operatorFlags) connect(ctx context.Context) (*admin.Client, error) {
-	client := http.DefaultClient
-	if f.CACert != "" {
-		pem, err := os.ReadFile(f.CACert)
-		if err != nil {
-			return nil, err
-		}
-		trusted := x509.NewCertPool()
-		if !trusted.AppendCertsFromPEM(pem) {
-			return nil, fmt.Errorf("%s holds no certificate", f.CACert)
-		}
-		client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: trusted}}}
+	transport, err := client.NewTransport(f.CACert)
+	if err != nil {
+		return nil, err
 	}
 	failures := errors.New("no node answers")
 	for _, url := range f.URL {
 		if !strings.Contains(url, "://") {
 			url = "http://" + url
 		}
-		node := &admin.Client{URL: url, Token: f.Token, HTTP: client}
+		node := &admin.Client{URL: url, Token: f.Token, HTTP: &http.Client{Transport: transport}}
 		brief, cancel := context.WithTimeout(ctx, 3*time.Second)
 		err := node.Listening(brief)
 		cancel()

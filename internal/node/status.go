@@ -17,6 +17,8 @@ import (
 const (
 	surveyWidth = 64
 	surveyLimit = 2 * time.Second
+	// handOver is how long a healthy group may be between leaders.
+	handOver = 100 * time.Millisecond
 	// lateHeartbeat is well past the longest period between heartbeats.
 	lateHeartbeat = 5 * time.Second
 )
@@ -35,10 +37,15 @@ func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) 
 	groups := make([]groupSurvey, len(ids))
 	_ = sched.Each(n.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
 		g := groupSurvey{id: ids[i], members: t.Group(ids[i]).Members(), leader: -1}
-		g.views = n.Control.Router().Survey(ctx, g.members, g.id)
-		for m, v := range g.views {
-			if v.Leading && (g.leader < 0 || v.Term > g.views[g.leader].Term) {
-				g.leader = m
+		for try := 0; try < 2 && g.leader < 0; try++ {
+			if try > 0 {
+				_ = sched.Sleep(ctx, n.cfg.Runtime, handOver)
+			}
+			g.views = n.Control.Router().Survey(ctx, g.members, g.id)
+			for m, v := range g.views {
+				if v.Leading && (g.leader < 0 || v.Term > g.views[g.leader].Term) {
+					g.leader = m
+				}
 			}
 		}
 		if summarize && g.leader >= 0 && g.id != cluster.ControlGroup {
