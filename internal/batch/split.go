@@ -165,17 +165,21 @@ func ascending(t []int64) bool {
 func (b *Builder) encode(group cluster.GroupID) Part {
 	s := &b.splitter
 	part := Part{Group: group}
-	body := s.body[:0]
-	s.prevT, s.partNames = s.prevT[:0], s.partNames[:0]
+	body, prevT := s.body[:0], s.prevT[:0]
+	s.partNames = s.partNames[:0]
 	for d := s.firstDevice[group]; d != none; d = s.nextDevice[d] {
 		for i, head := range b.linkColumns(d) {
-			t, v := b.column(head)
-			part.Points += len(t)
-			tag := s.indexOf(b.pieces[head].name) << flagBits
+			p := b.pieces[head]
+			tag := s.indexOf(p.name) << flagBits
 			if i == 0 {
 				tag |= flagDevice
 			}
-			if !slices.Equal(t, s.prevT) {
+			t, v := b.t[p.start:p.end], b.v[p.start:p.end]
+			if len(t) > 1 || s.nextPiece[head] != none {
+				t, v = b.column(head)
+			}
+			part.Points += len(t)
+			if !slices.Equal(t, prevT) {
 				tag |= flagTimes
 			}
 			body = binary.AppendUvarint(body, tag)
@@ -183,12 +187,9 @@ func (b *Builder) encode(group cluster.GroupID) Part {
 				body = appendText(body, b.devices.at(d))
 			}
 			if tag&flagTimes != 0 {
-				body = appendTimes(body, t, s.prevT)
-				s.prevT = append(s.prevT[:0], t...)
+				body, prevT = appendTimes(body, t, prevT), append(prevT[:0], t...)
 			}
-			for _, x := range v {
-				body = binary.LittleEndian.AppendUint64(body, math.Float64bits(x))
-			}
+			body = appendValues(body, v)
 		}
 	}
 	if part.Points == 0 {
@@ -201,7 +202,7 @@ func (b *Builder) encode(group cluster.GroupID) Part {
 		body = appendText(body, b.names.at(uint32(name)))
 		s.nameIndex[name] = none
 	}
-	part.Data, s.body = bytes.Join([][]byte{body[split:], body[:split]}, nil), body
+	part.Data, s.body, s.prevT = bytes.Join([][]byte{body[split:], body[:split]}, nil), body, prevT
 	return part
 }
 
@@ -218,6 +219,13 @@ func appendText(dst, text []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 
+func appendValues(dst []byte, values []float64) []byte {
+	for _, v := range values {
+		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(v))
+	}
+	return dst
+}
+
 // appendTimes writes the first time as a distance from the previous column's, and then each change of step.
 // The arithmetic wraps, as the reader's does.
 func appendTimes(dst []byte, t, previous []int64) []byte {
@@ -227,8 +235,11 @@ func appendTimes(dst []byte, t, previous []int64) []byte {
 	}
 	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(len(t))), t[0]-base)
 	for i := 1; i < len(t); i++ {
-		next := t[i] - t[i-1]
-		dst, step = binary.AppendVarint(dst, next-step), next
+		if next := t[i] - t[i-1]; next == step {
+			dst = append(dst, 0)
+		} else {
+			dst, step = binary.AppendVarint(dst, next-step), next
+		}
 	}
 	return dst
 }

@@ -6,6 +6,8 @@ import (
 	"math/bits"
 	"slices"
 	"strconv"
+	"strings"
+	"sync"
 )
 
 // Numbers are written eight digits at a time, and a store may run past the number's end. room is the space that
@@ -17,14 +19,10 @@ const maxNumberBytes = len("-0.00000012345678901234567,")
 
 const zeros = 0x3030303030303030 // "00000000"
 
-// eightDigits returns the digits of n < 1e8 as bytes 0 to 9, the most significant in the lowest byte.
-func eightDigits(n uint64) uint64 {
+// eight returns the text of n < 1e8, with leading zeros.
+func (t *digitTable) eight(n uint64) uint64 {
 	top := n * 109951163 >> 40 // n / 10,000
-	w := top | (n-top*10000)<<32
-	top = w * 10486 >> 20 & 0x7f0000007f // each half / 100
-	w = top | (w-top*100)<<16
-	top = w * 103 >> 10 & 0x000f000f000f000f // each quarter / 10
-	return top | (w-top*10)<<8
+	return uint64(t.padded[top]) | uint64(t.padded[n-top*1e4])<<32
 }
 
 func put(out []byte, text uint64) { binary.LittleEndian.PutUint64(out, text) }
@@ -37,23 +35,23 @@ func appendTimes(dst []byte, times []int64) []byte {
 	// Times after September 2001 have 19 digits. The first three change every 116 days, and on a regular
 	// series the last eight never do.
 	var base, head, tail uint64 = 1e18, '1' | '0'<<8 | '0'<<16, 0
-	var tailText uint64 = zeros
+	tailText, tables := uint64(zeros), digitTables()
 	for _, t := range times {
 		if t < 1e18 {
 			at = len(append(strconv.AppendInt(dst[:at], t, 10), ','))
 			continue
 		}
 		if uint64(t)-base >= 1e16 {
-			base, head = uint64(t)/1e16*1e16, (eightDigits(uint64(t)/1e16)|zeros)>>40
+			base, head = uint64(t)/1e16*1e16, tables.whole[uint64(t)/1e16]
 		}
 		rest := uint64(t) - base
 		middle := rest / 1e8
 		if rest -= middle * 1e8; rest != tail {
-			tail, tailText = rest, eightDigits(rest)|zeros
+			tail, tailText = rest, tables.eight(rest)
 		}
 		out := (*[20]byte)(dst[at:])
 		put(out[:], head)
-		put(out[3:], eightDigits(middle)|zeros)
+		put(out[3:], tables.eight(middle))
 		put(out[11:], tailText)
 		out[19] = ','
 		at += len(out)
@@ -61,67 +59,87 @@ func appendTimes(dst []byte, times []int64) []byte {
 	return dst[:at]
 }
 
-var tenTo = [8]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7}
-
 // appendValues appends each finite value, in the fewest digits that read back as the same bits, and a comma.
 func appendValues(dst []byte, values []float64) []byte {
 	at := len(dst)
 	dst = slices.Grow(dst, len(values)*maxNumberBytes+len(room{}))
 	dst = dst[:cap(dst)]
-	table := powers()
-	decimals := 0 // a guess from earlier values: a sensor keeps its resolution
+	tables, powers := digitTables(), powers()
 	for _, v := range values {
 		raw := math.Float64bits(v)
 		dst[at] = '-'
 		at += int(raw >> 63)
 		out := (*room)(dst[at:])
 		v = math.Abs(v)
-		// No two decimals of up to 15 digits read as the same float, so one that reads back is the shortest.
-		n := int64(min(v*tenTo[decimals&7]+0.5, 1e8))
+		// Most sensors give up to four decimals. No two decimals of up to 15 digits read as the same float, so
+		// one that reads back is the shortest. Adding 2^52 rounds to an integer, and leaves it in the low bits.
+		rounded := v*1e4 + 1<<52
+		n := math.Float64bits(rounded) - math.Float64bits(1<<52)
 		switch {
+		case n >= 1e12 || (rounded-1<<52)/1e4 != v:
+			size := putLong(out, tables, powers, raw&^(1<<63))
+			out[size] = ','
+			at += size + 1
 		case raw == 1<<63:
-			at += copy(out[:], "0.0")
-		case float64(n)/tenTo[decimals&7] == v && n < 1e8:
-			at += putShort(out, uint64(n), decimals)
+			at += copy(out[:], "0.0,")
 		default:
-			digits, exponent := table.shortest(raw &^ (1 << 63))
-			size, used := putLong(out, digits, exponent)
-			if at += size; size <= 9 && used < len(tenTo) {
-				decimals = used
+			whole := uint32(n / 1e4)
+			text, fraction := uint64(0), tables.fraction[n-uint64(whole)*1e4]
+			var size uint64
+			if whole < 1e4 {
+				text = tables.whole[whole]
+				size = text >> 56
+			} else {
+				text = tables.whole[whole/1e4]
+				size = text>>56 + 4
+				text = text&(1<<32-1) | uint64(tables.padded[whole%1e4])<<(text>>56*8&63)
 			}
+			put(out[:], text)
+			put(out[size&15:], fraction)
+			at += int(size + fraction>>56)
 		}
-		dst[at] = ','
-		at++
 	}
 	return dst[:at]
 }
 
-// putShort writes n / 10^decimals, for n < 1e8 and decimals < 8, and returns its length.
-func putShort(out *room, n uint64, decimals int) int {
-	w := eightDigits(n)
-	leading := bits.TrailingZeros64(w|1<<(8*(7-decimals)&63)) / 8
-	whole := (8 - decimals - leading) & 15
-	fraction := w >> (8 * (7 - decimals) & 63) >> 8
-	put(out[:], (w|zeros)>>(8*leading&63))
-	put(out[whole:], (fraction|zeros)<<8|'.')
-	return whole + (bits.Len64(fraction<<8)+7)/8
+// digitTable holds texts for the numbers below 10,000, first byte lowest. The 64-bit ones have their length in
+// the top byte.
+type digitTable struct {
+	padded   [1e4]uint32 // "0250"
+	whole    [1e4]uint64 // "250"
+	fraction [1e4]uint64 // ".025,"
 }
 
-// putLong writes digits × 10^exponent, for 0 < digits < 1e17, and returns its length and its number of decimals.
-// Large numbers get an exponent, since some JSON readers take a number without one for an exact integer.
-func putLong(out *room, digits uint64, exponent int) (size, decimals int) {
+var digitTables = sync.OnceValue(func() *digitTable {
+	pack := func(text string) uint64 {
+		word := [8]byte{7: byte(len(text))}
+		copy(word[:], text)
+		return binary.LittleEndian.Uint64(word[:])
+	}
+	var t digitTable
+	for n := range t.padded {
+		padded := strconv.Itoa(1e4 + n)[1:]
+		t.padded[n], t.whole[n] = uint32(pack(padded)), pack(strconv.Itoa(n))
+		t.fraction[n] = pack(strings.TrimRight("."+padded, ".0") + ",")
+	}
+	return &t
+})
+
+// putLong writes any positive float, and returns its length. Large numbers get an exponent, since some JSON
+// readers take a number without one for an exact integer.
+func putLong(out *room, tables *digitTable, powers *powerTable, floatBits uint64) (size int) {
+	digits, exponent := powers.shortest(floatBits)
 	for digits < 1e15 { // subnormal
 		digits, exponent = digits*10, exponent-1
 	}
 	short := bit(digits < 1e16)
 	digits, exponent = digits*(1+9*short), exponent-int(short)
 	first, top := digits/1e16, digits/1e8
-	a, b := eightDigits(top-first*1e8), eightDigits(digits-top*1e8)
-	count := 9 + (bits.Len64(b)+7)/8
-	if b == 0 {
-		count = 1 + (bits.Len64(a)+7)/8
+	a, b := tables.eight(top-first*1e8), tables.eight(digits-top*1e8)
+	count := 9 + (bits.Len64(b^zeros)+7)/8
+	if b == zeros {
+		count = 1 + (bits.Len64(a^zeros)+7)/8
 	}
-	a, b = a|zeros, b|zeros
 	point := 17 + exponent // how many digits precede the decimal point
 	if point > 15 || point < -6 {
 		out[0], out[1] = '0'+byte(first), '.'
@@ -129,7 +147,7 @@ func putLong(out *room, digits uint64, exponent int) (size, decimals int) {
 		put(out[10:], b)
 		size = count + int(bit(count > 1))
 		out[size] = 'e'
-		return len(strconv.AppendInt(out[:size+1], int64(point-1), 10)), math.MaxInt
+		return len(strconv.AppendInt(out[:size+1], int64(point-1), 10))
 	}
 	if point <= 0 {
 		put(out[:], zeros&^0xff00|'.'<<8)
@@ -137,7 +155,7 @@ func putLong(out *room, digits uint64, exponent int) (size, decimals int) {
 		out[start] = '0' + byte(first)
 		put(out[start+1:], a)
 		put(out[start+9:], b)
-		return start + count, count - point
+		return start + count
 	}
 	// Write all digits, and then those after the point again, one place later.
 	out[0] = '0' + byte(first)
@@ -151,7 +169,7 @@ func putLong(out *room, digits uint64, exponent int) (size, decimals int) {
 		put(out[point+1:], b>>(skip-64))
 	}
 	if count <= point {
-		return point, 0
+		return point
 	}
-	return count + 1, count - point
+	return count + 1
 }

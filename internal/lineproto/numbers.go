@@ -97,24 +97,39 @@ func parseInteger(text []byte, signed bool) (float64, batch.Reason) {
 // view lends text to strconv, which keeps no reference to its argument.
 func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
-// clock reads timestamps.
+// clock reads timestamps. It remembers the last, which the next line often repeats.
 type clock struct {
-	unit, lowest, highest int64
+	now, unit, lowest, highest int64
+
+	lastText []byte
+	last     int64
 }
 
-func (c *clock) reset(precision time.Duration) {
+func (c *clock) reset(precision time.Duration, now int64) {
+	c.now, c.lastText, c.last = now, c.lastText[:0], now
 	c.unit = max(int64(precision), 1)
 	c.lowest, c.highest = math.MinInt64/c.unit, math.MaxInt64/c.unit
 }
 
 // read returns the time in the text that follows the fields.
-func (c *clock) read(text []byte, now int64) (int64, error) {
+func (c *clock) read(text []byte) (int64, error) {
+	if string(text) != string(c.lastText) {
+		t, err := c.parse(text)
+		if err != nil {
+			return 0, err
+		}
+		c.lastText, c.last = append(c.lastText[:0], text...), t
+	}
+	return c.last, nil
+}
+
+func (c *clock) parse(text []byte) (int64, error) {
 	text = text[skipBlanks(text, 0):]
 	for len(text) > 0 && (text[len(text)-1] == ' ' || text[len(text)-1] == '\t') {
 		text = text[:len(text)-1]
 	}
 	if len(text) == 0 {
-		return now, nil
+		return c.now, nil
 	}
 	t, ok := parseDigits(text)
 	if !ok {

@@ -44,7 +44,6 @@ func ParsePrecision(text string) (time.Duration, error) {
 type Parser struct {
 	builder *batch.Builder
 	report  *batch.Report
-	opts    Options
 
 	line     int  // the number of the line at hand
 	skipping bool // inside a line that was refused as too long
@@ -82,11 +81,11 @@ type badSeries struct{ error }
 
 // Reset starts a body whose points go to b, and whose refusals go to report.
 func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
-	p.builder, p.report, p.opts = b, report, opts
+	p.builder, p.report = b, report
 	p.line, p.skipping = 1, false
 	p.devices.reset(opts.Database)
 	p.names.reset()
-	p.clock.reset(opts.Precision)
+	p.clock.reset(opts.Precision, opts.Now)
 }
 
 // Parse reads the whole lines at the start of data, and returns how many bytes it has used. The caller passes
@@ -189,7 +188,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	if mistake != nil {
 		return next, breaks, mistake
 	}
-	t, err := p.clock.read(data[at:end], p.opts.Now)
+	t, err := p.clock.read(data[at:end])
 	if err == nil {
 		p.commit(device, t)
 	}
