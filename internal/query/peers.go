@@ -241,9 +241,24 @@ func (ps *peers) mayHedge(late cluster.NodeID) bool {
 	for _, p := range ps.byID {
 		idler = idler || !p.down && p.load(now) <= limit
 	}
-	if !idler {
-		return false
+	return idler && ps.takeHedge(now)
+}
+
+// mayDesert reports whether a silent node's work may move. When many nodes fall silent together,
+// the likely cause is overload, so this too comes out of the allowance.
+func (ps *peers) mayDesert() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	troubled, now := 0, ps.rt.Now()
+	for _, p := range ps.byID {
+		if p.down || now < p.shunnedTil {
+			troubled++
+		}
 	}
+	return troubled <= max(2, len(ps.byID)/3) || ps.takeHedge(now)
+}
+
+func (ps *peers) takeHedge(now time.Duration) bool {
 	ps.hedges, ps.hedgedAt = min(ps.hedges+hedgesPerSecond*(now-ps.hedgedAt).Seconds(), hedgeBurst), now
 	if ps.hedges < 1 {
 		return false

@@ -268,6 +268,9 @@ func (r *round) chase(now time.Duration) {
 	for _, c := range r.open { // hedges are appended, and wait for the next look
 		switch age := now - c.sent; {
 		case r.peers.silent(c.node, c.sent):
+			if !r.peers.mayDesert() {
+				continue
+			}
 			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
 			r.giveUp(c, shunned, "silent")
 		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge(c.node):
@@ -289,7 +292,10 @@ func (r *round) chase(now time.Duration) {
 		t := &r.tasks[i]
 		t.tried, t.stranded = t.running, false
 	}
-	r.send(again, down, nil)
+	// A node that seems down may be back, but it is not worth a second copy of work that is still running.
+	running := slices.DeleteFunc(slices.Clone(again), func(i int32) bool { return r.tasks[i].running == 0 })
+	r.send(slices.DeleteFunc(again, func(i int32) bool { return r.tasks[i].running != 0 }), down, nil)
+	r.send(running, shunned, nil)
 	if r.retryAfter > 2*firstRetry { // the query may fail, and must then know all that is out of reach
 		for _, n := range r.topo.Nodes {
 			if n.State != cluster.Removed {

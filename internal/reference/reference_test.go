@@ -141,3 +141,29 @@ func TestAgainstFractions(t *testing.T) {
 		}
 	}
 }
+
+// This is the example that docs/exactness.md draws.
+func TestTwoStagesAloneAreWrong(t *testing.T) {
+	times := []int64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11}
+	values := []float64{0, 1, 2, 3, 3, 4, 4, 6, 6, 6, 8, 9}
+	// twoStages samples between each pair of edges, and returns the points kept and LTTB's pick from them.
+	twoStages := func(method chart.Method, points int, edges ...int64) ([]int64, int64) {
+		var keptT []int64
+		var keptV []float64
+		for i := range len(edges) - 1 {
+			someT, someV := Chart(method, times, values, edges[i], edges[i+1], points)
+			keptT, keptV = append(keptT, someT...), append(keptV, someV...)
+		}
+		picks, _ := Chart(chart.LTTB, keptT, keptV, 0, 12, 3)
+		return keptT, picks[1]
+	}
+	check := func(name string, wantKept []int64, want int64, method chart.Method, points int, edges ...int64) {
+		if kept, got := twoStages(method, points, edges...); got != want || !slices.Equal(kept, wantKept) {
+			t.Errorf("%s: kept %v and picked %d, want %v and %d", name, kept, got, wantKept, want)
+		}
+	}
+	check("raw", times, 9, chart.LTTB, 12, 0, 12)
+	check("LTTB on each shard", []int64{0, 3, 5, 6, 7, 11}, 6, chart.LTTB, 3, 0, 6, 12)
+	check("M4 of columns", []int64{0, 3, 4, 7, 8, 11}, 3, chart.M4, 3, 0, 12)
+	check("M4 of each shard's share of the bucket", []int64{0, 1, 5, 6, 10, 11}, 6, chart.M4, 1, 0, 1, 6, 11, 12)
+}
