@@ -91,6 +91,22 @@ func TestReplicasAndLeadersAreEven(t *testing.T) {
 	}
 }
 
+func TestNodesHaveFewPartners(t *testing.T) {
+	for _, nodes := range []int{6, 7, 48, 100, 300} {
+		top, pairs := layout(nodes, nodes), map[[2]cluster.NodeID]bool{}
+		for _, g := range top.Groups {
+			for i, n := range g.Replicas {
+				m := g.Replicas[(i+1)%cluster.Copies]
+				pairs[[2]cluster.NodeID{min(n, m), max(n, m)}] = true
+			}
+		}
+		partners := 2 * float64(len(pairs)) / float64(nodes)
+		if t.Logf("%d nodes have %.1f partners each", nodes, partners); partners > 5 {
+			t.Error("want at most 5")
+		}
+	}
+}
+
 func TestNewNodeTakesOnlyItsShareOfReplicas(t *testing.T) {
 	top := grow(layout(6, 6), "new")
 	if moves, share := settle(t, top), 17*3/7; moves != share {

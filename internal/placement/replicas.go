@@ -93,18 +93,28 @@ func (p *planner) count(n cluster.NodeID, change int) {
 
 func (p *planner) isActive(n cluster.NodeID) bool { return p.t.Node(n).State == cluster.Active }
 
-// best returns the node to put beside keep, or zero: in a new domain, then lightly loaded, then in a lightly
-// loaded domain. A hash breaks ties, so that a node's groups have many different partners.
+// best returns the node to put beside keep, or zero: in a new domain, then lightly loaded, then sharing
+// the most groups with keep already, then in a lightly loaded domain. Nodes that share a group exchange pulses,
+// so few partners make an idle node cheap. They also make it unlikely that two failures hit one group.
 func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID {
 	var best cluster.NodeID
-	var bestCost [4]int
-	members := p.t.Group(g).Members()
+	var bestCost [5]int
+	members, shared := p.t.Group(g).Members(), make([]int, len(p.load))
+	for _, other := range p.t.Groups {
+		for _, k := range keep {
+			if slices.Contains(other.Replicas, k) {
+				for _, n := range other.Replicas {
+					shared[n]++
+				}
+			}
+		}
+	}
 	for _, n := range p.active {
 		if slices.Contains(members, n) {
 			continue
 		}
 		d := p.domain[n]
-		cost := [4]int{0, p.load[n], p.inDomain[d] * 16 / p.size[d], int(hash(uint64(g), uint64(n)) >> 33)}
+		cost := [5]int{0, p.load[n], -shared[n], p.inDomain[d] * 16 / p.size[d], int(hash(uint64(g), uint64(n)) >> 33)}
 		if p.domain.has(keep, n) {
 			cost[0] = 1
 		}
