@@ -9,6 +9,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"golang.org/x/text/transform"
 )
 
 // maxRecordBytes keeps a quote that never closes from pulling the whole file into memory.
@@ -66,8 +68,9 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !bytes.Contains(head, []byte("\n")) && bytes.Count(head, []byte("\r")) > 1 {
-		return nil, errors.New("the lines end in a bare carriage return: save the file with LF or CRLF line ends")
+	lineEnds := transform.Transformer(transform.Nop)
+	if !bytes.Contains(head, []byte("\n")) { // the CSV of Excel for Mac
+		lineEnds, head = returnsToNewlines{}, bytes.ReplaceAll(head, []byte("\r"), []byte("\n"))
 	}
 	if bytes.Count(head, []byte{0}) > len(head)/8 {
 		return nil, errors.New("this is not UTF-8 text: if it is UTF-16 without a byte-order mark, pass --encoding utf-16le")
@@ -81,7 +84,7 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	j.report.note("the headings are on line %d, and the time is in %q", heading.line, t.timeText(heading))
 	t.rows = func(phase string, visit func(*row) error) error {
 		return j.source.readText(phase, j.Encoding, func(text io.Reader) error {
-			return readRecords(text, s.delimiter, func(r *row) error {
+			return readRecords(transform.NewReader(text, lineEnds), s.delimiter, func(r *row) error {
 				if r.line <= heading.line || r.line < s.firstLine && t.isUnitRow(r) {
 					return nil
 				}
@@ -97,6 +100,12 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 		})
 	}
 	return t, nil
+}
+
+type returnsToNewlines struct{ transform.NopResetter }
+
+func (returnsToNewlines) Transform(dst, src []byte, atEOF bool) (written, read int, err error) {
+	return transform.Nop.Transform(dst, bytes.ReplaceAll(src, []byte("\r"), []byte("\n")), atEOF)
 }
 
 // isUnitRow reports whether a row above the data describes the columns. It may hold numbers, such as heights.

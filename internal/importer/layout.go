@@ -14,7 +14,7 @@ import (
 const sampleRows = 500
 
 // timeHeading matches the usual names of a time column.
-var timeHeading = regexp.MustCompile(`(?i)time|date|stamp|epoch|dttm|datum|zeit|fecha|(^|[^a-z])(t|ts|dt|utc|unix)([^a-z]|$)`)
+var timeHeading = regexp.MustCompile(`(?i)time|date|stamp|epoch|dttm|datum|zeit|fecha|^t$|^t ?[(\[]|(^|[^a-z\d])(ts|dt|utc|unix)([^a-z\d]|$)`)
 
 // sample is the top of a table, split by one delimiter.
 type sample struct {

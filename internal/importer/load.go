@@ -116,8 +116,8 @@ func (l *loader) value(r *row, c *column) (float64, bool) {
 	f, plain := classify(cell)
 	if !f.numeric() {
 		// Among numbers, a word such as "error" stands for no value, but "12.5x" is a value gone wrong.
-		if f == text && c.numbers() >= c.counts[text] && strings.ContainsAny(cell, "0123456789") && cell != "#DIV/0!" {
-			l.report.refuse(r.line, 1, "%.60q in %q is not a number", cell, c.name)
+		if f == dressed || f == text && c.numbers() >= c.counts[text] && strings.ContainsAny(cell, "0123456789") && cell != "#DIV/0!" {
+			l.report.refuse(r.line, 1, "%.60q in %q is not a plain number", cell, c.name)
 		}
 		return 0, false
 	}

@@ -6,6 +6,9 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+	"unicode"
+
+	"golang.org/x/text/width"
 )
 
 // form is what the text of a cell can mean, before its column's decimal mark is known.
@@ -14,6 +17,7 @@ type form uint8
 const (
 	missing     form = iota // empty, NaN and the like
 	text                    // not a number
+	dressed                 // a number in some dress, which import does not take off: 5 kW, (1.5), 12%
 	boolean                 // true or false
 	whole                   // the same number with either mark
 	dotted                  // a number only if the decimal mark is a dot: 1.5, 1,234.5
@@ -40,6 +44,7 @@ var (
 
 	withDot   = regexp.MustCompile(`^[+-]?((\d+|[1-9]\d{0,2}(([, ]\d\d)*[, ]\d{3})+)(\.\d*)?|\.\d+)([eE][+-]?\d+)?$`)
 	withComma = regexp.MustCompile(`^[+-]?((\d+|[1-9]\d{0,2}([. ]\d{3})+)(,\d*)?|,\d+)([eE][+-]?\d+)?$`)
+	inDress   = regexp.MustCompile(`^(\([\d., ]+\)|[\d., ]+-|[+-]?[$€£¥<>~–] ?[+-]?[\d., ]+|[+-]?\d[\d., ]*([.,]\d+\pL| \pL| ?[%‰°$€£¥])[\pL/²³23]{0,7})$`)
 
 	dropGroups = map[byte]*strings.Replacer{
 		'.': strings.NewReplacer(" ", "", ",", ""),
@@ -100,10 +105,10 @@ func classifyRare(s string) form {
 			return f
 		}
 	}
-	if !isDigit(s[len(s)-1]) || 'a' <= s[0]|0x20 && s[0]|0x20 <= 'z' {
+	if 'a' <= s[0]|0x20 && s[0]|0x20 <= 'z' || !strings.ContainsFunc(s, unicode.IsDigit) || strings.Contains(s, ":") {
 		return text
 	}
-	s = typographic.Replace(s)
+	s = plainText(s)
 	switch dot, comma := withDot.MatchString(s), withComma.MatchString(s); {
 	case dot && comma && strings.Contains(s, "."):
 		return dotEither
@@ -115,9 +120,13 @@ func classifyRare(s string) form {
 		return dotted
 	case comma:
 		return commaed
+	case inDress.MatchString(s):
+		return dressed
 	}
 	return text
 }
+
+func plainText(s string) string { return typographic.Replace(width.Fold.String(s)) }
 
 var (
 	errNotFinite = errors.New("is not a finite float64")
@@ -136,7 +145,7 @@ func parseNumber(s string, f form, plain bool, decimal byte) (float64, error) {
 	case f == dotted && decimal != '.', f == commaed && decimal != ',':
 		return 0, errOtherMark
 	case !plain:
-		s = dropGroups[decimal].Replace(typographic.Replace(s))
+		s = dropGroups[decimal].Replace(plainText(s))
 	case f != whole && (decimal == ',' || f == commaEither):
 		s = dropGroups[decimal].Replace(s)
 	}

@@ -116,7 +116,7 @@ func (c *cursor) date(st *stamp) bool {
 		}
 		if k == 0 && digits[0] == 8 { // 20240131
 			st.year, st.month, st.day = value[0]/10000, value[0]/100%100, value[0]%100
-			return st.year >= 1900 && st.year <= 2200 && st.valid()
+			return (st.year >= 1900 && st.year <= 2200 || strings.HasPrefix(c.s[c.i:], "T")) && st.valid()
 		}
 		if digits[k] == 0 || digits[k] == 3 || digits[k] > 4 {
 			return false

@@ -123,6 +123,10 @@ func (j *job) keepNumeric(all []*column) (kept []*column, err error) {
 	names := map[string]bool{}
 	for _, c := range all {
 		word := c.examples[text]
+		if dress := c.examples[dressed]; c.counts[dressed] > c.numbers()+c.counts[text] {
+			return nil, fmt.Errorf("%s %d: %.40q in %q is not a plain number, and neither are most of that column's cells: remove the "+
+				"units or symbols, or pass --skip-column %q", j.report.Unit, dress.line, dress.text, c.name, c.name)
+		}
 		if c.numbers() == 0 {
 			if word.line > 0 {
 				texts = append(texts, fmt.Sprintf("%q (%.20q)", c.name, word.text))
