@@ -50,3 +50,16 @@ func (x Int128) Big(z *big.Int) *big.Int {
 	var lo big.Int
 	return z.Add(z.Lsh(z.SetInt64(x.Hi), 64), lo.SetUint64(x.Lo))
 }
+
+// SumRising returns the sum of one or more rising times, given that sum modulo 2^64.
+func SumRising(t []int64, wrapped int64) Int128 {
+	n := int64(len(t))
+	if over, _ := bits.Mul64(uint64(t[n-1]-t[0]), uint64(n)); over == 0 {
+		return Mul64(t[0], n).Add(Int128{Lo: uint64(wrapped - t[0]*n)})
+	}
+	var sum Int128
+	for _, x := range t {
+		sum = sum.Add(From64(x))
+	}
+	return sum
+}

@@ -7,11 +7,14 @@ import (
 	"math/big"
 )
 
+// NumLimbs is how many digits cover the 2,098 bits of float64's range and 63 bits of count.
+const NumLimbs = 42
+
 const (
 	limbBits = 52
 	limbMask = 1<<limbBits - 1
-	numLimbs = 43  // 2,098 bits of float64 range, 63 of count, and a spare limb for carries
-	maxLoad  = 500 // two full loads still fit in an int64
+	numLimbs = NumLimbs + 2 // with room for carries
+	maxLoad  = 500          // two full loads still fit in an int64
 )
 
 // ErrEncoding means that some bytes are not an encoded Total.
@@ -24,7 +27,7 @@ var ErrEncoding = errors.New("malformed exact sum")
 type Total struct {
 	limbs  [numLimbs]int64
 	lo, hi uint8  // limbs outside [lo, hi) are zero
-	load   uint16 // no limb's magnitude exceeds (load+1) << limbBits
+	load   uint16 // no limb's magnitude exceeds (load+1) << limbBits; zero once carried
 }
 
 // Split returns m and e such that v = m * 2^(e-1074).
@@ -40,15 +43,118 @@ func Split(v float64) (m int64, e int) {
 }
 
 // Add adds v.
-func (s *Total) Add(v float64) {
-	m, e := Split(v)
+func (s *Total) Add(v float64) { s.addShifted(Split(v)) }
+
+// addShifted adds m * 2^(e-1074), for an m of at most 53 bits.
+func (s *Total) addShifted(m int64, e int) {
 	if m == 0 {
 		return
 	}
-	i, shift := e/limbBits, uint(e%limbBits)
+	i, shift := uint(e)/limbBits, uint(e)%limbBits
 	s.limbs[i] += m << shift & limbMask
 	s.limbs[i+1] += m >> (limbBits - shift)
 	s.grow(uint8(i), uint8(i+2), 1)
+}
+
+// AddTimes adds n*v.
+func (s *Total) AddTimes(v float64, n int64) {
+	m, e := Split(v)
+	x := Mul64(m, n)
+	s.addShifted(int64(x.Lo&limbMask), e)
+	s.addShifted(int64(uint64(x.Hi)<<(64-limbBits)|x.Lo>>limbBits)&limbMask, e+limbBits)
+	s.addShifted(x.Hi>>(2*limbBits-64), e+2*limbBits)
+}
+
+// AddAll adds every value. Neighbours mostly share a sign and an exponent, and then their mantissas add
+// as plain integers.
+func (s *Total) AddAll(v []float64) {
+	for len(v) > 0 {
+		first := math.Float64bits(v[0])
+		n, fractions := sameExponent(v[:min(len(v), 1024)], first)
+		_, e := Split(v[0])
+		sum := int64(fractions) + int64(min(first>>52&0x7ff, 1))*int64(n)<<52
+		if int64(first) < 0 {
+			sum = -sum
+		}
+		s.addShifted(sum&limbMask, e)
+		s.addShifted(sum>>limbBits, e+limbBits)
+		if v = v[n:]; n < 4 { // exponents change often here, so stop guessing for a while
+			n = min(len(v), 16)
+			for _, x := range v[:n] {
+				s.Add(x)
+			}
+			v = v[n:]
+		}
+	}
+}
+
+// sameExponent counts the leading values that have first's sign and exponent, and adds their fractions.
+func sameExponent(v []float64, first uint64) (n int, fractions uint64) {
+	first &^= limbMask
+	for ; n+4 <= len(v); n += 4 {
+		w := v[n : n+4]
+		a, b := math.Float64bits(w[0])^first, math.Float64bits(w[1])^first
+		c, d := math.Float64bits(w[2])^first, math.Float64bits(w[3])^first
+		if a|b|c|d > limbMask {
+			break
+		}
+		fractions += a + b + c + d
+	}
+	for ; n < len(v) && math.Float64bits(v[n])^first <= limbMask; n++ {
+		fractions += math.Float64bits(v[n]) ^ first
+	}
+	return n, fractions
+}
+
+// Limbs returns the total as digits in [-2^51, 2^51): digit k counts units of 2^(52*(first+k)-1074).
+func (s *Total) Limbs() (first int, limbs []int64) {
+	s.carry()
+	return int(s.lo), s.limbs[s.lo:s.hi]
+}
+
+// AddLimb adds x units of digit i, for an i below NumLimbs.
+func (s *Total) AddLimb(i int, x int64) {
+	s.addShifted(x&limbMask, i*limbBits)
+	s.addShifted(x>>limbBits, (i+1)*limbBits)
+}
+
+// Float returns the total times 2^scale, within 2^-51 of its own size plus any underflow.
+func (s *Total) Float(scale int) float64 {
+	first, limbs := s.Limbs()
+	skip := max(len(limbs)-3, 0)
+	var x float64
+	for _, limb := range limbs[skip:] {
+		x = x*0x1p-52 + float64(limb)
+	}
+	e := (first+len(limbs)-1)*limbBits - 1074 + scale
+	if e < -1022 || e > 1023 {
+		return math.Ldexp(x, e)
+	}
+	return x * math.Float64frombits(uint64(e+1023)<<52)
+}
+
+// Wrapped returns the total in units of 2^(unit-1074), modulo 2^64, if it is a whole number of them.
+func (s *Total) Wrapped(unit int) (x int64, whole bool) {
+	first, limbs := s.Limbs()
+	var lost int64
+	for k, limb := range limbs {
+		part, rest := shift(limb, (first+k)*limbBits-unit)
+		x, lost = x+part, lost|rest
+	}
+	return x, lost == 0
+}
+
+// Wrap returns v in units of 2^(unit-1074), modulo 2^64. It is a whole number of them if lost is zero.
+func Wrap(v float64, unit int) (x, lost int64) {
+	m, e := Split(v)
+	return shift(m, e-unit)
+}
+
+func shift(m int64, by int) (x, lost int64) {
+	if by >= 0 {
+		return m << by, 0
+	}
+	return m >> -by, m & (1<<-by - 1)
 }
 
 // Merge adds o.
@@ -74,6 +180,9 @@ func (s *Total) grow(lo, hi uint8, load uint16) {
 
 // carry brings every limb into [-2^51, 2^51), a form that is unique, and trims zero limbs.
 func (s *Total) carry() {
+	if s.load == 0 {
+		return
+	}
 	var c int64
 	i := s.lo
 	for ; i < s.hi || c != 0 && i < numLimbs; i++ {
@@ -119,7 +228,7 @@ func (s *Total) Decode(src []byte) ([]byte, error) {
 	if len(src) < 2 || src[0] > src[1] || src[1] > numLimbs {
 		return nil, ErrEncoding
 	}
-	*s = Total{lo: src[0], hi: src[1]}
+	*s = Total{lo: src[0], hi: src[1], load: 1}
 	src = src[2:]
 	for i := s.lo; i < s.hi; i++ {
 		limb, n := binary.Varint(src)

@@ -1,4 +1,8 @@
 // Package slice is the immutable file that holds a home group's points for one window of time.
+//
+// A file has a run for each series. A run is made of small units, each with its own checksum: leaves
+// hold the points, pages hold a pyramid of summaries over the leaves, and each page has a unit of exact
+// sums. docs/slice-format.md draws the bytes.
 package slice
 
 import (
@@ -6,20 +10,25 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"math"
 	"sort"
+
+	"github.com/shardline/shardline/internal/vector"
 )
 
 // ErrDamaged is wrapped by every error that comes from bad bytes in a file.
 var ErrDamaged = errors.New("damaged slice file")
 
-// A file is the magic, blocks of plain points, a directory and a footer. Each ends with its CRC.
 const (
-	magic      = "SHSL\x00\x00\x00\x00"
-	blockLen   = 256
-	blockSize  = blockLen*16 + 4
-	entrySize  = 24
-	footerSize = 8
+	magic   = "SHSL"
+	version = 1
+
+	headerSize = 20 // magic, version, run count, directory offset, checksum
+	idSize     = 4
+	entrySize  = 31 // table offset, point count, first time, last time, flags, checksum
+	offsetSize = 5
+	crcSize    = 4
+
+	flagEven = 1 // the run's times are evenly spaced
 )
 
 var (
@@ -27,151 +36,77 @@ var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 )
 
-func seal(b []byte, from int) []byte { return le.AppendUint32(b, crc32.Checksum(b[from:], castagnoli)) }
-
-func checked(data []byte, at, size int) ([]byte, error) {
-	if at >= 0 && size <= len(data)-at {
-		if b := data[at : at+size-4]; crc32.Checksum(b, castagnoli) == le.Uint32(data[at+size-4:]) {
-			return b, nil
-		}
-	}
-	return nil, fmt.Errorf("%w: bad checksum at offset %d", ErrDamaged, at)
+// seal appends the checksum of b[from:]. The seed names the bytes, so that whole bytes in the wrong place
+// fail too, and the offsets that lead to them need no checksum of their own.
+func seal(b []byte, from int, seed uint32) []byte {
+	return le.AppendUint32(b, crc32.Update(seed, castagnoli, b[from:]))
 }
 
-// Builder writes a file. Its zero value is ready, and the same points always give the same bytes.
-type Builder struct {
-	data, directory []byte
-	id              uint32
-	start, n        int
+// sealed reports whether b ends with the checksum of the rest.
+func sealed(b []byte, seed uint32) bool {
+	body := len(b) - crcSize
+	return crc32.Update(seed, castagnoli, b[:body]) == le.Uint32(b[body:])
 }
 
-// Add appends points to a series' run. IDs never fall from call to call, and times rise within an ID.
-func (b *Builder) Add(id uint32, t []int64, v []float64) {
-	if b.data == nil || id != b.id {
-		b.endRun()
-		b.id = id
-	}
-	for i := range t {
-		b.data = le.AppendUint64(le.AppendUint64(b.data, uint64(t[i])), math.Float64bits(v[i]))
-		if b.n++; b.n%blockLen == 0 {
-			b.data = seal(b.data, len(b.data)-blockLen*16)
-		}
-	}
-}
+func appendUint40(b []byte, x int) []byte { return append(le.AppendUint32(b, uint32(x)), byte(x>>32)) }
+func uint40(b []byte) int                 { return int(b[4])<<32 | int(le.Uint32(b)) }
 
-func (b *Builder) endRun() {
-	if b.data == nil {
-		b.data = []byte(magic)
-	}
-	if rest := b.n % blockLen; rest > 0 {
-		b.data = seal(b.data, len(b.data)-rest*16)
-	}
-	if b.n > 0 {
-		entry := le.AppendUint64(le.AppendUint64(le.AppendUint32(nil, b.id), uint64(b.start)), uint64(b.n))
-		b.directory = append(b.directory, seal(entry, 0)...)
-	}
-	b.start, b.n = len(b.data), 0
-}
-
-// Finish returns the file, which the caller then owns, and empties the Builder.
-func (b *Builder) Finish() []byte {
-	b.endRun()
-	data := le.AppendUint32(append(b.data, b.directory...), uint32(len(b.directory)/entrySize))
-	*b = Builder{}
-	return seal(data, len(data)-4)
+func damaged(what string, offset int) error {
+	return fmt.Errorf("%w: bad %s at offset %d", ErrDamaged, what, offset)
 }
 
 // File reads a file in place. It is safe for concurrent use.
 type File struct {
-	data []byte
-	runs int
+	data      []byte
+	runs      int
+	directory int // the offset of the runs' IDs, which their entries follow
 }
 
 // Open checks a file's header in constant time. Other bytes are checked when they are read.
 func Open(data []byte) (*File, error) {
-	if len(data) < len(magic) || string(data[:len(magic)]) != magic {
-		return nil, fmt.Errorf("%w: wrong magic number or version", ErrDamaged)
+	if len(data) < headerSize || string(data[:len(magic)]) != magic || !sealed(data[:headerSize], 0) {
+		return nil, damaged("header", 0)
 	}
-	footer, err := checked(data, len(data)-footerSize, footerSize)
-	if err != nil {
-		return nil, err
+	if v := le.Uint16(data[4:]); v != version {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads version %d", v, version)
 	}
-	return &File{data, int(le.Uint32(footer))}, nil
+	f := &File{data: data, runs: uint40(data[6:]), directory: uint40(data[11:])}
+	if want := f.directory + f.runs*(idSize+entrySize) + vector.Overread; len(data) != want {
+		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, len(data), want)
+	}
+	return f, nil
 }
 
 // Run returns the points of a series. A series that the file lacks is an error.
 func (f *File) Run(id uint32) (Run, error) {
-	for lo, hi := 0, f.runs; lo < hi; {
-		mid := (lo + hi) / 2
-		entry, err := checked(f.data, len(f.data)-footerSize-(f.runs-mid)*entrySize, entrySize)
-		switch {
-		case err != nil:
-			return Run{}, err
-		case le.Uint32(entry) < id:
-			lo = mid + 1
-		case le.Uint32(entry) > id:
-			hi = mid
-		default:
-			return Run{f.data, int(le.Uint64(entry[4:])), int(le.Uint64(entry[12:]))}, nil
+	ids := f.data[f.directory:]
+	k := sort.Search(f.runs, func(k int) bool { return le.Uint32(ids[k*idSize:]) >= id })
+	// The search read unchecked IDs. It is right if the two that it ended between are sound.
+	for _, near := range [2]int{k, k - 1} {
+		if near >= 0 && near < f.runs {
+			if run, err := f.entry(near); err != nil || run.id == id {
+				return run, err
+			}
 		}
 	}
 	return Run{}, fmt.Errorf("slice file has no series %d", id)
 }
 
-// Run is the points of one series in one file, in time order.
-type Run struct {
-	data     []byte
-	start, n int
-}
-
-// Len returns the number of points.
-func (r *Run) Len() int { return r.n }
-
-func (r *Run) block(k int) ([]byte, error) {
-	return checked(r.data, r.start+k*blockSize, min(blockLen, r.n-k*blockLen)*16+4)
-}
-
-// Rank returns how many points are earlier than t.
-func (r *Run) Rank(t int64) (rank int, err error) {
-	rank = sort.Search(r.n, func(i int) bool {
-		b, bad := r.block(i / blockLen)
-		if bad != nil {
-			err = bad
-			return true
-		}
-		return int64(le.Uint64(b[i%blockLen*16:])) >= t
-	})
-	return rank, err
-}
-
-// AppendPoints decodes points [i, j).
-func (r *Run) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []float64, error) {
-	for i < j {
-		b, err := r.block(i / blockLen)
-		if err != nil {
-			return t, v, err
-		}
-		for b = b[i%blockLen*16:]; len(b) > 0 && i < j; b, i = b[16:], i+1 {
-			t, v = append(t, int64(le.Uint64(b))), append(v, math.Float64frombits(le.Uint64(b[8:])))
-		}
+func (f *File) entry(k int) (Run, error) {
+	at := f.directory + f.runs*idSize + k*entrySize
+	b := f.data[at : at+entrySize]
+	r := Run{
+		file:  f,
+		id:    le.Uint32(f.data[f.directory+k*idSize:]),
+		table: uint40(b),
+		n:     uint40(b[5:]),
+		first: int64(le.Uint64(b[10:])),
+		last:  int64(le.Uint64(b[18:])),
+		even:  b[26]&flagEven != 0,
 	}
-	return t, v, nil
-}
-
-// Find looks up ascending times, and calls found with the index and stored value of each that has a point.
-func (r *Run) Find(times []int64, found func(i int, v float64)) error {
-	for k, want := range times {
-		i, err := r.Rank(want)
-		if err != nil || i == r.n {
-			return err
-		}
-		t, v, err := r.AppendPoints(nil, nil, i, i+1)
-		if err != nil {
-			return err
-		}
-		if t[0] == want {
-			found(k, v[0])
-		}
+	if !sealed(b, r.id) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
+		r.table+(r.units()+1)*offsetSize > f.directory {
+		return Run{}, damaged("directory entry", at)
 	}
-	return nil
+	return r, nil
 }

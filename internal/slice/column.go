@@ -1,0 +1,156 @@
+package slice
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/shardline/shardline/internal/vector"
+)
+
+// A column is up to maxColumn integers, stored as their offsets from a line (see vector.Packing). All
+// arithmetic wraps, so every column is lossless, however badly the line fits.
+const maxColumn = PageLen * maxCandidates
+
+// column is a fitted column, ready to write.
+type column struct {
+	vector.Packing
+	fields []int64
+}
+
+// fit finds a compact packing of x.
+func (c *column) fit(x []int64) {
+	c.Packing, c.fields = vector.Packing{Base: x[0], Unit: 1}, c.fields[:0]
+	if step, ok := evenStep(x); ok {
+		c.Step = step
+		return
+	}
+	unit := commonUnit(x)
+	c.fields = slices.Grow(c.fields, len(x))[:len(x)]
+	fields := c.fields
+	// The division is exact, so it is a shift and a multiplication by an inverse modulo 2^64.
+	twos := bits.TrailingZeros64(uint64(unit))
+	inverse := inverseOfOdd(int64(uint64(unit) >> twos))
+	for i := range fields {
+		fields[i] = (x[i] - x[0]) >> twos * inverse
+	}
+	slope := int64(math.Round(float64(fields[len(x)-1]/2) * 2 / float64(len(x)-1)))
+	var low, high, lowSloped, highSloped int64
+	for i, f := range fields {
+		low, high = min(low, f), max(high, f)
+		f -= slope * int64(i)
+		lowSloped, highSloped = min(lowSloped, f), max(highSloped, f)
+	}
+	if bits.Len64(uint64(highSloped-lowSloped)) < bits.Len64(uint64(high-low)) {
+		low, high = lowSloped, highSloped
+	} else {
+		slope = 0
+	}
+	for i := range fields {
+		fields[i] -= low + slope*int64(i)
+	}
+	width := vector.ValidWidth(bits.Len64(uint64(high - low)))
+	c.Packing = vector.Packing{Base: x[0] + low*unit, Step: slope * unit, Unit: unit, Width: width}
+}
+
+// evenStep returns the difference between neighbours, if it is always the same.
+func evenStep(x []int64) (step int64, ok bool) {
+	if len(x) > 1 {
+		step = x[1] - x[0]
+	}
+	for i := 2; i < len(x); i++ {
+		if x[i]-x[i-1] != step {
+			return 0, false
+		}
+	}
+	return step, true
+}
+
+// commonUnit returns the greatest common divisor of the offsets from x[0], which are not all zero.
+func commonUnit(x []int64) int64 {
+	var unit uint64
+	for _, y := range x {
+		offset := y - x[0]
+		for rest := uint64(max(offset, -offset)); rest != 0; {
+			if unit != 0 && rest%unit == 0 {
+				break
+			}
+			unit, rest = rest, unit%rest
+		}
+		if unit == 1 {
+			break
+		}
+	}
+	return int64(unit)
+}
+
+// inverseOfOdd uses Newton's method, which doubles the correct bits at each step.
+func inverseOfOdd(x int64) int64 {
+	inverse := x
+	for range 5 {
+		inverse *= 2 - x*inverse
+	}
+	return inverse
+}
+
+func zigzag(x int64) uint64   { return uint64(x<<1 ^ x>>63) }
+func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
+
+func (c *column) append(b []byte) []byte {
+	head := len(b)
+	b = append(b, byte(c.Width), 0, 0)
+	for k, x := range [3]uint64{zigzag(c.Base), zigzag(c.Step), uint64(c.Unit - 1)} {
+		size := (bits.Len64(x) + 7) / 8
+		b[head+1+k/2] |= byte(size << (k % 2 * 4))
+		b = le.AppendUint64(b, x)[:len(b)+size]
+	}
+	at, size := len(b), c.Size(len(c.fields))
+	b = slices.Grow(b, size+8)[:at+size+8]
+	var pending uint64
+	var used uint
+	for _, f := range c.fields {
+		pending |= uint64(f) << used
+		le.PutUint64(b[at:], pending)
+		used += uint(c.Width)
+		at, pending, used = at+int(used/8), pending>>(used&^7), used%8
+	}
+	return b[:len(b)-8]
+}
+
+// cursor reads a unit. The bytes go on for vector.Overread past its end, so a field may be loaded first
+// and its place checked after.
+type cursor struct {
+	b       []byte
+	at, end int
+}
+
+// take returns the next n bytes, or nil if the unit has fewer.
+func (c *cursor) take(n int) []byte {
+	if c.end-c.at < n {
+		return nil
+	}
+	c.at += n
+	return c.b[c.at-n : c.at]
+}
+
+func (c *cursor) number(size byte) uint64 {
+	x := le.Uint64(c.b[c.at:]) & (1<<(size*8) - 1)
+	c.at += int(size & 15)
+	return x
+}
+
+// column decodes len(dst) integers. dst needs capacity as for vector.Unpack.
+func (c *cursor) column(dst []int64) bool {
+	head := le.Uint32(c.b[c.at:])
+	c.at += 3
+	p := vector.Packing{Width: int(head & 0xff)}
+	p.Base = unzigzag(c.number(byte(head>>8) & 15))
+	p.Step = unzigzag(c.number(byte(head>>12) & 15))
+	p.Unit = int64(c.number(byte(head>>16)&15)) + 1
+	fields := c.b[c.at:]
+	if c.at += p.Size(len(dst)); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
+		return false
+	}
+	vector.Unpack(dst, fields, &p)
+	return true
+}

@@ -1,0 +1,100 @@
+package slice
+
+import "math/bits"
+
+// Rank returns how many points are earlier than t. It reads nothing where times are evenly spaced, and
+// is quickest when t is near the last time asked for.
+func (r *Reader) Rank(t int64) (int, error) {
+	switch {
+	case t <= r.run.first:
+		return 0, nil
+	case t > r.run.last:
+		return r.run.n, nil
+	case r.run.even:
+		return min(int(uint64(t-1-r.run.first)/r.step)+1, r.run.n), nil
+	}
+	if index := r.leafKeys[r.lastLeaf] - 1; index >= 0 {
+		if times := r.leaves[r.lastLeaf].t[:r.leafLen(index)]; times[0] <= t && t <= times[len(times)-1] {
+			return index*LeafLen + Search(times, t), nil
+		}
+	}
+	if r.top == 0 {
+		return r.rankInLeaves(0, t)
+	}
+	if r.lastRanked >= 0 {
+		p, err := r.Page(1, r.lastRanked)
+		if err != nil {
+			return 0, err
+		}
+		if p.T[0] <= t && t <= p.T[len(p.T)-1] {
+			return r.rankInPages(1, r.lastRanked, t)
+		}
+	}
+	return r.rankInPages(r.top, 0, t)
+}
+
+// rankInPages starts at a page before which every point is earlier than t.
+func (r *Reader) rankInPages(level, index int, t int64) (int, error) {
+	for index < unitsAt(level, r.run.n) {
+		p, err := r.Page(level, index)
+		if err != nil {
+			return 0, err
+		}
+		if t > p.T[len(p.T)-1] {
+			index++
+			continue
+		}
+		k := 0
+		for _, end := range p.starts[1:p.Len()] {
+			k += earlier(p.T[end-1], t)
+		}
+		if level == 1 {
+			r.lastRanked = index
+		}
+		i, j := p.Covers(k)
+		first, last := p.Span(k)
+		switch {
+		case t <= first:
+			return i, nil
+		case p.Node(k).Gap() == 0 && j-i > 1:
+			step := max(uint64(last-first)/uint64(j-i-1), 1)
+			return i + int(min(uint64(t-1-first)/step, uint64(j-i-1))) + 1, nil
+		case level == 1:
+			return r.rankInLeaves(i/LeafLen, t)
+		}
+		level, index = level-1, index*PageLen+k
+	}
+	return r.run.n, nil
+}
+
+// rankInLeaves starts at a leaf before which every point is earlier than t.
+func (r *Reader) rankInLeaves(index int, t int64) (int, error) {
+	for ; index*LeafLen < r.run.n; index++ {
+		times, _, err := r.Leaf(index)
+		if err != nil {
+			return 0, err
+		}
+		if t <= times[len(times)-1] {
+			return index*LeafLen + Search(times, t), nil
+		}
+	}
+	return r.run.n, nil
+}
+
+// earlier returns 1 if a < b and otherwise 0, without a branch.
+func earlier(a, b int64) int {
+	_, borrow := bits.Sub64(uint64(a)^1<<63, uint64(b)^1<<63, 0)
+	return int(borrow)
+}
+
+// Search returns how many of the rising times are earlier than t. It has no branch to mispredict.
+func Search(times []int64, t int64) int {
+	if len(times) == 0 {
+		return 0
+	}
+	at := 0
+	for n := len(times); n > 1; n -= n / 2 {
+		at += n / 2 & -earlier(times[at+n/2-1], t)
+	}
+	return at + earlier(times[at], t)
+}

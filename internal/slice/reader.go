@@ -1,0 +1,190 @@
+package slice
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/vector"
+)
+
+// A Reader keeps enough decoded units for two neighbouring buckets, which is as far as LTTB looks ahead.
+const (
+	leafSlots = 4
+	pageSlots = 8
+	sumsSlots = 4
+)
+
+// Reader decodes the units of one run and keeps the last few. What it returns is valid until the next
+// call. It is for one goroutine, and reuse avoids allocation.
+type Reader struct {
+	run    Run
+	step   uint64 // between points, if they are evenly spaced
+	top    int
+	firsts [maxLevels + 2]int // the place in the table of each level's first unit
+
+	leaves     [leafSlots]*leaf
+	leafKeys   [leafSlots]int // one more than the index held
+	leafClock  int
+	lastLeaf   int // the slot last used
+	pages      [maxLevels + 1]*pageCache
+	lastRanked int // the level 1 page in which Rank last ended
+}
+
+type leaf struct {
+	t [LeafLen]int64
+	v [LeafLen]float64
+}
+
+type pageCache struct {
+	pageKeys [pageSlots]int // one more than the index held
+	sumsKeys [sumsSlots]int
+	pages    [pageSlots]Page
+	sums     [sumsSlots]Sums
+}
+
+// Reset points the Reader at a run, and forgets all that it decoded.
+func (r *Reader) Reset(run *Run) {
+	r.run, r.top, r.step = *run, LevelsFor(run.n), 1
+	if run.even && run.n > 1 {
+		r.step = uint64(run.last-run.first) / uint64(run.n-1)
+	}
+	r.leafKeys, r.lastRanked = [leafSlots]int{}, -1
+	for level := 0; level <= r.top; level++ {
+		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
+		if c := r.pages[level]; c != nil {
+			c.pageKeys, c.sumsKeys = [pageSlots]int{}, [sumsSlots]int{}
+		}
+	}
+}
+
+// Levels returns the height of the run's pyramid, which is zero for a short run.
+func (r *Reader) Levels() int { return r.top }
+
+// locate returns the offsets of count units from u on. Nothing vouches for them yet.
+func (r *Reader) locate(u unitID, count int) (from, to int) {
+	place := r.firsts[u.level] + u.index
+	if u.sums {
+		place += r.firsts[r.top+1] - r.firsts[1]
+	}
+	table := r.run.file.data[r.run.table+place*offsetSize:]
+	return uint40(table), uint40(table[count*offsetSize:])
+}
+
+// open returns a cursor on a unit, which is empty if the unit is out of bounds.
+func (r *Reader) open(u unitID) (c cursor) {
+	c.b = r.run.file.data
+	if from, to := r.locate(u, 1); from+crcSize < to && to <= r.run.table {
+		c.b, c.end = c.b[from:], to-from-crcSize
+	}
+	return c
+}
+
+// check verifies a unit after it was decoded, and not before, so that damage in between is caught too.
+func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
+	if decoded && sealed(c.b[:c.end+crcSize], u.seed(r.run.id)) {
+		return nil
+	}
+	return damaged("unit", len(r.run.file.data)-len(c.b))
+}
+
+// Prefetch starts loading page index of a level, or that leaf for level 0, if there is one.
+func (r *Reader) Prefetch(level, index int) {
+	if r.firsts[level]+index < r.firsts[level+1] {
+		if from, to := r.locate(unitID{level: level, index: index}, 1); from < to && to <= r.run.table {
+			vector.Prefetch(r.run.file.data[from:min(to, from+4096)])
+		}
+	}
+}
+
+func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*LeafLen) }
+
+func (r *Reader) decodeLeaf(index int, t []int64, v []float64) error {
+	u := unitID{index: index}
+	c := r.open(u)
+	return r.check(u, &c, c.points(t, v))
+}
+
+// Leaf returns the points of a leaf.
+func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
+	n, slot := r.leafLen(index), slices.Index(r.leafKeys[:], index+1)
+	if slot < 0 {
+		slot = r.leafClock % leafSlots
+		if r.leafClock++; r.leaves[slot] == nil {
+			r.leaves[slot] = new(leaf)
+		}
+		r.leafKeys[slot] = 0
+		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n]); err != nil {
+			return nil, nil, err
+		}
+		r.leafKeys[slot] = index + 1
+	}
+	r.lastLeaf = slot
+	return r.leaves[slot].t[:n], r.leaves[slot].v[:n], nil
+}
+
+// AppendPoints decodes points [i, j).
+func (r *Reader) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []float64, error) {
+	t, v = slices.Grow(t, j-i), slices.Grow(v, j-i)
+	for i < j {
+		index, skip := i/LeafLen, i%LeafLen
+		n := min(j-i, LeafLen-skip)
+		if n == LeafLen {
+			r.Prefetch(0, index+3)
+			if err := r.decodeLeaf(index, t[len(t):len(t)+n], v[len(v):len(v)+n]); err != nil {
+				return t, v, err
+			}
+			t, v = t[:len(t)+n], v[:len(v)+n]
+		} else {
+			leafT, leafV, err := r.Leaf(index)
+			if err != nil {
+				return t, v, err
+			}
+			t, v = append(t, leafT[skip:skip+n]...), append(v, leafV[skip:skip+n]...)
+		}
+		i += n
+	}
+	return t, v, nil
+}
+
+func (r *Reader) cache(level int) *pageCache {
+	if r.pages[level] == nil {
+		r.pages[level] = new(pageCache)
+	}
+	return r.pages[level]
+}
+
+// Page returns a page of a level from 1 to Levels.
+func (r *Reader) Page(level, index int) (*Page, error) {
+	cache, slot := r.cache(level), uint(index)%pageSlots
+	p := &cache.pages[slot]
+	if cache.pageKeys[slot] == index+1 {
+		return p, nil
+	}
+	r.Prefetch(level, index+2)
+	p.bits, cache.pageKeys[slot] = NodeBits(level), 0
+	p.first = index << (p.bits + pageBits)
+	p.end = min(p.first+PageLen<<p.bits, r.run.n)
+	u := unitID{level: level, index: index}
+	c := r.open(u)
+	if err := r.check(u, &c, p.decode(&c)); err != nil {
+		return nil, err
+	}
+	cache.pageKeys[slot] = index + 1
+	return p, nil
+}
+
+// Sums returns the exact sums of the nodes of a page.
+func (r *Reader) Sums(level, index int) (*Sums, error) {
+	cache, slot := r.cache(level), uint(index)%sumsSlots
+	s := &cache.sums[slot]
+	if cache.sumsKeys[slot] == index+1 {
+		return s, nil
+	}
+	cache.sumsKeys[slot] = 0
+	u := unitID{level: level, index: index, sums: true}
+	c := r.open(u)
+	if err := r.check(u, &c, s.decode(&c, min(PageLen, unitsAt(level-1, r.run.n)-index*PageLen))); err != nil {
+		return nil, err
+	}
+	cache.sumsKeys[slot] = index + 1
+	return s, nil
+}

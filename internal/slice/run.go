@@ -1,0 +1,115 @@
+package slice
+
+import "sync"
+
+// The pyramid's shape. A node of level 1 sums up a leaf, and a node of any higher level sums up one page
+// of the level below.
+const (
+	leafBits = 8
+	pageBits = 4
+
+	// LeafLen is how many points a leaf holds. A run's last leaf may hold fewer.
+	LeafLen = 1 << leafBits
+	// PageLen is how many nodes a page holds. A level's last page may hold fewer.
+	PageLen = 1 << pageBits
+
+	maxLevels = 8 // enough for 2^40 points
+)
+
+// NodeBits returns the base 2 logarithm of how many points a node of a level covers.
+func NodeBits(level int) int { return leafBits + pageBits*(level-1) }
+
+// LevelsFor returns the highest level of which n points fill more than two nodes, or zero.
+func LevelsFor(n int) int {
+	level := 0
+	for level < maxLevels && n > 2<<NodeBits(level+1) {
+		level++
+	}
+	return level
+}
+
+// unitsAt returns how many pages a level has in a run of n points. Level 0 is the leaves.
+func unitsAt(level, n int) int { return (n-1)>>NodeBits(level+1) + 1 }
+
+// unitID names one unit of a run.
+type unitID struct {
+	level, index int
+	sums         bool
+}
+
+func (u unitID) seed(series uint32) uint32 {
+	kind := u.level
+	if u.sums {
+		kind += 16
+	}
+	return series*0x9e3779b1 + uint32(u.index<<5|kind)
+}
+
+// Run is the points of one series in one file, in time order. It may be copied.
+type Run struct {
+	file        *File
+	table       int // the offset of the units' offsets
+	n           int
+	first, last int64
+	id          uint32
+	even        bool
+}
+
+// Len returns the number of points.
+func (r *Run) Len() int { return r.n }
+
+// Span returns the times of the first and last points.
+func (r *Run) Span() (first, last int64) { return r.first, r.last }
+
+func (r *Run) units() int {
+	units := unitsAt(0, r.n)
+	for level := LevelsFor(r.n); level > 0; level-- {
+		units += 2 * unitsAt(level, r.n)
+	}
+	return units
+}
+
+var readers = sync.Pool{New: func() any { return new(Reader) }}
+
+func (r *Run) reader() *Reader {
+	reader := readers.Get().(*Reader)
+	reader.Reset(r)
+	return reader
+}
+
+// Rank returns how many points are earlier than t.
+func (r *Run) Rank(t int64) (int, error) {
+	reader := r.reader()
+	defer readers.Put(reader)
+	return reader.Rank(t)
+}
+
+// AppendPoints decodes points [i, j).
+func (r *Run) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []float64, error) {
+	reader := r.reader()
+	defer readers.Put(reader)
+	return reader.AppendPoints(t, v, i, j)
+}
+
+// Find looks up ascending times, and calls found with the index and stored value of each that has a point.
+func (r *Run) Find(times []int64, found func(i int, v float64)) error {
+	reader := r.reader()
+	defer readers.Put(reader)
+	for k, want := range times {
+		if want < r.first || want > r.last || r.even && want != r.first && uint64(want-r.first)%reader.step != 0 {
+			continue
+		}
+		i, err := reader.Rank(want)
+		if err != nil || i >= r.n {
+			return err
+		}
+		t, v, err := reader.Leaf(i / LeafLen)
+		if err != nil {
+			return err
+		}
+		if t[i%LeafLen] == want {
+			found(k, v[i%LeafLen])
+		}
+	}
+	return nil
+}

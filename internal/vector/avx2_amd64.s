@@ -1,0 +1,321 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// Constants that both instruction sets use.
+DATA ·consts+0(SB)/8, $0x3af0000000000000  // Scale
+DATA ·consts+8(SB)/8, $0x7fffffffffffffff  // all but the sign
+DATA ·consts+16(SB)/8, $0x3fefffffffffffc0 // Keep
+DATA ·consts+24(SB)/8, $0x4338000000000000 // 1.5 * 2^52: adding a small integer to its bits adds it to its value
+GLOBL ·consts(SB), RODATA|NOPTR, $32
+
+DATA ·counting+0(SB)/8, $0
+DATA ·counting+8(SB)/8, $1
+DATA ·counting+16(SB)/8, $2
+DATA ·counting+24(SB)/8, $3
+DATA ·counting+32(SB)/8, $4
+DATA ·counting+40(SB)/8, $5
+DATA ·counting+48(SB)/8, $6
+DATA ·counting+56(SB)/8, $7
+GLOBL ·counting(SB), RODATA|NOPTR, $64
+
+// TIMES multiplies the lanes of x by a number whose low and high halves are in lo and hi.
+#define TIMES(x, lo, hi) \
+	VPSRLQ   $32, x, Y14   \
+	VPMULUDQ lo, Y14, Y14  \
+	VPMULUDQ hi, x, Y15    \
+	VPADDQ   Y15, Y14, Y14 \
+	VPSLLQ   $32, Y14, Y14 \
+	VPMULUDQ lo, x, x      \
+	VPADDQ   Y14, x, x
+
+// FIELDS loads the next eight fields into Y0 and Y1.
+#define FIELDS \
+	VMOVDQU     (SI), X0                \
+	VINSERTI128 $1, (SI)(R8*1), Y0, Y0  \
+	VMOVDQU     (SI)(R9*1), X1          \
+	VINSERTI128 $1, (SI)(R10*1), Y1, Y1 \
+	VPSHUFB     Y2, Y0, Y0              \
+	VPSHUFB     Y3, Y1, Y1              \
+	VPSRLVQ     Y4, Y0, Y0              \
+	VPSRLVQ     Y5, Y1, Y1              \
+	VPAND       Y6, Y0, Y0              \
+	VPAND       Y6, Y1, Y1              \
+	ADDQ        DX, SI
+
+// EMIT stores a and b, moves the line in Y7 and Y8 along, and counts down.
+#define EMIT(a, b) \
+	VMOVDQU a, (DI)    \
+	VMOVDQU b, 32(DI)  \
+	VPADDQ  Y9, Y7, Y7 \
+	VPADDQ  Y9, Y8, Y8 \
+	ADDQ    $64, DI    \
+	SUBQ    $8, CX
+
+// FOLD combines the four lanes of y, and leaves the result in all of them.
+#define FOLD(op, y) \
+	VPERM2F128 $1, y, y, Y15 \
+	op         Y15, y, y     \
+	VPERMILPD  $5, y, Y15    \
+	op         Y15, y, y
+
+// TAIL sets Y13 to all ones in the first CX-AX lanes.
+#define TAIL \
+	MOVQ         CX, DX   \
+	SUBQ         AX, DX   \
+	VMOVQ        DX, X13  \
+	VPBROADCASTQ X13, Y13 \
+	VPCMPGTQ     ·counting(SB), Y13, Y13
+
+TEXT ·Prefetch(SB), NOSPLIT, $0-24
+	MOVQ b_base+0(FP), SI
+	MOVQ b_len+8(FP), CX
+	ADDQ SI, CX
+	ANDQ $-64, SI
+
+line:
+	PREFETCHT0 (SI)
+	ADDQ       $64, SI
+	CMPQ       SI, CX
+	JB         line
+	RET
+
+TEXT ·unpack256(SB), NOSPLIT, $0-40
+	MOVQ         dst+0(FP), DI
+	MOVQ         n+8(FP), CX
+	MOVQ         src+16(FP), SI
+	MOVQ         p+24(FP), AX
+	MOVQ         l+32(FP), BX
+	MOVQ         Packing_Width(AX), DX
+	VPBROADCASTQ Packing_Step(AX), Y9
+	VPSRLQ       $32, Y9, Y10
+	VMOVDQU      ·counting(SB), Y7
+	TIMES(Y7, Y9, Y10)
+	VPBROADCASTQ Packing_Base(AX), Y8
+	VPADDQ       Y8, Y7, Y7
+	VPSLLQ       $2, Y9, Y8
+	VPADDQ       Y7, Y8, Y8
+	VPSLLQ       $3, Y9, Y9
+	TESTQ        DX, DX
+	JZ           line
+	VMOVDQU      layout_pairGather(BX), Y2
+	VMOVDQU      layout_pairGather+32(BX), Y3
+	VMOVDQU      layout_shift(BX), Y4
+	VMOVDQU      layout_shift+32(BX), Y5
+	VPBROADCASTQ layout_mask(BX), Y6
+	MOVQ         layout_offset+8(BX), R8
+	MOVQ         layout_offset+16(BX), R9
+	MOVQ         layout_offset+24(BX), R10
+	CMPQ         Packing_Unit(AX), $1
+	JE           plain
+	VPBROADCASTQ Packing_Unit(AX), Y10
+	VPSRLQ       $32, Y10, Y11
+
+scaled:
+	FIELDS
+	TIMES(Y0, Y10, Y11)
+	TIMES(Y1, Y10, Y11)
+	VPADDQ Y7, Y0, Y0
+	VPADDQ Y8, Y1, Y1
+	EMIT(Y0, Y1)
+	JG     scaled
+	VZEROUPPER
+	RET
+
+plain:
+	FIELDS
+	VPADDQ Y7, Y0, Y0
+	VPADDQ Y8, Y1, Y1
+	EMIT(Y0, Y1)
+	JG     plain
+	VZEROUPPER
+	RET
+
+line:
+	EMIT(Y7, Y8)
+	JG line
+	VZEROUPPER
+	RET
+
+#define DECIMAL(at) \
+	VPADDQ      at, Y4, Y0 \
+	VSUBPD      Y4, Y0, Y0 \
+	VMULPD      Y3, Y0, Y1 \
+	VFMADD231PD Y2, Y0, Y1 \
+	VMOVUPD     Y1, at
+
+TEXT ·decimals256(SB), NOSPLIT, $0-32
+	MOVQ         v+0(FP), DI
+	MOVQ         n+8(FP), CX
+	VBROADCASTSD hi+16(FP), Y2
+	VBROADCASTSD lo+24(FP), Y3
+	VBROADCASTSD ·consts+24(SB), Y4
+
+eight:
+	DECIMAL((DI))
+	DECIMAL(32(DI))
+	ADDQ $64, DI
+	SUBQ $8, CX
+	JG   eight
+	VZEROUPPER
+	RET
+
+// MOMENTS adds the times in Y0 and the values in Y1 to the sums.
+#define MOMENTS \
+	VPADDQ Y0, Y2, Y2 \
+	VMULPD Y5, Y1, Y1 \
+	VADDPD Y1, Y3, Y3 \
+	VANDPD Y6, Y1, Y1 \
+	VADDPD Y1, Y4, Y4
+
+TEXT ·moments256(SB), NOSPLIT, $0-48
+	MOVQ         t+0(FP), SI
+	MOVQ         v+8(FP), DI
+	MOVQ         n+16(FP), CX
+	VPXOR        Y2, Y2, Y2
+	VPXOR        Y3, Y3, Y3
+	VPXOR        Y4, Y4, Y4
+	VBROADCASTSD ·consts+0(SB), Y5
+	VBROADCASTSD ·consts+8(SB), Y6
+	XORQ         AX, AX
+	LEAQ         -4(CX), BX
+	JMP          more
+
+four:
+	VMOVDQU (SI)(AX*8), Y0
+	VMOVUPD (DI)(AX*8), Y1
+	MOMENTS
+	ADDQ    $4, AX
+
+more:
+	CMPQ       AX, BX
+	JL         four
+	TAIL
+	VMASKMOVPD (SI)(AX*8), Y13, Y0
+	VMASKMOVPD (DI)(AX*8), Y13, Y1
+	MOMENTS
+	FOLD(VPADDQ, Y2)
+	FOLD(VADDPD, Y3)
+	FOLD(VADDPD, Y4)
+	VMOVQ      X2, sumT+24(FP)
+	VMOVSD     X3, sumV+32(FP)
+	VMOVSD     X4, sumAbs+40(FP)
+	VZEROUPPER
+	RET
+
+// FIRST sets index to the first lane of Y0, which was loaded from AX, that equals want, if there is one.
+#define FIRST(want, index) \
+	VCMPPD    $0, want, Y0, Y1 \
+	VMOVMSKPD Y1, DX           \
+	BSFL      DX, DX           \
+	LEAQ      (AX)(DX*1), DX   \
+	CMOVQNE   DX, index
+
+// The vectors start at n-4, n-8 and so on, and a last one at zero overlaps its neighbour.
+TEXT ·extremes256(SB), NOSPLIT, $0-32
+	MOVQ    v+0(FP), DI
+	MOVQ    n+8(FP), CX
+	VMOVUPD (DI), Y2
+	VMOVAPD Y2, Y3
+	LEAQ    -4(CX), AX
+
+bounds:
+	VMINPD (DI)(AX*8), Y2, Y2
+	VMAXPD (DI)(AX*8), Y3, Y3
+	SUBQ   $4, AX
+	JG     bounds
+	FOLD(VMINPD, Y2)
+	FOLD(VMAXPD, Y3)
+	XORQ   R8, R8
+	XORQ   R9, R9
+	LEAQ   -4(CX), AX
+
+places:
+	VMOVUPD (DI)(AX*8), Y0
+	FIRST(Y2, R8)
+	FIRST(Y3, R9)
+	SUBQ    $4, AX
+	JG      places
+	XORQ    AX, AX
+	VMOVUPD (DI), Y0
+	FIRST(Y2, R8)
+	FIRST(Y3, R9)
+	MOVQ    R8, low+16(FP)
+	MOVQ    R9, high+24(FP)
+	VZEROUPPER
+	RET
+
+// DISTANCE turns the times in Y0 and the values in Y1 into distances in Y1.
+#define DISTANCE \
+	VPADDQ       Y7, Y0, Y0 \
+	VSUBPD       Y8, Y0, Y0 \
+	VFMSUB213PD  Y3, Y5, Y1 \
+	VFNMADD231PD Y4, Y0, Y1 \
+	VANDPD       Y6, Y1, Y1
+
+TEXT ·find256(SB), NOSPLIT, $0-56
+	MOVQ         f+0(FP), R8
+	MOVQ         t+8(FP), SI
+	MOVQ         v+16(FP), DI
+	MOVQ         n+24(FP), CX
+	MOVQ         l+32(FP), BX
+	VPBROADCASTQ Line_T(BX), Y7
+	VBROADCASTSD Line_V(BX), Y3
+	VBROADCASTSD Line_Slope(BX), Y4
+	VBROADCASTSD ·consts+0(SB), Y5
+	VBROADCASTSD ·consts+8(SB), Y6
+	VBROADCASTSD ·consts+24(SB), Y8
+	VPSUBQ       Y7, Y8, Y7
+	VPXOR        Y2, Y2, Y2
+	XORQ         AX, AX
+	LEAQ         -4(CX), BX
+	JMP          more
+
+four:
+	VMOVDQU (SI)(AX*8), Y0
+	VMOVUPD (DI)(AX*8), Y1
+	DISTANCE
+	VMAXPD  Y1, Y2, Y2
+	VMOVUPD Y1, Farthest_Dist(R8)(AX*8)
+	ADDQ    $4, AX
+
+more:
+	CMPQ         AX, BX
+	JL           four
+	TAIL
+	VMASKMOVPD   (SI)(AX*8), Y13, Y0
+	VMASKMOVPD   (DI)(AX*8), Y13, Y1
+	DISTANCE
+	VANDPD       Y13, Y1, Y1
+	VMAXPD       Y1, Y2, Y2
+	FOLD(VMAXPD, Y2)
+	VMOVSD       X2, top+48(FP)
+	VBROADCASTSD ·consts+16(SB), Y3
+	VBROADCASTSD margin+40(FP), Y4
+	VFMSUB213PD  Y4, Y3, Y2
+	VMOVUPD      Y1, Farthest_Dist(R8)(AX*8)
+	VCMPPD       $0x1d, Y2, Y1, Y1
+	VANDPD       Y13, Y1, Y1
+	VMOVMSKPD    Y1, BX
+
+	// Going backwards, shift four marks at a time into BX, and store it at each multiple of 64.
+	JMP next
+
+marks:
+	SUBQ      $4, AX
+	VCMPPD    $0x12, Farthest_Dist(R8)(AX*8), Y2, Y1
+	VMOVMSKPD Y1, DX
+	SHLQ      $4, BX
+	ORQ       DX, BX
+
+next:
+	TESTQ $63, AX
+	JNZ   marks
+	MOVQ  AX, DX
+	SHRQ  $3, DX
+	MOVQ  BX, Farthest_Marks(R8)(DX*1)
+	TESTQ AX, AX
+	JNZ   marks
+	VZEROUPPER
+	RET
