@@ -1,11 +1,16 @@
 // Package sample picks exact chart points from the part of a series that one node can read.
+//
+// Every choice is first tried in floating point, with a bound on the error, and made in exact arithmetic
+// only among the points that the bound cannot tell apart. docs/error-bound.md has the proofs.
 package sample
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/slice"
+	"github.com/shardline/shardline/internal/vector"
 )
 
 // Point is a stored point.
@@ -18,161 +23,217 @@ type Point struct {
 // which may interleave but share no time. Indexes count in time order from zero.
 //
 // Damage in a run makes the methods return arbitrary results, and Err report it: check Err before
-// using any result. A Part is for one goroutine, and reuse avoids allocation.
+// using any result. A Part is for one goroutine and must not be copied. It keeps some 100 KiB of scratch
+// space, so reuse it.
 type Part struct {
-	t, moreT []int64
-	v, moreV []float64
-	err      error
+	sources []source  // by first time
+	groups  []group   // in time order
+	readers []*reader // shared among the sources in turn
+	n       int
+	err     error
+
+	lastGroup int
+	splits    splitter
+	spans     []span
+	pieces    []piece
+	window    columns
+	spare     columns // for merging
+	search    search
+	triangle  triangle
+	next      Sum
+	farthest  *vector.Farthest
+}
+
+// columns is points in two slices of one length.
+type columns struct {
+	t []int64
+	v []float64
+}
+
+func (c columns) at(i int) Point         { return Point{c.t[i], c.v[i]} }
+func (c columns) slice(i, j int) columns { return columns{c.t[i:j], c.v[i:j]} }
+func (c columns) join(o columns) columns { return columns{append(c.t, o.t...), append(c.v, o.v...)} }
+
+// group is sources whose spans of time overlap. Ordinarily it has one.
+type group struct {
+	sources     []source
+	start, end  int // in the Part
+	first, last int64
+}
+
+// span is the points [i, j) of a source.
+type span struct {
+	*source
+	i, j int
 }
 
 // Reset points the Part at what runs and the sorted loose points t, v hold in [first, last].
 func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64) {
-	p.t, p.v, p.err = p.t[:0], p.v[:0], nil
-	if first > last {
-		return
+	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
+	p.splits.forget()
+	p.search.wary = 0
+	defer p.catch()
+	if p.farthest == nil {
+		p.farthest = new(vector.Farthest)
 	}
 	for k := range runs {
-		if p.err = p.load(&runs[k], first, last); p.err != nil {
-			return
-		}
+		s := source{run: runs[k], size: runs[k].Len()}
+		s.first, s.last = s.run.Span()
+		p.addSource(s, first, last)
 	}
-	i, _ := slices.BinarySearch(t, first)
-	j, found := slices.BinarySearch(t, last)
-	if found {
-		j++
+	if len(t) > 0 {
+		p.addSource(source{loose: columns{t, v}, size: len(t), first: t[0], last: t[len(t)-1]}, first, last)
 	}
-	p.merge(t[i:j], v[i:j])
+	slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.first, b.first) })
+	p.findGroups()
 }
 
-func (p *Part) load(r *slice.Run, first, last int64) error {
-	i, err := r.Rank(first)
-	j := r.Len()
-	if err == nil && last < math.MaxInt64 {
-		j, err = r.Rank(last + 1)
+func (p *Part) addSource(s source, first, last int64) {
+	if s.size == 0 || max(s.first, first) > min(s.last, last) {
+		return
 	}
-	if err == nil {
-		p.moreT, p.moreV, err = r.AppendPoints(p.moreT[:0], p.moreV[:0], i, j)
+	s.to = s.size
+	p.sources = append(p.sources, s)
+	added := &p.sources[len(p.sources)-1]
+	added.reader = p.reader(0)
+	if first > s.first {
+		s.from, s.first = added.rank(first), first
 	}
-	if err == nil {
-		p.merge(p.moreT, p.moreV)
+	if last < s.last {
+		s.to, s.last = added.rank(last+1), last
 	}
-	return err
+	if *added = s; s.from >= s.to {
+		p.sources = p.sources[:len(p.sources)-1]
+	}
 }
 
-func (p *Part) merge(t []int64, v []float64) {
-	i, j := len(p.t)-1, len(t)-1
-	p.t, p.v = append(p.t, t...), append(p.v, v...)
-	for i >= 0 && j >= 0 {
-		if k := i + j + 1; p.t[i] > t[j] {
-			p.t[k], p.v[k] = p.t[i], p.v[i]
-			i--
-		} else {
-			p.t[k], p.v[k] = t[j], v[j]
-			j--
-		}
+// reader returns the k-th reader, with nothing in it.
+func (p *Part) reader(k int) *reader {
+	if k == len(p.readers) {
+		p.readers = append(p.readers, new(reader))
 	}
-	copy(p.t, t[:j+1])
-	copy(p.v, v[:j+1])
+	p.readers[k].owner = nil
+	return p.readers[k]
+}
+
+func (p *Part) findGroups() {
+	widest := 0
+	for k := range p.sources {
+		s := &p.sources[k]
+		if k == 0 || s.first > p.groups[len(p.groups)-1].last {
+			p.groups = append(p.groups, group{sources: p.sources[k:k], start: p.n, first: s.first, last: math.MinInt64})
+		}
+		g := &p.groups[len(p.groups)-1]
+		p.n += s.to - s.from
+		g.sources, g.end, g.last = g.sources[:len(g.sources)+1], p.n, max(g.last, s.last)
+		widest = max(widest, len(g.sources))
+	}
+	for k := range p.sources { // enough readers for two neighbouring groups
+		p.sources[k].reader = p.reader(k % min(2*widest, maxReaders))
+	}
 }
 
 // Err returns the first damage met since Reset.
 func (p *Part) Err() error { return p.err }
 
 // Len returns the number of points.
-func (p *Part) Len() int { return len(p.t) }
+func (p *Part) Len() int { return p.n }
+
+// groupOf returns the group that holds point i.
+func (p *Part) groupOf(i int) *group {
+	for i < p.groups[p.lastGroup].start {
+		p.lastGroup--
+	}
+	for i >= p.groups[p.lastGroup].end {
+		p.lastGroup++
+	}
+	return &p.groups[p.lastGroup]
+}
+
+// spansOf returns each source's share of the points [i, j). The next call overwrites them.
+func (p *Part) spansOf(i, j int) []span {
+	p.spans = p.spans[:0]
+	for i < j {
+		g := p.groupOf(i)
+		end := min(j, g.end)
+		if s := &g.sources[0]; len(g.sources) == 1 {
+			p.spans = append(p.spans, span{s, s.from + i - g.start, s.from + end - g.start})
+		} else {
+			p.spans = p.splits.appendSpans(p.spans, g, i, end)
+		}
+		i = end
+	}
+	return p.spans
+}
 
 // At returns point i.
-func (p *Part) At(i int) Point {
+func (p *Part) At(i int) (point Point) {
 	if p.err != nil {
 		return Point{}
 	}
-	return Point{p.t[i], p.v[i]}
+	defer p.catch()
+	return p.at(i)
+}
+
+func (p *Part) at(i int) Point {
+	s := p.spansOf(i, i+1)[0]
+	return s.points(s.i, s.j).at(0)
 }
 
 // AppendRanks appends, for each of the ascending times, how many points are earlier.
-func (p *Part) AppendRanks(dst []int, times []int64) []int {
-	for _, t := range times {
-		i, _ := slices.BinarySearch(p.t, t)
-		dst = append(dst, i)
+func (p *Part) AppendRanks(dst []int, times []int64) (all []int) {
+	all = append(dst, make([]int, len(times))...)
+	if p.err != nil {
+		return all
 	}
-	return dst
+	defer p.catch()
+	ranks, groups := all[len(dst):], p.groups
+	for k, t := range times {
+		for len(groups) > 0 && t > groups[0].last {
+			groups = groups[1:]
+		}
+		if ranks[k] = p.n; len(groups) > 0 {
+			ranks[k] = groups[0].rank(t)
+		}
+	}
+	return all
+}
+
+func (g *group) rank(t int64) int {
+	rank := g.start
+	for k := range g.sources {
+		rank += g.sources[k].rank(t) - g.sources[k].from
+	}
+	return rank
 }
 
 // AppendPoints appends points [i, j).
-func (p *Part) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []float64) {
+func (p *Part) AppendPoints(t []int64, v []float64, i, j int) (allT []int64, allV []float64) {
+	allT, allV = t, v
 	if p.err != nil {
-		return t, v
+		return allT, allV
 	}
-	return append(t, p.t[i:j]...), append(v, p.v[i:j]...)
+	defer p.catch()
+	all := p.appendPoints(columns{t, v}, i, j)
+	return all.t, all.v
 }
 
-// Sum sets dst to the sum of points [i, j).
-func (p *Part) Sum(dst *Sum, i, j int) {
-	*dst = Sum{}
-	for ; i < j; i++ {
-		dst.Add(p.At(i))
-	}
-}
-
-// Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first
-// bucket's anchor is anchor, and the last bucket looks ahead to the mean of after.
-//
-// If guess is not nil it holds the times of an earlier walk's picks, and Walk stops after the first
-// pick that equals the guess for its bucket.
-func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum, guess []int64) []Point {
-	var sum Sum
-	var tr triangle
-	for k := 0; k+1 < len(edges); k++ {
-		next := after
-		if k+2 < len(edges) {
-			next = &sum
-			p.Sum(next, edges[k+1], edges[k+2])
+func (p *Part) appendPoints(dst columns, i, j int) columns {
+	for i < j {
+		g := p.groupOf(i)
+		end := min(j, g.end)
+		if len(g.sources) > 1 {
+			end = min(end, i+mergeLen)
 		}
-		tr.reset(anchor, next)
-		anchor = p.At(edges[k])
-		for i := edges[k] + 1; i < edges[k+1]; i++ {
-			if q := p.At(i); tr.larger(q, anchor) {
-				anchor = q
-			}
-		}
-		dst = append(dst, anchor)
-		if k < len(guess) && guess[k] == anchor.T {
-			break
-		}
+		dst, i = p.appendMerged(dst, p.spansOf(i, end)), end
 	}
 	return dst
 }
 
-// AppendM4 appends the first, last, lowest and highest point of each bucket [edges[k], edges[k+1]),
-// each once and in time order. Buckets may be empty.
-func (p *Part) AppendM4(dst []Point, edges []int) []Point {
-	for k := 0; k+1 < len(edges) && p.err == nil; k++ {
-		first, last := edges[k], edges[k+1]-1
-		if first > last {
-			continue
-		}
-		low, high := first, first
-		for i := first; i <= last; i++ {
-			if p.v[i] < p.v[low] {
-				low = i
-			} else if p.v[i] > p.v[high] {
-				high = i
-			}
-		}
-		for _, i := range slices.Compact([]int{first, min(low, high), max(low, high), last}) {
-			dst = append(dst, p.At(i))
-		}
+// load returns the points [i, j) in the Part's window, which already holds the first of them in kept.
+func (p *Part) load(kept columns, i, j int) columns {
+	if p.window.t == nil {
+		p.window = columns{make([]int64, windowLen), make([]float64, windowLen)}
 	}
-	return dst
-}
-
-// AppendGaps appends the two points around each gap longer than nanos, for at most limit gaps.
-func (p *Part) AppendGaps(dst []Point, nanos int64, limit int) []Point {
-	for i := 1; i < len(p.t) && limit > 0; i++ {
-		if uint64(p.t[i]-p.t[i-1]) > uint64(max(nanos, 0)) {
-			dst = append(dst, p.At(i-1), p.At(i))
-			limit--
-		}
-	}
-	return dst
+	return p.appendPoints(p.window.slice(0, 0).join(kept), i+len(kept.t), j)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/exact"
+	"github.com/shardline/shardline/internal/vector"
 )
 
 // Sum is the count and the exact sums of the times and values of some points. Its zero value is empty,
@@ -22,6 +23,14 @@ func (s *Sum) Add(p Point) {
 	s.n++
 	s.t = s.t.Add(exact.From64(p.T))
 	s.v.Add(p.V)
+}
+
+// addAll adds one or more points in time order.
+func (s *Sum) addAll(points columns) {
+	wrapped, _, _ := vector.Moments(points.t, points.v)
+	s.n += int64(len(points.t))
+	s.t = s.t.Add(exact.SumRising(points.t, wrapped))
+	s.v.AddAll(points.v)
 }
 
 // Merge adds all points of o.
@@ -59,4 +68,27 @@ func (s *Sum) Decode(src []byte) ([]byte, error) {
 	}
 	s.n, s.t = n, exact.Int128{Hi: hi, Lo: binary.LittleEndian.Uint64(src[size:])}
 	return s.v.Decode(src[size+8:])
+}
+
+// Sum sets dst to the sum of points [i, j). It decodes at most the two leaves that the edges cut.
+func (p *Part) Sum(dst *Sum, i, j int) {
+	defer func() { dst.n = int64(j - i) }()
+	if *dst = (Sum{}); p.err == nil {
+		defer p.catch()
+		p.addSum(dst, i, j)
+	}
+}
+
+func (p *Part) addSum(dst *Sum, i, j int) {
+	for _, c := range p.cover(i, j) {
+		if c.level == 0 {
+			dst.addAll(c.points(c.i, c.j))
+			continue
+		}
+		page, a, b := c.place()
+		sums, err := c.open().Sums(c.level, page)
+		must(err)
+		sums.AddTo(&dst.t, &dst.v, a, b)
+		dst.n += int64(c.j - c.i)
+	}
 }
