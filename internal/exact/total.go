@@ -225,14 +225,14 @@ func (s *Total) Append(dst []byte) []byte {
 
 // Decode reads what Append wrote and returns the rest.
 func (s *Total) Decode(src []byte) ([]byte, error) {
-	if len(src) < 2 || src[0] > src[1] || src[1] > numLimbs {
+	if len(src) < 2 || src[0] > src[1] || src[1] > NumLimbs {
 		return nil, ErrEncoding
 	}
 	*s = Total{lo: src[0], hi: src[1], load: 1}
 	src = src[2:]
 	for i := s.lo; i < s.hi; i++ {
 		limb, n := binary.Varint(src)
-		if n <= 0 || limb < -1<<limbBits || limb > 1<<limbBits {
+		if n <= 0 || limb < -1<<(limbBits-1) || limb >= 1<<(limbBits-1) {
 			return nil, ErrEncoding
 		}
 		s.limbs[i], src = limb, src[n:]

@@ -144,10 +144,13 @@ func BenchmarkChart(b *testing.B) {
 				for _, span := range ranges {
 					b.Run(method+"/"+span.name, func(b *testing.B) {
 						c := charter{r: rand.New(rand.NewPCG(1, 2))}
+						start := usage(b)
 						for i := 0; b.Loop(); i++ {
 							c.draw(b, h.copies[i%len(h.copies)], method, span.length)
 						}
-						b.ReportMetric(float64(b.Elapsed())/float64(b.N*chartPoints), "ns/bucket")
+						end := usage(b)
+						cpu := end.Utime.Nano() + end.Stime.Nano() - start.Utime.Nano() - start.Stime.Nano()
+						b.ReportMetric(float64(cpu)/float64(b.N*chartPoints), "ns/bucket")
 						b.ReportMetric(float64(len(h.mapped)/len(h.copies))/float64(h.points), "B/point")
 					})
 				}
@@ -171,10 +174,10 @@ func BenchmarkCold(b *testing.B) {
 						b.StopTimer()
 						noError(b, unix.Madvise(h.mapped, unix.MADV_DONTNEED))
 						noError(b, unix.Fadvise(int(h.file.Fd()), 0, 0, unix.FADV_DONTNEED))
-						read -= bytesRead(b)
+						read -= usage(b).Inblock * 512
 						b.StartTimer()
 						c.draw(b, h.copies[0], "lttb", span.length)
-						read += bytesRead(b)
+						read += usage(b).Inblock * 512
 					}
 					stored := float64(len(h.mapped)) * float64(span.length) / float64(weeks*7*day)
 					b.ReportMetric(100*float64(read)/float64(b.N)/stored, "%read")
@@ -184,8 +187,7 @@ func BenchmarkCold(b *testing.B) {
 	}
 }
 
-func bytesRead(b *testing.B) int64 {
-	var usage unix.Rusage
-	noError(b, unix.Getrusage(unix.RUSAGE_SELF, &usage))
-	return usage.Inblock * 512
+func usage(b *testing.B) (u unix.Rusage) {
+	noError(b, unix.Getrusage(unix.RUSAGE_SELF, &u))
+	return u
 }

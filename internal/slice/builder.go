@@ -46,10 +46,7 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 	if b.run.n == 0 || id != b.run.id {
 		b.endRun()
 		b.run = Run{id: id, first: t[0], even: true}
-	} else if t[0] <= b.run.last {
-		panic("slice: times out of order")
 	}
-	b.run.last = t[len(t)-1]
 	for len(t) > 0 {
 		n := min(len(t), LeafLen-len(b.t))
 		b.t, b.v, b.run.n = append(b.t, t[:n]...), append(b.v, v[:n]...), b.run.n+n
@@ -75,6 +72,10 @@ func (b *Builder) endLeaf(withNode bool) {
 	b.starts = append(b.starts, start)
 	b.data = seal(b.encoder.appendPoints(b.data, b.t, b.v), start, unitID{index: index}.seed(b.run.id))
 
+	if index > 0 && b.t[0] <= b.run.last {
+		panic("slice: times out of order")
+	}
+	b.run.last = b.t[len(b.t)-1]
 	s := summary{count: len(b.t)}
 	shortest, wrapped := ^uint64(0), b.t[0]
 	for i := 1; i < len(b.t); i++ {

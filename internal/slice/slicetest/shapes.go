@@ -90,6 +90,7 @@ func jitter(unit, choices int64) func(*rand.Rand, []int64) {
 var ValueShapes = []Values{
 	{"walk", walk(func(_ *rand.Rand, x float64) float64 { return cents(x) })},
 	{"float32", walk(func(_ *rand.Rand, x float64) float64 { return float64(float32(x)) })},
+	{"narrowed", walk(func(_ *rand.Rand, x float64) float64 { return float64(float32(cents(x))) })},
 	{"float64", walk(func(_ *rand.Rand, x float64) float64 { return x })},
 	{"integers", walk(func(_ *rand.Rand, x float64) float64 { return math.Round(x * 10) })},
 	{"signed", walk(func(_ *rand.Rand, x float64) float64 { return cents(x - 50) })},
