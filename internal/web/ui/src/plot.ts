@@ -4,7 +4,7 @@ import { element } from "./dom";
 import type { Trace } from "./gaps";
 import { colorOf, type Frame, paint, pointNear } from "./paint";
 import { type Tick, timeAt, timePosition, timeTicks, ValueScale } from "./ticks";
-import type { Range } from "./time";
+import { floorTo, type Range } from "./time";
 
 const FONT = "11px Inter, system-ui, sans-serif";
 /** Painting gives way to the browser after this long. */
@@ -175,7 +175,10 @@ export class Plot {
     const { left, width } = this.plot.select;
     if (width > 0 && this.frame) {
       const at = (x: number) => timeAt(this.plot.posToVal(x, "x"), this.frame!.range);
-      this.events.zoom({ start: at(left), end: at(left + width) });
+      const [start, end] = [at(left), at(left + width)];
+      // The mouse is not precise to more than three digits of the range's length.
+      const step = 10n ** BigInt(Math.max(0, String(end - start).length - 3));
+      this.events.zoom({ start: floorTo(start, step), end: floorTo(end + step - 1n, step) });
     }
     this.plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
   }
