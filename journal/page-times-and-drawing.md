@@ -34,7 +34,8 @@ Longest frame / time until painted, in ms, middle of 3 runs:
 
 The losers are the winner with `SLICE_MS` made huge, and then also with the pen always wide. The pen is worth 7 to 10
 times, and slicing buys a responsive page with 50-80% more total time. Each slice reads one pixel back, because a canvas
-may otherwise only record the strokes and rasterize them together later.
+may otherwise only record the strokes and rasterize them together later. The panel was 60% of the window's
+height. At today's full height the sliced painter takes 45 / 1,021 and 46 / 1,762.
 
 The first version chose the pen by the number of lines in a panel. That leaves 25 panels of 8 noisy lines on the slow
 path, so the pen now also depends on how far a line travels up and down.
@@ -54,5 +55,6 @@ These were reasoned about, not measured.
 One fixed length cannot serve a 10-minute logger and a 50 kHz one. The page asks for gaps over 1/400 of the range, which
 bounds them at 400 a series, and keeps those over 4 times the series' usual interval. The first guess at "usual" was the
 upper quartile. The first screenshot showed it breaking a healthy deadband temperature, whose intervals have a long tail.
-It is now the 95th percentile. No rule on times alone can tell a stuck deadband sensor from a dead one, so the user can
+It is now the 95th percentile. Where that is shorter than the gaps asked for, it has to be estimated: the mean interval
+broke the same sensors again over 3 hours, so a series with many gaps gets up to 3 means. No rule on times alone can tell a stuck deadband sensor from a dead one, so the user can
 name a length.

@@ -22,10 +22,11 @@ export function outageLength(line: Line): number {
   const intervals = line.rawPoints - 1;
   const longer = Math.max(Math.floor(intervals / 20), Math.min(3, Math.floor(intervals / 2)));
   if (longer < lengths.length) return USUAL_INTERVALS * lengths.at(-1 - longer)!;
-  // It is not among the gaps, so the mean of the other intervals stands in.
-  const others = intervals - lengths.length;
+  // It is not among the gaps, so estimate it. Readings at random times have it at 3 means, and leave many gaps.
   const inGaps = lengths.reduce((sum, length) => sum + length);
-  return (USUAL_INTERVALS * (Number(line.t.at(-1)! - line.t[0]!) - inGaps)) / others;
+  const mean = (Number(line.t.at(-1)! - line.t[0]!) - inGaps) / (intervals - lengths.length);
+  const irregular = lengths.length >= Math.max(5, intervals / 1000);
+  return USUAL_INTERVALS * (irregular ? Math.min(lengths[0]!, 3 * mean) : mean);
 }
 
 /** What is drawn of a line: its points and the edges of its outages. */

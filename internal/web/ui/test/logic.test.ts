@@ -84,6 +84,18 @@ test("a slow sensor's usual pace is no outage, unless the user names a length", 
   assert.deepEqual([...traceOf(slow, 0).v], raw);
 });
 
+test("a sensor that reports at random times breaks only at its outage", () => {
+  let t = 0;
+  const raw = Array.from({ length: 1300 }, (_, i) => {
+    t += i === 700 ? 5000 : Math.ceil(-100 * Math.log(1 - ((i * 0.618034) % 1))) + 1;
+    return t;
+  });
+  for (const gapsOver of [50, 350, 1000]) {
+    const deadband = line(raw, raw, gapsOver);
+    assert.deepEqual([...traceOf(deadband, outageLength(deadband)).breaks], [699], `gaps over ${gapsOver}`);
+  }
+});
+
 test("CSV is exact, and holds no formula", () => {
   const hostile = line([1], [1], 1, '=cmd|"x"\n@a');
   hostile.v[0] = -0;
