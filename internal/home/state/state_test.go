@@ -99,14 +99,3 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
-
-func BenchmarkApplyThinWrites(b *testing.B) {
-	s := New(0)
-	for i := uint64(1); b.Loop(); i++ {
-		b.StopTimer()
-		entry := Encode(&Write{ID: WriteID{Low: i}}, fleetPart(200, 60, int64(i)).Data)
-		b.StartTimer()
-		s.Apply(i, 1, entry)
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/12000, "ns/point")
-}
