@@ -11,7 +11,8 @@ import (
 
 const (
 	// runPoints is the mean run length that a seal waits for, if memory allows.
-	runPoints = 256
+	runPoints    = 256
+	minHeadBytes = 1 << 20
 	// A burst of writes is sealed soon after it ends, as files are cheaper to chart than the head.
 	burstPoints = 16 << 10
 	burstQuiet  = 2 * time.Second
@@ -30,17 +31,17 @@ type sealer struct {
 	headSince time.Duration
 }
 
-// headLimit is the size at which a head takes no more points.
+// headLimit is the bytes at which a head takes no more points. A third of its share is left for spare room.
 func (r *replica) headLimit() int64 {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
-	return max(r.HeadBytes/int64(max(1, len(r.replicas)))/state.PointBytes, min(2*r.Tuning.SealPoints, 64<<10))
+	return max(r.HeadBytes/int64(max(1, len(r.replicas)))*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
 }
 
-// sealPoints is the size at which a head is sealed. It leaves room for the points that come meanwhile.
-func (r *replica) sealPoints() int64 {
+// headIsLarge leaves room under the limit for the points that come during the seal.
+func (r *replica) headIsLarge(stats state.Counters) bool {
 	wanted := max(r.Tuning.SealPoints, min(runPoints, r.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
-	return min(wanted, r.headLimit()*2/3)
+	return stats.HeadPoints >= wanted || stats.HeadBytes >= r.headLimit()*2/3
 }
 
 func (r *replica) sealDue() bool {
@@ -53,7 +54,7 @@ func (r *replica) sealDue() bool {
 	}
 	s.seen = stats
 	age := now - s.headSince
-	return stats.HeadPoints >= r.sealPoints() ||
+	return r.headIsLarge(stats) ||
 		stats.HeadPoints > 0 && age >= r.Tuning.SealAge ||
 		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*int64(r.state.SeriesCount())/4 ||
 		stats.LatePoints >= latePoints ||

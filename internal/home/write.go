@@ -63,14 +63,14 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 		return nil, err
 	}
 	_, result, err := r.propose(ctx, entry, part)
-	if r.state.Stats().HeadPoints >= r.sealPoints() && !r.sealer.busy() {
+	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) {
 		r.wake.Notify()
 	}
 	return result, err
 }
 
 func (r *replica) waitForRoom(ctx context.Context) error {
-	for began := r.Runtime.Now(); r.state.Stats().HeadPoints >= r.headLimit(); {
+	for began := r.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit(); {
 		if r.Runtime.Now()-began > roomTimeout {
 			r.metrics.fullHeads.Inc()
 			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)

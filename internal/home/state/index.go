@@ -25,6 +25,7 @@ type device struct {
 	key    series.Device
 	series []*record
 	byName map[string]int // places in series, once there are too many to scan
+	next   *device        // the one that followed it in its last write; writers repeat their order of devices
 }
 
 const scanLimit = 8
@@ -100,12 +101,13 @@ func (x *index) add(s series.Series) *record {
 type cursor struct {
 	device *device
 	next   int
+	learn  bool // may change the index's hints
 }
 
 // find returns nil for an unknown series.
 func (c *cursor) find(x *index, key, name []byte) *record {
 	if c.device == nil || c.device.key != string(key) {
-		if *c = (cursor{device: x.devices[string(key)]}); c.device == nil {
+		if c.move(x, key); c.device == nil {
 			return nil
 		}
 	}
@@ -115,6 +117,17 @@ func (c *cursor) find(x *index, key, name []byte) *record {
 	}
 	c.next = i + 1
 	return c.device.series[i]
+}
+
+func (c *cursor) move(x *index, key []byte) {
+	from := c.device
+	if c.next = 0; from != nil && from.next != nil && from.next.key == string(key) {
+		c.device = from.next
+		return
+	}
+	if c.device = x.devices[string(key)]; c.learn && from != nil {
+		from.next = c.device
+	}
 }
 
 // match calls found for each series that the selector picks, until found returns false.

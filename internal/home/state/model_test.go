@@ -45,6 +45,7 @@ type world struct {
 	s     *State
 	index uint64
 	term  uint64
+	now   int64
 	files map[cluster.FileID]map[uint32]holder.Points
 	steps []func() // the unfinished halves of jobs
 
@@ -79,6 +80,15 @@ func (w *world) newPart() batch.Part {
 			r.T, r.V = append(r.T, at), append(r.V, []float64{0, math.Copysign(0, -1), 1}[w.rng.IntN(3)])
 		}
 		b.AddColumn(s.Device, s.Name, r.T, r.V, 1)
+	}
+	// Live rows, in which series share their times, with a field left out now and then.
+	for range w.rng.IntN(3) {
+		w.now++
+		for _, s := range testSeries {
+			if w.rng.IntN(12) > 0 {
+				b.AddColumn(s.Device, s.Name, []int64{w.now}, []float64{w.rng.Float64()}, 1)
+			}
+		}
 	}
 	return b.Split(1)[0]
 }
@@ -206,7 +216,7 @@ func (w *world) seal() {
 }
 
 func (w *world) compact() {
-	merge, _ := w.s.PlanCompaction(w.rng.Int64N(testSpan/testWindow)-1, w.rng.IntN(2) == 0)
+	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0)
 	if merge == nil {
 		return
 	}
@@ -256,7 +266,7 @@ func (w *world) read() {
 	floor := w.s.Stats().Floor
 	index := floor + w.rng.Uint64N(w.index-floor+1)
 	first := w.rng.Int64N(testSpan) - testSpan/2
-	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(testSpan), Layout: w.layouts[index]}
+	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan), Layout: w.layouts[index]}
 	reading, unsealing, err := w.s.Read(index, sel)
 	if err != nil {
 		w.t.Fatal(err)
@@ -285,8 +295,8 @@ func (w *world) read() {
 				want = append(want, point{t: t, v: p.v})
 			}
 		}
-		if got, want := fmt.Sprint(got), fmt.Sprint(want); got != want {
-			w.t.Fatalf("%v at index %d of %d:\n got %s\nwant %s", s, index, w.index, got, want)
+		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) {
+			w.t.Fatalf("%v at index %d of %d:\n got %v\nwant %v", s, index, w.index, got, want)
 		}
 	}
 	if _, _, err := w.s.Read(floor-1, sel); floor > 0 && !cluster.Is(err, cluster.SnapshotExpired) {
@@ -318,7 +328,7 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 	for seed := range uint64(100) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := &world{
-				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1,
+				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1, now: testSpan * 3 / 4,
 				files:  map[cluster.FileID]map[uint32]holder.Points{},
 				points: map[series.Series]map[int64]stored{}, layouts: map[uint64]uint64{},
 			}

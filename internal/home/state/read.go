@@ -34,9 +34,9 @@ type Run struct {
 type View struct {
 	ID     uint32
 	Series series.Series
-	First  int64 // Selection.First, or later if retention has cut the series
-	Runs   []Run // sorted by First
-	T      []int64
+	First  int64   // Selection.First, or later if retention has cut the series
+	Runs   []Run   // sorted by First
+	T      []int64 // shared, like V: do not change them
 	V      []float64
 }
 
@@ -175,20 +175,15 @@ func (rd *reading) visible(r *record, of run) []bool {
 
 func (rd *reading) fill(views []View, records []*record) {
 	last := rd.sel.Last
-	runCount, pointCount := 0, 0
+	runCount := 0
 	for i, r := range records {
 		for _, run := range r.runs {
 			if run.first <= last && run.last >= views[i].First {
 				runCount++
 			}
 		}
-		for run := range r.head.runs {
-			pointCount += len(within(run, views[i].First, last))
-		}
 	}
 	runs := make([]Run, 0, runCount)
-	t, v := make([]int64, 0, pointCount), make([]float64, 0, pointCount)
-	var buf []point
 	for i, r := range records {
 		view := &views[i]
 		if view.First > last {
@@ -203,11 +198,8 @@ func (rd *reading) fill(views []View, records []*record) {
 				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))
 			}
 		}
-		buf = r.head.collect(buf, view.First, last, rd.index)
-		t, v = appendColumns(t, v, buf)
 		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
-		view.T, t = slices.Clip(t), t[len(t):]
-		view.V, v = slices.Clip(v), v[len(v):]
+		view.T, view.V, _ = r.head.columns(view.First, last, rd.index)
 	}
 }
 
@@ -234,15 +226,4 @@ func (u *Unsealing) Finish(reading *Reading, runs []holder.Points, last int64) {
 		}
 		view.T, view.V = appendColumns(nil, nil, all)
 	}
-}
-
-// toPoints keeps the points that visible allows, or all if it is nil.
-func toPoints(t []int64, v []float64, visible []bool) []point {
-	points := make([]point, 0, len(t))
-	for i := range t {
-		if visible == nil || visible[i] {
-			points = append(points, point{t: t[i], v: v[i]})
-		}
-	}
-	return points
 }

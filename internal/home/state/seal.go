@@ -9,10 +9,6 @@ import (
 // EachUnsealed calls f, series by series, with the points that a seal job must put in files. It holds no
 // lock while f runs: only a Seal entry drops points, and that makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
-	var (
-		buf []point
-		col Column
-	)
 	for id := 0; ; id++ {
 		s.mu.RLock()
 		for id < len(s.index.series) && s.index.series[id].head.empty() {
@@ -22,14 +18,12 @@ func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 			s.mu.RUnlock()
 			return nil
 		}
-		buf = s.index.series[id].head.collect(buf, math.MinInt64, math.MaxInt64, job)
+		t, v, _ := s.index.series[id].head.columns(math.MinInt64, math.MaxInt64, job)
 		s.mu.RUnlock()
-		if len(buf) == 0 {
+		if len(t) == 0 {
 			continue
 		}
-		col.Series = uint32(id)
-		col.T, col.V = appendColumns(col.T[:0], col.V[:0], buf)
-		if err := f(col); err != nil {
+		if err := f(Column{uint32(id), t, v}); err != nil {
 			return err
 		}
 	}
@@ -42,54 +36,50 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	// The files hold exactly the points of index e.Job, so they count from there.
 	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
 	s.LastSeal, s.SealedThrough = s.Applied, e.Job
-	s.HeadPoints, s.LatePoints = 0, 0
+	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, 0, 0
 
 	arrivals := &Arrivals{Job: e.Job, Sealed: s.Applied}
-	var buf []point
+	var previous []uint64
 	for _, r := range s.index.series {
-		points := r.head.main
-		if len(r.head.late) > 0 {
-			buf = r.head.collect(buf, math.MinInt64, math.MaxInt64, e.Job)
-			points = buf
+		if _, _, index := r.head.columns(math.MinInt64, math.MaxInt64, e.Job); len(index) > 0 {
+			if len(index) != len(previous) || &index[0] != &previous[0] {
+				arrivals.add(r.id, index)
+			}
+			previous = index
 		}
-		arrivals.add(r.id, points)
-		if r.head.drop(e.Job); !r.head.empty() {
-			s.countInHead(r, r.head.main)
-		}
+		s.HeadBytes += int64(r.head.drop(e.Job))
+		left, _, _ := r.head.columns(math.MinInt64, math.MaxInt64, math.MaxUint64)
+		s.countInHead(r, left)
 	}
 	s.manifest.arrivals = append(s.manifest.arrivals, arrivals)
 	return &Result{}
 }
 
-// add records the indexes of those of a series' sorted points that the seal took, as pairs of varints: the
-// change of index, doubled and plus one if a count follows; and how many points in a row share the index.
-func (a *Arrivals) add(series uint32, points []point) {
-	before := len(a.Data)
+// add records the indexes of a series' points, in time order, as pairs of varints: the change of index,
+// doubled and plus one if a count follows; and how many points in a row share the index.
+func (a *Arrivals) add(series uint32, index []uint64) {
 	previous := a.Job
-	for i, j := 0, 0; i < len(points); i = j {
-		index := points[i].index
-		for j < len(points) && points[j].index == index {
+	for i, j := 0, 0; i < len(index); i = j {
+		for j < len(index) && index[j] == index[i] {
 			j++
 		}
-		switch change := int64(index - previous); {
-		case index > a.Job:
-			continue
-		case j-i == 1:
+		if change := int64(index[i] - previous); j-i == 1 {
 			a.Data = binary.AppendVarint(a.Data, change<<1)
-		default:
+		} else {
 			a.Data = binary.AppendUvarint(binary.AppendVarint(a.Data, change<<1|1), uint64(j-i))
 		}
-		previous = index
+		previous = index[i]
 	}
-	if len(a.Data) > before {
-		a.Series = append(a.Series, series)
-		a.Ends = append(a.Ends, uint32(len(a.Data)))
-	}
+	a.Series = append(a.Series, series)
+	a.Ends = append(a.Ends, uint32(len(a.Data)))
 }
 
 // visible returns, for each of the series' points that the seal took, whether it had arrived by index.
 func (a *Arrivals) visible(series uint32, index uint64) []bool {
-	i, _ := slices.BinarySearch(a.Series, series)
+	i, own := slices.BinarySearch(a.Series, series)
+	if !own {
+		i--
+	}
 	data := a.Data[:a.Ends[i]]
 	if i > 0 {
 		data = data[a.Ends[i-1]:]

@@ -12,10 +12,11 @@ import (
 )
 
 const (
-	snapshotMagic    = "SLHM"
-	snapshotVersion  = 1
-	storedPointBytes = 24
+	snapshotMagic   = "SLHM"
+	snapshotVersion = 1
 )
+
+var le = binary.LittleEndian
 
 // Snapshot encodes the state. The checkpoint file that stores it adds the checksum.
 func (s *State) Snapshot() []byte {
@@ -29,22 +30,33 @@ func (s *State) Snapshot() []byte {
 		header.Files = append(header.Files, storedFile{holder.Built{Ref: *f.ref, Window: f.window, Runs: f.runs}, f.Lifetime})
 	}
 	data, _ := header.MarshalMsg(append([]byte(snapshotMagic), snapshotVersion))
-	data = slices.Grow(data, int(s.HeadPoints)*storedPointBytes+header.Series*64)
-	var (
-		buf  []point
-		last *device
-	)
+	data = slices.Grow(data, int(s.HeadBytes)+header.Series*64)
+	axes := map[*axis]int{}
+	var lastDevice *device
 	for _, r := range s.index.series {
-		buf = r.head.collect(buf, math.MinInt64, math.MaxInt64, math.MaxUint64)
-		stored := storedSeries{Name: r.name, Same: r.device == last, KeepFrom: r.keepFrom, Cutoffs: r.cutoffs, Points: len(buf)}
-		if last = r.device; !stored.Same {
-			stored.Device = last.key
+		late := r.head.latePoints(math.MinInt64, math.MaxInt64)
+		stored := storedSeries{
+			Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Cutoffs: r.cutoffs,
+			Values: len(r.head.v), Late: len(late),
+		}
+		if !stored.SameDevice {
+			lastDevice, stored.Device = r.device, r.device.key
+		}
+		if a := r.head.axis; stored.Values > 0 {
+			if stored.Axis = axes[a]; stored.Axis == 0 {
+				stored.Axis, stored.Ticks = len(axes)+1, len(a.t)
+				axes[a] = stored.Axis
+			}
 		}
 		data, _ = stored.MarshalMsg(data)
-		for _, p := range buf {
-			data = binary.LittleEndian.AppendUint64(data, uint64(p.t))
-			data = binary.LittleEndian.AppendUint64(data, math.Float64bits(p.v))
-			data = binary.LittleEndian.AppendUint64(data, p.index)
+		for i := range stored.Ticks {
+			data = le.AppendUint64(le.AppendUint64(data, uint64(r.head.axis.t[i])), r.head.axis.index[i])
+		}
+		for _, v := range r.head.v {
+			data = le.AppendUint64(data, math.Float64bits(v))
+		}
+		for _, p := range late {
+			data = le.AppendUint64(le.AppendUint64(le.AppendUint64(data, uint64(p.t)), math.Float64bits(p.v)), p.index)
 		}
 	}
 	return data
@@ -79,24 +91,22 @@ func (s *State) decode(data []byte) error {
 	if err != nil {
 		return err
 	}
-	var device series.Device
+	var (
+		device series.Device
+		axes   []*axis
+	)
 	for range header.Series {
 		var stored storedSeries
 		if data, err = stored.UnmarshalMsg(data); err != nil {
 			return err
 		}
-		if stored.Points < 0 || stored.Points > len(data)/storedPointBytes {
-			return fmt.Errorf("%d head points in %d bytes", stored.Points, len(data))
-		}
-		if !stored.Same {
+		if !stored.SameDevice {
 			device = stored.Device
 		}
 		r := s.index.add(series.Series{Name: stored.Name, Device: device})
-		r.keepFrom, r.cutoffs, r.head.main = stored.KeepFrom, stored.Cutoffs, make([]point, stored.Points)
-		for i := range r.head.main {
-			le := binary.LittleEndian
-			r.head.main[i] = point{int64(le.Uint64(data)), math.Float64frombits(le.Uint64(data[8:])), le.Uint64(data[16:])}
-			data = data[storedPointBytes:]
+		r.keepFrom, r.cutoffs = stored.KeepFrom, stored.Cutoffs
+		if data, err = r.head.decode(&stored, &axes, data); err != nil {
+			return fmt.Errorf("series %d: %w", r.id, err)
 		}
 	}
 	if slices.Contains(header.Receipts, nil) || slices.Contains(header.Arrivals, nil) {
@@ -113,4 +123,41 @@ func (s *State) decode(data []byte) error {
 	}
 	s.Counters, s.manifest.arrivals, s.jobs, s.rules = header.Counters, header.Arrivals, header.Jobs, parseRules(header.Rules)
 	return nil
+}
+
+func (h *head) decode(stored *storedSeries, axes *[]*axis, data []byte) ([]byte, error) {
+	if min(stored.Ticks, stored.Values, stored.Late) < 0 || max(stored.Ticks, stored.Values, stored.Late) > len(data) ||
+		stored.Ticks*tickBytes+stored.Values*valueBytes+stored.Late*pointBytes > len(data) {
+		return nil, errors.New("the head is cut short")
+	}
+	next := func() (word uint64) {
+		word, data = le.Uint64(data), data[8:]
+		return word
+	}
+	if stored.Ticks > 0 {
+		a := &axis{t: make([]int64, stored.Ticks), index: make([]uint64, stored.Ticks)}
+		for i := range a.t {
+			a.t[i], a.index[i] = int64(next()), next()
+		}
+		*axes = append(*axes, a)
+	}
+	h.last = math.MinInt64
+	if stored.Values > 0 {
+		if stored.Axis < 1 || stored.Axis > len(*axes) || len((*axes)[stored.Axis-1].t) < stored.Values {
+			return nil, fmt.Errorf("axis %d lacks %d times", stored.Axis, stored.Values)
+		}
+		h.axis, h.v = (*axes)[stored.Axis-1], make([]float64, stored.Values)
+		for i := range h.v {
+			h.v[i] = math.Float64frombits(next())
+		}
+		h.last = h.axis.t[len(h.v)-1]
+	}
+	if stored.Late > 0 {
+		run := make([]point, stored.Late)
+		for i := range run {
+			run[i] = point{int64(next()), math.Float64frombits(next()), next()}
+		}
+		h.late, h.last = [][]point{run}, max(h.last, run[len(run)-1].t)
+	}
+	return data, nil
 }

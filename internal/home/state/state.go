@@ -10,7 +10,6 @@ import (
 	"math"
 	"sync"
 
-	"github.com/shardline/shardline/internal/batch"
 	"github.com/shardline/shardline/internal/cluster"
 )
 
@@ -26,8 +25,7 @@ type State struct {
 	receipts receipts
 	rules    []rule
 
-	reader batch.Reader // scratch for Apply
-	fresh  []point      // scratch for Apply
+	scratch
 }
 
 // New returns the empty state.

@@ -16,6 +16,7 @@ type Counters struct {
 	SealedThrough uint64 // every point written up to this index is in files
 	SealedLast    int64  // no file has a later time
 	HeadPoints    int64
+	HeadBytes     int64 // without spare room; replicas may differ, as they may share different axes
 	LatePoints    int64 // head points that lie between sealed points of their series
 }
 
@@ -35,12 +36,12 @@ type Cutoff struct {
 // Arrivals is the log index of each point that one seal took out of the head.
 type Arrivals struct {
 	Job, Sealed uint64
-	Series      []uint32 // ascending
+	Series      []uint32 // ascending; a series that is left out has the list of the one before it
 	Ends        []uint32 // where each series' part of Data ends
 	Data        []byte
 }
 
-// storedState begins a snapshot. Series storedSeries follow it, each followed by its head points.
+// storedState begins a snapshot. Series storedSeries follow it, each followed by its head's columns.
 type storedState struct {
 	Counters Counters
 	Series   int
@@ -52,12 +53,15 @@ type storedState struct {
 }
 
 type storedSeries struct {
-	Name     string
-	Device   string // empty if the series before has the same one
-	Same     bool
-	KeepFrom int64
-	Cutoffs  []Cutoff
-	Points   int
+	Name       string
+	Device     string // empty if SameDevice
+	SameDevice bool   // as the series before
+	KeepFrom   int64
+	Cutoffs    []Cutoff
+	Axis       int // counts the snapshot's axes from 1; 0 is none
+	Ticks      int // the length of the axis, if this is its first series
+	Values     int
+	Late       int
 }
 
 type storedFile struct {

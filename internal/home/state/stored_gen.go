@@ -101,9 +101,9 @@ func (z *Arrivals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 11
+	// map header, size 12
 	// string "Applied"
-	o = append(o, 0x8b, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = append(o, 0x8c, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Applied)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -132,6 +132,9 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HeadPoints"
 	o = append(o, 0xaa, 0x48, 0x65, 0x61, 0x64, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x73)
 	o = msgp.AppendInt64(o, z.HeadPoints)
+	// string "HeadBytes"
+	o = append(o, 0xa9, 0x48, 0x65, 0x61, 0x64, 0x42, 0x79, 0x74, 0x65, 0x73)
+	o = msgp.AppendInt64(o, z.HeadBytes)
 	// string "LatePoints"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x74, 0x65, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x73)
 	o = msgp.AppendInt64(o, z.LatePoints)
@@ -216,6 +219,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HeadPoints")
 				return
 			}
+		case "HeadBytes":
+			z.HeadBytes, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "HeadBytes")
+				return
+			}
 		case "LatePoints":
 			z.LatePoints, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
@@ -236,7 +245,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -389,11 +398,11 @@ func (z *storedFile) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Device)
-	o = msgp.AppendBool(o, z.Same)
+	o = msgp.AppendBool(o, z.SameDevice)
 	o = msgp.AppendInt64(o, z.KeepFrom)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cutoffs)))
 	for za0001 := range z.Cutoffs {
@@ -402,7 +411,10 @@ func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint64(o, z.Cutoffs[za0001].Until)
 		o = msgp.AppendInt64(o, z.Cutoffs[za0001].KeepFrom)
 	}
-	o = msgp.AppendInt(o, z.Points)
+	o = msgp.AppendInt(o, z.Axis)
+	o = msgp.AppendInt(o, z.Ticks)
+	o = msgp.AppendInt(o, z.Values)
+	o = msgp.AppendInt(o, z.Late)
 	return
 }
 
@@ -414,8 +426,8 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	z.Name, bts, err = msgp.ReadStringBytes(bts)
@@ -428,9 +440,9 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Device")
 		return
 	}
-	z.Same, bts, err = msgp.ReadBoolBytes(bts)
+	z.SameDevice, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Same")
+		err = msgp.WrapError(err, "SameDevice")
 		return
 	}
 	z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
@@ -471,9 +483,24 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Points, bts, err = msgp.ReadIntBytes(bts)
+	z.Axis, bts, err = msgp.ReadIntBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Points")
+		err = msgp.WrapError(err, "Axis")
+		return
+	}
+	z.Ticks, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ticks")
+		return
+	}
+	z.Values, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Values")
+		return
+	}
+	z.Late, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Late")
 		return
 	}
 	o = bts
@@ -482,7 +509,7 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedSeries) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
 	return
 }
 

@@ -1,9 +1,9 @@
 package state
 
 import (
-	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/batch"
 	"github.com/shardline/shardline/internal/series"
@@ -93,37 +93,62 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		}
 	}
 	sv := sieve{w.Replays, w.Conflicts, &Receipt{ID: w.ID, Index: s.Applied}}
-	var at cursor
+	var (
+		at        = cursor{learn: true}
+		neighbour *axis
+	)
 	for s.reader.Reset(part); s.reader.Next(); {
 		col := &s.reader.Column
 		r := at.find(&s.index, col.Device, col.Name)
 		if r == nil {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 		}
-		if s.fresh = sv.sift(s.fresh[:0], r, col, s.Applied); len(s.fresh) > 0 {
-			s.addToHead(r, s.fresh)
+		t, v := col.T, col.V
+		if !r.head.endsBefore(t[0]) || !sv.passes(r, col) {
+			t, v = s.addLate(r, &sv, col)
+		}
+		if len(t) > 0 {
+			s.HeadBytes += int64(r.head.extend(t, v, s.Applied, neighbour))
+			s.countInHead(r, t)
+			neighbour = r.head.axis
 		}
 	}
-	s.reader.Reset(nil)
-	if cap(s.fresh) > 1<<16 {
-		s.fresh, s.reader = nil, batch.Reader{}
+	if s.reader.Reset(nil); len(part) > 1<<20 {
+		s.scratch = scratch{}
 	}
 	s.receipts.add(sv.receipt)
 	return &Result{Receipt: sv.receipt}
 }
 
-func (s *State) addToHead(r *record, points []point) {
-	r.head.add(points)
-	s.countInHead(r, points)
+// scratch is memory that Apply reuses.
+type scratch struct {
+	reader batch.Reader
+	fresh  []point
+	t      []int64
+	v      []float64
 }
 
-// countInHead adds sorted points to the head's counters.
-func (s *State) countInHead(r *record, points []point) {
-	s.HeadPoints += int64(len(points))
-	if points[0].t > s.SealedLast || len(r.runs) == 0 {
+// addLate sifts a column, adds its new points that lie among the head's, and returns those that follow.
+func (s *State) addLate(r *record, sv *sieve, col *batch.Column) ([]int64, []float64) {
+	s.fresh = sv.sift(s.fresh[:0], r, col, s.Applied)
+	s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
+	n := sort.Search(len(s.t), func(i int) bool { return r.head.endsBefore(s.t[i]) })
+	if n > 0 {
+		s.HeadBytes += int64(r.head.insert(s.fresh[:n]))
+		s.countInHead(r, s.t[:n])
+	}
+	return s.t[n:], s.v[n:]
+}
+
+// countInHead adds points at ascending times to the head's counters.
+func (s *State) countInHead(r *record, t []int64) {
+	s.HeadPoints += int64(len(t))
+	if len(t) == 0 || t[0] > s.SealedLast || len(r.runs) == 0 {
 		return
 	}
-	s.LatePoints += int64(len(within(points, r.runs[0].first, r.runs[len(r.runs)-1].last)))
+	i, _ := slices.BinarySearch(t, r.runs[0].first)
+	j, _ := slices.BinarySearch(t, r.runs[len(r.runs)-1].last)
+	s.LatePoints += int64(j - i)
 }
 
 // define returns the record of a series, which it adds if need be.
@@ -136,94 +161,12 @@ func (s *State) define(name series.Series) *record {
 	return r
 }
 
-func (b *Begin) apply(s *State, _ []byte) *Result {
-	s.jobs = append(s.jobs, s.Applied)
-	result := &Result{Series: make([]uint32, len(b.Define))}
-	for i, name := range b.Define {
-		result.Series[i] = s.define(name).id
-	}
-	return result
-}
-
-// Column is new points of one series.
-type Column struct {
-	Series uint32
-	T      []int64
-	V      []float64
-}
-
-// Sift does for a bulk job what applying w would do, but returns the new points, sorted by series, and
-// stores nothing. ids are the series of the part's columns. The result is nil if w's check is stale.
-func (s *State) Sift(w *Write, part []byte, ids []uint32, points int) ([]Column, *Bulk) {
-	t, v := make([]int64, 0, points), make([]float64, 0, points)
-	columns := make([]Column, 0, len(ids))
-	commit := &Bulk{Checked: w.Checked, Receipt: Receipt{ID: w.ID}}
-	sv := sieve{w.Replays, w.Conflicts, &commit.Receipt}
-	var (
-		reader batch.Reader
-		fresh  []point
-	)
-	for reader.Reset(part); reader.Next(); ids = ids[1:] {
-		col, from := &reader.Column, len(t)
-		s.mu.RLock()
-		if s.LastAdded > w.Checked && s.index.series[ids[0]].overlapsAdded(col.T[0], col.T[len(col.T)-1], w.Checked) {
-			s.mu.RUnlock()
-			return nil, nil
-		}
-		if r := s.index.series[ids[0]]; sv.allNew(r, col) {
-			t, v = append(t, col.T...), append(v, col.V...)
-		} else {
-			fresh = sv.sift(fresh[:0], r, col, 0)
-			t, v = appendColumns(t, v, fresh)
-		}
-		s.mu.RUnlock()
-		if len(t) > from {
-			columns = append(columns, Column{ids[0], t[from:], v[from:]})
-		}
-	}
-	slices.SortFunc(columns, func(a, b Column) int { return cmp.Compare(a.Series, b.Series) })
-	return columns, commit
-}
-
-// allNew is a quick test that sift would keep the whole column.
-func (sv *sieve) allNew(r *record, col *batch.Column) bool {
+// passes is a quick test that sift would keep the whole column, if the head has nothing in its span.
+func (sv *sieve) passes(r *record, col *batch.Column) bool {
 	for i := 1; i < len(col.T); i++ {
 		if col.T[i] == col.T[i-1] {
 			return false
 		}
 	}
-	return len(sv.replays)+len(sv.conflicts) == 0 && col.T[0] >= r.keepFrom &&
-		!r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64)
-}
-
-func appendColumns(t []int64, v []float64, points []point) ([]int64, []float64) {
-	n := len(t)
-	t, v = slices.Grow(t, len(points))[:n+len(points)], slices.Grow(v, len(points))[:n+len(points)]
-	for i, p := range points {
-		t[n+i], v[n+i] = p.t, p.v
-	}
-	return t, v
-}
-
-func (b *Bulk) apply(s *State, _ []byte) *Result {
-	open := s.closeJob(b.Job)
-	if first := s.receipts.byID[b.Receipt.ID]; first != nil {
-		return &Result{Receipt: first}
-	}
-	if !open {
-		return &Result{Stale: true}
-	}
-	for _, built := range b.Files {
-		for _, run := range built.Runs {
-			r := s.index.series[run.Series]
-			if r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
-				return &Result{Stale: true}
-			}
-		}
-	}
-	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
-	receipt := b.Receipt
-	receipt.Index = s.Applied
-	s.receipts.add(&receipt)
-	return &Result{Receipt: &receipt}
+	return len(sv.replays)+len(sv.conflicts) == 0 && col.T[0] >= r.keepFrom
 }

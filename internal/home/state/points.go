@@ -1,0 +1,67 @@
+package state
+
+import (
+	"slices"
+	"sort"
+)
+
+// point is an unsealed point and the log index that wrote it.
+type point struct {
+	t     int64
+	v     float64
+	index uint64
+}
+
+// firstFrom returns the place of the first point at t or later.
+func firstFrom(run []point, t int64) int {
+	return sort.Search(len(run), func(i int) bool { return run[i].t >= t })
+}
+
+func within(run []point, first, last int64) []point {
+	if len(run) > 0 && run[0].t < first {
+		run = run[firstFrom(run, first):]
+	}
+	if len(run) > 0 && run[len(run)-1].t > last {
+		run = run[:firstFrom(run, last+1)]
+	}
+	return run
+}
+
+// mergeInto merges sorted src into sorted dst, from the back, so that it needs no other memory.
+func mergeInto(dst, src []point) []point {
+	i, j := len(dst)-1, len(src)-1
+	dst = append(dst, src...)
+	if i < 0 || j < 0 || dst[i].t < src[0].t {
+		return dst
+	}
+	for k := len(dst) - 1; j >= 0; k-- {
+		if i >= 0 && dst[i].t > src[j].t {
+			dst[k] = dst[i]
+			i--
+		} else {
+			dst[k] = src[j]
+			j--
+		}
+	}
+	return dst
+}
+
+func appendColumns(t []int64, v []float64, points []point) ([]int64, []float64) {
+	n := len(t)
+	t, v = slices.Grow(t, len(points))[:n+len(points)], slices.Grow(v, len(points))[:n+len(points)]
+	for i, p := range points {
+		t[n+i], v[n+i] = p.t, p.v
+	}
+	return t, v
+}
+
+// toPoints keeps the points that visible allows, or all if it is nil.
+func toPoints(t []int64, v []float64, visible []bool) []point {
+	points := make([]point, 0, len(t))
+	for i := range t {
+		if visible == nil || visible[i] {
+			points = append(points, point{t: t[i], v: v[i]})
+		}
+	}
+	return points
+}

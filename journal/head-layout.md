@@ -1,0 +1,35 @@
+# The head: rows or shared columns
+
+## The problem
+
+The first head kept a row of time, value and log index for each point. Writing 1.2 million series of 60-field devices,
+a node's heap was 880 MB, of which 647 MB was rows, and a third of its CPU went to applying writes, most of that
+growing the rows. The full fleet would have needed 44 GB for three copies of 256 points a series. Queries also had
+to copy each head into columns, twice a dashboard.
+
+## Options
+
+`BenchmarkHead` in `internal/home/state`: 200 rounds of one-point writes to 36,000 series, and a seal. The machine was
+heavily loaded, so the times are ranges over two runs and only their ratios mean much.
+
+| Layout | 60 fields: ns a point | heap B | snapshot B | 1 field, own times: ns a point | heap B |
+|---|---|---|---|---|---|
+| rows (commit "Benchmark the head with thin writes") | 97-105 | 31.9 | 24.1 | 160-216 | 32.8 |
+| columns, times shared | 48-51 | 10.6 | 8.4 | 267-331 | 29.4 |
+| the same, and each device remembers which came next (one run) | | | | 170 | 29.6 |
+
+We also considered one append-only log for each device. It is the cheapest to write, but a chart of one sensor would
+scan all 60, so we did not build it.
+
+## The choice
+
+Shared columns. A series points at an *axis* of times and log indexes, and uses as much of its start as it has values.
+A write that agrees with the axis appends only a value. One that disagrees copies the start and goes its own way, once
+for each seal. No code knows about "rows of a device", so devices with mixed rates are merely unshared. As columns only
+grow, a query or a seal takes slices of them with no copy and no lock.
+
+## What we guessed wrong
+
+We expected columns to cost single-field devices little. They first cost them half as much again: three arrays and an axis
+header are four cache misses where a row was one. Skipping the hash look-up of the device, by trying the device that
+came next last time, won most of that back.
