@@ -1,0 +1,49 @@
+// Package buffers recycles the large byte slices in which answers travel. Fresh memory has to be
+// zeroed and often faulted in, which costs more than filling it.
+package buffers
+
+import (
+	"math/bits"
+	"sync"
+)
+
+const (
+	smallestBits = 14
+	largestBits  = 23
+	// steps is the number of sizes between two powers of two, so that at most a quarter is wasted.
+	steps = 4
+)
+
+var pools [(largestBits-smallestBits)*steps + 1]sync.Pool
+
+// classOf returns the smallest pool whose buffers hold n bytes, and their size. It fails if none suits.
+func classOf(n int) (class, size int, ok bool) {
+	if n <= 1<<smallestBits/2 || n > 1<<largestBits {
+		return 0, n, false
+	}
+	if n <= 1<<smallestBits {
+		return 0, 1 << smallestBits, true
+	}
+	power := bits.Len(uint(n-1)) - 1
+	step := 1 << power / steps
+	k := (n - 1<<power + step - 1) / step
+	return (power-smallestBits)*steps + k, 1<<power + k*step, true
+}
+
+// Get returns n bytes with arbitrary contents. Nothing breaks if they are never given back.
+func Get(n int) []byte {
+	class, size, ok := classOf(n)
+	if ok {
+		if b, _ := pools[class].Get().(*[]byte); b != nil {
+			return (*b)[:n]
+		}
+	}
+	return make([]byte, n, size)
+}
+
+// Put gives back a slice that the caller owns and that nothing refers to any more. It need not come from Get.
+func Put(b []byte) {
+	if class, size, ok := classOf(cap(b)); ok && size == cap(b) {
+		pools[class].Put(&b)
+	}
+}
