@@ -16,8 +16,8 @@ import (
 
 type benchCommand struct {
 	URL      []string `group:"Cluster" help:"Every node of a running cluster. Without this, bench starts a cluster of its own."`
-	Token    string   `group:"Cluster" help:"The write token."`
-	CAFile   string   `group:"Cluster" type:"existingfile" help:"PEM file of the authorities to trust for https."`
+	Token    string   `group:"Cluster" env:"SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN" help:"The write token."`
+	CACert   string   `name:"ca-cert" group:"Cluster" type:"path" help:"Trust this certificate instead of the system's."`
 	Nodes    int      `group:"Cluster" default:"6" help:"Nodes to start."`
 	Dir      string   `group:"Cluster" help:"Keep their data here, for later runs (default: a temporary directory)."`
 	Port     int      `group:"Cluster" help:"Their first port (default: any that are free)."`
@@ -72,7 +72,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 
 func (c *benchCommand) target(ctx context.Context) (*bench.Target, error) {
 	if len(c.URL) > 0 {
-		return bench.Connect(client.Config{URLs: c.URL, Token: c.Token, CAFile: c.CAFile})
+		return bench.Connect(client.Config{URLs: c.URL, Token: c.Token, CAFile: c.CACert})
 	}
 	return bench.Start(ctx, local.Options{
 		Binary: c.Binary, Nodes: c.Nodes, Dir: c.Dir, Port: c.Port, Slice: c.Slice, Groups: c.Groups, Args: c.NodeFlag, Token: c.Token,

@@ -17,6 +17,11 @@ import (
 // demoSlice is short, so that even a day of a series lies on several nodes.
 const demoSlice = 12 * time.Hour
 
+var demoView = web.View{
+	Panels: []string{"power", `vibration_1{turbine="T0"}`, "winding_temp_1", "bearing_temp_1"},
+	From:   "now-3h", To: "now", Live: 5 * time.Second,
+}
+
 type demoCommand struct {
 	Port     int          `help:"The first node's HTTP port (default: any that is free)."`
 	Nodes    int          `default:"4" help:"Nodes to start."`
@@ -73,14 +78,7 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	defer feed.Stop()
 
 	fmt.Printf("Loaded %.1f million points in %d series; %.0f more arrive each second.\n\nOpen %s\n\nPress Ctrl-C to stop.\n",
-		float64(points)/1e6, turbines.Len(), turbines.DeviceRate()*float64(c.Turbines), web.Link(target.Local.URLs()[0], c.view()))
+		float64(points)/1e6, turbines.Len(), turbines.DeviceRate()*float64(c.Turbines), web.Link(target.Local.URLs()[0], demoView))
 	<-ctx.Done()
 	return nil
-}
-
-func (c *demoCommand) view() web.View {
-	return web.View{
-		Panels: []string{"power", "wind_speed", "rotor_speed", "winding_temp_1", "vibration_1", "status"},
-		From:   "now-" + c.History.String(), To: "now", Live: 5 * time.Second,
-	}
 }

@@ -19,7 +19,7 @@ type command struct {
 	rig.Flags `embed:""`
 	Only      []string `default:"methods,panels,small,cold,shapes" enum:"methods,panels,small,cold,shapes" help:"What to measure."`
 	Shapes    []string `help:"The shapes to compare with the walk (default: all)."`
-	Keep      bool     `help:"Keep those shapes' data. 90 days of random bits take about 45 GB."`
+	Keep      bool     `help:"Keep those shapes' data. 90 days of random bits take over 40 GB."`
 
 	rows []*row
 }
@@ -54,8 +54,9 @@ func (c *command) Run(ctx context.Context) error {
 	for _, shape := range c.Shapes {
 		if err == nil && c.wants("shapes") && shape != "walk" {
 			var note string
-			note, err = c.measureShape(ctx, shape)
-			notes = append(notes, note)
+			if note, err = c.measureShape(ctx, shape); err == nil {
+				notes = append(notes, note)
+			}
 		}
 	}
 	fmt.Println()

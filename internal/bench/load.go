@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -138,12 +139,14 @@ func (w *bulkWriter) stored(ctx context.Context, j job) (map[int][2]int64, error
 }
 
 func (w *bulkWriter) add(ctx context.Context, series int, start, end int64) error {
-	if float64(len(w.t))+w.Fleet.Rate(series)*time.Duration(end-start).Seconds() > 1.1*bulkPoints {
+	expected := int(w.Fleet.Rate(series) * time.Duration(end-start).Seconds())
+	if len(w.t)+expected > bulkPoints*11/10 {
 		if err := w.flush(ctx); err != nil {
 			return err
 		}
 	}
 	from := len(w.t)
+	w.t, w.v = slices.Grow(w.t, expected), slices.Grow(w.v, expected)
 	w.t, w.v = w.Fleet.Append(w.t, w.v, series, start, end)
 	if len(w.t) > from {
 		w.pending = append(w.pending, client.Points{Series: publicSeries(w.Fleet, series), T: w.t[from:], V: w.v[from:]})
