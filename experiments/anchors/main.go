@@ -11,6 +11,7 @@ import (
 	"log"
 	"math/rand/v2"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
@@ -30,7 +31,7 @@ type line struct {
 
 type outcome struct {
 	rounds, steps, bytes int
-	took                 time.Duration
+	cpu, wall            time.Duration
 }
 
 func main() {
@@ -53,11 +54,11 @@ func main() {
 		for guesses, way := range []string{"relay", "1 guess", "2 guesses"} {
 			o := run(lines, shards, guesses, 1, 0)
 			for range 2 {
-				o.took = min(o.took, run(lines, shards, guesses, 1, 0).took)
+				o.cpu = min(o.cpu, run(lines, shards, guesses, 1, 0).cpu)
 			}
-			wall := run(lines, shards, guesses, 8, *roundTrip).took
+			wall := run(lines, shards, guesses, 8, *roundTrip).wall
 			fmt.Printf("%-15s %-9s %6d %7d %6.1f %7.1f %8.1f\n",
-				name, way, o.rounds, o.steps, float64(o.bytes)/1e6, o.took.Seconds()*1e3, wall.Seconds()*1e3)
+				name, way, o.rounds, o.steps, float64(o.bytes)/1e6, o.cpu.Seconds()*1e3, wall.Seconds()*1e3)
 		}
 	}
 }
@@ -80,7 +81,7 @@ func dashboard(s *signals.Signal, shards []signals.Shard, series int) []line {
 }
 
 func run(lines []line, shards []signals.Shard, guesses, cores int, roundTrip time.Duration) (o outcome) {
-	began := time.Now()
+	began, used := time.Now(), cpuTime()
 	for i := range lines {
 		l := &lines[i]
 		l.job, l.bytes = stitch.NewChart(&l.spec, l.pieces), 0
@@ -114,8 +115,16 @@ func run(lines []line, shards []signals.Shard, guesses, cores int, roundTrip tim
 	for i := range lines {
 		o.bytes += lines[i].bytes
 	}
-	o.took = time.Since(began)
+	o.wall, o.cpu = time.Since(began), cpuTime()-used
 	return o
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		log.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // answer does the line's steps of this round. It takes their memory from buf, and returns the rest.

@@ -65,7 +65,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	q.class, q.cost.ReservedBytes = classOf(bill, q.spec.Points), max(bill.Bytes, seriesBytes)
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
-	if err := q.reserve(ctx, q.cost.ReservedBytes, func() { groups, waited = nil, true }); err != nil {
+	if err := q.reserve(ctx, q.cost.ReservedBytes, func() { groups, waited, q.replies = nil, true, nil }); err != nil {
 		return nil, err
 	}
 	var kept int64

@@ -35,7 +35,7 @@ func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte
 		sel.Selectors = []series.Selector{{}}
 	}
 	for _, text := range req.Selectors {
-		selector, err := series.ParseSelector(text)
+		selector, err := e.parse(text)
 		if err != nil {
 			return nil, fmt.Errorf("decode %s: %w", resolveMethod, err)
 		}
@@ -44,17 +44,17 @@ func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte
 	turn := e.turnOf(req.Ticket)
 	patience, cancel := e.rt.WithTimeout(ctx, catchUpTime)
 	defer cancel()
-	out := reply{Results: make([]result, len(req.Groups))}
+	results := make([]result, len(req.Groups))
 	for i, ask := range req.Groups {
 		if err := e.awaitIndex(patience, groupAt{Group: ask.Group, Index: ask.Index}); err != nil {
-			out.Results[i].Err = cluster.AsError(err)
+			results[i].Err = cluster.AsError(err)
 		}
 	}
 	err := turn.run(ctx, func() error {
 		for i, ask := range req.Groups {
-			if out.Results[i].Err == nil {
+			if results[i].Err == nil {
 				sel.Exact = ask.Exact
-				out.Results[i] = d.describe(e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel))
+				results[i] = d.describe(e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel))
 			}
 		}
 		return nil
@@ -62,8 +62,7 @@ func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte
 	if err != nil {
 		return nil, err
 	}
-	out.Backlog = e.backlog.Load()
-	return out.MarshalMsg(nil)
+	return e.encodeReply(results)
 }
 
 // awaitIndex waits until the local replica has applied an index, so that no core is held meanwhile.

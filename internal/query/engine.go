@@ -11,11 +11,14 @@ import (
 	"context"
 	"log/slog"
 	"runtime"
+	"strings"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/buffers"
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/home"
@@ -63,14 +66,19 @@ type Engine struct {
 	rt      sched.Runtime
 	metrics *metrics
 	peers   *peers
+	parsed  *lru.Cache[string, series.Selector]
 	memory  *gate        // as a gateway, in bytes
 	cores   *gate        // as a worker
 	queries atomic.Int64 // open at this gateway
 	backlog atomic.Int64 // the work that this worker has taken and not finished
 }
 
-// maxQueries bounds the requests that are open at one gateway, and so every queue.
-const maxQueries = 8192
+const (
+	// maxQueries bounds the requests that are open at one gateway, and so every queue.
+	maxQueries = 8192
+	// Dashboards ask for the same selectors again and again, so the short ones are kept parsed.
+	parsedSelectors, parsedLength = 2048, 512
+)
 
 // New returns an Engine that answers other nodes.
 func New(cfg Config) *Engine {
@@ -86,10 +94,34 @@ func New(cfg Config) *Engine {
 		// The extra places let other flows past one that has long steps running on every core.
 		cores: newGate(cfg.Runtime, cores+cores/4+1, cores),
 	}
+	e.parsed, _ = lru.New[string, series.Selector](parsedSelectors) // fails only for a size of zero
 	e.metrics = newMetrics(cfg.Metrics, e)
 	cfg.Net.Handle(resolveMethod, e.serveResolve)
 	cfg.Net.Handle(workMethod, e.serveWork)
 	return e
+}
+
+func (e *Engine) parse(text string) (series.Selector, error) {
+	if selector, ok := e.parsed.Get(text); ok {
+		return selector, nil
+	}
+	selector, err := series.ParseSelector(text)
+	// A compiled expression can be far larger than its text.
+	if err == nil && len(text) <= parsedLength && !strings.Contains(text[strings.IndexByte(text, '{')+1:], "{") {
+		e.parsed.Add(text, selector)
+	}
+	return selector, err
+}
+
+// call skips the network for this node, and then may outlast ctx.
+func (e *Engine) call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
+	switch {
+	case to != e.cfg.Net.Self():
+		return e.cfg.Net.Call(ctx, to, method, request)
+	case method == resolveMethod:
+		return e.serveResolve(ctx, to, request)
+	}
+	return e.serveWork(ctx, to, request)
 }
 
 // query is one request at its gateway. It is for one goroutine.
@@ -106,7 +138,8 @@ type query struct {
 	nodes  []nodeUse // by NodeID
 	cost   chart.Cost
 
-	mentions int // counts the work requests that it has encoded
+	replies  [][]byte // which its jobs refer to
+	mentions int      // counts the work requests that it has encoded
 }
 
 // begin checks a scope and counts the query as open. The caller must call end.
@@ -118,7 +151,7 @@ func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
 		return nil, cluster.Errorf(cluster.BadRequest, "timeout: must be positive and at most %v", chart.MaxTimeout)
 	}
 	for _, text := range scope.Selectors {
-		if _, err := series.ParseSelector(text); err != nil {
+		if _, err := e.parse(text); err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}
@@ -136,7 +169,18 @@ func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
 	return q, nil
 }
 
-func (q *query) end() { q.queries.Add(-1) }
+func (q *query) end() {
+	q.recycle()
+	q.queries.Add(-1)
+}
+
+// recycle gives back the replies so far. No job may be used afterwards.
+func (q *query) recycle() {
+	for _, data := range q.replies {
+		buffers.Put(data)
+	}
+	q.replies = nil
+}
 
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
 

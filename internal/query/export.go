@@ -105,6 +105,7 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 	if err != nil {
 		return err
 	}
+	x.replies = nil // the plans refer to them for longer than one round
 	plans := plansOf(groups)
 	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
 	for i := range plans {
@@ -160,6 +161,7 @@ func (x *exporter) flush(ctx context.Context) error {
 			err = x.emit(x.owners[i].Series, x.t, x.v)
 		}
 	}
+	x.recycle()
 	clear(x.pages)
 	x.pages, x.owners, x.points = x.pages[:0], x.owners[:0], 0
 	return err

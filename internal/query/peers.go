@@ -33,7 +33,7 @@ const (
 	backlogMemory   = 200 * time.Millisecond
 
 	leastHedgeDelay = 20 * time.Millisecond
-	callWork        = 2000 // what a call costs beyond its tasks, when judging whether it is late
+	callWork        = 4000 // what a call costs beyond its tasks, when judging whether it is late
 	hedgesPerCall   = 0.05
 	hedgesPerSecond = 5
 	hedgeBurst      = 20
@@ -77,7 +77,7 @@ func newPeers(rt sched.Runtime, net rpc.Network, log *slog.Logger) *peers {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	return &peers{rt: rt, net: net, log: log, byID: map[cluster.NodeID]*peer{}, pace: 1000, hedges: hedgeBurst}
+	return &peers{rt: rt, net: net, log: log, byID: map[cluster.NodeID]*peer{}, pace: 250, hedges: hedgeBurst}
 }
 
 func (ps *peers) peer(id cluster.NodeID) *peer {

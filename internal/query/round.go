@@ -53,7 +53,7 @@ type call struct {
 
 	// The call's goroutine sets these, before it hands the call back.
 	reply reply
-	size  int
+	data  []byte
 	err   error
 }
 
@@ -168,13 +168,13 @@ func (r *round) start(c *call) {
 	c.sent, c.late = r.rt.Now(), r.peers.called(c.node, c.work)
 	r.open = append(r.open, c)
 	r.rt.Go(func() {
-		data, err := r.cfg.Net.Call(r.ctx, c.node, method, body)
+		data, err := r.call(r.ctx, c.node, method, body)
 		if err == nil {
 			if _, err = c.reply.UnmarshalMsg(data); err == nil && len(c.reply.Results) != len(c.tasks) {
 				err = fmt.Errorf("got %d results, want %d", len(c.reply.Results), len(c.tasks))
 			}
 		}
-		c.size, c.err = len(data), err
+		c.data, c.err = data, err
 		r.peers.returned(c, r.ctx.Err() != nil)
 		r.mu.Lock()
 		r.returned = append(r.returned, c)
@@ -192,7 +192,8 @@ func (r *round) moved(node cluster.NodeID, bytes int) {
 // receive takes the results of a call, and sends the tasks that failed elsewhere.
 func (r *round) receive(c *call) error {
 	c.over = true
-	r.moved(c.node, c.size)
+	r.moved(c.node, len(c.data))
+	r.replies = append(r.replies, c.data)
 	failure := c.err
 	for k, i := range c.tasks {
 		t := &r.tasks[i]

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/buffers"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/home"
 	"github.com/shardline/shardline/internal/sched"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	// chunkWork is how much a core does in one turn: a millisecond or less.
-	chunkWork = 4000
+	// chunkWork is how much a core does in one turn: about half a millisecond.
+	chunkWork = 10_000
 	// keptScratchBytes is the largest buffer that is worth reusing.
 	keptScratchBytes = 1 << 20
 )
@@ -102,13 +103,18 @@ func (e *Engine) serveWork(ctx context.Context, _ cluster.NodeID, data []byte) (
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	data, err := (&reply{Backlog: e.backlog.Load(), Results: w.results}).MarshalMsg(nil)
+	data, err := e.encodeReply(w.results)
 	for _, c := range chunks {
 		if cap(*c.out) <= keptScratchBytes {
 			outPool.Put(c.out)
 		}
 	}
 	return data, err
+}
+
+func (e *Engine) encodeReply(results []result) ([]byte, error) {
+	out := reply{Backlog: e.backlog.Load(), Results: results}
+	return out.MarshalMsg(buffers.Get(out.Msgsize())[:0])
 }
 
 // runChunk fills in a chunk's results. One bad file fails only the tasks that need it.
@@ -118,9 +124,8 @@ func (w *workCall) runChunk(ctx context.Context, c chunk) {
 	}
 	var err error
 	if slices.ContainsFunc(w.Tasks[c.from:c.to], func(t workTask) bool { return t.AtHome }) {
-		at := w.Groups[w.Tasks[c.from].Group]
 		patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
-		err = w.awaitIndex(patience, at)
+		err = w.awaitIndex(patience, w.Groups[w.Tasks[c.from].Group])
 		cancel()
 	}
 	behind := err

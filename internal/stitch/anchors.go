@@ -105,9 +105,9 @@ func (c *Chart) askWalks(r *Round) {
 
 func (c *Chart) walkWork(piece, earlierWalks int) int {
 	if earlierWalks > 0 {
-		return c.bucketsIn(piece) / 4
+		return c.sampleWork(piece) / 4
 	}
-	return c.bucketsIn(piece)
+	return c.sampleWork(piece)
 }
 
 // addEntry adds e unless it is there or the list is full. A sure entry is always added first.

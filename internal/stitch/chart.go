@@ -106,19 +106,21 @@ func (c *Chart) gather(r *Round, op byte) {
 		if op == opRaw {
 			r.add(i, rawWork(c.pieces[i].Count), appendInts(r.begin(op), 0, math.MaxInt))
 		} else {
-			r.add(i, c.bucketsIn(i), r.begin(op))
+			r.add(i, c.sampleWork(i), r.begin(op))
 		}
 	}
 }
 
-// bucketsIn estimates how many buckets a piece touches.
-func (c *Chart) bucketsIn(piece int) int {
+// sampleWork estimates the Work of picking from all of a piece's buckets.
+func (c *Chart) sampleWork(piece int) int {
 	p := &c.pieces[piece]
 	share := 1.0
 	if len(c.pieces) > 1 {
 		share = float64(uint64(p.Last-p.First)) / float64(uint64(c.pieces[len(c.pieces)-1].Last-c.pieces[0].First))
 	}
-	return int(min(share*float64(c.spec.Points), float64(p.Count)))
+	// A bucket costs more the more points it has, until the pyramid takes over.
+	buckets := min(share*float64(c.spec.Points), float64(p.Count))
+	return int(buckets + min(float64(p.Count)/40, 16*buckets))
 }
 
 func (c *Chart) askCounts(r *Round) {
@@ -148,7 +150,7 @@ func (c *Chart) askSurveys(r *Round) {
 				continue
 			}
 		}
-		r.add(i, 4, p.place.append(r.begin(opSurvey)))
+		r.add(i, 40, p.place.append(r.begin(opSurvey)))
 	}
 }
 

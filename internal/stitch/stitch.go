@@ -38,7 +38,7 @@ type Job interface {
 // Step is a question for whoever holds a piece.
 type Step struct {
 	Piece    int
-	Work     int // roughly, in buckets
+	Work     int // in units of roughly 50 ns
 	Question []byte
 }
 
@@ -68,10 +68,10 @@ func (r *Round) begin(op byte) []byte {
 }
 
 func (r *Round) add(piece, work int, question []byte) {
-	const leastWork = 8 // finding a piece costs about as much as this many buckets
+	const leastWork = 40 // for finding the piece
 	r.Steps = append(r.Steps, Step{piece, leastWork + work, question[:len(question):len(question)]})
 	r.buf = question[len(question):]
 }
 
 // rawWork is the Work of copying n points.
-func rawWork(n int64) int { return int(n / 32) }
+func rawWork(n int64) int { return int(n / 16) }
