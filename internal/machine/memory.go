@@ -34,14 +34,20 @@ func MemoryShare(nodes int) int64 {
 func LimitMemory(limit int64) {
 	debug.SetMemoryLimit(limit * 9 / 10) // the rest is for what the runtime does not count
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 512<<20), last: time.Now()}
+	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
 }
 
-const minRoom = 4 << 20
+const (
+	minRoom = 4 << 20
+	// quietAfter is how long the garbage of a burst stays once the burst is over.
+	quietAfter = 15 * time.Second
+)
 
 type pacer struct {
 	room, maxRoom int64 // bytes of garbage between collections
 	last          time.Time
+	quiet         *time.Timer
 }
 
 // await calls collected after the next collection.
@@ -52,6 +58,9 @@ func (p *pacer) collected() {
 	elapsed := max(time.Since(p.last).Seconds(), 0.25)
 	p.room = min(max(int64(float64(p.room)/elapsed), minRoom), p.maxRoom)
 	p.last = time.Now()
+	if p.quiet.Stop(); p.room > minRoom {
+		p.quiet.Reset(quietAfter)
+	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	debug.SetGCPercent(int(max(100, 100*p.room/max(int64(live[0].Value.Uint64()), minRoom))))
