@@ -86,20 +86,31 @@ func (c *Client) Series(ctx context.Context, f Filter) (*SeriesList, error) {
 	return list, nil
 }
 
+// Names is the answer to a look-up of label names or values, sorted.
+type Names struct {
+	Snapshot  string   `json:"snapshot"`
+	Names     []string `json:"names"`
+	Truncated bool     `json:"truncated"` // there may be more: the limit, or the node's limit on series, was reached
+}
+
 // Labels lists the label names of the series that f picks.
-func (c *Client) Labels(ctx context.Context, f Filter) ([]string, error) {
-	var answer struct {
-		Labels []string `json:"labels"`
-	}
-	err := c.getJSON(ctx, "/api/v1/labels", f.query(), &answer)
-	return answer.Labels, err
+func (c *Client) Labels(ctx context.Context, f Filter) (*Names, error) {
+	return c.names(ctx, "/api/v1/labels", f)
 }
 
 // LabelValues lists one label's values among the series that f picks. The label __name__ lists their names.
-func (c *Client) LabelValues(ctx context.Context, label string, f Filter) ([]string, error) {
+func (c *Client) LabelValues(ctx context.Context, label string, f Filter) (*Names, error) {
+	return c.names(ctx, "/api/v1/labels/"+url.PathEscape(label)+"/values", f)
+}
+
+func (c *Client) names(ctx context.Context, path string, f Filter) (*Names, error) {
 	var answer struct {
-		Values []string `json:"values"`
+		Snapshot       string
+		Labels, Values []string
+		Truncated      bool
 	}
-	err := c.getJSON(ctx, "/api/v1/labels/"+url.PathEscape(label)+"/values", f.query(), &answer)
-	return answer.Values, err
+	if err := c.getJSON(ctx, path, f.query(), &answer); err != nil {
+		return nil, err
+	}
+	return &Names{answer.Snapshot, append(append([]string{}, answer.Labels...), answer.Values...), answer.Truncated}, nil
 }

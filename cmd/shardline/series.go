@@ -17,7 +17,7 @@ type seriesCommand struct {
 	rangeFlags
 	Labels bool   `xor:"what" help:"List the series' label names instead."`
 	Values string `xor:"what" placeholder:"LABEL" help:"List this label's values instead. __name__ lists the series' names."`
-	Limit  int    `placeholder:"N" help:"List at most this many series."`
+	Limit  int    `placeholder:"N" help:"List at most this many."`
 	JSON   bool   `name:"json" help:"Print JSON."`
 }
 
@@ -36,39 +36,40 @@ func (c *seriesCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	lines, asJSON, err := c.look(ctx, cluster)
+	found, asJSON, err := c.look(ctx, cluster)
 	if err != nil {
 		return explain(err)
+	}
+	if found.Truncated {
+		defer fmt.Fprintln(os.Stderr, "The list is cut short: narrow the selector, or raise --limit.")
 	}
 	if c.JSON {
 		return json.NewEncoder(os.Stdout).Encode(asJSON)
 	}
 	out := bufio.NewWriter(os.Stdout)
-	for _, line := range lines {
+	for _, line := range found.Names {
 		fmt.Fprintln(out, render.Plain(line))
 	}
 	return out.Flush()
 }
 
-func (c *seriesCommand) look(ctx context.Context, cluster *client.Client) (lines []string, asJSON any, err error) {
+func (c *seriesCommand) look(ctx context.Context, cluster *client.Client) (found *client.Names, asJSON any, err error) {
 	filter := client.Filter{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Limit: c.Limit}
 	switch {
 	case c.Labels:
-		lines, err = cluster.Labels(ctx, filter)
-		return lines, lines, err
+		found, err = cluster.Labels(ctx, filter)
+		return found, found, err
 	case c.Values != "":
-		lines, err = cluster.LabelValues(ctx, c.Values, filter)
-		return lines, lines, err
+		found, err = cluster.LabelValues(ctx, c.Values, filter)
+		return found, found, err
 	}
 	list, err := cluster.Series(ctx, filter)
 	if err != nil {
 		return nil, nil, err
 	}
+	found = &client.Names{Truncated: list.Truncated}
 	for _, s := range list.Series {
-		lines = append(lines, s.String())
+		found.Names = append(found.Names, s.String())
 	}
-	if list.Truncated {
-		fmt.Fprintf(os.Stderr, "Only the first %d series are listed: narrow the selector, or raise --limit.\n", len(lines))
-	}
-	return lines, list, nil
+	return found, list, nil
 }

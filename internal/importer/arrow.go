@@ -30,8 +30,7 @@ func (j *job) importArrow(ctx context.Context) error {
 		if len(line.T) == 0 {
 			return nil
 		}
-		p := s.newPiece(line.Series.Name, maps.Collect(series.Labels(line.Series.Device)))
-		p.T, p.V, p.lines = make([]int64, 0, len(line.T)), make([]float64, 0, len(line.T)), make([]int, 0, len(line.T))
+		p := s.newPiece(line.Series.Name, maps.Collect(series.Labels(line.Series.Device)), len(line.T))
 		for i, t := range line.T {
 			place++
 			s.add(p, t, line.V[i], place)

@@ -28,6 +28,20 @@ func FuzzNumberRoundTrip(f *testing.F) {
 	})
 }
 
+func FuzzNumberAgreesWithStrconv(f *testing.F) {
+	for _, s := range []string{"0.1", "-0.00", "+.3", "7.", "123456789.12345", "1.5e3", "999999999999999"} {
+		f.Add(s)
+	}
+	f.Fuzz(func(t *testing.T, s string) {
+		if form, plain := classify(s); plain && !strings.Contains(s, ",") {
+			want, _ := strconv.ParseFloat(s, 64)
+			if got, err := parseNumber(s, form, plain, '.'); err == nil && math.Float64bits(got) != math.Float64bits(want) {
+				t.Errorf("%s read as %v", s, got)
+			}
+		}
+	})
+}
+
 func TestClassify(t *testing.T) {
 	for want, cells := range map[form][]string{
 		missing:     {"", "NaN", "#N/A", "-"},

@@ -63,7 +63,7 @@ func (l *loader) add(r *row) {
 	for i, c := range l.columns {
 		if v, ok := l.value(r, c); ok {
 			if d.columns[i] == nil {
-				d.columns[i] = l.sender.newPiece(c.name, d.labels)
+				d.columns[i] = l.sender.newPiece(c.name, d.labels, l.sender.usualPiece)
 			}
 			l.sender.add(d.columns[i], t, v, r.line)
 		}

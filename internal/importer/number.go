@@ -2,6 +2,7 @@ package importer
 
 import (
 	"errors"
+	"math"
 	"math/big"
 	"regexp"
 	"strconv"
@@ -134,6 +135,30 @@ var (
 	errOtherMark = errors.New("has the other decimal mark")
 )
 
+// exactDigits is how many digits a float64 always holds as an integer.
+const exactDigits = 15
+
+// parseShort reads a plain number of up to exactDigits, unless it has an exponent. The digits and the power
+// of ten are both exact, so their quotient is correctly rounded.
+func parseShort(s string) (float64, bool) {
+	digits, decimals := int64(0), 0
+	for i := skipSign(s, 0); i < len(s); i++ {
+		switch c := s[i]; {
+		case isDigit(c):
+			digits = 10*digits + int64(c-'0')
+		case c == '.' || c == ',':
+			decimals = len(s) - i - 1
+		default:
+			return 0, false
+		}
+	}
+	v := float64(digits) / math.Pow10(decimals)
+	if s[0] == '-' {
+		v = -v
+	}
+	return v, true
+}
+
 // parseNumber returns the value of a numeric cell, given what classify said and the column's decimal mark.
 func parseNumber(s string, f form, plain bool, decimal byte) (float64, error) {
 	switch {
@@ -144,6 +169,11 @@ func parseNumber(s string, f form, plain bool, decimal byte) (float64, error) {
 		return 0, nil
 	case f == dotted && decimal != '.', f == commaed && decimal != ',':
 		return 0, errOtherMark
+	case plain && len(s) <= exactDigits && (f != dotEither || decimal == '.') && (f != commaEither || decimal == ','):
+		if v, ok := parseShort(s); ok {
+			return v, nil
+		}
+		s = strings.Replace(s, ",", ".", 1)
 	case !plain:
 		s = dropGroups[decimal].Replace(plainText(s))
 	case f != whole && (decimal == ',' || f == commaEither):

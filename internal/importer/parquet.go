@@ -43,8 +43,11 @@ func (j *job) openParquet(times *timeline) (t *table, err error) {
 	for _, path := range file.Schema().Columns() {
 		leaf, _ := file.Schema().Lookup(path...)
 		name := strings.Join(path, ".")
-		if leaf.MaxRepetitionLevel > 0 && !slices.Contains(j.SkipColumns, name) {
-			return nil, fmt.Errorf("the column %q is part of a list or map, which import cannot store: pass --skip-column %q", name, name)
+		// The library does not pass on that two bytes are a float16.
+		if typ := leaf.Node.Type(); leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
+			if name = path[0]; !slices.Contains(j.SkipColumns, name) {
+				return nil, fmt.Errorf("the column %q holds lists, maps or float16, which import cannot read: pass --skip-column %q", name, name)
+			}
 		}
 		t.headings, columns = append(t.headings, name), append(columns, newParquetColumn(leaf.Node.Type()))
 	}
@@ -124,12 +127,20 @@ func parquetFloat(v parquet.Value) float64 {
 	return v.Double()
 }
 
-func newParquetColumn(typ parquet.Type) parquetColumn {
-	var logical format.LogicalTypeValue
+func logicalType(typ parquet.Type) format.LogicalTypeValue {
 	if l := typ.LogicalType(); l != nil {
-		logical = l.Value
+		return l.Value
 	}
-	switch l := logical.(type) {
+	return nil
+}
+
+func isDecimal(typ parquet.Type) bool {
+	_, is := logicalType(typ).(*format.DecimalType)
+	return is
+}
+
+func newParquetColumn(typ parquet.Type) parquetColumn {
+	switch l := logicalType(typ).(type) {
 	case *format.TimestampType:
 		return parquetColumn{isTime: true, spell: spellTimestamp(l)}
 	case *format.DateType:
@@ -147,8 +158,6 @@ func newParquetColumn(typ parquet.Type) parquetColumn {
 			}
 			return fmt.Sprintf("%se%d", parquetInteger(v), -l.Scale)
 		}}
-	case *format.Float16Type:
-		return parquetColumn{spell: func(v parquet.Value) string { return strconv.FormatFloat(halfFloat(v.ByteArray()), 'e', -1, 64) }}
 	case *format.IntType:
 		if !l.IsSigned && l.BitWidth == 64 {
 			return parquetColumn{spell: func(v parquet.Value) string { return strconv.FormatUint(v.Uint64(), 10) }}
@@ -203,19 +212,4 @@ func parquetInteger(v parquet.Value) *big.Int {
 		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
 	}
 	return n
-}
-
-// halfFloat decodes a little-endian IEEE 754 binary16.
-func halfFloat(b []byte) float64 {
-	exponent, fraction := int(b[1]>>2&31), float64(int(b[1]&3)<<8|int(b[0]))
-	v := math.Ldexp(fraction+1024, exponent-25)
-	switch {
-	case exponent == 0:
-		v = math.Ldexp(fraction, -24)
-	case exponent == 31 && fraction == 0:
-		v = math.Inf(1)
-	case exponent == 31:
-		return math.NaN()
-	}
-	return math.Copysign(v, -float64(b[1]>>7)+0.5)
 }

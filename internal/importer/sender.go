@@ -28,6 +28,9 @@ type sender struct {
 
 	pieces []*piece
 	points int
+	room   int // points that the pieces were made for
+
+	usualPiece int // a little over the mean length of the last batch's pieces
 }
 
 func (j *job) newSender(ctx context.Context) *sender {
@@ -38,8 +41,13 @@ func (j *job) newSender(ctx context.Context) *sender {
 	return s
 }
 
-func (s *sender) newPiece(name string, labels map[string]string) *piece {
-	p := &piece{Points: client.Points{Series: client.Series{Name: name, Labels: labels}}}
+// newPiece adds a series to the batch, expecting room points.
+func (s *sender) newPiece(name string, labels map[string]string, room int) *piece {
+	room = max(min(room, 2*batchPoints-s.room), 0)
+	s.room += room
+	p := &piece{lines: make([]int, 0, room), Points: client.Points{
+		Series: client.Series{Name: name, Labels: labels}, T: make([]int64, 0, room), V: make([]float64, 0, room),
+	}}
 	s.pieces = append(s.pieces, p)
 	return p
 }
@@ -62,7 +70,7 @@ func (s *sender) flush() error {
 		s.series[xxhash.Sum64String(p.Name+"\xff"+series.NewDevice(p.Labels))] = struct{}{}
 		s.report.Series = len(s.series)
 	}
-	s.pieces, s.points = nil, 0
+	s.pieces, s.points, s.room, s.usualPiece = nil, 0, 0, points/max(len(batch), 1)*9/8
 	if s.writer == nil || points == 0 {
 		s.report.answered(points, client.WriteResult{}, nil, nil)
 		return nil

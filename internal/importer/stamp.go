@@ -28,15 +28,17 @@ func (c *cursor) done() bool { return c.i == len(c.s) }
 
 // take passes one byte, if it is among the given.
 func (c *cursor) take(any string) bool {
-	if c.done() || strings.IndexByte(any, c.s[c.i]) < 0 {
-		return false
+	for k := 0; k < len(any) && !c.done(); k++ {
+		if any[k] == c.s[c.i] {
+			c.i++
+			return true
+		}
 	}
-	c.i++
-	return true
+	return false
 }
 
 func (c *cursor) skipSpace() {
-	for c.take(" ") || c.takeWord("\u00a0") || c.takeWord("\u202f") {
+	for !c.done() && !isDigit(c.s[c.i]) && (c.take(" ") || c.takeWord("\u00a0") || c.takeWord("\u202f")) {
 	}
 }
 

@@ -34,7 +34,7 @@ type table struct {
 	// likelyDot says that 1.234 has a decimal point unless its own column shows otherwise.
 	likelyDot bool
 	// rows calls visit with each row below the headings.
-	rows func(phase string, visit func(*row) error) error
+	rows reading
 
 	tags, values []int // the other columns, by role
 }
@@ -52,6 +52,7 @@ func (j *job) importTable(ctx context.Context, open func(*timeline) (*table, err
 	if err := t.assignRoles(&j.Options, labels); err != nil {
 		return err
 	}
+	t.rows = t.rows.ahead()
 	columns, err := j.survey(t, times)
 	if err != nil {
 		return err

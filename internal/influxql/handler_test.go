@@ -221,7 +221,7 @@ func TestShowIsNeverSilentlyPartial(t *testing.T) {
 	for q, want := range map[string]string{
 		`SHOW DATABASES`:    `databases [[_none] [farm] [other]]`,
 		`SHOW MEASUREMENTS`: `measurements [[met mast] [scada]]`,
-		`SHOW SERIES`:       `over 1 series match: narrow the statement with FROM or WHERE`,
+		`SHOW SERIES`:       `over 1 series match: narrow the statement with FROM or WHERE, or to one field with WHERE __name__ = 'power'`,
 	} {
 		if _, body := ask(newFakeStore(), "db=farm", q); brief(t, body) != want {
 			t.Errorf("%s gave %s", q, body)

@@ -38,7 +38,7 @@ func (s *session) listAll(ctx context.Context, c clauses, also filter) ([]series
 	sel.labels = sel.labels.and(also)
 	found, complete, err := s.list(ctx, sel)
 	if err == nil && !complete {
-		err = refuse("over %d series match: narrow the statement with FROM or WHERE", maxListed)
+		err = refuse("over %d series match: narrow the statement with FROM or WHERE, or to one field with WHERE __name__ = 'power'", maxListed)
 	}
 	return found, err
 }
