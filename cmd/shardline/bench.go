@@ -14,12 +14,13 @@ import (
 	"github.com/shardline/shardline/internal/local"
 )
 
+// benchCommand writes made-up points for good, so the environment never chooses its cluster.
 type benchCommand struct {
-	URL      []string `group:"Cluster" help:"Every node of a running cluster. Without this, bench starts a cluster of its own."`
-	Token    string   `group:"Cluster" env:"SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN" help:"The write token."`
+	URL      []string `group:"Cluster" env:"-" help:"Every node of a running cluster. Without this, bench starts a cluster of its own."`
+	Token    string   `group:"Cluster" env:"SHARDLINE_ADMIN_TOKEN,SHARDLINE_TOKEN,SHARDLINE_WRITE_TOKEN" help:"The admin token. With --url and --no-seal, the write token will do."`
 	CACert   string   `name:"ca-cert" group:"Cluster" type:"path" help:"Trust this certificate instead of the system's."`
 	Nodes    int      `group:"Cluster" default:"6" help:"Nodes to start."`
-	Dir      string   `group:"Cluster" help:"Keep their data here, for later runs (default: a temporary directory)."`
+	Dir      string   `group:"Cluster" env:"-" help:"Keep their data here, for later runs (default: a temporary directory)."`
 	Port     int      `group:"Cluster" help:"Their first port (default: any that are free)."`
 	Groups   int      `group:"Cluster" help:"Their number of home groups."`
 	Binary   string   `group:"Cluster" type:"existingfile" help:"The program that they run (default: this one)."`

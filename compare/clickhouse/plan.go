@@ -13,7 +13,7 @@ import (
 
 const points = chart.DefaultPoints
 
-// oneThread suits queries that already run side by side: it cuts their CPU time by up to four times.
+// oneThread suits queries that already run side by side: it cuts their CPU time severalfold.
 const oneThread = "SETTINGS max_threads = 1, optimize_move_to_prewhere = 0, use_query_condition_cache = 0"
 
 // plan is a way to ask ClickHouse for a dashboard.
