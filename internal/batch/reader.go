@@ -16,6 +16,7 @@ type Column struct {
 	Name      []byte
 	NameIndex int    // equal within one Part for equal names, and below Reader.Names
 	Ordinal   uint32 // of T[0]
+	NewTimes  bool   // false if the previous column had these times
 	T         []int64
 	V         []float64
 }
@@ -68,7 +69,7 @@ func (r *Reader) Next() bool {
 	if r.NewDevice = tag&flagDevice != 0; r.NewDevice {
 		r.Device = r.text()
 	}
-	if tag&flagTimes != 0 && !r.readTimes() {
+	if r.NewTimes = tag&flagTimes != 0; r.NewTimes && !r.readTimes() {
 		return false
 	}
 	values := r.rest
