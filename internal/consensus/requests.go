@@ -71,6 +71,12 @@ func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uin
 	return err
 }
 
+// LogEnd returns the position of a running replica's last entry, committed or not.
+func (h *Host) LogEnd(group cluster.GroupID) (term, index uint64) {
+	_ = h.with(group, func(r *replica) { term, index = r.store.last().Term, r.store.last().Index })
+	return term, index
+}
+
 // Status is cheap, and never waits for the disk.
 func (h *Host) Status(group cluster.GroupID) Status {
 	h.mu.RLock()

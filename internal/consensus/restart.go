@@ -83,8 +83,9 @@ func (q *inquiry) enough(want []cluster.NodeID) bool {
 		if len(m.Voters) == 0 || answered < min(others, len(m.Voters)/2+1) {
 			return false
 		}
-		if others == 0 && !q.heardAll(want) {
-			return false // this disk may date from before the group grew
+		// With no other voter, or one without data, a newer membership may have left no trace here.
+		if (others == 0 || slices.ContainsFunc(m.Voters, q.lacksData)) && !q.heardAll(want) {
+			return false
 		}
 		voter, missing = voter || m.IsVoter(q.self), missing || answered < others
 	}
@@ -94,6 +95,14 @@ func (q *inquiry) enough(want []cluster.NodeID) bool {
 		return false
 	}
 	return true
+}
+
+func (q *inquiry) lacksData(node cluster.NodeID) bool {
+	rep, heard := q.reports[node]
+	if node == q.self {
+		rep, heard = q.own, true
+	}
+	return heard && rep.Last.Index == 0
 }
 
 func (q *inquiry) heardAll(nodes []cluster.NodeID) bool {
@@ -114,8 +123,9 @@ func (q *inquiry) term() uint64 {
 
 // fence returns a position that is not behind any entry committed with this replica's help. The
 // uncommitted tail of a node that cannot stand for election is left out, or nobody could win.
-func (q *inquiry) fence() (fence raftlog.Position) {
-	memberships := q.memberships()
+func (q *inquiry) fence() raftlog.Position {
+	// A replica that was removed remembers a commit that it no longer has.
+	fence, memberships := q.own.Commit, q.memberships()
 	for node, rep := range q.reports {
 		at := rep.Commit
 		if rep.Members.IsVoter(node) && memberships[0].IsVoter(node) && at.Less(rep.Last) {

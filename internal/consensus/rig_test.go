@@ -184,8 +184,8 @@ func (r *rig) read(id cluster.NodeID, g *group) error {
 // move changes where a group should run.
 func (r *rig) move(g *group, want ...cluster.NodeID) {
 	r.Logf("group %d should run on %v", g.id, want)
-	leaving := slices.DeleteFunc(g.layout.Members(), func(n cluster.NodeID) bool { return slices.Contains(want, n) })
-	g.layout = cluster.Group{Replicas: want, Leaving: slices.Clone(leaving)}
+	leaving := slices.DeleteFunc(slices.Clone(g.layout.Members()), func(n cluster.NodeID) bool { return slices.Contains(want, n) })
+	g.layout = cluster.Group{Replicas: want, Leaving: leaving}
 }
 
 func hasMembers(s consensus.Status, want []cluster.NodeID) bool {

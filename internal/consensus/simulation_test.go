@@ -36,7 +36,7 @@ func torment(seed uint64) sim.Result {
 		w, healed := r.World, false
 		every := func(gap time.Duration, f func(g *group)) {
 			w.Main().Go(func() {
-				for ; !healed; w.Main().Sleep(w.Between(0, gap)) {
+				for ; !healed; r.Sleep(w.Between(0, gap)) {
 					f(r.groups[w.Rand.IntN(len(r.groups))])
 				}
 			})

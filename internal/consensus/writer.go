@@ -112,7 +112,7 @@ func (w *writer) end(now time.Duration) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.busy, w.took = false, max(now-w.began, 0)
-	w.tookTill = now + pulseInterval + w.took
+	w.tookTill = now + time.Second + w.took
 }
 
 // lag says how slow the disk is at present.
@@ -152,6 +152,11 @@ func (h *Host) trim() error {
 		needed = min(needed, r.firstSegment())
 		r.mu.Unlock()
 	}
+	if first, last := h.disk.Segments(); min(needed, last) <= first {
+		return nil
+	}
+	h.writer.begin(h.rt.Now())
+	defer func() { h.writer.end(h.rt.Now()) }()
 	return h.disk.Trim(needed)
 }
 

@@ -1,15 +1,16 @@
 package raftlog
 
 import (
-	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/durable"
 )
 
 const (
-	tempSuffix    = ".tmp"
+	tempSuffix    = durable.AsideSuffix
 	damagedSuffix = ".damaged"
 )
 
@@ -22,32 +23,7 @@ func (l *Log) publish(from, to string) error {
 	if err := l.cfg.FS.Rename(from, to); err != nil {
 		return err
 	}
-	return syncDir(l.cfg.FS, l.cfg.Dir)
-}
-
-func syncDir(fs vfs.FS, path string) error {
-	dir, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
-}
-
-// makeDir creates a directory whose name, like those of its parents, survives a crash.
-func makeDir(fs vfs.FS, path string) error {
-	if _, err := fs.Stat(path); err == nil {
-		return nil
-	}
-	parent := fs.PathDir(path)
-	if parent != path {
-		if err := makeDir(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o755); err != nil {
-		return err
-	}
-	return syncDir(fs, parent)
+	return durable.SyncDir(l.cfg.FS, l.cfg.Dir)
 }
 
 func readFile(fs vfs.FS, path string) ([]byte, error) {
@@ -78,5 +54,5 @@ func SetAside(cfg Config) (string, error) {
 	if err := cfg.FS.Rename(cfg.Dir, aside); err != nil {
 		return "", err
 	}
-	return aside, syncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir))
+	return aside, durable.SyncDir(cfg.FS, cfg.FS.PathDir(cfg.Dir))
 }

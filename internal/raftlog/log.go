@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/durable"
 )
 
 // ErrDamaged marks stored bytes that were once durable and are now wrong or missing.
@@ -190,7 +191,7 @@ func (l *Log) Trim(before uint64) error {
 			return fmt.Errorf("trim the log: %w", err)
 		}
 		// A crash must not leave a hole in the numbers.
-		if err := syncDir(l.cfg.FS, l.cfg.Dir); err != nil {
+		if err := durable.SyncDir(l.cfg.FS, l.cfg.Dir); err != nil {
 			return fmt.Errorf("trim the log: %w", err)
 		}
 	}

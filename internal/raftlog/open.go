@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/durable"
 )
 
 // markSpan bounds the bytes of one kindSynced record, with its framing and padding. No batch is shorter.
@@ -31,7 +32,7 @@ type Groups map[cluster.GroupID]*Group
 // Open reads a log, or creates one. It drops a torn last batch. With ErrDamaged it still returns the
 // groups as far as they can be known, for their Members alone.
 func Open(cfg Config) (*Log, Groups, error) {
-	if err := makeDir(cfg.FS, cfg.Dir); err != nil {
+	if err := durable.MkdirAll(cfg.FS, cfg.Dir); err != nil {
 		return nil, nil, fmt.Errorf("create %s: %w", cfg.Dir, err)
 	}
 	l := &Log{cfg: cfg, states: map[cluster.GroupID]*State{}, first: 1, buffer: bufio.NewWriterSize(nil, 256<<10)}
@@ -49,7 +50,7 @@ func Open(cfg Config) (*Log, Groups, error) {
 		l.states[id] = new(g.State)
 	}
 	// Deleting comes before writing, as the disk may be full; but only a durable name justifies it.
-	if err = syncDir(cfg.FS, cfg.Dir); err == nil {
+	if err = durable.SyncDir(cfg.FS, cfg.Dir); err == nil {
 		err = l.removeLeftovers(names)
 	}
 	if err == nil {

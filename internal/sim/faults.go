@@ -117,10 +117,10 @@ func (f *Fleet) heal() {
 		}
 	}
 	for f.striking > 0 || slices.ContainsFunc(f.Machines, func(m *Machine) bool { return m.busy }) {
-		f.World.main.Sleep(pollInterval)
+		f.Sleep(pollInterval)
 	}
 	// Held messages still arrive, and a program whose disk failed just now has yet to start again.
-	f.World.main.Sleep(maxBreakDelay)
+	f.Sleep(maxBreakDelay)
 }
 
 const pollInterval = 100 * time.Millisecond

@@ -126,6 +126,14 @@ func (m *Machine) Kill() {
 	}
 }
 
+// Isolate cuts the machine off from all others, in both directions.
+func (m *Machine) Isolate() {
+	for _, other := range m.fleet.Machines {
+		m.fleet.Network.Cut(m.ID, other.ID)
+		m.fleet.Network.Cut(other.ID, m.ID)
+	}
+}
+
 // Retire turns the machine off for good.
 func (m *Machine) Retire() {
 	m.retired = true
@@ -145,6 +153,17 @@ func (f *Fleet) Any() *Machine {
 	machines := f.InService()
 	return machines[f.World.Rand.IntN(len(machines))]
 }
+
+// Must fails the run if err is not nil.
+func (f *Fleet) Must(err error) {
+	if err != nil {
+		f.World.Failf("%v", err)
+		f.Sleep(0) // the run ends here
+	}
+}
+
+// Sleep lets time pass, from the main process.
+func (f *Fleet) Sleep(d time.Duration) { f.World.main.Sleep(d) }
 
 // Await polls until ok returns nil, and fails the run with its last error after limit.
 func (f *Fleet) Await(limit time.Duration, ok func() error) {

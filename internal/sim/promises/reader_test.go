@@ -91,7 +91,7 @@ func (r *rig) read(first, second *sim.Machine, pause time.Duration) error {
 		return err
 	}
 	ended := w.Now()
-	w.Main().Sleep(pause)
+	r.Sleep(pause)
 	raw, err := r.raw(second, token)
 	if cluster.Is(err, cluster.SnapshotExpired) && w.Now()-began >= r.homeTuning.FloorDelay {
 		r.Counts["expired tokens"]++

@@ -113,7 +113,7 @@ var errNoAnswer = cluster.Errorf(cluster.Unavailable, "the node did not answer")
 func (r *rig) on(m *sim.Machine, limit time.Duration, f func(context.Context, *node.Node) error) error {
 	p := m.Process
 	if r.nodes[p] == nil {
-		r.World.Main().Sleep(time.Millisecond)
+		r.Sleep(time.Millisecond)
 		return errNoAnswer
 	}
 	var err error
@@ -136,7 +136,7 @@ func (r *rig) every(gap time.Duration, f func()) {
 		for !r.stopping {
 			f()
 			for until := w.Now() + w.Between(0, gap); w.Now() < until && !r.stopping; {
-				w.Main().Sleep(min(until-w.Now(), time.Second))
+				r.Sleep(min(until-w.Now(), time.Second))
 			}
 		}
 		r.clients--
@@ -145,7 +145,7 @@ func (r *rig) every(gap time.Duration, f func()) {
 
 func (r *rig) stopClients() {
 	for r.stopping = true; r.clients > 0; {
-		r.World.Main().Sleep(100 * time.Millisecond)
+		r.Sleep(100 * time.Millisecond)
 	}
 }
 
@@ -167,7 +167,7 @@ func (r *rig) settled() error {
 	if err := r.ready(); err != nil {
 		return err
 	}
-	r.World.Main().Sleep(time.Second)
+	r.Sleep(time.Second)
 	for _, m := range r.InService() {
 		if path := damagedSlice(m); path != "" {
 			return fmt.Errorf("node %d still has the damaged %s", m.ID, path)

@@ -111,12 +111,14 @@ func (op *operator) finish() error {
 		var topology *cluster.Topology
 		joiner := member(cluster.NodeID(len(op.Machines) + 1))
 		err := op.do("joins", func(ctx context.Context, n *node.Node) error {
-			err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
+			defer func() { topology = n.Control.Topology() }()
+			if _, joined := n.Control.Topology().Named(joiner.Name); joined {
+				return nil // as a real joiner, it takes its ID from any node that knows it
+			}
+			return n.Control.Edit(ctx, func(t *cluster.Topology) error {
 				control.Join(t, joiner)
 				return nil
 			})
-			topology = n.Control.Topology()
-			return err
 		})
 		if err != nil {
 			return err
@@ -133,7 +135,7 @@ func (op *operator) finish() error {
 			return n.ChangeNode(ctx, admin.NodeChange{Name: name, Action: admin.Remove})
 		})
 		if err != nil {
-			op.World.Main().Sleep(time.Second)
+			op.Sleep(time.Second)
 			return err
 		}
 		m.Retire()

@@ -128,6 +128,6 @@ func (r *rig) tally(name string, err error) {
 // writeSome sends a new request, and often sends it again after a failure, as clients do.
 func (r *rig) writeSome() {
 	for points := r.newPoints(); r.write(r.Any(), points) != nil && r.World.Chance(0.6) && !r.stopping; {
-		r.World.Main().Sleep(r.World.Between(0, 200*time.Millisecond))
+		r.Sleep(r.World.Between(0, 200*time.Millisecond))
 	}
 }

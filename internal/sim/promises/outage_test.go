@@ -1,0 +1,47 @@
+package promises
+
+import (
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// With one node failed, every request through another must succeed within a second of virtual time.
+func TestOneOutageStopsNothing(t *testing.T) {
+	for _, outage := range sim.Outages {
+		t.Run(outage.Name, func(t *testing.T) {
+			sim.Seeds(t, 4, func(seed uint64) sim.Result {
+				return simulate(seed, []int{3, 4, 6}, func(r *rig) { rideOut(r, outage) })
+			})
+		})
+	}
+}
+
+func rideOut(r *rig, outage sim.Outage) {
+	w, victim := r.World, r.Any()
+	live := func() *sim.Machine {
+		for {
+			if m := r.Any(); m != victim {
+				return m
+			}
+		}
+	}
+	timed := func(name string, request func() error) func() {
+		return func() {
+			began := w.Now()
+			if err := request(); err != nil || w.Now()-began > time.Second {
+				w.Failf("with node %d %s, %s that began at %v: %v", victim.ID, outage.Name, name, began, err)
+			}
+		}
+	}
+	for range 3 {
+		r.every(200*time.Millisecond, timed("a write", func() error { return r.write(live(), r.newPoints()) }))
+		r.every(500*time.Millisecond, timed("a read", func() error { return r.read(live(), live(), 0) }))
+	}
+	r.Sleep(w.Between(2*time.Second, 4*time.Second))
+	r.Logf("node %d is %s", victim.ID, outage.Name)
+	outage.Begin(victim)
+	r.Sleep(10 * time.Second)
+	r.stopClients()
+}

@@ -1,0 +1,77 @@
+#!/usr/bin/env bash
+# Removes one safeguard at a time, to show that the checks notice. No file is changed: Go gets an overlay.
+#
+#   scripts/mutants.sh                                      runs the tests on every mutant
+#   scripts/mutants.sh NAME                                 on one
+#   scripts/mutants.sh NAME build -o FILE ./cmd/shardline   runs any go command on one
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
+  fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
+cluster=(./internal/sim/promises -run '^TestSimulation$')
+consensus=(./internal/consensus)
+
+# choose NAME sets the file, the text to replace, its replacement, and the tests that must then fail.
+choose() {
+  tests=("${cluster[@]}")
+  case $1 in
+  fsync) set -- raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
+  cut-wait) set -- home/gateway.go 'err = s.Control.Cover(ctx, positions)' \
+    's.Runtime.Go(func() { _ = s.Control.Cover(context.Background(), positions) })' ;;
+  restart-rule) set -- consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
+  duplicate-check) set -- home/state/write.go 'r.head.find(t); ok {' 'r.head.find(t); ok && false {' ;;
+  slice-fsync) set -- durable/durable.go 'err = f.Sync()' 'err = nil' ;;
+  sealed-duplicates) set -- home/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
+  *)
+    tests=("${consensus[@]}")
+    case $1 in
+    fence) set -- consensus/restart.go 'r.silent || last.Less(r.fence)' 'r.silent' ;;
+    second-round) set -- consensus/restart.go 'voter && missing && q.minTerm == 0' 'voter && missing && false' ;;
+    own-commit) set -- consensus/restart.go ':= q.own.Commit,' ':= raftlog.Position{},' ;;
+    empty-voter) set -- consensus/restart.go 'return heard && rep.Last.Index == 0' 'return heard && rep.Last.Index == 0 && false' ;;
+    old-checkpoint) set -- consensus/storage.go 'cp.Members.Index < s.state.Members.Index' \
+      'len(cp.Members.Voters)+len(cp.Members.Learners) < len(s.state.Members.Voters)+len(s.state.Members.Learners)' ;;
+    leaver-ack) set -- consensus/steer.go 'return len(next.Voters) == 2' 'return len(next.Voters) == 0' ;;
+    read-barrier) set -- consensus/requests.go 'if err := h.wait(ctx, round.done); err != nil {' 'if err := error(nil); err != nil {' ;;
+    *) echo "no mutant is named $1; there are: ${names[*]}" >&2 && exit 2 ;;
+    esac
+    ;;
+  esac
+  file=internal/$1 old=$2 new=$3
+}
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+
+mutate() {
+  choose "$1"
+  local source
+  source=$(<"$file")
+  if [[ $source != *"$old"* ]]; then
+    echo "mutant $1 is out of date: $file lacks: $old" >&2
+    exit 2
+  fi
+  printf '%s%s%s\n' "${source%%"$old"*}" "$new" "${source#*"$old"}" >"$work/mutant.go"
+  printf '{"Replace": {"%s": "%s"}}\n' "$PWD/$file" "$work/mutant.go" >"$work/overlay.json"
+}
+
+if (($# > 1)); then
+  mutate "$1"
+  go "$2" -overlay "$work/overlay.json" "${@:3}"
+  exit
+fi
+
+(($# == 0)) || names=("$1")
+survivors=0
+for name in "${names[@]}"; do
+  mutate "$name"
+  go build -overlay "$work/overlay.json" ./internal/...
+  if SHARDLINE_SEEDS=${SHARDLINE_SEEDS:-1-1000} go test -overlay "$work/overlay.json" -vet=off -failfast "${tests[@]}" >"$work/out" 2>&1; then
+    printf '%-18s SURVIVED\n' "$name"
+    survivors=$((survivors + 1))
+  else
+    printf '%-18s caught by %s\n' "$name" "$(grep -m2 -E '^--- FAIL|seed [0-9]+:' "$work/out" | tr -s ' \n' ' ' | cut -c1-220)"
+  fi
+done
+exit $((survivors > 0))
