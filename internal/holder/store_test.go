@@ -42,6 +42,13 @@ func (n testNet) Call(ctx context.Context, to cluster.NodeID, method string, req
 	return n.handlers[to][method](ctx, n.self, request)
 }
 
+type countedRuntime struct {
+	sched.Runtime
+	all sync.WaitGroup
+}
+
+func (r *countedRuntime) Go(f func()) { r.all.Go(f) }
+
 type testCluster struct {
 	stores map[cluster.NodeID]*Store
 	down   sync.Map
@@ -51,10 +58,11 @@ type testCluster struct {
 func newTestCluster(t *testing.T) *testCluster {
 	c := &testCluster{stores: map[cluster.NodeID]*Store{}}
 	handlers := map[cluster.NodeID]map[string]rpc.Handler{}
+	running := &countedRuntime{Runtime: sched.Real}
 	for node := cluster.NodeID(1); node <= 4; node++ {
 		handlers[node] = map[string]rpc.Handler{}
 		store, err := Open(Config{
-			Runtime: sched.Real, FS: vfs.Default, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+			Runtime: running, FS: vfs.Default, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 			Net: testNet{self: node, handlers: handlers, down: &c.down, before: &c.before},
 		})
 		if err != nil {
@@ -62,6 +70,7 @@ func newTestCluster(t *testing.T) *testCluster {
 		}
 		c.stores[node] = store
 	}
+	t.Cleanup(running.all.Wait) // before the directories go: a last copy may still be on its way
 	return c
 }
 
