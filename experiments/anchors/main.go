@@ -20,6 +20,8 @@ import (
 	"github.com/shardline/shardline/internal/stitch"
 )
 
+var spare = flag.Int("spare", 70_000, "bytes that each series may spend on guesses beyond its bill")
+
 // line is one series of the dashboard.
 type line struct {
 	spec   stitch.Spec
@@ -84,8 +86,7 @@ func run(lines []line, shards []signals.Shard, guesses, cores int, roundTrip tim
 	began, used := time.Now(), cpuTime()
 	for i := range lines {
 		l := &lines[i]
-		l.job, l.bytes = stitch.NewChart(&l.spec, l.pieces), 0
-		l.job.Guesses = guesses
+		l.job, l.bytes = stitch.NewChart(&l.spec, l.pieces, stitch.Strategy{Guesses: guesses, SpareBytes: *spare}), 0
 	}
 	workers := make([]stitch.Worker, cores)
 	answers := make([][]byte, cores)

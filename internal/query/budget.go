@@ -103,6 +103,14 @@ func (q *query) price(groups []*group) (bill, error) {
 		total.Series, q.spec.Points, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
 }
 
+// spareBytes returns what a chart of many slices may reserve beyond its bill, to save rounds by guessing longer.
+func spareBytes(b bill, method chart.Method) int64 {
+	if method == chart.M4 || b.FixedBytes < 16<<10*b.Series {
+		return 0
+	}
+	return min(8*b.FixedBytes, chart.BudgetBytes-b.Bytes, 16<<20)
+}
+
 func overBudget(needed int64, format string, args ...any) *cluster.Error {
 	err := cluster.Errorf(cluster.OverBudget, format, args...)
 	err.NeededBytes, err.LimitBytes = needed, chart.BudgetBytes

@@ -62,7 +62,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	q.class, q.cost.ReservedBytes = classOf(bill, q.spec.Points), max(bill.Bytes, seriesBytes)
+	spare := spareBytes(bill, q.spec.Method)
+	q.class, q.cost.ReservedBytes = classOf(bill, q.spec.Points), max(bill.Bytes+spare, seriesBytes)
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
 	if err := q.reserve(ctx, q.cost.ReservedBytes, func() { groups, waited, q.replies = nil, true, nil }); err != nil {
@@ -85,7 +86,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	start := func(p *plan) {
 		q.cutPieces(p, p.cuts < mergedCuts)
 		shapes = p.shapes(shapes[:0])
-		p.jobs = []stitch.Job{stitch.NewChart(&q.spec, shapes)}
+		how := stitch.Strategy{Guesses: stitch.GuessesFor(len(shapes), len(plans), len(q.topo.Nodes)), SpareBytes: int(spare) / len(plans)}
+		p.jobs = []stitch.Job{stitch.NewChart(&q.spec, shapes, how)}
 		if q.spec.GapNanos > 0 {
 			p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, shapes))
 		}

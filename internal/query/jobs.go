@@ -85,7 +85,9 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 			Work: step.Work, Question: step.Question,
 		}
 		if !pc.atHome {
-			t.Loose = pc.loose
+			if t.Loose = pc.loose; pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {
+				t.First, t.Last = 1, 0
+			}
 		}
 		req.Tasks = append(req.Tasks, t)
 	}

@@ -117,7 +117,7 @@ type groupAt struct {
 type workTask struct {
 	Group       int // an index in Groups
 	ID          uint32
-	First, Last int64
+	First, Last int64 // 1 and 0 if the piece is all of its runs and loose points, which takes fewer bytes
 	Runs        int
 	AtHome      bool
 	Work        int

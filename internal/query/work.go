@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -211,6 +212,9 @@ func (w *workCall) load(i int, s *scratch, files []*slice.File, heads []home.Vie
 	}
 	if !t.AtHome {
 		s.times, s.values = stitch.Points(t.Loose).AppendTo(s.times[:0], s.values[:0])
+		if t.First > t.Last {
+			t.First, t.Last = math.MinInt64, math.MaxInt64
+		}
 		s.Part.Reset(s.runs, s.times, s.values, t.First, t.Last)
 		return nil
 	}

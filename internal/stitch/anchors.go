@@ -21,11 +21,23 @@ const (
 	maxKnown   = 2 // earlier walks that a question names
 )
 
-// guessesFor returns how many guesses each piece should walk from. A relay wastes no work, and up to a
-// few pieces it takes no more rounds than guessing does.
-func guessesFor(pieces int) int {
-	if pieces <= 4 {
+// Strategy is how a Chart copes with unknown anchors. It affects only the cost.
+type Strategy struct {
+	Guesses    int // how many anchors each piece guesses at first: 0, 1 or 2
+	SpareBytes int // what guesses may move, beyond what Spec.Bytes counts
+}
+
+// GuessesFor returns the best Strategy.Guesses for a series in so many pieces, when a request has so many
+// series on so many nodes.
+//
+// A relay wastes no work, but takes a round for each piece. That is cheap if each of its calls carries many
+// series, and quick if the pieces are few. A second guess saves rounds on zig-zags, for a tenth more work.
+func GuessesFor(pieces, series, nodes int) int {
+	switch {
+	case pieces <= 2 || pieces <= 16 && series >= 10*nodes:
 		return 0
+	case pieces <= 32:
+		return 2
 	}
 	return 1
 }
@@ -59,8 +71,9 @@ type walked struct {
 
 // askWalks follows the known walks as far as they lead, and asks for those that are missing.
 func (c *Chart) askWalks(r *Round) {
+	promised := 0 // about the most that this round's answers will take
 	var buffers [2][maxEntries]entry
-	entries, guessing := append(buffers[c.settled%2][:0], c.entry), c.Guesses > 0 && c.spare > 0
+	entries, guessing := append(buffers[c.settled%2][:0], c.entry), c.guesses > 0 && c.spare > 0
 	for i := c.settled; i < len(c.pieces) && (guessing || len(entries) > 0); i++ {
 		p := &c.pieces[i]
 		exits, starts, lost := buffers[(i+1)%2][:0], len(p.walks), len(entries) == 0
@@ -87,7 +100,7 @@ func (c *Chart) askWalks(r *Round) {
 		}
 		if lost && guessing && p.touched > 1 {
 			if len(p.walks) == 0 {
-				for g := range c.Guesses {
+				for g := range c.guesses {
 					ask(entry{kind: startHigh + uint8(g)})
 				}
 			}
@@ -97,6 +110,8 @@ func (c *Chart) askWalks(r *Round) {
 		}
 		if question != nil {
 			c.spare -= len(question) + stepBytes
+			promised += (len(p.walks) - starts) * PointBytes * (2 + c.spec.Points/len(c.pieces))
+			guessing = guessing && c.spare > promised
 			r.add(i, c.walkWork(i, starts), question)
 		}
 		entries = exits

@@ -20,12 +20,10 @@ const (
 
 // Chart is the Job of sampling one series.
 type Chart struct {
-	// Guesses is how many anchors each piece guesses at first: 0, 1 or 2. It affects only the cost.
-	Guesses int
-
 	spec    *Spec
 	pieces  []piece
 	phase   phase
+	guesses int
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -39,8 +37,8 @@ type piece struct {
 }
 
 // NewChart returns the Job of sampling a series.
-func NewChart(spec *Spec, pieces []Piece) *Chart {
-	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), Guesses: guessesFor(len(pieces))}
+func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
+	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), guesses: how.Guesses, spare: how.SpareBytes}
 	for i, p := range pieces {
 		c.pieces[i].Piece = p
 	}
@@ -158,7 +156,7 @@ func (c *Chart) askSurveys(r *Round) {
 func (c *Chart) lookAhead() {
 	c.phase = walking
 	c.entry = entry{kind: startFirst, sure: true}
-	c.spare = guessBytes(c.spec.Points, len(c.pieces))
+	c.spare += guessBytes(c.spec.Points, len(c.pieces))
 	// The later pieces begin with the share near of the bucket named key. The bucket after that is far.
 	var near, far, rest, next sample.Sum
 	key := int64(-1)

@@ -3,10 +3,10 @@ package stitch
 import "github.com/shardline/shardline/internal/chart"
 
 // stepBytes is about what it takes to name a step's piece, and to frame its answer.
-const stepBytes = 32
+const stepBytes = 20
 
 // guessBytes is how much a series may send and receive in its walks before it stops guessing.
-func guessBytes(points, pieces int) int { return 2*PointBytes*points + 640*pieces }
+func guessBytes(points, pieces int) int { return 2*PointBytes*points + 400*pieces }
 
 // Bytes returns the memory that a series' chart holds, or the bytes that it moves, whichever is more.
 // The series has at most rawPoints, in the given number of slices.

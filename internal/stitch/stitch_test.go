@@ -107,8 +107,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
 
 		for guesses := range 3 {
-			job := NewChart(spec, pieces)
-			job.Guesses = guesses
+			job := NewChart(spec, pieces, Strategy{Guesses: guesses, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces)})
 			cost := drive(t, &w, job, spec, shards)
 			gotT, gotV := job.AppendTo([]int64{7}, []float64{7})
 			if !awkward.Same(gotT[1:], gotV[1:], wantT, wantV) || job.RawPoints() != int64(len(raw)) || job.Len() < len(wantT) {
@@ -164,7 +163,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, badRound uint8, inAnswer bool, at uint8, change byte) {
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[badRound/4%2], End: 90, Points: 20}
 		shards, pieces := clip(shards, spec)
-		job := NewChart(spec, pieces)
+		job := NewChart(spec, pieces, Strategy{Guesses: 2})
 		var w Worker
 		for round := range uint8(20) {
 			var r Round
