@@ -44,6 +44,9 @@ func (c *command) Run(ctx context.Context) error {
 	if err := theirs.load(ours.Options.Fleet, c.first(), rig.End.UnixNano()); err != nil {
 		return err
 	}
+	if _, err := theirs.run("TSV", "SELECT sum(series), sum(toUnixTimestamp64Nano(ts)), sum(value) FROM points"); err != nil {
+		return fmt.Errorf("warm the page cache: %w", err)
+	}
 	var all []*results
 	for _, class := range c.Classes() {
 		plans := plansFor(class)

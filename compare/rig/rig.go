@@ -113,6 +113,9 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	if _, err = bench.Run(ctx, c.Target, load); err == nil {
 		_, err = c.WaitIdle(ctx)
 	}
+	if err == nil {
+		err = c.Warm()
+	}
 	if err != nil {
 		c.Close()
 		return nil, err

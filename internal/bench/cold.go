@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -101,4 +102,17 @@ func (t *Target) DiskBytes() (total int64, err error) {
 		return err
 	})
 	return total, err
+}
+
+// Warm reads all files of a local cluster's nodes into the page cache.
+func (t *Target) Warm() error {
+	return t.eachFile(func(path string) error {
+		f, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		defer f.Close()
+		_, err = io.Copy(io.Discard, f)
+		return err
+	})
 }
