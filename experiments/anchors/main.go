@@ -72,12 +72,7 @@ func dashboard(s *signals.Signal, shards []signals.Shard, series int) []line {
 	for i := range lines {
 		l, margin := &lines[i], shards[0].To/2
 		l.spec = stitch.Spec{Method: chart.LTTB, Start: s.T[rng.IntN(margin)], End: s.T[len(s.T)-1-rng.IntN(margin)], Points: chart.DefaultPoints}
-		for k, shard := range shards {
-			l.pieces = append(l.pieces, stitch.Piece{
-				First: max(s.T[shard.From], l.spec.Start), Last: min(s.T[shard.To-1], l.spec.End-1),
-				Count: int64(shard.To - shard.From), Exact: k > 0 && k < len(shards)-1,
-			})
-		}
+		l.pieces, _ = s.Pieces(shards, &l.spec)
 	}
 	return lines
 }

@@ -104,6 +104,16 @@ func TestRawPointsStayOnTheirHolders(t *testing.T) {
 	})
 }
 
+func TestRecentRangeTakesTwoRounds(t *testing.T) {
+	w := newWorld(1, 9, 4)
+	w.addWalks("a", 30, 1, 3000, 600)
+	w.run(t, func() {
+		if cost, _ := w.nodes[0].mustChart(request("a", 100)); cost.Rounds != 2 || w.fetches > 0 {
+			w.Failf("%d files were fetched; cost %+v", w.fetches, cost)
+		}
+	})
+}
+
 func TestPausedNodeCostsOneShortDelay(t *testing.T) {
 	w := newWorld(2, 6, 8)
 	w.addWalks("a", 20, 13, 100, 200)

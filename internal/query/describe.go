@@ -16,8 +16,9 @@ import (
 const (
 	// catchUpTime is how long a replica may take to apply a query's index before another is asked.
 	catchUpTime = 200 * time.Millisecond
-	// shortHead is the most unsealed points that travel merely to save a piece.
-	shortHead = 128
+	// Unsealed points that lie in no run's span travel if they are at most shortHead, to save a second
+	// read, or at most loneHead, if that makes their series one piece and so saves three rounds.
+	shortHead, loneHead = 128, 1024
 )
 
 // serveResolve describes the selected series of groups that have a replica here.
@@ -53,7 +54,7 @@ func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte
 	err := turn.run(ctx, func() error {
 		for i, ask := range req.Groups {
 			if results[i].Err == nil {
-				sel.Exact = ask.Exact
+				sel.Exact, d.replicas = ask.Exact, e.cfg.Control.Topology().Group(ask.Group).Replicas
 				results[i] = d.describe(e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel))
 			}
 		}
@@ -80,6 +81,7 @@ type describer struct {
 	bytes int64 // billed for all groups so far
 
 	// These are reused from group to group.
+	replicas []cluster.NodeID
 	plan     groupPlan
 	files    map[cluster.FileID]uint32
 	segments []segment
@@ -150,9 +152,14 @@ func (d *describer) add(view *home.View) {
 			s = segment{First: times[0], Last: times[len(times)-1], Exact: true}
 		}
 		s.Count += int64(len(times))
-		if s.AtHome = len(times) > d.travel || s.Runs == 0 && len(times) > shortHead; !s.AtHome {
-			s.Loose, d.travel = int32(len(times)), d.travel-len(times)
-			loose = stitch.AppendColumns(loose, times, values)
+		switch n := len(times); {
+		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
+			d.travel -= n
+		case len(view.T) > loneHead || !d.sealedApart(view):
+			s.AtHome = true
+		}
+		if !s.AtHome {
+			s.Loose, loose = int32(len(times)), stitch.AppendColumns(loose, times, values)
 		}
 		d.segments = append(d.segments, s)
 	}
@@ -190,6 +197,16 @@ func (d *describer) add(view *home.View) {
 	b := billFor(d.spec, &p)
 	d.plan.Bill.add(b)
 	d.bytes += b.Bytes
+}
+
+// sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.
+func (d *describer) sealedApart(view *home.View) bool {
+	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 {
+		return false
+	}
+	holders := view.Runs[0].File.Holders
+	return !slices.ContainsFunc(view.Runs, func(r home.Run) bool { return !slices.Equal(r.File.Holders, holders) }) &&
+		!slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return slices.Contains(d.replicas, id) })
 }
 
 func (d *describer) file(ref *cluster.FileRef) uint32 {

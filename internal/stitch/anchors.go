@@ -36,7 +36,7 @@ func GuessesFor(pieces, series, nodes int) int {
 	switch {
 	case pieces <= 2 || pieces <= 16 && series >= 10*nodes:
 		return 0
-	case pieces <= 32:
+	case pieces <= 32 || series <= 10:
 		return 2
 	}
 	return 1

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/fleet"
 	"github.com/shardline/shardline/internal/slice"
+	"github.com/shardline/shardline/internal/stitch"
 )
 
 // The 90 days that every signal covers.
@@ -75,4 +76,20 @@ func (s *Signal) Cut(n int) ([]Shard, error) {
 		shards[i] = Shard{from, to, []slice.Run{run}}
 	}
 	return shards, nil
+}
+
+// Pieces returns the shards' shares of a chart's range, and the index of the first shard that has one.
+func (s *Signal) Pieces(shards []Shard, spec *stitch.Spec) (pieces []stitch.Piece, firstShard int) {
+	for _, shard := range shards {
+		switch first, last := s.T[shard.From], s.T[shard.To-1]; {
+		case last < spec.Start:
+			firstShard++
+		case first < spec.End:
+			pieces = append(pieces, stitch.Piece{
+				First: max(first, spec.Start), Last: min(last, spec.End-1),
+				Count: int64(shard.To - shard.From), Exact: first >= spec.Start && last < spec.End,
+			})
+		}
+	}
+	return pieces, firstShard
 }
