@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/cluster"
 )
 
-// Handler answers one call. It owns request, and gives up its reply. ctx ends when the caller leaves.
+// Handler answers one call. It owns request, and gives up its reply, whose memory is used again. ctx ends when the caller leaves.
 type Handler func(ctx context.Context, from cluster.NodeID, request []byte) ([]byte, error)
 
 // Caller makes calls.

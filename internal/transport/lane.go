@@ -1,12 +1,7 @@
 package transport
 
 import (
-	"bufio"
 	"context"
-	"encoding/binary"
-	"fmt"
-	"io"
-	"net/http"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -17,7 +12,6 @@ const (
 	laneBytes    = 64 << 20
 	laneMessages = 4096
 	redialPause  = 20 * time.Millisecond
-	laneProtocol = "shardline-lane"
 )
 
 type laneKey struct {
@@ -114,65 +108,32 @@ func (n *Network) connect(ctx context.Context, hungUp func(), l *lane) (func([][
 			return nil
 		}, nil
 	}
-	conn, err := n.dialLane(ctx, l)
+	peer, err := n.endpoint(l.to)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	c, err := n.t.dial(ctx, peer, l.name)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, c.close)
 	go func() {
-		_, _ = conn.Read(make([]byte, 1)) // the peer never writes
+		_, _ = c.r.Peek(1) // the peer never writes
 		hungUp()
 	}()
-	w := bufio.NewWriterSize(conn, 16<<10)
 	return func(messages [][]byte) error {
 		for _, m := range messages {
-			_, _ = w.Write(binary.AppendUvarint(w.AvailableBuffer(), uint64(len(m)))) // Flush reports errors
-			_, _ = w.Write(m)
-			n.t.sent.Add(int64(len(m)))
+			if err := c.queueFrame("", m); err != nil {
+				return err
+			}
 		}
-		return w.Flush()
+		return c.flush()
 	}, nil
 }
 
-func (n *Network) dialLane(ctx context.Context, l *lane) (io.ReadWriteCloser, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	req := n.t.request(ctx, n.addr(l.to), lanePrefix+l.name, n.route(l.to))
-	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", laneProtocol)
-	resp, err := n.t.client.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	conn, ok := resp.Body.(io.ReadWriteCloser)
-	if !ok || resp.StatusCode != http.StatusSwitchingProtocols {
-		_, _ = io.Copy(io.Discard, resp.Body) // keeps the connection for the next try
-		_ = resp.Body.Close()
-		return nil, fmt.Errorf("node %d refused the lane: %s", l.to, resp.Status)
-	}
-	return conn, nil
-}
-
-func (n *Network) serveLane(w http.ResponseWriter, from cluster.NodeID, name string) {
-	conn, _, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return
-	}
-	n.t.open.Add(1)
-	defer n.t.open.Add(-1)
-	defer conn.Close()
-	defer context.AfterFunc(n.ctx, func() { _ = conn.Close() })()
-	const accept = "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + laneProtocol + "\r\n\r\n"
-	if _, err := io.WriteString(conn, accept); err != nil {
-		return
-	}
-	r := bufio.NewReaderSize(conn, 16<<10)
+func (n *Network) serveLane(c *conn, from cluster.NodeID, name string) {
 	for {
-		size, err := binary.ReadUvarint(r)
-		if err != nil {
-			return
-		}
-		message, err := readMessage(r, int64(size))
+		_, message, err := c.readFrame(maxMessageBytes, allocate)
 		if err != nil {
 			return
 		}

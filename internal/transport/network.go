@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 	"sync"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -19,7 +17,7 @@ type Directory func(cluster.NodeID) string
 type Network struct {
 	t         *Transport
 	self      cluster.NodeID
-	clusterID string
+	clusterID uint64
 	addr      Directory
 	ctx       context.Context // ends with Close
 	cancel    context.CancelFunc
@@ -34,8 +32,8 @@ var errClosed = cluster.Errorf(cluster.Unavailable, "the node is not running")
 
 // Open makes the Transport answer as a node, in place of any earlier Network.
 func (t *Transport) Open(clusterID uint64, self cluster.NodeID, addr Directory) *Network {
-	n := &Network{t: t, self: self, clusterID: strconv.FormatUint(clusterID, 16), addr: addr, lanes: map[laneKey]*lane{}}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n := &Network{t: t, self: self, clusterID: clusterID, addr: addr, lanes: map[laneKey]*lane{}}
+	n.ctx, n.cancel = context.WithCancel(t.ctx)
 	t.network.Store(n)
 	return n
 }
@@ -63,11 +61,11 @@ func (n *Network) Call(ctx context.Context, to cluster.NodeID, method string, re
 	if to == n.self {
 		return n.callSelf(ctx, method, request)
 	}
-	addr := n.addr(to)
-	if addr == "" {
-		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no known address", to)
+	peer, err := n.endpoint(to)
+	if err != nil {
+		return nil, err
 	}
-	reply, err := n.t.call(ctx, addr, callPrefix+method, n.route(to), request)
+	reply, err := n.t.call(ctx, peer, method, request)
 	if err != nil && ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
@@ -81,14 +79,18 @@ func (n *Network) callSelf(ctx context.Context, method string, request []byte) (
 		err   error
 		done  = make(chan struct{})
 	)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	go func() {
 		defer close(done)
-		reply, err = n.run(ctx, n.self, method, request)
+		reply, err = dispatch(ctx, &n.methods, n.self, method, request)
 	}()
 	select {
 	case <-done:
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	case <-n.ctx.Done():
+		return nil, errClosed
 	}
 	if err != nil {
 		return nil, cluster.AsError(err)
@@ -96,31 +98,23 @@ func (n *Network) callSelf(ctx context.Context, method string, request []byte) (
 	return reply, nil
 }
 
-// run calls a handler, whose context also ends with the Network.
-func (n *Network) run(ctx context.Context, from cluster.NodeID, method string, request []byte) ([]byte, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(n.ctx, cancel)()
-	return dispatch(ctx, &n.methods, from, method, request)
+func (n *Network) endpoint(to cluster.NodeID) (endpoint, error) {
+	addr := n.addr(to)
+	if addr == "" {
+		return endpoint{}, cluster.Errorf(cluster.Unavailable, "node %d has no known address", to)
+	}
+	return endpoint{addr, route{n.clusterID, n.self, to}}, nil
 }
 
-func (n *Network) route(to cluster.NodeID) string {
-	return n.clusterID + " " + strconv.Itoa(int(n.self)) + " " + strconv.Itoa(int(to))
-}
-
-// admit checks a request's route, and returns its sender. n is nil while no node runs.
-func (n *Network) admit(route string) (cluster.NodeID, error) {
-	if n == nil {
-		return 0, errClosed
+// admit checks that a connection is meant for this node. n is nil while no node runs.
+func (n *Network) admit(r route) error {
+	switch {
+	case n == nil:
+		return errClosed
+	case r.clusterID != n.clusterID:
+		return errors.New("the node at this address belongs to another cluster")
+	case r.to != n.self:
+		return fmt.Errorf("node %d has the address of node %d", n.self, r.to)
 	}
-	clusterID, rest, _ := strings.Cut(route, " ")
-	from, to, _ := strings.Cut(rest, " ")
-	if clusterID != n.clusterID {
-		return 0, errors.New("the node at this address belongs to another cluster")
-	}
-	if to != strconv.Itoa(int(n.self)) {
-		return 0, fmt.Errorf("node %d has the address of node %s", n.self, to)
-	}
-	id, err := strconv.ParseUint(from, 10, 32)
-	return cluster.NodeID(id), err
+	return nil
 }

@@ -1,14 +1,19 @@
 package transport
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"reflect"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -55,6 +60,53 @@ func TestCallCarriesBytes(t *testing.T) {
 			if reply, err := from.Call(t.Context(), to.Self(), "echo", request); err != nil || !bytes.Equal(reply, request) {
 				t.Errorf("sent %d bytes, got %d and %v", size, len(reply), err)
 			}
+		}
+	})
+}
+
+// Some calls are slow enough to be watched, and some are cancelled. No reply may reach the wrong caller.
+func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
+	eachPath(t, func(t *testing.T, from, to *Network) {
+		to.Handle("slow", func(_ context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
+			time.Sleep(time.Duration(request[0]%4) * lookoutPeriod / 2)
+			return request, nil
+		})
+		var wg sync.WaitGroup
+		for seed := range uint64(16) {
+			wg.Go(func() {
+				rng := rand.New(rand.NewPCG(seed, 0))
+				for range 30 {
+					request, limit := bytes.Repeat([]byte{byte(rng.Uint32())}, 1<<rng.IntN(18)), time.Minute
+					if rng.IntN(4) == 0 {
+						limit = time.Duration(rng.Int64N(int64(lookoutPeriod)))
+					}
+					ctx, cancel := context.WithTimeout(t.Context(), limit)
+					reply, err := from.Call(ctx, to.Self(), "slow", bytes.Clone(request))
+					if cancel(); err == nil && !bytes.Equal(reply, request) || err != nil && limit == time.Minute {
+						t.Errorf("sent %d bytes, got %d and %v", len(request), len(reply), err)
+					}
+				}
+			})
+		}
+		wg.Wait()
+	})
+}
+
+func FuzzFrames(f *testing.F) {
+	f.Add([]byte("\x10\x00\x00\x00\x0bshardline/1cluster!from..to"))
+	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r, lane, err := (&conn{r: bufio.NewReader(bytes.NewReader(data))}).readGreeting()
+		if err != nil {
+			return
+		}
+		near, far := net.Pipe()
+		go func() {
+			defer near.Close()
+			_ = (&conn{stream: near, sent: new(atomic.Int64)}).writeGreeting(r, lane)
+		}()
+		if again, _ := io.ReadAll(far); len(again) == 0 || !bytes.HasPrefix(data, again) {
+			t.Errorf("read %q as %q", data, again)
 		}
 	})
 }
@@ -106,7 +158,7 @@ func TestStrangersAreRefused(t *testing.T) {
 			if _, err := stranger.Call(t.Context(), c.to, "echo", []byte("x")); err == nil {
 				t.Error("the call was answered")
 			}
-			if _, err := stranger.dialLane(t.Context(), &lane{laneKey: laneKey{c.to, "a"}}); err == nil {
+			if _, err := stranger.connect(t.Context(), func() {}, &lane{laneKey: laneKey{c.to, "a"}}); err == nil {
 				t.Error("the lane was accepted")
 			}
 		})
@@ -134,8 +186,11 @@ func await(t *testing.T, from, to *Network, lane string) {
 	t.Fatal("nothing arrived")
 }
 
-func TestLaneComesBackAfterRestart(t *testing.T) {
+func TestLanesAndCallsComeBackAfterRestart(t *testing.T) {
 	one, two := pair(t, secret)
+	if _, err := one.Call(t.Context(), 2, "echo", nil); err != nil {
+		t.Fatal(err)
+	}
 	await(t, one, two, "a")
 	addr := two.t.Addr()
 	two.Close()
@@ -143,6 +198,9 @@ func TestLaneComesBackAfterRestart(t *testing.T) {
 		t.Fatal(err)
 	}
 	await(t, one, open(t, listen(t, addr, secret), 7, 2, ""), "a")
+	if _, err := one.Call(t.Context(), 2, "echo", nil); err != nil {
+		t.Errorf("the first call after a restart: %v", err)
+	}
 }
 
 func TestStuckLaneIsBoundedAndDelaysNoOther(t *testing.T) {
