@@ -105,6 +105,21 @@ func TestGivesUpOnAPausedCluster(t *testing.T) {
 	}
 }
 
+// A cluster without a majority fails its health checks, and takes the whole timeout to name what is missing.
+func TestWaitsForAnUnwellNodeToExplain(t *testing.T) {
+	t.Parallel()
+	n := &fakeNode{Server: httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/health" {
+			time.Sleep(probeTimeout + time.Second)
+		}
+		refuseWith(503, `{"code":"unavailable","message":"m"}`)(w, r)
+	}))}
+	defer n.Close()
+	if _, err := connect(t, Config{RetryFor: -1}, n).Chart(t.Context(), &ChartRequest{}); !errors.Is(err, Unavailable) {
+		t.Fatalf("got %v", err)
+	}
+}
+
 func TestSlowHealthyNodeIsNotHedged(t *testing.T) {
 	t.Parallel()
 	slow := func(w http.ResponseWriter, r *http.Request) { time.Sleep(2 * time.Second); acknowledge(w, r) }

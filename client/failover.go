@@ -121,6 +121,7 @@ type flight struct {
 	unavailable int
 	backoff     time.Duration
 	nextRound   time.Time
+	startedAt   time.Time // of the latest attempt
 }
 
 // do returns the first final answer to a call. If that is a refusal, it returns the reply and the error.
@@ -208,10 +209,13 @@ func (f *flight) advance(ctx context.Context) bool {
 		f.start(ctx, n)
 		return true
 	}
-	if len(f.running) > 0 && time.Since(f.failingFrom) < probeTimeout && f.retryFor < probeTimeout {
-		return true // the suspicion may yet prove wrong
-	}
 	if time.Since(f.failingFrom) >= f.retryFor {
+		// The suspicion may prove wrong, and a node that is unwell but alive will say what is the matter.
+		for n := range f.running {
+			if !f.lost(n, f.startedAt) {
+				return true
+			}
+		}
 		return false
 	}
 	wait := f.backoff
@@ -228,7 +232,7 @@ func (f *flight) busy(n *node) bool { return f.running[n] != nil || slices.Conta
 
 func (f *flight) start(ctx context.Context, n *node) {
 	ctx, f.running[n] = context.WithCancelCause(ctx)
-	f.tried = append(f.tried, n)
+	f.tried, f.startedAt = append(f.tried, n), time.Now()
 	go func() { f.replies <- f.attempt(ctx, n, f.call) }()
 }
 
@@ -238,14 +242,11 @@ func (c *Client) watch(r *reply) (stop func()) {
 	go func() {
 		tick := time.NewTicker(c.silence)
 		defer tick.Stop()
-		for heard := time.Now(); time.Since(heard) < max(probeTimeout, 2*c.silence); {
+		for began := time.Now(); !c.lost(r.node, began); {
 			select {
 			case <-done:
 				return
 			case <-tick.C:
-			}
-			if !c.suspect(r.node) {
-				heard = time.Now()
 			}
 			c.probe(r.node, 0)
 		}

@@ -21,6 +21,7 @@ type node struct {
 	mu       sync.Mutex
 	probing  bool
 	probedAt time.Time // when the last health check began
+	heardAt  time.Time // when one was last answered, even with bad news
 	failed   bool      // the last connection or health check failed
 }
 
@@ -34,7 +35,11 @@ func (n *node) setFailed(failed bool) {
 func (c *Client) suspect(n *node) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.failed || n.probing && time.Since(n.probedAt) >= c.silence
+	return n.failing(c.silence)
+}
+
+func (n *node) failing(silence time.Duration) bool {
+	return n.failed || n.probing && time.Since(n.probedAt) >= silence
 }
 
 // probe starts a health check, unless one is running or began less than minAge ago.
@@ -46,23 +51,36 @@ func (c *Client) probe(n *node, minAge time.Duration) {
 	}
 	n.probing, n.probedAt = true, time.Now()
 	go func() {
-		healthy := c.healthy(n)
+		status := c.healthStatus(n)
 		n.mu.Lock()
 		defer n.mu.Unlock()
-		n.probing, n.failed = false, !healthy
+		n.probing, n.failed = false, status == 0 || status >= http.StatusInternalServerError
+		if status != 0 {
+			n.heardAt = time.Now()
+		}
 	}()
 }
 
-func (c *Client) healthy(n *node) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), max(probeTimeout, 2*c.silence))
+func (c *Client) patience() time.Duration { return max(probeTimeout, 2*c.silence) }
+
+// lost reports whether a node that has been checked on since the given time has stopped answering altogether.
+func (c *Client) lost(n *node, since time.Time) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return min(time.Since(since), time.Since(n.heardAt)) >= c.patience() && n.failing(c.silence)
+}
+
+// healthStatus returns the status of a health check, or 0 if there was no answer.
+func (c *Client) healthStatus(n *node) int {
+	ctx, cancel := context.WithTimeout(context.Background(), c.patience())
 	defer cancel()
 	resp, err := c.send(ctx, n, &call{method: http.MethodGet, path: "/health"})
 	if err != nil {
-		return false
+		return 0
 	}
 	defer resp.Body.Close()
-	_, err = io.Copy(io.Discard, resp.Body)
-	return err == nil && resp.StatusCode < http.StatusInternalServerError
+	_, _ = io.Copy(io.Discard, resp.Body) // only so that the connection is reused
+	return resp.StatusCode
 }
 
 // pick returns the next node in turn that is not busy, preferring those above suspicion, or nil.

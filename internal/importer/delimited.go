@@ -108,16 +108,14 @@ func (returnsToNewlines) Transform(dst, src []byte, atEOF bool) (written, read i
 	return transform.Nop.Transform(dst, bytes.ReplaceAll(src, []byte("\r"), []byte("\n")), atEOF)
 }
 
-// isUnitRow reports whether a row above the data describes the columns. It may hold numbers, such as heights.
+// isUnitRow reports whether a row above the data describes the columns, although it may hold a unit such as "1".
+// It must not pass for a first row of data with a bad time.
 func (t *table) isUnitRow(r *row) bool {
-	when := t.timeText(r)
-	if strings.ContainsAny(when, "123456789") && !strings.Contains(when, "UTC") {
+	if when := t.timeText(r); when != "" && isDigit(when[0]) {
 		return false
 	}
-	return strings.TrimSpace(when) != "" || slices.ContainsFunc(r.cells, func(cell string) bool {
-		f, _ := classify(cell)
-		return f == text
-	})
+	return !slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "1" && isNumeric(cell) }) &&
+		slices.ContainsFunc(t.values, func(c int) bool { return r.cell(c) != "" && !isNumeric(r.cell(c)) })
 }
 
 // isHeadingAgain finds the seams of files that were joined. Other headings there would put values in the wrong series.

@@ -51,6 +51,7 @@ func TestSpellings(t *testing.T) {
 		"compact dates":       "time,kw\n202403201000,1234.5\n202403202210,-2\n",
 		"titles and units":    "Site,North\nExported,2024-04-01\n\ntime,kw\nUTC,kW\n" + plain[8:] + "End of report\n",
 		"narrow TOA5":         "TOA5,mast\nTIMESTAMP,kw\nTS,kW\n,Avg\n" + plain[8:],
+		"late first number":   "time,kw\n" + strings.Repeat("2024-03-19 00:00,\n", 600) + plain[8:],
 		"joined files":        "time,kw\n2024-03-20 10:00,1234.5\n\ufefftime,kw\n2024-03-20 22:10,-2\n",
 		"missing values":      "time,kw\n2024-03-19 00:00,\n2024-03-19 01:00,NAN\n2024-03-19 02:00,fault\n" + plain[8:],
 		"text with quotes":    "time,note,kw\n2024-03-20 10:00,5\" pipe,1234.5\n2024-03-20 22:10,\"a,\nb\",-2\n",
@@ -152,6 +153,17 @@ Total,4,
 	const want = "a 2024-01-01T00:00:00=1; b 2024-01-02T00:00:00=9.007199254740992e+15 2024-01-03T00:00:00=1"
 	if err != nil || f.String() != want || !slices.Equal(problemLines(report), []int{2, 3, 4, 6, 7, 8, 9, 10, 11}) {
 		t.Errorf("stored %s; error %v; problems %v", f, err, report.Problems)
+	}
+}
+
+func TestFirstRowWithABadTimeIsNotTakenForUnits(t *testing.T) {
+	for content, want := range map[string][]int{
+		"time,note,v\nNaT,ok,2.5\n2024-01-01,ok,1\n": {2},
+		"time,p,v\nUTC+1,kW,1\n2024-01-01,1,1\n":     nil,
+	} {
+		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || !slices.Equal(problemLines(report), want) {
+			t.Errorf("%q: error %v; problems %v", content, err, report.Problems)
+		}
 	}
 }
 

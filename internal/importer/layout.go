@@ -109,9 +109,12 @@ func (s *sample) findLayout(opts *Options) (*row, error) {
 	}
 	t := table{time: s.time}
 	first := slices.IndexFunc(s.rows, func(r row) bool { return r.line > opts.HeadingLine && s.isData(&t, &r) })
+	if first < 0 { // the numbers may start below the sample
+		first = slices.IndexFunc(s.rows, func(r row) bool { return r.line > opts.HeadingLine && s.hasTime(&t, &r) })
+	}
 	if first < 0 {
 		last := &s.rows[len(s.rows)-1]
-		return nil, fmt.Errorf("no row near the top has both a time and a number (line %d has the time %.60q): "+
+		return nil, fmt.Errorf("no row near the top has a time that import can read (line %d has %.60q): "+
 			"see --time-column, --time-format and --delimiter", last.line, t.timeText(last))
 	}
 	s.firstLine = s.rows[first].line
@@ -125,10 +128,14 @@ func (s *sample) findLayout(opts *Options) (*row, error) {
 	return &s.rows[at], nil
 }
 
-// isData reports whether a row has a time, and beside it a number or nothing but missing values.
-func (s *sample) isData(t *table, r *row) bool {
+func (s *sample) hasTime(t *table, r *row) bool {
 	when := t.timeText(r)
-	if !s.times.isDate(when) && !(isPlainNumber(when) && s.count(s.time[0], isPlainNumber) > s.count(s.time[0], s.times.isDate)) {
+	return s.times.isDate(when) || isPlainNumber(when) && s.count(s.time[0], isPlainNumber) > s.count(s.time[0], s.times.isDate)
+}
+
+// isData reports whether a row has a time, and a number beside it.
+func (s *sample) isData(t *table, r *row) bool {
+	if !s.hasTime(t, r) {
 		return false
 	}
 	for c, cell := range r.cells {
@@ -192,7 +199,7 @@ func (s *sample) findNamedTime(names []string) error {
 		return errors.New("--time-column takes one column, or two for the date and the time of day")
 	}
 	for _, r := range s.rows {
-		if columns, err := (&table{headings: r.cells}).find("", names); err == nil && slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "" }) {
+		if columns, err := (&table{headings: r.cells}).find("", names); err == nil {
 			s.time = columns[:len(names)]
 			return nil
 		}
@@ -202,11 +209,18 @@ func (s *sample) findNamedTime(names []string) error {
 
 // findHeadings picks, among the rows above the data, the one that names its columns. The others are titles and units.
 func (s *sample) findHeadings(above, data []row) (*row, error) {
-	var numeric []int
-	for c := range s.width() {
-		if !slices.Contains(s.time, c) && (&sample{rows: data}).count(c, isNumeric) > 0 {
+	var others, numeric []int
+	rows := &sample{rows: data}
+	for c := range rows.width() {
+		if slices.Contains(s.time, c) {
+			continue
+		}
+		if others = append(others, c); rows.count(c, isNumeric) > 0 {
 			numeric = append(numeric, c)
 		}
+	}
+	if numeric == nil {
+		numeric = others
 	}
 	var candidates []*row
 	bestRank := 0
