@@ -26,6 +26,9 @@ const (
 	version = 1
 )
 
+// sharedStart, which UTF-8 never holds, begins a device that goes on from the start of the previous one.
+const sharedStart = 0xfe
+
 // A column begins with the index of its name, shifted left over these flags.
 const (
 	flagDevice = 1 << iota // a device follows; else the column has the previous one

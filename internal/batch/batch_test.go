@@ -29,7 +29,7 @@ func TestSplitAgreesWithAPlainModel(t *testing.T) {
 		b.Reset()
 		want := map[series.Series][]point{}
 		for line := 1; line < int(seed); {
-			s := series.Series{Name: fmt.Sprint("n", rng.IntN(40)), Device: fmt.Sprintf("d\xff%d\xff", rng.IntN(1+int(seed%90)))}
+			s := series.Series{Name: fmt.Sprint("n", rng.IntN(40)), Device: fmt.Sprintf("turbine\xff%d\xff", 1e6*rng.IntN(1+int(seed%90)))}
 			var ts []int64
 			var vs []float64
 			for i := range rng.IntN(5) {
@@ -68,6 +68,26 @@ func TestSplitAgreesWithAPlainModel(t *testing.T) {
 		if !reflect.DeepEqual(got, want) {
 			t.Fatalf("seed %d: got %v, want %v", seed, got, want)
 		}
+	}
+}
+
+func TestVeryManyNamesTakeSeveralPasses(t *testing.T) {
+	var b Builder
+	const n = maxNameSlots / 3
+	for i := range n {
+		b.AddColumn(fmt.Sprintf("d\xff%d\xff", i), fmt.Sprint(i), []int64{int64(i)}, []float64{0}, 1)
+	}
+	var r Reader
+	seen := 0
+	for _, part := range b.Split(16) {
+		for r.Reset(part.Data); r.Next(); seen++ {
+			if string(r.Name) != fmt.Sprint(r.T[0]) || cluster.HomeOf(string(r.Device), 16) != part.Group {
+				t.Fatalf("group %d has %+v", part.Group, r.Column)
+			}
+		}
+	}
+	if seen != n {
+		t.Fatalf("got %d columns, want %d", seen, n)
 	}
 }
 

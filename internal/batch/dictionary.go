@@ -7,14 +7,11 @@ var seed = maphash.MakeSeed()
 // dictionary numbers byte strings in order of first sight. Unlike a map it allocates nothing for a new
 // string, which matters when every line of a request names another device.
 type dictionary struct {
-	text  []byte
-	ends  []uint32
-	slots []slot // open addressing; the length is a power of two
-}
-
-type slot struct {
-	hash   uint32
-	idPlus uint32 // the string's number plus one; zero is an empty slot
+	text []byte
+	ends []uint32
+	// slots is an open-addressing table whose length is a power of two. A slot has a string's number plus one
+	// in the bits that index the table, and the rest of its hash above them. Zero is an empty slot.
+	slots []uint32
 }
 
 func (d *dictionary) len() int { return len(d.ends) }
@@ -28,38 +25,32 @@ func (d *dictionary) at(id uint32) []byte {
 
 func (d *dictionary) id(s []byte) uint32 {
 	if 2*len(d.ends) >= len(d.slots) {
-		d.grow()
+		d.slots = make([]uint32, max(64, 2*len(d.slots)))
+		for id := range uint32(len(d.ends)) {
+			slot, hash := d.find(d.at(id))
+			*slot = hash | (id + 1)
+		}
+	} else if len(d.ends) == 0 {
+		clear(d.slots) // now and not in reset, as it also brings the table into this core's cache
 	}
+	slot, hash := d.find(s)
+	if *slot == 0 {
+		d.text = append(d.text, s...)
+		d.ends = append(d.ends, uint32(len(d.text)))
+		*slot = hash | uint32(len(d.ends))
+	}
+	return *slot - hash - 1
+}
+
+// find returns the string's slot, or the empty one where it belongs, and the high bits of its hash.
+func (d *dictionary) find(s []byte) (slot *uint32, high uint32) {
 	hash, mask := uint32(maphash.Bytes(seed, s)), uint32(len(d.slots)-1)
-	i := hash & mask
-	for ; d.slots[i].idPlus != 0; i = (i + 1) & mask {
-		if found := d.slots[i]; found.hash == hash && string(d.at(found.idPlus-1)) == string(s) {
-			return found.idPlus - 1
+	for i := hash; ; i++ {
+		slot, high = &d.slots[i&mask], hash&^mask
+		if *slot == 0 || *slot&^mask == high && string(d.at(*slot&mask-1)) == string(s) {
+			return slot, high
 		}
-	}
-	d.text = append(d.text, s...)
-	d.ends = append(d.ends, uint32(len(d.text)))
-	d.slots[i] = slot{hash, uint32(len(d.ends))}
-	return uint32(len(d.ends) - 1)
-}
-
-func (d *dictionary) grow() {
-	old := d.slots
-	d.slots = make([]slot, max(64, 4*len(old)))
-	mask := uint32(len(d.slots) - 1)
-	for _, s := range old {
-		if s.idPlus == 0 {
-			continue
-		}
-		i := s.hash & mask
-		for d.slots[i].idPlus != 0 {
-			i = (i + 1) & mask
-		}
-		d.slots[i] = s
 	}
 }
 
-func (d *dictionary) reset() {
-	d.text, d.ends = d.text[:0], d.ends[:0]
-	clear(d.slots)
-}
+func (d *dictionary) reset() { d.text, d.ends = d.text[:0], d.ends[:0] }

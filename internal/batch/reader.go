@@ -35,7 +35,7 @@ type Reader struct {
 
 // Reset starts reading data.
 func (r *Reader) Reset(data []byte) {
-	*r = Reader{Column: Column{T: r.T[:0], V: r.V[:0]}, names: r.names[:0]}
+	*r = Reader{Column: Column{Device: r.Device[:0], T: r.T[:0], V: r.V[:0]}, names: r.names[:0]}
 	if len(data) <= len(magic) || string(data[:len(magic)]) != magic {
 		r.fail("no magic number")
 		return
@@ -66,8 +66,8 @@ func (r *Reader) Next() bool {
 	r.Ordinal += uint32(len(r.T))
 	r.NameIndex = int(tag >> flagBits)
 	r.Name = r.names[r.NameIndex]
-	if r.NewDevice = tag&flagDevice != 0; r.NewDevice {
-		r.Device = r.text()
+	if r.NewDevice = tag&flagDevice != 0; r.NewDevice && !r.readDevice() {
+		return false
 	}
 	if r.NewTimes = tag&flagTimes != 0; r.NewTimes && !r.readTimes() {
 		return false
@@ -86,6 +86,18 @@ func (r *Reader) Next() bool {
 
 // Err returns the damage that Next met.
 func (r *Reader) Err() error { return r.err }
+
+func (r *Reader) readDevice() bool {
+	text, shared := r.text(), 0
+	if len(text) >= 2 && text[0] == sharedStart {
+		text, shared = text[2:], int(text[1])
+	}
+	if shared > len(r.Device) {
+		return r.fail("bad device")
+	}
+	r.Device = append(r.Device[:shared], text...)
+	return true
+}
 
 // readTimes sets T, and gives V the same length.
 func (r *Reader) readTimes() bool {

@@ -1,9 +1,7 @@
 package batch
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 	"unsafe"
@@ -14,22 +12,22 @@ import (
 // none ends a linked list.
 const none = math.MaxUint32
 
+// maxNameSlots bounds the name tables of all encoders together.
+const maxNameSlots = 64 << 10
+
 // splitter is the scratch space of Split. It regroups by threading linked lists through the rows and the
 // pieces, which takes linear time and moves no point.
 type splitter struct {
-	firstDevice, nextDevice []uint32 // the devices of each group
-	firstRow, nextRow       []uint32 // the rows of each device
-	lastPiece, nextPiece    []uint32 // the pieces of each name, on the device at hand
-	heads                   []uint32 // the first piece of each column of that device
+	encoderOf, deviceEncoder []uint32 // the number of each group's encoder, and of each device's
+	firstRow, nextRow        []uint32 // the rows of each device
+	lastPiece, nextPiece     []uint32 // the pieces of each name, on the device at hand
+	heads                    []uint32 // the first piece of each column of that device
 
 	order []timedIndex // the column at hand
 	t     []int64
 	v     []float64
 
-	nameIndex []uint32 // each name's place in partNames
-	partNames []NameID
-	prevT     []int64
-	body      []byte
+	encoders []encoder
 }
 
 type timedIndex struct {
@@ -54,22 +52,53 @@ func (b *Builder) Split(groups int) []Part {
 		d := b.rows[r].device
 		s.nextRow[r], s.firstRow[d] = s.firstRow[d], uint32(r)
 	}
-	s.firstDevice, s.nextDevice = filled(s.firstDevice, groups), filled(s.nextDevice, b.devices.len())
-	for d := b.devices.len() - 1; d >= 0; d-- {
-		text := b.devices.at(uint32(d))
-		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) // only hashed
-		s.nextDevice[d], s.firstDevice[g] = s.firstDevice[g], uint32(d)
-	}
-	s.lastPiece, s.nameIndex = filled(s.lastPiece, b.names.len()), filled(s.nameIndex, b.names.len())
-	s.nextPiece = filled(s.nextPiece, len(b.pieces))
-
+	s.lastPiece, s.nextPiece = filled(s.lastPiece, b.names.len()), filled(s.nextPiece, len(b.pieces))
+	s.encoderOf, s.deviceEncoder = filled(s.encoderOf, groups), s.deviceEncoder[:0]
 	var parts []Part
-	for g := range cluster.GroupID(groups) {
-		if part := b.encode(g); part.Points > 0 {
-			parts = append(parts, part)
+	for d := range uint32(b.devices.len()) {
+		text := b.devices.at(d)
+		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) // only hashed
+		if s.encoderOf[g] == none {
+			s.encoderOf[g], parts = uint32(len(parts)), append(parts, Part{Group: g})
+		}
+		s.deviceEncoder = append(s.deviceEncoder, s.encoderOf[g])
+	}
+	// The parts grow side by side, so that the request is read once, in order. Each encoder has a table of all
+	// names, so a request with very many takes several passes.
+	width := min(len(parts), max(1, maxNameSlots/max(1, b.names.len())))
+	s.encoders = append(s.encoders, make([]encoder, max(0, width-len(s.encoders)))...)
+	for from := 0; from < len(parts); from += width {
+		b.encode(parts[from:min(from+width, len(parts))], uint32(from))
+	}
+	parts = slices.DeleteFunc(parts, func(p Part) bool { return p.Points == 0 })
+	slices.SortFunc(parts, func(x, y Part) int { return cmp.Compare(x.Group, y.Group) })
+	return parts
+}
+
+// encode fills in the parts whose encoders are numbered from first on.
+func (b *Builder) encode(parts []Part, first uint32) {
+	s := &b.splitter
+	encoders := s.encoders[:len(parts)]
+	for i := range encoders {
+		encoders[i].reset(b.names.len())
+	}
+	for d, number := range s.deviceEncoder {
+		if number-first >= uint32(len(encoders)) {
+			continue
+		}
+		e, device := &encoders[number-first], b.devices.at(uint32(d))
+		for i, head := range b.linkColumns(uint32(d)) {
+			p := b.pieces[head]
+			t, v := b.t[p.start:p.end], b.v[p.start:p.end]
+			if len(t) > 1 || s.nextPiece[head] != none {
+				t, v = b.column(head)
+			}
+			e.column(device, i == 0, p.name, t, v)
 		}
 	}
-	return parts
+	for i := range encoders {
+		parts[i].Points, parts[i].Data = encoders[i].points, encoders[i].finish(&b.names)
+	}
 }
 
 // Indexes maps each ordinal of a Part from the last Split to the index that Origin takes.
@@ -77,8 +106,11 @@ func (b *Builder) Split(groups int) []Part {
 func (b *Builder) Indexes(part Part) []uint32 {
 	s := &b.splitter
 	indexes := make([]uint32, 0, part.Points)
-	for d := s.firstDevice[part.Group]; d != none; d = s.nextDevice[d] {
-		for _, head := range b.linkColumns(d) {
+	for d, number := range s.deviceEncoder {
+		if number != s.encoderOf[part.Group] {
+			continue
+		}
+		for _, head := range b.linkColumns(uint32(d)) {
 			for _, point := range b.sortColumn(head) {
 				indexes = append(indexes, point.index)
 			}
@@ -160,86 +192,4 @@ func ascending(t []int64) bool {
 		}
 	}
 	return true
-}
-
-func (b *Builder) encode(group cluster.GroupID) Part {
-	s := &b.splitter
-	part := Part{Group: group}
-	body, prevT := s.body[:0], s.prevT[:0]
-	s.partNames = s.partNames[:0]
-	for d := s.firstDevice[group]; d != none; d = s.nextDevice[d] {
-		for i, head := range b.linkColumns(d) {
-			p := b.pieces[head]
-			tag := s.indexOf(p.name) << flagBits
-			if i == 0 {
-				tag |= flagDevice
-			}
-			t, v := b.t[p.start:p.end], b.v[p.start:p.end]
-			if len(t) > 1 || s.nextPiece[head] != none {
-				t, v = b.column(head)
-			}
-			part.Points += len(t)
-			if !slices.Equal(t, prevT) {
-				tag |= flagTimes
-			}
-			body = binary.AppendUvarint(body, tag)
-			if tag&flagDevice != 0 {
-				body = appendText(body, b.devices.at(d))
-			}
-			if tag&flagTimes != 0 {
-				body, prevT = appendTimes(body, t, prevT), append(prevT[:0], t...)
-			}
-			body = appendValues(body, v)
-		}
-	}
-	if part.Points == 0 {
-		return part
-	}
-	// The names are known only now, but go first.
-	split := len(body)
-	body = binary.AppendUvarint(append(append(body, magic...), version), uint64(len(s.partNames)))
-	for _, name := range s.partNames {
-		body = appendText(body, b.names.at(uint32(name)))
-		s.nameIndex[name] = none
-	}
-	part.Data, s.body, s.prevT = bytes.Join([][]byte{body[split:], body[:split]}, nil), body, prevT
-	return part
-}
-
-// indexOf returns a name's place in the dictionary of the Part at hand.
-func (s *splitter) indexOf(name NameID) uint64 {
-	if s.nameIndex[name] == none {
-		s.nameIndex[name] = uint32(len(s.partNames))
-		s.partNames = append(s.partNames, name)
-	}
-	return uint64(s.nameIndex[name])
-}
-
-func appendText(dst, text []byte) []byte {
-	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
-}
-
-func appendValues(dst []byte, values []float64) []byte {
-	for _, v := range values {
-		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(v))
-	}
-	return dst
-}
-
-// appendTimes writes the first time as a distance from the previous column's, and then each change of step.
-// The arithmetic wraps, as the reader's does.
-func appendTimes(dst []byte, t, previous []int64) []byte {
-	var base, step int64
-	if len(previous) > 0 {
-		base = previous[0]
-	}
-	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(len(t))), t[0]-base)
-	for i := 1; i < len(t); i++ {
-		if next := t[i] - t[i-1]; next == step {
-			dst = append(dst, 0)
-		} else {
-			dst, step = binary.AppendVarint(dst, next-step), next
-		}
-	}
-	return dst
 }

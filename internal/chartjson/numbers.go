@@ -84,8 +84,8 @@ func appendValues(dst []byte, values []float64) []byte {
 			at += copy(out[:], "0.0,")
 		default:
 			whole := uint32(n / 1e4)
-			text, fraction := uint64(0), tables.fraction[n-uint64(whole)*1e4]
-			var size uint64
+			fraction := tables.fraction[n-uint64(whole)*1e4]
+			var text, size uint64
 			if whole < 1e4 {
 				text = tables.whole[whole]
 				size = text >> 56
