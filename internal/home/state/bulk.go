@@ -45,7 +45,7 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32, points int) ([]Column,
 		if r := s.index.series[ids[0]]; sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
 			t, v = append(t, col.T...), append(v, col.V...)
 		} else {
-			fresh = sv.sift(fresh[:0], r, col, 0)
+			fresh = sv.sift(fresh[:0], r, col)
 			t, v = appendColumns(t, v, fresh)
 		}
 		s.mu.RUnlock()

@@ -6,85 +6,41 @@ import (
 	"sort"
 )
 
-// axis is the times of points that came in time order, and the log index of each. Both ascend. The series of
-// a device usually report together, so they share one axis: each uses as much of its start as it has values.
-// An axis only ever grows, so readers may keep slices of it without a lock.
-type axis struct {
-	t     []int64
-	index []uint64
-	rest  *axis // during a seal: what is left of it
-}
-
-// head is the unsealed points of one series. Points that come in time order are appended to v and the axis.
-// The others form sorted runs, each at least twice as long as the next, so any order costs O(log n) a point.
+// head is the unsealed points of one series.
 type head struct {
-	axis *axis
-	v    []float64
-	last int64 // no point is later; valid if the head has any
-	late [][]point
+	column        // the points that came in time order
+	last   int64  // no point is later; valid if the head has any
+	late   column // the others
 }
 
-// The memory that the parts of a head take.
-const (
-	valueBytes = 8
-	tickBytes  = 16
-	pointBytes = 24
-)
+// shape is all of a head but its values. Heads of one shape have the same times and indexes, so what is worked
+// out for one series of a device holds for the next.
+type shape struct {
+	axis, lateAxis *axis
+	n, lateN       int
+}
 
-func (h *head) empty() bool { return len(h.v) == 0 && len(h.late) == 0 }
+func (h *head) shape() shape { return shape{h.axis, h.late.axis, len(h.v), len(h.late.v)} }
+
+func (h *head) empty() bool { return len(h.v) == 0 && len(h.late.v) == 0 }
 
 // endsBefore reports whether all points are earlier than t.
 func (h *head) endsBefore(t int64) bool { return h.last < t || h.empty() }
 
-// extend appends ascending points that are later than all others, and returns the bytes that they take.
-// neighbour is the axis of the series that was written just before, or nil.
-func (h *head) extend(t []int64, v []float64, index uint64, neighbour *axis) (bytes int) {
-	n := len(h.v)
-	if n == 0 && neighbour != nil && len(neighbour.t) > 0 && neighbour.continuesWith(0, t, index) {
-		h.axis = neighbour
-	} else if h.axis == nil || !h.axis.continuesWith(n, t, index) {
-		own := new(axis)
-		if n > 0 {
-			own.t, own.index = slices.Clone(h.axis.t[:n]), slices.Clone(h.axis.index[:n])
-		}
-		h.axis, bytes = own, n*tickBytes
+// add adds ascending points at times that the head lacks, and returns the bytes that they take. neighbour is
+// the head that was written just before.
+func (h *head) add(t []int64, v []float64, index uint64, neighbour *head) (bytes int) {
+	n := 0
+	if !h.endsBefore(t[0]) {
+		n = sort.Search(len(t), func(i int) bool { return h.last < t[i] })
+		bytes = h.late.extend(t[:n], v[:n], index, neighbour.late.axis)
+		bytes += h.late.axis.sortTail()
 	}
-	if a := h.axis; len(a.t) < n+len(t) {
-		more := t[len(a.t)-n:]
-		a.t = append(a.t, more...)
-		for range more {
-			a.index = append(a.index, index)
-		}
-		bytes += len(more) * tickBytes
+	if n < len(t) {
+		bytes += h.extend(t[n:], v[n:], index, neighbour.axis)
+		h.last = t[len(t)-1]
 	}
-	if len(v) == 1 {
-		h.v = append(h.v, v[0]) // the usual case, without a call
-	} else {
-		h.v = append(h.v, v...)
-	}
-	h.last = t[len(t)-1]
-	return bytes + len(v)*valueBytes
-}
-
-// continuesWith reports whether all that the axis has from place n on agrees with t and index.
-func (a *axis) continuesWith(n int, t []int64, index uint64) bool {
-	for i := range min(len(t), len(a.t)-n) {
-		if a.t[n+i] != t[i] || a.index[n+i] != index {
-			return false
-		}
-	}
-	return true
-}
-
-// insert adds sorted points that are earlier than the last, at times that the head lacks.
-func (h *head) insert(points []point) (bytes int) {
-	run := slices.Clone(points)
-	for k := len(h.late) - 1; k >= 0 && len(h.late[k]) < 2*len(run); k-- {
-		run = mergeInto(h.late[k], run)
-		h.late[k], h.late = nil, h.late[:k]
-	}
-	h.late = append(h.late, run)
-	return len(points) * pointBytes
+	return bytes
 }
 
 // span returns the places of the in-order points that lie in [first, last] and were written by index upTo.
@@ -106,12 +62,9 @@ func (h *head) find(t int64) (float64, bool) {
 	if i, j := h.span(t, t, math.MaxUint64); i < j {
 		return h.v[i], true
 	}
-	for _, run := range h.late {
-		if t < run[0].t || t > run[len(run)-1].t {
-			continue
-		}
-		if p := run[firstFrom(run, t)]; p.t == t {
-			return p.v, true
+	for _, run := range h.late.runs() {
+		if i := firstFrom(run, t); i < len(run) && run[i].t == t && run[i].v < len(h.late.v) {
+			return h.late.v[run[i].v], true
 		}
 	}
 	return 0, false
@@ -122,71 +75,79 @@ func (h *head) holds(first, last int64, after, upTo uint64) bool {
 	if i, j := h.span(first, last, upTo); i < j && h.axis.index[j-1] > after {
 		return true
 	}
-	for _, run := range h.late {
-		if slices.ContainsFunc(within(run, first, last), func(p point) bool { return p.index > after && p.index <= upTo }) {
+	for _, run := range h.late.runs() {
+		if slices.ContainsFunc(within(run, first, last), func(k tick) bool {
+			return k.v < len(h.late.v) && h.late.axis.index[k.v] > after && h.late.axis.index[k.v] <= upTo
+		}) {
 			return true
 		}
 	}
 	return false
 }
 
-// columns returns the points in [first, last] written by index upTo, in time order, with the index of each.
-// The slices never change, and the caller must not change them.
-func (h *head) columns(first, last int64, upTo uint64) (t []int64, v []float64, index []uint64) {
-	if i, j := h.span(first, last, upTo); i < j {
-		t, v, index = h.axis.t[i:j:j], h.v[i:j:j], h.axis.index[i:j:j]
-	}
-	late := slices.DeleteFunc(h.latePoints(first, last), func(p point) bool { return p.index > upTo })
-	if len(late) == 0 {
-		return t, v, index
-	}
-	n := len(t) + len(late)
-	allT, allV, allIndex := make([]int64, n), make([]float64, n), make([]uint64, n)
-	for k, i := 0, 0; k < n; k++ {
-		if len(late) == 0 || i < len(t) && t[i] < late[0].t {
-			allT[k], allV[k], allIndex[k] = t[i], v[i], index[i]
-			i++
-		} else {
-			allT[k], allV[k], allIndex[k] = late[0].t, late[0].v, late[0].index
-			late = late[1:]
-		}
-	}
-	return allT, allV, allIndex
+// selection is the points of a head in [first, last] that were written by index upTo, in time order. It can be
+// pointed at one head after another, which is quick while they have one shape.
+type selection struct {
+	first, last int64
+	upTo        uint64
+
+	// These never change, and the caller must not change them.
+	t     []int64
+	index []uint64
+
+	shape shape
+	i, j  int    // the span of the points that came in order
+	late  []tick // the others
 }
 
-// latePoints returns a sorted copy of the late points in [first, last].
-func (h *head) latePoints(first, last int64) (points []point) {
-	for _, run := range slices.Backward(h.late) {
-		points = mergeInto(points, within(run, first, last))
+func (s *selection) of(h *head) *selection {
+	if h.shape() == s.shape {
+		return s
 	}
-	return points
+	s.shape, s.t, s.index, s.late = h.shape(), nil, nil, s.late[:0]
+	if s.i, s.j = h.span(s.first, s.last, s.upTo); s.i < s.j {
+		s.t, s.index = h.axis.t[s.i:s.j:s.j], h.axis.index[s.i:s.j:s.j]
+	}
+	for _, run := range slices.Backward(h.late.runs()) {
+		s.late = mergeInto(s.late, within(run, s.first, s.last))
+	}
+	s.late = slices.DeleteFunc(s.late, func(k tick) bool { return k.v >= len(h.late.v) || h.late.axis.index[k.v] > s.upTo })
+	if len(s.late) > 0 {
+		s.t, s.index = weave(s, h, s.t, h.late.axis.t), weave(s, h, s.index, h.late.axis.index)
+	}
+	return s
+}
+
+// values returns the values of the head that the selection was last pointed at. They never change either.
+func (s *selection) values(h *head) []float64 {
+	var inOrder []float64
+	if s.i < s.j {
+		inOrder = h.v[s.i:s.j:s.j]
+	}
+	if len(s.late) == 0 {
+		return inOrder
+	}
+	return weave(s, h, inOrder, h.late.v)
+}
+
+// weave puts the selected items of a late column among those that came in order.
+func weave[T any](s *selection, h *head, inOrder, late []T) []T {
+	all, i := make([]T, 0, len(inOrder)+len(s.late)), 0
+	for _, k := range s.late {
+		for ; i < len(inOrder) && h.axis.t[s.i+i] < k.t; i++ {
+			all = append(all, inOrder[i])
+		}
+		all = append(all, late[k.v])
+	}
+	return append(all, inOrder[i:]...)
 }
 
 // drop removes the points written by index upTo, and returns the bytes that the others take. A seal calls
-// it on every head. A series in steady use gets room for as many points as it had.
+// it on every head.
 func (h *head) drop(upTo uint64) (bytes int) {
-	late := slices.DeleteFunc(h.latePoints(math.MinInt64, math.MaxInt64), func(p point) bool { return p.index <= upTo })
-	if h.late = nil; len(late) > 0 {
-		h.late = [][]point{late}
+	bytes = h.column.drop(upTo) + h.late.drop(upTo)
+	if h.late.axis != nil {
+		bytes += h.late.axis.sortTail()
 	}
-	if len(h.v) == 0 {
-		h.axis, h.v = nil, nil
-		return len(late) * pointBytes
-	}
-	a := h.axis
-	sealed := sort.Search(len(a.index), func(k int) bool { return a.index[k] > upTo })
-	if a.rest == nil {
-		a.rest = &axis{t: remainder(a.t, sealed), index: remainder(a.index, sealed)}
-		bytes = len(a.rest.t) * tickBytes
-	}
-	h.axis, h.v = a.rest, remainder(h.v, min(sealed, len(h.v)))
-	return bytes + len(h.v)*valueBytes + len(late)*pointBytes
-}
-
-// maxSpareRoom limits the room that a head keeps for points that may never come.
-const maxSpareRoom = 1024
-
-func remainder[T any](s []T, from int) []T {
-	room := max(len(s)-from, min(len(s)+len(s)/16, maxSpareRoom))
-	return append(make([]T, 0, room), s[from:]...)
+	return bytes
 }

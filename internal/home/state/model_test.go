@@ -69,9 +69,17 @@ func (w *world) keepFrom(s series.Series, index uint64) int64 {
 	return from
 }
 
+// strays returns how many unrelated columns a part has. Calm spells let the series keep sharing their times.
+func (w *world) strays() int {
+	if w.index/100%2 == 0 {
+		return 0
+	}
+	return 1 + w.rng.IntN(3)
+}
+
 func (w *world) newPart() batch.Part {
 	var b batch.Builder
-	for range 1 + w.rng.IntN(3) {
+	for range w.strays() {
 		s := testSeries[w.rng.IntN(len(testSeries))]
 		at := w.rng.Int64N(testSpan) - testSpan/4
 		var r holder.Points
@@ -81,12 +89,13 @@ func (w *world) newPart() batch.Part {
 		}
 		b.AddColumn(s.Device, s.Name, r.T, r.V, 1)
 	}
-	// Live rows, in which series share their times, with a field left out now and then.
-	for range w.rng.IntN(3) {
-		w.now++
+	// Live rows, in which series share their times, with a field left out now and then. Some rows come late.
+	for range 1 + w.rng.IntN(3) {
+		w.now += 2
+		at := w.now - w.rng.Int64N(2)*w.rng.Int64N(12)
 		for _, s := range testSeries {
-			if w.rng.IntN(12) > 0 {
-				b.AddColumn(s.Device, s.Name, []int64{w.now}, []float64{w.rng.Float64()}, 1)
+			if b.Points() == 0 || w.rng.IntN(12) > 0 {
+				b.AddColumn(s.Device, s.Name, []int64{at}, []float64{w.rng.Float64()}, 1)
 			}
 		}
 	}

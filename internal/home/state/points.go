@@ -6,18 +6,19 @@ import (
 )
 
 // point is an unsealed point and the log index that wrote it.
-type point struct {
-	t     int64
-	v     float64
-	index uint64
+type timed[V any] struct {
+	t int64
+	v V
 }
 
+type point = timed[float64]
+
 // firstFrom returns the place of the first point at t or later.
-func firstFrom(run []point, t int64) int {
+func firstFrom[V any](run []timed[V], t int64) int {
 	return sort.Search(len(run), func(i int) bool { return run[i].t >= t })
 }
 
-func within(run []point, first, last int64) []point {
+func within[V any](run []timed[V], first, last int64) []timed[V] {
 	if len(run) > 0 && run[0].t < first {
 		run = run[firstFrom(run, first):]
 	}
@@ -28,7 +29,7 @@ func within(run []point, first, last int64) []point {
 }
 
 // mergeInto merges sorted src into sorted dst, from the back, so that it needs no other memory.
-func mergeInto(dst, src []point) []point {
+func mergeInto[V any](dst, src []timed[V]) []timed[V] {
 	i, j := len(dst)-1, len(src)-1
 	dst = append(dst, src...)
 	if i < 0 || j < 0 || dst[i].t < src[0].t {

@@ -199,7 +199,8 @@ func (rd *reading) fill(views []View, records []*record) {
 			}
 		}
 		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
-		view.T, view.V, _ = r.head.columns(view.First, last, rd.index)
+		unsealed := selection{first: view.First, last: last, upTo: rd.index}
+		view.T, view.V = unsealed.of(&r.head).t, unsealed.values(&r.head)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 // EachUnsealed calls f, series by series, with the points that a seal job must put in files. It holds no
 // lock while f runs: only a Seal entry drops points, and that makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
+	unsealed := writtenBy(job)
 	for id := 0; ; id++ {
 		s.mu.RLock()
 		for id < len(s.index.series) && s.index.series[id].head.empty() {
@@ -18,7 +19,8 @@ func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 			s.mu.RUnlock()
 			return nil
 		}
-		t, v, _ := s.index.series[id].head.columns(math.MinInt64, math.MaxInt64, job)
+		h := &s.index.series[id].head
+		t, v := unsealed.of(h).t, unsealed.values(h)
 		s.mu.RUnlock()
 		if len(t) == 0 {
 			continue
@@ -27,6 +29,10 @@ func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 			return err
 		}
 	}
+}
+
+func writtenBy(index uint64) *selection {
+	return &selection{first: math.MinInt64, last: math.MaxInt64, upTo: index}
 }
 
 func (e *Seal) apply(s *State, _ []byte) *Result {
@@ -40,16 +46,16 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 
 	arrivals := &Arrivals{Job: e.Job, Sealed: s.Applied}
 	var previous []uint64
+	sealed, left := writtenBy(e.Job), writtenBy(math.MaxUint64)
 	for _, r := range s.index.series {
-		if _, _, index := r.head.columns(math.MinInt64, math.MaxInt64, e.Job); len(index) > 0 {
+		if index := sealed.of(&r.head).index; len(index) > 0 {
 			if len(index) != len(previous) || &index[0] != &previous[0] {
 				arrivals.add(r.id, index)
 			}
 			previous = index
 		}
 		s.HeadBytes += int64(r.head.drop(e.Job))
-		left, _, _ := r.head.columns(math.MinInt64, math.MaxInt64, math.MaxUint64)
-		s.countInHead(r, left)
+		s.countInHead(r, left.of(&r.head).t)
 	}
 	s.manifest.arrivals = append(s.manifest.arrivals, arrivals)
 	return &Result{}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -34,10 +35,10 @@ func (s *State) Snapshot() []byte {
 	axes := map[*axis]int{}
 	var lastDevice *device
 	for _, r := range s.index.series {
-		late := r.head.latePoints(math.MinInt64, math.MaxInt64)
+		late := &r.head.late
 		stored := storedSeries{
 			Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Cutoffs: r.cutoffs,
-			Values: len(r.head.v), Late: len(late),
+			Values: len(r.head.v), Late: len(late.v),
 		}
 		if !stored.SameDevice {
 			lastDevice, stored.Device = r.device, r.device.key
@@ -55,8 +56,8 @@ func (s *State) Snapshot() []byte {
 		for _, v := range r.head.v {
 			data = le.AppendUint64(data, math.Float64bits(v))
 		}
-		for _, p := range late {
-			data = le.AppendUint64(le.AppendUint64(le.AppendUint64(data, uint64(p.t)), math.Float64bits(p.v)), p.index)
+		for i, v := range late.v {
+			data = le.AppendUint64(le.AppendUint64(le.AppendUint64(data, uint64(late.axis.t[i])), math.Float64bits(v)), late.axis.index[i])
 		}
 	}
 	return data
@@ -127,7 +128,7 @@ func (s *State) decode(data []byte) error {
 
 func (h *head) decode(stored *storedSeries, axes *[]*axis, data []byte) ([]byte, error) {
 	if min(stored.Ticks, stored.Values, stored.Late) < 0 || max(stored.Ticks, stored.Values, stored.Late) > len(data) ||
-		stored.Ticks*tickBytes+stored.Values*valueBytes+stored.Late*pointBytes > len(data) {
+		stored.Ticks*tickBytes+stored.Values*valueBytes+stored.Late*(tickBytes+valueBytes) > len(data) {
 		return nil, errors.New("the head is cut short")
 	}
 	next := func() (word uint64) {
@@ -153,11 +154,21 @@ func (h *head) decode(stored *storedSeries, axes *[]*axis, data []byte) ([]byte,
 		h.last = h.axis.t[len(h.v)-1]
 	}
 	if stored.Late > 0 {
-		run := make([]point, stored.Late)
-		for i := range run {
-			run[i] = point{int64(next()), math.Float64frombits(next()), next()}
+		type latePoint struct {
+			point
+			index uint64
 		}
-		h.late, h.last = [][]point{run}, max(h.last, run[len(run)-1].t)
+		points := make([]latePoint, stored.Late)
+		for i := range points {
+			points[i] = latePoint{point{int64(next()), math.Float64frombits(next())}, next()}
+		}
+		slices.SortStableFunc(points, func(a, b latePoint) int { return cmp.Compare(a.index, b.index) })
+		a := new(axis)
+		for _, p := range points {
+			a.t, a.index, h.late.v, h.last = append(a.t, p.t), append(a.index, p.index), append(h.late.v, p.v), max(h.last, p.t)
+		}
+		a.sortTail()
+		h.late.axis = a
 	}
 	return data, nil
 }

@@ -3,7 +3,6 @@ package state
 import (
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/shardline/shardline/internal/batch"
 	"github.com/shardline/shardline/internal/series"
@@ -58,7 +57,7 @@ type sieve struct {
 }
 
 // sift appends the column's new points to fresh, and puts the others on the receipt.
-func (sv *sieve) sift(fresh []point, r *record, col *batch.Column, index uint64) []point {
+func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
 	for i, t := range col.T {
 		ordinal, v := col.Ordinal+uint32(i), col.V[i]
 		switch {
@@ -71,12 +70,12 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column, index uint64)
 		case len(fresh) > 0 && fresh[len(fresh)-1].t == t:
 			sv.receipt.judge(ordinal, v, fresh[len(fresh)-1].v)
 		case r.head.endsBefore(t):
-			fresh = append(fresh, point{t, v, index})
+			fresh = append(fresh, point{t, v})
 		default:
 			if stored, ok := r.head.find(t); ok {
 				sv.receipt.judge(ordinal, v, stored)
 			} else {
-				fresh = append(fresh, point{t, v, index})
+				fresh = append(fresh, point{t, v})
 			}
 		}
 	}
@@ -94,8 +93,10 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	}
 	sv := sieve{w.Replays, w.Conflicts, &Receipt{ID: w.ID, Index: s.Applied}}
 	var (
-		at        = cursor{learn: true}
-		neighbour *axis
+		at            = cursor{learn: true}
+		previous      = new(head) // the last that was added to the slow way
+		previousShape shape       // its shape before that
+		whole         bool        // it took the whole of the column before this one
 	)
 	for s.reader.Reset(part); s.reader.Next(); {
 		col := &s.reader.Column
@@ -103,16 +104,29 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		if r == nil {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 		}
+		before := r.head.shape()
+		if whole && !col.NewTimes && before == previousShape && col.T[0] >= r.keepFrom {
+			s.follow(&r.head, previous, col.V)
+			s.countInHead(r, col.T)
+			continue
+		}
 		t, v := col.T, col.V
 		if !r.head.endsBefore(t[0]) || !sv.passes(r, col) {
-			t, v = s.addLate(r, &sv, col)
+			s.fresh = sv.sift(s.fresh[:0], r, col)
+			s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
+			t, v = s.t, s.v
 		}
-		if len(t) > 0 {
-			s.HeadBytes += int64(r.head.extend(t, v, s.Applied, neighbour))
+		if whole = len(t) == len(col.T) && len(w.Replays)+len(w.Conflicts) == 0; len(t) > 0 {
+			s.HeadBytes += int64(r.head.add(t, v, s.Applied, previous))
 			s.countInHead(r, t)
-			neighbour = r.head.axis
+			previous, previousShape = &r.head, before
 		}
 	}
+	for _, store := range s.stores {
+		*store.at = store.v
+	}
+	clear(s.stores)
+	s.stores = s.stores[:0]
 	if s.reader.Reset(nil); len(part) > 1<<20 {
 		s.scratch = scratch{}
 	}
@@ -124,20 +138,41 @@ func (w *Write) apply(s *State, part []byte) *Result {
 type scratch struct {
 	reader batch.Reader
 	fresh  []point
+	stores []store
 	t      []int64
 	v      []float64
 }
 
-// addLate sifts a column, adds its new points that lie among the head's, and returns those that follow.
-func (s *State) addLate(r *record, sv *sieve, col *batch.Column) ([]int64, []float64) {
-	s.fresh = sv.sift(s.fresh[:0], r, col, s.Applied)
-	s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
-	n := sort.Search(len(s.t), func(i int) bool { return r.head.endsBefore(s.t[i]) })
-	if n > 0 {
-		s.HeadBytes += int64(r.head.insert(s.fresh[:n]))
-		s.countInHead(r, s.t[:n])
+// store is a value on its way into a head. Each head's end is a cache miss, and a loop that does nothing else
+// has many misses in flight at once.
+type store struct {
+	at *float64
+	v  float64
+}
+
+// follow adds values to h at the times that leader has just been given. They had one shape before that.
+func (s *State) follow(h, leader *head, v []float64) {
+	late := len(leader.late.v) - len(h.late.v)
+	if late > 0 {
+		s.followColumn(&h.late, leader.late.axis, v[:late])
 	}
-	return s.t[n:], s.v[n:]
+	if late < len(v) {
+		s.followColumn(&h.column, leader.axis, v[late:])
+	}
+	h.last = leader.last
+	s.HeadBytes += int64(len(v)) * valueBytes
+}
+
+func (s *State) followColumn(c *column, a *axis, v []float64) {
+	if c.axis != a {
+		c.axis = a
+	}
+	if n := len(c.v); len(v) == 1 && n < cap(c.v) {
+		c.v = c.v[:n+1]
+		s.stores = append(s.stores, store{&c.v[n], v[0]})
+	} else {
+		c.v = append(c.v, v...)
+	}
 }
 
 // countInHead adds points at ascending times to the head's counters.
