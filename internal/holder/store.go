@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -40,6 +41,7 @@ type Store struct {
 	merging   sched.Semaphore
 	repairing sched.Semaphore
 	damage    sched.Signal
+	timeSets  *lru.Cache[cluster.FileID, *timeSet]
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
@@ -76,6 +78,7 @@ func Open(cfg Config) (*Store, error) {
 		offers:    map[cluster.FileID][]byte{},
 		failedAt:  map[cluster.NodeID]time.Duration{},
 	}
+	s.timeSets, _ = lru.New[cluster.FileID, *timeSet](timeSetFiles) // fails only on a size below one
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)
 	}
