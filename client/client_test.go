@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -297,5 +299,33 @@ func TestBulkWriterLetsTheEarlierPointWin(t *testing.T) {
 	_, err := w.Close()
 	if e, _ := errors.AsType[*Error](err); e == nil || e.RefusedCount != 1 || stored[5] != 1 || len(stored) != 2 {
 		t.Errorf("stored %v, with error %v", stored, err)
+	}
+}
+
+func BenchmarkDecodeDashboard(b *testing.B) {
+	line := chart.Line{Series: power.canonical()}
+	for i := range int64(1500) {
+		line.T, line.V = append(line.T, 1700000000e9+i*57e9), append(line.V, float64(i*7919%10000)/100)
+	}
+	var stream bytes.Buffer
+	out := arrowio.NewWriter(&stream, arrowio.Header{Chart: true})
+	for range 200 {
+		_ = out.WriteLine(&line)
+	}
+	_ = out.Close()
+	text, _ := json.Marshal(Chart{Lines: slices.Repeat([]Line{{Series: power, T: line.T, V: line.V}}, 200)})
+	for name, decode := range map[string]func(*Chart) error{
+		"arrow": func(c *Chart) error { return c.decodeArrow(bytes.NewBuffer(stream.Bytes())) },
+		"json":  func(c *Chart) error { return json.Unmarshal(text, c) },
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				var c Chart
+				if err := decode(&c); err != nil {
+					b.Fatal(err)
+				}
+				c.Release()
+			}
+		})
 	}
 }
