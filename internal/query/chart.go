@@ -87,7 +87,11 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		q.cutPieces(p, p.cuts < mergedCuts)
 		shapes = p.shapes(shapes[:0])
 		how := stitch.Strategy{Guesses: stitch.GuessesFor(len(shapes), len(plans), len(q.topo.Nodes)), SpareBytes: int(spare) / len(plans)}
-		p.jobs = []stitch.Job{stitch.NewChart(&q.spec, shapes, how)}
+		job := stitch.NewChart(&q.spec, shapes, how)
+		for i := range p.pieces {
+			p.pieces[i].weight = int64(job.Work(i))
+		}
+		p.jobs = []stitch.Job{job}
 		if q.spec.GapNanos > 0 {
 			p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, shapes))
 		}

@@ -42,9 +42,10 @@ func (q *query) forget() {
 
 // sites is where some work can be done.
 type sites struct {
-	nodes []cluster.NodeID // at most 64
-	near  int              // the first near have all the points; the others would have to fetch a file
-	last  cluster.NodeID   // where it was done last, and its pages are warm
+	nodes  []cluster.NodeID // at most 64
+	near   int              // the first near have all the points; the others would have to fetch a file
+	weight int64            // the work of all rounds, if the first is no guide to it
+	last   cluster.NodeID   // where it was done last, and its pages are warm
 }
 
 // choose returns the index of the best node for a task that it has not tried, or -1. A node that is down

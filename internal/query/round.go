@@ -143,13 +143,17 @@ func (r *round) send(tasks []int32, worst health, hedgeFor *call) (sent int) {
 			}
 			continue
 		}
+		load := t.work
+		if t.last == 0 {
+			load = max(load, t.weight)
+		}
 		t.last, t.tried, t.running, t.hopes = t.nodes[k], t.tried|1<<k, t.running|1<<k, t.hopes+1
 		n := r.node(t.last)
 		if n.call == nil {
 			n.call = &call{node: t.last, hedgeFor: hedgeFor}
 			calls = append(calls, n.call)
 		}
-		n.call.tasks, n.call.work, n.load = append(n.call.tasks, i), n.call.work+t.work, n.load+t.work
+		n.call.tasks, n.call.work, n.load = append(n.call.tasks, i), n.call.work+t.work, n.load+load
 	}
 	for _, c := range calls {
 		r.start(c)

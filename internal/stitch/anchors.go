@@ -31,12 +31,13 @@ type Strategy struct {
 // series on so many nodes.
 //
 // A relay wastes no work, but takes a round for each piece. That is cheap if each of its calls carries many
-// series, and quick if the pieces are few. A second guess saves rounds on zig-zags, for a tenth more work.
+// series, and quick if the pieces are few. A second guess saves rounds on zig-zags, for a tenth more
+// work, which only a small request can spare.
 func GuessesFor(pieces, series, nodes int) int {
 	switch {
 	case pieces <= 2 || pieces <= 16 && series >= 10*nodes:
 		return 0
-	case pieces <= 32 || series <= 10:
+	case series <= 4:
 		return 2
 	}
 	return 1
@@ -120,9 +121,9 @@ func (c *Chart) askWalks(r *Round) {
 
 func (c *Chart) walkWork(piece, earlierWalks int) int {
 	if earlierWalks > 0 {
-		return c.sampleWork(piece) / 4
+		return c.Work(piece) / 4
 	}
-	return c.sampleWork(piece)
+	return c.Work(piece)
 }
 
 // addEntry adds e unless it is there or the list is full. A sure entry is always added first.

@@ -104,13 +104,13 @@ func (c *Chart) gather(r *Round, op byte) {
 		if op == opRaw {
 			r.add(i, rawWork(c.pieces[i].Count), appendInts(r.begin(op), 0, math.MaxInt))
 		} else {
-			r.add(i, c.sampleWork(i), r.begin(op))
+			r.add(i, c.Work(i), r.begin(op))
 		}
 	}
 }
 
-// sampleWork estimates the Work of picking from all of a piece's buckets.
-func (c *Chart) sampleWork(piece int) int {
+// Work estimates the work of picking from all of a piece's buckets.
+func (c *Chart) Work(piece int) int {
 	p := &c.pieces[piece]
 	share := 1.0
 	if len(c.pieces) > 1 {

@@ -6,7 +6,7 @@ import "github.com/shardline/shardline/internal/chart"
 const stepBytes = 20
 
 // guessBytes is how much a series may send and receive in its walks before it stops guessing.
-func guessBytes(points, pieces int) int { return 2*PointBytes*points + 400*pieces }
+func guessBytes(points, pieces int) int { return 5*PointBytes*points/2 + 400*pieces }
 
 // Bytes returns the memory that a series' chart holds, or the bytes that it moves, whichever is more.
 // The series has at most rawPoints, in the given number of slices.
