@@ -95,10 +95,11 @@ func TestLeaderOfFiveCannotCountAForgottenAcknowledgement(t *testing.T) {
 				r.Network.Cut(id, 1)
 			}
 		}
+		old := r.machine(2).Disk.Copy()
 		cut(3, 4, 5)
 		_ = r.propose(1, g, 10, 10*time.Millisecond) // only node 2 stores it
 		cut(2, 3, 4, 5)
-		r.wipe(2)
+		r.restart(2, old)
 		r.Sleep(40 * time.Millisecond)
 		cut(2, 4, 5)
 		r.Sleep(200 * time.Millisecond) // node 3 may now make it a majority
@@ -107,19 +108,20 @@ func TestLeaderOfFiveCannotCountAForgottenAcknowledgement(t *testing.T) {
 	})
 }
 
-// Consensus seed 18865, and a twin in which the former member's disk is lost too.
+// Consensus seed 18865, and its variants: either disk may be empty, or the second one old.
 func TestFormerMemberElectsNoStaleOne(t *testing.T) {
-	for _, wiped := range []bool{false, true} {
+	for variant := range 4 {
 		scenario(t, 4, []cluster.NodeID{4, 1, 2}, func(r *rig, g *group) {
+			disk := []*sim.Disk{r.World.NewDisk(), r.machine(4).Disk.Copy()}[variant%2]
 			r.machine(2).Process.Pause()
 			r.isolate(2)
 			r.moveAndRelease(g, 4, 3, 2)
 			r.commit(g)
-			if wiped {
+			if variant >= 2 {
 				r.wipe(1)
 			}
 			r.isolate(2, 3)
-			r.wipe(4)
+			r.restart(4, disk)
 			r.move(g, 3, 4, 1)
 			r.Sleep(time.Second)
 			r.isolate(3)

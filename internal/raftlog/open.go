@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/durable"
@@ -172,7 +173,7 @@ func (s *segment) decode(rec []byte, block uint32) (u Update, err error) {
 			return u, fmt.Errorf("%s has format version %d; this program reads up to %d", s.path, s.header.Version, formatVersion)
 		}
 	case kindEntry:
-		if len(rec) < entryHeaderBytes {
+		if len(rec) < entryHeaderBytes || int(decodeEntryHeader(rec).Size) != len(rec)-entryHeaderBytes {
 			return u, damaged(s.path, "an entry of %d bytes in block %d", len(rec), block)
 		}
 		e := decodeEntryHeader(rec)
@@ -183,7 +184,9 @@ func (s *segment) decode(rec []byte, block uint32) (u Update, err error) {
 		u.Entries = []Entry{e}
 	case kindState:
 		u.State = new(State)
-		_, err = u.State.UnmarshalMsg(rec[5:])
+		if _, err = msgp.Skip(rec[5:]); err == nil { // or a wrong length could ask for any amount of memory
+			_, err = u.State.UnmarshalMsg(rec[5:])
+		}
 	case kindReset:
 		u.Reset = true
 	default:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"maps"
 	"os"
@@ -32,7 +33,10 @@ func Simulate(seed uint64, program Program, main func(*Fleet)) Result {
 // Seeds runs seeds 1 to quick on all cores, or those that SHARDLINE_SEEDS names ("7" or "1-10000"),
 // and returns the sums of their counts. It stops early once many have failed.
 func Seeds(t *testing.T, quick int, run func(seed uint64) Result) map[string]int {
-	const maxFailures = 20
+	maxFailures := int32(20)
+	if flag.Lookup("test.failfast").Value.String() == "true" {
+		maxFailures = 1
+	}
 	first, last := 1, quick
 	if text := os.Getenv("SHARDLINE_SEEDS"); text != "" {
 		switch n, _ := fmt.Sscanf(text, "%d-%d", &first, &last); n {
