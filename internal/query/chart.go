@@ -4,11 +4,9 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/stitch"
 )
 
@@ -107,77 +105,15 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 
 	q.memory.pace(q.flow(), q.cost.ReservedBytes, q.rt.Now()-admitted)
 
-	cols := columnPool.Get().(*columns)
-	lines, size, err := q.lines(plans, cols)
+	lines, held, err := q.lines(plans)
 	if err != nil {
 		return nil, err
 	}
-	kept = min(size, q.cost.ReservedBytes)
+	kept = min(held.bytes, q.cost.ReservedBytes)
 	memory, sender := q.memory, flowKey{q.client, sending}
 	release := sync.OnceFunc(func() {
-		if cap(cols.t) <= keptColumnPoints {
-			columnPool.Put(cols)
-		}
+		held.release()
 		memory.release(sender, kept)
 	})
 	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: lines, Cost: q.cost, Release: release}, nil
-}
-
-// columns holds the points of all lines of an answer.
-type columns struct {
-	t []int64
-	v []float64
-}
-
-const keptColumnPoints = 400 << 10
-
-var columnPool = sync.Pool{New: func() any { return new(columns) }}
-
-// lines collects the results of finished jobs, and returns their size in bytes.
-func (q *query) lines(plans []plan, cols *columns) (lines []chart.Line, size int64, err error) {
-	points := 0
-	for i := range plans {
-		points += plans[i].jobs[0].(*stitch.Chart).Len()
-	}
-	if cap(cols.t) < points {
-		cols.t, cols.v = make([]int64, 0, points), make([]float64, 0, points)
-	}
-	t, v := cols.t[:0], cols.v[:0]
-	lines = make([]chart.Line, 0, len(plans)+len(q.scope.Exact))
-	for i := range plans {
-		p, from := &plans[i], len(t)
-		job := p.jobs[0].(*stitch.Chart)
-		if job.RawPoints() == 0 {
-			continue
-		}
-		t, v = job.AppendTo(t, v)
-		line := chart.Line{Series: p.Series, RawPoints: job.RawPoints(), T: slices.Clip(t[from:]), V: slices.Clip(v[from:])}
-		if len(p.jobs) > 1 {
-			var ok bool
-			if line.Gaps, ok = p.jobs[1].(*stitch.Gaps).Result(); !ok {
-				return nil, 0, overBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
-					p.Series, q.spec.MaxGaps, time.Duration(q.spec.GapNanos))
-			}
-		}
-		lines = append(lines, line)
-		size += int64(len(line.T)+2*len(line.Gaps)) * stitch.PointBytes
-	}
-	return withExact(lines, q.scope.Exact), size + int64(len(lines)+1)*seriesBytes, nil
-}
-
-// withExact sorts lines, and adds an empty one for each exact series that has none.
-func withExact(lines []chart.Line, exact []series.Series) []chart.Line {
-	if len(exact) > 0 {
-		have := make(map[series.Series]bool, len(lines))
-		for i := range lines {
-			have[lines[i].Series] = true
-		}
-		for _, s := range exact {
-			if !have[s] {
-				have[s], lines = true, append(lines, chart.Line{Series: s})
-			}
-		}
-	}
-	slices.SortFunc(lines, func(a, b chart.Line) int { return series.Compare(a.Series, b.Series) })
-	return lines
 }

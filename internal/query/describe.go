@@ -22,7 +22,7 @@ const (
 )
 
 // serveResolve describes the selected series of groups that have a replica here.
-func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+func (e *Engine) serveResolve(ctx context.Context, data []byte) (*reply, error) {
 	var req resolveRequest
 	if _, err := req.UnmarshalMsg(data); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", resolveMethod, err)
@@ -48,12 +48,12 @@ func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte
 	results := make([]result, len(req.Groups))
 	for i, ask := range req.Groups {
 		if err := e.awaitIndex(patience, groupAt{Group: ask.Group, Index: ask.Index}); err != nil {
-			results[i].Err = cluster.AsError(err)
+			results[i].err = cluster.AsError(err)
 		}
 	}
 	err := turn.run(ctx, func() error {
 		for i, ask := range req.Groups {
-			if results[i].Err == nil {
+			if results[i].err == nil {
 				sel.Exact, d.replicas = ask.Exact, e.cfg.Control.Topology().Group(ask.Group).Replicas
 				results[i] = d.describe(e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel))
 			}
@@ -63,7 +63,7 @@ func (e *Engine) serveResolve(ctx context.Context, _ cluster.NodeID, data []byte
 	if err != nil {
 		return nil, err
 	}
-	return e.encodeReply(results)
+	return &reply{backlog: e.backlog.Load(), results: results}, nil
 }
 
 // awaitIndex waits until the local replica has applied an index, so that no core is held meanwhile.
@@ -94,7 +94,7 @@ func (d *describer) describe(reading *home.Reading, err error) result {
 		err = tooManySeries()
 	}
 	if err != nil {
-		return result{Err: cluster.AsError(err)}
+		return result{err: cluster.AsError(err)}
 	}
 	d.plan = groupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	if d.req.Names > 0 {
@@ -109,7 +109,7 @@ func (d *describer) describe(reading *home.Reading, err error) result {
 		d.plan.Files, d.plan.Series = nil, nil
 	}
 	data, _ := d.plan.MarshalMsg(nil) // cannot fail
-	return result{Data: data}
+	return result{data: data}
 }
 
 func (d *describer) list(views []home.View) {

@@ -18,7 +18,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/buffers"
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/home"
@@ -62,15 +61,16 @@ type Config struct {
 
 // Engine is a node's gateway and its worker for other gateways. Its errors are *cluster.Error.
 type Engine struct {
-	cfg     Config
-	rt      sched.Runtime
-	metrics *metrics
-	peers   *peers
-	parsed  *lru.Cache[string, series.Selector]
-	memory  *gate        // as a gateway, in bytes
-	cores   *gate        // as a worker
-	queries atomic.Int64 // open at this gateway
-	backlog atomic.Int64 // the work that this worker has taken and not finished
+	cfg      Config
+	rt       sched.Runtime
+	metrics  *metrics
+	peers    *peers
+	parsed   *lru.Cache[string, series.Selector]
+	handlers map[string]handler
+	memory   *gate        // as a gateway, in bytes
+	cores    *gate        // as a worker
+	queries  atomic.Int64 // open at this gateway
+	backlog  atomic.Int64 // the work that this worker has taken and not finished
 }
 
 const (
@@ -86,9 +86,10 @@ func New(cfg Config) *Engine {
 	cfg.MemoryBytes = max(cfg.MemoryBytes, 2*chart.BudgetBytes)
 	cores := int64(cfg.Cores)
 	e := &Engine{
-		cfg:   cfg,
-		rt:    cfg.Runtime,
-		peers: newPeers(cfg.Runtime, cfg.Net, cfg.Log),
+		cfg:      cfg,
+		rt:       cfg.Runtime,
+		handlers: map[string]handler{},
+		peers:    newPeers(cfg.Runtime, cfg.Net, cfg.Log),
 		// One flow may not take all the memory, nor start more work than the cores can finish soon.
 		memory: newGate(cfg.Runtime, cfg.MemoryBytes, min(cfg.MemoryBytes/2, max(8, cores)*32<<20)),
 		// The extra places let other flows past one that has long steps running on every core.
@@ -96,8 +97,8 @@ func New(cfg Config) *Engine {
 	}
 	e.parsed, _ = lru.New[string, series.Selector](parsedSelectors) // fails only for a size of zero
 	e.metrics = newMetrics(cfg.Metrics, e)
-	cfg.Net.Handle(resolveMethod, e.serveResolve)
-	cfg.Net.Handle(workMethod, e.serveWork)
+	e.handle(resolveMethod, e.serveResolve)
+	e.handle(workMethod, e.serveWork)
 	return e
 }
 
@@ -111,17 +112,6 @@ func (e *Engine) parse(text string) (series.Selector, error) {
 		e.parsed.Add(text, selector)
 	}
 	return selector, err
-}
-
-// call skips the network for this node, and then may outlast ctx.
-func (e *Engine) call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
-	switch {
-	case to != e.cfg.Net.Self():
-		return e.cfg.Net.Call(ctx, to, method, request)
-	case method == resolveMethod:
-		return e.serveResolve(ctx, to, request)
-	}
-	return e.serveWork(ctx, to, request)
 }
 
 // query is one request at its gateway. It is for one goroutine.
@@ -170,16 +160,8 @@ func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
 }
 
 func (q *query) end() {
-	q.recycle()
+	recycle(q.replies)
 	q.queries.Add(-1)
-}
-
-// recycle gives back the replies so far. No job may be used afterwards.
-func (q *query) recycle() {
-	for _, data := range q.replies {
-		buffers.Put(data)
-	}
-	q.replies = nil
 }
 
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }

@@ -81,8 +81,6 @@ type exporter struct {
 	pages  []*stitch.Page // of the next round
 	owners []*plan        // of each page
 	points int64
-	t      []int64
-	v      []float64
 }
 
 // step runs f under the timeout, as if the query had just begun.
@@ -131,7 +129,7 @@ func (x *exporter) exportPiece(ctx context.Context, p *plan, piece int) error {
 		if err := x.flush(ctx); err != nil {
 			return err
 		}
-		if int64(page.Points.Len()) < page.Count { // the range cuts the piece, and it has ended
+		if int64(len(page.T)) < page.Count { // the range cuts the piece, and it has ended
 			break
 		}
 	}
@@ -157,11 +155,12 @@ func (x *exporter) flush(ctx context.Context) error {
 	x.memory.exchange(x.flow(), bytes, sender, bytes/2)
 	defer x.memory.release(sender, bytes/2)
 	for i := 0; i < len(x.pages) && err == nil; i++ {
-		if x.t, x.v = x.pages[i].Points.AppendTo(x.t[:0], x.v[:0]); len(x.t) > 0 {
-			err = x.emit(x.owners[i].Series, x.t, x.v)
+		if page := x.pages[i]; len(page.T) > 0 {
+			err = x.emit(x.owners[i].Series, page.T, page.V)
 		}
 	}
-	x.recycle()
+	recycle(x.replies)
+	x.replies = nil
 	clear(x.pages)
 	x.pages, x.owners, x.points = x.pages[:0], x.owners[:0], 0
 	return err

@@ -82,7 +82,7 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 		}
 		t := workTask{
 			Group: g.index, ID: p.ID, First: pc.first, Last: pc.last, Runs: len(pc.runs), AtHome: pc.atHome,
-			Work: step.Work, Question: step.Question,
+			Work: step.Work, Bytes: step.Bytes, Question: step.Question,
 		}
 		if !pc.atHome {
 			if t.Loose = pc.loose; pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {

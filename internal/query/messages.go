@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple ticket wireSpec reply result resolveRequest groupAsk groupPlan seriesPlan segment workRequest groupAt workTask
+//msgp:tuple ticket wireSpec replyHeader resolveRequest groupAsk groupPlan seriesPlan segment workRequest groupAt workTask
 //msgp:replace cluster.GroupID with:uint32
 
 const (
@@ -33,15 +33,10 @@ type wireSpec struct {
 	MaxGaps    int
 }
 
-// reply answers both kinds of request, with a result for each group or task.
-type reply struct {
+type replyHeader struct {
 	Backlog int64
-	Results []result
-}
-
-type result struct {
-	Err  *cluster.Error
-	Data []byte `msg:",zerocopy"`
+	Sizes   []int // of each result's data, or -1 for the next of Errors
+	Errors  []cluster.Error
 }
 
 type resolveRequest struct {
@@ -120,7 +115,7 @@ type workTask struct {
 	First, Last int64 // 1 and 0 if the piece is all of its runs and loose points, which takes fewer bytes
 	Runs        int
 	AtHome      bool
-	Work        int
+	Work, Bytes int
 	Loose       []byte `msg:",zerocopy"`
 	Question    []byte `msg:",zerocopy"`
 }

@@ -295,39 +295,36 @@ func (z *groupPlan) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *reply) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendInt64(o, z.Backlog)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Results)))
-	for za0001 := range z.Results {
-		// array header, size 2
-		o = append(o, 0x92)
-		if z.Results[za0001].Err == nil {
-			o = msgp.AppendNil(o)
-		} else {
-			o, err = z.Results[za0001].Err.MarshalMsg(o)
-			if err != nil {
-				err = msgp.WrapError(err, "Results", za0001, "Err")
-				return
-			}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
+	for za0001 := range z.Sizes {
+		o = msgp.AppendInt(o, z.Sizes[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Errors)))
+	for za0002 := range z.Errors {
+		o, err = z.Errors[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Errors", za0002)
+			return
 		}
-		o = msgp.AppendBytes(o, z.Results[za0001].Data)
 	}
 	return
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
 		return
 	}
 	z.Backlog, bts, err = msgp.ReadInt64Bytes(bts)
@@ -338,44 +335,36 @@ func (z *reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0002 uint32
 	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
-		err = msgp.WrapError(err, "Results")
+		err = msgp.WrapError(err, "Sizes")
 		return
 	}
-	if cap(z.Results) >= int(zb0002) {
-		z.Results = (z.Results)[:zb0002]
+	if cap(z.Sizes) >= int(zb0002) {
+		z.Sizes = (z.Sizes)[:zb0002]
 	} else {
-		z.Results = make([]result, zb0002)
+		z.Sizes = make([]int, zb0002)
 	}
-	for za0001 := range z.Results {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for za0001 := range z.Sizes {
+		z.Sizes[za0001], bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001)
+			err = msgp.WrapError(err, "Sizes", za0001)
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
-		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Results[za0001].Err = nil
-		} else {
-			if z.Results[za0001].Err == nil {
-				z.Results[za0001].Err = new(cluster.Error)
-			}
-			bts, err = z.Results[za0001].Err.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Results", za0001, "Err")
-				return
-			}
-		}
-		z.Results[za0001].Data, bts, err = msgp.ReadBytesZC(bts)
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Errors")
+		return
+	}
+	if cap(z.Errors) >= int(zb0003) {
+		z.Errors = (z.Errors)[:zb0003]
+	} else {
+		z.Errors = make([]cluster.Error, zb0003)
+	}
+	for za0002 := range z.Errors {
+		bts, err = z.Errors[za0002].UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Results", za0001, "Data")
+			err = msgp.WrapError(err, "Errors", za0002)
 			return
 		}
 	}
@@ -384,16 +373,10 @@ func (z *reply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *reply) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Results {
-		s += 1
-		if z.Results[za0001].Err == nil {
-			s += msgp.NilSize
-		} else {
-			s += z.Results[za0001].Err.Msgsize()
-		}
-		s += msgp.BytesPrefixSize + len(z.Results[za0001].Data)
+func (z *replyHeader) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	for za0002 := range z.Errors {
+		s += z.Errors[za0002].Msgsize()
 	}
 	return
 }
@@ -549,73 +532,6 @@ func (z *resolveRequest) Msgsize() (s int) {
 		s += z.Groups[za0002].Msgsize()
 	}
 	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize()
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *result) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	if z.Err == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Err.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Err")
-			return
-		}
-	}
-	o = msgp.AppendBytes(o, z.Data)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *result) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
-		if err != nil {
-			return
-		}
-		z.Err = nil
-	} else {
-		if z.Err == nil {
-			z.Err = new(cluster.Error)
-		}
-		bts, err = z.Err.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Err")
-			return
-		}
-	}
-	z.Data, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *result) Msgsize() (s int) {
-	s = 1
-	if z.Err == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Err.Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.Data)
 	return
 }
 
@@ -1113,8 +1029,8 @@ func (z *workRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *workTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendInt64(o, z.First)
@@ -1122,6 +1038,7 @@ func (z *workTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Runs)
 	o = msgp.AppendBool(o, z.AtHome)
 	o = msgp.AppendInt(o, z.Work)
+	o = msgp.AppendInt(o, z.Bytes)
 	o = msgp.AppendBytes(o, z.Loose)
 	o = msgp.AppendBytes(o, z.Question)
 	return
@@ -1135,8 +1052,8 @@ func (z *workTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
+	if zb0001 != 10 {
+		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
 		return
 	}
 	z.Group, bts, err = msgp.ReadIntBytes(bts)
@@ -1174,6 +1091,11 @@ func (z *workTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Work")
 		return
 	}
+	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Bytes")
+		return
+	}
 	z.Loose, bts, err = msgp.ReadBytesZC(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Loose")
@@ -1190,6 +1112,6 @@ func (z *workTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *workTask) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question)
+	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question)
 	return
 }

@@ -209,7 +209,7 @@ func (ps *peers) called(id cluster.NodeID, work int64) time.Duration {
 	return max(leastHedgeDelay, time.Duration(2*ps.pace*float64(work+callWork)))
 }
 
-// returned notes the end of a call. Its reply is nil if it failed or was cancelled.
+// returned notes the end of a call.
 func (ps *peers) returned(c *call, cancelled bool) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
@@ -222,7 +222,7 @@ func (ps *peers) returned(c *call, cancelled bool) {
 		return
 	}
 	ps.hear(p, now)
-	p.backlog = c.reply.Backlog
+	p.backlog = c.reply.backlog
 	ps.hedges = min(ps.hedges+hedgesPerCall, hedgeBurst)
 	// These steps balance when one call in twenty is slower than the pace.
 	if float64(now-c.sent) > ps.pace*float64(c.work+callWork) {

@@ -52,8 +52,8 @@ type call struct {
 	hedged, givenUp, over bool
 
 	// The call's goroutine sets these, before it hands the call back.
-	reply reply
-	data  []byte
+	reply *reply
+	moved int
 	err   error
 }
 
@@ -168,17 +168,16 @@ func (r *round) start(c *call) {
 		r.cost.Nodes++
 	}
 	r.cost.Requests++
-	r.moved(c.node, len(body))
+	if c.node != r.cfg.Net.Self() {
+		r.cost.MovedBytes += int64(len(body))
+	}
 	c.sent, c.late = r.rt.Now(), r.peers.called(c.node, c.work)
 	r.open = append(r.open, c)
 	r.rt.Go(func() {
-		data, err := r.call(r.ctx, c.node, method, body)
-		if err == nil {
-			if _, err = c.reply.UnmarshalMsg(data); err == nil && len(c.reply.Results) != len(c.tasks) {
-				err = fmt.Errorf("got %d results, want %d", len(c.reply.Results), len(c.tasks))
-			}
+		c.reply, c.moved, c.err = r.call(r.ctx, c.node, method, body)
+		if c.err == nil && len(c.reply.results) != len(c.tasks) {
+			c.err = fmt.Errorf("got %d results, want %d", len(c.reply.results), len(c.tasks))
 		}
-		c.data, c.err = data, err
 		r.peers.returned(c, r.ctx.Err() != nil)
 		r.mu.Lock()
 		r.returned = append(r.returned, c)
@@ -187,17 +186,13 @@ func (r *round) start(c *call) {
 	})
 }
 
-func (r *round) moved(node cluster.NodeID, bytes int) {
-	if node != r.cfg.Net.Self() {
-		r.cost.MovedBytes += int64(bytes)
-	}
-}
-
 // receive takes the results of a call, and sends the tasks that failed elsewhere.
 func (r *round) receive(c *call) error {
 	c.over = true
-	r.moved(c.node, len(c.data))
-	r.replies = append(r.replies, c.data)
+	r.cost.MovedBytes += int64(c.moved)
+	if c.err == nil {
+		r.replies = append(r.replies, c.reply.buffers...)
+	}
 	failure := c.err
 	for k, i := range c.tasks {
 		t := &r.tasks[i]
@@ -205,14 +200,14 @@ func (r *round) receive(c *call) error {
 		if t.done || c.err != nil {
 			continue
 		}
-		if err := c.reply.Results[k].Err; err != nil {
+		if err := c.reply.results[k].err; err != nil {
 			if err.Code != cluster.Unavailable && err.Code != cluster.Overloaded {
 				return err
 			}
 			failure = err
 			continue
 		}
-		if err := r.errand.accept(i, c.reply.Results[k].Data); err != nil {
+		if err := r.errand.accept(i, c.reply.results[k].data); err != nil {
 			return fmt.Errorf("the answer of node %d: %w", c.node, err)
 		}
 		t.done = true

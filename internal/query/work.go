@@ -19,7 +19,7 @@ import (
 const (
 	// chunkWork is how much a core does in one turn: about half a millisecond.
 	chunkWork = 10_000
-	// keptScratchBytes is the largest buffer that is worth reusing.
+	// keptScratchBytes is the most scratch memory that is worth reusing.
 	keptScratchBytes = 1 << 20
 )
 
@@ -57,7 +57,7 @@ type workCall struct {
 type chunk struct {
 	from, to int
 	work     int64
-	out      *[]byte // holds its results' data
+	out      [][]byte // holds its results' data
 }
 
 type scratch struct {
@@ -70,13 +70,10 @@ type scratch struct {
 	values []float64
 }
 
-var (
-	scratchPool = sync.Pool{New: func() any { return new(scratch) }}
-	outPool     = sync.Pool{New: func() any { return new([]byte) }}
-)
+var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 
 // serveWork answers steps, on as many cores as are free.
-func (e *Engine) serveWork(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+func (e *Engine) serveWork(ctx context.Context, data []byte) (*reply, error) {
 	w := &workCall{Engine: e}
 	if _, err := w.UnmarshalMsg(data); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", workMethod, err)
@@ -88,7 +85,7 @@ func (e *Engine) serveWork(ctx context.Context, _ cluster.NodeID, data []byte) (
 	for i := range w.Tasks {
 		t := &w.Tasks[i]
 		if n := len(chunks); n == 0 || chunks[n-1].work >= chunkWork || w.Tasks[i-1].Group != t.Group {
-			chunks = append(chunks, chunk{from: i, out: outPool.Get().(*[]byte)})
+			chunks = append(chunks, chunk{from: i})
 		}
 		c := &chunks[len(chunks)-1]
 		c.to, c.work, total = i+1, c.work+int64(t.Work), total+int64(t.Work)
@@ -97,29 +94,21 @@ func (e *Engine) serveWork(ctx context.Context, _ cluster.NodeID, data []byte) (
 	e.backlog.Add(total)
 	_ = sched.Each(e.rt, len(chunks), min(e.cfg.Cores, int(total/chunkWork)+1), func(i int) error {
 		defer e.backlog.Add(-chunks[i].work)
-		*chunks[i].out = (*chunks[i].out)[:0]
-		w.runChunk(ctx, chunks[i])
+		w.runChunk(ctx, &chunks[i])
 		return nil
 	})
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	data, err := e.encodeReply(w.results)
-	for _, c := range chunks {
-		if cap(*c.out) <= keptScratchBytes {
-			outPool.Put(c.out)
-		}
+	r := &reply{backlog: e.backlog.Load(), results: w.results}
+	for i := range chunks {
+		r.buffers = append(r.buffers, chunks[i].out...)
 	}
-	return data, err
-}
-
-func (e *Engine) encodeReply(results []result) ([]byte, error) {
-	out := reply{Backlog: e.backlog.Load(), Results: results}
-	return out.MarshalMsg(buffers.Get(out.Msgsize())[:0])
+	return r, nil
 }
 
 // runChunk fills in a chunk's results. One bad file fails only the tasks that need it.
-func (w *workCall) runChunk(ctx context.Context, c chunk) {
+func (w *workCall) runChunk(ctx context.Context, c *chunk) {
 	if ctx.Err() != nil {
 		return
 	}
@@ -139,15 +128,17 @@ func (w *workCall) runChunk(ctx context.Context, c chunk) {
 		if behind != nil && w.Tasks[i].AtHome {
 			err = behind
 		} else if c.to-c.from > 1 {
-			err = w.answer(ctx, chunk{from: i, to: i + 1, out: c.out})
+			one := chunk{from: i, to: i + 1}
+			err = w.answer(ctx, &one)
+			c.out = append(c.out, one.out...)
 		}
 		if err != nil {
-			w.results[i] = result{Err: cluster.AsError(err)}
+			w.results[i] = result{err: cluster.AsError(err)}
 		}
 	}
 }
 
-func (w *workCall) answer(ctx context.Context, c chunk) error {
+func (w *workCall) answer(ctx context.Context, c *chunk) error {
 	s := scratchPool.Get().(*scratch)
 	s.files = append(s.files[:0], w.Runs[w.runsAt[c.from]:w.runsAt[c.to]]...)
 	slices.Sort(s.files)
@@ -161,9 +152,7 @@ func (w *workCall) answer(ctx context.Context, c chunk) error {
 			heads, err := w.readHeads(ctx, c, s)
 			for i := c.from; i < c.to && err == nil; i++ {
 				if err = w.load(i, s, files, heads); err == nil {
-					from := len(*c.out)
-					*c.out, err = s.Answer(*c.out, w.spec, w.Tasks[i].Question)
-					w.results[i].Data = (*c.out)[from:]
+					err = w.answerTask(i, s, c)
 				}
 			}
 			return err
@@ -176,8 +165,27 @@ func (w *workCall) answer(ctx context.Context, c chunk) error {
 	return err
 }
 
+// answerTask writes a task's result at the end of the chunk's buffers.
+func (w *workCall) answerTask(i int, s *scratch, c *chunk) error {
+	t := &w.Tasks[i]
+	if n := len(c.out); n == 0 || cap(c.out[n-1])-len(c.out[n-1]) < t.Bytes+8 {
+		size := 0
+		for k := i; k < c.to; k++ {
+			size += w.Tasks[k].Bytes + 8
+		}
+		c.out = append(c.out, buffers.Get(size)[:0])
+	}
+	out := &c.out[len(c.out)-1]
+	from := aligned(len(*out), t.Bytes)
+	data, err := s.Answer((*out)[from:from], w.spec, t.Question)
+	if w.results[i].data = data; from+len(data) <= cap(*out) { // else the answer has moved to new memory
+		*out = (*out)[:from+len(data)]
+	}
+	return err
+}
+
 // readHeads returns the unsealed points that a chunk needs from this node's replica.
-func (w *workCall) readHeads(ctx context.Context, c chunk, s *scratch) ([]home.View, error) {
+func (w *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]home.View, error) {
 	at := w.Groups[w.Tasks[c.from].Group]
 	sel := home.Selection{IDs: s.ids[:0], First: w.spec.End - 1, Last: w.spec.Start, Layout: at.Layout}
 	for i := c.from; i < c.to; i++ {

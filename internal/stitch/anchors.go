@@ -68,6 +68,7 @@ type walked struct {
 	open              bool   // the last bucket goes on in the next piece
 	sums              []byte // from the survey, and after lookAhead for the walks
 	walks             []walk // those without picks have been asked for
+	picks, more       Points // the true picks, in two parts, once it is settled
 }
 
 // askWalks follows the known walks as far as they lead, and asks for those that are missing.
@@ -113,17 +114,14 @@ func (c *Chart) askWalks(r *Round) {
 			c.spare -= len(question) + stepBytes
 			promised += (len(p.walks) - starts) * PointBytes * (2 + c.spec.Points/len(c.pieces))
 			guessing = guessing && c.spare > promised
-			r.add(i, c.walkWork(i, starts), question)
+			if starts == 0 {
+				r.add(i, c.Work(i), c.points(i), question)
+			} else { // it will probably meet an earlier walk soon
+				r.add(i, c.Work(i)/4, min(c.points(i), 4), question)
+			}
 		}
 		entries = exits
 	}
-}
-
-func (c *Chart) walkWork(piece, earlierWalks int) int {
-	if earlierWalks > 0 {
-		return c.Work(piece) / 4
-	}
-	return c.Work(piece)
 }
 
 // addEntry adds e unless it is there or the list is full. A sure entry is always added first.
@@ -193,7 +191,7 @@ func (p *walked) exitOf(w *walk, sure bool) entry {
 }
 
 // settle keeps the picks of the buckets that end in the piece.
-func (p *piece) settle(w *walk, exit entry) {
+func (p *walked) settle(w *walk, exit entry) {
 	switch {
 	case p.touched == 1:
 		if !p.open {

@@ -31,8 +31,8 @@ type Chart struct {
 
 type piece struct {
 	Piece
-	picks Points // the final answer, or its beginning
-	more  Points // the rest of it
+	t []int64 // a final answer
+	v []float64
 	*walked
 }
 
@@ -81,8 +81,7 @@ func (c *Chart) Accept(piece int, answer []byte) error {
 	p, r := &c.pieces[piece], &reader{rest: answer}
 	switch c.phase {
 	case gathering:
-		p.Count = r.int64()
-		p.picks = r.points(r.int())
+		p.Count, p.t, p.v = r.final()
 	case counting:
 		p.Count = r.int64()
 	case surveying:
@@ -102,30 +101,45 @@ func (c *Chart) gather(r *Round, op byte) {
 	c.phase = gathering
 	for i := range c.pieces {
 		if op == opRaw {
-			r.add(i, rawWork(c.pieces[i].Count), appendInts(r.begin(op), 0, math.MaxInt))
+			r.add(i, rawWork(c.pieces[i].Count), int(c.pieces[i].Count), appendInts(r.begin(op), 0, math.MaxInt))
 		} else {
-			r.add(i, c.Work(i), r.begin(op))
+			r.add(i, c.Work(i), c.points(i), r.begin(op))
 		}
 	}
 }
 
-// Work estimates the work of picking from all of a piece's buckets.
-func (c *Chart) Work(piece int) int {
-	p := &c.pieces[piece]
-	share := 1.0
-	if len(c.pieces) > 1 {
+// buckets estimates how many buckets a piece touches.
+func (c *Chart) buckets(piece int) float64 {
+	p, share := &c.pieces[piece], 1.0
+	switch {
+	case p.walked != nil && p.place.total > 0:
+		share = float64(p.Count) / float64(p.place.total)
+	case len(c.pieces) > 1:
 		share = float64(uint64(p.Last-p.First)) / float64(uint64(c.pieces[len(c.pieces)-1].Last-c.pieces[0].First))
 	}
+	return min(share*float64(c.spec.Points), float64(p.Count))
+}
+
+// points estimates how many points are picked from a piece.
+func (c *Chart) points(piece int) int {
+	if c.spec.Method == chart.M4 {
+		return int(min(4*c.buckets(piece), float64(c.pieces[piece].Count)))
+	}
+	return int(c.buckets(piece))
+}
+
+// Work estimates the work of picking from all of a piece's buckets.
+func (c *Chart) Work(piece int) int {
 	// A bucket costs more the more points it has, until the pyramid takes over.
-	buckets := min(share*float64(c.spec.Points), float64(p.Count))
-	return int(buckets + min(float64(p.Count)/40, 16*buckets))
+	buckets := c.buckets(piece)
+	return int(buckets + min(float64(c.pieces[piece].Count)/40, 16*buckets))
 }
 
 func (c *Chart) askCounts(r *Round) {
 	c.phase = counting
 	for i := range c.pieces {
 		if !c.pieces[i].Exact && c.spec.Method == chart.LTTB { // lttb-time counts as it surveys
-			r.add(i, 0, r.begin(opCount))
+			r.add(i, 0, 0, r.begin(opCount))
 		}
 	}
 }
@@ -148,7 +162,7 @@ func (c *Chart) askSurveys(r *Round) {
 				continue
 			}
 		}
-		r.add(i, 40, p.place.append(r.begin(opSurvey)))
+		r.add(i, 40, 0, p.place.append(r.begin(opSurvey)))
 	}
 }
 
@@ -184,39 +198,49 @@ func (c *Chart) lookAhead() {
 	}
 }
 
-// Len returns at least the number of points in the chart, once the Job is done.
+// Len returns at least the number of points that Result appends.
 func (c *Chart) Len() (n int) {
-	for i := range c.pieces {
-		n += c.pieces[i].picks.Len() + c.pieces[i].more.Len()
+	for i := 0; i < len(c.pieces) && len(c.pieces) > 1; i++ {
+		if p := &c.pieces[i]; c.phase == gathering {
+			n += len(p.t)
+		} else {
+			n += p.picks.Len() + p.more.Len()
+		}
 	}
 	return n
 }
 
-// AppendTo appends the chart, once the Job is done.
-func (c *Chart) AppendTo(t []int64, v []float64) ([]int64, []float64) {
-	start := len(t)
+// Result returns the chart, once the Job is done. The chart of a single piece lies in its accepted answer.
+// Any other is appended to t and v, which must be empty.
+func (c *Chart) Result(t []int64, v []float64) ([]int64, []float64) {
+	if len(c.pieces) == 1 {
+		return c.pieces[0].t, c.pieces[0].v
+	}
 	for i := range c.pieces {
-		p := &c.pieces[i]
-		picks := p.picks
-		if c.spec.Method == chart.M4 && len(t) > start {
-			t, v, picks = mergeColumn(timeGrid(c.spec), t, v, start, picks)
+		p, shared := &c.pieces[i], 0
+		if c.phase != gathering {
+			t, v = p.more.AppendTo(p.picks.AppendTo(t, v))
+			continue
 		}
-		t, v = p.more.AppendTo(picks.AppendTo(t, v))
+		if c.spec.Method == chart.M4 && len(t) > 0 {
+			t, v, shared = mergeColumn(timeGrid(c.spec), t, v, p)
+		}
+		t, v = append(t, p.t[shared:]...), append(v, p.v[shared:]...)
 	}
 	return t, v
 }
 
-// mergeColumn moves the points of the pixel column that t[start:] ends in from picks to t and v, and
-// reduces that column to its first, last, lowest and highest point again.
-func mergeColumn(g grid, t []int64, v []float64, start int, picks Points) ([]int64, []float64, Points) {
+// mergeColumn appends the next piece's points in the pixel column that t ends in, and reduces that column
+// to its first, last, lowest and highest point again. It returns how many it took.
+func mergeColumn(g grid, t []int64, v []float64, next *piece) ([]int64, []float64, int) {
 	column, first, shared := g.cell(t[len(t)-1]), len(t)-1, 0
-	for first > start && g.cell(t[first-1]) == column {
+	for first > 0 && g.cell(t[first-1]) == column {
 		first--
 	}
-	for shared < picks.Len() && g.cell(picks.time(shared)) == column {
+	for shared < len(next.t) && g.cell(next.t[shared]) == column {
 		shared++
 	}
-	t, v = picks.slice(0, shared).AppendTo(t, v)
+	t, v = append(t, next.t[:shared]...), append(v, next.v[:shared]...)
 	low, high, kept := first, first, first
 	for i := first; i < len(t); i++ {
 		if v[i] < v[low] {
@@ -231,5 +255,5 @@ func mergeColumn(g grid, t []int64, v []float64, start int, picks Points) ([]int
 			kept++
 		}
 	}
-	return t[:kept], v[:kept], picks.slice(shared, picks.Len())
+	return t[:kept], v[:kept], shared
 }

@@ -35,9 +35,9 @@ func (g *Gaps) Ask(r *Round) {
 	}
 	for i, p := range g.pieces {
 		if g.rounds == 1 {
-			r.add(i, p.work, appendInts(r.begin(opGaps), g.spec.MaxGaps/len(g.pieces)))
+			r.add(i, p.work, 0, appendInts(r.begin(opGaps), g.spec.MaxGaps/len(g.pieces)))
 		} else if p.gaps.Len() < 2*p.found {
-			r.add(i, p.work, appendInts(r.begin(opGaps), p.found))
+			r.add(i, p.work, 2*p.found, appendInts(r.begin(opGaps), p.found))
 		}
 	}
 }

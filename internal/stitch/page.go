@@ -4,7 +4,8 @@ package stitch
 type Page struct {
 	Piece       int
 	From, Count int64
-	Points      Points // the result
+	T           []int64 // the result
+	V           []float64
 	asked       bool
 }
 
@@ -12,14 +13,13 @@ type Page struct {
 func (p *Page) Ask(r *Round) {
 	if !p.asked {
 		p.asked = true
-		r.add(p.Piece, rawWork(p.Count), appendInts(r.begin(opRaw), p.From, p.Count))
+		r.add(p.Piece, rawWork(p.Count), int(p.Count), appendInts(r.begin(opRaw), p.From, p.Count))
 	}
 }
 
 // Accept implements Job.
 func (p *Page) Accept(_ int, answer []byte) error {
 	r := &reader{rest: answer}
-	r.int64()
-	p.Points = r.points(r.int())
+	_, p.T, p.V = r.final()
 	return r.end()
 }

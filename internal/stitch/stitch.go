@@ -39,6 +39,7 @@ type Job interface {
 type Step struct {
 	Piece    int
 	Work     int // in units of roughly 50 ns
+	Bytes    int // about the most that the answer will take; only a hint
 	Question []byte
 }
 
@@ -67,9 +68,10 @@ func (r *Round) begin(op byte) []byte {
 	return append(r.buf, op)
 }
 
-func (r *Round) add(piece, work int, question []byte) {
-	const leastWork = 40 // for finding the piece
-	r.Steps = append(r.Steps, Step{piece, leastWork + work, question[:len(question):len(question)]})
+// add adds a step whose answer should have about so many points.
+func (r *Round) add(piece, work, points int, question []byte) {
+	const leastWork, leastBytes = 40, 80
+	r.Steps = append(r.Steps, Step{piece, leastWork + work, leastBytes + points*PointBytes, question[:len(question):len(question)]})
 	r.buf = question[len(question):]
 }
 

@@ -76,9 +76,10 @@ func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost 
 		for _, step := range slices.Backward(r.Steps) {
 			s := &shards[step.Piece]
 			w.Part.Reset(s.runs, s.t, s.v, s.First, s.Last)
-			answer, err := w.Answer(nil, spec, step.Question)
+			offset := step.Piece % 2 // answers are read in place only where they are aligned
+			answer, err := w.Answer(make([]byte, offset), spec, step.Question)
 			if err == nil {
-				err = job.Accept(step.Piece, answer)
+				err = job.Accept(step.Piece, answer[offset:])
 			}
 			if err != nil {
 				tb.Fatalf("round %d, piece %d: %v", cost.rounds, step.Piece, err)
@@ -109,10 +110,10 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		for guesses := range 3 {
 			job := NewChart(spec, pieces, Strategy{Guesses: guesses, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces)})
 			cost := drive(t, &w, job, spec, shards)
-			gotT, gotV := job.AppendTo([]int64{7}, []float64{7})
-			if !awkward.Same(gotT[1:], gotV[1:], wantT, wantV) || job.RawPoints() != int64(len(raw)) || job.Len() < len(wantT) {
+			gotT, gotV := job.Result(nil, nil)
+			if !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(raw)) || len(pieces) > 1 && job.Len() < len(wantT) {
 				t.Fatalf("seed %d, %d guesses, %+v, %d pieces:\n got %v of %d\nwant %v of %d",
-					seed, guesses, spec, len(pieces), gotT[1:], job.RawPoints(), wantT, len(raw))
+					seed, guesses, spec, len(pieces), gotT, job.RawPoints(), wantT, len(raw))
 			}
 			if cost.rounds > 2+len(pieces) {
 				t.Fatalf("seed %d, %d guesses: %d rounds for %d pieces", seed, guesses, cost.rounds, len(pieces))
@@ -139,7 +140,7 @@ func TestPagesCoverAPiece(t *testing.T) {
 	for from := int64(0); from < 40000; from += 9000 {
 		page := &Page{From: from, Count: 9000}
 		drive(t, new(Worker), page, &Spec{}, shards)
-		gotT, gotV = page.Points.AppendTo(gotT, gotV)
+		gotT, gotV = append(gotT, page.T...), append(gotV, page.V...)
 	}
 	if !awkward.Same(gotT, gotV, times, values) {
 		t.Fatalf("got %d points that differ from the %d stored", len(gotT), len(times))
@@ -183,6 +184,6 @@ func FuzzMessages(f *testing.F) {
 				}
 			}
 		}
-		job.AppendTo(nil, nil)
+		job.Result(nil, nil)
 	})
 }

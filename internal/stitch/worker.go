@@ -53,13 +53,15 @@ func (w *Worker) ScratchBytes() int {
 	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)) + PointBytes*cap(w.picks)
 }
 
-// raw and chart answer with the piece's count, and some of its points.
+// raw and chart give a final answer.
 func (w *Worker) raw(dst []byte, from, to int) []byte {
 	const batch = 8192
-	dst = appendInts(dst, w.Part.Len(), to-from)
-	for ; from < to; from += batch {
-		w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], from, min(to, from+batch))
-		dst = AppendColumns(dst, w.times, w.values)
+	dst, times, values := appendFinal(dst, w.Part.Len(), to-from)
+	for i := from; i < to; i += batch {
+		w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], i, min(to, i+batch))
+		for k, t := range w.times {
+			putColumns(times, values, i-from+k, t, w.values[k])
+		}
 	}
 	return dst
 }
@@ -83,7 +85,11 @@ func (w *Worker) chart(dst []byte) ([]byte, error) {
 		w.picks = append(w.picks[:0], w.Part.At(0))
 		w.pickUpTo(len(w.edges) - 1)
 	}
-	return appendPoints(appendInts(dst, n, len(w.picks)), w.picks...), nil
+	dst, times, values := appendFinal(dst, n, len(w.picks))
+	for i, p := range w.picks {
+		putColumns(times, values, i, p.T, p.V)
+	}
+	return dst, nil
 }
 
 // survey answers with the piece's count, how many buckets it touches (3 for more), the keys of its first
