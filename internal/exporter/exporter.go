@@ -31,6 +31,9 @@ const (
 	CSV       Format = "csv"
 )
 
+// compressors is how many goroutines it takes to keep up with a cluster.
+const compressors = 4
+
 // brokenEnds holds what to append after a failure, so that a reader fails too: the start of an Arrow message,
 // and a quote that never closes.
 var brokenEnds = map[Format]string{Arrow: "\xff\xff\xff\xff\xff\x00\x00\x00cut short", CSV: "\n\"the export failed here, and is not complete"}
@@ -69,8 +72,13 @@ func write(ctx context.Context, c *client.Client, scope client.Scope, format For
 	var sink pointWriter
 	if format == CSV {
 		sink = render.NewCSV(out, time.UTC)
-	} else if sink, err = newArrowWriter(out, format, in); err != nil {
-		return totals, err
+	} else {
+		stream, err := newArrowWriter(out, format, in)
+		if err != nil {
+			return totals, err
+		}
+		defer stream.stop()
+		sink = stream
 	}
 	for last := (series.Series{}); ; {
 		p, err := in.Next()
@@ -105,11 +113,12 @@ type arrowWriter struct {
 	frame  *zstd.Encoder
 }
 
-func newArrowWriter(w io.Writer, format Format, in *client.Export) (pointWriter, error) {
+func newArrowWriter(w io.Writer, format Format, in *client.Export) (*arrowWriter, error) {
 	a := &arrowWriter{}
 	if format == ArrowZstd {
 		var err error
-		if a.frame, err = zstd.NewWriter(w, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(true)); err != nil {
+		a.frame, err = zstd.NewWriter(w, zstd.WithEncoderCRC(true), zstd.WithConcurrentBlocks(true), zstd.WithEncoderConcurrency(compressors))
+		if err != nil {
 			return nil, err
 		}
 		w = a.frame
@@ -127,6 +136,13 @@ func (a *arrowWriter) Close() error {
 		return err
 	}
 	return a.frame.Close()
+}
+
+// stop waits for the compressors, without ending the frame.
+func (a *arrowWriter) stop() {
+	if a.frame != nil {
+		a.frame.Reset(io.Discard)
+	}
 }
 
 // ToFile calls write with a file beside path, which takes that name only once it is whole and durable.

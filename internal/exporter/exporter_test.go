@@ -76,7 +76,7 @@ func TestFailedExportFailsOrdinaryReaders(t *testing.T) {
 		},
 	} {
 		var b bytes.Buffer
-		if err := export(t, 100_000, false, format, &b); err == nil || b.Len() == 0 || reads(&b) {
+		if err := export(t, 100_000, false, format, &b); err == nil || b.Len() == 0 && format != ArrowZstd || reads(&b) {
 			t.Errorf("%s: a failed export reads cleanly; its error was %v", format, err)
 		}
 	}

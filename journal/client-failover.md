@@ -1,0 +1,45 @@
+# How the client leaves a paused node
+
+## Problem
+
+A paused node accepts connections and answers nothing, so the client sees the same thing as from a 90-day dashboard on a busy
+node: silence. Ordinary requests take from a few milliseconds to seconds, and the goal is under 1 s with a node paused.
+
+## Options
+
+1. **A timeout.** It must exceed the slowest honest request, at least the 5 s that a chart may take. Not built.
+2. **A timed second request**, after 250 ms, cancelling the loser.
+3. **Health checks.** After 50 ms of waiting, ask that node's `/health`, one check shared by all waiting requests. Ask another
+   node only if the check fails or goes unanswered for 200 ms. The first attempt keeps running.
+
+`go run ./experiments/failover` runs 2 and 3 against three stand-in nodes of four slots each. Four requests in five take 20 ms and
+the fifth 400 ms, sent open-loop for 10 s. One run:
+
+| Case | Strategy | Requests sent | p50 | p75 | p99 |
+|---|---|---|---|---|---|
+| 50% load | timer | 1.20x | 23 ms | 125 ms | 525 ms |
+| | health checks | 1.00x | 23 ms | 26 ms | 413 ms |
+| 90% load | timer | 1.93x | 852 ms | 1,232 ms | 1,891 ms |
+| | health checks | 1.00x | 195 ms | 402 ms | 794 ms |
+| 50% load, one node paused | timer | 1.58x | 282 ms | 490 ms | 1,022 ms |
+| | health checks | 1.01x | 24 ms | 207 ms | 591 ms |
+
+The timer feeds the queue that sets it off. The last row flatters option 3 somewhat, since this timer does not remember a bad
+node. The stand-ins sleep, so their health checks never wait for a CPU; a starved real node can be suspected wrongly, which
+costs a duplicate request and never an answer.
+
+We chose 3. Its blind spot is a node that passes health checks but is stuck on one request; the request's own `timeout` ends that.
+
+## Wrong guesses
+
+- The first version treated a 503 from `/health` like silence, and gave up after `RetryFor`. A cluster without a majority fails
+  every health check, and needs 5 s to answer `unavailable`. With the command line's 2 s, the user would have read "the node stopped
+  answering" instead of the missing ranges. Now any answer proves life: it is a reason to try others, never to give up.
+- Label look-ups first returned a plain list and dropped the node's `truncated`. On 600,000 series that was 10 of 60 names.
+
+## Retries
+
+A line without a timestamp is the only request that is unsafe to repeat, so `Write` stamps such lines once, before the first
+attempt. Parallel bulk requests have a quieter hazard: if two hold the same timestamp, the later may arrive first and win for good.
+`BulkWriter` keeps each request's time span per series and holds back one that overlaps. Sorted files keep four requests in flight,
+and shuffled ones fall to one.

@@ -1,0 +1,35 @@
+# What InfluxQL means here
+
+## Problem
+
+Grafana's InfluxDB source is the one built-in source that keeps irregular times. But InfluxDB has no `lttb`, and several of its habits would
+turn an exact sample into a different picture. The rule: give the exact answer or an error.
+
+## Decisions
+
+| Question | InfluxDB's way | Ours | Why |
+|---|---|---|---|
+| A group with several series | Merge them, then apply the function | An error that names the tag to add | LTTB of a merged series is not any series' chart |
+| Several fields | One table, with nulls where times differ | A table each, tagged `_field` | Samples rarely share times, and Grafana breaks the line at every null |
+| `tag = 'a' OR time > x` | Treats the time as if under AND | An error | The parser library does this silently; we found it by reading `conditionExpr` |
+| Series with no `_db` | | The database `_none` | Matching every database would mix them |
+
+`WHERE` is expanded into alternatives, each a selector, so the home groups filter. The other way, listing a measurement's series and
+evaluating the condition at the gateway, would read the whole fleet for one panel. Expansion can explode, so it stops at 256; Grafana's
+multi-value variables are one pattern, and cost one. With 600,000 series stored, a pattern of 200 turbines was answered in 12 ms.
+
+## Nulls at gaps
+
+Grafana gives us no sensor rate, and one fixed threshold fails both ways. A few pixels' worth would put a null between all the points of a
+ten-minute sensor seen over a day. A multiple of the mean interval is ruined by the outages themselves. So we ask the store for silences
+over three points' width, which bounds their number. If the sample is the whole series, we also know its median interval, and drop
+silences under five times that. If it is not, the points average closer than one width, and the first rule is right unless the series
+changes its rate. A third argument overrides both.
+
+We do not add the points on each side of a gap, as the page does. The rows that are not null are then exactly the sample, and the line stops
+at most one bucket early.
+
+## What fell short
+
+`SHOW` first reduced a listing of series at the gateway. With 600,000 series, `SHOW MEASUREMENTS` took 1.5 s, by listing 100,000 and asking
+again without the names found, and `SHOW FIELD KEYS` was refused.
