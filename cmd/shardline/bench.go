@@ -2,9 +2,9 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -31,7 +31,8 @@ type benchCommand struct {
 
 	bench.Options `embed:""`
 
-	Report string `type:"path" placeholder:"FILE" help:"Also write the report to this file, as JSON."`
+	Report   string `type:"path" placeholder:"FILE" help:"Also write the report to this file, as JSON."`
+	Requests string `type:"path" placeholder:"FILE" help:"Write every request's wait to this file, as CSV, to pool several generators."`
 }
 
 func (*benchCommand) Help() string {
@@ -68,7 +69,7 @@ func (c *benchCommand) Run(ctx context.Context) (err error) {
 		return err
 	}
 	report.Print(os.Stdout)
-	return errors.Join(err, c.save(report), report.Err())
+	return errors.Join(err, save(c.Report, report.WriteJSON), save(c.Requests, report.WriteRequests), report.Err())
 }
 
 func (c *benchCommand) target(ctx context.Context) (*bench.Target, error) {
@@ -80,13 +81,14 @@ func (c *benchCommand) target(ctx context.Context) (*bench.Target, error) {
 	})
 }
 
-func (c *benchCommand) save(report *bench.Report) error {
-	if c.Report == "" {
+// save writes a file, unless its path is empty.
+func save(path string, write func(io.Writer) error) error {
+	if path == "" {
 		return nil
 	}
-	text, err := json.MarshalIndent(report, "", "  ")
+	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(c.Report, append(text, '\n'), 0o644)
+	return errors.Join(write(file), file.Close())
 }

@@ -54,6 +54,7 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 	for i := range r.windows {
 		report.Windows = append(report.Windows, r.log.summarize(r.windows, i, o.Classes))
 	}
+	report.requests = r.log.requests(r.windows, o.Classes)
 	r.announce("check")
 	report.Checks = r.checker.finish(ctx)
 	if err == nil {
@@ -224,8 +225,9 @@ func (r *run) healthyWindow(ctx context.Context, name string) error {
 	})
 }
 
+// stepUp counts each warm-up from the end of the last window, so separate generators stay in step.
 func (r *run) stepUp(ctx context.Context, began time.Time) error {
-	for rate := r.Rate; ; rate, began = rate*r.StepUp, time.Now() {
+	for rate := r.Rate; ; rate, began = rate*r.StepUp, r.mark {
 		err := r.underLoad(ctx, rate, began, func() error { return r.healthyWindow(ctx, fmt.Sprintf("%.1f dashboards/s", rate)) })
 		if err != nil {
 			return err

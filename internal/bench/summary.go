@@ -15,6 +15,8 @@ type Report struct {
 	Checks  Checks   `json:"checks"`
 	// HighestRate is the last step's rate at which no dashboard failed and every class had a p99 under a second.
 	HighestRate float64 `json:"highest_rate,omitempty"`
+
+	requests []request
 }
 
 // Window is the figures of one stretch of a run.
