@@ -26,6 +26,7 @@ type ledger struct {
 	writes    []*write
 	snapshots [][]bool // the latest ones: which slots they had
 	expiring  bool     // a retention rule may be in force
+	oneClock  bool     // the cluster began as one node, which has only its own
 }
 
 type key struct {
@@ -78,8 +79,10 @@ func (l *ledger) mayExpire(s *slot) bool {
 	for _, m := range l.Machines {
 		skews = append(skews, m.MaxSkew)
 	}
-	slices.Sort(skews)
-	return s.t < sim.Epoch.Add(l.World.Now()+skews[max(len(skews)-2, 0)]-keep).UnixNano()
+	if slices.Sort(skews); !l.oneClock {
+		skews = skews[:len(skews)-1]
+	}
+	return s.t < sim.Epoch.Add(l.World.Now()+slices.Max(skews)-keep).UnixNano()
 }
 
 // offer records a point that is about to be sent.

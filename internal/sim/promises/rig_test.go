@@ -47,6 +47,7 @@ func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
 			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), SurplusDelay: requestLimit, BulkJobs: 2,
 		}
 		members := make([]cluster.Node, sizes[rand.IntN(len(sizes))])
+		r.ledger.oneClock = len(members) == 1
 		for i := range members {
 			members[i] = member(cluster.NodeID(i + 1))
 		}

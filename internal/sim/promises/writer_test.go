@@ -33,8 +33,8 @@ func (r *rig) newPoints() (points []point) {
 	value := func() float64 { return math.Round(w.Rand.NormFloat64()*1e6) / 100 }
 	column := func(from, step time.Duration, count int) {
 		s := l.series[w.Rand.IntN(len(l.series))]
-		for i := range time.Duration(count) {
-			add(key{s, sim.Epoch.Add(from + i*step).UnixNano()}, value())
+		for i := range count {
+			add(key{s, sim.Epoch.Add(from + time.Duration(i)*step).UnixNano()}, value())
 		}
 	}
 	// Late times lie on a grid, so that they meet by chance too.
