@@ -14,7 +14,7 @@ type nodeUse struct {
 	assessed bool
 	health   health
 	load     int64
-	offers   int   // how many tasks it could take
+	offers   int   // how many tasks it could take, of the remote ones: those that this node cannot
 	call     *call // being filled
 }
 
@@ -53,7 +53,7 @@ type sites struct {
 //
 // Among equally healthy nodes it is the one with least work, counting the price of one more call and of
 // moving the result. So a small query stays on few nodes, and a large one spreads over all copies.
-func (q *query) choose(t *task, tasks int, worst health, far bool) int {
+func (q *query) choose(t *task, remote int, worst health, far bool) int {
 	const tier = 1 << 50
 	self, price := q.cfg.Net.Self(), int64(q.cfg.Cores)*chunkWork
 	best, least := -1, int64(math.MaxInt64)
@@ -70,7 +70,7 @@ func (q *query) choose(t *task, tasks int, worst health, far bool) int {
 		case id == self:
 			score -= price / 2
 		case n.call == nil:
-			score += price - price/2*int64(n.offers)/int64(tasks)
+			score += price - price/2*int64(n.offers)/int64(remote)
 		}
 		if i >= t.near {
 			score += 2 * tier

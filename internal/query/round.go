@@ -126,8 +126,10 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 // have no such node are withdrawn or left for later.
 func (r *round) send(tasks []int32, worst health, hedgeFor *call) (sent int) {
 	r.forget()
+	remote := 1
 	for _, i := range tasks {
-		if t := &r.tasks[i]; t.last == 0 {
+		if t := &r.tasks[i]; t.last == 0 && !slices.Contains(t.nodes[:t.near], r.cfg.Net.Self()) {
+			remote++
 			for _, id := range t.nodes[:t.near] {
 				r.node(id).offers++
 			}
@@ -136,7 +138,7 @@ func (r *round) send(tasks []int32, worst health, hedgeFor *call) (sent int) {
 	var calls []*call
 	for _, i := range tasks {
 		t := &r.tasks[i]
-		k := r.choose(t, len(tasks), worst, hedgeFor == nil)
+		k := r.choose(t, remote, worst, hedgeFor == nil)
 		if k < 0 {
 			if hedgeFor == nil {
 				r.strand(i)
