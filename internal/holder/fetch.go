@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	chunkBytes           = 1 << 20
+	chunkBytes           = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
 	chunkTimeout         = 2 * time.Second
 	repairBytesPerSecond = 96 << 20
 )

@@ -64,7 +64,7 @@ func (r *replica) compact(ctx context.Context) error {
 	merged := 0
 	for _, window := range r.compactor.due {
 		w := r.compactor.windows[window]
-		merge, points := r.state.PlanCompaction(window, w.quiet)
+		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.Tuning.FilePoints))
 		if merge == nil {
 			if w.checked = true; w.quiet {
 				r.state.Settle(window, w.version)

@@ -10,6 +10,8 @@ import (
 // MaxRuns is how many runs a series may have in a window that is still being written.
 const MaxRuns = 8
 
+const maxMergeLayers = 256
+
 // A layer is the files that one job wrote for one window. Compaction takes layers whole.
 type layer struct {
 	files  []*file
@@ -33,8 +35,9 @@ func (s *State) Settle(window int64, version uint64) {
 }
 
 // PlanCompaction returns the merge that a window needs next, with its Inputs and Series filled in and the
-// number of its points, or nil. A quiet window is worth more work than one that is still being written.
-func (s *State) PlanCompaction(window int64, quiet bool) (*holder.Merge, int64) {
+// number of its points, or nil. A quiet window is worth more work than one that is still being written:
+// its small files are joined, up to filePoints, even if they share no series.
+func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*holder.Merge, int64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	layers := map[uint64]*layer{}
@@ -76,6 +79,9 @@ func (s *State) PlanCompaction(window int64, quiet bool) (*holder.Merge, int64) 
 		}
 	}
 	chosen := chooseLayers(stack, quiet)
+	if chosen == nil && quiet {
+		chosen = chooseLayers(smallLayers(layers, filePoints), quiet)
+	}
 	if chosen == nil && wasted != nil {
 		chosen = []*layer{wasted}
 	}
@@ -83,6 +89,17 @@ func (s *State) PlanCompaction(window int64, quiet bool) (*holder.Merge, int64) 
 		return nil, 0
 	}
 	return s.planMerge(chosen)
+}
+
+// smallLayers returns the oldest layers that would fit in one file and are each under half of one.
+func smallLayers(layers map[uint64]*layer, filePoints int64) (small []*layer) {
+	room := filePoints
+	for _, job := range slices.Sorted(maps.Keys(layers)) {
+		if l := layers[job]; l.points < filePoints/2 && l.points <= room && len(small) < maxMergeLayers {
+			small, room = append(small, l), room-l.points
+		}
+	}
+	return small
 }
 
 // chooseLayers picks neighbours to merge. A point is rewritten only when its layer grows by a fixed

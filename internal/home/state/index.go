@@ -132,79 +132,102 @@ func (c *cursor) move(x *index, key []byte) {
 
 // match calls found for each series that the selector picks, until found returns false.
 func (x *index) match(sel series.Selector, found func(*record) bool) {
-	var onName, onLabels series.Selector
-	for _, m := range sel {
+	byName, byLabel := x.narrowest(sel)
+	switch {
+	case byLabel != nil:
+		for _, value := range byLabel.OneOf {
+			for _, d := range x.byLabel[series.Label{Name: byLabel.Label, Value: value}] {
+				if matchesLabels(sel, d) && !matchDevice(sel, d, byName, found) {
+					return
+				}
+			}
+		}
+	case byName != nil:
+		for _, name := range byName.OneOf {
+			if !matchEach(sel, x.byName[name], found) {
+				return
+			}
+		}
+	default:
+		matchEach(sel, x.series, found)
+	}
+}
+
+// narrowest returns the matchers whose lists in the index are shortest: one for names, and one for a label
+// unless going by names alone is less work. Either may be nil.
+func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher) {
+	nameCount, deviceCount := len(x.series), len(x.devices)
+	for i := range sel {
+		m, count := &sel[i], 0
+		if m.OneOf == nil || slices.Contains(m.OneOf, "") {
+			continue
+		}
 		if m.Label == series.NameLabel {
-			onName = append(onName, m)
-		} else {
-			onLabels = append(onLabels, m)
+			for _, name := range m.OneOf {
+				count += len(x.byName[name])
+			}
+			if count <= nameCount {
+				byName, nameCount = m, count
+			}
+			continue
+		}
+		for _, value := range m.OneOf {
+			count += len(x.byLabel[series.Label{Name: m.Label, Value: value}])
+		}
+		if count <= deviceCount {
+			byLabel, deviceCount = m, count
 		}
 	}
+	if byName != nil && deviceCount*len(byName.OneOf) > nameCount {
+		return byName, nil
+	}
+	return byName, byLabel
+}
+
+// matchDevice tries the series of a device whose labels match: those that byName lists, or all.
+func matchDevice(sel series.Selector, d *device, byName *series.Matcher, found func(*record) bool) (more bool) {
+	stops := func(r *record) bool { return matchesName(sel, r) && !found(r) }
+	if byName == nil {
+		return !slices.ContainsFunc(d.series, stops)
+	}
+	return !slices.ContainsFunc(byName.OneOf, func(name string) bool {
+		i := place(d, name, 0)
+		return i >= 0 && stops(d.series[i])
+	})
+}
+
+func matchEach(sel series.Selector, records []*record, found func(*record) bool) (more bool) {
 	var (
 		last    *device
 		matches bool
 	)
-	for r := range x.candidates(sel) {
+	for _, r := range records {
 		if r.device != last {
-			last, matches = r.device, onLabels.Matches(r.series())
+			last, matches = r.device, matchesLabels(sel, r.device)
 		}
-		if matches && onName.Matches(r.series()) && !found(r) {
-			return
+		if matches && matchesName(sel, r) && !found(r) {
+			return false
 		}
 	}
+	return true
 }
 
-// candidates yields a superset of the selector's matches, from the shortest lists that the index has.
-func (x *index) candidates(sel series.Selector) func(yield func(*record) bool) {
-	var names []string
-	var devices [][]*device
-	nameCount, deviceCount := len(x.series), len(x.devices)
-	for _, m := range sel {
-		if m.OneOf == nil || slices.Contains(m.OneOf, "") {
-			continue
-		}
-		count := 0
-		var lists [][]*device
-		for _, value := range m.OneOf {
-			if m.Label == series.NameLabel {
-				count += len(x.byName[value])
-			} else {
-				lists = append(lists, x.byLabel[series.Label{Name: m.Label, Value: value}])
-				count += len(lists[len(lists)-1])
-			}
-		}
-		if m.Label == series.NameLabel && count <= nameCount {
-			names, nameCount = m.OneOf, count
-		} else if m.Label != series.NameLabel && count <= deviceCount {
-			devices, deviceCount = lists, count
+func matchesLabels(sel series.Selector, d *device) bool {
+	for i := range sel {
+		if m := &sel[i]; m.Label != series.NameLabel && !m.Matches(series.Value(d.key, m.Label)) {
+			return false
 		}
 	}
-	return func(yield func(*record) bool) {
-		all := func(records []*record) bool {
-			return !slices.ContainsFunc(records, func(r *record) bool { return !yield(r) })
-		}
-		switch {
-		case devices != nil && (names == nil || deviceCount*len(names) <= nameCount):
-			for _, d := range slices.Concat(devices...) {
-				if names == nil && !all(d.series) {
-					return
-				}
-				for _, name := range names {
-					if i := place(d, name, 0); i >= 0 && !yield(d.series[i]) {
-						return
-					}
-				}
-			}
-		case names != nil:
-			for _, name := range names {
-				if !all(x.byName[name]) {
-					return
-				}
-			}
-		default:
-			all(x.series)
+	return true
+}
+
+func matchesName(sel series.Selector, r *record) bool {
+	for i := range sel {
+		if m := &sel[i]; m.Label == series.NameLabel && !m.Matches(r.name) {
+			return false
 		}
 	}
+	return true
 }
 
 func compareRecords(a, b *record) int { return cmp.Compare(a.id, b.id) }

@@ -225,7 +225,7 @@ func (w *world) seal() {
 }
 
 func (w *world) compact() {
-	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0)
+	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0, 40)
 	if merge == nil {
 		return
 	}
