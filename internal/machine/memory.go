@@ -33,7 +33,7 @@ func MemoryShare(nodes int) int64 {
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
 func LimitMemory(limit int64) {
 	debug.SetMemoryLimit(limit * 9 / 10) // the rest is for what the runtime does not count
-	p := &pacer{room: minRoom, maxRoom: min(limit/4, 512<<20), last: time.Now()}
+	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
 }
