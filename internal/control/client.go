@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/consensus"
@@ -43,6 +44,8 @@ type Client struct {
 	covers   batcher[[]cluster.Position, cluster.Cut]
 	edits    batcher[func(*cluster.Topology), struct{}]
 
+	majorityReads prometheus.Counter
+
 	mu        sync.Mutex
 	cut       cluster.Cut
 	changed   chan struct{} // closed when the topology is replaced
@@ -59,6 +62,9 @@ func NewClient(cfg Config) *Client {
 	c.reads.rt, c.reads.run = cfg.Runtime, c.read
 	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
 	c.edits.rt, c.edits.run = cfg.Runtime, c.edit
+	c.majorityReads = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "shardline_control_majority_reads_total", Help: "Cuts read from a majority because the control leader was slow.",
+	})
 	methodGossip.Handle(cfg.Net, c.gossip)
 	return c
 }
@@ -126,10 +132,6 @@ func explain(err error) error {
 		return nil
 	}
 	return cluster.Errorf(cluster.Unavailable, "the control group did not answer: %v", err)
-}
-
-func (c *Client) read(ctx context.Context, _ []struct{}) (cluster.Cut, error) {
-	return c.ask(ctx, methodRead, command{})
 }
 
 func (c *Client) cover(ctx context.Context, lists [][]cluster.Position) (cluster.Cut, error) {

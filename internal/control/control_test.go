@@ -109,6 +109,26 @@ func TestRoundEndsWithItsLastCaller(t *testing.T) {
 	})
 }
 
+func TestReadNeedsAMajorityOfTheLatestVoters(t *testing.T) {
+	old := &testimony{Applied: 5, Voters: []cluster.NodeID{1, 2, 3}, News: news{Cut: cluster.Cut{5}}}
+	next := &testimony{Applied: 6, Voters: []cluster.NodeID{1, 2, 3}, News: news{Cut: cluster.Cut{6}}}
+	moved := &testimony{Applied: 9, Voters: []cluster.NodeID{2, 4, 5}, News: news{Cut: cluster.Cut{9}}}
+	for name, c := range map[string]struct {
+		answers map[cluster.NodeID]*testimony
+		want    *news
+	}{
+		"one of three":            {map[cluster.NodeID]*testimony{1: next}, nil},
+		"the later of two":        {map[cluster.NodeID]*testimony{1: old, 3: next}, &next.News},
+		"a learner":               {map[cluster.NodeID]*testimony{1: next, 4: next}, nil},
+		"a former majority":       {map[cluster.NodeID]*testimony{1: old, 2: moved}, nil},
+		"one that is catching up": {map[cluster.NodeID]*testimony{2: moved, 4: old}, &moved.News},
+	} {
+		if got := agreed(c.answers); got != c.want {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
 func TestMoveEndsOnlyWhenNoReplicaCouldUndoIt(t *testing.T) {
 	g := cluster.Group{Replicas: []cluster.NodeID{1, 2, 4}, Leaving: []cluster.NodeID{3}}
 	for name, c := range map[string]struct {

@@ -6,7 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple command request news heartbeat silences
+//msgp:tuple command request news heartbeat silences testimony
+//msgp:replace cluster.NodeID with:uint32
 
 // command is an entry of the control group's log.
 type command struct {
@@ -26,6 +27,13 @@ type news struct {
 	Topology []byte // empty if the asker has it
 }
 
+// testimony is a replica's answer to a read that does without the leader.
+type testimony struct {
+	Applied uint64
+	Voters  []cluster.NodeID // as of Applied
+	News    news             // as of Applied, or later
+}
+
 type heartbeat struct {
 	Version uint64
 	Node    cluster.Node
@@ -39,6 +47,7 @@ type silences struct {
 
 var (
 	methodRead      = rpc.NewMethod[request, news]("control.Read")
+	methodTestify   = rpc.NewMethod[request, testimony]("control.Testify")
 	methodPropose   = rpc.NewMethod[request, news]("control.Propose")
 	methodHeartbeat = rpc.NewMethod[heartbeat, news]("control.Heartbeat")
 	methodSilences  = rpc.NewMethod[rpc.Empty, silences]("control.Silences")

@@ -306,3 +306,93 @@ func (z *silences) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize + (len(z.Nanos) * (msgp.Int64Size))
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o = msgp.AppendUint32(o, uint32(z.Voters[za0001]))
+	}
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.News.Cut.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "News", "Cut")
+		return
+	}
+	o = msgp.AppendBytes(o, z.News.Topology)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Voters")
+		return
+	}
+	if cap(z.Voters) >= int(zb0002) {
+		z.Voters = (z.Voters)[:zb0002]
+	} else {
+		z.Voters = make([]cluster.NodeID, zb0002)
+	}
+	for za0001 := range z.Voters {
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Voters", za0001)
+				return
+			}
+			z.Voters[za0001] = cluster.NodeID(zb0003)
+		}
+	}
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "News")
+		return
+	}
+	if zb0004 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
+		return
+	}
+	bts, err = z.News.Cut.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "News", "Cut")
+		return
+	}
+	z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
+	if err != nil {
+		err = msgp.WrapError(err, "News", "Topology")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *testimony) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + 1 + z.News.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.News.Topology)
+	return
+}

@@ -41,6 +41,7 @@ func NewService(c *Client) *Service {
 	s.reads.rt, s.reads.run = s.cfg.Runtime, s.barrier
 	s.covers.rt, s.covers.run = s.cfg.Runtime, s.cover
 	methodRead.Handle(s.cfg.Net, s.read)
+	methodTestify.Handle(s.cfg.Net, s.testify)
 	methodPropose.Handle(s.cfg.Net, s.propose)
 	methodHeartbeat.Handle(s.cfg.Net, s.heartbeat)
 	methodSilences.Handle(s.cfg.Net, s.silences)

@@ -121,6 +121,7 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores,
 	})
+	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)
 	return n, nil
 }

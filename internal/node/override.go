@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -file override.go -o override_gen.go -io=false -tests=false -unexported
-//msgp:tuple revival
+//msgp:tuple revival logEnd
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -31,7 +31,13 @@ type revival struct {
 	Lost     []cluster.NodeID
 }
 
-var methodRevive = rpc.NewMethod[revival, rpc.Empty]("node.Revive")
+// logEnd is the position of a replica's last entry.
+type logEnd struct{ Term, Index uint64 }
+
+var (
+	methodRevive = rpc.NewMethod[revival, rpc.Empty]("node.Revive")
+	methodLogEnd = rpc.NewMethod[route.Question, logEnd]("node.LogEnd")
+)
 
 // Override removes the lost nodes, and restarts each group that has no leader without them from its most
 // advanced replica. It is safe to repeat after a failure.
@@ -54,7 +60,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		if g.leader >= 0 {
 			continue
 		}
-		if heirs[g.id], err = chooseHeir(t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
+		if heirs[g.id], err = n.chooseHeir(ctx, t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
 			hopeless = errors.Join(hopeless, err)
 		} else if err != nil {
 			return nil, err
@@ -135,9 +141,9 @@ func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.Nod
 
 var errNoCopy = errors.New("has no replica left")
 
-// chooseHeir returns the surviving replica of a leaderless group that has the most.
-func chooseHeir(t *cluster.Topology, g groupSurvey, lost []cluster.NodeID) (heir cluster.NodeID, err error) {
-	var best uint64
+// chooseHeir returns the surviving replica of a leaderless group whose log would win an election.
+func (n *Node) chooseHeir(ctx context.Context, t *cluster.Topology, g groupSurvey, lost []cluster.NodeID) (heir cluster.NodeID, err error) {
+	var best logEnd
 	for i, id := range g.members {
 		if slices.Contains(lost, id) || t.Node(id).State == cluster.Removed {
 			continue
@@ -145,14 +151,23 @@ func chooseHeir(t *cluster.Topology, g groupSurvey, lost []cluster.NodeID) (heir
 		if !g.views[i].Running {
 			return 0, cluster.Errorf(cluster.BadRequest, "%s also waits for %s: start it, or name it as lost", route.Name(g.id), t.Node(id).Name)
 		}
-		if g.views[i].Commit > best {
-			heir, best = id, g.views[i].Commit
+		end, err := methodLogEnd.Call(ctx, n.cfg.Net, id, &route.Question{Group: g.id})
+		if err != nil {
+			return 0, err
+		}
+		if end.Term > best.Term || end.Term == best.Term && end.Index > best.Index {
+			heir, best = id, *end
 		}
 	}
 	if heir == 0 {
 		return 0, fmt.Errorf("%s %w", route.Name(g.id), errNoCopy)
 	}
 	return heir, nil
+}
+
+func (n *Node) logEnd(_ context.Context, q *route.Question) (*logEnd, error) {
+	term, index := n.Host.LogEnd(q.Group)
+	return &logEnd{term, index}, nil
 }
 
 func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
