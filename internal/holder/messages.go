@@ -7,7 +7,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:tuple RunInfo Built Probe Hit Points MergeSeries Merge chunkRequest pullRequest
-//msgp:tuple findRequest findReply pointsReply mergeReply
+//msgp:tuple findRequest findReply Grid TimeSet pointsReply mergeReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -19,6 +19,7 @@ var (
 	confirmMethod = rpc.NewMethod[cluster.FileID, rpc.Empty]("holder.Confirm")
 	findMethod    = rpc.NewMethod[findRequest, findReply]("holder.Find")
 	pointsMethod  = rpc.NewMethod[findRequest, pointsReply]("holder.Points")
+	timesMethod   = rpc.NewMethod[findRequest, TimeSet]("holder.Times")
 	mergeMethod   = rpc.NewMethod[Merge, mergeReply]("holder.Merge")
 )
 
@@ -54,6 +55,15 @@ type Points struct {
 	T []int64
 	V []float64
 }
+
+// Grid is evenly spaced times, from First to Last.
+type Grid struct {
+	First, Last int64
+	Step        uint64 // never zero
+}
+
+// TimeSet is the times at which any series of a file has a point. With no grids it is unknown.
+type TimeSet struct{ Grids []Grid }
 
 // MergeSeries is one series of a Merge.
 type MergeSeries struct {

@@ -43,22 +43,9 @@ func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []Prob
 }
 
 func (s *Store) serveFind(ctx context.Context, req *findRequest) (*findReply, error) {
-	sets := make([]*timeSet, len(req.Files))
-	for i, file := range req.Files {
-		var known bool
-		if sets[i], known = s.timeSets.Get(file.ID); !known {
-			sets[i] = new(timeSet)
-			s.timeSets.Add(file.ID, sets[i])
-		}
-	}
 	reply := new(findReply)
-	ruledOut := func(p *Probe) bool { return sets[p.File].rulesOut(p) }
-	return reply, s.eachRun(ctx, req, ruledOut, func(i int, run *slice.Run) error {
-		p := &req.Probes[i]
-		if err := sets[p.File].learn(p.Series, run); err != nil {
-			return err
-		}
-		return run.Find(p.Times, func(time int, v float64) {
+	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) error {
+		return run.Find(req.Probes[i].Times, func(time int, v float64) {
 			reply.Hits = append(reply.Hits, Hit{Probe: i, Time: time, Value: v})
 		})
 	})
@@ -81,19 +68,15 @@ func (s *Store) Points(ctx context.Context, files []cluster.FileRef, probes []Pr
 
 func (s *Store) servePoints(ctx context.Context, req *findRequest) (*pointsReply, error) {
 	reply := &pointsReply{Runs: make([]Points, len(req.Probes))}
-	return reply, s.eachRun(ctx, req, nil, func(i int, run *slice.Run) (err error) {
+	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) (err error) {
 		reply.Runs[i].T, reply.Runs[i].V, err = run.AppendPoints(nil, nil, 0, run.Len())
 		return err
 	})
 }
 
-// eachRun calls f with the run of each probe, but for those that skip picks, if it is not nil.
-func (s *Store) eachRun(ctx context.Context, req *findRequest, skip func(*Probe) bool, f func(probe int, run *slice.Run) error) error {
+func (s *Store) eachRun(ctx context.Context, req *findRequest, f func(probe int, run *slice.Run) error) error {
 	return s.Read(ctx, req.Files, func(files []*slice.File) error {
 		for i, p := range req.Probes {
-			if skip != nil && skip(&req.Probes[i]) {
-				continue
-			}
 			run, err := files[p.File].Run(p.Series)
 			if err == nil {
 				err = f(i, &run)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -41,7 +40,6 @@ type Store struct {
 	merging   sched.Semaphore
 	repairing sched.Semaphore
 	damage    sched.Signal
-	timeSets  *lru.Cache[cluster.FileID, *timeSet]
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
@@ -78,7 +76,6 @@ func Open(cfg Config) (*Store, error) {
 		offers:    map[cluster.FileID][]byte{},
 		failedAt:  map[cluster.NodeID]time.Duration{},
 	}
-	s.timeSets, _ = lru.New[cluster.FileID, *timeSet](timeSetFiles) // fails only on a size below one
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)
 	}
@@ -88,6 +85,7 @@ func Open(cfg Config) (*Store, error) {
 	confirmMethod.Handle(cfg.Net, s.serveConfirm)
 	findMethod.Handle(cfg.Net, s.serveFind)
 	pointsMethod.Handle(cfg.Net, s.servePoints)
+	timesMethod.Handle(cfg.Net, s.serveTimes)
 	mergeMethod.Handle(cfg.Net, s.serveMerge)
 	return s, nil
 }

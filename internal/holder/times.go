@@ -1,66 +1,103 @@
 package holder
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"slices"
-	"sync"
+	"sort"
 
+	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/slice"
 )
 
 const (
-	timeSetFiles = 128
-	maxSetSeries = 16 << 10
-	maxSetTimes  = 32 << 10
-	// pointsPerProbe is about how many points can be decoded in a row for the cost of finding one.
-	pointsPerProbe = 128
+	maxGrids = 4 << 10
+	// maxUnionWork bounds the times that are sorted for a file whose series differ in their times.
+	maxUnionWork = 2 << 20
 )
 
-// timeSet is all the times that some of a file's runs have. A backfill asks each series in turn about the same
-// absent time. Series mostly share their times, so the set is small, and answers with no leaf decoded.
-//
-// A run joins only once the probes so far have cost as much as decoding it, so a stray late point stays cheap.
-type timeSet struct {
-	mu      sync.Mutex
-	times   []int64 // sorted
-	covered map[uint32]bool
-	credit  int  // in points
-	full    bool // the runs do not share their times
-}
+var errIrregular = errors.New("the file's times are too irregular to list")
 
-// rulesOut reports whether the series surely has none of the times.
-func (s *timeSet) rulesOut(p *Probe) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.covered[p.Series] && !slices.ContainsFunc(p.Times, func(t int64) bool {
-		_, found := slices.BinarySearch(s.times, t)
-		return found
-	})
-}
-
-// learn counts a probe that had to read its run, and may add that run.
-func (s *timeSet) learn(series uint32, run *slice.Run) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.credit += pointsPerProbe; s.full || len(s.covered) == maxSetSeries || s.covered[series] || run.Len() > min(s.credit, maxSetTimes) {
-		return nil
+// Times returns the TimeSet of a file, given all its runs. It reads the whole file, where it lies.
+func (s *Store) Times(ctx context.Context, file cluster.FileRef, runs []RunInfo) (*TimeSet, error) {
+	probes := make([]Probe, len(runs))
+	for i, run := range runs {
+		probes[i].Series = run.Series
 	}
-	s.credit -= run.Len()
-	t, _, err := run.AppendPoints(nil, nil, 0, run.Len())
-	if err != nil {
+	var set *TimeSet
+	err := s.probe(ctx, []cluster.FileRef{file}, probes, func(ctx context.Context, node cluster.NodeID, req *findRequest, _ []int) (err error) {
+		set, err = timesMethod.Call(ctx, s.cfg.Net, node, req)
 		return err
-	}
-	if !slices.Equal(t, s.times) {
-		union := slices.Concat(s.times, t)
-		slices.Sort(union)
-		if union = slices.Compact(union); len(union) > maxSetTimes {
-			s.full = true
-			return nil
+	})
+	return set, err
+}
+
+func (s *Store) serveTimes(ctx context.Context, req *findRequest) (*TimeSet, error) {
+	var (
+		union, t []int64
+		v        []float64
+		work     int
+	)
+	err := s.eachRun(ctx, req, func(_ int, run *slice.Run) (err error) {
+		if run.Len() > maxUnionWork {
+			return errIrregular
 		}
-		s.times = union
+		if t, v, err = run.AppendPoints(t[:0], v[:0], 0, run.Len()); err != nil || includes(union, t) {
+			return cmp.Or(err, ctx.Err())
+		}
+		if work += len(union) + len(t); work > maxUnionWork {
+			return errIrregular
+		}
+		union = append(union, t...)
+		slices.Sort(union)
+		union = slices.Compact(union)
+		return nil
+	})
+	if errors.Is(err, errIrregular) {
+		return new(TimeSet), nil
 	}
-	if s.covered == nil {
-		s.covered = map[uint32]bool{}
+	return NewTimeSet(union), err
+}
+
+// includes reports whether all has each of some. Both ascend.
+func includes(all, some []int64) bool {
+	for _, t := range some {
+		if len(all) == 0 || all[0] != t {
+			i, found := slices.BinarySearch(all, t)
+			if !found {
+				return false
+			}
+			all = all[i:]
+		}
+		all = all[1:]
 	}
-	s.covered[series] = true
-	return nil
+	return true
+}
+
+// NewTimeSet returns the set of some ascending times, or an unknown set if they take too many grids.
+func NewTimeSet(times []int64) *TimeSet {
+	var grids []Grid
+	for _, t := range times {
+		if n := len(grids); n > 0 {
+			g := &grids[n-1]
+			if step := uint64(t) - uint64(g.Last); g.First == g.Last || step == g.Step {
+				g.Last, g.Step = t, step
+				continue
+			}
+		}
+		if len(grids) == maxGrids {
+			return new(TimeSet)
+		}
+		grids = append(grids, Grid{t, t, 1})
+	}
+	return &TimeSet{grids}
+}
+
+// Lacks reports whether the file surely has none of the times. A nil TimeSet is unknown.
+func (s *TimeSet) Lacks(times []int64) bool {
+	return s != nil && len(s.Grids) > 0 && !slices.ContainsFunc(times, func(t int64) bool {
+		i := sort.Search(len(s.Grids), func(i int) bool { return s.Grids[i].Last >= t })
+		return i < len(s.Grids) && s.Grids[i].First <= t && (uint64(t)-uint64(s.Grids[i].First))%s.Grids[i].Step == 0
+	})
 }

@@ -1,48 +1,41 @@
 package holder
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/shardline/shardline/internal/slice"
 )
 
-func TestTimeSetRulesOutOnlyAbsentTimes(t *testing.T) {
-	rng := rand.New(rand.NewPCG(1, 1))
-	var b slice.Builder
-	runs := make([][]int64, 20)
-	for id := range runs {
-		for k := range int64(500) {
-			if rng.IntN(10) > 0 {
-				runs[id] = append(runs[id], 100*k+int64(id%3))
+func TestTimeSetLacksExactlyTheAbsentTimes(t *testing.T) {
+	all := []int64{math.MinInt64, math.MinInt64 + 1, math.MaxInt64}
+	for k := range int64(200) {
+		all = append(all, 3*k-100)
+	}
+	slices.Sort(all)
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		times := slices.DeleteFunc(slices.Clone(all), func(int64) bool { return rng.Uint64N(300) < seed })
+		set := NewTimeSet(times)
+		for _, at := range all {
+			for _, at := range []int64{at - 1, at, at + 1} {
+				if want := len(times) > 0 && !slices.Contains(times, at); set.Lacks([]int64{at}) != want {
+					t.Fatalf("seed %d: Lacks(%d) is not %v in %v", seed, at, want, set.Grids)
+				}
 			}
 		}
-		b.Add(uint32(id), runs[id], make([]float64, len(runs[id])))
-	}
-	file, err := slice.Open(b.Finish())
-	if err != nil {
-		t.Fatal(err)
-	}
-	var set timeSet
-	ruledOut := 0
-	for range 5000 {
-		id, at := rng.IntN(len(runs)), 100*rng.Int64N(500)+rng.Int64N(6)
-		if set.rulesOut(&Probe{Series: uint32(id), Times: []int64{-1, at}}) {
-			if ruledOut++; slices.Contains(runs[id], at) {
-				t.Fatalf("series %d has time %d", id, at)
-			}
-			continue
-		}
-		run, err := file.Run(uint32(id))
-		if err == nil {
-			err = set.learn(uint32(id), &run)
-		}
-		if err != nil {
-			t.Fatal(err)
+		if !includes(all, times) || includes(times, all) != (len(times) == len(all)) {
+			t.Fatalf("seed %d: includes is wrong on %v", seed, times)
 		}
 	}
-	if ruledOut < 2000 {
-		t.Fatalf("only %d probes were ruled out, of about 2,500 absent times", ruledOut)
+}
+
+func TestIrregularTimesAreUnknown(t *testing.T) {
+	var squares []int64
+	for k := range int64(3 * maxGrids) {
+		squares = append(squares, k*k)
+	}
+	if NewTimeSet(squares).Lacks([]int64{2}) {
+		t.Fatal("a set that was cut short rules out a time")
 	}
 }

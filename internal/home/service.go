@@ -71,6 +71,7 @@ type Service struct {
 	metrics  metrics
 	auditor  auditor
 	building sched.Semaphore
+	times    fileTimes
 	wake     sched.Signal // some replica's head wants sealing
 	layout   atomic.Pointer[layout]
 
@@ -84,6 +85,7 @@ func New(cfg Config) *Service {
 	s := &Service{
 		Config:   cfg,
 		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
+		times:    newFileTimes(),
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},
 	}

@@ -45,7 +45,10 @@ func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []by
 
 // write checks a part against the sealed points, and logs it.
 func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, mayBulk bool) (*state.Result, error) {
-	lookups, err := r.state.Lookups(part)
+	lookups, err := r.state.Lookups(part, r.times.known)
+	if err == nil && r.times.learn(ctx, r.Store, lookups) {
+		lookups, err = r.state.Lookups(part, r.times.known)
+	}
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
 	}

@@ -12,12 +12,23 @@ import (
 type Lookups struct {
 	Files  []cluster.FileRef
 	Probes []holder.Probe
+	Costs  []FileCost // for each of Files
 
 	Columns int // in the whole part
 
 	index  uint64
 	places map[*file]int
 	points []lookedUp // for each probe
+
+	known  func(cluster.FileID) *holder.TimeSet
+	absent []*file // by the place of a run in its series: its file, if that lacks all times of the column at hand
+}
+
+// FileCost says what it takes to read all of a file, and how many probes that might have saved.
+type FileCost struct {
+	Runs   []holder.RunInfo
+	Points int64
+	Probes int
 }
 
 type lookedUp struct {
@@ -25,22 +36,26 @@ type lookedUp struct {
 	values  []float64
 }
 
-// Lookups returns what must be read for a part. It fails if the part cannot be decoded.
-func (s *State) Lookups(part []byte) (*Lookups, error) {
+// Lookups returns what must be read for a part. known returns the times of a file, or nil.
+// It fails if the part cannot be decoded.
+func (s *State) Lookups(part []byte, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.lateLookups(part, 0)
+	return s.lateLookups(part, 0, known)
 }
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
-func (s *State) lateLookups(part []byte, since uint64) (*Lookups, error) {
-	l := &Lookups{index: s.Applied}
+func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
+	l := &Lookups{index: s.Applied, known: known}
 	var (
 		reader batch.Reader
 		at     cursor
 	)
 	for reader.Reset(part); reader.Next(); l.Columns++ {
 		col := &reader.Column
+		if col.NewTimes {
+			clear(l.absent)
+		}
 		if col.T[0] > s.SealedLast {
 			continue
 		}
@@ -56,11 +71,11 @@ func (l *Lookups) addColumn(r *record, col *batch.Column, since uint64) {
 		t []int64
 		v []float64
 	)
-	for _, run := range r.runs {
+	for k, run := range r.runs {
 		if run.first > col.T[len(col.T)-1] {
 			break
 		}
-		if run.last < col.T[0] || !run.file.live() || run.file.Added <= since {
+		if run.last < col.T[0] || !run.file.live() || run.file.Added <= since || l.rulesOut(k, run.file, col.T) {
 			continue
 		}
 		i, _ := slices.BinarySearch(col.T, run.first)
@@ -76,9 +91,25 @@ func (l *Lookups) addColumn(r *record, col *batch.Column, since uint64) {
 		if t == nil {
 			t, v = slices.Clone(col.T), slices.Clone(col.V)
 		}
-		l.Probes = append(l.Probes, holder.Probe{File: l.place(run.file), Series: r.id, Times: t[i:j]})
+		place := l.place(run.file)
+		l.Costs[place].Probes++
+		l.Probes = append(l.Probes, holder.Probe{File: place, Series: r.id, Times: t[i:j]})
 		l.points = append(l.points, lookedUp{col.Ordinal + uint32(i), v[i:j]})
 	}
+}
+
+// rulesOut reports whether the file of a series' k-th run is known to lack all the times. Neighbouring
+// series have the same times and files, so it remembers.
+func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
+	if k < len(l.absent) && l.absent[k] == f {
+		return true
+	}
+	if l.known == nil || !l.known(f.ref.ID).Lacks(times) {
+		return false
+	}
+	l.absent = append(l.absent, make([]*file, max(0, k+1-len(l.absent)))...)
+	l.absent[k] = f
+	return true
 }
 
 func (l *Lookups) place(f *file) int {
@@ -88,7 +119,7 @@ func (l *Lookups) place(f *file) int {
 			l.places = map[*file]int{}
 		}
 		i, l.places[f] = len(l.Files), len(l.Files)
-		l.Files = append(l.Files, *f.ref)
+		l.Files, l.Costs = append(l.Files, *f.ref), append(l.Costs, FileCost{Runs: f.runs, Points: f.points})
 	}
 	return i
 }

@@ -104,7 +104,14 @@ func (w *world) newPart() batch.Part {
 
 // check does the leader's look-up in files.
 func (w *world) check(part batch.Part) *Write {
-	l, err := w.s.Lookups(part.Data)
+	l, err := w.s.Lookups(part.Data, func(id cluster.FileID) *holder.TimeSet {
+		var times []int64
+		for _, run := range w.files[id] {
+			times = append(times, run.T...)
+		}
+		slices.Sort(times)
+		return holder.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)])) // unknown half of the time
+	})
 	if err != nil {
 		w.t.Fatal(err)
 	}

@@ -87,7 +87,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		return &Result{Receipt: first}
 	}
 	if s.LastAdded > w.Checked {
-		if late, _ := s.lateLookups(part, w.Checked); len(late.Probes) > 0 {
+		if late, _ := s.lateLookups(part, w.Checked, nil); len(late.Probes) > 0 {
 			return &Result{Stale: true}
 		}
 	}
