@@ -6,8 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/batch"
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/home/state"
-	"github.com/shardline/shardline/internal/route"
 	"github.com/shardline/shardline/internal/sched"
 )
 
@@ -19,8 +17,9 @@ func (s *Service) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcom
 	defer cancel()
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
+	parcels := s.post(ctx, parts)
 	err := sched.Each(s.Runtime, len(parts), len(parts), func(i int) error {
-		receipt, err := s.writePart(ctx, &parts[i])
+		receipt, err := s.deliver(ctx, &parcels[i])
 		if err != nil {
 			return err
 		}
@@ -35,21 +34,6 @@ func (s *Service) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcom
 		return nil, cluster.AsError(err)
 	}
 	return outcomes, nil
-}
-
-func (s *Service) writePart(ctx context.Context, part *batch.Part) (*state.Receipt, error) {
-	header := writeHeader{Group: part.Group, ID: state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}, Points: part.Points}
-	request, _ := header.MarshalMsg(nil)
-	request = append(request, part.Data...)
-	return route.ToLeader(ctx, s.Router, part.Group, func(ctx context.Context, leader cluster.NodeID) (*state.Receipt, error) {
-		reply, err := s.Net.Call(ctx, leader, writeMethod, request)
-		if err != nil {
-			return nil, err
-		}
-		receipt := new(state.Receipt)
-		_, err = receipt.UnmarshalMsg(reply)
-		return receipt, err
-	})
 }
 
 // Seal returns once every point acknowledged before the call is in slice files.

@@ -14,6 +14,10 @@ import (
 // writeMethod takes a writeHeader followed by a part's bytes, and returns a state.Receipt.
 const writeMethod = "home.Write"
 
+// bundleMethod takes several writeHeaders, each followed by its part as MessagePack bytes. It returns a
+// state.Receipt for each, or nil where the write failed.
+const bundleMethod = "home.WriteBundle"
+
 var (
 	sealMethod      = rpc.NewMethod[position, position]("home.Seal")
 	holdMethod      = rpc.NewMethod[position, rpc.Empty]("home.Hold")

@@ -92,6 +92,7 @@ func New(cfg Config) *Service {
 	s.auditor.init(s)
 	s.metrics.init(s)
 	cfg.Net.Handle(writeMethod, s.serveWrite)
+	cfg.Net.Handle(bundleMethod, s.serveBundle)
 	sealMethod.Handle(cfg.Net, s.serveSeal)
 	holdMethod.Handle(cfg.Net, s.serveHold)
 	summaryMethod.Handle(cfg.Net, s.serveSummary)

@@ -27,17 +27,25 @@ func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []by
 	if err != nil {
 		return nil, err
 	}
+	receipt, err := s.writeAsLeader(ctx, &header, part)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.MarshalMsg(nil)
+}
+
+func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part []byte) (*state.Receipt, error) {
 	r, err := s.leader(header.Group)
 	if err != nil {
 		return nil, err
 	}
 	for try := 0; ; try++ {
-		result, err := r.write(ctx, &header, part, try < bulkTries)
+		result, err := r.write(ctx, header, part, try < bulkTries)
 		if err != nil {
 			return nil, err
 		}
 		if !result.Stale {
-			return result.Receipt.MarshalMsg(nil)
+			return result.Receipt, nil
 		}
 		s.metrics.staleWrites.Inc()
 	}
