@@ -144,13 +144,15 @@ func BenchmarkChart(b *testing.B) {
 				for _, span := range ranges {
 					b.Run(method+"/"+span.name, func(b *testing.B) {
 						c := charter{r: rand.New(rand.NewPCG(1, 2))}
-						start := usage(b)
+						var took []time.Duration
 						for i := 0; b.Loop(); i++ {
+							start := time.Now()
 							c.draw(b, h.copies[i%len(h.copies)], method, span.length)
+							took = append(took, time.Since(start))
 						}
-						end := usage(b)
-						cpu := end.Utime.Nano() + end.Stime.Nano() - start.Utime.Nano() - start.Stime.Nano()
-						b.ReportMetric(float64(cpu)/float64(b.N*chartPoints), "ns/bucket")
+						slices.Sort(took)
+						b.ReportMetric(float64(took[len(took)/2])/chartPoints, "median-ns/bucket")
+						b.ReportMetric(float64(took[len(took)/20])/chartPoints, "quiet-ns/bucket") // with the core to itself
 						b.ReportMetric(float64(len(h.mapped)/len(h.copies))/float64(h.points), "B/point")
 					})
 				}

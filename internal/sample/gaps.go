@@ -14,10 +14,10 @@ func (p *Part) AppendGaps(dst []Point, nanos int64, limit int) (all []Point) {
 		if skipped := p.skipCovered(i, longest); skipped > i+slice.LeafLen {
 			i, stride = skipped, slice.LeafLen
 		}
-		window := p.load(columns{}, i, min(i+stride+1, p.n))
-		for k := 1; k < len(window.t) && limit > 0; k++ {
-			if uint64(window.t[k]-window.t[k-1]) > longest {
-				all, limit = append(all, window.at(k-1), window.at(k)), limit-1
+		t, v := p.load(i, min(i+stride+1, p.n))
+		for k := 1; k < len(t) && limit > 0; k++ {
+			if uint64(t[k]-t[k-1]) > longest {
+				all, limit = append(all, Point{t[k-1], v[k-1]}, Point{t[k], v[k]}), limit-1
 			}
 		}
 		i, stride = i+stride, min(2*stride, windowLen-1)
@@ -32,9 +32,9 @@ func (p *Part) skipCovered(i int, longest uint64) int {
 	for k := range g.sources {
 		s := &g.sources[k]
 		from, levels := s.rank(start), s.levelsFor(s.size)
-		if levels > 0 && from < s.to && apart(s.points(from, from+1).t[0], start) <= longest {
+		if levels > 0 && from < s.to && apart(s.time(from), start) <= longest {
 			last := span{s, from, s.to}.gapless(levels, longest)
-			end = max(end, s.points(last, last+1).t[0])
+			end = max(end, s.time(last))
 		}
 	}
 	return min(g.rank(end), g.end-1)

@@ -86,25 +86,22 @@ func (m *mean) line(anchor Point) line {
 // leaves that i and j cut, and has more doubt.
 func (p *Part) estimate(anchor Point, i, j int, rough bool) line {
 	m := mean{origin: anchor.T, n: float64(j - i)}
-	for _, c := range p.cover(i, j) {
-		switch {
-		case c.level > 0:
+	for _, c := range p.cover(i, j, rough) {
+		if c.level > 0 {
 			m.addNodes(c)
-		case rough && c.levelsFor(c.size) > 0:
-			m.addShare(c.span)
-		default:
+		} else {
 			m.addPoints(c.points(c.i, c.j))
 		}
 	}
 	return m.line(anchor)
 }
 
-func (m *mean) addPoints(points columns) {
-	wrapped, v, size := vector.Moments(points.t, points.v)
-	t := exact.SumRising(points.t, wrapped).Sub(exact.Mul64(m.origin, int64(len(points.t)))).Float()
+func (m *mean) addPoints(times []int64, values []float64) {
+	wrapped, v, size := vector.Moments(times, values)
+	t := exact.SumRising(times, wrapped).Sub(exact.Mul64(m.origin, int64(len(times)))).Float()
 	m.t, m.tSize = m.t+t, m.tSize+math.Abs(t)
 	m.v, m.vSize, m.additions = m.v+v, m.vSize+size, m.additions+1
-	m.vErr += size * float64(len(points.t)) * (epsilon / 4)
+	m.vErr += size * float64(len(times)) * (epsilon / 4)
 }
 
 func (m *mean) addNodes(c piece) {
@@ -114,26 +111,35 @@ func (m *mean) addNodes(c piece) {
 		node := page.Node(k)
 		t, v, size = t+node.SumT(), v+node.SumV(), size+math.Abs(node.SumV())
 	}
-	m.addSums(page, float64(c.j-c.i), t, v, size)
-}
-
-// addSums adds n points whose times are summed from the page's first.
-func (m *mean) addSums(page *slice.Page, n, t, v, size float64) {
-	base := n * vector.Since(page.T[0], m.origin)
+	base := float64(c.j-c.i) * vector.Since(page.T[0], m.origin) // nodes sum their times from there
 	m.t, m.tSize, m.tErr = m.t+base+t, m.tSize+math.Abs(base)+t, m.tErr+t*0x1p-23
-	m.v, m.vSize, m.additions = m.v+v, m.vSize+size, m.additions+4
+	m.v, m.vSize, m.additions = m.v+v, m.vSize+size, m.additions+slice.PageLen/4
+	from, _ := page.Covers(a)
+	_, to := page.Covers(b - 1)
+	if from < c.i {
+		m.leaveOut(page, a, c.i-from, -1)
+	}
+	if to > c.j {
+		m.leaveOut(page, b-1, to-c.j, 1)
+	}
 }
 
-// addShare adds part of a leaf as its share of the leaf's sums. That is off by in*out/all times the
-// difference between the means of the points that are in and out.
-func (m *mean) addShare(s span) {
-	page, k, _ := piece{s, 1}.nodes()
+// leaveOut takes a node's first n points out of the sums, or its last n if side is 1. Their sum is their
+// share of the node's, plus n*(all-n)/all times how far their mean lies from that of the rest. That is some
+// fraction of the way along the node's chord, and for values within its spread of the chord.
+func (m *mean) leaveOut(page *slice.Page, k, n int, side float64) {
 	from, to := page.Covers(k)
-	first, last := page.Span(k)
-	node, in := page.Node(k), float64(s.j-s.i)
-	share := in / float64(to-from)
-	weight := share * float64(to-from-(s.j-s.i))
-	m.addSums(page, in, share*node.SumT(), share*node.SumV(), math.Abs(node.SumV()))
-	m.tErr += weight * float64(apart(first, last))
-	m.vErr += weight * node.Spread()
+	first, last := page.Start(k), page.Start(k+1)-1
+	node, all := page.Node(k), float64(to-from)
+	share := float64(n) / all
+	weight := share * float64(to-from-n)
+	run := weight * float64(uint64(page.T[last]-page.T[first]))
+	rise := weight * (page.V[last]*vector.Scale - page.V[first]*vector.Scale)
+	fraction := side * all / (2 * (all - 1))
+	if node.Gap() != 0 { // with uneven times it is anything up to one
+		fraction, m.tErr, m.vErr = side/2, m.tErr+run/2, m.vErr+math.Abs(rise)/2
+	}
+	m.t, m.tSize = m.t-share*node.SumT()-fraction*run, m.tSize+run
+	m.v, m.vSize = m.v-share*node.SumV()-fraction*rise, m.vSize+math.Abs(rise)
+	m.vErr, m.additions = m.vErr+weight*node.Spread(), m.additions+1
 }

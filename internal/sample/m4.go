@@ -2,6 +2,7 @@ package sample
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/vector"
 )
@@ -13,9 +14,11 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 		return all
 	}
 	defer p.catch()
+	p.readAhead(edges, 6000) // every edge's leaf is opened
 	for len(edges) > 1 {
 		n := smallBuckets(edges)
 		if n == 0 {
+			p.prefetch(edges[min(3, len(edges)-1)] - 1)
 			e := p.extremes(edges[0], edges[1])
 			if e.low.T > e.high.T {
 				e.low, e.high = e.high, e.low
@@ -29,59 +32,67 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 			edges = edges[1:]
 			continue
 		}
-		all = appendScannedM4(all, p.load(columns{}, edges[0], edges[n]), edges[:n+1])
-		edges = edges[n:]
+		t, v := p.load(edges[0], edges[n])
+		all, edges = appendScannedM4(all, t, v, edges[:n+1]), edges[n:]
 	}
 	return all
 }
 
-func appendScannedM4(dst []Point, window columns, edges []int) []Point {
-	n := len(dst)
-	dst = append(dst, make([]Point, min(len(window.t)+1, 4*len(edges)))...)
+func appendScannedM4(dst []Point, t []int64, v []float64, edges []int) []Point {
+	n, base := len(dst), edges[0]
+	dst = slices.Grow(dst, min(len(t)+1, 4*len(edges)))
+	dst = dst[:cap(dst)]
 	for k, end := range edges[1:] {
-		first, last := edges[k]-edges[0], end-1-edges[0]
-		if first > last {
+		first, last := edges[k]-base, end-1-base
+		if last-first < 2 {
+			for i := first; i <= last; i++ {
+				dst[n], n = Point{t[i], v[i]}, n+1
+			}
 			continue
 		}
-		low, high := vector.Extremes(window.v[first : last+1])
+		low, high := vector.Extremes(v[first : last+1])
 		a, b := first+min(low, high), first+max(low, high)
 		// Write all four, and move on only past those that are new.
-		dst[n], n = window.at(first), n+1
-		dst[n], n = window.at(a), n+min(a-first, 1)
-		dst[n], n = window.at(b), n+min(b-a, 1)
-		dst[n], n = window.at(last), n+min(last-b, 1)
+		dst[n], n = Point{t[first], v[first]}, n+1
+		dst[n], n = Point{t[a], v[a]}, n+differ(a, first)
+		dst[n], n = Point{t[b], v[b]}, n+differ(b, a)
+		dst[n], n = Point{t[last], v[last]}, n+differ(last, b)
 	}
 	return dst[:n]
 }
+
+// differ returns 1 if a > b and 0 if they are equal, without a branch.
+func differ(a, b int) int { return int(uint64(b-a) >> 63) }
 
 type extremes struct{ first, last, low, high Point }
 
 // extremes returns the M4 points of one or more points [i, j).
 func (p *Part) extremes(i, j int) extremes {
 	e := extremes{Point{T: math.MaxInt64}, Point{T: math.MinInt64}, Point{V: math.Inf(1)}, Point{V: math.Inf(-1)}}
-	for _, c := range p.cover(i, j) {
+	for _, c := range p.cover(i, j, false) {
 		if c.level == 0 {
 			e.add(c.points(c.i, c.j))
 		} else {
 			page, a, b := c.nodes()
-			e.add(columns{page.T, page.V}.slice(page.Start(a), page.Start(b)))
+			i, j := page.Start(a), page.Start(b)
+			e.add(page.T[i:j], page.V[i:j])
 		}
 	}
 	return e
 }
 
-func (e *extremes) add(points columns) {
-	if first := points.at(0); first.T <= e.first.T {
-		e.first = first
+func (e *extremes) add(t []int64, v []float64) {
+	if t[0] <= e.first.T {
+		e.first = Point{t[0], v[0]}
 	}
-	if last := points.at(len(points.t) - 1); last.T >= e.last.T {
-		e.last = last
+	if last := len(t) - 1; t[last] >= e.last.T {
+		e.last = Point{t[last], v[last]}
 	}
-	i, j := vector.Extremes(points.v)
-	if low := points.at(i); low.V < e.low.V || low.V == e.low.V && low.T < e.low.T {
-		e.low = low
+	low, high := vector.Extremes(v)
+	if v[low] < e.low.V || v[low] == e.low.V && t[low] < e.low.T {
+		e.low = Point{t[low], v[low]}
 	}
-	if high := points.at(j); high.V > e.high.V || high.V == e.high.V && high.T < e.high.T {
-		e.high = high
+	if v[high] > e.high.V || v[high] == e.high.V && t[high] < e.high.T {
+		e.high = Point{t[high], v[high]}
 	}
 }

@@ -36,7 +36,7 @@ type Part struct {
 	splits    splitter
 	spans     []span
 	pieces    []piece
-	window    columns
+	window    window
 	spare     columns // for merging
 	search    search
 	triangle  triangle
@@ -44,13 +44,14 @@ type Part struct {
 	farthest  *vector.Farthest
 }
 
-// columns is points in two slices of one length.
+// columns is points in two slices of one length. It is too large for registers, so hot paths pass the
+// slices themselves.
 type columns struct {
 	t []int64
 	v []float64
 }
 
-func (c columns) at(i int) Point         { return Point{c.t[i], c.v[i]} }
+func (c *columns) at(i int) Point        { return Point{c.t[i], c.v[i]} }
 func (c columns) slice(i, j int) columns { return columns{c.t[i:j], c.v[i:j]} }
 func (c columns) join(o columns) columns { return columns{append(c.t, o.t...), append(c.v, o.v...)} }
 
@@ -71,13 +72,13 @@ type span struct {
 func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64) {
 	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
 	p.splits.forget()
-	p.search.wary = 0
+	p.search.patience, p.search.setback, p.window.start, p.window.end = 0, 0, 0, 0
 	defer p.catch()
 	if p.farthest == nil {
 		p.farthest = new(vector.Farthest)
 	}
 	for k := range runs {
-		s := source{run: runs[k], size: runs[k].Len()}
+		s := source{run: runs[k], size: runs[k].Len(), tall: slice.LevelsFor(runs[k].Len()) > 0}
 		s.first, s.last = s.run.Span()
 		p.addSource(s, first, last)
 	}
@@ -152,18 +153,22 @@ func (p *Part) groupOf(i int) *group {
 
 // spansOf returns each source's share of the points [i, j). The next call overwrites them.
 func (p *Part) spansOf(i, j int) []span {
-	p.spans = p.spans[:0]
+	p.spans = p.appendSpans(p.spans[:0], i, j)
+	return p.spans
+}
+
+func (p *Part) appendSpans(dst []span, i, j int) []span {
 	for i < j {
 		g := p.groupOf(i)
 		end := min(j, g.end)
 		if s := &g.sources[0]; len(g.sources) == 1 {
-			p.spans = append(p.spans, span{s, s.from + i - g.start, s.from + end - g.start})
+			dst = append(dst, span{s, s.from + i - g.start, s.from + end - g.start})
 		} else {
-			p.spans = p.splits.appendSpans(p.spans, g, i, end)
+			dst = p.splits.appendSpans(dst, g, i, end)
 		}
 		i = end
 	}
-	return p.spans
+	return dst
 }
 
 // At returns point i.
@@ -177,7 +182,8 @@ func (p *Part) At(i int) (point Point) {
 
 func (p *Part) at(i int) Point {
 	s := p.spansOf(i, i+1)[0]
-	return s.points(s.i, s.j).at(0)
+	t, v := s.points(s.i, s.j)
+	return Point{t[0], v[0]}
 }
 
 // AppendRanks appends, for each of the ascending times, how many points are earlier.
@@ -230,10 +236,28 @@ func (p *Part) appendPoints(dst columns, i, j int) columns {
 	return dst
 }
 
-// load returns the points [i, j) in the Part's window, which already holds the first of them in kept.
-func (p *Part) load(kept columns, i, j int) columns {
-	if p.window.t == nil {
-		p.window = columns{make([]int64, windowLen), make([]float64, windowLen)}
+// prefetch starts loading the leaf of point i, if it is quick to find.
+func (p *Part) prefetch(i int) {
+	if g := p.groupOf(i); len(g.sources) == 1 && !g.sources[0].isLoose() {
+		g.sources[0].open().Prefetch(0, (g.sources[0].from+i-g.start)/slice.LeafLen)
 	}
-	return p.appendPoints(p.window.slice(0, 0).join(kept), i+len(kept.t), j)
+}
+
+// readAhead starts reading from disk what a pass over the buckets is sure to need. It needs nearly every
+// leaf if the buckets hold at most dense points.
+func (p *Part) readAhead(edges []int, dense int) {
+	const fewest = 8192 // points, for a hint to be worth working out
+	if len(edges) < 4 || edges[len(edges)-1]-edges[0] < fewest {
+		return
+	}
+	i, j := edges[0], edges[len(edges)-1]
+	bucket := (j - i) / (len(edges) - 1)
+	for _, s := range p.spansOf(i, j) {
+		if s.tall && bucket > maxScan {
+			s.open().ReadAhead(slice.LevelsFor(bucket), s.i, s.j)
+		}
+		if s.tall && bucket <= dense {
+			s.open().ReadAhead(0, s.i, s.j)
+		}
+	}
 }

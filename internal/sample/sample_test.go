@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/sample"
 	"github.com/shardline/shardline/internal/slice"
 	"github.com/shardline/shardline/internal/slice/slicetest"
+	"github.com/shardline/shardline/internal/vector"
 )
 
 var seeds = flag.Int("seeds", 6, "random cases for each pair of time and value shapes")
@@ -101,6 +102,13 @@ type trial struct {
 }
 
 func TestPartEqualsReference(t *testing.T) {
+	defer vector.Limit(vector.AVX512)
+	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
+		t.Run(fmt.Sprint("tier", tier), func(t *testing.T) { testEveryShape(t, uint64(tier)) })
+	}
+}
+
+func testEveryShape(t *testing.T, salt uint64) {
 	for vi, values := range slicetest.ValueShapes {
 		t.Run(values.Name, func(t *testing.T) {
 			t.Parallel()
@@ -108,7 +116,7 @@ func TestPartEqualsReference(t *testing.T) {
 			for ti, times := range slicetest.TimeShapes {
 				for seed := range *seeds {
 					t.Run(fmt.Sprint(times.Name, seed), func(t *testing.T) {
-						r := rand.New(rand.NewPCG(uint64(seed), uint64(vi<<8|ti)))
+						r := rand.New(rand.NewPCG(uint64(seed)<<2|salt, uint64(vi<<8|ti)))
 						n := 1 + r.IntN([]int{12, 300, 3000, 3000, 20000, 70000}[seed%6])
 						ts, vs := slicetest.Make(r, times.Name, values.Name, n)
 						runs, looseT, looseV := scatter(t, r, ts, vs)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/shardline/shardline/internal/slice"
@@ -12,20 +11,30 @@ import (
 )
 
 const (
-	// minRough is the smallest bucket whose mean is worth estimating with its edge leaves closed.
-	minRough = 1500
 	// maxRoughList is how long a shortlist shows that a rough line is no use.
 	maxRoughList = 16
-	// waryBuckets is how many buckets then go without one.
-	waryBuckets = 16
+	// maxList leaves a shortlist room for one more page of candidates.
+	maxList = vector.MaxLen - slice.PageLen*slice.MaxCandidates
+	// maxPatience is the most buckets for which a walk skips a precision that keeps proving useless.
+	maxPatience = 64
+)
+
+// precision is how well the next bucket's mean is known.
+type precision int
+
+const (
+	rough   precision = iota // from the pyramid alone
+	fine                     // from the leaves at its edges too
+	perfect                  // from exact sums
 )
 
 var errNoCandidate = fmt.Errorf("%w: a value is not finite", slice.ErrDamaged)
 
 // ahead is the next bucket: its exact sum if that is known, and otherwise the points [i, j).
 type ahead struct {
-	sum  *Sum
-	i, j int
+	sum    *Sum
+	i, j   int
+	beyond int // where the bucket after that ends, if known
 }
 
 // search is a branch-and-bound search of one bucket. It ends with a shortlist that holds the pick.
@@ -33,15 +42,20 @@ type search struct {
 	anchor Point
 	next   ahead
 	line   line
-	rough  bool
+	known  precision
 	failed bool // a rough search gave up
-	wary   int  // buckets left before the next rough search
 
-	list           columns // in any order, and perhaps with repeats
-	reach          float64 // of the list's times from the anchor
-	floor, ceiling float64 // on the true distance of the list's farthest point
-	closed         []closedNode
-	spans          []span
+	// The next few buckets start at this precision.
+	start    precision
+	patience int
+	setback  int // the patience to have after the next failure
+
+	list            columns // in any order, and perhaps with repeats
+	reach           float64 // of the list's times from the anchor
+	floor, ceiling  float64 // on the true distance of the list's farthest point
+	closed          []closedNode
+	spans           []span
+	lastReach, slop float64 // for the points last measured
 }
 
 // closedNode is a bucket's points in one node, which may have to be opened.
@@ -51,35 +65,61 @@ type closedNode struct {
 	bound float64 // on their true distances
 }
 
-// pick returns the pick among the points [i, j). It knows the next mean roughly, then closely, then
-// exactly, and stops as soon as the pick is proved.
+// pick returns the pick among the points [i, j). It learns the next mean only as precisely as it must to
+// prove the pick.
 func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 	s := &p.search
-	s.anchor, s.next, s.wary = anchor, next, max(s.wary-1, 0)
-	s.rough = next.j-next.i >= minRough && s.wary == 0
-	if next.sum != nil {
-		p.triangle.reset(anchor, next.sum)
-		s.line = p.triangle.line
-	} else if s.line = p.estimate(anchor, next.i, next.j, s.rough); s.mayBeFlat() {
+	if s.patience--; s.patience <= 0 {
+		s.start = rough
+	}
+	s.anchor, s.next = anchor, next
+	if s.start > rough && next.beyond > 0 {
+		p.prefetch(next.beyond - 1)
+	}
+	if p.learn(s.start); next.sum == nil && s.mayBeFlat() {
 		if all := p.extremes(i, next.j); all.low.V == anchor.V && all.high.V == anchor.V {
 			return all.first
 		}
 	}
 	p.gather(i, j)
+	if s.known == rough {
+		if pick, ok := s.proved(); ok {
+			s.setback /= 2
+			return pick
+		}
+		if p.learn(fine); s.failed {
+			s.startAt(fine)
+			p.gather(i, j)
+		}
+	}
 	if pick, ok := s.proved(); ok {
 		return pick
 	}
-	if s.rough {
-		s.line, s.rough = p.estimate(anchor, next.i, next.j, false), false
-		if s.failed {
-			s.wary = waryBuckets
-			p.gather(i, j)
-		}
-		if pick, ok := s.proved(); ok {
-			return pick
-		}
+	if len(s.list.t) > maxRoughList {
+		s.startAt(perfect)
 	}
 	return p.settle()
+}
+
+// startAt has the next buckets start at a precision. The more often it is called, the more of them do.
+func (s *search) startAt(start precision) {
+	s.start, s.patience, s.setback = start, s.setback, min(2*s.setback+1, maxPatience)
+}
+
+// learn sets the search's line, with at least the given precision.
+func (p *Part) learn(want precision) {
+	s := &p.search
+	if s.next.sum == nil && want < perfect {
+		s.line, s.known = p.estimate(s.anchor, s.next.i, s.next.j, want == rough), want
+		return
+	}
+	sum := s.next.sum
+	if sum == nil {
+		sum, p.next = &p.next, Sum{}
+		p.addSum(sum, s.next.i, s.next.j)
+	}
+	p.triangle.reset(s.anchor, sum)
+	s.line, s.known = p.triangle.line, perfect
 }
 
 // mayBeFlat reports whether the mean is about level with the anchor.
@@ -110,24 +150,25 @@ func (s *search) proved() (pick Point, ok bool) {
 // settle returns the best point of the list, in exact arithmetic.
 func (p *Part) settle() Point {
 	s := &p.search
-	if s.next.sum == nil {
-		s.next.sum, p.next = &p.next, Sum{}
-		p.addSum(&p.next, s.next.i, s.next.j)
+	if s.known < perfect {
+		p.learn(perfect)
 	}
-	p.triangle.reset(s.anchor, s.next.sum)
-	return p.triangle.best(p.farthest, s.list, s.reach)
+	return p.triangle.best(p.farthest, s.list.t, s.list.v, s.reach)
 }
 
 // gather makes the shortlist for the points [i, j).
 func (p *Part) gather(i, j int) {
 	s := &p.search
-	s.list, s.closed, s.failed = s.list.slice(0, 0), s.closed[:0], false
+	s.clearList()
+	s.closed, s.failed = s.closed[:0], false
 	s.reach, s.floor, s.ceiling = 0, 0, 0
-	s.spans = append(s.spans[:0], p.spansOf(i, j)...)
+	s.spans = p.appendSpans(s.spans[:0], i, j)
 	for _, span := range s.spans {
 		p.visit(span, span.levelsFor(span.j-span.i))
 	}
-	p.openClosed(0)
+	if len(s.closed) > 0 {
+		p.openClosed(0)
+	}
 	if len(s.list.t) == 0 && !s.failed {
 		must(errNoCandidate)
 	}
@@ -140,6 +181,13 @@ func (p *Part) openClosed(from int) {
 	if s.closed = s.closed[:end]; end-from > 1 {
 		slices.SortFunc(s.closed[from:], func(a, b closedNode) int { return cmp.Compare(b.bound, a.bound) })
 	}
+	for _, c := range s.closed[from:min(end, from+3)] {
+		c.open().Prefetch(c.level-1, c.i>>slice.NodeBits(c.level))
+	}
+	if end > from && s.known > rough { // on a smooth curve, the next bucket's pick lies about as far in
+		c := s.closed[from]
+		c.open().Prefetch(c.level-1, (c.i+s.next.j-s.next.i)>>slice.NodeBits(c.level))
+	}
 	for k := from; k < end && s.closed[k].bound >= s.floor && !s.failed; k++ {
 		p.visit(s.closed[k].span, s.closed[k].level-1)
 		p.openClosed(end)
@@ -150,63 +198,54 @@ func (p *Part) openClosed(from int) {
 func (p *Part) visit(rest span, level int) {
 	s := &p.search
 	for rest.i < rest.j && !s.failed {
-		if len(s.list.t) > vector.MaxLen/2 { // make room, however many points tie
+		if len(s.list.t) > maxList { // make room, however many points tie
 			best := p.settle()
-			s.list = columns{append(s.list.t[:0], best.T), append(s.list.v[:0], best.V)}
+			s.clearList()
+			s.add(best)
 		}
 		c := rest.head(level)
 		if rest.i = c.j; level > 0 {
 			p.visitNodes(c)
 			continue
 		}
-		points := c.points(c.i, c.j)
-		s.take(p.farthest, points, s.measure(p.farthest, points))
+		t, v := c.points(c.i, c.j)
+		s.measure(p.farthest, t, v)
+		s.take(p.farthest, t, v)
 	}
 }
 
-// measured describes the last call of Farthest.Find.
-type measured struct {
-	top, slop, reach   float64
-	count, first, last int // the marks
+func (s *search) measure(f *vector.Farthest, t []int64, v []float64) {
+	s.lastReach = s.line.reachOf(t[0], t[len(t)-1])
+	s.slop = s.line.slop(s.lastReach)
+	f.Find(t, v, &s.line.Line, s.lastReach, 2*s.slop)
 }
 
-// bound returns a bound on the true distance of a point whose computed one is at most d.
-func (m *measured) bound(d float64) float64 { return d*(1+2*epsilon) + m.slop }
+// bound returns a bound on the true distance of a point that was last measured at d or less.
+func (s *search) bound(d float64) float64 { return d*(1+2*epsilon) + s.slop }
 
-func (s *search) measure(f *vector.Farthest, points columns) (m measured) {
-	m.reach = s.line.reachOf(points.t[0], points.t[len(points.t)-1])
-	m.slop = s.line.slop(m.reach)
-	m.top = f.Find(points.t, points.v, &s.line.Line, m.reach, 2*m.slop)
-	m.count, m.first, m.last = f.Marked(len(points.t))
-	return m
-}
-
-// take adds the marked points, which must be in the bucket, to the list.
-func (s *search) take(f *vector.Farthest, points columns, m measured) {
-	floor, ceiling := m.top*(1-2*epsilon)-m.slop, m.bound(m.top)
+// take adds the points that were last measured near the top, which must be in the bucket, to the list.
+func (s *search) take(f *vector.Farthest, t []int64, v []float64) {
+	floor, ceiling := f.Top*(1-2*epsilon)-s.slop, s.bound(f.Top)
 	if ceiling < s.floor {
 		return
 	}
 	if floor > s.ceiling {
-		s.list = s.list.slice(0, 0)
+		s.clearList()
 	}
-	s.floor, s.ceiling, s.reach = max(s.floor, floor), max(s.ceiling, ceiling), max(s.reach, m.reach)
+	s.floor, s.ceiling, s.reach = max(s.floor, floor), max(s.ceiling, ceiling), max(s.reach, s.lastReach)
 	switch {
-	case m.count == 1:
-		s.add(points.at(m.first))
-	case s.rough && len(s.list.t)+m.count > maxRoughList:
+	case s.known == rough && len(s.list.t)+len(f.Near) > maxRoughList:
 		s.failed = true
-	case m.count > 16: // a few more do no harm
-		s.list = s.list.join(points.slice(m.first, m.last+1))
+	case len(f.Near) > maxRoughList && len(f.Near) > (f.Last-f.First)/2: // the few others do no harm
+		s.list = s.list.join(columns{t, v}.slice(f.First, f.Last+1))
 	default:
-		for w := m.first / 64; w <= m.last/64; w++ {
-			for word := f.Marks[w]; word != 0; word &= word - 1 {
-				s.add(points.at(w*64 + bits.TrailingZeros64(word)))
-			}
+		for _, i := range f.Near {
+			s.add(Point{t[i], v[i]})
 		}
 	}
 }
 
+func (s *search) clearList()  { s.list.t, s.list.v = s.list.t[:0], s.list.v[:0] }
 func (s *search) add(p Point) { s.list.t, s.list.v = append(s.list.t, p.T), append(s.list.v, p.V) }
 
 // visitNodes measures the candidates of the nodes that c touches, even of those that the bucket's edges
@@ -214,35 +253,27 @@ func (s *search) add(p Point) { s.list.t, s.list.v = append(s.list.t, p.T), appe
 func (p *Part) visitNodes(c piece) {
 	s, f := &p.search, p.farthest
 	page, a, b := c.nodes()
-	if page.HasSlack && s.rough { // smooth curves turn on the exact slope
+	if page.HasSlack && s.known == rough { // smooth curves turn on the exact slope
 		s.failed = true
 		return
 	}
 	for a < b {
-		start := page.Start(a)
-		candidates := columns{page.T, page.V}.slice(start, page.Start(b))
-		m := s.measure(f, candidates)
-		setAside := func(k int) {
-			var top uint64
-			for _, d := range f.Dist[page.Start(k)-start : page.Start(k+1)-start] {
-				top = max(top, math.Float64bits(d))
-			}
-			s.setAside(c, page, k, m.bound(math.Float64frombits(top)+page.Node(k).Slack()))
-		}
-		switch first, last := start+m.first, start+m.last; {
-		case m.bound(m.top) < s.floor && !page.HasSlack:
+		start, end := page.Start(a), page.Start(b)
+		s.measure(f, page.T[start:end], page.V[start:end])
+		switch first, last := start+f.First, start+f.Last; {
+		case s.bound(f.Top) < s.floor && !page.HasSlack:
 			return
 		case first < page.Start(a+1) && !page.Within(a, first, c.i, c.j):
-			setAside(a)
+			p.setAside(c, page, a, start)
 			a++
 		case last >= page.Start(b-1) && !page.Within(b-1, last, c.i, c.j):
-			setAside(b - 1)
+			p.setAside(c, page, b-1, start)
 			b--
 		default:
-			s.take(f, candidates, m)
+			s.take(f, page.T[start:end], page.V[start:end])
 			for k := a; k < b && page.HasSlack; k++ {
 				if page.Node(k).Slack() > 0 {
-					setAside(k)
+					p.setAside(c, page, k, start)
 				}
 			}
 			return
@@ -250,8 +281,15 @@ func (p *Part) visitNodes(c piece) {
 	}
 }
 
-func (s *search) setAside(c piece, page *slice.Page, k int, bound float64) {
-	if i, j := page.Covers(k); bound >= s.floor {
+// setAside adds node k to the closed ones. The page's candidates were just measured from start on.
+func (p *Part) setAside(c piece, page *slice.Page, k, start int) {
+	s := &p.search
+	var top int64
+	for _, d := range vector.Bits(p.farthest.Dist[page.Start(k)-start : page.Start(k+1)-start]) {
+		top = max(top, d)
+	}
+	if bound := s.bound(math.Float64frombits(uint64(top)) + page.Node(k).Slack()); bound >= s.floor {
+		i, j := page.Covers(k)
 		s.closed = append(s.closed, closedNode{span{c.source, max(i, c.i), min(j, c.j)}, c.level, bound})
 	}
 }

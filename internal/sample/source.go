@@ -2,7 +2,6 @@ package sample
 
 import (
 	"github.com/shardline/shardline/internal/slice"
-	"github.com/shardline/shardline/internal/vector"
 )
 
 // maxReaders bounds a Part's memory. Past it, interleaved runs take turns with a reader and decode more.
@@ -14,6 +13,7 @@ type source struct {
 	reader      *reader
 	loose       columns
 	size        int
+	tall        bool  // whether it has a pyramid
 	from, to    int   // the points that are in the Part
 	first, last int64 // bounds on their times
 }
@@ -55,7 +55,7 @@ func (s *source) open() *slice.Reader {
 
 // levelsFor returns the level of the pyramid from which to search n of the source's points.
 func (s *source) levelsFor(n int) int {
-	if s.isLoose() {
+	if !s.tall {
 		return 0
 	}
 	return slice.LevelsFor(n)
@@ -79,20 +79,25 @@ func (s *source) rank(t int64) int {
 // chunkEnd returns how far towards j one call of points can go from i.
 func (s *source) chunkEnd(i, j int) int {
 	if s.isLoose() {
-		return min(j, i+vector.MaxLen/2)
+		return min(j, i+4*slice.LeafLen)
 	}
 	return min(j, i|(slice.LeafLen-1)+1)
 }
 
 // points returns [i, j), which ends by chunkEnd, in memory that the next read may reuse.
-func (s *source) points(i, j int) columns {
+func (s *source) points(i, j int) ([]int64, []float64) {
 	if s.isLoose() {
-		return s.loose.slice(i, j)
+		return s.loose.t[i:j], s.loose.v[i:j]
 	}
 	t, v, err := s.open().Leaf(i / slice.LeafLen)
 	must(err)
 	skip := i % slice.LeafLen
-	return columns{t, v}.slice(skip, skip+j-i)
+	return t[skip : skip+j-i], v[skip : skip+j-i]
+}
+
+func (s *source) time(i int) int64 {
+	t, _ := s.points(i, i+1)
+	return t[0]
 }
 
 func (s span) appendTo(dst columns) columns {
@@ -133,35 +138,40 @@ func (s span) head(level int) piece {
 }
 
 // cover returns the points [i, j) as whole nodes, as high in the pyramid as is useful, and the points left
-// over at the edges. The next call overwrites them.
-func (p *Part) cover(i, j int) []piece {
+// over at the edges. If rough, those stay part of the pieces of level 1, which then cut their nodes. The
+// next call overwrites the pieces.
+func (p *Part) cover(i, j int, rough bool) []piece {
 	p.pieces = p.pieces[:0]
 	for _, s := range p.spansOf(i, j) {
-		p.addCover(s, s.levelsFor(s.j-s.i))
+		level, lowest := s.levelsFor(s.j-s.i), 0
+		if rough && s.tall {
+			level, lowest = max(level, 1), 1
+		}
+		p.addCover(s, level, lowest)
 	}
 	return p.pieces
 }
 
-func (p *Part) addCover(s span, level int) {
+func (p *Part) addCover(s span, level, lowest int) {
 	whole := s
-	if level > 0 {
+	if level > lowest {
 		mask := 1<<slice.NodeBits(level) - 1
 		if whole.i = (s.i + mask) &^ mask; s.j < s.size {
 			whole.j &^= mask
 		}
 		if whole.i >= whole.j {
-			p.addCover(s, level-1)
+			p.addCover(s, level-1, lowest)
 			return
 		}
 	}
 	if s.i < whole.i {
-		p.addCover(span{s.source, s.i, whole.i}, level-1)
+		p.addCover(span{s.source, s.i, whole.i}, level-1, lowest)
 	}
 	for whole.i < whole.j {
 		c := whole.head(level)
 		p.pieces, whole.i = append(p.pieces, c), c.j
 	}
 	if whole.j < s.j {
-		p.addCover(span{s.source, whole.j, s.j}, level-1)
+		p.addCover(span{s.source, whole.j, s.j}, level-1, lowest)
 	}
 }

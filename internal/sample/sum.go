@@ -26,11 +26,11 @@ func (s *Sum) Add(p Point) {
 }
 
 // addAll adds one or more points in time order.
-func (s *Sum) addAll(points columns) {
-	wrapped, _, _ := vector.Moments(points.t, points.v)
-	s.n += int64(len(points.t))
-	s.t = s.t.Add(exact.SumRising(points.t, wrapped))
-	s.v.AddAll(points.v)
+func (s *Sum) addAll(t []int64, v []float64) {
+	wrapped, _, _ := vector.Moments(t, v)
+	s.n += int64(len(t))
+	s.t = s.t.Add(exact.SumRising(t, wrapped))
+	s.v.AddAll(v)
 }
 
 // Merge adds all points of o.
@@ -80,7 +80,7 @@ func (p *Part) Sum(dst *Sum, i, j int) {
 }
 
 func (p *Part) addSum(dst *Sum, i, j int) {
-	for _, c := range p.cover(i, j) {
+	for _, c := range p.cover(i, j, false) {
 		if c.level == 0 {
 			dst.addAll(c.points(c.i, c.j))
 			continue

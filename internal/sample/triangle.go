@@ -3,7 +3,6 @@ package sample
 import (
 	"math"
 	"math/big"
-	"math/bits"
 
 	"github.com/shardline/shardline/internal/exact"
 	"github.com/shardline/shardline/internal/vector"
@@ -16,7 +15,9 @@ func Larger(p, q, anchor Point, next *Sum) bool {
 	if wins := tr.line.beats(p, q); wins || p == q || tr.line.beats(q, p) {
 		return wins
 	}
-	return tr.bestBig(columns{[]int64{q.T, p.T}, []float64{q.V, p.V}}, []uint64{3}, false) == 1
+	t, v := []int64{p.T, q.T}, []float64{p.V, q.V}
+	best, tied := tr.bestBig(t, v, []int32{0, 1})
+	return best == 0 && !tied
 }
 
 // triangle compares areas exactly, for one anchor and mean. With run and rise the summed offsets of the
@@ -39,54 +40,85 @@ func (tr *triangle) reset(anchor Point, next *Sum) {
 
 // best returns the earliest of the points with the largest area. They may be in any order, and none is
 // farther than reach from the anchor.
-func (tr *triangle) best(f *vector.Farthest, points columns, reach float64) Point {
+func (tr *triangle) best(f *vector.Farthest, t []int64, v []float64, reach float64) Point {
 	slop := tr.line.slop(reach)
-	top := f.Find(points.t, points.v, &tr.line.Line, reach, 2*slop)
-	count, i, _ := f.Marked(len(points.t))
-	if marks := f.Marks[:(len(points.t)+63)/64]; count > 1 {
-		if i = tr.bestWrapped(points, marks, top, slop); i < 0 {
-			i = tr.bestBig(points, marks, true)
+	f.Find(t, v, &tr.line.Line, reach, 2*slop)
+	i := f.First
+	if f.First < f.Last {
+		if i = tr.bestWrapped(t, v, f, slop); i < 0 {
+			i, _ = tr.bestBig(t, v, f.Near)
 		}
 	}
-	return points.at(i)
+	return Point{t[i], v[i]}
 }
 
-// bestWrapped decides among the marked points in arithmetic modulo 2^64, or returns -1. Their areas are
+// bestWrapped decides among the points near the top in arithmetic modulo 2^64, or returns -1. Their areas are
 // already known to be close, so in a large enough unit the low 64 bits show every difference between them.
 // That is exact if each value is a whole number of those units.
-func (tr *triangle) bestWrapped(points columns, marks []uint64, top, slop float64) int {
-	width := (top*0x1p-45 + 16*slop) * tr.run.Float()
-	if !(width > 0 && width <= math.MaxFloat64) {
-		return -1
+func (tr *triangle) bestWrapped(t []int64, v []float64, f *vector.Farthest, slop float64) int {
+	// An area is a distance times run, and a float64 is below 2^(e+53-1074), with e from Split.
+	unitFor := func(distance float64) (unit int, ok bool) {
+		area := distance * tr.run.Float()
+		_, e := exact.Split(area)
+		return e + 53 - vector.ScaleBits - 62, area > 0 && area <= math.MaxFloat64
 	}
-	_, e := exact.Split(width) // width < 2^(e+53-1074)
-	unit := e + 53 - vector.ScaleBits - 62
+	// If the areas themselves fit, their signs show. Otherwise floating point knows the signs.
+	unit, ok := unitFor(f.Top + 2*slop)
+	small := f.Top <= 8*slop || ok && unit <= min(exponent(v[f.First]), exponent(tr.anchor.V))-2
+	if !small {
+		unit, ok = unitFor(f.Top*0x1p-45 + 16*slop)
+	}
 	rise, whole := tr.rise.Wrapped(unit)
 	anchorV, lost := exact.Wrap(tr.anchor.V, unit)
-	if !whole || lost != 0 {
+	if !ok || !whole || lost != 0 {
 		return -1
 	}
 	run := int64(tr.run.Lo)
 	origin := run*anchorV - rise*tr.anchor.T
-	nearZero := top <= 8*slop // then the areas themselves fit, and otherwise floating point knows their signs
-	best, bestArea := -1, int64(0)
-	for w, word := range marks {
-		for ; word != 0; word &= word - 1 {
-			i := w*64 + bits.TrailingZeros64(word)
-			v, lost := exact.Wrap(points.v[i], unit)
-			if lost != 0 {
-				return -1
-			}
-			area := run*v - rise*points.t[i] - origin
-			if nearZero {
-				area = max(area, -area)
-			} else if tr.line.offset(points.at(i)) < 0 {
-				area = -area
-			}
-			if more := area - bestArea; best < 0 || more > 0 || more == 0 && points.t[i] < points.t[best] {
-				best, bestArea = i, area
-			}
+	if e := exponent(v[f.First]); small && len(f.Near) > (f.Last-f.First+16)/4 && e >= unit && e < unit+64 {
+		if best := bestInBinade(t[f.First:f.Last+1], v[f.First:], run<<(e-unit), rise, origin); best >= 0 {
+			return f.First + best
 		}
+	}
+	best, bestArea := -1, int64(0)
+	for _, i := range f.Near {
+		x, lost := exact.Wrap(v[i], unit)
+		if lost != 0 {
+			return -1
+		}
+		area := run*x - rise*t[i] - origin
+		if small {
+			area = max(area, -area)
+		} else if tr.line.offset(Point{t[i], v[i]}) < 0 {
+			area = -area
+		}
+		if more := area - bestArea; best < 0 || more > 0 || more == 0 && t[i] < t[best] {
+			best, bestArea = int(i), area
+		}
+	}
+	return best
+}
+
+// bestInBinade is a quicker loop for small areas. If the values share a sign and an exponent then
+// their bits rise in step with them, and stand in for their mantissas. Otherwise it returns -1.
+func bestInBinade(t []int64, v []float64, run, rise, origin int64) int {
+	values := vector.Bits(v)[:len(t)]
+	mantissa, _ := exact.Split(v[0])
+	origin -= run * mantissa
+	if values[0] < 0 {
+		run = -run
+	}
+	origin += run * values[0]
+	best, bestArea, differ := 0, int64(-1), int64(0)
+	for i, x := range values {
+		area := run*x - rise*t[i] - origin
+		if area = max(area, -area); area > bestArea || area == bestArea && t[i] < t[best] {
+			best, bestArea = i, area
+		}
+		differ |= x ^ values[0]
+	}
+	if differ>>52 != 0 {
+		return -1
 	}
 	return best
 }
@@ -95,9 +127,8 @@ type bigScratch struct {
 	run, rise, anchorT, anchorV, x, left, right, best big.Int
 }
 
-// bestBig decides among the marked points whatever they are. A tie goes to the earliest in time if
-// byTime, and otherwise to the first.
-func (tr *triangle) bestBig(points columns, marks []uint64, byTime bool) int {
+// bestBig decides among the listed points, whatever they are, and reports whether another ties the best.
+func (tr *triangle) bestBig(t []int64, v []float64, list []int32) (best int, tied bool) {
 	if tr.big == nil {
 		tr.big = new(bigScratch)
 	}
@@ -107,27 +138,25 @@ func (tr *triangle) bestBig(points columns, marks []uint64, byTime bool) int {
 	if z.rise.Sign() != 0 {
 		unit = min(unit, riseUnit)
 	}
-	for _, v := range points.v {
-		unit = min(unit, exponent(v))
+	for _, i := range list {
+		unit = min(unit, exponent(v[i]))
 	}
 	z.rise.Lsh(&z.rise, uint(max(riseUnit-unit, 0)))
 	tr.run.Big(&z.run)
 	z.anchorT.SetInt64(tr.anchor.T)
 	inUnits(&z.anchorV, tr.anchor.V, unit)
-	best := -1
-	for i := range points.t {
-		if marks[i/64]>>(i%64)&1 == 0 {
-			continue
-		}
-		z.left.Mul(&z.run, z.x.Sub(inUnits(&z.x, points.v[i], unit), &z.anchorV))
-		z.right.Mul(&z.rise, z.x.Sub(z.x.SetInt64(points.t[i]), &z.anchorT))
-		order := z.left.Sub(&z.left, &z.right).CmpAbs(&z.best)
-		if best < 0 || order > 0 || order == 0 && byTime && points.t[i] < points.t[best] {
-			best = i
+	z.best.SetInt64(-1)
+	for _, i := range list {
+		z.left.Mul(&z.run, z.x.Sub(inUnits(&z.x, v[i], unit), &z.anchorV))
+		z.right.Mul(&z.rise, z.x.Sub(z.x.SetInt64(t[i]), &z.anchorT))
+		order := z.left.Abs(z.left.Sub(&z.left, &z.right)).Cmp(&z.best)
+		if order > 0 || order == 0 && t[i] < t[best] {
+			best = int(i)
 			z.best.Set(&z.left)
 		}
+		tied = order == 0 || tied && order < 0
 	}
-	return best
+	return best, tied
 }
 
 // exponent returns an e for which v is a whole multiple of 2^(e-1074).

@@ -6,15 +6,6 @@ import (
 	"github.com/shardline/shardline/internal/vector"
 )
 
-const (
-	// maxScan is the largest bucket that is decoded whole. Larger ones are searched in the pyramid.
-	maxScan = 640
-	// maxScalar is the largest bucket for which vector instructions do not pay.
-	maxScalar = 8
-	// windowLen is how many points are decoded at a time for small buckets.
-	windowLen = 2048
-)
-
 // Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first
 // bucket's anchor is anchor, and the last bucket looks ahead to the mean of after.
 //
@@ -26,20 +17,18 @@ func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum, guess []
 		return all
 	}
 	defer p.catch()
+	p.readAhead(edges, 2000)
 	picks := all[len(dst):]
-	var kept columns // bucket k, if it is already decoded
 	for k := 0; k < len(picks); {
 		n := smallBuckets(edges[k:]) - 1 // the last is only looked ahead to
 		if n > 0 {
-			window := p.load(kept, edges[k], edges[k+n+1])
-			p.scan(picks[k:k+n], window, edges[k:], anchor)
-			kept = window.slice(edges[k+n]-edges[k], len(window.t))
+			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
 		} else {
 			next := ahead{sum: after}
 			if k+2 < len(edges) {
-				next = ahead{i: edges[k+1], j: edges[k+2]}
+				next = ahead{i: edges[k+1], j: edges[k+2], beyond: edges[min(k+3, len(picks))]}
 			}
-			picks[k], n, kept = p.pick(edges[k], edges[k+1], anchor, next), 1, columns{}
+			picks[k], n = p.pick(edges[k], edges[k+1], anchor, next), 1
 		}
 		for i := k; i < min(k+n, len(guess)); i++ {
 			if picks[i].T == guess[i] {
@@ -52,96 +41,53 @@ func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum, guess []
 	return all
 }
 
-// smallBuckets returns how many of the first buckets are small and fit in the window together.
-func smallBuckets(edges []int) int {
-	n := 1
-	for n < len(edges) && edges[n]-edges[n-1] <= maxScan && edges[n]-edges[0] <= windowLen {
-		n++
-	}
-	return n - 1
-}
-
-// scan fills picks from the buckets at the start of window, which holds one more after them.
-func (p *Part) scan(picks []Point, window columns, edges []int, anchor Point) {
-	start := edges[0]
-	for k := range picks {
-		i, j, end := edges[k]-start, edges[k+1]-start, edges[k+2]-start
-		best := -1
-		switch { // the sums of times below stay under 2^63
-		case anchor.T >= window.t[i] || uint64(window.t[end-1]-anchor.T) >= 1<<51:
-		case end-i <= 2*maxScalar:
-			best = pickScalar(window.t[i:end], window.v[i:end], j-i, anchor)
-		default:
-			best = p.pickVector(window.t[i:end], window.v[i:end], j-i, anchor)
+// scan fills picks from small buckets, which it decodes whole. There is one more bucket than picks.
+func (p *Part) scan(picks []Point, edges []int, anchor Point) {
+	base := edges[0]
+	t, v := p.load(base, edges[len(edges)-1])
+	walk := vector.Walk{T: t, V: v, Base: base}
+	indexes, fits := p.window.picks, fitsWalk(t, edges, anchor)
+	for stuck := false; len(picks) > 0; {
+		n := 0
+		if fits && !stuck {
+			walk.Edges, walk.AnchorT, walk.AnchorV = edges, anchor.T, anchor.V
+			n = walk.Run(indexes)
 		}
-		if best >= 0 {
-			anchor = window.at(i + best)
-		} else {
-			anchor = p.pickExact(window.slice(i, end), j-i, anchor)
+		if stuck = n > 0; !stuck {
+			n = p.window.straight.run(indexes, t, v, edges, base, anchor)
 		}
-		picks[k] = anchor
+		for k, i := range indexes[:n] {
+			picks[k] = Point{t[i], v[i]}
+		}
+		if n == 0 {
+			i, end := edges[0]-base, edges[2]-base
+			picks[0], n = p.pickExact(t[i:end], v[i:end], edges[1]-edges[0], anchor), 1
+		}
+		anchor, picks, edges = picks[n-1], picks[n:], edges[n:]
 	}
 }
 
-// slopeTo returns the slope from an anchor with the scaled value v to the mean of n points. Their summed
-// offset in time is run, and their values were summed in floating point.
-func slopeTo(v float64, n int, run int64, sum, size float64) (slope, doubt float64) {
-	count, inverse := float64(n), 1/float64(run)
-	slope = (sum - count*v) * inverse
-	return slope, (size+math.Abs(v))*(count*epsilon*inverse) + math.Abs(slope)*(2*epsilon)
-}
-
-// pickVector returns the pick among the first n points, which the next bucket follows, or -1 if floating
-// point cannot tell.
-func (p *Part) pickVector(t []int64, v []float64, n int, anchor Point) int {
-	sumT, sum, size := vector.Moments(t[n:], v[n:])
-	l := line{Line: vector.Line{T: anchor.T, V: anchor.V * vector.Scale}}
-	l.Slope, l.doubt = slopeTo(l.V, len(t)-n, sumT-int64(len(t)-n)*anchor.T, sum, size)
-	reach := float64(t[n-1] - anchor.T)
-	p.farthest.Find(t[:n], v[:n], &l.Line, reach, 2*l.slop(reach))
-	if count, first, _ := p.farthest.Marked(n); count == 1 {
-		return first
+// fitsWalk reports whether the times are as vector.Walk needs them.
+func fitsWalk(t []int64, edges []int, anchor Point) bool {
+	span, widest := uint64(t[len(t)-1]-anchor.T), maxScan
+	if span >= math.MaxInt64/maxScan {
+		widest = 1
+		for k, end := range edges[1:] {
+			widest = max(widest, end-edges[k])
+		}
 	}
-	return -1
-}
-
-// pickScalar is pickVector for a few points. It keeps the two greatest distances, with each point's index
-// in place of the lowest bits, and so needs no branch.
-func pickScalar(t []int64, v []float64, n int, anchor Point) int {
-	const indexMask = 2*maxScalar - 1
-	if n == 1 {
-		return 0
-	}
-	v = v[:len(t)]
-	var run int64
-	var sum, size float64
-	for i := n; i < len(t); i++ {
-		x := v[i] * vector.Scale
-		run, sum, size = run+t[i]-anchor.T, sum+x, size+math.Abs(x)
-	}
-	base := anchor.V * vector.Scale
-	slope, doubt := slopeTo(base, len(t)-n, run, sum, size)
-	var top, second uint64
-	for i, at := range t[:n] {
-		d := math.Float64bits(v[i]*vector.Scale-base-slope*float64(at-anchor.T))&(math.MaxInt64&^indexMask) | uint64(i)
-		top, second = max(top, d), max(second, min(top, d))
-	}
-	slop := doubt*float64(t[n-1]-anchor.T) + tiny
-	if math.Float64frombits(second) < math.Float64frombits(top)*(1-0x1p-45)-2*slop {
-		return int(top & indexMask)
-	}
-	return -1
+	return anchor.T < t[0] && span < math.MaxInt64/uint64(widest)
 }
 
 // pickExact returns the pick among the first n points, which the next bucket follows.
-func (p *Part) pickExact(points columns, n int, anchor Point) Point {
-	if points.v[0] == anchor.V {
-		if low, high := vector.Extremes(points.v); low == high {
-			return points.at(0)
+func (p *Part) pickExact(t []int64, v []float64, n int, anchor Point) Point {
+	if v[0] == anchor.V {
+		if low, high := vector.Extremes(v); low == high {
+			return Point{t[0], v[0]}
 		}
 	}
 	p.next = Sum{}
-	p.next.addAll(points.slice(n, len(points.t)))
+	p.next.addAll(t[n:], v[n:])
 	p.triangle.reset(anchor, &p.next)
-	return p.triangle.best(p.farthest, points.slice(0, n), p.triangle.line.reachOf(points.t[0], points.t[n-1]))
+	return p.triangle.best(p.farthest, t[:n], v[:n], p.triangle.line.reachOf(t[0], t[n-1]))
 }

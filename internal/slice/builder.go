@@ -20,7 +20,6 @@ type Builder struct {
 
 	encoder encoder
 	huller  huller
-	points  []vertex
 }
 
 // level is one level of the pyramid being built. Its units wait here until the run's leaves are written.
@@ -93,18 +92,14 @@ func (b *Builder) endLeaf(withNode bool) {
 	if withNode {
 		s.sumT = exact.SumRising(b.t, wrapped)
 		s.sumV.AddAll(b.v)
-		b.points = b.points[:0]
-		for i, t := range b.t {
-			b.points = append(b.points, vertex{t, b.v[i], index*LeafLen + i})
-		}
-		b.addNode(1, &s, b.points)
+		b.addNode(1, &s, b.t, b.v, func(i int) int { return index*LeafLen + i })
 	}
 	b.t, b.v = b.t[:0], b.v[:0]
 }
 
-func (b *Builder) addNode(level int, s *summary, points []vertex) {
+func (b *Builder) addNode(level int, s *summary, t []int64, v []float64, indexOf func(int) int) {
 	l := &b.levels[level]
-	if l.add(&b.huller, s, points); len(l.nodes) == PageLen {
+	if l.add(&b.huller, s, t, v, indexOf); len(l.nodes) == PageLen {
 		b.endPage(level, level < maxLevels)
 	}
 }
@@ -117,9 +112,9 @@ func (b *Builder) endPage(level int, withNode bool) {
 	l.sums.add(l.appendSums(l.sums.data, &b.encoder), unit.seed(b.run.id))
 	if withNode {
 		s := l.merged()
-		b.addNode(level+1, &s, l.candidates)
+		b.addNode(level+1, &s, l.t, l.v, func(i int) int { return l.indexes[i] })
 	}
-	l.nodes, l.candidates = l.nodes[:0], l.candidates[:0]
+	l.clear()
 }
 
 // add takes the shelf's data with one more unit after it.
@@ -156,8 +151,7 @@ func (b *Builder) endRun() {
 	b.addEntry(table)
 	b.starts = b.starts[:0]
 	for k := range min(top+2, len(b.levels)) {
-		l := &b.levels[k]
-		l.nodes, l.candidates = l.nodes[:0], l.candidates[:0]
+		b.levels[k].clear()
 	}
 }
 

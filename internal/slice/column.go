@@ -10,7 +10,7 @@ import (
 
 // A column is up to maxColumn integers, stored as their offsets from a line (see vector.Packing). All
 // arithmetic wraps, so every column is lossless, however badly the line fits.
-const maxColumn = PageLen * maxCandidates
+const maxColumn = PageLen * MaxCandidates
 
 // column is a fitted column, ready to write.
 type column struct {
@@ -133,24 +133,23 @@ func (c *cursor) take(n int) []byte {
 	return c.b[c.at-n : c.at]
 }
 
-func (c *cursor) number(size byte) uint64 {
-	x := le.Uint64(c.b[c.at:]) & (1<<(size*8) - 1)
-	c.at += int(size & 15)
-	return x
-}
+// lowBytes masks the first few bytes of a number.
+var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
 
-// column decodes len(dst) integers. dst needs capacity as for vector.Unpack.
-func (c *cursor) column(dst []int64) bool {
-	head := le.Uint32(c.b[c.at:])
-	c.at += 3
-	p := vector.Packing{Width: int(head & 0xff)}
-	p.Base = unzigzag(c.number(byte(head>>8) & 15))
-	p.Step = unzigzag(c.number(byte(head>>12) & 15))
-	p.Unit = int64(c.number(byte(head>>16)&15)) + 1
-	fields := c.b[c.at:]
-	if c.at += p.Size(len(dst)); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
+// column decodes len(dst) integers, or the decimals that they stand for in m. dst needs capacity as for
+// vector.Unpack.
+func (c *cursor) column(dst []int64, m mode) bool {
+	head := (*[64]byte)(c.b[c.at:])
+	base, step, unit := uint(head[1]&15), uint(head[1]>>4), uint(head[2]&15)
+	var p vector.Packing
+	p.Base = unzigzag(le.Uint64(head[3:]) & lowBytes[base])
+	p.Step = unzigzag(le.Uint64(head[3+base:]) & lowBytes[step])
+	p.Unit = int64(le.Uint64(head[3+base+step:])&lowBytes[unit]) + 1
+	p.Width, p.Decimal, p.Digits = int(head[0]), m&modeDecimal != 0, uint8(m&modeDigits)
+	fields := c.at + int(3+base+step+unit)
+	if c.at = fields + p.Size(len(dst)); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
 		return false
 	}
-	vector.Unpack(dst, fields, &p)
+	vector.Unpack(dst, c.b[fields:], &p)
 	return true
 }

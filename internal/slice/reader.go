@@ -9,7 +9,7 @@ import (
 // A Reader keeps enough decoded units for two neighbouring buckets, which is as far as LTTB looks ahead.
 const (
 	leafSlots = 4
-	pageSlots = 8
+	pageSlots = 4
 	sumsSlots = 4
 )
 
@@ -69,13 +69,12 @@ func (r *Reader) locate(u unitID, count int) (from, to int) {
 	return uint40(table), uint40(table[count*offsetSize:])
 }
 
-// open returns a cursor on a unit, which is empty if the unit is out of bounds.
-func (r *Reader) open(u unitID) (c cursor) {
+// open sets c to a unit, or to nothing if the unit is out of bounds.
+func (r *Reader) open(c *cursor, u unitID) {
 	c.b = r.run.file.data
 	if from, to := r.locate(u, 1); from+crcSize < to && to <= r.run.table {
 		c.b, c.end = c.b[from:], to-from-crcSize
 	}
-	return c
 }
 
 // check verifies a unit after it was decoded, and not before, so that damage in between is caught too.
@@ -92,6 +91,21 @@ func (r *Reader) Prefetch(level, index int) {
 		if from, to := r.locate(unitID{level: level, index: index}, 1); from < to && to <= r.run.table {
 			vector.Prefetch(r.run.file.data[from:min(to, from+4096)])
 		}
+		if ahead := r.run.table + (r.firsts[level]+index)*offsetSize + 192; ahead < len(r.run.file.data) {
+			vector.Prefetch(r.run.file.data[ahead : ahead+1])
+		}
+	}
+}
+
+// ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
+// their leaves. Without it a mapped file comes in one fault at a time.
+func (r *Reader) ReadAhead(level, i, j int) {
+	const least = 16 << 10 // below which the system call costs a warm read too much
+	if first := i >> NodeBits(level+1); level <= r.top {
+		from, to := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
+		if from+least <= to && to <= r.run.table {
+			readAhead(r.run.file.data, from, to)
+		}
 	}
 }
 
@@ -99,7 +113,8 @@ func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*Leaf
 
 func (r *Reader) decodeLeaf(index int, t []int64, v []float64) error {
 	u := unitID{index: index}
-	c := r.open(u)
+	var c cursor
+	r.open(&c, u)
 	return r.check(u, &c, c.points(t, v))
 }
 
@@ -159,12 +174,13 @@ func (r *Reader) Page(level, index int) (*Page, error) {
 	if cache.pageKeys[slot] == index+1 {
 		return p, nil
 	}
-	r.Prefetch(level, index+2)
-	p.bits, cache.pageKeys[slot] = NodeBits(level), 0
+	r.Prefetch(level, index+1)
+	p.bits, cache.pageKeys[slot] = uint8(NodeBits(level)), 0
 	p.first = index << (p.bits + pageBits)
 	p.end = min(p.first+PageLen<<p.bits, r.run.n)
 	u := unitID{level: level, index: index}
-	c := r.open(u)
+	var c cursor
+	r.open(&c, u)
 	if err := r.check(u, &c, p.decode(&c)); err != nil {
 		return nil, err
 	}
@@ -181,7 +197,8 @@ func (r *Reader) Sums(level, index int) (*Sums, error) {
 	}
 	cache.sumsKeys[slot] = 0
 	u := unitID{level: level, index: index, sums: true}
-	c := r.open(u)
+	var c cursor
+	r.open(&c, u)
 	if err := r.check(u, &c, s.decode(&c, min(PageLen, unitsAt(level-1, r.run.n)-index*PageLen))); err != nil {
 		return nil, err
 	}

@@ -1,19 +1,22 @@
 package slice
 
-import "sync"
+import (
+	"math/bits"
+	"sync"
+)
 
 // The pyramid's shape. A node of level 1 sums up a leaf, and a node of any higher level sums up one page
 // of the level below.
 const (
 	leafBits = 8
-	pageBits = 4
+	pageBits = 5
 
 	// LeafLen is how many points a leaf holds. A run's last leaf may hold fewer.
 	LeafLen = 1 << leafBits
 	// PageLen is how many nodes a page holds. A level's last page may hold fewer.
 	PageLen = 1 << pageBits
 
-	maxLevels = 8 // enough for 2^40 points
+	maxLevels = (40-leafBits)/pageBits + 1 // enough for 2^40 points
 )
 
 // NodeBits returns the base 2 logarithm of how many points a node of a level covers.
@@ -21,11 +24,7 @@ func NodeBits(level int) int { return leafBits + pageBits*(level-1) }
 
 // LevelsFor returns the highest level of which n points fill more than two nodes, or zero.
 func LevelsFor(n int) int {
-	level := 0
-	for level < maxLevels && n > 2<<NodeBits(level+1) {
-		level++
-	}
-	return level
+	return (bits.Len(uint(max(n-1, 0))>>(leafBits+1)) + pageBits - 1) / pageBits
 }
 
 // unitsAt returns how many pages a level has in a run of n points. Level 0 is the leaves.

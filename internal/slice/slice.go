@@ -9,7 +9,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"sort"
 
 	"github.com/shardline/shardline/internal/vector"
@@ -31,21 +30,18 @@ const (
 	flagEven = 1 // the run's times are evenly spaced
 )
 
-var (
-	le         = binary.LittleEndian
-	castagnoli = crc32.MakeTable(crc32.Castagnoli)
-)
+var le = binary.LittleEndian
 
 // seal appends the checksum of b[from:]. The seed names the bytes, so that whole bytes in the wrong place
 // fail too, and the offsets that lead to them need no checksum of their own.
 func seal(b []byte, from int, seed uint32) []byte {
-	return le.AppendUint32(b, crc32.Update(seed, castagnoli, b[from:]))
+	return le.AppendUint32(b, vector.Checksum(b[from:])^seed)
 }
 
 // sealed reports whether b ends with the checksum of the rest.
 func sealed(b []byte, seed uint32) bool {
 	body := len(b) - crcSize
-	return crc32.Update(seed, castagnoli, b[:body]) == le.Uint32(b[body:])
+	return vector.Checksum(b[:body])^seed == le.Uint32(b[body:])
 }
 
 func appendUint40(b []byte, x int) []byte { return append(le.AppendUint32(b, uint32(x)), byte(x>>32)) }

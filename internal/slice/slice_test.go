@@ -179,8 +179,8 @@ func sampleFile(longest int) []byte {
 }
 
 func TestFormatIsFrozen(t *testing.T) {
-	const want = "7ee2d5a5f60184b8ff757b69a28cd3cf301ecd588a3e21a6e578ab914881d4db"
-	if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(9000))); got != want {
+	const want = "28809054cf52486f0ded964409cb4a4a31f9cf5e5c3030af6faea1671c41330c"
+	if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(17000))); got != want {
 		t.Fatalf("the file's hash is %s, want %s; a new format needs a new version", got, want)
 	}
 }
@@ -220,7 +220,7 @@ func readAll(data []byte) (digest string, failed error) {
 }
 
 func TestEveryByteIsChecked(t *testing.T) {
-	data := sampleFile(8200)
+	data := sampleFile(16400)
 	want, err := readAll(data)
 	if err != nil {
 		t.Fatal(err)

@@ -123,15 +123,12 @@ func (e *encoder) toIntegers(v []float64, m mode) mode {
 
 // points decodes len(t) points that end the unit. t and v need capacity as for vector.Unpack.
 func (c *cursor) points(t []int64, v []float64) bool {
-	if !c.column(t) || c.take(1) == nil {
+	if !c.column(t, 0) {
 		return false
 	}
-	m := mode(c.b[c.at-1])
-	if !c.column(vector.Bits(v)) {
+	m := mode(c.b[c.at])
+	if c.at++; !c.column(vector.Bits(v), m) {
 		return false
-	}
-	if m&modeDecimal != 0 {
-		vector.Decimals(v, int(m&modeDigits))
 	}
 	if m&modeNarrow != 0 {
 		for i, x := range v {
@@ -139,7 +136,9 @@ func (c *cursor) points(t []int64, v []float64) bool {
 		}
 	}
 	if m&modePatched != 0 {
-		for patches := c.take(int(c.number(2)) * patchSize); len(patches) > 0; patches = patches[patchSize:] {
+		count := int(le.Uint16(c.b[c.at:]))
+		c.at += 2
+		for patches := c.take(count * patchSize); len(patches) > 0; patches = patches[patchSize:] {
 			i := int(le.Uint16(patches))
 			if i >= len(v) {
 				return false

@@ -8,7 +8,11 @@ DATA ·consts+0(SB)/8, $0x3af0000000000000  // Scale
 DATA ·consts+8(SB)/8, $0x7fffffffffffffff  // all but the sign
 DATA ·consts+16(SB)/8, $0x3fefffffffffffc0 // Keep
 DATA ·consts+24(SB)/8, $0x4338000000000000 // 1.5 * 2^52: adding a small integer to its bits adds it to its value
-GLOBL ·consts(SB), RODATA|NOPTR, $32
+DATA ·consts+32(SB)/8, $0x7ffffffffffff800 // all but the sign and placeMask
+DATA ·consts+40(SB)/8, $0x3d00000000000000 // 2^-47
+DATA ·consts+48(SB)/8, $0x0170000000000000 // 2^-1000
+DATA ·consts+56(SB)/8, $0x3fefffffffffc000 // 1 - 2^-39
+GLOBL ·consts(SB), RODATA|NOPTR, $64
 
 DATA ·counting+0(SB)/8, $0
 DATA ·counting+8(SB)/8, $1
@@ -81,7 +85,15 @@ line:
 	JB         line
 	RET
 
-TEXT ·unpack256(SB), NOSPLIT, $0-40
+// DECIMAL divides the integers in y by the power of ten whose reciprocal is Y12+Y13.
+#define DECIMAL(y) \
+	VBROADCASTSD ·consts+24(SB), Y15 \
+	VPADDQ       Y15, y, y           \
+	VSUBPD       Y15, y, y           \
+	VMULPD       Y13, y, Y14         \
+	VFMADD213PD  Y14, Y12, y
+
+TEXT ·unpack256(SB), NOSPLIT, $0-48
 	MOVQ         dst+0(FP), DI
 	MOVQ         n+8(FP), CX
 	MOVQ         src+16(FP), SI
@@ -97,7 +109,9 @@ TEXT ·unpack256(SB), NOSPLIT, $0-40
 	VPSLLQ       $2, Y9, Y8
 	VPADDQ       Y7, Y8, Y8
 	VPSLLQ       $3, Y9, Y9
-	TESTQ        DX, DX
+	MOVBQZX      Packing_Decimal(AX), R11
+	MOVQ         R11, R8
+	ORQ          DX, R8
 	JZ           line
 	VMOVDQU      layout_pairGather(BX), Y2
 	VMOVDQU      layout_pairGather+32(BX), Y3
@@ -107,57 +121,37 @@ TEXT ·unpack256(SB), NOSPLIT, $0-40
 	MOVQ         layout_offset+8(BX), R8
 	MOVQ         layout_offset+16(BX), R9
 	MOVQ         layout_offset+24(BX), R10
-	CMPQ         Packing_Unit(AX), $1
-	JE           plain
+	MOVQ         Packing_Unit(AX), R12
 	VPBROADCASTQ Packing_Unit(AX), Y10
 	VPSRLQ       $32, Y10, Y11
+	MOVQ         r+40(FP), BX
+	VBROADCASTSD (BX), Y12
+	VBROADCASTSD 8(BX), Y13
 
-scaled:
+eight:
 	FIELDS
+	CMPQ R12, $1
+	JE   scaled
 	TIMES(Y0, Y10, Y11)
 	TIMES(Y1, Y10, Y11)
-	VPADDQ Y7, Y0, Y0
-	VPADDQ Y8, Y1, Y1
-	EMIT(Y0, Y1)
-	JG     scaled
-	VZEROUPPER
-	RET
 
-plain:
-	FIELDS
+scaled:
 	VPADDQ Y7, Y0, Y0
 	VPADDQ Y8, Y1, Y1
+	TESTQ  R11, R11
+	JZ     ready
+	DECIMAL(Y0)
+	DECIMAL(Y1)
+
+ready:
 	EMIT(Y0, Y1)
-	JG     plain
+	JG eight
 	VZEROUPPER
 	RET
 
 line:
 	EMIT(Y7, Y8)
 	JG line
-	VZEROUPPER
-	RET
-
-#define DECIMAL(at) \
-	VPADDQ      at, Y4, Y0 \
-	VSUBPD      Y4, Y0, Y0 \
-	VMULPD      Y3, Y0, Y1 \
-	VFMADD231PD Y2, Y0, Y1 \
-	VMOVUPD     Y1, at
-
-TEXT ·decimals256(SB), NOSPLIT, $0-32
-	MOVQ         v+0(FP), DI
-	MOVQ         n+8(FP), CX
-	VBROADCASTSD hi+16(FP), Y2
-	VBROADCASTSD lo+24(FP), Y3
-	VBROADCASTSD ·consts+24(SB), Y4
-
-eight:
-	DECIMAL((DI))
-	DECIMAL(32(DI))
-	ADDQ $64, DI
-	SUBQ $8, CX
-	JG   eight
 	VZEROUPPER
 	RET
 
@@ -169,35 +163,37 @@ eight:
 	VANDPD Y6, Y1, Y1 \
 	VADDPD Y1, Y4, Y4
 
+// SUMS leaves in every lane of Y2, Y3 and Y4 the moments of the points from AX up to CX.
+#define SUMS \
+	VPXOR      Y2, Y2, Y2           \
+	VPXOR      Y3, Y3, Y3           \
+	VPXOR      Y4, Y4, Y4           \
+	LEAQ       -4(CX), BX           \
+	JMP        moreSums             \
+fourSums:                           \
+	VMOVDQU    (SI)(AX*8), Y0       \
+	VMOVUPD    (DI)(AX*8), Y1       \
+	MOMENTS                         \
+	ADDQ       $4, AX               \
+moreSums:                           \
+	CMPQ       AX, BX               \
+	JL         fourSums             \
+	TAIL                            \
+	VMASKMOVPD (SI)(AX*8), Y13, Y0  \
+	VMASKMOVPD (DI)(AX*8), Y13, Y1  \
+	MOMENTS                         \
+	FOLD(VPADDQ, Y2)                \
+	FOLD(VADDPD, Y3)                \
+	FOLD(VADDPD, Y4)
+
 TEXT ·moments256(SB), NOSPLIT, $0-48
 	MOVQ         t+0(FP), SI
 	MOVQ         v+8(FP), DI
 	MOVQ         n+16(FP), CX
-	VPXOR        Y2, Y2, Y2
-	VPXOR        Y3, Y3, Y3
-	VPXOR        Y4, Y4, Y4
 	VBROADCASTSD ·consts+0(SB), Y5
 	VBROADCASTSD ·consts+8(SB), Y6
 	XORQ         AX, AX
-	LEAQ         -4(CX), BX
-	JMP          more
-
-four:
-	VMOVDQU (SI)(AX*8), Y0
-	VMOVUPD (DI)(AX*8), Y1
-	MOMENTS
-	ADDQ    $4, AX
-
-more:
-	CMPQ       AX, BX
-	JL         four
-	TAIL
-	VMASKMOVPD (SI)(AX*8), Y13, Y0
-	VMASKMOVPD (DI)(AX*8), Y13, Y1
-	MOMENTS
-	FOLD(VPADDQ, Y2)
-	FOLD(VADDPD, Y3)
-	FOLD(VADDPD, Y4)
+	SUMS
 	VMOVQ      X2, sumT+24(FP)
 	VMOVSD     X3, sumV+32(FP)
 	VMOVSD     X4, sumAbs+40(FP)
@@ -254,6 +250,19 @@ places:
 	VFNMADD231PD Y4, Y0, Y1 \
 	VANDPD       Y6, Y1, Y1
 
+// RANK keeps each lane's greatest of Y1 in Y10, and its next greatest in Y11.
+#define RANK \
+	VMINPD Y1, Y10, Y0  \
+	VMAXPD Y1, Y10, Y10 \
+	VMAXPD Y0, Y11, Y11
+
+// RECORD stores the distances in Y1, and keeps in Y9 the index of each lane's greatest.
+#define RECORD \
+	VMOVUPD   Y1, Farthest_Dist(R8)(AX*8) \
+	VCMPPD    $0x1e, Y10, Y1, Y2          \
+	VBLENDVPD Y2, Y12, Y9, Y9             \
+	RANK
+
 TEXT ·find256(SB), NOSPLIT, $0-56
 	MOVQ         f+0(FP), R8
 	MOVQ         t+8(FP), SI
@@ -267,7 +276,11 @@ TEXT ·find256(SB), NOSPLIT, $0-56
 	VBROADCASTSD ·consts+8(SB), Y6
 	VBROADCASTSD ·consts+24(SB), Y8
 	VPSUBQ       Y7, Y8, Y7
-	VPXOR        Y2, Y2, Y2
+	VMOVDQU      ·counting(SB), Y12
+	VMOVDQA      Y12, Y9
+	VPBROADCASTQ ·counting+32(SB), Y14
+	VPXOR        Y10, Y10, Y10
+	VPXOR        Y11, Y11, Y11
 	XORQ         AX, AX
 	LEAQ         -4(CX), BX
 	JMP          more
@@ -276,8 +289,8 @@ four:
 	VMOVDQU (SI)(AX*8), Y0
 	VMOVUPD (DI)(AX*8), Y1
 	DISTANCE
-	VMAXPD  Y1, Y2, Y2
-	VMOVUPD Y1, Farthest_Dist(R8)(AX*8)
+	RECORD
+	VPADDQ  Y14, Y12, Y12
 	ADDQ    $4, AX
 
 more:
@@ -288,34 +301,145 @@ more:
 	VMASKMOVPD   (DI)(AX*8), Y13, Y1
 	DISTANCE
 	VANDPD       Y13, Y1, Y1
-	VMAXPD       Y1, Y2, Y2
+	RECORD
+	VMOVDQU      Y9, Farthest_lanes(R8)
+	VMOVAPD      Y10, Y2
 	FOLD(VMAXPD, Y2)
-	VMOVSD       X2, top+48(FP)
+	VMOVSD       X2, Farthest_Top(R8)
 	VBROADCASTSD ·consts+16(SB), Y3
 	VBROADCASTSD margin+40(FP), Y4
 	VFMSUB213PD  Y4, Y3, Y2
-	VMOVUPD      Y1, Farthest_Dist(R8)(AX*8)
-	VCMPPD       $0x1d, Y2, Y1, Y1
-	VANDPD       Y13, Y1, Y1
-	VMOVMSKPD    Y1, BX
+	VMOVSD       X2, Farthest_Limit(R8)
+	VCMPPD       $0x1d, Y2, Y10, Y10
+	VCMPPD       $0x1d, Y2, Y11, Y11
+	VMOVMSKPD    Y10, AX
+	XORL         BX, BX
+	VTESTPD      Y11, Y11
+	CMOVQNE      BX, AX
+	MOVQ         AX, near+48(FP)
+	VZEROUPPER
+	RET
 
-	// Going backwards, shift four marks at a time into BX, and store it at each multiple of 64.
-	JMP next
+// AREAS turns the times in Y0 and the values in Y1 into areas in Y1, with their places in the low bits.
+#define AREAS \
+	VPADDQ      Y7, Y0, Y0  \
+	VSUBPD      Y8, Y0, Y0  \
+	VFMSUB213PD Y9, Y5, Y1  \
+	VMULPD      Y3, Y0, Y0  \
+	VFMSUB213PD Y0, Y2, Y1  \
+	VANDPD      Y14, Y1, Y1 \
+	VORPD       Y12, Y1, Y1
 
-marks:
-	SUBQ      $4, AX
-	VCMPPD    $0x12, Farthest_Dist(R8)(AX*8), Y2, Y1
-	VMOVMSKPD Y1, DX
-	SHLQ      $4, BX
-	ORQ       DX, BX
+// R8 is the Walk, R9 the bucket's place in Edges, R10 the buckets done, R11 the anchor's time and Y9 its
+// scaled value. SI and DI are shifted so that edges index them.
+TEXT ·walk256(SB), NOSPLIT, $0-32
+	MOVQ         w+0(FP), R8
+	MOVQ         Walk_Edges(R8), R9
+	MOVQ         Walk_T(R8), SI
+	MOVQ         Walk_V(R8), DI
+	MOVQ         Walk_Base(R8), AX
+	SHLQ         $3, AX
+	SUBQ         AX, SI
+	SUBQ         AX, DI
+	XORQ         R10, R10
+	VBROADCASTSD ·consts+0(SB), Y5
+	VBROADCASTSD ·consts+24(SB), Y8
+	MOVQ         Walk_AnchorT(R8), R11
+	VPBROADCASTQ Walk_AnchorT(R8), Y7
+	VBROADCASTSD Walk_AnchorV(R8), Y9
 
-next:
-	TESTQ $63, AX
-	JNZ   marks
-	MOVQ  AX, DX
-	SHRQ  $3, DX
-	MOVQ  BX, Farthest_Marks(R8)(DX*1)
-	TESTQ AX, AX
-	JNZ   marks
+bucket:
+	VMULPD       Y5, Y9, Y9
+	VPSUBQ       Y7, Y8, Y7
+	VBROADCASTSD ·consts+8(SB), Y6
+	MOVQ         8(R9), AX
+	MOVQ         16(R9), CX
+	SUMS
+	SUBQ         8(R9), CX
+	VCVTSI2SDQ   CX, X5, X0
+	VBROADCASTSD X0, Y0
+	VFNMADD231PD Y0, Y9, Y3    // rise
+	IMULQ        R11, CX
+	VMOVQ        X2, AX
+	SUBQ         CX, AX
+	VCVTSI2SDQ   AX, X5, X2
+	VBROADCASTSD X2, Y2        // run
+	MOVQ         8(R9), CX
+	MOVQ         -8(SI)(CX*8), AX
+	SUBQ         R11, AX
+	VCVTSI2SDQ   AX, X5, X1
+	VANDPD       X6, X9, X6
+	VADDSD       X6, X4, X4
+	VMULSD       X0, X4, X4
+	VMULSD       X1, X4, X4
+	VMULSD       ·consts+40(SB), X4, X4
+	VADDSD       ·consts+48(SB), X4, X4 // margin
+
+	MOVL         $const_placeMask, AX
+	VMOVQ        AX, X12
+	VPBROADCASTQ X12, Y12
+	VPSUBQ       ·counting(SB), Y12, Y12
+	VPBROADCASTQ ·counting+32(SB), Y6
+	VBROADCASTSD ·consts+32(SB), Y14
+	VPXOR        Y10, Y10, Y10
+	VPXOR        Y11, Y11, Y11
+	MOVQ         (R9), AX
+	LEAQ         -4(CX), BX
+	JMP          more
+
+four:
+	VMOVDQU (SI)(AX*8), Y0
+	VMOVUPD (DI)(AX*8), Y1
+	AREAS
+	RANK
+	VPSUBQ  Y6, Y12, Y12
+	ADDQ    $4, AX
+
+more:
+	CMPQ       AX, BX
+	JL         four
+	TAIL
+	VMASKMOVPD (SI)(AX*8), Y13, Y0
+	VMASKMOVPD (DI)(AX*8), Y13, Y1
+	AREAS
+	VANDPD     Y13, Y1, Y1
+	RANK
+	VMOVAPD    Y10, Y2
+	FOLD(VMAXPD, Y2)
+	VMOVQ      X2, AX
+	NOTL       AX
+	ANDL       $const_placeMask, AX
+	ADDQ       (R9), AX
+
+	// The pick is proved if no other area reaches the limit.
+	VFMSUB132SD  ·consts+56(SB), X4, X2
+	VBROADCASTSD X2, Y2
+	VCMPPD       $0x15, Y2, Y10, Y10
+	VCMPPD       $0x15, Y2, Y11, Y11
+	VMOVMSKPD    Y10, BX
+	VMOVMSKPD    Y11, DX
+	BLSRL        BX, BX
+	ORL          BX, DX
+	JZ           proved
+	SUBQ         (R9), CX
+	CMPQ         CX, $1
+	JE           proved
+	CMPB         Walk_Whole(R8), $0
+	JE           stop
+
+proved:
+	MOVQ         (SI)(AX*8), R11
+	VPBROADCASTQ (SI)(AX*8), Y7
+	VBROADCASTSD (DI)(AX*8), Y9
+	SUBQ         Walk_Base(R8), AX
+	MOVQ         picks+8(FP), BX
+	MOVL         AX, (BX)(R10*4)
+	ADDQ         $8, R9
+	INCQ         R10
+	CMPQ         R10, n+16(FP)
+	JL           bucket
+
+stop:
+	MOVQ R10, done+24(FP)
 	VZEROUPPER
 	RET

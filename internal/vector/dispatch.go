@@ -1,5 +1,7 @@
 package vector
 
+import "hash/crc32"
+
 // Tier is a set of instructions.
 type Tier int
 
@@ -31,16 +33,6 @@ func Unpack(dst []int64, src []byte, p *Packing) {
 	unpackAsm(dst, src, p)
 }
 
-// Decimals replaces each integer k in Bits(v), below 2^51 in magnitude, by the float64 nearest k/10^digits.
-func Decimals(v []float64, digits int) {
-	_ = v[:padded(len(v))]
-	if tier == Portable || len(v) == 0 {
-		decimalsGo(v, digits)
-		return
-	}
-	decimalsAsm(v, digits)
-}
-
 // Moments returns the sum of the times modulo 2^64, and the sums of the scaled values and of their
 // magnitudes, added in any order.
 func Moments(t []int64, v []float64) (sumT int64, sumV, sumAbs float64) {
@@ -52,18 +44,19 @@ func Moments(t []int64, v []float64) (sumT int64, sumV, sumAbs float64) {
 
 // Extremes returns the indexes of the first lowest and first highest of one or more values.
 func Extremes(v []float64) (low, high int) {
-	if tier == Portable || len(v) < 4 {
+	if tier == Portable || tier == AVX2 && len(v) < 4 || len(v) == 0 {
 		return extremesGo(v)
 	}
 	return extremesAsm(v)
 }
 
-// Find returns the greatest distance of one or more points from l, and marks those with a distance of at
-// least top*Keep - margin. No time is farther than reach from l.T.
-func (f *Farthest) Find(t []int64, v []float64, l *Line, reach, margin float64) (top float64) {
-	_ = f.Dist[len(t)-1]
-	if tier == Portable || reach >= 0x1p51 { // the limit of AVX2's conversion to float64
-		return f.findGo(t, v, l, margin)
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Checksum returns the CRC-32C of b. On a few hundred unaligned bytes, hash/crc32 spends most of its time
+// on their ends.
+func Checksum(b []byte) uint32 {
+	if tier < AVX512 || len(b) <= 64 {
+		return crc32.Checksum(b, castagnoli)
 	}
-	return f.findAsm(t, v[:len(t)], l, margin)
+	return checksumAsm(b)
 }

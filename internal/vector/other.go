@@ -7,11 +7,13 @@ func bestTier() Tier { return Portable }
 // Prefetch starts loading b into the processor's cache. It never faults.
 func Prefetch([]byte) {}
 
-func unpackAsm(dst []int64, src []byte, p *Packing)               { unpackGo(dst, src, p) }
-func decimalsAsm(v []float64, digits int)                         { decimalsGo(v, digits) }
-func momentsAsm(t []int64, v []float64) (int64, float64, float64) { return momentsGo(t, v) }
-func extremesAsm(v []float64) (low, high int)                     { return extremesGo(v) }
+// The tier is always Portable here, so nothing calls these.
 
-func (f *Farthest) findAsm(t []int64, v []float64, l *Line, margin float64) float64 {
-	return f.findGo(t, v, l, margin)
-}
+func unpackAsm([]int64, []byte, *Packing)                        { panic("unreachable") }
+func checksumAsm([]byte) uint32                                  { panic("unreachable") }
+func momentsAsm([]int64, []float64) (int64, float64, float64)    { panic("unreachable") }
+func extremesAsm([]float64) (int, int)                           { panic("unreachable") }
+func residualsAsm(*Ramp, *float64, *int64, *float64, int) int    { panic("unreachable") }
+func (*Walk) runAsm([]int32) int                                 { panic("unreachable") }
+func (*Farthest) findAsm([]int64, []float64, *Line, float64) int { panic("unreachable") }
+func listNearAsm(*Farthest, int) int                             { panic("unreachable") }

@@ -5,16 +5,15 @@ package vector
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 	"unsafe"
 )
 
 const (
-	// Lanes is the unit in which Unpack and Decimals write: dst needs the capacity for a multiple of it.
+	// Lanes is the unit in which Unpack writes: dst needs the capacity for a multiple of it.
 	Lanes = 8
 	// Overread is how many bytes Unpack may load, and ignore, after the packed bits.
 	Overread = 128
-	// MaxDigits is the most decimal places that Decimals takes.
+	// MaxDigits is the most decimal places that a Packing may have.
 	MaxDigits = 15
 	// MaxLen is the most points that Moments and Farthest.Find take.
 	MaxLen = 2048
@@ -34,6 +33,10 @@ func Bits(v []float64) []int64 {
 type Packing struct {
 	Base, Step, Unit int64
 	Width            int
+	// If Decimal, Unpack replaces each number k, which is below 2^51 in magnitude, by the bits of the
+	// float64 nearest k/10^Digits.
+	Decimal bool
+	Digits  uint8
 }
 
 // ValidWidth rounds up to a width that Unpack takes: one whose fields never straddle nine bytes.
@@ -45,7 +48,7 @@ func ValidWidth(width int) int {
 }
 
 // Size returns the bytes that n fields take.
-func (p *Packing) Size(n int) int { return (n*p.Width + 7) / 8 }
+func (p *Packing) Size(n int) int { return (n*p.Width + 7) >> 3 }
 
 func unpackGo(dst []int64, src []byte, p *Packing) {
 	mask, line := uint64(1)<<p.Width-1, p.Base
@@ -54,12 +57,10 @@ func unpackGo(dst []int64, src []byte, p *Packing) {
 		dst[i] = line + p.Unit*int64(binary.LittleEndian.Uint64(src[bit/8:])>>(bit%8)&mask)
 		line += p.Step
 	}
-}
-
-func decimalsGo(v []float64, digits int) {
-	divisor := math.Pow10(digits)
-	for i, k := range Bits(v) {
-		v[i] = float64(k) / divisor
+	if divisor := math.Pow10(int(p.Digits)); p.Decimal {
+		for i, k := range dst {
+			dst[i] = int64(math.Float64bits(float64(k) / divisor))
+		}
 	}
 }
 
@@ -83,57 +84,4 @@ func extremesGo(v []float64) (low, high int) {
 		}
 	}
 	return low, high
-}
-
-// Line passes through (T, V), with V and Slope scaled.
-type Line struct {
-	T        int64
-	V, Slope float64
-}
-
-// Since returns t-origin after one rounding, even where an int64 cannot hold it.
-func Since(t, origin int64) float64 {
-	d := t - origin
-	if (t^origin)&(t^d) >= 0 {
-		return float64(d)
-	}
-	return float64(t>>32-origin>>32)*0x1p32 + float64(t&math.MaxUint32-origin&math.MaxUint32)
-}
-
-// Farthest finds the points that lie farthest from a line, measured vertically.
-type Farthest struct {
-	Dist  [MaxLen]float64     // each point's scaled distance
-	Marks [MaxLen / 64]uint64 // a bit for each point that is near the farthest
-}
-
-// Keep is the share of the greatest distance from which Find measures its margin.
-const Keep = 1 - 0x1p-47
-
-func (f *Farthest) findGo(t []int64, v []float64, l *Line, margin float64) (top float64) {
-	var topBits uint64 // which order as the distances do, without a branch
-	for i, x := range v[:len(t)] {
-		f.Dist[i] = math.Abs(x*Scale - l.V - l.Slope*Since(t[i], l.T))
-		topBits = max(topBits, math.Float64bits(f.Dist[i]))
-	}
-	top = math.Float64frombits(topBits)
-	limit := top*Keep - margin
-	clear(f.Marks[:(len(t)+63)/64])
-	for i, d := range f.Dist[:len(t)] {
-		if d >= limit {
-			f.Marks[i/64] |= 1 << (i % 64)
-		}
-	}
-	return top
-}
-
-// Marked returns how many of the first n points are marked, and the first and last of them.
-func (f *Farthest) Marked(n int) (count, first, last int) {
-	first = n - 1
-	for w, word := range f.Marks[:(n+63)/64] {
-		some := -int((word | -word) >> 63) // all ones if any bit is set
-		count += bits.OnesCount64(word)
-		first = min(first, (w*64+bits.TrailingZeros64(word))|MaxLen&^some)
-		last = max(last, (w*64+bits.Len64(word)-1)&some)
-	}
-	return count, first, last
 }

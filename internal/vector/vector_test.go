@@ -2,6 +2,7 @@ package vector
 
 import (
 	"fmt"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,11 +25,8 @@ func eachTier(t *testing.T, check func(t *testing.T, r *rand.Rand, n int)) {
 
 func TestUnpackReadsEveryWidth(t *testing.T) {
 	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
-		p := Packing{int64(r.Uint64()), int64(r.Uint64()), max(1, r.Int64()*r.Int64N(2)), ValidWidth(r.IntN(65))}
-		src, got := make([]byte, p.Size(n)+Overread), make([]int64, n, padded(n))
-		for i := range src {
-			src[i] = byte(r.Uint32())
-		}
+		p := Packing{Base: int64(r.Uint64()), Step: int64(r.Uint64()), Unit: max(1, r.Int64()*r.Int64N(2)), Width: ValidWidth(r.IntN(65))}
+		src, got := randomBytes(r, p.Size(n)+Overread), make([]int64, n, padded(n))
 		Unpack(got, src, &p)
 		for i := range got {
 			var field int64
@@ -43,18 +41,66 @@ func TestUnpackReadsEveryWidth(t *testing.T) {
 	})
 }
 
+func randomBytes(r *rand.Rand, n int) []byte {
+	b := make([]byte, n)
+	for i := range b {
+		b[i] = byte(r.Uint32())
+	}
+	return b
+}
+
 func TestDecimalsEqualDivision(t *testing.T) {
 	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
-		digits, v := r.IntN(MaxDigits+1), make([]float64, n, padded(n))
-		for i := range v {
-			Bits(v)[i] = int64(r.Uint64()) >> (13 + r.IntN(51))
-		}
-		ints := slices.Clone(Bits(v))
-		Decimals(v, digits)
+		width := r.IntN(50)
+		p := Packing{Base: -1 << width, Unit: 1 + r.Int64N(3), Width: width, Digits: uint8(r.IntN(MaxDigits + 1))}
+		src, ints, v := randomBytes(r, p.Size(n)+Overread), make([]int64, n, padded(n)), make([]float64, n, padded(n))
+		Unpack(ints, src, &p)
+		p.Decimal = true
+		Unpack(Bits(v), src, &p)
 		for i, k := range ints {
-			if want := float64(k) / math.Pow10(digits); math.Float64bits(v[i]) != math.Float64bits(want) {
-				t.Fatalf("%d/10^%d is %v, want %v", k, digits, v[i], want)
+			if want := float64(k) / math.Pow10(int(p.Digits)); math.Float64bits(v[i]) != math.Float64bits(want) {
+				t.Fatalf("%d/10^%d is %v, want %v", k, p.Digits, v[i], want)
 			}
+		}
+	})
+}
+
+func TestChecksumIsCRC32C(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		b := randomBytes(r, n+64)[r.IntN(64):][:n]
+		if got, want := Checksum(b), crc32.Checksum(b, castagnoli); got != want {
+			t.Fatalf("%d bytes give %x, want %x", n, got, want)
+		}
+	})
+}
+
+func TestWalkStopsOnlyAtTies(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		w := Walk{Base: 100, Edges: []int{100}, AnchorT: -1, AnchorV: 3, Whole: r.IntN(2) == 0}
+		for range 3 + r.IntN(4) {
+			w.Edges = append(w.Edges, w.Edges[len(w.Edges)-1]+1+r.IntN(min(n, MaxBucket/4)))
+		}
+		_, w.V = smallPoints(r, w.Edges[len(w.Edges)-1]-w.Base)
+		for i := range w.V {
+			w.T = append(w.T, int64(i))
+		}
+		picks := make([]int32, len(w.Edges)-2)
+		done, anchorT, anchorV := w.Run(picks), float64(w.AnchorT), w.AnchorV
+		for k := 0; k <= done && k < len(picks); k++ {
+			var run, rise float64
+			for i := w.Edges[k+1] - w.Base; i < w.Edges[k+2]-w.Base; i++ {
+				run, rise = run+float64(i)-anchorT, rise+w.V[i]-anchorV
+			}
+			var areas []float64
+			for i := w.Edges[k] - w.Base; i < w.Edges[k+1]-w.Base; i++ {
+				areas = append(areas, math.Abs(run*(w.V[i]-anchorV)-rise*(float64(i)-anchorT)))
+			}
+			best := slices.Index(areas, slices.Max(areas))
+			want, tied := w.Edges[k]-w.Base+best, slices.Contains(areas[best+1:], areas[best])
+			if (k == done) != (tied && !w.Whole) || k < done && int(picks[k]) != want {
+				t.Fatalf("bucket %d of %+v: got %v, want %d", k, w.Edges, picks[:done], want)
+			}
+			anchorT, anchorV = float64(want), w.V[want]
 		}
 	})
 }
@@ -82,26 +128,46 @@ func TestMomentsAndExtremes(t *testing.T) {
 	})
 }
 
-func TestFindMarksTheFarthest(t *testing.T) {
+func TestFindListsTheFarthest(t *testing.T) {
 	var f Farthest
 	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
 		ts, vs := smallPoints(r, n)
 		slope, margin := float64(r.IntN(5)-2), []float64{0, 3, math.Inf(1)}[r.IntN(3)]
-		top := f.Find(ts, vs, &Line{1e18 + 9, 7 * Scale, slope * Scale}, 64, margin*Scale) / Scale
+		f.Find(ts, vs, &Line{1e18 + 9, 7 * Scale, slope * Scale}, 64, margin*Scale)
 		var dist []float64
-		var marked []int
+		var near []int32
 		for i := range ts {
-			dist = append(dist, math.Abs(vs[i]-7-slope*float64(ts[i]-1e18-9)))
-			if dist[i] >= top-margin {
-				marked = append(marked, i)
-			}
-			if f.Dist[i] != dist[i]*Scale || (f.Marks[i/64]>>(i%64)&1 == 1) != (dist[i] >= top-margin) {
-				t.Fatalf("point %d of %d has the wrong distance or mark", i, n)
+			dist = append(dist, Scale*math.Abs(vs[i]-7-slope*float64(ts[i]-1e18-9)))
+			if dist[i] >= f.Top-margin*Scale {
+				near = append(near, int32(i))
 			}
 		}
-		count, first, last := f.Marked(n)
-		if top != slices.Max(dist) || count != len(marked) || first != marked[0] || last != marked[count-1] {
-			t.Fatalf("got top %v and %d marks from %d to %d, want %v and %v", top, count, first, last, slices.Max(dist), marked)
+		slices.Sort(f.Near)
+		if !slices.Equal(f.Dist[:n], dist) || f.Top != slices.Max(dist) || f.First != int(near[0]) ||
+			f.Last != int(near[len(near)-1]) || !slices.Equal(f.Near, near) {
+			t.Fatalf("of %d points got %v, from %d to %d, want %v", n, f.Near, f.First, f.Last, near)
+		}
+	})
+}
+
+func TestResidualsStopAtTheFirstStrayPoint(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		ramp := Ramp{T: 1e18, Step: 7, V: -4000, Slope: 12, Scale: 4}
+		ts, vs, want := make([]int64, n), make([]float64, n), make([]float64, n)
+		for i := range ts {
+			want[i] = float64(r.IntN(3)-1) * MaxResidual
+			ts[i], vs[i] = 1e18+7*int64(i), float64(3*i-1000)+want[i]/4
+		}
+		if stray := r.IntN(2 * n); stray < n {
+			if want = want[:stray]; r.IntN(4) == 0 {
+				ts[stray]++
+			} else {
+				vs[stray] += []float64{0.125, MaxResidual, -0x1p62, 1e308}[r.IntN(4)]
+			}
+		}
+		got := make([]float64, n)
+		if got = got[:ramp.Residuals(got, ts, vs)]; !slices.Equal(got, want) {
+			t.Fatalf("got %d residuals of %d, want %d", len(got), n, len(want))
 		}
 	})
 }
@@ -109,5 +175,32 @@ func TestFindMarksTheFarthest(t *testing.T) {
 func TestSinceSpansAllTime(t *testing.T) {
 	if up, down := Since(math.MaxInt64, math.MinInt64), Since(-1<<62-4096, 1<<62); up != 0x1p64 || down != -0x1p63-4096 {
 		t.Fatalf("got %v and %v", up, down)
+	}
+}
+
+func BenchmarkLeaf(b *testing.B) {
+	defer Limit(AVX512)
+	t, v := smallPoints(rand.New(rand.NewPCG(1, 2)), 256)
+	src, dst := make([]byte, 1024), make([]float64, 256)
+	f := new(Farthest)
+	for want := Portable; want <= AVX512 && Limit(want) == want; want++ {
+		for _, c := range []struct {
+			name string
+			run  func()
+		}{
+			{"line", func() { Unpack(Bits(dst), src, &Packing{Step: 1e9, Unit: 1}) }},
+			{"unpack", func() { Unpack(Bits(dst), src, &Packing{Unit: 1, Width: 10}) }},
+			{"decimals", func() { Unpack(Bits(dst), src, &Packing{Unit: 1, Width: 10, Decimal: true}) }},
+			{"checksum", func() { Checksum(src[:345]) }},
+			{"moments", func() { Moments(t, v) }},
+			{"extremes", func() { Extremes(v) }},
+			{"find", func() { f.Find(t, v, &Line{T: 1e18}, 64, 0) }},
+		} {
+			b.Run(fmt.Sprint("tier", want, "/", c.name), func(b *testing.B) {
+				for b.Loop() {
+					c.run()
+				}
+			})
+		}
 	}
 }

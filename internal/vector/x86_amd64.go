@@ -3,6 +3,7 @@
 package vector
 
 import (
+	"hash/crc32"
 	"math"
 
 	"golang.org/x/sys/cpu"
@@ -12,7 +13,7 @@ func bestTier() Tier {
 	switch x := &cpu.X86; {
 	case !x.HasAVX2 || !x.HasFMA || !x.HasBMI2:
 		return Portable
-	case x.HasAVX512VBMI && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL:
+	case x.HasAVX512VBMI && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasAVX512VPCLMULQDQ:
 		return AVX512
 	}
 	return AVX2
@@ -48,28 +49,53 @@ var layouts = func() (all [65]layout) {
 // reciprocals holds 10^-digits as the sum of two floats. With them fma(k, hi, k*lo) is within 2^-103 of
 // k/10^digits before its one rounding. That quotient is never within 2^-54/5^digits of a point halfway
 // between two floats, so the result is the division's, bit for bit.
-var reciprocals = func() (all [MaxDigits + 1]struct{ hi, lo float64 }) {
+var reciprocals = func() (all [MaxDigits + 1][2]float64) {
 	for digits := range all {
 		d := math.Pow10(digits)
-		all[digits].hi, all[digits].lo = 1/d, math.FMA(-1/d, d, 1)/d
+		all[digits] = [2]float64{1 / d, math.FMA(-1/d, d, 1) / d}
 	}
 	return all
 }()
 
+// folds holds, for each 16 bytes of a vector, the two powers of x that carry them some bits further along
+// a message: by a whole vector, to the vector's last 16 bytes, and by two vectors.
+var folds = func() (all [3][4][2]uint64) {
+	power := func(n int) uint64 { // x^n modulo the polynomial, bit-reversed
+		r := uint32(1 << 31)
+		for range n {
+			r = r>>1 ^ r&1*crc32.Castagnoli
+		}
+		return uint64(r)
+	}
+	for lane := range 4 {
+		all[0][lane] = [2]uint64{power(512 + 31), power(512 - 33)}
+		all[2][lane] = [2]uint64{power(1024 + 31), power(1024 - 33)}
+		if bits := 128 * (3 - lane); bits > 0 {
+			all[1][lane] = [2]uint64{power(bits + 31), power(bits - 33)}
+		}
+	}
+	return all
+}()
+
+// inversion, loaded from the right offset, inverts a message's first four bytes as CRC-32C asks.
+var inversion = [192]byte{64: 0xff, 0xff, 0xff, 0xff}
+
 func unpackAsm(dst []int64, src []byte, p *Packing) {
-	if tier == AVX512 {
-		unpack512(&dst[0], len(dst), &src[0], p, &layouts[p.Width])
+	if l, r := &layouts[p.Width], &reciprocals[p.Digits]; tier == AVX512 {
+		unpack512(&dst[0], len(dst), &src[0], p, l, r)
 	} else {
-		unpack256(&dst[0], len(dst), &src[0], p, &layouts[p.Width])
+		unpack256(&dst[0], len(dst), &src[0], p, l, r)
 	}
 }
 
-func decimalsAsm(v []float64, digits int) {
-	if r := &reciprocals[digits]; tier == AVX512 {
-		decimals512(&v[0], len(v), r.hi, r.lo)
-	} else {
-		decimals256(&v[0], len(v), r.hi, r.lo)
+func (w *Walk) runAsm(picks []int32) int {
+	switch {
+	case tier == AVX512:
+		return walk512(w, &picks[0], len(picks))
+	case w.T[len(w.T)-1]-w.AnchorT < 1<<51: // the limit of AVX2's conversion to float64
+		return walk256(w, &picks[0], len(picks))
 	}
+	return w.runGo(picks)
 }
 
 func momentsAsm(t []int64, v []float64) (sumT int64, sumV, sumAbs float64) {
@@ -86,7 +112,8 @@ func extremesAsm(v []float64) (low, high int) {
 	return extremes256(&v[0], len(v))
 }
 
-func (f *Farthest) findAsm(t []int64, v []float64, l *Line, margin float64) float64 {
+// findAsm returns a bit for each lane whose farthest point is near the top, or zero if one has two.
+func (f *Farthest) findAsm(t []int64, v []float64, l *Line, margin float64) (near int) {
 	if tier == AVX512 {
 		return find512(f, &t[0], &v[0], len(t), l, margin)
 	}
@@ -99,10 +126,10 @@ func (f *Farthest) findAsm(t []int64, v []float64, l *Line, margin float64) floa
 func Prefetch(b []byte)
 
 //go:noescape
-func unpack256(dst *int64, n int, src *byte, p *Packing, l *layout)
+func unpack256(dst *int64, n int, src *byte, p *Packing, l *layout, r *[2]float64)
 
 //go:noescape
-func decimals256(v *float64, n int, hi, lo float64)
+func walk256(w *Walk, picks *int32, n int) (done int)
 
 //go:noescape
 func moments256(t *int64, v *float64, n int) (sumT int64, sumV, sumAbs float64)
@@ -111,13 +138,13 @@ func moments256(t *int64, v *float64, n int) (sumT int64, sumV, sumAbs float64)
 func extremes256(v *float64, n int) (low, high int)
 
 //go:noescape
-func find256(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (top float64)
+func find256(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (near int)
 
 //go:noescape
-func unpack512(dst *int64, n int, src *byte, p *Packing, l *layout)
+func unpack512(dst *int64, n int, src *byte, p *Packing, l *layout, r *[2]float64)
 
 //go:noescape
-func decimals512(v *float64, n int, hi, lo float64)
+func walk512(w *Walk, picks *int32, n int) (done int)
 
 //go:noescape
 func moments512(t *int64, v *float64, n int) (sumT int64, sumV, sumAbs float64)
@@ -126,4 +153,13 @@ func moments512(t *int64, v *float64, n int) (sumT int64, sumV, sumAbs float64)
 func extremes512(v *float64, n int) (low, high int)
 
 //go:noescape
-func find512(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (top float64)
+func find512(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (near int)
+
+//go:noescape
+func checksumAsm(b []byte) uint32
+
+//go:noescape
+func residualsAsm(r *Ramp, dst *float64, t *int64, v *float64, n int) (count int)
+
+//go:noescape
+func listNearAsm(f *Farthest, n int) (count int)

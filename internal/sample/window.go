@@ -1,0 +1,68 @@
+package sample
+
+import (
+	"github.com/shardline/shardline/internal/slice"
+	"github.com/shardline/shardline/internal/vector"
+)
+
+const (
+	// maxScan is the largest bucket that is decoded whole. Larger ones are searched in the pyramid.
+	maxScan = 560
+	// windowLen is how many points of small buckets are decoded at a time. They fit the fastest cache.
+	windowLen = 2048
+)
+
+// window holds the Part's points [start, end), decoded.
+type window struct {
+	start, end int
+	points     columns
+	buffer     columns
+	picks      []int32
+	straight   straightener
+}
+
+// smallBuckets returns how many of the first buckets are small and fit in the window together.
+func smallBuckets(edges []int) int {
+	n, limit := 1, edges[0]+windowLen
+	for n < len(edges) && edges[n] <= min(edges[n-1]+maxScan, limit) {
+		n++
+	}
+	return n - 1
+}
+
+// load returns at most windowLen points [i, j), which the next call overwrites. It decodes whole leaves
+// straight into the window, at addresses that suit vector stores, and keeps what the next call may need.
+func (p *Part) load(i, j int) ([]int64, []float64) {
+	w := &p.window
+	if w.picks == nil {
+		const room = windowLen + 2*slice.LeafLen + vector.Lanes
+		w.buffer, w.picks = columns{make([]int64, room), make([]float64, room)}, make([]int32, windowLen)
+	}
+	if i == j {
+		return nil, nil
+	}
+	if i < w.start || j > w.end {
+		kept, start := columns{}, i
+		if w.start <= i && i < w.end {
+			kept = w.points.slice(i-w.start, w.end-w.start)
+		} else {
+			start, _ = p.leafAround(i)
+		}
+		_, end := p.leafAround(j - 1)
+		w.end = w.start // in case of damage
+		skip := -len(kept.t) & (vector.Lanes - 1)
+		w.points = p.appendPoints(w.buffer.slice(skip, skip).join(kept), start+len(kept.t), end)
+		w.start, w.end = start, end
+	}
+	return w.points.t[i-w.start : j-w.start], w.points.v[i-w.start : j-w.start]
+}
+
+// leafAround returns the Part's points that are decoded along with point i.
+func (p *Part) leafAround(i int) (start, end int) {
+	g := p.groupOf(i)
+	if len(g.sources) > 1 {
+		return i, i + 1
+	}
+	start = i - (g.sources[0].from+i-g.start)%slice.LeafLen
+	return max(start, g.start), min(start+slice.LeafLen, g.end)
+}

@@ -1,0 +1,5 @@
+//go:build !linux && !darwin
+
+package slice
+
+func readAhead([]byte, int, int) {}
