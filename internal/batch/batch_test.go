@@ -184,3 +184,18 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestKeptColumnsStayIntact(t *testing.T) {
+	var r Reader
+	var kept []any
+	for range 2 {
+		for r.Reset(example()); r.Next(); {
+			times, values := r.Keep()
+			kept = append(kept, times, values)
+		}
+	}
+	const want = "[10 20 30] [1 2 3] [10 20 30] [0 0 0] [9] [-2]"
+	if got := fmt.Sprint(kept...); got != want+" "+want {
+		t.Fatalf("got %s", got)
+	}
+}

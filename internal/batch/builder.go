@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/shardline/shardline/internal/series"
@@ -98,7 +99,15 @@ func (b *Builder) AddPoints(name NameID, t []int64, v []float64) {
 	}
 	at := uint32(len(b.t))
 	b.pieces = append(b.pieces, piece{name, at, at + uint32(len(t))})
-	b.t, b.v = append(b.t, t...), append(b.v, v[:len(t)]...)
+	b.t, b.v = append(roomFor(b.t, len(t)), t...), append(roomFor(b.v, len(t)), v[:len(t)]...)
+}
+
+// roomFor grows a slice by doubling. append grows a large one by a quarter, and so copies it five times over.
+func roomFor[T any](s []T, more int) []T {
+	if len(s)+more <= cap(s) {
+		return s
+	}
+	return slices.Grow(s, max(more, len(s)))
 }
 
 // AddColumn adds points of one series, in any order. The first is on the given line, and the others follow.

@@ -9,18 +9,27 @@ import (
 
 // encoder writes one Part's Data.
 type encoder struct {
-	body      []byte
-	points    int
-	names     []NameID
-	nameIndex []uint32 // each of the request's names' place in names
+	body       []byte
+	headerRoom int // the bytes that body keeps free at its start
+	points     int
+	names      []NameID
+	nameIndex  []uint32 // each of the request's names' place in names
 
 	// Those of the previous column.
-	device []byte
-	t      []int64
+	device  []byte
+	t, ownT []int64
 }
 
-func (e *encoder) reset(names int) {
-	*e = encoder{body: e.body[:0], names: e.names[:0], nameIndex: filled(e.nameIndex, names), t: e.t[:0]}
+// keptBodyBytes is the size from which a body is handed over, and not copied and reused.
+const keptBodyBytes = 1 << 20
+
+// reset starts a Part of about so many points.
+func (e *encoder) reset(names *dictionary, points int) {
+	room := len(magic) + 1 + binary.MaxVarintLen32*(1+names.len()) + len(names.text)
+	*e = encoder{
+		body: slices.Grow(e.body[:0], room+9*points+points/8)[:room], headerRoom: room,
+		names: e.names[:0], nameIndex: filled(e.nameIndex, names.len()), ownT: e.ownT,
+	}
 }
 
 func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, v []float64) {
@@ -34,24 +43,35 @@ func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, 
 	if !slices.Equal(t, e.t) {
 		tag |= flagTimes
 	}
-	body := binary.AppendUvarint(e.body, tag)
+	body := binary.AppendUvarint(roomFor(e.body, 9*len(t)), tag)
 	if newDevice {
 		body, e.device = appendDevice(body, device, e.device), device
 	}
 	if tag&flagTimes != 0 {
-		body, e.t = appendTimes(body, t, e.t), append(e.t[:0], t...)
+		body, e.t = appendTimes(body, t, e.t), t
 	}
 	e.body, e.points = appendValues(body, v), e.points+len(t)
 }
 
-// finish returns the Data in memory of its own. The names are known only now, but go first.
+// copyTimes lets the caller reuse the times that it gave to column.
+func (e *encoder) copyTimes() {
+	e.ownT = append(e.ownT[:0], e.t...)
+	e.t = e.ownT
+}
+
+// finish returns the Data in memory of its own.
 func (e *encoder) finish(names *dictionary) []byte {
-	split := len(e.body)
-	e.body = binary.AppendUvarint(append(append(e.body, magic...), version), uint64(len(e.names)))
+	// The names are known only now, but go first. They are written at the start, and moved up to the columns.
+	header := binary.AppendUvarint(append(append(e.body[:0], magic...), version), uint64(len(e.names)))
 	for _, name := range e.names {
-		e.body = appendText(e.body, names.at(uint32(name)))
+		header = appendText(header, names.at(uint32(name)))
 	}
-	return bytes.Join([][]byte{e.body[split:], e.body[:split]}, nil)
+	data := e.body[e.headerRoom-len(header):]
+	if copy(data, header); len(data) < keptBodyBytes {
+		return bytes.Clone(data)
+	}
+	e.body = nil
+	return data
 }
 
 // appendDevice leaves out the whole words that a device shares with the start of the previous one.
@@ -72,8 +92,10 @@ func appendText(dst, text []byte) []byte {
 }
 
 func appendValues(dst []byte, values []float64) []byte {
-	for _, v := range values {
-		dst = binary.LittleEndian.AppendUint64(dst, math.Float64bits(v))
+	at := len(dst)
+	dst = roomFor(dst, 8*len(values))[:at+8*len(values)]
+	for i, v := range values {
+		binary.LittleEndian.PutUint64(dst[at+8*i:], math.Float64bits(v))
 	}
 	return dst
 }

@@ -28,14 +28,19 @@ var ErrDamaged = errors.New("damaged write batch")
 type Reader struct {
 	Column
 
-	rest  []byte
-	names [][]byte
-	err   error
+	// SkipValues leaves V empty, for a caller that seldom needs AppendValues. Reset keeps it.
+	SkipValues bool
+
+	rest   []byte
+	values []byte // the column's, encoded
+	keptT  bool
+	names  [][]byte
+	err    error
 }
 
 // Reset starts reading data.
 func (r *Reader) Reset(data []byte) {
-	*r = Reader{Column: Column{Device: r.Device[:0], T: r.T[:0], V: r.V[:0]}, names: r.names[:0]}
+	*r = Reader{Column: Column{Device: r.Device[:0], T: r.spareT(), V: r.V[:0]}, SkipValues: r.SkipValues, names: r.names[:0]}
 	if len(data) <= len(magic) || string(data[:len(magic)]) != magic {
 		r.fail("no magic number")
 		return
@@ -72,16 +77,31 @@ func (r *Reader) Next() bool {
 	if r.NewTimes = tag&flagTimes != 0; r.NewTimes && !r.readTimes() {
 		return false
 	}
-	values := r.rest
-	if len(values) < 8*len(r.V) {
+	size := 8 * len(r.T)
+	if len(r.rest) < size {
 		return r.fail("values cut short")
 	}
-	for i := range r.V {
-		r.V[i] = math.Float64frombits(binary.LittleEndian.Uint64(values))
-		values = values[8:]
+	if r.values, r.rest = r.rest[:size], r.rest[size:]; !r.SkipValues {
+		r.V = r.AppendValues(r.V[:0])
 	}
-	r.rest = values
 	return true
+}
+
+// AppendValues appends the column's values.
+func (r *Reader) AppendValues(dst []float64) []float64 {
+	at, src := len(dst), r.values
+	dst = slices.Grow(dst, len(src)/8)[:at+len(src)/8]
+	for i := range dst[at:] {
+		dst[at+i] = math.Float64frombits(binary.LittleEndian.Uint64(src[8*i:]))
+	}
+	return dst
+}
+
+// Keep gives the column's T and V to the caller for good. They must still not be changed.
+func (r *Reader) Keep() (t []int64, v []float64) {
+	t, v = r.T, r.V
+	r.V, r.keptT = nil, true
+	return t, v
 }
 
 // Err returns the damage that Next met.
@@ -99,7 +119,15 @@ func (r *Reader) readDevice() bool {
 	return true
 }
 
-// readTimes sets T, and gives V the same length.
+// spareT returns the memory for the next times.
+func (r *Reader) spareT() []int64 {
+	if r.keptT {
+		r.keptT = false
+		return nil
+	}
+	return r.T[:0]
+}
+
 func (r *Reader) readTimes() bool {
 	n := r.uvarint()
 	if n == 0 || n > uint64(len(r.rest)/8) {
@@ -109,8 +137,7 @@ func (r *Reader) readTimes() bool {
 	if len(r.T) > 0 {
 		t += r.T[0]
 	}
-	r.T = slices.Grow(r.T[:0], int(n))[:n]
-	r.V = slices.Grow(r.V[:0], int(n))[:n]
+	r.T = slices.Grow(r.spareT(), int(n))[:n]
 	times, src, at := r.T, r.rest, 0
 	times[0] = t
 	var step int64

@@ -68,7 +68,7 @@ func (b *Builder) Split(groups int) []Part {
 	width := min(len(parts), max(1, maxNameSlots/max(1, b.names.len())))
 	s.encoders = append(s.encoders, make([]encoder, max(0, width-len(s.encoders)))...)
 	for from := 0; from < len(parts); from += width {
-		b.encode(parts[from:min(from+width, len(parts))], uint32(from))
+		b.encode(parts[from:min(from+width, len(parts))], uint32(from), len(parts))
 	}
 	parts = slices.DeleteFunc(parts, func(p Part) bool { return p.Points == 0 })
 	slices.SortFunc(parts, func(x, y Part) int { return cmp.Compare(x.Group, y.Group) })
@@ -76,11 +76,11 @@ func (b *Builder) Split(groups int) []Part {
 }
 
 // encode fills in the parts whose encoders are numbered from first on.
-func (b *Builder) encode(parts []Part, first uint32) {
+func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 	s := &b.splitter
 	encoders := s.encoders[:len(parts)]
 	for i := range encoders {
-		encoders[i].reset(b.names.len())
+		encoders[i].reset(&b.names, b.Points()/partCount)
 	}
 	for d, number := range s.deviceEncoder {
 		if number-first >= uint32(len(encoders)) {
@@ -89,11 +89,13 @@ func (b *Builder) encode(parts []Part, first uint32) {
 		e, device := &encoders[number-first], b.devices.at(uint32(d))
 		for i, head := range b.linkColumns(uint32(d)) {
 			p := b.pieces[head]
-			t, v := b.t[p.start:p.end], b.v[p.start:p.end]
+			t, v, scratch := b.t[p.start:p.end], b.v[p.start:p.end], false
 			if len(t) > 1 || s.nextPiece[head] != none {
-				t, v = b.column(head)
+				t, v, scratch = b.column(head)
 			}
-			e.column(device, i == 0, p.name, t, v)
+			if e.column(device, i == 0, p.name, t, v); scratch {
+				e.copyTimes()
+			}
 		}
 	}
 	for i := range encoders {
@@ -159,14 +161,18 @@ func (b *Builder) sortColumn(head uint32) []timedIndex {
 	return s.order
 }
 
-// column returns the times and values of a chain, in the order of sortColumn.
-func (b *Builder) column(head uint32) ([]int64, []float64) {
+// column returns the times and values of a chain, in the order of sortColumn. If they are in the splitter's
+// scratch space, the next call overwrites them.
+func (b *Builder) column(head uint32) (t []int64, v []float64, scratch bool) {
 	s := &b.splitter
-	first := b.pieces[head]
-	t, v := b.t[first.start:first.end], b.v[first.start:first.end]
-	if s.nextPiece[head] != none {
-		t, v = s.t[:0], s.v[:0]
-		for p := head; p != none; p = s.nextPiece[p] {
+	start, end, p := b.pieces[head].start, b.pieces[head].end, s.nextPiece[head]
+	for ; p != none && b.pieces[p].start == end; p = s.nextPiece[p] {
+		end = b.pieces[p].end
+	}
+	t, v, scratch = b.t[start:end], b.v[start:end], p != none
+	if scratch {
+		t, v = append(s.t[:0], t...), append(s.v[:0], v...)
+		for ; p != none; p = s.nextPiece[p] {
 			if at := b.pieces[p]; at.end-at.start == 1 {
 				t, v = append(t, b.t[at.start]), append(v, b.v[at.start])
 			} else {
@@ -176,13 +182,13 @@ func (b *Builder) column(head uint32) ([]int64, []float64) {
 		s.t, s.v = t, v
 	}
 	if ascending(t) {
-		return t, v
+		return t, v, scratch
 	}
 	s.t, s.v = s.t[:0], s.v[:0]
 	for _, point := range b.sortColumn(head) {
 		s.t, s.v = append(s.t, point.t), append(s.v, b.v[point.index])
 	}
-	return s.t, s.v
+	return s.t, s.v, true
 }
 
 func ascending(t []int64) bool {

@@ -68,7 +68,7 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	}
 	entry := lookups.Write(header.ID, hits)
 	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
-		return r.writeFiles(ctx, entry, part, header.Points)
+		return r.writeFiles(ctx, entry, part)
 	}
 	if err := r.waitForRoom(ctx); err != nil {
 		return nil, err
@@ -97,20 +97,17 @@ func (r *replica) waitForRoom(ctx context.Context) error {
 }
 
 // writeFiles stores a part as files, which one log entry then brings into effect.
-func (r *replica) writeFiles(ctx context.Context, entry *state.Write, part []byte, points int) (*state.Result, error) {
+func (r *replica) writeFiles(ctx context.Context, entry *state.Write, part []byte) (*state.Result, error) {
 	if err := r.building.Acquire(ctx, r.Runtime); err != nil {
 		return nil, err
 	}
 	defer r.building.Release()
-	var (
-		begin  state.Begin
-		reader batch.Reader
-	)
+	begin, reader := state.Begin{}, batch.Reader{SkipValues: true}
 	for reader.Reset(part); reader.Next(); {
 		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
 	}
 	return r.runJob(ctx, "bulk", &begin, func(job uint64, ids []uint32) (state.Entry, error) {
-		columns, commit := r.state.Sift(entry, part, ids, points)
+		columns, commit := r.state.Sift(entry, part, ids)
 		if commit == nil {
 			return nil, nil
 		}

@@ -26,8 +26,7 @@ type Column struct {
 
 // Sift does for a bulk job what applying w would do, but returns the new points, sorted by series, and
 // stores nothing. ids are the series of the part's columns. The result is nil if w's check is stale.
-func (s *State) Sift(w *Write, part []byte, ids []uint32, points int) ([]Column, *Bulk) {
-	t, v := make([]int64, 0, points), make([]float64, 0, points)
+func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	columns := make([]Column, 0, len(ids))
 	commit := &Bulk{Checked: w.Checked, Receipt: Receipt{ID: w.ID}}
 	sv := sieve{w.Replays, w.Conflicts, &commit.Receipt}
@@ -36,21 +35,21 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32, points int) ([]Column,
 		fresh  []point
 	)
 	for reader.Reset(part); reader.Next(); ids = ids[1:] {
-		col, from := &reader.Column, len(t)
+		col, kept := &reader.Column, Column{Series: ids[0]}
 		s.mu.RLock()
 		if s.LastAdded > w.Checked && s.index.series[ids[0]].overlapsAdded(col.T[0], col.T[len(col.T)-1], w.Checked) {
 			s.mu.RUnlock()
 			return nil, nil
 		}
 		if r := s.index.series[ids[0]]; sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
-			t, v = append(t, col.T...), append(v, col.V...)
+			kept.T, kept.V = reader.Keep()
 		} else {
 			fresh = sv.sift(fresh[:0], r, col)
-			t, v = appendColumns(t, v, fresh)
+			kept.T, kept.V = appendColumns(nil, nil, fresh)
 		}
 		s.mu.RUnlock()
-		if len(t) > from {
-			columns = append(columns, Column{ids[0], t[from:], v[from:]})
+		if len(kept.T) > 0 {
+			columns = append(columns, kept)
 		}
 	}
 	slices.SortFunc(columns, func(a, b Column) int { return cmp.Compare(a.Series, b.Series) })

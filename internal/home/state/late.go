@@ -47,10 +47,7 @@ func (s *State) Lookups(part []byte, known func(cluster.FileID) *holder.TimeSet)
 // lateLookups considers only the files with points that were sealed or imported after index since.
 func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known}
-	var (
-		reader batch.Reader
-		at     cursor
-	)
+	reader, at := batch.Reader{SkipValues: true}, cursor{}
 	for reader.Reset(part); reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
@@ -60,13 +57,13 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 			continue
 		}
 		if r := at.find(&s.index, col.Device, col.Name); r != nil {
-			l.addColumn(r, col, since)
+			l.addColumn(r, &reader, since)
 		}
 	}
 	return l, reader.Err()
 }
 
-func (l *Lookups) addColumn(r *record, col *batch.Column, since uint64) {
+func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 	var (
 		t []int64
 		v []float64
@@ -89,7 +86,7 @@ func (l *Lookups) addColumn(r *record, col *batch.Column, since uint64) {
 			continue
 		}
 		if t == nil {
-			t, v = slices.Clone(col.T), slices.Clone(col.V)
+			t, v = slices.Clone(col.T), col.AppendValues(nil)
 		}
 		place := l.place(run.file)
 		l.Costs[place].Probes++

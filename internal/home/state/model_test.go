@@ -207,7 +207,7 @@ func (w *world) bulk() {
 	}
 	ids, job := w.apply(&begin, nil).Series, w.index
 	w.later(func() {
-		columns, commit := w.s.Sift(entry, part.Data, ids, part.Points)
+		columns, commit := w.s.Sift(entry, part.Data, ids)
 		if commit == nil {
 			return
 		}
