@@ -14,22 +14,22 @@ const (
 	// campaignStagger keeps survivors, which notice a failure together, from splitting their votes.
 	campaignStagger = 25 * time.Millisecond
 	campaignRetry   = 100 * time.Millisecond
-	// A quiet leader sends heartbeats each quietTicks. A follower gives up on a live node after lostTicks.
-	quietTicks = 13
-	lostTicks  = 3*quietTicks + 1
-	never      = time.Duration(1<<63 - 1)
+	// A quiet leader sends heartbeats each quietInterval. A follower gives up on a live node after lostLimit.
+	quietInterval = 3 * time.Second
+	lostLimit     = 8 * time.Second
+	never         = time.Duration(1<<63 - 1)
 )
 
 // election is the state of a replica that does not lead.
 type election struct {
-	campaignAt   time.Duration
-	attempts     int // since there was a leader
-	unheardTicks int
+	campaignAt time.Duration
+	attempts   int           // since there was a leader
+	unheard    time.Duration // from the leader
 }
 
 // tick does the replica's timed work, and returns when it next has any before the next pulse.
-// pulsed is true once in each pulseInterval.
-func (r *replica) tick(now time.Duration, pulsed bool) time.Duration {
+// elapsed is zero between pulses, and leaves out any long pause of this process.
+func (r *replica) tick(now, elapsed time.Duration) time.Duration {
 	next := never
 	if r.inquiry != nil {
 		if now >= r.askAt {
@@ -39,9 +39,9 @@ func (r *replica) tick(now time.Duration, pulsed bool) time.Duration {
 		r.conclude()
 	}
 	if r.role == raft.StateLeader {
-		r.tickLeader(now, pulsed)
+		r.tickLeader(now, elapsed)
 	} else if !r.silent {
-		next = min(next, r.tickElection(now, pulsed))
+		next = min(next, r.tickElection(now, elapsed))
 	}
 	r.tickCheckpoints(now)
 	r.evict()
@@ -49,12 +49,9 @@ func (r *replica) tick(now time.Duration, pulsed bool) time.Duration {
 	return next
 }
 
-func (r *replica) tickElection(now time.Duration, pulsed bool) time.Duration {
+func (r *replica) tickElection(now, elapsed time.Duration) time.Duration {
 	if r.leader != 0 {
-		if pulsed {
-			r.unheardTicks++
-		}
-		if r.unheardTicks < lostTicks && !r.host.peers.silent(r.leader) {
+		if r.unheard += elapsed; r.unheard < lostLimit && !r.host.peers.silent(r.leader) {
 			return never
 		}
 		r.forgetLeader()
@@ -84,7 +81,7 @@ func (r *replica) roleChanged(wasLeader, newTerm, voted bool) {
 	if wasLeader {
 		r.resign()
 	}
-	r.unheardTicks = 0
+	r.unheard = 0
 	switch {
 	case r.role == raft.StateLeader:
 		r.attempts = 0

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -69,6 +68,7 @@ type Host struct {
 	writer         writer
 	peers          peers
 	wake           sched.Signal
+	eagerTill      atomic.Int64  // a time.Duration
 	regroup        atomic.Bool   // the set of peers may have changed
 	segment        atomic.Uint64 // the log's newest
 	checkpointJobs atomic.Int32
@@ -112,7 +112,11 @@ func Open(cfg Config) (*Host, error) {
 	if h.metrics = newMetrics(h, cfg.Metrics); damaged {
 		h.metrics.damage.Inc()
 	}
-	h.ctx, h.stop = context.WithCancelCause(context.Background())
+	ctx, cancel := context.WithCancelCause(context.Background())
+	h.ctx, h.stop = ctx, func(reason error) {
+		cancel(reason)
+		h.wake.Notify()
+	}
 	h.net.Receive(quickLane, h.receive)
 	h.net.Receive(bulkLane, h.receive)
 	chunkMethod.Handle(h.net, h.receiveChunk)
@@ -140,62 +144,6 @@ func (h *Host) onlyCopy(g *raftlog.Group) bool {
 
 func errOnlyCopy(damage error) error {
 	return fmt.Errorf("%w; no other node has a copy, so restore this node's directory from a backup", damage)
-}
-
-// Run drives the replicas until ctx ends or the disk fails, and then closes the log. Only a failure is an error.
-func (h *Host) Run(ctx context.Context) error {
-	var (
-		pulseAt = h.rt.Now()
-		wakeAt  = pulseAt
-		peers   []peer
-	)
-	h.requestTrim()
-	for ctx.Err() == nil && h.ctx.Err() == nil {
-		now := h.rt.Now()
-		if h.regroup.Swap(false) {
-			h.watchPeers()
-		}
-		disk := h.writer.lag(now)
-		next := h.peers.judge(now, max(now-wakeAt, 0), disk)
-		pulsed := now >= pulseAt
-		if pulsed {
-			pulseAt, peers = now+pulseInterval, h.peers.pulses(peers[:0])
-			for _, p := range peers {
-				h.send(p.id, kindPulse, 0, &pulse{Watching: p.watched, Deaf: p.unheard, DiskNanos: int64(disk)})
-			}
-		}
-		wakeAt = min(next, pulseAt, h.tickReplicas(pulsed))
-		_ = h.rt.Wait(ctx, h.wake, max(wakeAt-h.rt.Now(), 0))
-	}
-	return h.close()
-}
-
-// tickReplicas passes over a replica that is busy, perhaps reading the disk, so that pulses never wait for it.
-func (h *Host) tickReplicas(pulsed bool) time.Duration {
-	next, now := never, h.rt.Now()
-	for _, r := range h.all() {
-		r.owedTick = r.owedTick || pulsed
-		if !r.mu.TryLock() {
-			next = min(next, now+campaignStagger/5)
-			continue
-		}
-		if !r.stopped && h.ctx.Err() == nil {
-			next = min(next, r.tick(now, r.owedTick))
-		}
-		r.owedTick = false
-		r.mu.Unlock()
-	}
-	return next
-}
-
-func (h *Host) watchPeers() {
-	var nodes []cluster.NodeID
-	for _, r := range h.all() {
-		v := r.view.Load()
-		nodes = append(append(append(nodes, v.Voters...), v.Learners...), v.Leader)
-	}
-	slices.Sort(nodes)
-	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), h.rt.Now())
 }
 
 var errClosed = errors.New("the node is stopping")
@@ -265,10 +213,4 @@ func (h *Host) with(group cluster.GroupID, f func(*replica)) error {
 
 func (h *Host) wait(ctx context.Context, done <-chan struct{}) error {
 	return h.rt.Wait(ctx, done, sched.Forever)
-}
-
-// Silent reports whether a node that shares a group with this one has stopped answering, or its disk has.
-func (h *Host) Silent(node cluster.NodeID) bool {
-	p := h.peers.get(node)
-	return p.silent() || p.watched && stalled(p.disk, h.writer.lag(h.rt.Now()))
 }

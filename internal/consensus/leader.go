@@ -18,9 +18,9 @@ const (
 
 // leadership is the state of a replica that leads.
 type leadership struct {
-	proposals []*proposal // by index
-	beats     int         // heartbeats still to send before going quiet
-	idleTicks int
+	proposals []*proposal      // by index
+	beats     int              // heartbeats still to send before going quiet
+	quiet     time.Duration    // since the last one
 	mark      uint64           // the commit index at the last tick; a follower that has it keeps up
 	laggards  []cluster.NodeID // followers whose state machines are behind
 
@@ -85,6 +85,7 @@ func (r *replica) propose(data []byte) (*proposal, error) {
 	}
 	p := &proposal{index: r.store.last().Index + 1, term: r.term, done: make(chan struct{})}
 	r.proposals = append(r.proposals, p)
+	r.host.Rouse()
 	return p, nil
 }
 
@@ -105,6 +106,7 @@ func (r *replica) startRead() {
 }
 
 func (r *replica) sendRead() {
+	r.host.Rouse()
 	r.readSerial++
 	r.reading.sent = r.host.rt.Now()
 	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.readSerial))
@@ -129,12 +131,12 @@ func (r *replica) noteFollower(node cluster.NodeID, behind bool) {
 
 // tickLeader sends heartbeats while anything is unsettled. They recover lost messages, and depose a
 // leader that has lost its majority.
-func (r *replica) tickLeader(now time.Duration, pulsed bool) {
+func (r *replica) tickLeader(now, elapsed time.Duration) {
 	if r.transferee != 0 && now >= r.transferUntil {
 		r.raft.TransferLeader(uint64(r.host.self)) // cancels it
 		r.transferee = 0
 	}
-	if !pulsed {
+	if elapsed == 0 {
 		return
 	}
 	followers := r.survey(now)
@@ -157,8 +159,8 @@ func (r *replica) tickLeader(now time.Duration, pulsed bool) {
 	}
 	r.steer(now, followers)
 	r.mark = r.commit
-	if r.idleTicks++; r.beats > 0 || r.idleTicks >= quietTicks {
-		r.beats, r.idleTicks = max(r.beats-1, 0), 0
+	if r.quiet += elapsed; r.beats > 0 || r.quiet >= quietInterval {
+		r.beats, r.quiet = max(r.beats-1, 0), 0
 		r.raft.Tick()
 	}
 }

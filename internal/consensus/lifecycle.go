@@ -113,6 +113,7 @@ func (h *Host) run(r *replica, peers []cluster.NodeID, trusted bool) {
 	r.publish()
 	h.setReplica(r.group, r, nil)
 	r.advance()
+	h.Rouse()
 	h.wake.Notify()
 }
 

@@ -12,9 +12,16 @@ import (
 const (
 	pulseInterval = 75 * time.Millisecond
 	silenceLimit  = 260 * time.Millisecond // three pulses and some slack
-	maxLeniency   = time.Second
-	minProbation  = 3 * time.Second
-	maxProbation  = time.Minute
+	// Two nodes that both have no work pulse less often, as nobody waits for a take-over. One that gets
+	// work says so at once, and allows rousingLimit for the answer.
+	idleInterval = 5 * pulseInterval
+	idleLimit    = 3*idleInterval + pulseInterval
+	rousingLimit = silenceLimit - pulseInterval
+	eagerFor     = 10 * time.Second // after the last work
+
+	maxLeniency  = time.Second
+	minProbation = 3 * time.Second
+	maxProbation = time.Minute
 )
 
 // peers decides, once for each pair of nodes, whether the other is alive. A wrong verdict costs an
@@ -23,6 +30,9 @@ type peers struct {
 	mu     sync.Mutex
 	list   []*peer       // sorted by id
 	jitter time.Duration // how late this node's own timers have been lately
+
+	eager      bool // this node has work
+	eagerSince time.Duration
 }
 
 type peer struct {
@@ -30,7 +40,10 @@ type peer struct {
 	watched   bool          // it shares a group with this node
 	askedTill time.Duration // it wants pulses until then
 	heard     time.Duration // when its last pulse came
+	pulsed    time.Duration // when it was last sent one
+	deadline  time.Duration // when it will count as unheard
 	unheard   bool
+	eager     bool
 	deaf      bool // it does not hear this node
 	disk      time.Duration
 
@@ -57,7 +70,7 @@ func (ps *peers) search(id cluster.NodeID) (int, bool) {
 func (ps *peers) findOrAdd(id cluster.NodeID, now time.Duration) *peer {
 	i, found := ps.search(id)
 	if !found {
-		ps.list = slices.Insert(ps.list, i, &peer{id: id, heard: now})
+		ps.list = slices.Insert(ps.list, i, &peer{id: id, heard: now, deadline: never, pulsed: now - idleInterval})
 	}
 	return ps.list[i]
 }
@@ -77,7 +90,7 @@ func (ps *peers) watch(ids []cluster.NodeID, now time.Duration) {
 	defer ps.mu.Unlock()
 	for _, id := range ids {
 		if p := ps.findOrAdd(id, now); !p.watched {
-			p.heard = now
+			p.heard, p.deadline = now, never
 		}
 	}
 	for _, p := range ps.list {
@@ -85,32 +98,42 @@ func (ps *peers) watch(ids []cluster.NodeID, now time.Duration) {
 	}
 }
 
-// hear takes a pulse, and reports whether it changed the verdict on its sender.
+// hear takes a pulse, and reports whether that calls for action.
 func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p := ps.findOrAdd(from, now)
-	was := p.silent()
-	p.heard, p.unheard, p.deaf, p.disk = now, false, m.Deaf, time.Duration(m.DiskNanos)
-	if m.Watching {
-		p.askedTill = now + time.Second
+	wasSilent, roused := p.silent(), m.Eager && !p.eager
+	p.heard, p.deadline, p.unheard = now, now+silenceLimit, false
+	if !ps.eager {
+		p.deadline = now + idleLimit
 	}
-	return p.silent() != was
+	p.eager, p.deaf, p.disk = m.Eager, m.Deaf, time.Duration(m.DiskNanos)
+	if m.Watching {
+		p.askedTill = now + 2*idleLimit
+	}
+	return p.silent() != wasSilent || roused
 }
 
 // judge updates the verdicts, and returns when one may next change. late is how long this node overslept:
 // time in which it could not have heard anybody, and a sign that others on the machine are slow too.
-func (ps *peers) judge(now, late, ownDisk time.Duration) (next time.Duration) {
+func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	ps.jitter = min(max(late, ps.jitter-ps.jitter/32), maxLeniency/2)
-	next = now + pulseInterval
+	if ps.eagerSince = min(ps.eagerSince+late, now); eager && !ps.eager {
+		ps.eagerSince = now
+	}
+	ps.eager, next = eager, never
 	ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool { return !p.watched && now > p.askedTill })
 	for _, p := range ps.list {
 		p.heard = min(p.heard+late, now)
-		deadline := p.heard + silenceLimit + 2*ps.jitter
-		if p.unheard = p.watched && (p.unheard || now >= deadline); p.watched && !p.unheard {
-			next = min(next, deadline)
+		if p.deadline = p.heard + idleLimit; eager {
+			p.deadline = min(p.deadline, max(p.heard+silenceLimit, ps.eagerSince+rousingLimit))
+		}
+		p.deadline += 2 * ps.jitter
+		if p.unheard = p.watched && (p.unheard || now >= p.deadline); p.watched && !p.unheard {
+			next = min(next, p.deadline)
 		}
 		if p.silent() || stalled(p.disk, ownDisk) {
 			p.distrust(now)
@@ -119,15 +142,27 @@ func (ps *peers) judge(now, late, ownDisk time.Duration) (next time.Duration) {
 	return next
 }
 
+// interval returns the time between this node's ticks.
+func (ps *peers) interval() time.Duration {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	if ps.eager || slices.ContainsFunc(ps.list, func(p *peer) bool { return p.eager && !p.unheard }) {
+		return pulseInterval
+	}
+	return idleInterval
+}
+
 // stalled reports whether a disk is slow in itself, and not only as busy as another.
 func stalled(disk, other time.Duration) bool { return disk > 200*time.Millisecond+4*other }
 
-// pulses returns every peer that should get a pulse.
-func (ps *peers) pulses(into []peer) []peer {
+// due appends the peers that should get a pulse at this tick.
+func (ps *peers) due(into []peer, now time.Duration) []peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.list {
-		into = append(into, *p)
+		if ps.eager || p.eager || now-p.pulsed > idleInterval-pulseInterval {
+			p.pulsed, into = now, append(into, *p)
+		}
 	}
 	return into
 }
@@ -141,5 +176,5 @@ func (ps *peers) silent(id cluster.NodeID) bool {
 // fading reports whether a node is silent or about to be. Two survivors never notice at the same instant.
 func (ps *peers) fading(id cluster.NodeID, now time.Duration) bool {
 	p := ps.get(id)
-	return p.silent() || p.watched && now-p.heard > silenceLimit-pulseInterval
+	return p.silent() || p.watched && now > p.deadline-pulseInterval
 }

@@ -21,7 +21,7 @@ type replica struct {
 	sm    StateMachine
 	view  atomic.Pointer[view]
 
-	owedTick bool // belongs to Run
+	owed time.Duration // the elapsed time of a tick that it missed; belongs to Run
 
 	mu      sync.Mutex
 	stopped bool
@@ -119,7 +119,10 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 		}
 	}
 	if from == r.leader {
-		r.unheardTicks = 0
+		r.unheard = 0
+	}
+	if kind := m.GetType(); kind != pb.MsgHeartbeat && kind != pb.MsgHeartbeatResp || len(m.Context) > 0 {
+		r.host.Rouse()
 	}
 	_ = r.raft.Step(m) // it refuses answers from nodes that are no longer members
 }

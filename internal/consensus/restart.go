@@ -152,6 +152,7 @@ func (r *replica) answer(from cluster.NodeID, q question) report {
 		r.forgetLeader()
 	}
 	r.beats = max(r.beats, 2) // a leader's heartbeats will find out the asker's new term
+	r.host.Rouse()
 	if r.silent {
 		if _, heard := r.inquiry.reports[from]; !heard && q.Silent {
 			r.noteCaller(from)

@@ -20,7 +20,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		return
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.want, followers: followers}
-	heir := s.relief(r.host.writer.lag(now))
+	heir := s.relief(r.host.writer.waiting(now))
 	if heir == 0 && r.takesProposals() && len(r.want) > 0 {
 		if kind, node := s.change(); node != 0 {
 			r.proposeChange(kind, node)
@@ -31,6 +31,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
 		r.transferee, r.transferUntil = heir, now+transferLimit
 		r.raft.TransferLeader(uint64(heir))
+		r.host.Rouse()
 	}
 }
 
@@ -51,6 +52,7 @@ func (r *replica) proposeChange(kind pb.ConfChangeType, node cluster.NodeID) {
 		return
 	}
 	if r.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node)), Context: result}) == nil {
+		r.host.Rouse()
 		r.changing = r.store.last().Index + 1
 		r.host.log.Info("changing members", "group", r.group, "voters", next.Voters, "learners", next.Learners)
 	}

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -44,8 +45,8 @@ func TestTakeOver(t *testing.T) {
 			scenario(t, 3, three, func(r *rig, g *group) {
 				r.Sleep(r.World.Between(time.Second, 2*time.Second))
 				outage.Begin(r.machine(1))
-				for began, last := r.World.Now(), r.World.Now(); r.World.Now() < began+5*time.Second; r.Sleep(20 * time.Millisecond) {
-					last = r.World.Now()
+				for began := r.World.Now(); r.World.Now() < began+5*time.Second; r.Sleep(20 * time.Millisecond) {
+					last := r.World.Now()
 					r.commit(g)
 					if wait := r.World.Now() - last; last == began {
 						waits = append(waits, wait)
@@ -58,6 +59,23 @@ func TestTakeOver(t *testing.T) {
 			t.Logf("from the failure to the next commit: median %v, longest %v", waits[len(waits)/2], slices.Max(waits))
 			if slices.Max(waits) > 400*time.Millisecond {
 				t.Error("that is too long")
+			}
+		})
+	}
+}
+
+func TestTakeOverWhenIdle(t *testing.T) {
+	for rouse, limit := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 1300 * time.Millisecond} {
+		scenario(t, 3, three, func(r *rig, g *group) {
+			r.Sleep(r.World.Between(15*time.Second, 16*time.Second))
+			r.machine(1).Process.Pause()
+			for _, id := range three[1:] {
+				if rouse {
+					r.Must(r.on(id, time.Second, func(_ context.Context, n *node) error { n.Rouse(); return nil }))
+				}
+			}
+			if r.Sleep(limit); r.leader(g) == 1 {
+				r.World.Failf("no take-over after %v", limit)
 			}
 		})
 	}
@@ -90,6 +108,9 @@ func TestSlownessIsNoFailure(t *testing.T) {
 					slow(r)
 					r.Must(r.propose(1, g, 10, 5*time.Second))
 					r.Sleep(r.World.Between(0, 300*time.Millisecond))
+					if r.World.Chance(0.1) {
+						r.Sleep(r.World.Between(9*time.Second, 12*time.Second)) // they go idle
+					}
 				}
 				if now := r.status(1, g).Term; now != term {
 					r.World.Failf("the term went from %d to %d", term, now)
@@ -100,18 +121,18 @@ func TestSlownessIsNoFailure(t *testing.T) {
 }
 
 func TestIdleGroupsAreQuiet(t *testing.T) {
-	const groups, seconds = 100, 10
+	const groups, seconds = 100, 30
 	result := simulate(1, func(r *rig) int {
 		for range groups {
 			r.addGroup(three...)
 		}
 		return 3
 	}, func(r *rig) {
-		r.Sleep(time.Second)
+		r.Sleep(15 * time.Second)
 		before := r.World.Steps()
 		r.Sleep(seconds * time.Second)
-		// Two heartbeats and two answers a second for each group, and the pulses.
-		if steps := (r.World.Steps() - before) / seconds; steps > 4*groups+200 {
+		// Two heartbeats and two answers in three seconds for each group, and the pulses.
+		if steps := (r.World.Steps() - before) / seconds; steps > 4*groups/3+60 {
 			r.World.Failf("%d events a second", steps)
 		}
 	})

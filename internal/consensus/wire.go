@@ -12,6 +12,7 @@ import (
 // pulse is the heartbeat between two nodes, for all the groups they share.
 type pulse struct {
 	Watching  bool  // the sender wants pulses back
+	Eager     bool  // and wants them often
 	Deaf      bool  // the sender has stopped hearing the receiver
 	DiskNanos int64 // how long the sender's log writes take
 }

@@ -85,11 +85,12 @@ func (z *chunk) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z pulse) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendBool(o, z.Watching)
+	o = msgp.AppendBool(o, z.Eager)
 	o = msgp.AppendBool(o, z.Deaf)
 	o = msgp.AppendInt64(o, z.DiskNanos)
 	return
@@ -103,13 +104,18 @@ func (z *pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Watching, bts, err = msgp.ReadBoolBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Watching")
+		return
+	}
+	z.Eager, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Eager")
 		return
 	}
 	z.Deaf, bts, err = msgp.ReadBoolBytes(bts)
@@ -127,8 +133,8 @@ func (z *pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z pulse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+func (z *pulse) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
 	return
 }
 

@@ -116,16 +116,24 @@ func (w *writer) end(now time.Duration) {
 }
 
 // lag says how slow the disk is at present.
-func (w *writer) lag(now time.Duration) (lag time.Duration) {
+func (w *writer) lag(now time.Duration) time.Duration {
+	lag := w.waiting(now)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if now < w.tookTill {
-		lag = w.took
-	}
-	if w.busy {
-		lag = max(lag, now-w.began)
+		return max(lag, w.took)
 	}
 	return lag
+}
+
+// waiting says how long the write in progress has taken.
+func (w *writer) waiting(now time.Duration) time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.busy {
+		return 0
+	}
+	return max(now-w.began, 0)
 }
 
 // requestTrim has the writer delete the segments that no group needs.

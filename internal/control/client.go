@@ -58,7 +58,7 @@ func NewClient(cfg Config) *Client {
 	c := &Client{cfg: cfg, changed: make(chan struct{})}
 	c.cfg.Self.ID = cfg.Net.Self()
 	c.topology.Store(cfg.Topology)
-	c.router = route.New(route.Config{Runtime: cfg.Runtime, Net: cfg.Net, Topology: c.Topology, Status: cfg.Host.Status})
+	c.router = route.New(route.Config{Runtime: cfg.Runtime, Net: cfg.Net, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse})
 	c.reads.rt, c.reads.run = cfg.Runtime, c.read
 	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
 	c.edits.rt, c.edits.run = cfg.Runtime, c.edit

@@ -45,6 +45,9 @@ func Name(group cluster.GroupID) string {
 }
 
 func (r *Router) describe(_ context.Context, q *Question) (*Replica, error) {
+	if r.cfg.Rouse != nil {
+		r.cfg.Rouse()
+	}
 	s := r.cfg.Status(q.Group)
 	return &Replica{
 		Running: s.Running, Leading: s.Leading, CaughtUp: s.CaughtUp, Leader: s.Leader,
@@ -83,11 +86,16 @@ func (r *Router) watch() {
 		var due []*attempt
 		due, more = r.due()
 		for _, a := range due {
-			for _, node := range r.cfg.Topology().Group(a.group).Members() {
-				if node != a.target {
-					rt.Go(func() { r.learn(a.group, r.Ask(context.Background(), node, a.group)) })
-				}
-			}
+			r.probe(a.group, a.target)
+		}
+	}
+}
+
+// probe asks a group's members, but one, who leads. That also has idle ones look for a failure.
+func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
+	for _, node := range r.cfg.Topology().Group(group).Members() {
+		if node != except {
+			r.cfg.Runtime.Go(func() { r.learn(group, r.Ask(context.Background(), node, group)) })
 		}
 	}
 }

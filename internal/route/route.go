@@ -27,6 +27,7 @@ type Config struct {
 	Net      rpc.Network
 	Topology func() *cluster.Topology
 	Status   func(cluster.GroupID) consensus.Status // of this node's replicas
+	Rouse    func()                                 // if set, is told that somebody is looking for a leader
 }
 
 // Router remembers who leads each group.
@@ -80,6 +81,9 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 		}
 		if !abandoned {
 			r.Failed(group, a.target, err)
+			if tries == cluster.Copies {
+				r.probe(group, 0)
+			}
 			// Go once round the replicas without a pause, as the next one usually knows.
 			if tries >= cluster.Copies {
 				_ = sched.Sleep(ctx, rt, pause)

@@ -35,13 +35,19 @@ func rideOut(r *rig, outage sim.Outage) {
 			}
 		}
 	}
+	idle := w.Chance(0.3)
+	if idle {
+		r.Sleep(w.Between(15*time.Second, 16*time.Second))
+		outage.Begin(victim)
+	}
 	for range 3 {
 		r.every(200*time.Millisecond, timed("a write", func() error { return r.write(live(), r.newPoints()) }))
 		r.every(500*time.Millisecond, timed("a read", func() error { return r.read(live(), live(), 0) }))
 	}
-	r.Sleep(w.Between(2*time.Second, 4*time.Second))
-	r.Logf("node %d is %s", victim.ID, outage.Name)
-	outage.Begin(victim)
+	if !idle {
+		r.Sleep(w.Between(2*time.Second, 4*time.Second))
+		outage.Begin(victim)
+	}
 	r.Sleep(10 * time.Second)
 	r.stopClients()
 }
