@@ -1,7 +1,6 @@
 package query
 
 import (
-	"context"
 	"fmt"
 	"math"
 
@@ -120,30 +119,3 @@ func overBudget(needed int64, format string, args ...any) *cluster.Error {
 func tooManySeries() error {
 	return overBudget((maxSeries+1)*seriesBytes, "the request names more than %d series; a few hundred at a time would fit", maxSeries)
 }
-
-// reserve takes memory for the query. If it has to wait, it calls beforeWait first.
-func (q *query) reserve(ctx context.Context, bytes int64, beforeWait func()) error {
-	busy := func() error {
-		return cluster.Errorf(cluster.Overloaded, "this node has too many queries of class %q waiting; try again shortly", q.class)
-	}
-	// Answers that their client is slow to read count against it, or they could fill the memory.
-	if q.memory.holding(flowKey{q.client, sending}) > q.cfg.MemoryBytes/2 && q.class == huge {
-		return busy()
-	}
-	ok, oldest := q.memory.tryAcquire(q.flow(), bytes)
-	if ok {
-		return nil
-	}
-	if oldest > q.timeout()/2 { // it would time out half done
-		return busy()
-	}
-	beforeWait()
-	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()*2/3-(q.rt.Now()-q.began), 0))
-	defer cancel()
-	if q.memory.acquire(ctx, q.flow(), q.began, bytes) != nil {
-		return busy()
-	}
-	return nil
-}
-
-func (q *query) flow() flowKey { return flowKey{q.client, q.class} }

@@ -48,6 +48,13 @@ func check(req *chart.Request) error {
 }
 
 func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
+	// Planning takes rounds, and a flood would spend the cluster on planning queries only to refuse them.
+	kind := q.kind()
+	if likely, ok := q.classes.Get(kind); ok {
+		if err := q.checkQueue(likely); err != nil {
+			return nil, err
+		}
+	}
 	if err := q.openSnapshot(ctx); err != nil {
 		return nil, err
 	}
@@ -62,6 +69,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	spare := spareBytes(bill, q.spec.Method)
 	q.class, q.cost.ReservedBytes = classOf(bill, q.spec.Points), max(bill.Bytes+spare, seriesBytes)
+	q.classes.Add(kind, q.class)
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
 	if err := q.reserve(ctx, q.cost.ReservedBytes, func() { groups, waited, q.replies = nil, true, nil }); err != nil {
@@ -69,7 +77,10 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	var kept int64
 	admitted := q.rt.Now()
-	defer func() { q.memory.exchange(q.flow(), q.cost.ReservedBytes, flowKey{q.client, sending}, kept) }()
+	defer func() {
+		q.memory.pace(q.flow(), q.cost.ReservedBytes, q.rt.Now()-admitted, kept > 0)
+		q.memory.exchange(q.flow(), q.cost.ReservedBytes, flowKey{q.client, sending}, kept)
+	}()
 	if waited {
 		if groups, err = q.resolve(ctx, ask, q.scope.Exact); err != nil {
 			return nil, err
@@ -102,8 +113,6 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err := q.runJobs(ctx, plans, start); err != nil {
 		return nil, err
 	}
-
-	q.memory.pace(q.flow(), q.cost.ReservedBytes, q.rt.Now()-admitted)
 
 	lines, held, err := q.lines(plans)
 	if err != nil {

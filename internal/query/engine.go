@@ -66,6 +66,7 @@ type Engine struct {
 	metrics  *metrics
 	peers    *peers
 	parsed   *lru.Cache[string, series.Selector]
+	classes  *lru.Cache[uint64, class] // by query.kind
 	handlers map[string]handler
 	memory   *gate        // as a gateway, in bytes
 	cores    *gate        // as a worker
@@ -84,18 +85,16 @@ const (
 func New(cfg Config) *Engine {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.MemoryBytes = max(cfg.MemoryBytes, 2*chart.BudgetBytes)
-	cores := int64(cfg.Cores)
 	e := &Engine{
 		cfg:      cfg,
 		rt:       cfg.Runtime,
 		handlers: map[string]handler{},
 		peers:    newPeers(cfg.Runtime, cfg.Net, cfg.Log),
-		// One flow may not take all the memory, nor start more work than the cores can finish soon.
-		memory: newGate(cfg.Runtime, cfg.MemoryBytes, min(cfg.MemoryBytes/2, max(8, cores)*32<<20)),
-		// The extra places let other flows past one that has long steps running on every core.
-		cores: newGate(cfg.Runtime, cores+cores/4+1, cores),
+		memory:   newMemoryGate(cfg.Runtime, cfg.MemoryBytes, cfg.Cores),
+		cores:    newCoreGate(cfg.Runtime, cfg.Cores),
 	}
 	e.parsed, _ = lru.New[string, series.Selector](parsedSelectors) // fails only for a size of zero
+	e.classes, _ = lru.New[uint64, class](maxQueries)
 	e.metrics = newMetrics(cfg.Metrics, e)
 	e.handle(resolveMethod, e.serveResolve)
 	e.handle(workMethod, e.serveWork)

@@ -19,8 +19,8 @@ type flowKey struct {
 // flow the oldest query. So a flood delays only its own kind, and a query that has begun is finished
 // before newer ones are started.
 type gate struct {
-	rt      sched.Runtime
-	perFlow int64
+	rt               sched.Runtime
+	atFirst, perFlow int64 // what a flow may hold before it is paced, and at most
 
 	mu      sync.Mutex
 	free    int64
@@ -42,24 +42,34 @@ type waiter struct {
 	granted chan struct{}
 }
 
-func newGate(rt sched.Runtime, capacity, perFlow int64) *gate {
-	return &gate{rt: rt, free: capacity, perFlow: perFlow, flows: map[flowKey]*flow{}}
+func newGate(rt sched.Runtime, capacity, atFirst, perFlow int64) *gate {
+	return &gate{rt: rt, free: capacity, atFirst: atFirst, perFlow: perFlow, flows: map[flowKey]*flow{}}
 }
 
-// tryAcquire takes size if that needs no waiting. If not, it returns how old the flow's oldest waiter is.
-func (g *gate) tryAcquire(key flowKey, size int64) (ok bool, oldest time.Duration) {
+// delay returns how old a flow's oldest waiter is.
+func (g *gate) delay(key flowKey) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if f := g.flows[key]; f != nil && len(f.waiters) > 0 {
+		return g.rt.Now() - f.waiters[0].born
+	}
+	return 0
+}
+
+// tryAcquire takes size if that needs no waiting.
+func (g *gate) tryAcquire(key flowKey, size int64) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	f := g.flow(key)
 	defer g.forgetIfIdle(f)
 	if len(f.waiters) > 0 {
-		return false, g.rt.Now() - f.waiters[0].born
+		return false
 	}
 	if next := g.next(); size > g.free || !g.mayGrow(f, size) || next >= 0 && g.waiting[next].held <= f.held {
-		return false, 0
+		return false
 	}
 	f.held, g.free = f.held+size, g.free-size
-	return true, 0
+	return true
 }
 
 // acquire waits for size, for a query that began at born. It fails only when ctx ends.
@@ -67,7 +77,7 @@ func (g *gate) acquire(ctx context.Context, key flowKey, born time.Duration, siz
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if ok, _ := g.tryAcquire(key, size); ok {
+	if g.tryAcquire(key, size) {
 		return nil
 	}
 	w := &waiter{born: born, size: size, granted: make(chan struct{})}
@@ -120,13 +130,16 @@ func (g *gate) exchange(from flowKey, size int64, to flowKey, kept int64) {
 
 // pace is told how long a query that holds size took once it was admitted. It limits the flow to as
 // many at once as would take about paceTarget, so that the rest wait here, where giving up wastes nothing.
-func (g *gate) pace(key flowKey, size int64, took time.Duration) {
+func (g *gate) pace(key flowKey, size int64, took time.Duration, finished bool) {
 	const paceTarget, leastAtOnce = 500 * time.Millisecond, 4
+	if !finished && took < paceTarget { // it says nothing of how long it would have taken
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	f := g.flow(key)
 	fits := float64(f.held) * float64(paceTarget) / float64(max(took, 1))
-	f.limit = int64(min(float64(g.perFlow), max(fits, float64(leastAtOnce*size))))
+	f.limit = max(int64(min(fits, float64(2*f.limit), float64(g.perFlow))), leastAtOnce*size)
 }
 
 // grant serves waiters until the next in line does not fit. Nobody passes it, so large ones do not starve.
@@ -155,12 +168,14 @@ func (g *gate) next() int {
 	return best
 }
 
-func (g *gate) mayGrow(f *flow, size int64) bool { return f.held == 0 || f.held+size <= f.limit }
+func (g *gate) mayGrow(f *flow, size int64) bool {
+	return f.held == 0 || f.held+size <= min(f.limit, g.perFlow)
+}
 
 func (g *gate) flow(key flowKey) *flow {
 	f := g.flows[key]
 	if f == nil {
-		f = &flow{key: key, limit: g.perFlow}
+		f = &flow{key: key, limit: g.atFirst}
 		g.flows[key] = f
 	}
 	return f
