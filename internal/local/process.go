@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -54,6 +55,10 @@ func (c *Cluster) StartNode(i int) error {
 	defer log.Close()
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr = log, log
+	// The environment may describe a real machine's node. These nodes speak plain HTTP on loopback.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		return strings.HasPrefix(setting, "SHARDLINE_TLS_") || strings.HasPrefix(setting, "SHARDLINE_ADVERTISE=")
+	})
 	if !c.opts.Outlive {
 		cmd.SysProcAttr = dieWithParent()
 	}
