@@ -21,3 +21,28 @@ func TestSizes(t *testing.T) {
 		}
 	}
 }
+
+func TestReuseAndTrim(t *testing.T) {
+	trim()
+	trim()
+	first := Get(1 << 20)
+	Put(first)
+	if again := Get(1<<20 - 9); &again[0] != &first[0] {
+		t.Fatal("the buffer was not reused")
+	}
+	for range 100 {
+		Put(make([]byte, 1<<20))
+	}
+	keeps := func() int {
+		mu.Lock()
+		defer mu.Unlock()
+		return kept
+	}
+	if keeps() > mostKept {
+		t.Fatalf("%d bytes are kept", keeps())
+	}
+	trim()
+	if trim(); keeps() != 0 {
+		t.Fatalf("%d bytes are kept while idle", keeps())
+	}
+}

@@ -14,17 +14,22 @@ import (
 // finish soon.
 func newMemoryGate(rt sched.Runtime, bytes int64, cores int) *gate {
 	perFlow := min(bytes/2, int64(max(8, cores))*32<<20)
-	return newGate(rt, bytes, min(perFlow, max(perFlow/8, 64<<20)), perFlow)
+	return newGate(rt, bytes, perFlow, func(class) int64 { return max(perFlow/8, 64<<20) })
 }
 
-// newCoreGate keeps a few places from each flow, so that others can pass one whose steps are long. A large
-// node also keeps a few cores from all queries, so that writes and heartbeats never wait for one.
+// newCoreGate keeps some cores from all queries, if there are enough, so that writes and heartbeats never
+// wait for one. Only huge queries have steps that take long, so they must leave a place for the others.
 func newCoreGate(rt sched.Runtime, cores int) *gate {
-	n := int64(cores)
-	if spare := n / 8; spare > 0 {
-		return newGate(rt, n-spare, n-2*spare, n-2*spare)
+	places := int64(cores + 1)
+	if cores >= 4 {
+		places = int64(cores - max(1, cores/8))
 	}
-	return newGate(rt, n+1, n, n)
+	return newGate(rt, places, places, func(c class) int64 {
+		if c == huge {
+			return places - max(1, places/4)
+		}
+		return min(places, int64(cores))
+	})
 }
 
 func (q *query) flow() flowKey { return flowKey{q.client, q.class} }

@@ -121,7 +121,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	kept = min(held.bytes, q.cost.ReservedBytes)
 	memory, sender := q.memory, flowKey{q.client, sending}
 	release := sync.OnceFunc(func() {
-		held.release()
+		recycle(held.buffers)
 		memory.release(sender, kept)
 	})
 	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: lines, Cost: q.cost, Release: release}, nil

@@ -26,7 +26,7 @@ func (q *query) node(id cluster.NodeID) *nodeUse {
 	n := &q.nodes[id]
 	if !n.assessed {
 		n.assessed = true
-		if n.health, n.load = q.peers.assess(id); n.failed {
+		if n.health, n.load = q.peers.assess(id); n.failed || q.cfg.Silent != nil && q.cfg.Silent(id) {
 			n.health = max(n.health, shunned)
 		}
 	}

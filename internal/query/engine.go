@@ -57,6 +57,8 @@ type Config struct {
 	Metrics     prometheus.Registerer
 	MemoryBytes int64 // what all queries together may hold on this node
 	Cores       int
+	// Silent, if set, reports nodes that have stopped sending heartbeats, before any query has to find out.
+	Silent func(cluster.NodeID) bool
 }
 
 // Engine is a node's gateway and its worker for other gateways. Its errors are *cluster.Error.

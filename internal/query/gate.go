@@ -19,8 +19,9 @@ type flowKey struct {
 // flow the oldest query. So a flood delays only its own kind, and a query that has begun is finished
 // before newer ones are started.
 type gate struct {
-	rt               sched.Runtime
-	atFirst, perFlow int64 // what a flow may hold before it is paced, and at most
+	rt      sched.Runtime
+	perFlow int64             // the most that a flow may hold
+	atFirst func(class) int64 // its limit until it is paced
 
 	mu      sync.Mutex
 	free    int64
@@ -42,7 +43,7 @@ type waiter struct {
 	granted chan struct{}
 }
 
-func newGate(rt sched.Runtime, capacity, atFirst, perFlow int64) *gate {
+func newGate(rt sched.Runtime, capacity, perFlow int64, atFirst func(class) int64) *gate {
 	return &gate{rt: rt, free: capacity, atFirst: atFirst, perFlow: perFlow, flows: map[flowKey]*flow{}}
 }
 
@@ -175,7 +176,7 @@ func (g *gate) mayGrow(f *flow, size int64) bool {
 func (g *gate) flow(key flowKey) *flow {
 	f := g.flows[key]
 	if f == nil {
-		f = &flow{key: key, limit: g.atFirst}
+		f = &flow{key: key, limit: g.atFirst(key.class)}
 		g.flows[key] = f
 	}
 	return f

@@ -2,9 +2,9 @@ package query
 
 import (
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/buffers"
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/stitch"
@@ -12,39 +12,20 @@ import (
 
 // storage is the memory that an answer's lines lie in.
 type storage struct {
-	replies [][]byte // for the lines of one piece
-	joined  *columns // for the others
+	buffers [][]byte
 	bytes   int64
 }
 
-type columns struct {
-	t []int64
-	v []float64
-}
-
-const keptColumnPoints = 400 << 10
-
-var columnPool = sync.Pool{New: func() any { return new(columns) }}
-
-func (s *storage) release() {
-	recycle(s.replies)
-	if s.joined != nil && cap(s.joined.t) <= keptColumnPoints {
-		columnPool.Put(s.joined)
+// columns returns empty columns that hold so many points.
+func (s *storage) columns(points int) ([]int64, []float64) {
+	b := buffers.Get(points * stitch.PointBytes)
+	s.buffers = append(s.buffers, b)
+	t, ok := buffers.As[int64](b[:len(b)/2])
+	v, _ := buffers.As[float64](b[len(b)/2:])
+	if !ok {
+		t, v = make([]int64, points), make([]float64, points)
 	}
-}
-
-// room returns empty columns that hold so many points.
-func (s *storage) room(points int) ([]int64, []float64) {
-	if points > keptColumnPoints/8 { // a small answer must not pin a large buffer
-		s.joined = columnPool.Get().(*columns)
-		if cap(s.joined.t) < points {
-			*s.joined = columns{make([]int64, 0, points), make([]float64, 0, points)}
-		}
-		s.bytes += int64(cap(s.joined.t)) * stitch.PointBytes
-		return s.joined.t, s.joined.v
-	}
-	s.bytes += int64(points) * stitch.PointBytes
-	return make([]int64, 0, points), make([]float64, 0, points)
+	return t[:0], v[:0]
 }
 
 // lines collects the results of finished jobs.
@@ -53,7 +34,7 @@ func (q *query) lines(plans []plan) ([]chart.Line, *storage, error) {
 	for i := range plans {
 		points += plans[i].jobs[0].(*stitch.Chart).Len()
 	}
-	t, v := held.room(points)
+	t, v := held.columns(points)
 	lines := make([]chart.Line, 0, len(plans)+len(q.scope.Exact))
 	for i := range plans {
 		p := &plans[i]
@@ -74,9 +55,9 @@ func (q *query) lines(plans []plan) ([]chart.Line, *storage, error) {
 		lines, held.bytes = append(lines, line), held.bytes+int64(2*len(line.Gaps))*stitch.PointBytes
 	}
 	if slices.ContainsFunc(plans, func(p plan) bool { return len(p.pieces) == 1 }) {
-		held.replies, q.replies = q.replies, nil
+		held.buffers, q.replies = append(held.buffers, q.replies...), nil // such lines lie in them
 	}
-	for _, b := range held.replies {
+	for _, b := range held.buffers {
 		held.bytes += int64(cap(b))
 	}
 	lines = withExact(lines, q.scope.Exact)

@@ -24,7 +24,7 @@ const (
 const (
 	quietBeforePing = 20 * time.Millisecond
 	leastSilence    = 25 * time.Millisecond
-	mostSilence     = 300 * time.Millisecond
+	mostSilence     = 150 * time.Millisecond
 	pingTimeout     = time.Second
 	pingSpacing     = 100 * time.Millisecond // to a node that is down
 	firstShun       = 250 * time.Millisecond // it doubles with each strike

@@ -4,12 +4,13 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"unsafe"
+
+	"github.com/shardline/shardline/internal/buffers"
 )
 
 // A final answer is the piece's count, some times and then their values, all in 8 little-endian bytes.
 // Where it starts at a multiple of 8 in memory, the gateway uses its columns in place: copying them
-// once more was a quarter of a short dashboard's wait.
+// once more took 7% of a short dashboard's CPU, all of it while the user waited.
 
 var littleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
 
@@ -32,8 +33,9 @@ func (r *reader) final() (count int64, t []int64, v []float64) {
 	}
 	count, n := int64(binary.LittleEndian.Uint64(header)), len(r.rest)/PointBytes
 	times, values := r.take(n, 8), r.take(n, 8)
-	if at := unsafe.Pointer(unsafe.SliceData(times)); littleEndian && n > 0 && uintptr(at)%8 == 0 {
-		return count, unsafe.Slice((*int64)(at), n), unsafe.Slice((*float64)(unsafe.Pointer(&values[0])), n)
+	t, aligned := buffers.As[int64](times)
+	if v, _ = buffers.As[float64](values); aligned && littleEndian {
+		return count, t, v
 	}
 	t, v = make([]int64, n), make([]float64, n)
 	for i := range t {
