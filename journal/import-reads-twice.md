@@ -41,7 +41,7 @@ everything but floats spelled as text. That costs about 20% in formatting and pa
 
 ## What failed
 
-We rewrote the six sensor files in 303 ways, as spreadsheets and people save them, and compared the points sent.
+We rewrote the first 400 lines of the six sensor files in 303 ways, as spreadsheets and people save them, and compared the points sent.
 
 - The worst result was a wrong guess of ours: that a column of text is harmless to skip. `10652.76 V` and `(2.07)` were text, so a whole
   sensor, or its negative half, was left out with exit status 0. Such cells are now a kind of their own, which stops the import or is refused by line.

@@ -2,7 +2,7 @@
 
 ## Problem
 
-Grafana's InfluxDB source is the one built-in source that keeps irregular times. But InfluxDB has no `lttb`, and several of its habits would
+Grafana's InfluxDB source keeps irregular times, as a sample needs. But InfluxDB has no `lttb`, and several of its habits would
 turn an exact sample into a different picture. The rule: give the exact answer or an error.
 
 ## Decisions
