@@ -29,7 +29,15 @@ changes its rate. A third argument overrides both.
 We do not add the points on each side of a gap, as the page does. The rows that are not null are then exactly the sample, and the line stops
 at most one bucket early.
 
-## What fell short
+## SHOW on a large fleet
 
-`SHOW` first reduced a listing of series at the gateway. With 600,000 series, `SHOW MEASUREMENTS` took 1.5 s, by listing 100,000 and asking
-again without the names found, and `SHOW FIELD KEYS` was refused.
+We first reduced a listing of series at the gateway, guessing that a cap of 100,000 was generous. But 10,000 turbines of 60 sensors are
+600,000 series, and Grafana's editor asks about all of them to learn 60 names. Now each home group strips its series to what the statement
+needs (`chart.Reduction`) and drops repeats before it sorts or sends any. On 6 nodes with those 600,000 series:
+
+| Statement | At the gateway (commit "Answer the InfluxQL that Grafana and Telegraf send") | In the home groups |
+|---|---|---|
+| `SHOW MEASUREMENTS` | 1.5 s: list 100,000, then ask again without the names found | 0.18 s |
+| `SHOW FIELD KEYS` | Refused, after 1.2 s | 0.16 s |
+
+Each group still visits every matching series. Reading its index instead would make the cost follow the size of the answer.

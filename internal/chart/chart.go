@@ -46,6 +46,7 @@ type Scope struct {
 	Start, End int64           // half-open, in Unix nanoseconds
 	Snapshot   string          // a token, or "" for a fresh snapshot
 	Timeout    time.Duration
+	Reduce     Reduction // of the selectors' matches, in a listing only
 }
 
 // Request asks for a chart of each series in a Scope.

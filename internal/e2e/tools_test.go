@@ -48,8 +48,9 @@ func TestQueryAndSeries(t *testing.T) {
 func TestGrafanaRequests(t *testing.T) {
 	s := farm(t)
 	for q, want := range map[string]string{
-		`SHOW measurements`:            `"values":[["scada"]]`,
-		`SHOW FIELD KEYS FROM "scada"`: `"values":[["power","float"]]`,
+		`SHOW measurements`:                                           `"values":[["scada"]]`,
+		`SHOW TAG KEYS FROM "scada"`:                                  `"values":[["turbine"]]`,
+		`SHOW FIELD KEYS FROM "scada"`:                                `"values":[["power","float"]]`,
 		`SHOW TAG VALUES FROM "autogen"."scada" WITH KEY = "turbine"`: `"values":[["turbine","T1"],["turbine","T2"]]`,
 
 		`SELECT lttb("power", 1500) FROM "scada" WHERE ("turbine"::tag =~ /^(T1|T9)$/) AND time >= 1704067260000ms and time <= 1704070980000ms GROUP BY "turbine"::tag`: `"tags":{"turbine":"T1"},"columns":["time","lttb"],` +
@@ -60,6 +61,19 @@ func TestGrafanaRequests(t *testing.T) {
 		s.wantText(string(must(io.ReadAll(resp.Body))), want)
 		s.check(resp.Body.Close())
 	}
+}
+
+func TestGrafanaEditorOnALargeFleet(t *testing.T) {
+	s := newSite(t, 1)
+	var lines []byte
+	for turbine := range 40_000 {
+		lines = fmt.Appendf(lines, "scada,site=s%d,turbine=T%d a=1,b=1,z=1 0\n", turbine%2, turbine)
+	}
+	must(s.client.Write(t.Context(), lines, client.WriteOptions{}))
+	resp, err := http.PostForm(s.URLs()[0]+"/query", url.Values{"q": {`SHOW FIELD KEYS; SHOW TAG KEYS; SHOW TAG VALUES WITH KEY = site`}})
+	s.check(err)
+	defer resp.Body.Close()
+	s.wantText(string(must(io.ReadAll(resp.Body))), `[["a","float"],["b","float"],["z","float"]]`, `[["site"],["turbine"]]`, `[["site","s0"],["site","s1"]]`)
 }
 
 func TestInfluxShell(t *testing.T) {

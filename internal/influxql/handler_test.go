@@ -67,6 +67,7 @@ func (s *fakeStore) Series(_ context.Context, scope *chart.Scope, limit int) (st
 			}
 		}
 	}
+	found = scope.Reduce.Apply(nil, found)
 	return "token", found[:min(len(found), limit)], s.err
 }
 
@@ -217,11 +218,10 @@ func TestUnavailableNamesTheRanges(t *testing.T) {
 
 func TestShowIsNeverSilentlyPartial(t *testing.T) {
 	defer func(n int) { maxListed = n }(maxListed)
-	maxListed = 1
+	maxListed = 2
 	for q, want := range map[string]string{
-		`SHOW DATABASES`:    `databases [[_none] [farm] [other]]`,
-		`SHOW MEASUREMENTS`: `measurements [[met mast] [scada]]`,
-		`SHOW SERIES`:       `over 1 series match: narrow the statement with FROM or WHERE, or to one field with WHERE __name__ = 'power'`,
+		`SHOW FIELD KEYS FROM scada`: `scada [[power float] [wind float]]`,
+		`SHOW SERIES`:                `over 2 rows match: narrow the statement with FROM or WHERE`,
 	} {
 		if _, body := ask(newFakeStore(), "db=farm", q); brief(t, body) != want {
 			t.Errorf("%s gave %s", q, body)

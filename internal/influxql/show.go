@@ -4,63 +4,59 @@ import (
 	"context"
 	"maps"
 	"math"
-	"regexp"
 	"slices"
 	"strings"
 
 	ql "github.com/influxdata/influxql"
 
+	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/series"
 )
 
-// maxListed bounds the series that one step of a SHOW statement reads.
+// maxListed bounds the rows that a SHOW statement finds, before its OFFSET and LIMIT.
 var maxListed = 100_000
 
-// list returns up to maxListed of the selected series, and whether those are all.
-func (s *session) list(ctx context.Context, sel selection) (found []series.Series, complete bool, err error) {
+// list returns the reductions of all the selected series, or an error if they are too many.
+func (s *session) list(ctx context.Context, sel selection, reduce chart.Reduction) ([]series.Series, error) {
 	scope, err := s.scope(sel)
 	if scope == nil {
-		return nil, true, err
+		return nil, err
 	}
+	scope.Reduce = reduce
 	snapshot, found, err := s.store.Series(ctx, scope, maxListed+1)
-	if err == nil {
-		s.snapshot = snapshot
+	if err != nil {
+		return nil, err
 	}
-	return found, len(found) <= maxListed, err
+	if s.snapshot = snapshot; len(found) > maxListed {
+		return nil, refuse("over %d rows match: narrow the statement with FROM or WHERE", maxListed)
+	}
+	return found, nil
 }
 
-// listAll returns the series that the clauses choose, or an error if they are too many.
-func (s *session) listAll(ctx context.Context, c clauses, also filter) ([]series.Series, error) {
+// show is list for the clauses of a SHOW statement.
+func (s *session) show(ctx context.Context, c clauses, order ql.SortFields, reduce chart.Reduction) ([]series.Series, error) {
+	if len(order) > 0 {
+		return nil, refuse("ORDER BY is not supported in SHOW statements")
+	}
 	sel, err := s.choose(c)
 	if err != nil {
 		return nil, err
 	}
-	sel.labels = sel.labels.and(also)
-	found, complete, err := s.list(ctx, sel)
-	if err == nil && !complete {
-		err = refuse("over %d series match: narrow the statement with FROM or WHERE, or to one field with WHERE __name__ = 'power'", maxListed)
-	}
-	return found, err
+	return s.list(ctx, sel, reduce)
 }
 
-// names returns the sorted databases or measurements of a selection of any size. Such names are few, so
-// each step leaves out those already found.
-func (s *session) names(ctx context.Context, sel selection, label string) ([]string, error) {
-	names := map[string]bool{}
-	var patterns []string
-	for step := sel; ; {
-		found, complete, err := s.list(ctx, step)
-		for _, one := range found {
-			if name := nameOf(one, label); !names[name] {
-				names[name] = true
-				patterns = append(patterns, regexp.QuoteMeta(series.Value(one.Device, label)))
-			}
-		}
-		if complete || err != nil {
-			return slices.Sorted(maps.Keys(names)), err
-		}
-		step.labels = sel.labels.and(matcher(label, "!~", strings.Join(patterns, "|")))
+func onlyLabels(labels ...string) chart.Reduction {
+	return chart.Reduction{DropName: true, Keep: labels, Others: chart.DropOthers}
+}
+
+// names returns the sorted databases or measurements of some series.
+func names(found []series.Series, label string) []string {
+	all := make([]string, len(found))
+	for i, one := range found {
+		all[i] = nameOf(one, label)
 	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // page applies OFFSET and LIMIT, where a limit of 0 is none.
@@ -83,17 +79,10 @@ func column(name, heading string, values []string) []table {
 	return []table{t}
 }
 
-func checkOrder(order ql.SortFields) error {
-	if len(order) > 0 {
-		return refuse("ORDER BY is not supported in SHOW statements")
-	}
-	return nil
-}
-
 func (s *session) showDatabases(ctx context.Context) ([]table, error) {
 	all := selection{labels: matcher(series.NameLabel, "!=", ""), start: math.MinInt64, end: math.MaxInt64}
-	names, err := s.names(ctx, all, databaseLabel)
-	return column("databases", "name", names), err
+	found, err := s.list(ctx, all, onlyLabels(databaseLabel))
+	return column("databases", "name", names(found, databaseLabel)), err
 }
 
 func showRetentionPolicies() []table {
@@ -101,19 +90,12 @@ func showRetentionPolicies() []table {
 }
 
 func (s *session) showMeasurements(ctx context.Context, st *ql.ShowMeasurementsStatement) ([]table, error) {
-	if err := checkOrder(st.SortFields); err != nil {
-		return nil, err
-	}
 	c := clauses{database: st.Database, where: st.Condition}
 	if st.Source != nil {
 		c.from = ql.Sources{st.Source}
 	}
-	sel, err := s.choose(c)
-	if err != nil {
-		return nil, err
-	}
-	names, err := s.names(ctx, sel, measurementLabel)
-	return column("measurements", "name", page(names, st.Offset, st.Limit)), err
+	found, err := s.show(ctx, c, st.SortFields, onlyLabels(measurementLabel))
+	return column("measurements", "name", page(names(found, measurementLabel), st.Offset, st.Limit)), err
 }
 
 // byMeasurement collects distinct rows of one or two cells under each measurement.
@@ -143,10 +125,8 @@ func (m byMeasurement) tables(offset, limit int, columns ...string) []table {
 }
 
 func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStatement) ([]table, error) {
-	if err := checkOrder(st.SortFields); err != nil {
-		return nil, err
-	}
-	found, err := s.listAll(ctx, clauses{database: st.Database, from: st.Sources}, everything)
+	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources}, st.SortFields,
+		chart.Reduction{Keep: []string{measurementLabel}, Others: chart.DropOthers})
 	fields := byMeasurement{}
 	for _, one := range found {
 		fields.add(one, one.Name, "float")
@@ -155,10 +135,8 @@ func (s *session) showFieldKeys(ctx context.Context, st *ql.ShowFieldKeysStateme
 }
 
 func (s *session) showTagKeys(ctx context.Context, st *ql.ShowTagKeysStatement) ([]table, error) {
-	if err := checkOrder(st.SortFields); err != nil {
-		return nil, err
-	}
-	found, err := s.listAll(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, everything)
+	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields,
+		chart.Reduction{DropName: true, Keep: []string{measurementLabel}, Others: chart.BlankOthers})
 	keys := byMeasurement{}
 	for _, one := range found {
 		for key := range tags(one.Device) {
@@ -169,19 +147,17 @@ func (s *session) showTagKeys(ctx context.Context, st *ql.ShowTagKeysStatement) 
 }
 
 func (s *session) showTagValues(ctx context.Context, st *ql.ShowTagValuesStatement) ([]table, error) {
-	if err := checkOrder(st.SortFields); err != nil {
-		return nil, err
-	}
-	having := everything
+	reduce := chart.Reduction{DropName: true}
 	var matches func(key string) bool
 	switch with := st.TagKeyExpr.(type) {
 	case *ql.StringLiteral:
 		matches = func(key string) bool { return key == with.Val }
 		if st.Op == ql.EQ {
-			having = matcher(with.Val, "!=", "")
+			reduce = onlyLabels(measurementLabel, with.Val)
 		}
 	case *ql.ListLiteral:
 		matches = func(key string) bool { return slices.Contains(with.Vals, key) }
+		reduce = onlyLabels(append([]string{measurementLabel}, with.Vals...)...)
 	case *ql.RegexLiteral:
 		if with != nil {
 			matches = with.Val.MatchString
@@ -191,7 +167,7 @@ func (s *session) showTagValues(ctx context.Context, st *ql.ShowTagValuesStateme
 		return nil, refuse("WITH KEY takes a name, a list of names or a /pattern/")
 	}
 	negated := st.Op == ql.NEQ || st.Op == ql.NEQREGEX
-	found, err := s.listAll(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, having)
+	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields, reduce)
 	values := byMeasurement{}
 	for _, one := range found {
 		for key, value := range tags(one.Device) {
@@ -209,10 +185,7 @@ var (
 )
 
 func (s *session) showSeries(ctx context.Context, st *ql.ShowSeriesStatement) ([]table, error) {
-	if err := checkOrder(st.SortFields); err != nil {
-		return nil, err
-	}
-	found, err := s.listAll(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, everything)
+	found, err := s.show(ctx, clauses{database: st.Database, from: st.Sources, where: st.Condition}, st.SortFields, chart.Reduction{DropName: true})
 	keys := map[string]bool{}
 	for _, one := range found {
 		text := escapeMeasurement.Replace(nameOf(one, measurementLabel))

@@ -113,14 +113,20 @@ func (d *describer) describe(reading *home.Reading, err error) result {
 }
 
 func (d *describer) list(views []home.View) {
-	for _, view := range views {
-		if d.req.After == (series.Series{}) || series.Compare(view.Series, d.req.After) > 0 {
-			d.plan.Series = append(d.plan.Series, seriesPlan{Series: view.Series})
+	names := make([]series.Series, 0, len(views))
+	for i := range views {
+		if d.req.After == (series.Series{}) || series.Compare(views[i].Series, d.req.After) > 0 {
+			names = append(names, views[i].Series)
 		}
 	}
-	if len(d.plan.Series) > d.req.Names {
-		slices.SortFunc(d.plan.Series, func(a, b seriesPlan) int { return series.Compare(a.Series, b.Series) })
-		d.plan.Series = d.plan.Series[:d.req.Names]
+	r := d.req.Reduce
+	names = chart.Reduction{DropName: r.DropName, Keep: r.Keep, Others: chart.Others(r.Others)}.Apply(names[:0], names)
+	if len(names) > d.req.Names {
+		slices.SortFunc(names, series.Compare)
+		names = names[:d.req.Names]
+	}
+	for _, s := range names {
+		d.plan.Series = append(d.plan.Series, seriesPlan{Series: s})
 	}
 	d.plan.Bill.Series = int64(len(d.plan.Series))
 }

@@ -47,7 +47,8 @@ func (q *query) list(ctx context.Context, after series.Series, limit int) ([]ser
 			return nil, err
 		}
 		defer q.memory.release(q.flow(), bytes)
-		groups, err := q.resolve(ctx, resolveRequest{All: all, Selectors: q.scope.Selectors, Names: limit, After: after}, nil)
+		reduce := wireReduction{q.scope.Reduce.DropName, q.scope.Reduce.Keep, uint8(q.scope.Reduce.Others)}
+		groups, err := q.resolve(ctx, resolveRequest{All: all, Selectors: q.scope.Selectors, Names: limit, After: after, Reduce: reduce}, nil)
 		if err != nil {
 			return nil, err
 		}

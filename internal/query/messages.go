@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple ticket wireSpec replyHeader resolveRequest groupAsk groupPlan seriesPlan segment workRequest groupAt workTask
+//msgp:tuple ticket wireSpec wireReduction replyHeader resolveRequest groupAsk groupPlan seriesPlan segment workRequest groupAt workTask
 //msgp:replace cluster.GroupID with:uint32
 
 const (
@@ -47,8 +47,15 @@ type resolveRequest struct {
 	Groups    []groupAsk
 	Travel    int // how many unsealed points each group may send along
 	// If Names is positive, each group lists only the names of its first Names series after After.
-	Names int
-	After series.Series
+	Names  int
+	After  series.Series
+	Reduce wireReduction // applied first
+}
+
+type wireReduction struct {
+	DropName bool
+	Keep     []string
+	Others   uint8
 }
 
 type groupAsk struct {

@@ -384,8 +384,8 @@ func (z *replyHeader) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *resolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Ticket.Client)
@@ -416,6 +416,11 @@ func (z *resolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "After")
 		return
 	}
+	o, err = z.Reduce.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Reduce")
+		return
+	}
 	return
 }
 
@@ -427,8 +432,8 @@ func (z *resolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
+	if zb0001 != 9 {
+		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -517,6 +522,11 @@ func (z *resolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "After")
 		return
 	}
+	bts, err = z.Reduce.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Reduce")
+		return
+	}
 	o = bts
 	return
 }
@@ -531,7 +541,7 @@ func (z *resolveRequest) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize()
+	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize() + z.Reduce.Msgsize()
 	return
 }
 
@@ -756,6 +766,74 @@ func (z *ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ticket) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Uint8Size + msgp.DurationSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *wireReduction) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBool(o, z.DropName)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Keep)))
+	for za0001 := range z.Keep {
+		o = msgp.AppendString(o, z.Keep[za0001])
+	}
+	o = msgp.AppendUint8(o, z.Others)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *wireReduction) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.DropName, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "DropName")
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Keep")
+		return
+	}
+	if cap(z.Keep) >= int(zb0002) {
+		z.Keep = (z.Keep)[:zb0002]
+	} else {
+		z.Keep = make([]string, zb0002)
+	}
+	for za0001 := range z.Keep {
+		z.Keep[za0001], bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keep", za0001)
+			return
+		}
+	}
+	z.Others, bts, err = msgp.ReadUint8Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Others")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *wireReduction) Msgsize() (s int) {
+	s = 1 + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Keep {
+		s += msgp.StringPrefixSize + len(z.Keep[za0001])
+	}
+	s += msgp.Uint8Size
 	return
 }
 
