@@ -33,3 +33,23 @@ grow, a query or a seal takes slices of them with no copy and no lock.
 We expected columns to cost single-field devices little. They first cost them half as much again: three arrays and an axis
 header are four cache misses where a row was one. Skipping the hash look-up of the device, by trying the device that
 came next last time, won most of that back.
+
+## Late points, later
+
+We thought that live data would come in order. With 8 writers in flight it does not: neighbouring requests overtake each
+other, and each overtaken point took the per-series path. In a profile of 3 nodes under `compare/ingest`'s load, applying
+writes was 45% of a node: 18% searching late runs, 6% merging them (38% of all allocation), and 10% on the single
+`append` of an in-order value, which is a cache miss.
+
+Now late points have an axis too, in arrival order, and the sorted runs index the axis and not the series. Two heads with
+the same axes and lengths have the same *shape*. When a column repeats the previous one's times and its head has the
+shape that the previous head had, it skips the duplicate check and copies the outcome. Seals reuse one merge order for
+all heads of a shape. The value stores are put off to one tight loop, so that their misses overlap.
+
+| 3 copies, 60 fields, one run each, back to back | M points per CPU-second | Applying writes |
+|---|---|---|
+| runs for each series | 0.385 | 45% (an earlier run) |
+| shared late axis | 0.634 | 22% |
+
+We did not measure the store loop apart from the rest. Transparent huge pages for the heap, tried because the misses
+looked like TLB misses, gave 0.62 and 0.57 against 0.57 and 0.60 without: nothing, so they are not used.

@@ -1,0 +1,55 @@
+# Encoding and sending a dashboard
+
+## The problem
+
+A dashboard is 300,000 points, and the whole cluster has 15-50 ms of CPU for a short range. `strconv` takes about 90 ns
+for a time and a value, which is 27 ms.
+
+## Numbers in JSON
+
+`BenchmarkNumbers`, ns a number, the least of 15 runs on a loaded machine:
+
+| | Two decimals | float32 widened | float64 | Times on a grid | Jittered times |
+|---|---|---|---|---|---|
+| `strconv` | 61 | 70 | 68 | 23 | 21 |
+| guess the decimals, convert 8 digits by multiplying (commit "Serve the HTTP API") | 17 | 32 | 29 | 5.2 | 10.8 |
+| always try 4 decimals, take the text from tables | 6.8 | 28 | 29 | 2.9 | 6.3 |
+
+We expected arithmetic to beat 200 KB of tables. It lost: it is one long dependent chain, and a sensor touches only a few
+hundred table entries. The guess had a second fault, which the test against `strconv` found: 3e-7 came out in two
+spellings, depending on the value before it. Values that are no short decimal go through Schubfach, whose digits feed the same
+tables.
+
+## Compression
+
+`BenchmarkEncodeDashboard`, at each codec's fastest level:
+
+| | CPU, ms | MB |
+|---|---|---|
+| JSON | 4.5 | 7.6 |
+| JSON, zstd | 35 | 1.6 |
+| JSON, gzip | 32 | 1.9 |
+| Arrow | 0.34 | 4.8 |
+| Arrow, zstd | 19 | 2.9 |
+| Arrow, gzip | 18 | 3.1 |
+
+Compressing costs as much as the rest of the dashboard, or more, and Go's client and every browser offer gzip unprompted. It
+saves time only on a link slower than about 1.6 Gbit/s for JSON, or 0.8 for Arrow, and always costs capacity. So an offer is
+taken up only for peers with public addresses, and only by a few cores at once. A client that ranks an encoding above
+identity always gets it. The rule is wrong for a slow VPN with private addresses, whose clients have to ask.
+
+## Slow readers
+
+Two promises pull against each other: a 200 is never cut short, and slow readers must not starve others. An answer holds
+its query budget until it is encoded, and encoding waits for the socket.
+
+- A write deadline breaks the first promise.
+- Encoding the whole answer up front only moves the memory.
+- A quota for each client address punishes everyone behind a proxy.
+
+We built none of those. An answer that has waited 250 ms is encoded into a nameless file by a timer, and its budget is
+freed. On 3 nodes, 150 clients asked for a 7.8 MB dashboard over 6 s and read nothing. The 210 ordinary dashboards beside them
+all succeeded, the slowest in 49 ms; 690 MB went to disk; the node grew by 190 MB; and a stalled client that then read got
+its whole answer. The cost is a limit: past 2 GiB of such files, a reader that stalls for 5 s is dropped.
+
+Slow senders are simpler, as a 503 is always allowed. They are left alone until memory is short, and then evicted.
