@@ -59,6 +59,8 @@ var reciprocals = func() (all [MaxDigits + 1][2]float64) {
 
 // folds holds, for each 16 bytes of a vector, the two powers of x that carry them some bits further along
 // a message: by a whole vector, to the vector's last 16 bytes, and by two vectors.
+//
+//nolint:unused // by assembly
 var folds = func() (all [3][4][2]uint64) {
 	power := func(n int) uint64 { // x^n modulo the polynomial, bit-reversed
 		r := uint32(1 << 31)
@@ -78,6 +80,8 @@ var folds = func() (all [3][4][2]uint64) {
 }()
 
 // inversion, loaded from the right offset, inverts a message's first four bytes as CRC-32C asks.
+//
+//nolint:unused // by assembly
 var inversion = [192]byte{64: 0xff, 0xff, 0xff, 0xff}
 
 func unpackAsm(dst []int64, src []byte, p *Packing) {
