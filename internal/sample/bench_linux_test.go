@@ -1,6 +1,7 @@
 package sample_test
 
 import (
+	"flag"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/sample"
 	"github.com/shardline/shardline/internal/slice"
 	"github.com/shardline/shardline/internal/slice/slicetest"
+	"github.com/shardline/shardline/internal/vector"
 )
 
 const (
@@ -135,7 +137,11 @@ func (c *charter) draw(b *testing.B, runs []slice.Run, method string, length tim
 	noError(b, c.part.Err())
 }
 
+var tier = flag.Int("tier", int(vector.AVX512), "for benchmarks: 0 for portable code, 1 for AVX2, 2 for AVX-512")
+
 func BenchmarkChart(b *testing.B) {
+	vector.Limit(vector.Tier(*tier))
+	defer vector.Limit(vector.AVX512)
 	more := []string{"walk+late", "decimalramp", "floatramp", "sawtooth", "steps", "binary", "float32", "noise"}
 	for _, shape := range append(fleet.Shapes(), more...) {
 		b.Run(shape, func(b *testing.B) {

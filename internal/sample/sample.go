@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/slice"
 	"github.com/shardline/shardline/internal/vector"
@@ -36,6 +37,7 @@ type Part struct {
 	splits    splitter
 	spans     []span
 	pieces    []piece
+	ranks     []int
 	window    window
 	spare     columns // for merging
 	search    search
@@ -193,14 +195,21 @@ func (p *Part) AppendRanks(dst []int, times []int64) (all []int) {
 		return all
 	}
 	defer p.catch()
-	ranks, groups := all[len(dst):], p.groups
-	for k, t := range times {
-		for len(groups) > 0 && t > groups[0].last {
-			groups = groups[1:]
+	ranks := all[len(dst):]
+	for k := range p.groups {
+		g := &p.groups[k]
+		n := sort.Search(len(times), func(i int) bool { return times[i] > g.last })
+		for i := range n {
+			ranks[i] = g.start
 		}
-		if ranks[k] = p.n; len(groups) > 0 {
-			ranks[k] = groups[0].rank(t)
+		p.ranks = slices.Grow(p.ranks[:0], n)[:n]
+		for i := range g.sources {
+			g.sources[i].addRanks(ranks, times[:n], p.ranks)
 		}
+		ranks, times = ranks[n:], times[n:]
+	}
+	for i := range ranks {
+		ranks[i] = p.n
 	}
 	return all
 }

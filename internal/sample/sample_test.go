@@ -23,7 +23,12 @@ func buildRun(tb testing.TB, t []int64, v []float64) slice.Run {
 	tb.Helper()
 	var b slice.Builder
 	b.Add(1, t, v)
-	f, err := slice.Open(b.Finish())
+	return openRun(tb, b.Finish())
+}
+
+func openRun(tb testing.TB, data []byte) slice.Run {
+	tb.Helper()
+	f, err := slice.Open(data)
 	if err != nil {
 		tb.Fatal(err)
 	}

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// minRough is the smallest bucket whose mean is worth estimating with its edge leaves closed.
+	minRough = 1200
 	// maxRoughList is how long a shortlist shows that a rough line is no use.
 	maxRoughList = 16
 	// maxList leaves a shortlist room for one more page of candidates.
@@ -73,10 +75,14 @@ func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 		s.start = rough
 	}
 	s.anchor, s.next = anchor, next
-	if s.start > rough && next.beyond > 0 {
+	start := s.start
+	if next.j-next.i < minRough {
+		start = max(start, fine)
+	}
+	if start > rough && next.beyond > 0 {
 		p.prefetch(next.beyond - 1)
 	}
-	if p.learn(s.start); next.sum == nil && s.mayBeFlat() {
+	if p.learn(start); next.sum == nil && s.mayBeFlat() {
 		if all := p.extremes(i, next.j); all.low.V == anchor.V && all.high.V == anchor.V {
 			return all.first
 		}
@@ -116,7 +122,7 @@ func (p *Part) learn(want precision) {
 	sum := s.next.sum
 	if sum == nil {
 		sum, p.next = &p.next, Sum{}
-		p.addSum(sum, s.next.i, s.next.j)
+		sum.addPieces(p.cover(s.next.i, s.next.j, false))
 	}
 	p.triangle.reset(s.anchor, sum)
 	s.line, s.known = p.triangle.line, perfect

@@ -76,6 +76,20 @@ func (s *source) rank(t int64) int {
 	return min(max(i, s.from), s.to)
 }
 
+// addRanks adds to ranks how many of the Part's points in s are earlier than each of the ascending times.
+func (s *source) addRanks(ranks []int, times []int64, scratch []int) {
+	if s.isLoose() {
+		for k, t := range times {
+			scratch[k] = s.rank(t)
+		}
+	} else if len(times) > 0 {
+		must(s.open().Ranks(scratch, times))
+	}
+	for k, rank := range scratch {
+		ranks[k] += min(max(rank, s.from), s.to) - s.from
+	}
+}
+
 // chunkEnd returns how far towards j one call of points can go from i.
 func (s *source) chunkEnd(i, j int) int {
 	if s.isLoose() {

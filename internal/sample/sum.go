@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"github.com/shardline/shardline/internal/exact"
+	"github.com/shardline/shardline/internal/slice"
 	"github.com/shardline/shardline/internal/vector"
 )
 
@@ -72,23 +73,34 @@ func (s *Sum) Decode(src []byte) ([]byte, error) {
 
 // Sum sets dst to the sum of points [i, j). It decodes at most the two leaves that the edges cut.
 func (p *Part) Sum(dst *Sum, i, j int) {
-	defer func() { dst.n = int64(j - i) }()
-	if *dst = (Sum{}); p.err == nil {
-		defer p.catch()
-		p.addSum(dst, i, j)
+	defer func() { dst.n = int64(j - i) }() // even after damage
+	if *dst = (Sum{}); p.err != nil {
+		return
 	}
+	defer p.catch()
+	pieces := p.cover(i, j, false)
+	for _, c := range pieces[:min(len(pieces), 8)] { // let the cache misses overlap
+		switch {
+		case c.level > 0:
+			page, _, _ := c.place()
+			c.open().PrefetchSums(c.level, page)
+		case !c.isLoose():
+			c.open().Prefetch(0, c.i/slice.LeafLen)
+		}
+	}
+	dst.addPieces(pieces)
 }
 
-func (p *Part) addSum(dst *Sum, i, j int) {
-	for _, c := range p.cover(i, j, false) {
+func (s *Sum) addPieces(pieces []piece) {
+	for _, c := range pieces {
 		if c.level == 0 {
-			dst.addAll(c.points(c.i, c.j))
+			s.addAll(c.points(c.i, c.j))
 			continue
 		}
 		page, a, b := c.place()
 		sums, err := c.open().Sums(c.level, page)
 		must(err)
-		sums.AddTo(&dst.t, &dst.v, a, b)
-		dst.n += int64(c.j - c.i)
+		sums.AddTo(&s.t, &s.v, a, b)
+		s.n += int64(c.j - c.i)
 	}
 }

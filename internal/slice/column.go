@@ -29,17 +29,15 @@ func (c *column) fit(x []int64) {
 	c.fields = slices.Grow(c.fields, len(x))[:len(x)]
 	fields := c.fields
 	// The division is exact, so it is a shift and a multiplication by an inverse modulo 2^64.
-	twos := bits.TrailingZeros64(uint64(unit))
+	twos := uint(bits.TrailingZeros64(uint64(unit))) % 64
 	inverse := inverseOfOdd(int64(uint64(unit) >> twos))
-	for i := range fields {
-		fields[i] = (x[i] - x[0]) >> twos * inverse
-	}
-	slope := int64(math.Round(float64(fields[len(x)-1]/2) * 2 / float64(len(x)-1)))
-	var low, high, lowSloped, highSloped int64
-	for i, f := range fields {
-		low, high = min(low, f), max(high, f)
-		f -= slope * int64(i)
-		lowSloped, highSloped = min(lowSloped, f), max(highSloped, f)
+	first := x[0]
+	slope := int64(math.Round(float64((x[len(x)-1]-first)>>twos*inverse/2) * 2 / float64(len(x)-1)))
+	var low, high, lowSloped, highSloped, line int64
+	for i, y := range x {
+		f := (y - first) >> twos * inverse
+		fields[i], low, high = f, min(low, f), max(high, f)
+		lowSloped, highSloped, line = min(lowSloped, f-line), max(highSloped, f-line), line+slope
 	}
 	if bits.Len64(uint64(highSloped-lowSloped)) < bits.Len64(uint64(high-low)) {
 		low, high = lowSloped, highSloped
@@ -108,12 +106,16 @@ func (c *column) append(b []byte) []byte {
 	b = slices.Grow(b, size+8)[:at+size+8]
 	var pending uint64
 	var used uint
+	width := uint(c.Width)
 	for _, f := range c.fields {
-		pending |= uint64(f) << used
-		le.PutUint64(b[at:], pending)
-		used += uint(c.Width)
-		at, pending, used = at+int(used/8), pending>>(used&^7), used%8
+		pending |= uint64(f) << (used % 64)
+		if used += width; used >= 64 {
+			le.PutUint64(b[at:], pending)
+			at, used = at+8, used-64
+			pending = uint64(f) >> (width - used)
+		}
 	}
+	le.PutUint64(b[at:], pending)
 	return b[:len(b)-8]
 }
 

@@ -2,6 +2,40 @@ package slice
 
 import "math/bits"
 
+// Ranks sets ranks to how many points are earlier than each of the ascending times.
+func (r *Reader) Ranks(ranks []int, times []int64) (err error) {
+	for k := 0; k < len(times) && err == nil; {
+		ranks[k], err = r.Rank(times[k])
+		if k++; r.run.even {
+			for ; k < len(times) && times[k] > r.run.first && times[k] <= r.run.last; k++ {
+				ranks[k] = r.evenRank(times[k])
+			}
+			continue
+		}
+		if step := ranks[k-1] - ranks[max(k-2, 0)]; step > 0 { // expect the times to go on as they have
+			r.Prefetch(0, (ranks[k-1]+2*max(step, LeafLen))/LeafLen)
+		}
+		for first, held := r.lastTimes(); k < len(times) && spans(held, times[k]); k++ {
+			ranks[k] = first + Search(held, times[k])
+		}
+	}
+	return err
+}
+
+func (r *Reader) evenRank(t int64) int { return min(int(uint64(t-1-r.run.first)/r.step)+1, r.run.n) }
+
+// lastTimes returns the times of the leaf last used, if any, and the index of the first.
+func (r *Reader) lastTimes() (first int, times []int64) {
+	if index := r.leafKeys[r.lastLeaf] - 1; index >= 0 {
+		return index * LeafLen, r.leaves[r.lastLeaf].t[:r.leafLen(index)]
+	}
+	return 0, nil
+}
+
+func spans(times []int64, t int64) bool {
+	return len(times) > 0 && times[0] <= t && t <= times[len(times)-1]
+}
+
 // Rank returns how many points are earlier than t. It reads nothing where times are evenly spaced, and
 // is quickest when t is near the last time asked for.
 func (r *Reader) Rank(t int64) (int, error) {
@@ -11,12 +45,10 @@ func (r *Reader) Rank(t int64) (int, error) {
 	case t > r.run.last:
 		return r.run.n, nil
 	case r.run.even:
-		return min(int(uint64(t-1-r.run.first)/r.step)+1, r.run.n), nil
+		return r.evenRank(t), nil
 	}
-	if index := r.leafKeys[r.lastLeaf] - 1; index >= 0 {
-		if times := r.leaves[r.lastLeaf].t[:r.leafLen(index)]; times[0] <= t && t <= times[len(times)-1] {
-			return index*LeafLen + Search(times, t), nil
-		}
+	if first, held := r.lastTimes(); spans(held, t) {
+		return first + Search(held, t), nil
 	}
 	if r.top == 0 {
 		return r.rankInLeaves(0, t)
@@ -26,7 +58,7 @@ func (r *Reader) Rank(t int64) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if p.T[0] <= t && t <= p.T[len(p.T)-1] {
+		if spans(p.T, t) {
 			return r.rankInPages(1, r.lastRanked, t)
 		}
 	}
@@ -44,9 +76,9 @@ func (r *Reader) rankInPages(level, index int, t int64) (int, error) {
 			index++
 			continue
 		}
-		k := 0
-		for _, end := range p.starts[1:p.Len()] {
-			k += earlier(p.T[end-1], t)
+		k := 0 // the first node that does not end before t
+		for n := p.Len(); n > 1; n -= n / 2 {
+			k += n / 2 & -earlier(p.T[p.starts[k+n/2]-1], t)
 		}
 		if level == 1 {
 			r.lastRanked = index

@@ -59,13 +59,18 @@ func (r *Reader) Reset(run *Run) {
 // Levels returns the height of the run's pyramid, which is zero for a short run.
 func (r *Reader) Levels() int { return r.top }
 
-// locate returns the offsets of count units from u on. Nothing vouches for them yet.
-func (r *Reader) locate(u unitID, count int) (from, to int) {
+// entry returns the offset of a unit's place in the table.
+func (r *Reader) entry(u unitID) int {
 	place := r.firsts[u.level] + u.index
 	if u.sums {
 		place += r.firsts[r.top+1] - r.firsts[1]
 	}
-	table := r.run.file.data[r.run.table+place*offsetSize:]
+	return r.run.table + place*offsetSize
+}
+
+// locate returns the offsets of count units from u on. Nothing vouches for them yet.
+func (r *Reader) locate(u unitID, count int) (from, to int) {
+	table := r.run.file.data[r.entry(u):]
 	return uint40(table), uint40(table[count*offsetSize:])
 }
 
@@ -88,19 +93,27 @@ func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
 // Prefetch starts loading page index of a level, or that leaf for level 0, if there is one.
 func (r *Reader) Prefetch(level, index int) {
 	if r.firsts[level]+index < r.firsts[level+1] {
-		if from, to := r.locate(unitID{level: level, index: index}, 1); from < to && to <= r.run.table {
-			vector.Prefetch(r.run.file.data[from:min(to, from+4096)])
-		}
-		if ahead := r.run.table + (r.firsts[level]+index)*offsetSize + 192; ahead < len(r.run.file.data) {
-			vector.Prefetch(r.run.file.data[ahead : ahead+1])
-		}
+		r.prefetch(unitID{level: level, index: index})
+	}
+}
+
+// PrefetchSums starts loading the exact sums of a page.
+func (r *Reader) PrefetchSums(level, index int) { r.prefetch(unitID{level, index, true}) }
+
+func (r *Reader) prefetch(u unitID) {
+	data := r.run.file.data
+	if from, to := r.locate(u, 1); from < to && to <= r.run.table {
+		vector.Prefetch(data[from:min(to, from+4096)])
+	}
+	if ahead := r.entry(u) + 192; u.level == 0 && ahead < len(data) {
+		vector.Prefetch(data[ahead : ahead+1])
 	}
 }
 
 // ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
 // their leaves. Without it a mapped file comes in one fault at a time.
 func (r *Reader) ReadAhead(level, i, j int) {
-	const least = 16 << 10 // below which the system call costs a warm read too much
+	const least = 16 << 10 // fewer pages might as well fault
 	if first := i >> NodeBits(level+1); level <= r.top {
 		from, to := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
 		if from+least <= to && to <= r.run.table {

@@ -19,22 +19,23 @@ const (
 	patchSize = 10 // an index and a value
 )
 
-// integer returns the k that stands for exactly v, if there is a short one. The limits keep out values
-// that are decimals only by chance.
-func (m mode) integer(v float64) (k int64, ok bool) {
-	power := math.Pow10(int(m & modeDigits))
+// integer returns the k that stands for exactly v, if there is a short one. power is 10^digits. The limits
+// keep out values that are decimals only by chance.
+func (m mode) integer(v, power float64) (k int64, ok bool) {
 	rounded := float64(v*power) + 0x1.8p52 - 0x1.8p52
-	back, limit := rounded/power, 0x1p46
+	back, limit := rounded/power, 0x1p92
 	if m&modeNarrow != 0 {
-		back, limit = float64(float32(back)), 0x1p21
+		back, limit = float64(float32(back)), 0x1p42
 	}
-	return int64(rounded), math.Abs(rounded) < limit && math.Float64bits(back) == math.Float64bits(v)
+	return int64(rounded), rounded*rounded < limit && math.Float64bits(back) == math.Float64bits(v)
 }
+
+func (m mode) power() float64 { return math.Pow10(int(m & modeDigits)) }
 
 // widen returns m with enough decimal places for v, if there can be enough.
 func (m mode) widen(v float64) (mode, bool) {
 	for wider := m; ; wider++ {
-		if _, ok := wider.integer(v); ok {
+		if _, ok := wider.integer(v, wider.power()); ok {
 			return wider, true
 		}
 		if wider&modeDigits == vector.MaxDigits {
@@ -95,9 +96,9 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 // toIntegers fills e.integers and e.patches, and returns the mode that it used.
 func (e *encoder) toIntegers(v []float64, m mode) mode {
 	e.integers, e.patches = slices.Grow(e.integers[:0], len(v))[:len(v)], e.patches[:0]
-	firstGood := -1
+	firstGood, power := -1, m.power()
 	for i, x := range v {
-		k, ok := m.integer(x)
+		k, ok := m.integer(x, power)
 		if ok {
 			if e.integers[i] = k; firstGood < 0 {
 				firstGood = i
