@@ -1,0 +1,158 @@
+// Package history is the record of a check: every request, its answer, and the faults around them.
+//
+// Series come in boards. No request touches two boards, so each board can be judged by itself: an order
+// that respects real time exists for the whole history if one exists for each board.
+package history
+
+import "math"
+
+const (
+	// Devices is the number of devices on a board.
+	Devices = 6
+	// Fields is the number of series on a device.
+	Fields = 2
+	// Horizon is the time before which a retention rule may delete the points of an aging board.
+	Horizon int64 = 946_684_800e9
+)
+
+// Series numbers the series of a board in the order in which answers list them.
+type Series int
+
+// SeriesOf returns the series of one field of a device.
+func SeriesOf(device, field int) Series { return Series(field*Devices + device) }
+
+// Device returns the number of the series' device.
+func (s Series) Device() int { return int(s) % Devices }
+
+// Field returns the number of the series' name.
+func (s Series) Field() int { return int(s) / Devices }
+
+// Aging reports whether the retention rule, once set, applies to a board.
+func Aging(board int) bool { return board%4 == 3 }
+
+// Point is one value in a request's body.
+type Point struct {
+	Line int     `json:"l"`
+	S    Series  `json:"s"`
+	T    int64   `json:"t"`
+	V    float64 `json:"v"`
+}
+
+// Batch is the body of a write request, which may be sent many times. It repeats the series, time and
+// bits of another batch's point only if that batch has been acknowledged, so a stored value names its writer.
+type Batch struct {
+	ID     int
+	Board  int
+	Old    bool `json:",omitempty"` // every point lies before Horizon, on an aging board
+	Points []Point
+}
+
+// Kind is a type of request.
+type Kind string
+
+// The kinds of request.
+const (
+	Write  Kind = "write"
+	Bulk   Kind = "bulk"
+	Chart  Kind = "chart"
+	Export Kind = "export"
+	Seal   Kind = "seal"
+)
+
+// Question is what a chart or an export asks, but for the snapshot.
+type Question struct {
+	Kind       Kind
+	Board      int
+	Objects    uint16 `json:",omitempty"` // a bit for each series named as an object; zero selects the board
+	Start, End int64  `json:",omitempty"`
+	Method     string `json:",omitempty"`
+	Points     int    `json:",omitempty"`
+	Arrow      bool   `json:",omitempty"`
+}
+
+// Asks reports whether the question includes a series.
+func (q Question) Asks(s Series) bool { return q.Objects == 0 || q.Objects>>s&1 == 1 }
+
+// Line is one series of an answer. S is negative for a series that is not on the board.
+type Line struct {
+	S   Series
+	Raw int64
+	T   []int64
+	V   []float64
+}
+
+// Refusal is a point that a write's answer refuses.
+type Refusal struct {
+	Line   int
+	Reason string
+	S      Series
+	T      int64
+}
+
+// Range is a part of the data that an answer calls unreachable. S is negative for the board's selector.
+type Range struct {
+	S          Series
+	Start, End int64
+}
+
+// Op is one request and its answer. Times are Unix nanoseconds on one monotonic clock.
+type Op struct {
+	ID           int
+	Node         int
+	Call, Return int64
+	Question
+	Batch int    `json:",omitempty"`
+	At    string `json:",omitempty"` // the snapshot asked for
+	Final bool   `json:",omitempty"` // a read after all faults and writes have ended
+	// Probes is a read that failed, and did not list what this one asks for as unreachable.
+	Probes int `json:",omitempty"`
+
+	Status       int       // zero if no whole answer came
+	Error        string    `json:",omitempty"`
+	Code         string    `json:",omitempty"`
+	Malformed    string    `json:",omitempty"` // how the answer breaks the API's form
+	Replays      int       `json:",omitempty"` // negative if the answer does not say
+	RefusedCount int       `json:",omitempty"`
+	Refused      []Refusal `json:",omitempty"`
+	Unreachable  []Range   `json:",omitempty"`
+	Snapshot     string    `json:",omitempty"`
+	Digest       string    `json:",omitempty"` // of the body
+	Lines        []Line    `json:",omitempty"`
+}
+
+// Acknowledged reports whether the answer to a write says that all its points are durable or refused.
+func (o *Op) Acknowledged() bool {
+	return o.Status == 204 || o.Status == 400 && o.Code == "refused_points"
+}
+
+// Whole reports whether the answer holds every point of the board.
+func (o *Op) Whole() bool {
+	if o.Status != 200 || o.Objects != 0 || o.Start != math.MinInt64 || o.End != math.MaxInt64 {
+		return false
+	}
+	for _, line := range o.Lines {
+		if line.Raw != int64(len(line.T)) {
+			return false
+		}
+	}
+	return true
+}
+
+// Retention is the kind of the Fault that marks when the retention rule was set.
+const Retention = "retention"
+
+// Fault is a span of time in which some nodes were harmed or not yet ready again.
+type Fault struct {
+	Kind     string
+	Nodes    []int
+	From, To int64
+	// Nothing about the fault changed between these two times. Both may be zero.
+	SteadyFrom, SteadyTo int64 `json:",omitempty"`
+}
+
+// History is a whole record.
+type History struct {
+	Batches []*Batch
+	Ops     []*Op
+	Faults  []*Fault
+}

@@ -1,0 +1,150 @@
+package load
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/check/history"
+)
+
+const (
+	// patience is longer than any timeout of the server's, so that only a silent node runs into it.
+	patience     = 12 * time.Second
+	sealPatience = 40 * time.Second
+	// busy is the number of open requests at which a node is passed over, so a paused one absorbs few.
+	busy = 24
+)
+
+// Client sends each request once, and records it.
+type Client struct {
+	Record *history.Recorder
+	Token  string
+	TLS    *tls.Config
+
+	lastOp atomic.Int64
+	mu     sync.Mutex
+	nodes  []*node
+}
+
+type node struct {
+	id      int
+	url     string
+	pool    *http.Transport
+	open    atomic.Int32
+	resting atomic.Int64 // when its last failure has passed
+	retired atomic.Bool
+}
+
+// Add starts to use a node. Nodes are numbered in the order of these calls.
+func (c *Client) Add(url string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	pool := &http.Transport{TLSClientConfig: c.TLS, MaxIdleConnsPerHost: busy, IdleConnTimeout: 5 * time.Second}
+	c.nodes = append(c.nodes, &node{id: len(c.nodes), url: url, pool: pool})
+}
+
+// Retire stops using a node.
+func (c *Client) Retire(id int) { c.all()[id].retired.Store(true) }
+
+func (c *Client) all() []*node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// pick returns a random node, if possible one that has been answering. Faulty nodes still get requests.
+func (c *Client) pick() *node {
+	nodes := slices.DeleteFunc(c.all(), func(n *node) bool { return n.retired.Load() })
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	for _, n := range nodes {
+		if n.open.Load() < busy && n.resting.Load() < c.Record.Now() {
+			return n
+		}
+	}
+	return nodes[0]
+}
+
+// Readiness returns the status of a node's /ready, or zero if it does not answer.
+func (c *Client) Readiness(ctx context.Context, id int) int {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	response, _, _ := c.roundTrip(ctx, c.all()[id], http.MethodGet, "/ready", nil, nil)
+	return response.status
+}
+
+type reply struct {
+	status int
+	header http.Header
+}
+
+func (c *Client) roundTrip(ctx context.Context, n *node, method, path string, header http.Header, body []byte) (reply, []byte, error) {
+	request, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
+	if err != nil {
+		return reply{}, nil, err
+	}
+	request.GetBody = nil // with it, the transport would resend some requests by itself
+	if header != nil {
+		request.Header = header
+	}
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	response, err := n.pool.RoundTrip(request)
+	if err != nil {
+		n.pool.CloseIdleConnections() // a machine that lost power has forgotten them all
+		return reply{}, nil, err
+	}
+	defer response.Body.Close()
+	answer, err := io.ReadAll(response.Body)
+	return reply{response.StatusCode, response.Header}, answer, err
+}
+
+// send posts a request to a node, and records op with the answer.
+func (c *Client) send(n *node, names naming, op *history.Op, path string, header http.Header, body []byte) {
+	limit := patience
+	if op.Kind == history.Seal {
+		limit = sealPatience
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), limit)
+	defer cancel()
+	op.ID, op.Node = int(c.lastOp.Add(1)), n.id
+	n.open.Add(1)
+	op.Call = c.Record.Now()
+	response, answer, err := c.roundTrip(ctx, n, http.MethodPost, path, header, body)
+	op.Return = c.Record.Now()
+	n.open.Add(-1)
+	if err != nil {
+		op.Error = err.Error()
+		n.resting.Store(op.Return + int64(50*time.Millisecond))
+	} else if err := names.decode(op, response, answer); err != nil {
+		op.Malformed, op.Lines = err.Error(), nil
+	}
+	c.Record.Op(op)
+}
+
+// Trust returns TLS settings that accept the certificate in a file, or the system's if there is no file.
+func Trust(path string) (*tls.Config, error) {
+	if path == "" {
+		return &tls.Config{}, nil
+	}
+	pem, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(pem) {
+		return nil, fmt.Errorf("%s holds no certificate", path)
+	}
+	return &tls.Config{RootCAs: roots}, nil
+}

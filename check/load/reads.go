@@ -1,0 +1,75 @@
+package load
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/shardline/shardline/check/history"
+	"github.com/shardline/shardline/internal/arrowio"
+)
+
+// tokenUse is how long after a read its token may be used again.
+const tokenUse = 29 * time.Second
+
+func (l *Load) ask(n *node, b *board, op *history.Op) *history.Op {
+	header := http.Header{"Content-Type": {"application/json"}}
+	if op.Arrow {
+		header.Set("Accept", arrowio.ContentType)
+	}
+	l.client.send(n, b.naming, op, "/api/v1/"+string(op.Kind), header, b.readBody(op))
+	return op
+}
+
+// look draws a chart on a fresh snapshot. Through other nodes it then reads that snapshot's raw points,
+// draws another chart of it, and repeats the first at some later time.
+func (l *Load) look(ctx context.Context, b *board) {
+	n := l.client.pick()
+	first := l.ask(n, b, &history.Op{Question: b.question()})
+	if first.Code == "unavailable" {
+		l.probe(n, b, first)
+	}
+	if first.Status != http.StatusOK {
+		return
+	}
+	again := func(q history.Question) *history.Op {
+		return l.ask(l.client.pick(), b, &history.Op{Question: q, At: first.Snapshot})
+	}
+	for range 3 {
+		if again(b.whole()).Status == http.StatusOK {
+			break
+		}
+	}
+	again(b.question())
+	first.Lines = nil
+	l.tasks.Go(func() {
+		if sleep(ctx, time.Duration(first.Call-l.client.Record.Now())+rand.N(tokenUse)) {
+			again(first.Question)
+		}
+	})
+}
+
+// probe asks for a part of a failed read that its error did not list as unreachable.
+func (l *Load) probe(n *node, b *board, failed *history.Op) {
+	for _, i := range rand.Perm(int(seriesPerBoard)) {
+		s, q := history.Series(i), failed.Question
+		if !q.Asks(s) {
+			continue
+		}
+		for _, u := range failed.Unreachable {
+			if u.S >= 0 && u.S != s || u.End <= q.Start || u.Start >= q.End {
+				continue
+			}
+			if u.Start > q.Start && (u.End >= q.End || rand.IntN(2) == 0) {
+				q.End = u.Start
+			} else {
+				q.Start = u.End
+			}
+		}
+		if q.Objects = 1 << s; q.Start < q.End {
+			l.ask(n, b, &history.Op{Question: q, At: failed.At, Probes: failed.ID})
+			return
+		}
+	}
+}

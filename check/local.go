@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/shardline/shardline/check/history"
+	"github.com/shardline/shardline/check/load"
+	"github.com/shardline/shardline/check/rig"
+)
+
+type localCmd struct {
+	rig.Options
+	Fault  []string      `help:"The faults to cause, in turn (default: all that are possible here)."`
+	Rounds int           `default:"1" help:"Times to go through the faults. Later rounds shuffle them."`
+	Calm   time.Duration `default:"2s" help:"Time between faults."`
+	Seed   uint64        `default:"1" help:"Chooses the nodes to harm. The requests and their timing differ from run to run."`
+	Rate   int           `default:"100" help:"Writes a second."`
+}
+
+func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zst") }
+
+func (c *localCmd) Run(ctx context.Context) error {
+	return errors.Join(c.record(ctx), (&verifyCmd{History: c.path()}).Run())
+}
+
+// record runs a cluster under load and faults.
+func (c *localCmd) record(ctx context.Context) (err error) {
+	if err := os.Mkdir(c.Dir, 0o700); err != nil {
+		return err
+	}
+	record, err := history.Create(c.path())
+	if err != nil {
+		return err
+	}
+	var cluster rig.Cluster
+	defer func() { err = errors.Join(err, cluster.Stop(), record.Close()) }()
+	if err := cluster.Start(ctx, c.Options, record); err != nil {
+		return err
+	}
+	loading, stop := context.WithCancel(ctx)
+	defer stop()
+	harmed := make(chan error, 1)
+	go func() {
+		defer stop()
+		harmed <- c.harm(ctx, &cluster)
+	}()
+	l := load.Run(loading, cluster.Client, c.Rate)
+	if err := <-harmed; err != nil {
+		return err
+	}
+	return finish(ctx, l)
+}
+
+func (c *localCmd) harm(ctx context.Context, cluster *rig.Cluster) error {
+	const warmUp = 4 * time.Second // until there are slices to damage
+	random, names := rand.New(rand.NewPCG(c.Seed, 0)), c.Fault
+	if names == nil {
+		names = c.Faults()
+	}
+	time.Sleep(warmUp)
+	for range c.Rounds {
+		for _, name := range names {
+			fmt.Fprintln(os.Stderr, time.Now().UTC().Format(time.TimeOnly), name)
+			if err := cluster.Inflict(ctx, name, random); err != nil {
+				return err
+			}
+			time.Sleep(c.Calm)
+		}
+		random.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
+	}
+	return nil
+}

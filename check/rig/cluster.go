@@ -1,0 +1,239 @@
+// Package rig runs a cluster on this machine through the shardline command alone, and harms it.
+package rig
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/check/history"
+	"github.com/shardline/shardline/check/load"
+	"github.com/shardline/shardline/internal/local"
+)
+
+// recovery is how long a node may take to be ready after its fault has ended.
+const recovery = 90 * time.Second
+
+// Options says what to run.
+type Options struct {
+	Binary string        `required:"" type:"existingfile" help:"The shardline program."`
+	Dir    string        `required:"" type:"path" help:"A new directory for the nodes, their logs and the record."`
+	Nodes  int           `default:"5" help:"Number of nodes."`
+	Port   int           `help:"The first of 3 ports a node, counting those that join (default: free ones)."`
+	Slice  time.Duration `default:"1m" help:"The cluster's slice length."`
+	TLS    bool          `help:"Use a cluster secret, tokens and HTTPS."`
+	Tmpfs  bool          `help:"Mount a small disk for each node, which the full-disk fault needs. Only for root on Linux."`
+}
+
+// Cluster is a set of node processes, whose traffic passes through a network that can be cut.
+type Cluster struct {
+	Client *load.Client
+
+	opts    Options
+	env     []string
+	network network
+	nodes   []*node // by number, removed ones included
+	members []int
+}
+
+type node struct {
+	name, url string
+	disk, dir string // dir lies in disk
+	argv      []string
+	process   *os.Process
+	ended     chan struct{}
+}
+
+// Start creates a cluster. Even if it fails, the caller must call Stop.
+func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recorder) error {
+	c.opts, c.Client = opts, &load.Client{Record: record}
+	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
+	if opts.TLS {
+		if err := c.secure(ctx); err != nil {
+			return err
+		}
+	}
+	var seeds []string
+	var ports []int
+	for i := range opts.Nodes {
+		port, err := c.ports(i)
+		if err != nil {
+			return err
+		}
+		if err := c.network.listen(i, loopback(port+2), loopback(port+1)); err != nil {
+			return err
+		}
+		ports, seeds = append(ports, port), append(seeds, loopback(port+2))
+	}
+	c.env = append(c.env, "SHARDLINE_SEED="+strings.Join(seeds, ","))
+	for _, port := range ports {
+		if err := c.add(port); err != nil {
+			return err
+		}
+	}
+	if err := c.create(ctx); err != nil {
+		return err
+	}
+	return c.await(ctx, c.members...)
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+// ports returns the first of a node's three ports: HTTP, its own for nodes, and the one that others dial.
+func (c *Cluster) ports(i int) (int, error) {
+	if c.opts.Port == 0 {
+		return local.FreePorts(3)
+	}
+	return c.opts.Port + 3*i, nil
+}
+
+func (c *Cluster) secure(ctx context.Context) error {
+	dir := filepath.Join(c.opts.Dir, "keys")
+	if err := c.command(ctx, "secure", "--out", dir, "--host", "127.0.0.1"); err != nil {
+		return err
+	}
+	settings, err := os.ReadFile(filepath.Join(dir, "shardline.env"))
+	if err != nil {
+		return err
+	}
+	for line := range strings.Lines(strings.ReplaceAll(string(settings), `"`, "")) {
+		c.env = append(c.env, strings.TrimSpace(line))
+		if token, ok := strings.CutPrefix(strings.TrimSpace(line), "SHARDLINE_ADMIN_TOKEN="); ok {
+			c.Client.Token = token
+		}
+	}
+	c.Client.TLS, err = load.Trust(filepath.Join(dir, "cert.pem"))
+	return err
+}
+
+func (c *Cluster) create(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recovery)
+	defer cancel()
+	for c.Client.Readiness(ctx, 0) == 0 && ctx.Err() == nil {
+		time.Sleep(50 * time.Millisecond)
+	}
+	return c.operate(ctx, 0, "create", "--nodes", strconv.Itoa(c.opts.Nodes), "--slice", c.opts.Slice.String())
+}
+
+// operate runs an operator's command against a node.
+func (c *Cluster) operate(ctx context.Context, through int, args ...string) error {
+	return c.command(ctx, append(args, "--url", c.nodes[through].url)...)
+}
+
+func (c *Cluster) command(ctx context.Context, args ...string) error {
+	cmd := exec.CommandContext(ctx, c.opts.Binary, args...)
+	cmd.Env = c.env
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("shardline %s: %w: %s", strings.Join(args, " "), err, out)
+	}
+	return nil
+}
+
+// add starts the next node.
+func (c *Cluster) add(port int) error {
+	i := len(c.nodes)
+	n := &node{name: "node-" + strconv.Itoa(i), url: "http://" + loopback(port)}
+	if c.opts.TLS {
+		n.url = "https://" + loopback(port)
+	}
+	n.disk = filepath.Join(c.opts.Dir, n.name)
+	n.dir = filepath.Join(n.disk, "data")
+	n.argv = []string{
+		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", "1GiB", "--cores", "2",
+		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", loopback(port + 2),
+	}
+	if err := os.MkdirAll(n.disk, 0o700); err != nil {
+		return err
+	}
+	if c.opts.Tmpfs {
+		if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", n.disk).CombinedOutput(); err != nil {
+			return fmt.Errorf("mount a disk: %w: %s", err, out)
+		}
+	}
+	c.nodes, c.members = append(c.nodes, n), append(c.members, i)
+	c.Client.Add(n.url)
+	return c.start(i)
+}
+
+func (c *Cluster) start(nodes ...int) error {
+	for _, i := range nodes {
+		n := c.nodes[i]
+		log, err := os.OpenFile(n.disk+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		cmd := exec.Command(c.opts.Binary, n.argv...)
+		cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = c.env, log, log, childAttributes()
+		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
+			return err
+		}
+		ended := make(chan struct{})
+		n.process, n.ended = cmd.Process, ended
+		c.network.own(i, cmd.Process.Pid)
+		go func() {
+			_ = cmd.Wait() // await reports a node that ends by itself
+			close(ended)
+		}()
+	}
+	return nil
+}
+
+func (c *Cluster) signal(signal syscall.Signal, nodes ...int) {
+	for _, i := range nodes {
+		if p := c.nodes[i].process; p != nil {
+			_ = p.Signal(signal) // await reports a node that has ended
+		}
+	}
+}
+
+// end signals nodes, all at once, and waits until they have ended.
+func (c *Cluster) end(signal syscall.Signal, nodes ...int) {
+	c.signal(signal, nodes...)
+	for _, i := range nodes {
+		if n := c.nodes[i]; n.process != nil {
+			<-n.ended
+			n.process = nil
+		}
+	}
+}
+
+func (c *Cluster) kill(nodes ...int) { c.end(syscall.SIGKILL, nodes...) }
+
+// await returns once the nodes are ready.
+func (c *Cluster) await(ctx context.Context, nodes ...int) error {
+	ctx, cancel := context.WithTimeout(ctx, recovery)
+	defer cancel()
+	for _, i := range nodes {
+		for n := c.nodes[i]; c.Client.Readiness(ctx, i) != http.StatusOK; {
+			select {
+			case <-n.ended:
+				return fmt.Errorf("%s ended by itself; see %s.log", n.name, n.disk)
+			case <-ctx.Done():
+				return fmt.Errorf("%s is not ready; see %s.log: %w", n.name, n.disk, ctx.Err())
+			case <-time.After(50 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+// Stop ends the nodes.
+func (c *Cluster) Stop() error {
+	var err error
+	for i, n := range c.nodes {
+		if c.kill(i); c.opts.Tmpfs {
+			err = errors.Join(err, exec.Command("umount", n.disk).Run())
+		}
+	}
+	c.network.close()
+	return err
+}

@@ -1,0 +1,70 @@
+package rig
+
+import (
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// childAttributes makes a node end with the check, even if that is killed.
+func childAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
+}
+
+// dialler returns which of the processes opened a connection on loopback, or -1.
+func dialler(conn net.Conn, pids []int) int {
+	socket := fmt.Sprintf("socket:[%d]", socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
+	for i, pid := range pids {
+		dir := fmt.Sprintf("/proc/%d/fd/", pid)
+		files, _ := os.ReadDir(dir) // the process may be dead
+		for _, file := range files {
+			if target, err := os.Readlink(dir + file.Name()); err == nil && target == socket {
+				return i
+			}
+		}
+	}
+	return -1
+}
+
+// socketInode looks one socket up through sock_diag(7), or returns zero. Reading /proc/net/tcp instead
+// takes seconds on a machine with many connections.
+func socketInode(from, to *net.TCPAddr) uint32 {
+	type request struct {
+		unix.NlMsghdr
+		Family, Protocol, _, _ uint8
+		States                 uint32
+		FromPort, ToPort       [2]byte
+		From, To               [16]byte
+		Interface              uint32
+		Cookie                 uint64
+	}
+	r := request{Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, States: ^uint32(0), Cookie: ^uint64(0)}
+	r.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(r)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	binary.BigEndian.PutUint16(r.FromPort[:], uint16(from.Port))
+	binary.BigEndian.PutUint16(r.ToPort[:], uint16(to.Port))
+	copy(r.From[:], from.IP.To4())
+	copy(r.To[:], to.IP.To4())
+	message, err := binary.Append(nil, binary.NativeEndian, r)
+	if err != nil {
+		return 0
+	}
+	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, unix.NETLINK_SOCK_DIAG)
+	if err != nil {
+		return 0
+	}
+	kernel := os.NewFile(uintptr(fd), "sock_diag")
+	defer kernel.Close()
+	const inodeOffset = unix.SizeofNlMsghdr + 68 // in inet_diag_msg
+	reply := make([]byte, 1024)
+	if _, err := kernel.Write(message); err != nil {
+		return 0
+	}
+	if n, err := kernel.Read(reply); err != nil || n < inodeOffset+4 || binary.NativeEndian.Uint16(reply[4:]) != unix.SOCK_DIAG_BY_FAMILY {
+		return 0
+	}
+	return binary.NativeEndian.Uint32(reply[inodeOffset:])
+}

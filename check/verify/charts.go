@@ -1,0 +1,89 @@
+package verify
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/check/history"
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/reference"
+)
+
+// checkCharts holds each answer to the reference, run on all the raw points of its snapshot.
+func (b *board) checkCharts() {
+	for _, op := range b.reads {
+		whole := b.wholes[op.Snapshot]
+		if whole == nil || whole == op {
+			continue
+		}
+		want := expected(op.Question, whole.Lines)
+		if op.Kind == history.Export {
+			b.Checked["exports compared"]++
+		} else if !op.Whole() {
+			b.Checked["charts compared, "+op.Method]++
+		}
+		if !slices.EqualFunc(op.Lines, want, sameLine) {
+			b.fail(Inexact, "%s, %+v, does not follow from the points in %s", describe(op), op.Question, describe(whole))
+		}
+	}
+}
+
+func expected(q history.Question, raw []history.Line) []history.Line {
+	var lines []history.Line
+	for s := range history.Series(history.Devices * history.Fields) {
+		line := history.Line{S: s}
+		if i := slices.IndexFunc(raw, func(l history.Line) bool { return l.S == s }); i >= 0 {
+			line.T, line.V = reference.Clip(raw[i].T, raw[i].V, q.Start, q.End)
+			line.Raw = int64(len(line.T))
+		}
+		if !q.Asks(s) || line.Raw == 0 && q.Objects == 0 {
+			continue
+		}
+		if q.Kind == history.Chart {
+			line.T, line.V = reference.Chart(chart.Method(q.Method), line.T, line.V, q.Start, q.End, q.Points)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func sameLine(a, b history.Line) bool {
+	sameBits := func(x, y float64) bool { return math.Float64bits(x) == math.Float64bits(y) }
+	return a.S == b.S && a.Raw == b.Raw && slices.Equal(a.T, b.T) && slices.EqualFunc(a.V, b.V, sameBits)
+}
+
+// checkTokens requires that a token lasts 30 s, and that one question at one snapshot has one body.
+func checkTokens(r *Report, ops []*history.Op) {
+	const life = int64(30 * time.Second)
+	type asked struct {
+		history.Question
+		snapshot string
+	}
+	first, issued := map[asked]*history.Op{}, map[string]int64{}
+	for _, op := range ops {
+		if op.Status == 410 && op.Return < issued[op.At]+life {
+			r.fail(Token, "%s finds expired the token of a read at %s", describe(op), clock(issued[op.At]))
+		}
+		if op.Status != 200 || op.Malformed != "" {
+			continue
+		}
+		if op.At == "" {
+			issued[op.Snapshot] = op.Call
+		} else if op.Snapshot != op.At {
+			r.fail(Token, "%s answers at another snapshot than it was asked for", describe(op))
+		}
+		key := asked{op.Question, op.Snapshot}
+		if earlier := first[key]; earlier == nil {
+			first[key] = op
+		} else if op.Kind == history.Chart {
+			r.Checked["bodies compared at one token"]++
+			if op.Call-earlier.Call > life/2 {
+				r.Checked["bodies compared after 15 s or more"]++
+			}
+			if op.Digest != earlier.Digest {
+				r.fail(Token, "%s and %s differ", describe(earlier), describe(op))
+			}
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package verify
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/check/history"
+)
+
+func failed(op *history.Op) bool { return op.Status == 0 || op.Status >= 500 }
+
+// checkErrors requires that every answer is one that the API allows for a well-formed request.
+func checkErrors(r *Report, ops []*history.Op) {
+	for _, op := range ops {
+		r.Checked["requests"]++
+		if failed(op) {
+			r.Checked["requests that failed"]++
+		}
+		if op.Kind == history.Seal && op.Status == 204 {
+			r.Checked["seals"]++
+		}
+		allowed := op.Status == 0 || op.Status == 200 || op.Acknowledged() ||
+			op.Status == 410 && op.Code == "snapshot_expired" && op.At != "" ||
+			op.Status == 503 && (op.Code == "unavailable" || op.Code == "overloaded")
+		if !allowed || op.Malformed != "" {
+			r.fail(Form, "%s: %d %s %s %s", describe(op), op.Status, op.Code, op.Error, op.Malformed)
+		}
+	}
+}
+
+// checkService requires that a request fails only if its own node, or two others, were faulty meanwhile.
+func checkService(r *Report, ops []*history.Op, faults []*history.Fault) {
+	for _, f := range faults {
+		r.Windows = append(r.Windows, Window{Fault: f})
+	}
+	for _, op := range ops {
+		excused := false
+		for i, f := range faults {
+			if op.Return < f.From || op.Call > f.To {
+				continue
+			}
+			own := slices.Contains(f.Nodes, op.Node)
+			excused = excused || own || len(f.Nodes) > 1
+			if !own && op.Call >= f.From && op.Return <= f.To+int64(time.Second) {
+				r.Windows[i].count(op)
+			}
+		}
+		if failed(op) && !excused {
+			r.fail(Service, "%s: %d %s %s", describe(op), op.Status, op.Code, op.Error)
+		}
+	}
+}
+
+func (w *Window) count(op *history.Op) {
+	w.Requests++
+	switch took := time.Duration(op.Return - op.Call); {
+	case failed(op):
+		w.Failed++
+	case op.Kind == history.Chart:
+		w.SlowestRead = max(w.SlowestRead, took)
+	case op.Kind == history.Write:
+		w.SlowestWrite = max(w.SlowestWrite, took)
+	}
+}
+
+// checkUnreachable requires that a read that fails names what it missed. Whatever it left out of the list
+// must be readable, so a probe of that must succeed as long as the fault stays as it was.
+func checkUnreachable(r *Report, ops []*history.Op, faults []*history.Fault) {
+	byID := map[int]*history.Op{}
+	for _, op := range ops {
+		byID[op.ID] = op
+		if op.Code == "unavailable" && (op.Kind == history.Chart || op.Kind == history.Export) {
+			r.Checked["lists of unreachable ranges"]++
+			outside := func(u history.Range) bool {
+				return u.Start >= u.End || u.Start < op.Start || u.End > op.End || u.S >= 0 && !op.Asks(u.S)
+			}
+			if len(op.Unreachable) == 0 || slices.ContainsFunc(op.Unreachable, outside) {
+				r.fail(Unreachable, "%s, %+v, lists %+v", describe(op), op.Question, op.Unreachable)
+			}
+		}
+		first := byID[op.Probes]
+		if first == nil || !slices.ContainsFunc(faults, func(f *history.Fault) bool {
+			return f.SteadyFrom <= first.Call && op.Return <= f.SteadyTo
+		}) {
+			continue
+		}
+		r.Checked["probes of ranges not listed as unreachable"]++
+		if op.Code == "unavailable" {
+			r.fail(Unreachable, "%s lists %+v, but %s also misses %+v", describe(first), first.Unreachable, describe(op), op.Unreachable)
+		}
+	}
+}
