@@ -48,6 +48,7 @@ type Cluster struct {
 type node struct {
 	name, url string
 	disk, dir string // dir lies in disk
+	port      int
 	argv      []string
 	process   *os.Process
 	ended     chan struct{}
@@ -55,7 +56,7 @@ type node struct {
 
 // Start creates a cluster. Even if it fails, the caller must call Stop.
 func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recorder) error {
-	c.opts, c.Client = opts, &load.Client{Record: record}
+	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record}, map[int]attachment{}
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
 	if opts.TLS {
 		if err := c.secure(ctx); err != nil {
@@ -67,9 +68,6 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 	for i := range opts.Nodes {
 		port, err := c.ports(i)
 		if err != nil {
-			return err
-		}
-		if err := c.network.listen(i, loopback(port+2), loopback(port+1)); err != nil {
 			return err
 		}
 		ports, seeds = append(ports, port), append(seeds, loopback(port+2))
@@ -141,7 +139,7 @@ func (c *Cluster) command(ctx context.Context, args ...string) error {
 // add starts the next node.
 func (c *Cluster) add(port int) error {
 	i := len(c.nodes)
-	n := &node{name: "node-" + strconv.Itoa(i), url: "http://" + loopback(port)}
+	n := &node{name: "node-" + strconv.Itoa(i), url: "http://" + loopback(port), port: port}
 	if c.opts.TLS {
 		n.url = "https://" + loopback(port)
 	}
@@ -178,11 +176,13 @@ func (c *Cluster) start(nodes ...int) error {
 		}
 		ended := make(chan struct{})
 		n.process, n.ended = cmd.Process, ended
-		c.network.own(i, cmd.Process.Pid)
 		go func() {
 			_ = cmd.Wait() // await reports a node that ends by itself
 			close(ended)
 		}()
+		if err := c.network.attach(i, cmd.Process.Pid, loopback(n.port+2), loopback(n.port+1)); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -202,6 +202,7 @@ func (c *Cluster) end(signal syscall.Signal, nodes ...int) {
 		if n := c.nodes[i]; n.process != nil {
 			<-n.ended
 			n.process = nil
+			c.network.detach(i)
 		}
 	}
 }
@@ -234,6 +235,6 @@ func (c *Cluster) Stop() error {
 			err = errors.Join(err, exec.Command("umount", n.disk).Run())
 		}
 	}
-	c.network.close()
+	c.network.cut.Store(nil)
 	return err
 }

@@ -171,10 +171,10 @@ func (s *strike) stutter() error {
 	return nil
 }
 
-func (s *strike) cut(links func(from, to int) bool) error {
-	s.network.setCut(links)
+func (s *strike) cut(these links) error {
+	s.network.cut.Store(&these)
 	s.hold(outage)
-	s.network.setCut(nil)
+	s.network.cut.Store(nil)
 	return nil
 }
 
@@ -294,7 +294,7 @@ func (s *strike) join() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(s.network.listen(i, loopback(port+2), loopback(port+1)), s.add(port)); err != nil {
+	if err := s.add(port); err != nil {
 		return err
 	}
 	return s.await(s.ctx, i)

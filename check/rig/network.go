@@ -5,46 +5,37 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
+// links says which directions between nodes are cut.
+type links func(from, to int) bool
+
 // network relays the traffic between nodes. A cut holds bytes back, as TCP does over a link that loses all.
 type network struct {
-	mu        sync.Mutex
-	listeners []net.Listener
-	pids      []int // by node
-	cut       func(from, to int) bool
+	cut atomic.Pointer[links] // nil when nothing is cut
+
+	mu      sync.Mutex
+	running map[int]attachment
+	owners  map[uint32]int // the node that has each socket
+	scanned time.Time
 }
 
-func (w *network) own(node, pid int) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for len(w.pids) <= node {
-		w.pids = append(w.pids, 0)
-	}
-	w.pids[node] = pid
+type attachment struct {
+	listener net.Listener
+	pid      int
 }
 
-// setCut says which directions are cut. Nil heals the network.
-func (w *network) setCut(cut func(from, to int) bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.cut = cut
-}
-
-func (w *network) isCut(from, to int) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.cut != nil && w.cut(from, to)
-}
-
-// listen relays connections to the address front on to a node's own address.
-func (w *network) listen(node int, front, back string) error {
+// attach relays connections to the address front on to a node's own address.
+func (w *network) attach(node, pid int, front, back string) error {
 	listener, err := net.Listen("tcp", front)
 	if err != nil {
 		return err
 	}
-	w.listeners = append(w.listeners, listener)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.running[node] = attachment{listener, pid}
 	go func() {
 		for {
 			conn, err := listener.Accept()
@@ -57,40 +48,61 @@ func (w *network) listen(node int, front, back string) error {
 	return nil
 }
 
+// detach refuses connections to a node, as its machine would once it has ended.
+func (w *network) detach(node int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if a, ok := w.running[node]; ok {
+		a.listener.Close()
+		delete(w.running, node)
+	}
+}
+
+// dialler returns the node that opened a connection, or -1. Looking through the nodes' sockets is slow, so
+// one scan serves all the connections that are older than it.
+func (w *network) dialler(conn net.Conn, accepted time.Time) int {
+	inode := peerInode(conn)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.scanned.After(accepted) {
+		w.scanned, w.owners = time.Now(), map[uint32]int{}
+		for node, a := range w.running {
+			for _, socket := range sockets(a.pid) {
+				w.owners[socket] = node
+			}
+		}
+	}
+	if node, ok := w.owners[inode]; ok {
+		return node
+	}
+	return -1
+}
+
 func (w *network) relay(in net.Conn, to int, back string) {
 	defer in.Close()
+	accepted := time.Now()
 	out, err := net.Dial("tcp", back)
 	if err != nil {
 		return
 	}
 	defer out.Close()
-	w.mu.Lock()
-	pids := slices.Clone(w.pids)
-	w.mu.Unlock()
-	from := dialler(in, pids)
+	from := sync.OnceValue(func() int { return w.dialler(in, accepted) })
 	done := make(chan struct{}, 2)
-	go func() { w.pump(out, in, from, to); done <- struct{}{} }()
-	go func() { w.pump(in, out, to, from); done <- struct{}{} }()
+	go func() { w.pump(out, in, func(cut links) bool { return cut(from(), to) }); done <- struct{}{} }()
+	go func() { w.pump(in, out, func(cut links) bool { return cut(to, from()) }); done <- struct{}{} }()
 	<-done
 }
 
-func (w *network) pump(dst, src net.Conn, from, to int) {
-	buffer := make([]byte, 64<<10)
+func (w *network) pump(dst, src net.Conn, blocked func(links) bool) {
+	buffer := make([]byte, 16<<10)
 	for {
 		n, err := src.Read(buffer)
-		for w.isCut(from, to) {
-			time.Sleep(20 * time.Millisecond)
+		for cut := w.cut.Load(); cut != nil && blocked(*cut); cut = w.cut.Load() {
+			time.Sleep(50 * time.Millisecond)
 		}
 		if _, failure := dst.Write(buffer[:n]); err != nil || failure != nil {
 			return
 		}
-	}
-}
-
-func (w *network) close() {
-	w.setCut(nil)
-	for _, listener := range w.listeners {
-		listener.Close()
 	}
 }
 
@@ -111,5 +123,5 @@ var canCut = sync.OnceValue(func() bool {
 		return false
 	}
 	defer in.Close()
-	return dialler(in, []int{os.Getpid()}) == 0
+	return slices.Contains(sockets(os.Getpid()), peerInode(in))
 })

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -15,24 +17,24 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-// dialler returns which of the processes opened a connection on loopback, or -1.
-func dialler(conn net.Conn, pids []int) int {
-	socket := fmt.Sprintf("socket:[%d]", socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)))
-	for i, pid := range pids {
-		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		files, _ := os.ReadDir(dir) // the process may be dead
-		for _, file := range files {
-			if target, err := os.Readlink(dir + file.Name()); err == nil && target == socket {
-				return i
-			}
+// sockets lists the inodes of a process's sockets. A dead process has none.
+func sockets(pid int) []uint32 {
+	var inodes []uint32
+	dir := fmt.Sprintf("/proc/%d/fd/", pid)
+	files, _ := os.ReadDir(dir)
+	for _, file := range files {
+		target, _ := os.Readlink(dir + file.Name())
+		if inode, err := strconv.ParseUint(strings.Trim(target, "socket:[]"), 10, 32); err == nil {
+			inodes = append(inodes, uint32(inode))
 		}
 	}
-	return -1
+	return inodes
 }
 
-// socketInode looks one socket up through sock_diag(7), or returns zero. Reading /proc/net/tcp instead
-// takes seconds on a machine with many connections.
-func socketInode(from, to *net.TCPAddr) uint32 {
+// peerInode looks up the other end of a connection on loopback through sock_diag(7), or returns zero.
+// Reading /proc/net/tcp instead takes seconds on a machine with many connections.
+func peerInode(conn net.Conn) uint32 {
+	from, to := conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr)
 	type request struct {
 		unix.NlMsghdr
 		Family, Protocol, _, _ uint8

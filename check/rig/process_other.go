@@ -9,4 +9,6 @@ import (
 
 func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func dialler(net.Conn, []int) int { return -1 }
+func sockets(int) []uint32 { return nil }
+
+func peerInode(net.Conn) uint32 { return 0 }
