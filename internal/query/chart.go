@@ -2,12 +2,10 @@ package query
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/stitch"
 )
 
 // Chart returns the whole answer or an error.
@@ -90,31 +88,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		}
 	}
 
-	plans := plansOf(groups)
-	var shapes []stitch.Piece
-	start := func(p *plan) {
-		q.cutPieces(p, p.cuts < mergedCuts)
-		shapes = p.shapes(shapes[:0])
-		how := stitch.Strategy{Guesses: stitch.GuessesFor(len(shapes), len(plans), len(q.topo.Nodes)), SpareBytes: int(spare) / len(plans)}
-		job := stitch.NewChart(&q.spec, shapes, how)
-		for i := range p.pieces {
-			p.pieces[i].weight = int64(job.Work(i))
-		}
-		p.jobs = []stitch.Job{job}
-		if q.spec.GapNanos > 0 {
-			p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, shapes))
-		}
-		p.active = slices.Clone(p.jobs)
-	}
-	q.forget()
-	for i := range plans {
-		start(&plans[i])
-	}
-	if err := q.runJobs(ctx, plans, start); err != nil {
-		return nil, err
-	}
-
-	lines, held, err := q.lines(plans)
+	held, err := q.sample(ctx, plansOf(groups), spare)
 	if err != nil {
 		return nil, err
 	}
@@ -124,5 +98,5 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		recycle(held.buffers)
 		memory.release(sender, kept)
 	})
-	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: lines, Cost: q.cost, Release: release}, nil
+	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.cost, Release: release}, nil
 }

@@ -104,6 +104,16 @@ func TestRawPointsStayOnTheirHolders(t *testing.T) {
 	})
 }
 
+func TestManySlicesGoInWaves(t *testing.T) {
+	w := newWorld(1, 12, 4)
+	w.addWalks("a", 30, 800, 3, 5)
+	w.addWalks("a", 5, 1, 300, 0)
+	w.run(t, func() {
+		w.nodes[0].mustChart(request("a", 100))
+		w.checkIdle()
+	})
+}
+
 func TestRecentRangeTakesTwoRounds(t *testing.T) {
 	w := newWorld(1, 9, 4)
 	w.addWalks("a", 30, 1, 3000, 600)
