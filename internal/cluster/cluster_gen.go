@@ -735,13 +735,16 @@ func (z NodeState) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 2
+	// map header, size 3
 	// string "Group"
-	o = append(o, 0x82, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	// string "Index"
 	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
 	o = msgp.AppendUint64(o, z.Index)
+	// string "Quiet"
+	o = append(o, 0xa5, 0x51, 0x75, 0x69, 0x65, 0x74)
+	o = msgp.AppendUint64(o, z.Quiet)
 	return
 }
 
@@ -779,6 +782,12 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Index")
 				return
 			}
+		case "Quiet":
+			z.Quiet, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Quiet")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -793,7 +802,7 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Position) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint64Size
+	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
 	return
 }
 

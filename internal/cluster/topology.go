@@ -145,6 +145,8 @@ func WindowOf(t, sliceNanos int64) int64 {
 type Position struct {
 	Group GroupID
 	Index uint64
+	// Quiet is how many entries, counting back from Index, are known to have given the group no new label.
+	Quiet uint64
 }
 
 // Cut is a snapshot of the whole cluster: one committed log index for each home group.

@@ -48,6 +48,7 @@ type Client struct {
 
 	mu        sync.Mutex
 	cut       cluster.Cut
+	labeled   cluster.Cut
 	changed   chan struct{} // closed when the topology is replaced
 	contacted bool
 	contact   time.Duration // when the control leader last answered
@@ -105,6 +106,13 @@ func (c *Client) KnownCut() cluster.Cut {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.cut
+}
+
+// Labeled returns an index for each group, after which it gained no label in any cut that this node has seen.
+func (c *Client) Labeled() cluster.Cut {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.labeled
 }
 
 // Cover returns once a committed cut covers all the positions. Concurrent calls share one entry.
@@ -192,7 +200,7 @@ func (c *Client) hear(n *news) error {
 	c.contacted, c.contact = true, c.cfg.Runtime.Now()
 	// Committed cuts form a chain, so the later of two is also the greater in dictionary order.
 	if slices.Compare(n.Cut, c.cut) > 0 {
-		c.cut = n.Cut
+		c.cut, c.labeled = n.Cut, n.Labeled
 	}
 	return nil
 }

@@ -43,6 +43,23 @@ func TestCutNeverDecreasesAndIsNotChangedInPlace(t *testing.T) {
 	}
 }
 
+func TestLabeledRisesUnlessTheNewEntriesAreQuiet(t *testing.T) {
+	s := restored(t, FirstSnapshot(threeNodes()))
+	for _, step := range []struct{ index, quiet, want uint64 }{
+		{10, 3, 7},
+		{20, 13, 7},
+		{15, 0, 7},  // covered already
+		{30, 10, 7}, // a restored replica knows only of the entries after 20, which is enough
+		{40, 9, 31},
+		{50, 0, 50},
+	} {
+		apply(s, command{Cover: []cluster.Position{{Group: 1, Index: step.index, Quiet: step.quiet}}})
+		if s = restored(t, s.Snapshot()); !slices.Equal(s.news(0).Labeled, cluster.Cut{0, step.want, 0}) {
+			t.Fatalf("after %+v, got %v", step, s.labeled)
+		}
+	}
+}
+
 func TestOnlyOneOfTwoRacingEditsWins(t *testing.T) {
 	first := threeNodes()
 	s := restored(t, FirstSnapshot(first))

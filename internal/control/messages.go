@@ -6,7 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple command request news heartbeat silences testimony
+//msgp:tuple command request heartbeat silences testimony
+//msgp:vartuple news
 //msgp:replace cluster.NodeID with:uint32
 
 // command is an entry of the control group's log.
@@ -24,7 +25,8 @@ type request struct {
 // news is the committed state, as the control group's every reply and its snapshots carry it.
 type news struct {
 	Cut      cluster.Cut
-	Topology []byte // empty if the asker has it
+	Topology []byte      // empty if the asker has it
+	Labeled  cluster.Cut // no group gained a label after its index here, up to Cut
 }
 
 // testimony is a replica's answer to a read that does without the leader.

@@ -128,14 +128,19 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
 		return
 	}
 	o = msgp.AppendBytes(o, z.Topology)
+	o, err = z.Labeled.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Labeled")
+		return
+	}
 	return
 }
 
@@ -147,19 +152,38 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Cut.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cut")
-		return
-	}
-	z.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Topology)
-	if err != nil {
-		err = msgp.WrapError(err, "Topology")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Cut.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Topology)
+		if err != nil {
+			err = msgp.WrapError(err, "Topology")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Labeled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Labeled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -167,7 +191,7 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology)
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize()
 	return
 }
 
@@ -317,14 +341,19 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Voters {
 		o = msgp.AppendUint32(o, uint32(z.Voters[za0001]))
 	}
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.News.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "News", "Cut")
 		return
 	}
 	o = msgp.AppendBytes(o, z.News.Topology)
+	o, err = z.News.Labeled.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "News", "Labeled")
+		return
+	}
 	return
 }
 
@@ -373,19 +402,38 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "News")
 		return
 	}
-	if zb0004 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0004}
-		return
-	}
-	bts, err = z.News.Cut.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "News", "Cut")
-		return
-	}
-	z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
-	if err != nil {
-		err = msgp.WrapError(err, "News", "Topology")
-		return
+	for zb0004 > 0 {
+		bts, err = z.News.Cut.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News", "Cut")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
+		if err != nil {
+			err = msgp.WrapError(err, "News", "Topology")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		bts, err = z.News.Labeled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News", "Labeled")
+			return
+		}
+		if zb0004--; zb0004 == 0 {
+			break
+		}
+		for ; zb0004 > 0; zb0004-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -393,6 +441,6 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *testimony) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + 1 + z.News.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.News.Topology)
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + 1 + z.News.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.News.Topology) + z.News.Labeled.Msgsize()
 	return
 }

@@ -14,6 +14,7 @@ import (
 type state struct {
 	mu       sync.Mutex
 	cut      cluster.Cut
+	labeled  cluster.Cut       // as in news
 	topology *cluster.Topology // nil until the first snapshot
 	encoded  []byte            // of topology
 	changed  chan struct{}     // closed when topology is replaced
@@ -49,7 +50,7 @@ func (s *state) Apply(_, _ uint64, data []byte) any {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cut = raise(s.cut, c.Cover)
+	s.raise(c.Cover)
 	if len(c.Topology) == 0 {
 		return nil
 	}
@@ -64,18 +65,21 @@ func (s *state) Apply(_, _ uint64, data []byte) any {
 	return nil
 }
 
-// raise returns the least cut that covers both arguments.
-func raise(cut cluster.Cut, positions []cluster.Position) cluster.Cut {
-	if cut.Covers(positions) {
-		return cut
+// raise makes the cut the least one that covers the positions too.
+func (s *state) raise(positions []cluster.Position) {
+	if s.cut.Covers(positions) {
+		return
 	}
-	cut = slices.Clone(cut)
+	s.cut, s.labeled = slices.Clone(s.cut), slices.Clone(s.labeled)
 	for _, p := range positions {
-		if int(p.Group) < len(cut) {
-			cut[p.Group] = max(cut[p.Group], p.Index)
+		if int(p.Group) >= len(s.cut) || p.Index <= s.cut[p.Group] {
+			continue
 		}
+		if quietAfter := p.Index - p.Quiet; quietAfter > s.cut[p.Group] {
+			s.labeled[p.Group] = quietAfter
+		}
+		s.cut[p.Group] = p.Index
 	}
-	return cut
 }
 
 func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
@@ -88,7 +92,7 @@ func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
 func (s *state) Snapshot() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := &news{Cut: s.cut, Topology: s.encoded}
+	n := &news{Cut: s.cut, Topology: s.encoded, Labeled: s.labeled}
 	if s.recovery != nil {
 		n = s.recovered()
 	}
@@ -112,7 +116,9 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.cut = n.Cut
+	if s.cut, s.labeled = n.Cut, n.Labeled; len(s.labeled) == 0 {
+		s.labeled = s.cut // in a new or overridden cluster, any entry may have brought a label
+	}
 	s.setTopology(t, n.Topology)
 	return nil
 }
@@ -121,7 +127,7 @@ func (s *state) Restore(_ uint64, data []byte) error {
 func (s *state) news(version uint64) *news {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := &news{Cut: s.cut}
+	n := &news{Cut: s.cut, Labeled: s.labeled}
 	if s.topology != nil && s.topology.Version > version {
 		n.Topology = s.encoded
 	}

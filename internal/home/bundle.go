@@ -17,8 +17,8 @@ import (
 type parcel struct {
 	header  writeHeader
 	part    []byte
-	bundle  *bundle        // nil if it travels alone
-	receipt *state.Receipt // from the bundle, once that is done
+	bundle  *bundle       // nil if it travels alone
+	receipt *writeReceipt // from the bundle, once that is done
 }
 
 // bundle is one call that carries the small parts of all the groups that a node seems to lead. It is only a
@@ -74,7 +74,7 @@ func (s *Service) sendBundle(ctx context.Context, b *bundle) {
 	}
 	reply, err := s.Net.Call(ctx, b.to, bundleMethod, request)
 	for i := 0; i < len(b.parcels) && err == nil; i++ {
-		receipt := new(state.Receipt)
+		receipt := new(writeReceipt)
 		if msgp.IsNil(reply) {
 			reply, err = msgp.ReadNilBytes(reply)
 		} else if reply, err = receipt.UnmarshalMsg(reply); err == nil {
@@ -84,8 +84,8 @@ func (s *Service) sendBundle(ctx context.Context, b *bundle) {
 }
 
 // deliver returns a parcel's receipt, following its group's leader through any change.
-func (s *Service) deliver(ctx context.Context, p *parcel) (*state.Receipt, error) {
-	return route.ToLeader(ctx, s.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*state.Receipt, error) {
+func (s *Service) deliver(ctx context.Context, p *parcel) (*writeReceipt, error) {
+	return route.ToLeader(ctx, s.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*writeReceipt, error) {
 		if b := p.bundle; b != nil {
 			if p.bundle = nil; b.to == leader && s.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
 				return p.receipt, nil
@@ -97,7 +97,7 @@ func (s *Service) deliver(ctx context.Context, p *parcel) (*state.Receipt, error
 		if err != nil {
 			return nil, err
 		}
-		receipt := new(state.Receipt)
+		receipt := new(writeReceipt)
 		_, err = receipt.UnmarshalMsg(reply)
 		return receipt, err
 	})

@@ -23,8 +23,8 @@ func (s *Service) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcom
 		if err != nil {
 			return err
 		}
-		outcomes[i] = batch.Outcome{Replays: receipt.Replays, Conflicts: receipt.Conflicts, TooOld: receipt.TooOld}
-		positions[i] = cluster.Position{Group: parts[i].Group, Index: receipt.Index}
+		o := &receipt.Outcome
+		outcomes[i], positions[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld}, receipt.Position
 		return nil
 	})
 	if err == nil && len(parts) > 0 {
@@ -47,7 +47,7 @@ func (s *Service) Seal(ctx context.Context) error {
 		group := cluster.GroupID(g)
 		sealed, err := callLeader(ctx, s, group, sealMethod, &position{group, cut[g]})
 		if err == nil {
-			positions[g] = cluster.Position(*sealed)
+			positions[g] = *sealed
 		}
 		return err
 	})

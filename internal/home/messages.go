@@ -7,19 +7,19 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple Summary writeHeader position inventoryRequest inventoryReply clockReply
+//msgp:tuple Summary writeHeader writeReceipt position inventoryRequest inventoryReply clockReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
-// writeMethod takes a writeHeader followed by a part's bytes, and returns a state.Receipt.
+// writeMethod takes a writeHeader followed by a part's bytes, and returns a writeReceipt.
 const writeMethod = "home.Write"
 
 // bundleMethod takes several writeHeaders, each followed by its part as MessagePack bytes. It returns a
-// state.Receipt for each, or nil where the write failed.
+// writeReceipt for each, or nil where the write failed.
 const bundleMethod = "home.WriteBundle"
 
 var (
-	sealMethod      = rpc.NewMethod[position, position]("home.Seal")
+	sealMethod      = rpc.NewMethod[position, cluster.Position]("home.Seal")
 	holdMethod      = rpc.NewMethod[position, rpc.Empty]("home.Hold")
 	summaryMethod   = rpc.NewMethod[position, Summary]("home.Summary")
 	inventoryMethod = rpc.NewMethod[inventoryRequest, inventoryReply]("home.Inventory")
@@ -40,6 +40,11 @@ type writeHeader struct {
 	Group  cluster.GroupID
 	ID     state.WriteID
 	Points int
+}
+
+type writeReceipt struct {
+	Outcome  state.Receipt
+	Position cluster.Position // for a cut to cover
 }
 
 type position struct {

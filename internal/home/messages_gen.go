@@ -466,3 +466,53 @@ func (z *writeHeader) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *writeReceipt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Outcome.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Outcome")
+		return
+	}
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *writeReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	bts, err = z.Outcome.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Outcome")
+		return
+	}
+	bts, err = z.Position.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *writeReceipt) Msgsize() (s int) {
+	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize()
+	return
+}

@@ -38,3 +38,13 @@ func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64,
 	unsealing.Finish(reading, runs, sel.Last)
 	return reading, nil
 }
+
+// Labels returns the sorted hashes of a group's labels, from this node's replica. They include all that it had
+// at the index. If there are more than limit, it fails with cluster.OverBudget.
+func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error) {
+	r := s.replica(group)
+	if r == nil || r.state.Stats().Applied < index {
+		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no replica of group %d at index %d", s.Net.Self(), group, index)
+	}
+	return r.state.Labels(limit)
+}

@@ -96,7 +96,7 @@ func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (
 func (r *replica) cover(ctx context.Context, index uint64) error {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return r.Control.Cover(ctx, []cluster.Position{{Group: r.group, Index: index}})
+	return r.Control.Cover(ctx, []cluster.Position{r.state.Position(index)})
 }
 
 // runJob logs the start of a job, lets work make its files, and logs the entry that work returns.

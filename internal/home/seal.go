@@ -92,7 +92,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	return err
 }
 
-func (s *Service) serveSeal(ctx context.Context, req *position) (*position, error) {
+func (s *Service) serveSeal(ctx context.Context, req *position) (*cluster.Position, error) {
 	r, err := s.leader(req.Group)
 	if err == nil {
 		err = s.Host.WaitApplied(ctx, req.Group, req.Index)
@@ -103,5 +103,5 @@ func (s *Service) serveSeal(ctx context.Context, req *position) (*position, erro
 	if err != nil {
 		return nil, err
 	}
-	return &position{req.Group, r.state.Stats().Applied}, nil
+	return new(r.state.Position(r.state.Stats().Applied)), nil
 }

@@ -34,7 +34,7 @@ func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []by
 	return receipt.MarshalMsg(nil)
 }
 
-func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part []byte) (*state.Receipt, error) {
+func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part []byte) (*writeReceipt, error) {
 	r, err := s.leader(header.Group)
 	if err != nil {
 		return nil, err
@@ -45,7 +45,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part [
 			return nil, err
 		}
 		if !result.Stale {
-			return result.Receipt, nil
+			return &writeReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
 		}
 		s.metrics.staleWrites.Inc()
 	}

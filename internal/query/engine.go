@@ -33,11 +33,13 @@ type Control interface {
 	Topology() *cluster.Topology
 	ReadCut(ctx context.Context) (cluster.Cut, error)
 	KnownCut() cluster.Cut
+	Labeled() cluster.Cut
 }
 
 // Home is what an Engine needs of a home.Service.
 type Home interface {
 	Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error)
+	Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
 	Hold(ctx context.Context, cut cluster.Cut) error
 }
 
@@ -67,6 +69,7 @@ type Engine struct {
 	rt       sched.Runtime
 	metrics  *metrics
 	peers    *peers
+	labels   directory
 	parsed   *lru.Cache[string, series.Selector]
 	classes  *lru.Cache[uint64, class] // by query.kind
 	handlers map[string]handler
@@ -100,6 +103,7 @@ func New(cfg Config) *Engine {
 	e.metrics = newMetrics(cfg.Metrics, e)
 	e.handle(resolveMethod, e.serveResolve)
 	e.handle(workMethod, e.serveWork)
+	labelsMethod.Handle(cfg.Net, e.serveLabels)
 	return e
 }
 

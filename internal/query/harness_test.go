@@ -24,17 +24,18 @@ import (
 // world is real Engines on a simulated network, over a fixed data set.
 type world struct {
 	*sim.World
-	rng    *rand.Rand
-	net    *sim.Network
-	topo   *cluster.Topology
-	cut    cluster.Cut
-	floor  uint64
-	holds  int
-	nodes  []*testNode // by NodeID-1
-	stored []*stored   // by series ID
-	files  map[cluster.FileID]*slice.File
-	refs   []*cluster.FileRef
-	lost   map[cluster.FileID]bool // damaged on every holder
+	rng     *rand.Rand
+	net     *sim.Network
+	topo    *cluster.Topology
+	cut     cluster.Cut
+	labeled cluster.Cut // nil if the control group does not know
+	floor   uint64
+	holds   int
+	nodes   []*testNode // by NodeID-1
+	stored  []*stored   // by series ID
+	files   map[cluster.FileID]*slice.File
+	refs    []*cluster.FileRef
+	lost    map[cluster.FileID]bool // damaged on every holder
 
 	sliceReads, fetches int
 }
@@ -148,6 +149,20 @@ func (n *testNode) Topology() *cluster.Topology                  { return n.w.to
 func (n *testNode) KnownCut() cluster.Cut                        { return nil }
 func (n *testNode) ReadCut(context.Context) (cluster.Cut, error) { return n.w.cut, nil }
 func (n *testNode) Hold(context.Context, cluster.Cut) error      { n.w.holds++; return nil }
+
+func (n *testNode) Labeled() cluster.Cut { return n.w.labeled }
+
+func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint32, _ error) {
+	for _, s := range n.w.stored {
+		if device := s.view.Series.Device; cluster.HomeOf(device, len(n.w.cut)) == group {
+			for name, value := range series.Labels(device) {
+				hashes = append(hashes, series.Label{Name: name, Value: value}.Hash())
+			}
+		}
+	}
+	slices.Sort(hashes)
+	return hashes, nil
+}
 
 func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error) {
 	switch {

@@ -4,11 +4,13 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/series"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:tuple ticket wireSpec wireReduction replyHeader resolveRequest groupAsk groupPlan seriesPlan segment workRequest groupAt workTask
+//msgp:tuple labelsRequest labelsReply
 //msgp:replace cluster.GroupID with:uint32
 
 const (
@@ -16,6 +18,16 @@ const (
 	workMethod    = "query.Work"    // workRequest; each result is a stitch.Worker's answer
 	pingMethod    = "query.Ping"
 )
+
+var labelsMethod = rpc.NewMethod[labelsRequest, labelsReply]("query.Labels")
+
+type labelsRequest struct {
+	Group cluster.GroupID
+	Index uint64
+	Limit int
+}
+
+type labelsReply struct{ Hashes []uint32 }
 
 // ticket is a query's place in a worker's queue.
 type ticket struct {

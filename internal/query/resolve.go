@@ -31,8 +31,9 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 		ask.Exact = append(ask.Exact, s)
 	}
 	var tasks []task
+	selected, stale := q.selectGroups(req.Selectors)
 	for g, ask := range asks {
-		if req.All || len(req.Selectors) > 0 || len(ask.Exact) > 0 {
+		if req.All || selected[g] || len(ask.Exact) > 0 {
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
 			req.Groups = append(req.Groups, ask)
 			members := q.topo.Groups[g].Members()
@@ -42,6 +43,9 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 	req.Spec, req.Travel = toWire(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
 	r := &resolution{q: q, req: req, groups: make([]*group, len(tasks))}
 	err := q.runRound(ctx, r, tasks)
+	if err == nil && stale {
+		q.refreshLabels(req.Groups, tasks)
+	}
 	var found []*group
 	for i, g := range r.groups {
 		if g != nil && g.Bill.Series > 0 {

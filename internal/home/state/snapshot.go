@@ -76,7 +76,7 @@ func (s *State) Restore(index uint64, data []byte) error {
 			return fmt.Errorf("restore group %d: %w", s.group, err)
 		}
 	}
-	s.Applied = index
+	s.Applied, s.labeled = index, index
 	return nil
 }
 

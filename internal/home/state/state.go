@@ -24,6 +24,7 @@ type State struct {
 	jobs     []uint64 // the indexes of the open jobs, ascending
 	receipts receipts
 	rules    []rule
+	labeled  uint64 // no later entry brought a new label; a restored replica may know less than the others
 
 	scratch
 }
@@ -77,7 +78,12 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	if _, tidy := entry.(*Tidy); !tidy {
 		s.LastChange = index
 	}
-	return entry.apply(s, rest)
+	labels := len(s.index.byLabel)
+	result := entry.apply(s, rest)
+	if len(s.index.byLabel) > labels {
+		s.labeled = index
+	}
+	return result
 }
 
 // Result is what came of an entry.

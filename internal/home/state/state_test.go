@@ -99,3 +99,27 @@ func FuzzRestore(f *testing.F) {
 		}
 	})
 }
+
+func TestAPositionIsQuietBackToTheLastNewLabel(t *testing.T) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(3, 1, 5).Data))
+	s.Apply(2, 1, Encode(&Write{ID: WriteID{Low: 2}}, fleetPart(3, 2, 6).Data)) // new series of known devices
+	if got := s.Position(2).Quiet; got != 1 {
+		t.Errorf("got %d quiet entries, want 1", got)
+	}
+	newcomer := series.Label{Name: "turbine", Value: "new"}
+	s.Apply(3, 1, Encode(&Begin{Define: []series.Series{{Name: "s0", Device: series.NewDevice(map[string]string{newcomer.Name: newcomer.Value})}}}, nil))
+	restored := New(0)
+	if err := restored.Restore(3, s.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	for _, replica := range []*State{s, restored} {
+		hashes, err := replica.Labels(7)
+		if replica.Position(3).Quiet != 0 || err != nil || !slices.IsSorted(hashes) || !slices.Contains(hashes, newcomer.Hash()) {
+			t.Errorf("got %+v, %v and %v", replica.Position(3), hashes, err)
+		}
+		if _, err := replica.Labels(6); !cluster.Is(err, cluster.OverBudget) {
+			t.Errorf("one label too many gave %v", err)
+		}
+	}
+}
