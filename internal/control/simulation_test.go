@@ -171,3 +171,10 @@ func TestFailedLeaderIsAbandonedAsSoonAsItIsDeposed(t *testing.T) {
 		})
 	}
 }
+
+// raise returns the least cut that covers both arguments.
+func raise(cut cluster.Cut, positions []cluster.Position) cluster.Cut {
+	s := state{cut: cut, labeled: cut}
+	s.raise(positions)
+	return s.cut
+}

@@ -34,6 +34,7 @@ func torment(seed uint64) sim.Result {
 			r.every(w.Between(300*time.Millisecond, 2*time.Second), r.readSome)
 		}
 		r.every(w.Between(2*time.Second, time.Minute), op.act)
+		r.every(w.Between(200*time.Millisecond, 4*time.Second), (&newcomers{rig: r}).act)
 		r.Torment(sim.Plan{For: 25 * time.Second, LoseData: len(r.Machines) > 1, Moments: moments})
 		r.stopClients()
 
