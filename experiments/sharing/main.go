@@ -46,10 +46,10 @@ func main() {
 			log.Fatal(err)
 		}
 		for _, method := range []chart.Method{chart.LTTBTime, chart.LTTB, chart.M4} {
-			for _, days := range []time.Duration{1, 7, 30, 89} {
+			for _, days := range []int{1, 7, 30, 89} {
 				plain := &viewer{signal: signal, shards: shards}
 				shared := &viewer{signal: signal, shards: shards, cache: map[key][]byte{}}
-				before, after := plain.watch(method, days*day), shared.watch(method, days*day)
+				before, after := plain.watch(method, days), shared.watch(method, days)
 				fmt.Printf("%-12s %-9s %4d d %10.0f%% %12d %10d\n",
 					name, method, days, 100*float64(shared.saved)/float64(shared.work), before.Microseconds(), after.Microseconds())
 			}
@@ -58,11 +58,11 @@ func main() {
 }
 
 // watch returns the mean time of a refresh.
-func (v *viewer) watch(method chart.Method, length time.Duration) time.Duration {
+func (v *viewer) watch(method chart.Method, days int) time.Duration {
 	began := time.Now()
-	for i := range time.Duration(refreshes) {
-		end := signals.End - int64((refreshes-i)*10*time.Second)
-		if err := v.refresh(&stitch.Spec{Method: method, Start: end - int64(length), End: end, Points: chart.DefaultPoints}); err != nil {
+	for i := range int64(refreshes) {
+		end := signals.End - (refreshes-i)*int64(10*time.Second)
+		if err := v.refresh(&stitch.Spec{Method: method, Start: end - int64(days)*int64(day), End: end, Points: chart.DefaultPoints}); err != nil {
 			log.Fatal(err)
 		}
 	}

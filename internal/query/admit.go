@@ -48,8 +48,7 @@ func (q *query) kind() uint64 {
 
 // checkQueue refuses a query if the queue for its class is so long that it would time out half done.
 func (q *query) checkQueue(c class) error {
-	// Answers that their client is slow to read count against it, or they could fill the memory.
-	if q.memory.delay(flowKey{q.client, c}) > q.timeout()/2 || c == huge && q.memory.holding(flowKey{q.client, sending}) > q.cfg.MemoryBytes/2 {
+	if q.memory.delay(flowKey{q.client, c}) > q.timeout()/2 {
 		return overloaded(c)
 	}
 	return nil

@@ -52,17 +52,18 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		if err := q.checkQueue(likely); err != nil {
 			return nil, err
 		}
+		if likely == huge { // even its plan may be costly
+			q.class = huge
+		}
 	}
 	if err := q.openSnapshot(ctx); err != nil {
 		return nil, err
 	}
-	ask := resolveRequest{Selectors: q.scope.Selectors}
-	groups, err := q.resolve(ctx, ask, q.scope.Exact)
+	groups, bill, err := q.plan(ctx)
 	if err != nil {
-		return nil, err
-	}
-	bill, err := q.price(groups)
-	if err != nil {
+		if cluster.Is(err, cluster.OverBudget) {
+			q.classes.Add(kind, huge)
+		}
 		return nil, err
 	}
 	spare := spareBytes(bill, q.spec.Method)
@@ -80,10 +81,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		q.memory.exchange(q.flow(), q.cost.ReservedBytes, flowKey{q.client, sending}, kept)
 	}()
 	if waited {
-		if groups, err = q.resolve(ctx, ask, q.scope.Exact); err != nil {
-			return nil, err
-		}
-		if _, err := q.price(groups); err != nil {
+		if groups, _, err = q.plan(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -99,4 +97,13 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		memory.release(sender, kept)
 	})
 	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.cost, Release: release}, nil
+}
+
+func (q *query) plan(ctx context.Context) ([]*group, bill, error) {
+	groups, err := q.resolve(ctx, resolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
+	if err != nil {
+		return nil, bill{}, err
+	}
+	total, err := q.price(groups)
+	return groups, total, err
 }

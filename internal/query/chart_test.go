@@ -328,3 +328,26 @@ func TestListAndExport(t *testing.T) {
 		w.checkIdle()
 	})
 }
+
+func TestListingOfUnevenGroups(t *testing.T) {
+	w := newWorld(8, 3, 8)
+	var want []series.Series
+	for i := range 9000 {
+		s := w.add(fmt.Sprint("s", w.rng.Int()), []int64{1}, []float64{1}, func(int) int { return -1 }, nil)
+		if i%3 > 0 { // one device has most of the series
+			s.view.Series.Device = w.stored[0].view.Series.Device
+		}
+		want = append(want, s.view.Series)
+	}
+	slices.SortFunc(want, series.Compare)
+	w.run(t, func() {
+		w.nodes[0].do(func() {
+			for _, limit := range []int{1, 1024, 1025, 5000, 9000, math.MaxInt} {
+				_, got, err := w.nodes[0].engine.Series(context.Background(), &chart.Scope{End: 9}, limit)
+				if err != nil || !slices.Equal(got, want[:min(limit, len(want))]) {
+					w.Failf("limit %d: got %d series, %v", limit, len(got), err)
+				}
+			}
+		})
+	})
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/sched"
 	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/stitch"
 )
@@ -51,14 +52,30 @@ func (e *Engine) serveResolve(ctx context.Context, data []byte) (*reply, error) 
 			results[i].err = cluster.AsError(err)
 		}
 	}
-	err := turn.run(ctx, func() error {
-		for i, ask := range req.Groups {
-			if results[i].err == nil {
-				sel.Exact, d.replicas = ask.Exact, e.cfg.Control.Topology().Group(ask.Group).Replicas
-				results[i] = d.describe(e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel))
-			}
+	width := 1 // plans share a describer; a listing may go through millions of series
+	if req.Names > 0 {
+		width = e.cfg.Cores
+	}
+	err := sched.Each(e.rt, len(req.Groups), width, func(i int) error {
+		if results[i].err != nil {
+			return nil
 		}
-		return nil
+		return turn.run(ctx, func() error {
+			ask, sel := &req.Groups[i], sel
+			sel.Exact = ask.Exact
+			reading, err := e.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
+			switch {
+			case cluster.Is(err, cluster.OverBudget):
+				results[i].err = cluster.AsError(tooManySeries())
+			case err != nil:
+				results[i].err = cluster.AsError(err)
+			case req.Names > 0:
+				results[i].data = listNames(&req, reading.Views)
+			default:
+				results[i].data = d.describe(reading, e.cfg.Control.Topology().Group(ask.Group).Replicas)
+			}
+			return nil
+		})
 	})
 	if err != nil {
 		return nil, err
@@ -89,46 +106,18 @@ type describer struct {
 	travel   int
 }
 
-func (d *describer) describe(reading *home.Reading, err error) result {
-	if cluster.Is(err, cluster.OverBudget) {
-		err = tooManySeries()
-	}
-	if err != nil {
-		return result{err: cluster.AsError(err)}
-	}
+// describe returns an encoded groupPlan.
+func (d *describer) describe(reading *home.Reading, replicas []cluster.NodeID) []byte {
 	d.plan = groupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
-	if d.req.Names > 0 {
-		d.list(reading.Views)
-	} else {
-		d.files, d.segments, d.runs, d.travel = map[cluster.FileID]uint32{}, d.segments[:0], d.runs[:0], d.req.Travel
-		for i := range reading.Views {
-			d.add(&reading.Views[i])
-		}
+	d.replicas, d.files, d.segments, d.runs, d.travel = replicas, nil, d.segments[:0], d.runs[:0], d.req.Travel
+	for i := range reading.Views {
+		d.add(&reading.Views[i])
 	}
 	if d.bytes > chart.BudgetBytes {
 		d.plan.Files, d.plan.Series = nil, nil
 	}
 	data, _ := d.plan.MarshalMsg(nil) // cannot fail
-	return result{data: data}
-}
-
-func (d *describer) list(views []home.View) {
-	names := make([]series.Series, 0, len(views))
-	for i := range views {
-		if d.req.After == (series.Series{}) || series.Compare(views[i].Series, d.req.After) > 0 {
-			names = append(names, views[i].Series)
-		}
-	}
-	r := d.req.Reduce
-	names = chart.Reduction{DropName: r.DropName, Keep: r.Keep, Others: chart.Others(r.Others)}.Apply(names[:0], names)
-	if len(names) > d.req.Names {
-		slices.SortFunc(names, series.Compare)
-		names = names[:d.req.Names]
-	}
-	for _, s := range names {
-		d.plan.Series = append(d.plan.Series, seriesPlan{Series: s})
-	}
-	d.plan.Bill.Series = int64(len(d.plan.Series))
+	return data
 }
 
 // add cuts a series into segments, and bills it.
@@ -218,6 +207,9 @@ func (d *describer) sealedApart(view *home.View) bool {
 func (d *describer) file(ref *cluster.FileRef) uint32 {
 	i, ok := d.files[ref.ID]
 	if !ok {
+		if d.files == nil {
+			d.files = map[cluster.FileID]uint32{}
+		}
 		i = uint32(len(d.plan.Files))
 		d.files[ref.ID], d.plan.Files = i, append(d.plan.Files, *ref)
 	}

@@ -188,16 +188,6 @@ func (g *gate) forgetIfIdle(f *flow) {
 	}
 }
 
-// holding returns what one flow holds.
-func (g *gate) holding(key flowKey) int64 {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if f := g.flows[key]; f != nil {
-		return f.held
-	}
-	return 0
-}
-
 func (g *gate) state() (free int64, waiters int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -14,6 +14,7 @@ const (
 	travelPoints      = 128 << 10 // unsealed points that a query's plans may carry
 	leastTravelPoints = 4 << 10   // for one group
 	resolveWork       = 200       // for one group
+	listWork          = 200_000
 )
 
 // resolution is the round that asks each home group about its series.
@@ -31,13 +32,17 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 		ask.Exact = append(ask.Exact, s)
 	}
 	var tasks []task
+	work := int64(resolveWork)
+	if req.Names > 0 {
+		work = listWork
+	}
 	selected, stale := q.selectGroups(req.Selectors)
 	for g, ask := range asks {
 		if req.All || selected[g] || len(ask.Exact) > 0 {
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
 			req.Groups = append(req.Groups, ask)
 			members := q.topo.Groups[g].Members()
-			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: resolveWork})
+			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: work})
 		}
 	}
 	req.Spec, req.Travel = toWire(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
