@@ -92,11 +92,11 @@ func New(cfg Config) http.Handler {
 	s.route("/api/v1/write", "POST", writer, s.joined(s.writeRemote))
 	s.route("/api/v1/bulk", "POST", writer, s.joined(s.writeBulk))
 
-	s.route("/api/v1/chart", "POST", reader, s.joined(s.chart))
-	s.route("/api/v1/export", "POST", reader, s.joined(s.export))
-	s.route("/api/v1/series", "GET", reader, s.joined(s.listSeries))
-	s.route("/api/v1/labels", "GET", reader, s.joined(s.listLabels))
-	s.route("/api/v1/labels/{name}/values", "GET", reader, s.joined(s.listValues))
+	s.route("/api/v1/chart", "POST", reader, s.chart)
+	s.route("/api/v1/export", "POST", reader, s.export)
+	s.route("/api/v1/series", "GET", reader, s.listSeries)
+	s.route("/api/v1/labels", "GET", reader, s.listLabels)
+	s.route("/api/v1/labels/{name}/values", "GET", reader, s.listValues)
 	s.route("/query", "", reader, s.joined(mount(cfg.InfluxQL)))
 
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
@@ -141,11 +141,21 @@ func (s *server) route(path, method string, needs role, serve handler) {
 	})
 }
 
+var errNotJoined = cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")
+
+// querier returns the Querier, once the node knows its cluster. Until then all of a scope is unreachable.
+func (s *server) querier(scope *chart.Scope) (Querier, error) {
+	if s.Groups() == 0 {
+		return nil, withUnreachable(errNotJoined, scope)
+	}
+	return s.Querier, nil
+}
+
 // joined holds back requests until the node knows its cluster.
 func (s *server) joined(serve handler) handler {
 	return func(w *response, r *http.Request) error {
 		if s.Groups() == 0 {
-			return cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")
+			return errNotJoined
 		}
 		return serve(w, r)
 	}

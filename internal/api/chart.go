@@ -26,9 +26,13 @@ func (s *server) chart(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	querier, err := s.querier(&req.Scope)
+	if err != nil {
+		return err
+	}
 	req.Client = clientOf(r)
 	others := s.charts.Add(1) - 1
-	answer, err := s.Querier.Chart(r.Context(), req)
+	answer, err := querier.Chart(r.Context(), req)
 	s.charts.Add(-1)
 	s.observeChart(req, answer, err, time.Since(start))
 	if err != nil {

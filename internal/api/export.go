@@ -23,6 +23,10 @@ func (s *server) export(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	querier, err := s.querier(scope)
+	if err != nil {
+		return err
+	}
 	defer s.exports.Add(-1)
 	if s.exports.Add(1) > maxExports {
 		return cluster.Errorf(cluster.Overloaded, "this node is already running %d exports", maxExports)
@@ -36,7 +40,7 @@ func (s *server) export(w *response, r *http.Request) error {
 		out, finish = c, c.Close
 	}
 	var rows *arrowio.Writer
-	err = s.Querier.Export(r.Context(), scope, func(snapshot string) error {
+	err = querier.Export(r.Context(), scope, func(snapshot string) error {
 		w.Header().Set("Content-Type", arrowio.ContentType)
 		w.Header().Set("X-Shardline-Snapshot", snapshot)
 		rows = arrowio.NewWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End})

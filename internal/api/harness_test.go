@@ -28,6 +28,7 @@ type store struct {
 	err     error // fails every call, and an export after its last point
 	request *chart.Request
 	writes  int
+	groups  atomic.Int64
 	answers atomic.Int64 // not yet released
 }
 
@@ -96,6 +97,7 @@ func (s *store) Series(_ context.Context, scope *chart.Scope, limit int) (string
 	for _, line := range s.lines(scope) {
 		found = append(found, line.Series)
 	}
+	found = scope.Reduce.Apply(nil, found)
 	return "snap", found[:min(len(found), limit)], s.err
 }
 
@@ -128,8 +130,9 @@ type harness struct {
 
 func start(t *testing.T, cfg Config) *harness {
 	s := &store{points: map[series.Series]map[int64]float64{}}
+	s.groups.Store(4)
 	check := func(context.Context) error { return s.err }
-	cfg.Backend = Backend{Querier: s, Writer: s, Groups: func() int { return 4 }, Health: check, Ready: check}
+	cfg.Backend = Backend{Querier: s, Writer: s, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
 	server := httptest.NewServer(New(cfg))
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

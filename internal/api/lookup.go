@@ -48,7 +48,11 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 
 // find returns the first limit series of a scope, and whether there are more.
 func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (snapshot string, found []series.Series, more bool, err error) {
-	if snapshot, found, err = s.Querier.Series(r.Context(), scope, limit+1); err != nil {
+	querier, err := s.querier(scope)
+	if err != nil {
+		return "", nil, false, err
+	}
+	if snapshot, found, err = querier.Series(r.Context(), scope, limit+1); err != nil {
 		return "", nil, false, withUnreachable(err, scope)
 	}
 	return snapshot, found[:min(len(found), limit)], len(found) > limit, nil
@@ -93,7 +97,8 @@ func (s *seriesSource) next() *bytes.Buffer {
 func (s *seriesSource) close() { s.rest = nil }
 
 func (s *server) listLabels(w *response, r *http.Request) error {
-	return s.listDistinct(w, r, "labels", func(one series.Series, seen map[string]bool) {
+	reduce := chart.Reduction{DropName: true, Others: chart.BlankOthers}
+	return s.listDistinct(w, r, "labels", reduce, func(one series.Series, seen map[string]bool) {
 		for name := range series.Labels(one.Device) {
 			seen[name] = true
 		}
@@ -102,7 +107,8 @@ func (s *server) listLabels(w *response, r *http.Request) error {
 
 func (s *server) listValues(w *response, r *http.Request) error {
 	label := r.PathValue("name")
-	return s.listDistinct(w, r, "values", func(one series.Series, seen map[string]bool) {
+	reduce := chart.Reduction{DropName: label != series.NameLabel, Keep: []string{label}, Others: chart.DropOthers}
+	return s.listDistinct(w, r, "values", reduce, func(one series.Series, seen map[string]bool) {
 		if label == series.NameLabel {
 			seen[one.Name] = true
 		} else if value := series.Value(one.Device, label); value != "" {
@@ -111,12 +117,15 @@ func (s *server) listValues(w *response, r *http.Request) error {
 	})
 }
 
-// listDistinct answers with the sorted strings that collect finds in the matching series.
-func (s *server) listDistinct(w *response, r *http.Request, key string, collect func(series.Series, map[string]bool)) error {
+// listDistinct answers with the sorted strings that collect finds in the matching series, once reduced.
+func (s *server) listDistinct(w *response, r *http.Request, key string, reduce chart.Reduction,
+	collect func(series.Series, map[string]bool),
+) error {
 	scope, limit, err := parseLookup(r)
 	if err != nil {
 		return err
 	}
+	scope.Reduce = reduce
 	snapshot, found, more, err := s.find(r, scope, maxListed)
 	if err != nil {
 		return err

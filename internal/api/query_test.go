@@ -71,6 +71,16 @@ func TestErrorsKeepTheirFields(t *testing.T) {
 	h.want(h.do("GET /api/v1/nothing", ""), 404)
 }
 
+func TestNodeThatHasNotJoinedNamesTheRanges(t *testing.T) {
+	h := start(t, Config{})
+	h.groups.Store(0)
+	const want = `"unreachable":[{"series":"a","start":0,"end":9}]`
+	h.want(h.chartOf("a"), 503, want)
+	h.want(h.do("POST /api/v1/export", `{"series":["a"],"start":0,"end":9}`), 503, want)
+	h.want(h.do("GET /api/v1/labels?match=a&start=0&end=9", ""), 503, want)
+	h.want(h.do("POST /write", "m v=1"), 503)
+}
+
 func countPoints(stream string) (n int, err error) {
 	r, err := arrowio.NewReader(strings.NewReader(stream))
 	for err == nil {
