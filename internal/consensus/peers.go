@@ -14,7 +14,7 @@ const (
 	silenceLimit  = 260 * time.Millisecond // three pulses and some slack
 	// Two nodes that both have no work pulse less often, as nobody waits for a take-over. One that gets
 	// work says so at once, and allows rousingLimit for the answer.
-	idleInterval = 5 * pulseInterval
+	idleInterval = 10 * pulseInterval
 	idleLimit    = 3*idleInterval + pulseInterval
 	rousingLimit = silenceLimit - pulseInterval
 	eagerFor     = 10 * time.Second // after the last work

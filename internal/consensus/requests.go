@@ -62,11 +62,22 @@ func (h *Host) ReadBarrier(ctx context.Context, group cluster.GroupID) error {
 	return h.WaitApplied(ctx, group, round.index)
 }
 
-// WaitApplied returns once this replica has applied the committed entry at index.
+// WaitApplied returns once this replica has applied the committed entry at index. It fails early if this
+// node's disk has stalled and the leader's has not, so that the caller turns to another replica.
 func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uint64) error {
 	r, err := h.replica(group)
-	if err == nil {
-		_, err = r.await(ctx, func(v *view) bool { return v.Applied >= index })
+	for err == nil {
+		switch v := r.view.Load(); {
+		case !v.Running:
+			return errNoReplica(h.self, group)
+		case v.Applied >= index:
+			return nil
+		case v.Leader != 0 && v.Leader != h.self && stalled(h.writer.waiting(h.rt.Now()), h.peers.get(v.Leader).disk):
+			return cluster.Errorf(cluster.Unavailable, "the disk of node %d has stalled", h.self)
+		default:
+			_ = h.rt.Wait(ctx, v.replaced, pulseInterval)
+			err = ctx.Err()
+		}
 	}
 	return err
 }

@@ -65,7 +65,7 @@ func TestTakeOver(t *testing.T) {
 }
 
 func TestTakeOverWhenIdle(t *testing.T) {
-	for rouse, limit := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 1300 * time.Millisecond} {
+	for rouse, limit := range map[bool]time.Duration{true: 300 * time.Millisecond, false: 2400 * time.Millisecond} {
 		scenario(t, 3, three, func(r *rig, g *group) {
 			r.Sleep(r.World.Between(15*time.Second, 16*time.Second))
 			r.machine(1).Process.Pause()
