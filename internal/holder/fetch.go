@@ -19,6 +19,7 @@ import (
 
 const (
 	chunkBytes           = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
+	stallLimit           = 200 * time.Millisecond
 	chunkTimeout         = 2 * time.Second
 	repairBytesPerSecond = 96 << 20
 )
@@ -136,16 +137,31 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 		if sum := hash.Sum64(); sum != ref.Checksum {
 			return fmt.Errorf("the copy has checksum %x, want %x", sum, ref.Checksum)
 		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.syncing[ref.ID] = s.cfg.Runtime.Now()
 		return nil
 	})
-	if err != nil {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.syncing, ref.ID); err != nil {
 		return err
 	}
 	s.fetchedBytes.Add(float64(ref.Size))
-	s.mu.Lock()
-	defer s.mu.Unlock()
 	s.copies[ref.ID] = c
 	return nil
+}
+
+// stalled reports whether a new copy has been waiting for the disk for long.
+func (s *Store) stalled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, since := range s.syncing {
+		if s.cfg.Runtime.Now()-since > stallLimit {
+			return true
+		}
+	}
+	return false
 }
 
 // claim waits until nothing else is working on the file.

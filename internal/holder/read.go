@@ -79,6 +79,9 @@ func catchFault(f func() error) (err error) {
 
 // open returns a mapping that the caller must release.
 func (s *Store) open(ctx context.Context, ref *cluster.FileRef) (*mapping, error) {
+	if !s.Has(ref.ID) && s.stalled() { // another holder will answer sooner
+		return nil, cluster.Errorf(cluster.Unavailable, "slice %v is not here, and the disk has stalled", ref.ID)
+	}
 	var err error
 	for range 2 { // the first try may discover that the copy is bad
 		fetchErr := s.fetch(ctx, ref, false)

@@ -50,6 +50,7 @@ type Store struct {
 	busy     map[cluster.FileID]chan struct{} // being fetched or deleted; closed when that ends
 	offers   map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
 	failedAt map[cluster.NodeID]time.Duration // when a node last let a call down
+	syncing  map[cluster.FileID]time.Duration // since when
 }
 
 // localCopy is a file on this node's disk.
@@ -74,6 +75,7 @@ func Open(cfg Config) (*Store, error) {
 		copies:    map[cluster.FileID]*localCopy{},
 		busy:      map[cluster.FileID]chan struct{}{},
 		offers:    map[cluster.FileID][]byte{},
+		syncing:   map[cluster.FileID]time.Duration{},
 		failedAt:  map[cluster.NodeID]time.Duration{},
 	}
 	if err := s.list(); err != nil {
