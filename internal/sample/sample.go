@@ -245,10 +245,10 @@ func (p *Part) appendPoints(dst columns, i, j int) columns {
 	return dst
 }
 
-// prefetch starts loading the leaf of point i, if it is quick to find.
-func (p *Part) prefetch(i int) {
-	if g := p.groupOf(i); len(g.sources) == 1 && !g.sources[0].isLoose() {
-		g.sources[0].open().Prefetch(0, (g.sources[0].from+i-g.start)/slice.LeafLen)
+// prefetch starts loading point i's page at a level, or its leaf for level 0, if that is quick to find.
+func (p *Part) prefetch(level, i int) {
+	if g := p.groupOf(i); len(g.sources) == 1 && g.sources[0].tall {
+		g.sources[0].open().Prefetch(level, (g.sources[0].from+i-g.start)>>slice.NodeBits(level+1))
 	}
 }
 

@@ -80,7 +80,10 @@ func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 		start = max(start, fine)
 	}
 	if start > rough && next.beyond > 0 {
-		p.prefetch(next.beyond - 1)
+		p.prefetch(0, next.beyond-1)
+	}
+	if slice.LevelsFor(next.beyond-next.j) > 1 { // then the pages at the edges are not neighbours
+		p.prefetch(1, next.beyond-1)
 	}
 	if p.learn(start); next.sum == nil && s.mayBeFlat() {
 		if all := p.extremes(i, next.j); all.low.V == anchor.V && all.high.V == anchor.V {

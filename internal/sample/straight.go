@@ -25,8 +25,9 @@ func (s *straightener) run(picks []int32, t []int64, v []float64, edges []int, b
 	if !ok {
 		return 0
 	}
-	anchorV, ok := ramp.Residual(-back, anchor.T, anchor.V)
-	if !ok {
+	var anchorV [1]float64
+	earlier := vector.Ramp{T: ramp.T - back*ramp.Step, V: ramp.V - back*ramp.Slope, Scale: ramp.Scale}
+	if earlier.Residuals(anchorV[:], []int64{anchor.T}, []float64{anchor.V}) == 0 {
 		return 0
 	}
 	if s.t == nil {
@@ -45,7 +46,7 @@ func (s *straightener) run(picks []int32, t []int64, v []float64, edges []int, b
 	}
 	walk := vector.Walk{
 		T: s.t[:n], V: s.v[:n], Edges: edges[:buckets+1], Base: edges[0],
-		AnchorT: -back, AnchorV: anchorV, Whole: true,
+		AnchorT: -back, AnchorV: anchorV[0], Whole: true,
 	}
 	done := walk.Run(picks)
 	for k := range picks[:done] {

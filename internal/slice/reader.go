@@ -92,7 +92,7 @@ func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
 
 // Prefetch starts loading page index of a level, or that leaf for level 0, if there is one.
 func (r *Reader) Prefetch(level, index int) {
-	if r.firsts[level]+index < r.firsts[level+1] {
+	if level <= r.top && r.firsts[level]+index < r.firsts[level+1] {
 		r.prefetch(unitID{level: level, index: index})
 	}
 }

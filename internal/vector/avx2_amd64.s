@@ -423,6 +423,7 @@ more:
 	JZ           proved
 	SUBQ         (R9), CX
 	CMPQ         CX, $1
+	CMOVQEQ      (R9), AX
 	JE           proved
 	CMPB         Walk_Whole(R8), $0
 	JE           stop

@@ -11,28 +11,22 @@ type Ramp struct {
 	Scale    float64
 }
 
-// Residual returns how far a point's value times Scale lies above the ramp's point i. That counts only if
-// the times are the same, and it is a whole number no larger than MaxResidual.
-func (r *Ramp) Residual(i, t int64, v float64) (residual float64, ok bool) {
-	scaled := v * r.Scale
-	whole := int64(scaled)
-	rest := whole - (r.V + r.Slope*i)
-	return float64(rest), t == r.T+r.Step*i && scaled < 0x1p62 && scaled > -0x1p62 &&
-		float64(whole) == scaled && uint64(rest+MaxResidual) <= 2*MaxResidual
-}
-
-// Residuals writes to dst the residuals of the first points, for as long as they count, and returns how
-// many did.
+// Residuals writes to dst how far each value times Scale lies above the ramp, and returns how many it
+// wrote. It stops at the first point whose time is off the ramp, or whose residual is not a whole number
+// within MaxResidual of zero.
 func (r *Ramp) Residuals(dst []float64, t []int64, v []float64) int {
 	dst, v = dst[:len(t)], v[:len(t)]
-	if tier == AVX512 && len(t) > 0 {
+	if tier == AVX512 && len(t) > 1 {
 		return residualsAsm(r, &dst[0], &t[0], &v[0], len(t))
 	}
-	for i := range t {
-		var ok bool
-		if dst[i], ok = r.Residual(int64(i), t[i], v[i]); !ok {
+	at, step, line, slope, scale := r.T, r.Step, r.V, r.Slope, r.Scale
+	for i, x := range v {
+		scaled := x * scale
+		whole := int64(scaled) // anything at all if out of range, but then the next line fails
+		if t[i] != at || float64(whole) != scaled || uint64(whole+1<<62) >= 1<<63 || uint64(whole-line+MaxResidual) > 2*MaxResidual {
 			return i
 		}
+		dst[i], at, line = float64(whole-line), at+step, line+slope
 	}
 	return len(t)
 }

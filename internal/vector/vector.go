@@ -51,11 +51,17 @@ func ValidWidth(width int) int {
 func (p *Packing) Size(n int) int { return (n*p.Width + 7) >> 3 }
 
 func unpackGo(dst []int64, src []byte, p *Packing) {
-	mask, line := uint64(1)<<p.Width-1, p.Base
-	for i := range dst {
-		bit := uint(i * p.Width)
-		dst[i] = line + p.Unit*int64(binary.LittleEndian.Uint64(src[bit/8:])>>(bit%8)&mask)
-		line += p.Step
+	line, step, unit, width := p.Base, p.Step, p.Unit, uint(p.Width)
+	if mask := uint64(1)<<width - 1; width == 0 {
+		for i := range dst {
+			dst[i], line = line, line+step
+		}
+	} else {
+		var bit uint
+		for i := range dst {
+			field := binary.LittleEndian.Uint64(src[bit/8:bit/8+8]) >> (bit % 8) & mask
+			dst[i], line, bit = line+unit*int64(field), line+step, bit+width
+		}
 	}
 	if divisor := math.Pow10(int(p.Digits)); p.Decimal {
 		for i, k := range dst {
