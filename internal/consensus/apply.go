@@ -4,12 +4,13 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/raftlog"
+	"github.com/shardline/shardline/internal/sched"
 )
 
-// applier feeds the state machine, on a goroutine that lives while there are tasks.
+// applier feeds the state machine, on a goroutine of its own.
 type applier struct {
-	tasks    []task
-	applying bool
+	tasks  []task
+	tasked sched.Signal // there are tasks, or the replica has stopped
 }
 
 // task is one of three things.
@@ -21,17 +22,16 @@ type task struct {
 
 func (r *replica) queueTask(t task) {
 	r.tasks = append(r.tasks, t)
-	if !r.applying {
-		r.applying = true
-		r.spawn(r.runTasks)
-	}
+	r.tasked.Notify()
 }
 
 func (r *replica) runTasks() {
-	for {
-		var tasks []task
-		r.do(func() { tasks, r.tasks, r.applying = r.tasks, nil, len(r.tasks) > 0 })
-		if len(tasks) == 0 {
+	for r.host.wait(r.host.ctx, r.tasked) == nil {
+		r.mu.Lock()
+		tasks, stopped := r.tasks, r.stopped
+		r.tasks = nil
+		r.mu.Unlock()
+		if stopped {
 			return
 		}
 		for _, t := range tasks {

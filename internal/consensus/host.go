@@ -85,8 +85,8 @@ type Host struct {
 	created  map[cluster.GroupID]bool
 }
 
-// Open reads the node's log. It sets a damaged log aside, so that the replicas are rebuilt from their
-// peers, but fails with raftlog.ErrDamaged if a group has no other voter.
+// Open reads the node's log; Run must follow, to close it. A damaged log is set aside, so that the replicas
+// are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other voter.
 func Open(cfg Config) (*Host, error) {
 	h := &Host{
 		rt: cfg.Runtime, net: cfg.Net, self: cfg.Net.Self(), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
@@ -117,6 +117,8 @@ func Open(cfg Config) (*Host, error) {
 		cancel(reason)
 		h.wake.Notify()
 	}
+	h.writer.queued = sched.NewSignal()
+	h.spawn(h.drain)
 	h.net.Receive(quickLane, h.receive)
 	h.net.Receive(bulkLane, h.receive)
 	chunkMethod.Handle(h.net, h.receiveChunk)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -13,16 +14,20 @@ import (
 
 const (
 	transferLimit = 300 * time.Millisecond // proposals wait this long for a hand-over at most
+	batchBytes    = 1 << 20                // of proposals, which then wait no longer for the entries before them
 	readRetry     = 500 * time.Millisecond
 )
 
 // leadership is the state of a replica that leads.
 type leadership struct {
-	proposals []*proposal      // by index
-	beats     int              // heartbeats still to send before going quiet
-	quiet     time.Duration    // since the last one
-	mark      uint64           // the commit index at the last tick; a follower that has it keeps up
-	laggards  []cluster.NodeID // followers whose state machines are behind
+	proposals   []*proposal // by index
+	queued      []*proposal // not yet in the log
+	queuedBytes int
+
+	beats    int              // heartbeats still to send before going quiet
+	quiet    time.Duration    // since the last one
+	mark     uint64           // the commit index at the last tick; a follower that has it keeps up
+	laggards []cluster.NodeID // followers whose state machines are behind
 
 	changing      uint64         // the index of a membership change that is not yet applied
 	transferee    cluster.NodeID // who is being handed the lead
@@ -34,6 +39,7 @@ type leadership struct {
 }
 
 type proposal struct {
+	data        []byte
 	index, term uint64
 	result      any
 	err         error
@@ -56,6 +62,7 @@ func (r *replica) takeLead() {
 // resign fails all that waits for this leader, except proposals that are already committed.
 func (r *replica) resign() {
 	err := r.errNotLeader(r.leader)
+	r.failQueued(err)
 	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
 		if p.index <= r.commit && !r.stopped {
 			return false
@@ -79,14 +86,37 @@ func (r *replica) takesProposals() bool {
 	return r.leading() && r.transferee == 0 && r.changing <= r.applied.Index
 }
 
-func (r *replica) propose(data []byte) (*proposal, error) {
-	if err := r.raft.Propose(data); err != nil {
-		return nil, cluster.Errorf(cluster.Overloaded, "group %d has too many uncommitted entries", r.group)
-	}
-	p := &proposal{index: r.store.last().Index + 1, term: r.term, done: make(chan struct{})}
-	r.proposals = append(r.proposals, p)
+func (r *replica) propose(data []byte) *proposal {
+	p := &proposal{data: data, done: make(chan struct{})}
+	r.queued, r.queuedBytes = append(r.queued, p), r.queuedBytes+len(data)
 	r.host.Rouse()
-	return p, nil
+	return p
+}
+
+// flushProposals appends the queued proposals together, once the entries before them are committed. They
+// then share their messages and fsyncs, which cost more than their bytes. Raft must have nothing ready.
+func (r *replica) flushProposals() {
+	last := r.store.last().Index
+	if len(r.queued) == 0 || !r.takesProposals() || last > r.commit && r.queuedBytes < batchBytes {
+		return
+	}
+	entries := make([]*pb.Entry, len(r.queued))
+	for i, p := range r.queued {
+		entries[i] = &pb.Entry{Data: p.data}
+		p.data, p.index, p.term = nil, last+1+uint64(i), r.term
+	}
+	if r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.host.self)), Entries: entries}) != nil {
+		r.failQueued(cluster.Errorf(cluster.Overloaded, "group %d has too many uncommitted entries", r.group))
+	}
+	r.proposals, r.queued, r.queuedBytes = append(r.proposals, r.queued...), nil, 0
+}
+
+func (r *replica) failQueued(err error) {
+	for _, p := range r.queued {
+		p.err = err
+		close(p.done)
+	}
+	r.queued, r.queuedBytes = nil, 0
 }
 
 func (r *replica) joinRead() *readRound {

@@ -112,6 +112,7 @@ func (h *Host) run(r *replica, peers []cluster.NodeID, trusted bool) {
 	}
 	r.publish()
 	h.setReplica(r.group, r, nil)
+	r.spawn(r.runTasks)
 	r.advance()
 	h.Rouse()
 	h.wake.Notify()
@@ -181,6 +182,7 @@ func (r *replica) halt() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stopped, r.leader = true, 0
+	r.tasked.Notify()
 	r.resign()
 	r.endCheckpoint()
 	r.publish()

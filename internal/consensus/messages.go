@@ -2,12 +2,15 @@ package consensus
 
 import (
 	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/raftlog"
 )
 
 // Small messages never queue behind the entries of home groups.
@@ -36,7 +39,40 @@ func (h *Host) send(to cluster.NodeID, kind byte, group cluster.GroupID, body ms
 	h.net.Send(to, quickLane, message)
 }
 
+// economy is what a replica remembers in order to leave out messages that say nothing new. Raft
+// tolerates any loss, and the leader's next heartbeat makes up for one that mattered.
+type economy struct {
+	notices []*pb.Message // appends that carry only a commit index, held until advance ends
+	acked   raftlog.Position
+	ackedAt time.Duration
+}
+
 func (r *replica) sendRaft(m *pb.Message) {
+	switch {
+	case m.GetType() == pb.MsgApp:
+		r.notices = slices.DeleteFunc(r.notices, func(n *pb.Message) bool { return n.GetTo() == m.GetTo() })
+		if len(m.Entries) == 0 {
+			r.notices = append(r.notices, m)
+			return
+		}
+	case m.GetType() == pb.MsgAppResp && !m.GetReject():
+		acked, now := raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}, r.host.rt.Now()
+		if acked == r.acked && now < r.ackedAt+pulseInterval/2 {
+			return
+		}
+		r.acked, r.ackedAt = acked, now
+	}
+	r.transmit(m)
+}
+
+func (r *replica) sendNotices() {
+	for _, m := range r.notices {
+		r.transmit(m)
+	}
+	r.notices = r.notices[:0]
+}
+
+func (r *replica) transmit(m *pb.Message) {
 	to, lane, kind := cluster.NodeID(m.GetTo()), quickLane, byte(kindRaft)
 	if r.behind() {
 		kind = kindRaftSlow

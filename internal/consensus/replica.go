@@ -11,6 +11,7 @@ import (
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/raftlog"
+	"github.com/shardline/shardline/internal/sched"
 )
 
 // replica is this node's part of one group. There is no main loop: whoever brings an event takes mu,
@@ -47,6 +48,7 @@ type replica struct {
 	callers   []cluster.NodeID
 	askAt     time.Duration
 
+	economy
 	election
 	leadership
 	applier
@@ -60,6 +62,7 @@ func newReplica(h *Host, group cluster.GroupID, sm StateMachine, stored *raftlog
 	r.store, r.applied, r.members = store, cp.Position, cp.Members
 	r.term, r.commit, r.role, r.leader = store.state.Term, cp.Position.Index, raft.StateFollower, 0
 	r.durable, r.checkpointAt = cp.Position.Index, r.host.rt.Now()
+	r.tasked = sched.NewSignal()
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:      uint64(r.host.self),
@@ -134,7 +137,7 @@ func (r *replica) raiseTerm(term uint64) {
 
 // advance carries out all that Raft wants done.
 func (r *replica) advance() {
-	for r.raft.HasReady() {
+	for r.hasReady() {
 		rd := r.raft.Ready()
 		if r.host.ctx.Err() != nil {
 			return
@@ -163,10 +166,19 @@ func (r *replica) advance() {
 			r.readConfirmed(state)
 		}
 	}
+	r.sendNotices()
 	if r.inquiry != nil && !r.fenced(r.store.last()) {
 		r.inquiry, r.fence, r.callers = nil, raftlog.Position{}, nil
 	}
 	r.publish()
+}
+
+func (r *replica) hasReady() bool {
+	if r.raft.HasReady() {
+		return true
+	}
+	r.flushProposals()
+	return r.raft.HasReady()
 }
 
 // persist stores what Raft asks for, and delivers the messages that had to wait for that.

@@ -17,7 +17,7 @@ func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) 
 		}
 		running := r.do(func() {
 			if r.takesProposals() {
-				p, err = r.propose(data)
+				p = r.propose(data)
 			}
 		})
 		if !running {

@@ -15,7 +15,7 @@ import (
 type writer struct {
 	mu       sync.Mutex
 	queue    []write
-	running  bool
+	queued   sched.Signal
 	busy     bool // in a write, since began
 	began    time.Duration
 	took     time.Duration // by the last write
@@ -33,9 +33,7 @@ func (h *Host) enqueue(update raftlog.Update, done func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.queue = append(w.queue, write{update, done})
-	if !w.running {
-		w.running = h.spawn(h.drain)
-	}
+	w.queued.Notify()
 }
 
 // store writes one update and waits for it.
@@ -50,15 +48,11 @@ func (h *Host) store(update raftlog.Update) error {
 
 func (h *Host) drain() {
 	w := &h.writer
-	for h.ctx.Err() == nil {
+	for h.wait(h.ctx, w.queued) == nil && h.ctx.Err() == nil {
 		w.mu.Lock()
 		batch, trim := w.queue, w.mayTrim
-		w.queue, w.running = nil, len(batch) > 0
-		w.mayTrim = trim && len(batch) == 0
+		w.queue, w.mayTrim = nil, false
 		w.mu.Unlock()
-		if len(batch) == 0 {
-			return
-		}
 		err := h.writeBatch(batch)
 		if err == nil && trim {
 			err = h.trim()
