@@ -18,7 +18,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 	for len(edges) > 1 {
 		n := smallBuckets(edges)
 		if n == 0 {
-			p.prefetch(0, edges[min(3, len(edges)-1)] - 1)
+			p.prefetch(0, edges[min(3, len(edges)-1)]-1)
 			e := p.extremes(edges[0], edges[1])
 			if e.low.T > e.high.T {
 				e.low, e.high = e.high, e.low
