@@ -144,6 +144,9 @@ func (p *Part) Len() int { return p.n }
 
 // groupOf returns the group that holds point i.
 func (p *Part) groupOf(i int) *group {
+	if g := &p.groups[p.lastGroup]; g.start <= i && i < g.end {
+		return g
+	}
 	for i < p.groups[p.lastGroup].start {
 		p.lastGroup--
 	}

@@ -46,11 +46,13 @@ func fromBound(b uint16) float64 { return math.Float64frombits(uint64(b) << 47) 
 type Page struct {
 	T        []int64
 	V        []float64
-	HasSlack bool // whether any node has
+	HasSlack bool    // whether any node has
+	Largest  float64 // the greatest magnitude of a node's SumV
 
 	first, end int   // the points covered
 	bits       uint8 // NodeBits
 	starts     [PageLen + 1]uint16
+	before     [PageLen + 1]struct{ t, v float64 } // the sums of the earlier nodes
 	// head is the nodes, and then for each candidate the 256th of its node in which it lies.
 	head [PageLen*nodeSize + maxColumn]byte
 }
@@ -73,6 +75,12 @@ func (p *Page) Start(k int) int { return int(p.starts[k]) }
 // Span returns the times of node k's first and last points.
 func (p *Page) Span(k int) (first, last int64) { return p.T[p.starts[k]], p.T[p.starts[k+1]-1] }
 
+// Between returns SumT and SumV for nodes [a, b) together. They are differences of running sums, so each
+// has up to PageLen+1 roundings, at the size of Between(0, b) for times and PageLen*Largest for values.
+func (p *Page) Between(a, b int) (t, v float64) {
+	return p.before[b].t - p.before[a].t, p.before[b].v - p.before[a].v
+}
+
 // Within reports whether candidate c, of node k, is known to be among the run's points [i, j).
 func (p *Page) Within(k, c, i, j int) bool {
 	grain := (p.bits - 8) % 64
@@ -90,22 +98,32 @@ func (p *Page) decode(c *cursor) bool {
 	if n > maxColumn || copy(p.head[:], c.take(nodes*nodeSize+n)) == 0 {
 		return false
 	}
-	var start, bad int
-	var slack uint16
-	for k := range nodes {
-		node := p.Node(k)
-		bad, start, slack = bad|(node.end()-start-1), node.end(), slack|le.Uint16(node[12:])
-		p.starts[uint(k)%PageLen+1] = uint16(start)
-	}
-	if bad < 0 || start != n {
+	if !p.index(nodes) || p.Start(nodes) != n {
 		return false
 	}
 	if n > cap(p.T) {
 		room := min((n+n/4+63)&^63, maxColumn)
 		p.T, p.V = make([]int64, room), make([]float64, room)
 	}
-	p.T, p.V, p.HasSlack = p.T[:n], p.V[:n], slack != 0
+	p.T, p.V = p.T[:n], p.V[:n]
 	return c.points(p.T, p.V)
+}
+
+// index works out what the nodes say together, and reports whether each has a candidate.
+func (p *Page) index(nodes int) bool {
+	var t, v float64
+	var start, bad int
+	var slack uint16
+	var largest uint64
+	for k := range min(nodes, PageLen) {
+		node := (*Node)(p.head[k*nodeSize:])
+		t, v = t+node.SumT(), v+node.SumV()
+		bad, start = bad|(node.end()-start-1), node.end()
+		slack, largest = slack|le.Uint16(node[12:]), max(largest, le.Uint64(node[:])<<1)
+		p.starts[k+1], p.before[k+1].t, p.before[k+1].v = uint16(start), t, v
+	}
+	p.HasSlack, p.Largest = slack != 0, math.Float64frombits(largest>>1)
+	return bad >= 0
 }
 
 // Sums is the exact sums of a page's nodes.

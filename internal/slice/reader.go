@@ -70,8 +70,8 @@ func (r *Reader) entry(u unitID) int {
 
 // locate returns the offsets of count units from u on. Nothing vouches for them yet.
 func (r *Reader) locate(u unitID, count int) (from, to int) {
-	table := r.run.file.data[r.entry(u):]
-	return uint40(table), uint40(table[count*offsetSize:])
+	data, at := r.run.file.data, r.entry(u)
+	return uint40(data[at : at+offsetSize]), uint40(data[at+count*offsetSize:][:offsetSize])
 }
 
 // open sets c to a unit, or to nothing if the unit is out of bounds.
@@ -124,10 +124,13 @@ func (r *Reader) ReadAhead(level, i, j int) {
 
 func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*LeafLen) }
 
-func (r *Reader) decodeLeaf(index int, t []int64, v []float64) error {
+// decodeLeaf also starts loading as many bytes from a little further on, if leaves are being read in turn.
+func (r *Reader) decodeLeaf(index int, t []int64, v []float64, inTurn bool) error {
 	u := unitID{index: index}
 	var c cursor
-	r.open(&c, u)
+	if r.open(&c, u); inTurn && 4*c.end < len(c.b) {
+		vector.Prefetch(c.b[3*c.end : 4*c.end])
+	}
 	return r.check(u, &c, c.points(t, v))
 }
 
@@ -140,7 +143,7 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 			r.leaves[slot] = new(leaf)
 		}
 		r.leafKeys[slot] = 0
-		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n]); err != nil {
+		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n], false); err != nil {
 			return nil, nil, err
 		}
 		r.leafKeys[slot] = index + 1
@@ -156,8 +159,7 @@ func (r *Reader) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []floa
 		index, skip := i/LeafLen, i%LeafLen
 		n := min(j-i, LeafLen-skip)
 		if n == LeafLen {
-			r.Prefetch(0, index+3)
-			if err := r.decodeLeaf(index, t[len(t):len(t)+n], v[len(v):len(v)+n]); err != nil {
+			if err := r.decodeLeaf(index, t[len(t):len(t)+n], v[len(v):len(v)+n], true); err != nil {
 				return t, v, err
 			}
 			t, v = t[:len(t)+n], v[:len(v)+n]
@@ -182,18 +184,23 @@ func (r *Reader) cache(level int) *pageCache {
 
 // Page returns a page of a level from 1 to Levels.
 func (r *Reader) Page(level, index int) (*Page, error) {
+	if cache, slot := r.pages[level], uint(index)%pageSlots; cache != nil && cache.pageKeys[slot] == index+1 {
+		return &cache.pages[slot], nil
+	}
+	return r.decodePage(level, index)
+}
+
+func (r *Reader) decodePage(level, index int) (*Page, error) {
 	cache, slot := r.cache(level), uint(index)%pageSlots
 	p := &cache.pages[slot]
-	if cache.pageKeys[slot] == index+1 {
-		return p, nil
-	}
-	r.Prefetch(level, index+1)
 	p.bits, cache.pageKeys[slot] = uint8(NodeBits(level)), 0
 	p.first = index << (p.bits + pageBits)
 	p.end = min(p.first+PageLen<<p.bits, r.run.n)
 	u := unitID{level: level, index: index}
 	var c cursor
-	r.open(&c, u)
+	if r.open(&c, u); 2*c.end+128 < len(c.b) { // the next page follows, and is about as long
+		vector.Prefetch(c.b[c.end : 2*c.end+128])
+	}
 	if err := r.check(u, &c, p.decode(&c)); err != nil {
 		return nil, err
 	}
