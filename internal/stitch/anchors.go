@@ -31,8 +31,8 @@ type Strategy struct {
 // series on so many nodes.
 //
 // A relay wastes no work, but takes a round for each piece. That is cheap if each of its calls carries many
-// series, and quick if the pieces are few. A second guess saves rounds on zig-zags, for a tenth more
-// work, which only a small request can spare.
+// series, and quick if the pieces are few. A second guess is made anyway once a zig-zag shows. Making
+// it at once saves a round or two for a tenth more work, which only a small request can spare.
 func GuessesFor(pieces, series, nodes int) int {
 	switch {
 	case pieces <= 2 || pieces <= 16 && series >= 10*nodes:
@@ -110,6 +110,10 @@ func (c *Chart) askWalks(r *Round) {
 				exits = addEntry(exits, p.exitOf(&p.walks[w], false))
 			}
 		}
+		// On a zig-zag the first guesses may all agree with each other, and all be wrong.
+		if c.zigzag && guessing && i >= c.settled && question == nil && len(p.known(starts)) == 1 && !p.guessedLow() {
+			ask(entry{kind: startLow})
+		}
 		if question != nil {
 			c.spare -= len(question) + stepBytes
 			promised += (len(p.walks) - starts) * PointBytes * (2 + c.spec.Points/len(c.pieces))
@@ -122,6 +126,17 @@ func (c *Chart) askWalks(r *Round) {
 		}
 		entries = exits
 	}
+}
+
+func (p *walked) guessedLow() bool {
+	return slices.ContainsFunc(p.walks, func(w walk) bool { return w.kind == startLow })
+}
+
+// zigzags reports whether two long walks have failed to meet.
+func (p *walked) zigzags() bool {
+	const long = 32
+	last := &p.walks[len(p.walks)-1]
+	return len(p.walks) > 1 && last.met < 0 && last.picks.Len() >= long
 }
 
 // addEntry adds e unless it is there or the list is full. A sure entry is always added first.

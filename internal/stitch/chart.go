@@ -24,6 +24,7 @@ type Chart struct {
 	pieces  []piece
 	phase   phase
 	guesses int
+	zigzag  bool  // so one guess is not enough
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -93,6 +94,7 @@ func (c *Chart) Accept(piece int, answer []byte) error {
 	default:
 		c.spare -= len(answer)
 		p.acceptWalks(r)
+		c.zigzag = c.zigzag || p.zigzags()
 	}
 	return r.end()
 }
