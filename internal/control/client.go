@@ -60,6 +60,7 @@ func NewClient(cfg Config) *Client {
 	c.cfg.Self.ID = cfg.Net.Self()
 	c.topology.Store(cfg.Topology)
 	c.router = route.New(route.Config{Runtime: cfg.Runtime, Net: cfg.Net, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse})
+	c.cfg.Net = c.router.Network()
 	c.reads.rt, c.reads.run = cfg.Runtime, c.read
 	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
 	c.edits.rt, c.edits.run = cfg.Runtime, c.edit

@@ -55,6 +55,9 @@ func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {
 }
 
 func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
+	if err := c.learnEncoded(req.Command.Topology); err != nil {
+		return nil, err
+	}
 	n := &news{Cut: c.KnownCut()}
 	if t := c.Topology(); t.Version > req.Version {
 		n.Topology = must(t.MarshalMsg(nil))

@@ -53,7 +53,7 @@ var (
 	methodPropose   = rpc.NewMethod[request, news]("control.Propose")
 	methodHeartbeat = rpc.NewMethod[heartbeat, news]("control.Heartbeat")
 	methodSilences  = rpc.NewMethod[rpc.Empty, silences]("control.Silences")
-	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any node answers, with what it has heard
+	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any two nodes swap what they have heard
 )
 
 // must drops the error of generated code that only appends to a buffer.

@@ -154,6 +154,26 @@ func (r *rig) leader() cluster.NodeID {
 	return r.hosts[r.topology.Control.Replicas[0]].Status(cluster.ControlGroup).Leader
 }
 
+func TestOneCutLinkToTheLeaderIsBypassed(t *testing.T) {
+	sim.Seeds(t, 20, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			leader, other := r.leader(), r.Any().ID
+			if other == leader {
+				other = leader%5 + 1
+			}
+			clear(r.slowest[:])
+			r.Network.Cut(leader, other)
+			r.Network.Cut(other, leader)
+			r.Sleep(3 * time.Second)
+			r.Network.Heal()
+			r.Sleep(2 * time.Second)
+			if slices.Max(r.slowest[:]) > 700*time.Millisecond {
+				r.Must(fmt.Errorf("the nodes waited %v", r.slowest[1:]))
+			}
+		})
+	})
+}
+
 func TestFailedLeaderIsAbandonedAsSoonAsItIsDeposed(t *testing.T) {
 	for _, outage := range sim.Outages[:5] { // of the process and the network
 		t.Run(outage.Name, func(t *testing.T) {

@@ -39,6 +39,7 @@ func (s *Service) Run(ctx context.Context) {
 			continue
 		}
 		s.client.Learn(t)
+		s.remindSilentNode(ctx, t)
 		next := t.Next()
 		if !s.review(next) && t.Version == balanced {
 			continue
@@ -56,6 +57,29 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		_ = sched.Sleep(ctx, rt, max(wardenPause, time.Duration(len(t.Nodes))*time.Millisecond))
 	}
+}
+
+// remindSilentNode sends the topology to one silent member. It may be alive on a disk so old that it knows
+// none of today's nodes.
+func (s *Service) remindSilentNode(ctx context.Context, t *cluster.Topology) {
+	rt := s.cfg.Runtime
+	var silent []cluster.NodeID
+	s.mu.Lock()
+	for _, n := range t.Nodes {
+		if n.State != cluster.Removed && rt.Now()-max(s.heard[n.ID].at, s.since) > 2*heartbeatPeriod(t) {
+			silent = append(silent, n.ID)
+		}
+	}
+	s.mu.Unlock()
+	if len(silent) == 0 {
+		return
+	}
+	rt.Go(func() {
+		ctx, cancel := rt.WithTimeout(ctx, wardenPeriod)
+		defer cancel()
+		reminder := &request{Version: t.Version, Command: command{Topology: must(t.MarshalMsg(nil))}}
+		_, _ = methodGossip.Call(ctx, s.cfg.Net, silent[rt.Rand()%uint64(len(silent))], reminder) // it is probably down
+	})
 }
 
 func (s *Service) deadAfter(t *cluster.Topology) time.Duration {

@@ -113,13 +113,14 @@ func Open(cfg Config) (*Node, error) {
 		Topology: cfg.Topology, Self: cfg.Self, DeadAfter: cfg.DeadAfter,
 	})
 	n.service = control.NewService(n.Control)
+	router := n.Control.Router()
 	n.Home = home.New(home.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, Host: n.Host, Control: n.Control, Router: n.Control.Router(), Store: n.Store,
+		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Tuning: cfg.HomeTuning,
 	})
 	n.Query = query.New(query.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,
-		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores,
+		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores, Silent: n.Host.Silent,
 	})
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)

@@ -60,7 +60,7 @@ func (r *Router) describe(_ context.Context, q *Question) (*Replica, error) {
 func (r *Router) Ask(ctx context.Context, node cluster.NodeID, group cluster.GroupID) Replica {
 	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	view, err := methodReplica.Call(ctx, r.cfg.Net, node, &Question{group})
+	view, err := methodReplica.Call(ctx, r.Network(), node, &Question{group})
 	if err != nil {
 		return Replica{}
 	}
@@ -86,6 +86,7 @@ func (r *Router) watch() {
 		var due []*attempt
 		due, more = r.due()
 		for _, a := range due {
+			r.doubtPath(a.group, a.target)
 			r.probe(a.group, a.target)
 		}
 	}

@@ -38,6 +38,7 @@ type Router struct {
 	groups   map[cluster.GroupID]*belief
 	attempts []*attempt // in flight, oldest first
 	watching bool
+	paths    map[cluster.NodeID]cluster.NodeID // the nodes whose path is in doubt, each with its relay or zero
 }
 
 // belief is who seems to lead a group. It may be wrong, which costs only time.
@@ -57,14 +58,16 @@ type attempt struct {
 
 // New returns a Router that tells other nodes about this node's replicas.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}}
+	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}, paths: map[cluster.NodeID]cluster.NodeID{}}
+	cfg.Net.Handle(relayMethod, r.relay)
+	cfg.Net.Handle(pingMethod, func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, nil })
 	methodReplica.Handle(cfg.Net, r.describe)
 	return r
 }
 
 // ToLeader runs call against the group's leader until it succeeds, fails with a code other than
 // cluster.NotLeader or cluster.Unavailable, or ctx ends. It abandons a call whose target is deposed,
-// so call must be safe to repeat, also while an abandoned one still runs.
+// so call must be safe to repeat, also while an abandoned one still runs. It should use r.Network().
 func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 	call func(ctx context.Context, leader cluster.NodeID) (T, error),
 ) (T, error) {
@@ -122,6 +125,9 @@ func (r *Router) belief(group cluster.GroupID) *belief {
 
 // Failed notes that target did not answer as the group's leader, and moves on to its hint or to the next replica.
 func (r *Router) Failed(group cluster.GroupID, target cluster.NodeID, err error) {
+	if !cluster.Is(err, cluster.NotLeader) {
+		r.doubtPath(group, target)
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	b := r.belief(group)

@@ -16,23 +16,33 @@ import (
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/influxql"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sched"
 	"github.com/shardline/shardline/internal/web"
 )
 
 const (
+	startHold      = 2 * time.Second
 	adminTimeout   = 20 * time.Second
 	maxAdminBytes  = 1 << 20
 	profilesPrefix = "/debug/pprof/"
 	adminPrefix    = "/api/v1/admin"
 )
 
+// ServeHTTP holds a request for data that comes while the process is starting, as the node is about to open.
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.starting.Err() == nil && r.URL.Path != "/health" && r.URL.Path != "/ready" && r.URL.Path != admin.CreatePath {
+		_ = sched.Real.Wait(r.Context(), s.starting.Done(), sched.Forever)
+	}
+	(*s.handler.Load()).ServeHTTP(w, r)
+}
+
 // refuse answers as a process with no node, for the given reason.
 func (s *server) refuse(reason string) {
-	down := func(context.Context) error { return errors.New(reason) }
+	down := absent(reason)
 	mux := s.adminMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fail(w, errors.New(reason)) })
 	s.install(api.Config{
-		Backend: api.Backend{Groups: func() int { return 0 }, Health: down, Ready: down},
+		Backend: api.Backend{Querier: down, Writer: down, Groups: func() int { return 1 }, Health: down.check, Ready: down.check},
 		Metrics: s.newMetrics(), Admin: mux,
 	})
 }

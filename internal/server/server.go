@@ -35,6 +35,8 @@ type server struct {
 	web       *http.Server
 	node      atomic.Pointer[node.Node] // nil while none runs
 	handler   atomic.Pointer[http.Handler]
+	starting  context.Context // ends when the node first opens, or after startHold
+	started   context.CancelFunc
 }
 
 // Run serves until ctx ends, or until the node is removed or cannot be opened.
@@ -55,6 +57,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 
 	s := &server{cfg: cfg, self: self}
+	s.starting, s.started = context.WithTimeout(ctx, startHold)
+	defer s.started()
 	if s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
@@ -82,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 
 func (s *server) serveHTTP() (*http.Server, error) {
 	web := &http.Server{
-		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { (*s.handler.Load()).ServeHTTP(w, r) }),
+		Handler:           s,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       5 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
@@ -178,6 +182,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 		s.node.Store(nil)
 	}()
 	s.serve(n, metrics)
+	s.started()
 	s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", m.topology.ClusterID), "id", m.id)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -3,6 +3,7 @@ package server_test
 import (
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -114,5 +115,9 @@ func TestArgvNeverCreatesACluster(t *testing.T) {
 	time.Sleep(time.Second)
 	if health, wrote := operator.Check(t.Context(), "/health"), write(n.URL(), 0); health == nil || wrote == nil {
 		t.Errorf("an empty node serves: health: %v; write: %v", health, wrote)
+	}
+	body, err := post(n.URL()+"/api/v1/chart", `{"series":["power"],"start":1,"end":2}`, http.StatusServiceUnavailable)
+	if want := `"unreachable":[{"series":"power","start":1,"end":2}]`; err != nil || !strings.Contains(string(body), want) {
+		t.Errorf("got %s and %v, want %s", body, err, want)
 	}
 }
