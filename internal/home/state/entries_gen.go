@@ -797,3 +797,85 @@ func (z WriteID) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Writes) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Each)))
+	for za0001 := range z.Each {
+		o, err = z.Each[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Each", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PartBytes)))
+	for za0002 := range z.PartBytes {
+		o = msgp.AppendInt(o, z.PartBytes[za0002])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Writes) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Each")
+		return
+	}
+	if cap(z.Each) >= int(zb0002) {
+		z.Each = (z.Each)[:zb0002]
+	} else {
+		z.Each = make([]Write, zb0002)
+	}
+	for za0001 := range z.Each {
+		bts, err = z.Each[za0001].UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Each", za0001)
+			return
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "PartBytes")
+		return
+	}
+	if cap(z.PartBytes) >= int(zb0003) {
+		z.PartBytes = (z.PartBytes)[:zb0003]
+	} else {
+		z.PartBytes = make([]int, zb0003)
+	}
+	for za0002 := range z.PartBytes {
+		z.PartBytes[za0002], bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PartBytes", za0002)
+			return
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Writes) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Each {
+		s += z.Each[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.PartBytes) * (msgp.IntSize))
+	return
+}

@@ -94,4 +94,6 @@ type Result struct {
 	Receipt *Receipt
 	// Series are the IDs of the series that a Begin defined.
 	Series []uint32
+	// Each is the results of a Writes.
+	Each []*Result
 }
