@@ -26,7 +26,6 @@ type replica struct {
 	expirer   expirer
 	mover     mover
 	notifier  notifier
-	queue     writeQueue
 
 	jobsMu  sync.Mutex
 	running []uint64 // the jobs that this node is working on
@@ -83,10 +82,10 @@ func (r *replica) start(ctx context.Context, c *chore, name string, due func() b
 // stepTimeout bounds a call that moves little data.
 const stepTimeout = 10 * time.Second
 
-func (r *replica) propose(ctx context.Context, entry state.Entry, rest ...[]byte) (uint64, *state.Result, error) {
+func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
-	index, result, err := r.Host.Propose(ctx, r.group, state.Encode(entry, rest...))
+	index, result, err := r.Host.Propose(ctx, r.group, state.Encode(entry, rest))
 	if err != nil {
 		return 0, nil, err
 	}

@@ -73,7 +73,7 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	if err := r.waitForRoom(ctx); err != nil {
 		return nil, err
 	}
-	result, err := r.logWrite(ctx, entry, part)
+	_, result, err := r.propose(ctx, entry, part)
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) {
 		r.wake.Notify()
 	}

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 
 	"github.com/tinylib/msgp/msgp"
@@ -12,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
-//msgp:tuple WriteID Receipt Write Writes Begin Seal Bulk Compact Tidy Rule Expire Move
+//msgp:tuple WriteID Receipt Write Begin Seal Bulk Compact Tidy Rule Expire Move
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -42,12 +41,6 @@ type Write struct {
 	Checked   uint64
 	Replays   []uint32
 	Conflicts []uint32
-}
-
-// Writes is several Writes that take effect in turn, at one index. Their parts follow it.
-type Writes struct {
-	Each      []Write
-	PartBytes []int
 }
 
 // Begin opens a job, whose files are named by this entry's index. A Seal, Bulk or Compact closes it.
@@ -104,10 +97,8 @@ const (
 	kindTidy
 	kindExpire
 	kindMove
-	kindWrites
 )
 
-func (*Writes) kind() byte  { return kindWrites }
 func (*Write) kind() byte   { return kindWrite }
 func (*Begin) kind() byte   { return kindBegin }
 func (*Seal) kind() byte    { return kindSeal }
@@ -118,9 +109,9 @@ func (*Expire) kind() byte  { return kindExpire }
 func (*Move) kind() byte    { return kindMove }
 
 // Encode returns the log entry for e. Only a Write has a rest.
-func Encode(e Entry, rest ...[]byte) []byte {
+func Encode(e Entry, rest []byte) []byte {
 	data, _ := e.MarshalMsg([]byte{e.kind()}) // no field can fail to encode
-	return bytes.Join(append([][]byte{data}, rest...), nil)
+	return append(data, rest...)
 }
 
 func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
@@ -139,8 +130,6 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Tidy)
 	case kindExpire:
 		e = new(Expire)
-	case kindWrites:
-		e = new(Writes)
 	case kindMove:
 		e = new(Move)
 	default:

@@ -94,6 +94,4 @@ type Result struct {
 	Receipt *Receipt
 	// Series are the IDs of the series that a Begin defined.
 	Series []uint32
-	// Each is the results of a Writes.
-	Each []*Result
 }

@@ -82,14 +82,6 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
 	return fresh
 }
 
-func (ws *Writes) apply(s *State, parts []byte) *Result {
-	result := &Result{Each: make([]*Result, len(ws.Each))}
-	for i, n := range ws.PartBytes {
-		result.Each[i], parts = ws.Each[i].apply(s, parts[:n]), parts[n:]
-	}
-	return result
-}
-
 func (w *Write) apply(s *State, part []byte) *Result {
 	if first := s.receipts.byID[w.ID]; first != nil {
 		return &Result{Receipt: first}
