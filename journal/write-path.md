@@ -31,7 +31,8 @@ point; the least of 15 runs, on a machine whose load moved the same code between
 
 We expected parsing to be the bottleneck of ingest. At 60 fields it was 3% of a node with 3 copies. With 12,000 devices
 on one node, parsing and regrouping were 47%, mostly cache misses, and after the change 42%: much less gain than the
-benchmark shows, since a real request starts with cold memory.
+benchmark shows, since a real request starts with cold memory. Reusing the most recent workspace, in place of a `sync.Pool`,
+gave another 5-8% in three pairs of runs (0.92, 0.89, 0.87 against 0.86, 0.85, 0.82 M points per CPU-second).
 
 ## One call for each leader
 
@@ -48,8 +49,12 @@ at the same moment:
 | 2 | 0.466 | 0.524 |
 | 3 | no result (load average 210; its output was not kept) | 0.532 |
 
-The bundle is only a first try, and each part still follows its own leader, so fail-over is as quick as before. The rest of
-the cost is Raft's messages and syncs for each entry.
+The bundle is only a first try, and each part still follows its own leader, so fail-over is as quick as before.
+
+We then guessed that the rest was Raft's messages and syncs for each entry, and let the writes that queue behind an entry
+share the next one (commit "Try joining queued writes into one log entry"). Paired runs gave 0.540, 0.595 and 0.558 against
+0.535, 0.608 and 0.569 without it, and 1.54 against 1.62 on one node. Probably 8 requests in flight seldom meet in one
+group's queue; we did not count. It is out again.
 
 ## Bulk
 

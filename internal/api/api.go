@@ -109,10 +109,11 @@ func New(cfg Config) http.Handler {
 type server struct {
 	Config
 
-	mux     *http.ServeMux
-	guard   *guard
-	memory  *allowance
-	metrics *metrics
+	mux        *http.ServeMux
+	guard      *guard
+	memory     *allowance
+	metrics    *metrics
+	workspaces workspaces
 
 	charts, exports, compressing atomic.Int64 // in progress
 	spooledBytes                 atomic.Int64

@@ -31,8 +31,8 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
-	ws := workspaces.get()
-	defer ws.recycle()
+	ws := s.workspaces.get()
+	defer s.workspaces.put(ws)
 
 	ctx := r.Context()
 	if ws.buffer, err = in.readAll(ctx, ws.buffer[:0], 2); err != nil {

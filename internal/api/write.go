@@ -18,23 +18,6 @@ import (
 	"github.com/shardline/shardline/internal/series"
 )
 
-// workspace is the memory that a write request reuses.
-type workspace struct {
-	builder batch.Builder
-	parser  lineproto.Parser
-	buffer  []byte
-}
-
-var workspaces pool[workspace]
-
-// recycle keeps only workspaces of an ordinary size, since a small request would not account for a huge one.
-func (ws *workspace) recycle() {
-	if ws.builder.Bytes()+int64(cap(ws.buffer)) < 8<<20 {
-		ws.builder.Reset()
-		workspaces.Put(ws)
-	}
-}
-
 // writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
 func writeParams(r *http.Request) (params url.Values, database string, err error) {
 	if params, err = url.ParseQuery(r.URL.RawQuery); err != nil {
@@ -66,8 +49,8 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
-	ws := workspaces.get()
-	defer ws.recycle()
+	ws := s.workspaces.get()
+	defer s.workspaces.put(ws)
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, lineproto.Options{Database: database, Precision: precision, Now: time.Now().UnixNano()})

@@ -77,7 +77,7 @@ func (e *encoder) finish(names *dictionary) []byte {
 // appendDevice leaves out the whole words that a device shares with the start of the previous one.
 func appendDevice(dst, device, previous []byte) []byte {
 	n, most := 0, min(len(device), len(previous), math.MaxUint8)
-	for n+8 <= most && [8]byte(device[n:]) == [8]byte(previous[n:]) {
+	for n+8 <= most && binary.LittleEndian.Uint64(device[n:]) == binary.LittleEndian.Uint64(previous[n:]) {
 		n += 8
 	}
 	if n == 0 {
