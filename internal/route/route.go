@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	firstRetryPause = 2 * time.Millisecond
-	maxRetryPause   = 50 * time.Millisecond
-	// Retries slow down once a group has had no leader for longer than an election should take.
-	outage           = time.Second
-	outageRetryPause = 250 * time.Millisecond
+	// A call pauses for an eighth of the time that it has been failing, within these limits.
+	minRetryPause = 2 * time.Millisecond
+	maxRetryPause = 250 * time.Millisecond
+	// searchPause separates the retries of all calls to a group that does not answer.
+	searchPause = 10 * time.Millisecond
 )
 
 // Config is what a Router runs on.
@@ -43,9 +43,11 @@ type Router struct {
 
 // belief is who seems to lead a group. It may be wrong, which costs only time.
 type belief struct {
-	leader    cluster.NodeID
-	term      uint64 // the highest that a replica has reported
-	nextProbe time.Duration
+	leader     cluster.NodeID
+	term       uint64 // the highest that a replica has reported
+	nextProbe  time.Duration
+	nextSearch time.Duration
+	answeredAt time.Duration // when a call last succeeded
 }
 
 // attempt is one call to a supposed leader.
@@ -72,13 +74,13 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 	call func(ctx context.Context, leader cluster.NodeID) (T, error),
 ) (T, error) {
 	rt := r.cfg.Runtime
-	start, pause := rt.Now(), firstRetryPause
+	start := rt.Now()
 	for tries := 1; ; tries++ {
 		callCtx, abandon := context.WithCancel(ctx)
 		a := r.begin(group, abandon)
 		result, err := call(callCtx, a.target)
 		abandoned := callCtx.Err() != nil
-		r.end(a)
+		r.end(a, err == nil)
 		if err == nil || !abandoned && !cluster.Is(err, cluster.NotLeader) && !cluster.Is(err, cluster.Unavailable) {
 			return result, err
 		}
@@ -89,15 +91,29 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 			}
 			// Go once round the replicas without a pause, as the next one usually knows.
 			if tries >= cluster.Copies {
-				_ = sched.Sleep(ctx, rt, pause)
-				if pause = min(2*pause, maxRetryPause); rt.Now()-start > outage {
-					pause = outageRetryPause
-				}
+				r.awaitTurn(ctx, group, start)
 			}
 		}
 		if ctx.Err() != nil {
 			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: node %d: %v", Name(group), a.target, err)
 		}
+	}
+}
+
+// awaitTurn pauses a call that has been failing since start. While a group has no leader, calls pile up by
+// the thousand, so they take turns to look for one, and all go on once one has succeeded.
+func (r *Router) awaitTurn(ctx context.Context, group cluster.GroupID, start time.Duration) {
+	rt := r.cfg.Runtime
+	for failedAt, turn := rt.Now(), false; !turn; {
+		if sched.Sleep(ctx, rt, min(max((rt.Now()-start)/8, minRetryPause), maxRetryPause)) != nil {
+			return
+		}
+		r.mu.Lock()
+		b := r.belief(group)
+		if turn = b.answeredAt > failedAt || rt.Now() >= b.nextSearch; turn {
+			b.nextSearch = rt.Now() + searchPause
+		}
+		r.mu.Unlock()
 	}
 }
 
@@ -155,10 +171,13 @@ func (r *Router) begin(group cluster.GroupID, abandon context.CancelFunc) *attem
 	return a
 }
 
-func (r *Router) end(a *attempt) {
+func (r *Router) end(a *attempt, answered bool) {
 	a.abandon()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if answered {
+		r.belief(a.group).answeredAt = r.cfg.Runtime.Now()
+	}
 	i := slices.Index(r.attempts, a)
 	r.attempts = slices.Delete(r.attempts, i, i+1)
 }

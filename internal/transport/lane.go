@@ -11,7 +11,6 @@ const (
 	// A full queue drops new messages. An empty one takes a message of any size.
 	laneBytes    = 64 << 20
 	laneMessages = 4096
-	redialPause  = 20 * time.Millisecond
 )
 
 type laneKey struct {

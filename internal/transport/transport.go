@@ -22,7 +22,6 @@ import (
 )
 
 const (
-	dialTimeout = 3 * time.Second
 	idleTimeout = 45 * time.Second
 	// stallTimeout ends a connection whose peer has stopped acknowledging. Otherwise TCP's back-off would
 	// keep it silent for minutes after a partition has healed.
@@ -41,6 +40,7 @@ type Transport struct {
 	lobby    registry[rpc.Handler]
 	network  atomic.Pointer[Network]
 	idle     pool
+	gates    gates
 	slow     lookout
 	open     atomic.Int64
 	sent     atomic.Int64
@@ -169,11 +169,9 @@ func dispatch(ctx context.Context, methods *registry[rpc.Handler], from cluster.
 
 // call sends a request at most once.
 func (t *Transport) call(ctx context.Context, to endpoint, method string, request []byte) (reply []byte, err error) {
-	c := t.idle.take(to)
-	if c == nil {
-		if c, err = t.dial(ctx, to, ""); err != nil {
-			return nil, err
-		}
+	c, err := t.connection(ctx, to)
+	if err != nil {
+		return nil, err
 	}
 	var refusal error
 	err = c.during(ctx, func() error {
@@ -187,31 +185,6 @@ func (t *Transport) call(ctx context.Context, to endpoint, method string, reques
 	}
 	t.idle.put(to, c)
 	return reply, refusal
-}
-
-// dial returns a connection for calls, or for a lane, that the right node has accepted.
-func (t *Transport) dial(ctx context.Context, to endpoint, lane string) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	socket, err := t.dialer.DialContext(ctx, "tcp", to.addr)
-	if err != nil {
-		return nil, err
-	}
-	c := t.newConn(socket, tls.Client)
-	err = c.during(ctx, func() error {
-		if err := c.writeGreeting(to.route, lane); err != nil {
-			return err
-		}
-		_, refusal, err := c.readReply()
-		if err != nil {
-			return fmt.Errorf("%w; is that a node's --listen address, with the same secret?", err)
-		}
-		return refusal
-	})
-	if err != nil {
-		return nil, fmt.Errorf("connect to %s: %v", to.addr, err) // a timeout here is not the caller's
-	}
-	return c, nil
 }
 
 // registry maps names to handlers.

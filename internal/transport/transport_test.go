@@ -92,6 +92,32 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	})
 }
 
+func TestSilentNodeIsNotFloodedWithConnections(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer silent.Close()
+	var accepted atomic.Int64
+	go func() {
+		for c, err := silent.Accept(); err == nil; c, err = silent.Accept() {
+			accepted.Add(1)
+			defer c.Close()
+		}
+	}()
+	n, start := open(t, listen(t, "127.0.0.1:0", ""), 7, 1, silent.Addr().String()), time.Now()
+	for range 100 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+		if _, err := n.Call(ctx, 2, "echo", nil); err == nil {
+			t.Error("a silent node answered")
+		}
+		cancel()
+	}
+	if got, limit := accepted.Load(), maxDials*int64(1+time.Since(start)/dialTimeout); got > limit {
+		t.Errorf("%d connections were made, want at most %d", got, limit)
+	}
+}
+
 func FuzzFrames(f *testing.F) {
 	f.Add([]byte("\x10\x00\x00\x00\x0bshardline/1cluster!from..to"))
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
