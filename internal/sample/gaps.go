@@ -14,7 +14,7 @@ func (p *Part) AppendGaps(dst []Point, nanos int64, limit int) (all []Point) {
 		if skipped := p.skipCovered(i, longest); skipped > i+slice.LeafLen {
 			i, stride = skipped, slice.LeafLen
 		}
-		t, v := p.load(i, min(i+stride+1, p.n))
+		t, v := p.load(i, min(i+stride+1, p.n), true)
 		for k := 1; k < len(t) && limit > 0; k++ {
 			if uint64(t[k]-t[k-1]) > longest {
 				all, limit = append(all, Point{t[k-1], v[k-1]}, Point{t[k], v[k]}), limit-1

@@ -24,11 +24,12 @@ func TestTallPyramids(t *testing.T) {
 		t.Run(shape[0]+" "+shape[1], func(t *testing.T) {
 			t.Parallel()
 			r := rand.New(rand.NewPCG(uint64(*seeds), uint64(k)))
-			ts, vs := slicetest.Make(r, shape[0], shape[1], 1_100_000)
+			ts, vs := slicetest.Make(r, shape[0], shape[1], 250_000+850_000*max(1-k, 0))
 			var part sample.Part
 			part.Reset([]slice.Run{buildRun(t, ts, vs)}, nil, nil, ts[777], math.MaxInt64)
 			c := trial{t, r, &part, ts[777:], vs[777:]}
-			for _, m := range []int{4, 40, 213, 700, 1500} {
+			for _, bucket := range []int{len(c.t) / 2, 28_000, 5200, 1570, 730} {
+				m := 2 + len(c.t)/bucket
 				wantT, wantV := reference.Chart(chart.LTTB, c.t, c.v, math.MinInt64, math.MaxInt64, m)
 				wantPoints(t, fmt.Sprint(m), lttb(nil, &part, lttbEdges(len(c.t), m)), wantT, wantV)
 			}

@@ -32,7 +32,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 			edges = edges[1:]
 			continue
 		}
-		t, v := p.load(edges[0], edges[n])
+		t, v := p.load(edges[0], edges[n], true)
 		all, edges = appendScannedM4(all, t, v, edges[:n+1]), edges[n:]
 	}
 	return all

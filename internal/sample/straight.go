@@ -13,7 +13,6 @@ import (
 // If the points are evenly spaced and lie on a line but for rounding, that turns them into small whole
 // numbers, on which floating point is exact.
 type straightener struct {
-	t []int64 // 0, 1, 2 and so on
 	v []float64
 }
 
@@ -30,11 +29,8 @@ func (s *straightener) run(picks []int32, t []int64, v []float64, edges []int, b
 	if earlier.Residuals(anchorV[:], []int64{anchor.T}, []float64{anchor.V}) == 0 {
 		return 0
 	}
-	if s.t == nil {
-		s.t, s.v = make([]int64, windowLen), make([]float64, windowLen)
-		for i := range s.t {
-			s.t[i] = int64(i)
-		}
+	if s.v == nil {
+		s.v = make([]float64, windowLen)
 	}
 	n := ramp.Residuals(s.v, t, v)
 	buckets := 0
@@ -45,7 +41,7 @@ func (s *straightener) run(picks []int32, t []int64, v []float64, edges []int, b
 		return 0
 	}
 	walk := vector.Walk{
-		T: s.t[:n], V: s.v[:n], Edges: edges[:buckets+1], Base: edges[0],
+		T: counting[:n], V: s.v[:n], Edges: edges[:buckets+1], Base: edges[0],
 		AnchorT: -back, AnchorV: anchorV[0], Whole: true,
 	}
 	done := walk.Run(picks)

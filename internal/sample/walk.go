@@ -43,8 +43,24 @@ func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum, guess []
 
 // scan fills picks from small buckets, which it decodes whole. There is one more bucket than picks.
 func (p *Part) scan(picks []Point, edges []int, anchor Point) {
+	i, j := edges[0], edges[len(edges)-1]
+	first, step := p.spacing(i, j)
+	back := uint64(first - anchor.T)
+	if step == 0 || anchor.T >= first || back%step != 0 || back/step > math.MaxInt32 {
+		t, v := p.load(i, j, true)
+		p.scanPoints(picks, t, v, edges, anchor)
+		return
+	}
+	// Counting time in steps changes no pick, and leaves the times undecoded.
+	_, v := p.load(i, j, false)
+	p.scanPoints(picks, counting[:j-i], v, edges, Point{-int64(back / step), anchor.V})
+	for k := range picks {
+		picks[k].T = first + picks[k].T*int64(step)
+	}
+}
+
+func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, anchor Point) {
 	base := edges[0]
-	t, v := p.load(base, edges[len(edges)-1])
 	walk := vector.Walk{T: t, V: v, Base: base}
 	indexes, fits := p.window.picks, fitsWalk(t, edges, anchor)
 	for stuck := false; len(picks) > 0; {

@@ -155,3 +155,10 @@ func (c *cursor) column(dst []int64, m mode) bool {
 	vector.Unpack(dst, c.b[fields:], &p)
 	return true
 }
+
+// skip passes over a column of n integers.
+func (c *cursor) skip(n int) bool {
+	head := c.b[c.at : c.at+3]
+	c.at += 3 + int(head[1]&15+head[1]>>4+head[2]&15) + (n*int(head[0])+7)>>3
+	return c.at <= c.end
+}

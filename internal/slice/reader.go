@@ -43,10 +43,7 @@ type pageCache struct {
 
 // Reset points the Reader at a run, and forgets all that it decoded.
 func (r *Reader) Reset(run *Run) {
-	r.run, r.top, r.step = *run, LevelsFor(run.n), 1
-	if run.even && run.n > 1 {
-		r.step = uint64(run.last-run.first) / uint64(run.n-1)
-	}
+	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
 	r.leafKeys, r.lastRanked = [leafSlots]int{}, -1
 	for level := 0; level <= r.top; level++ {
 		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
@@ -155,24 +152,36 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 // AppendPoints decodes points [i, j).
 func (r *Reader) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []float64, error) {
 	t, v = slices.Grow(t, j-i), slices.Grow(v, j-i)
-	for i < j {
-		index, skip := i/LeafLen, i%LeafLen
-		n := min(j-i, LeafLen-skip)
-		if n == LeafLen {
-			if err := r.decodeLeaf(index, t[len(t):len(t)+n], v[len(v):len(v)+n], true); err != nil {
-				return t, v, err
+	if err := r.Read(t[len(t):len(t)+j-i], v[len(v):len(v)+j-i], i); err != nil {
+		return t, v, err
+	}
+	return t[:len(t)+j-i], v[:len(v)+j-i], nil
+}
+
+// Read fills v with the values from point i on, and t with their times unless it is nil.
+func (r *Reader) Read(t []int64, v []float64, i int) error {
+	for at := 0; at < len(v); {
+		index, skip := (i+at)/LeafLen, (i+at)%LeafLen
+		end := min(len(v), at+LeafLen-skip)
+		var times []int64
+		if t != nil {
+			times = t[at:end]
+		}
+		if end-at == LeafLen {
+			if err := r.decodeLeaf(index, times, v[at:end], true); err != nil {
+				return err
 			}
-			t, v = t[:len(t)+n], v[:len(v)+n]
 		} else {
 			leafT, leafV, err := r.Leaf(index)
 			if err != nil {
-				return t, v, err
+				return err
 			}
-			t, v = append(t, leafT[skip:skip+n]...), append(v, leafV[skip:skip+n]...)
+			copy(times, leafT[skip:])
+			copy(v[at:end], leafV[skip:])
 		}
-		i += n
+		at = end
 	}
-	return t, v, nil
+	return nil
 }
 
 func (r *Reader) cache(level int) *pageCache {

@@ -60,6 +60,14 @@ func (r *Run) Len() int { return r.n }
 // Span returns the times of the first and last points.
 func (r *Run) Span() (first, last int64) { return r.first, r.last }
 
+// Step returns the time between neighbouring points if it is always the same, and otherwise zero.
+func (r *Run) Step() uint64 {
+	if !r.even || r.n == 1 {
+		return 0
+	}
+	return uint64(r.last-r.first) / uint64(r.n-1)
+}
+
 func (r *Run) units() int {
 	units := unitsAt(0, r.n)
 	for level := LevelsFor(r.n); level > 0; level-- {

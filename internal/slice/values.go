@@ -122,9 +122,9 @@ func (e *encoder) toIntegers(v []float64, m mode) mode {
 	return m
 }
 
-// points decodes len(t) points that end the unit. t and v need capacity as for vector.Unpack.
+// points decodes len(v) points that end the unit, less their times if t is nil. t and v need capacity as for vector.Unpack.
 func (c *cursor) points(t []int64, v []float64) bool {
-	if !c.column(t, 0) {
+	if t == nil && !c.skip(len(v)) || t != nil && !c.column(t, 0) {
 		return false
 	}
 	m := mode(c.b[c.at])
