@@ -67,7 +67,7 @@ figure is the 5th percentile of many charts. They were taken before the last rou
 
 ## What we got wrong
 
-We aimed at 300 ns for a 90-day bucket, reckoned about 250 on paper, and reached 540. We expected cache misses to
+We aimed at 300 ns for a 90-day bucket, reckoned about 250 on paper, and reached 490. We expected cache misses to
 dominate. They do not: one series drawn over and over took 579 ns, against 646 for 600 MB of them. Halving the
 candidates, with leaves of 512, saved only 11%. The time is spread over decoding a page (about half), many short loops
 and their mispredicted ends. Prefetching each edge leaf just in case made it slower, 646 against 619, so that is done

@@ -40,7 +40,28 @@ into assembly, put each point's index in the low bits of its area, decoded decim
 We expected the loop to help at an hour too. It does not: with 2.4 points a bucket the time is the latency from one pick
 to the next, 17 ns.
 
-There is no NEON version, so arm64 runs the portable row.
+Two later changes, each timed side by side with the version before. Running sums in a decoded page, and prefetching
+without the offset table, removed several hundred instructions from a 90-day bucket and only 4% of its time. Counting
+time in steps, so that an evenly spaced run's times are never decoded, took a week from 308 ns to 261 and a day from
+55 to 50. The figures after both:
+
+| AVX-512, 5th percentile / median | 1 h | 1 d | 7 d | 30 d | 90 d |
+|---|---|---|---|---|---|
+| walk | 23 / 27 | 52 / 54 | 253 / 389 | 408 / 681 | 486 / 748 |
+| walk, `lttb-time` | 26 / 34 | 53 / 80 | 247 / 373 | 385 / 593 | 477 / 692 |
+| walk, `m4` | 18 / 27 | 61 / 87 | 246 / 382 | 402 / 430 | 575 / 838 |
+| walk, 1% of it in a late run | 27 / 35 | 121 / 133 | 788 / 1,130 | 1,135 / 1,894 | 1,405 / 1,769 |
+| counter | 34 / 47 | 57 / 86 | 298 / 332 | 369 / 589 | 489 / 772 |
+| ramp | 23 / 28 | 61 / 98 | 375 / 678 | 875 / 1,072 | 1,413 / 2,294 |
+| flat | 22 / 24 | 66 / 94 | 392 / 564 | 371 / 682 | 685 / 1,152 |
+| arc | 21 / 23 | 53 / 69 | 296 / 429 | 1,185 / 1,697 | 1,422 / 2,169 |
+| random bits | 25 / 29 | 78 / 100 | 372 / 496 | 447 / 683 | 391 / 619 |
+| sentinels | 22 / 26 | 52 / 72 | 283 / 445 | 848 / 1,228 | 878 / 1,300 |
+| jitter | 24 / 27 | 63 / 93 | 340 / 358 | 480 / 736 | 558 / 929 |
+
+With jittered times, `lttb-time` and `m4` cost about twice `lttb`, as finding each edge opens a leaf.
+
+There is no NEON version, so arm64 runs the portable row. Its tests pass under QEMU, with the same file bytes.
 
 ## Checksums
 
