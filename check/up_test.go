@@ -84,7 +84,7 @@ func (c *cluster) restart(nodes ...int) {
 		cmd, ended := exec.Command(c.Nodes[i].Argv[0], c.Nodes[i].Argv[1:]...), make(chan error, 1)
 		must(c.t, cmd.Start())
 		go func() { ended <- cmd.Wait() }()
-		c.t.Cleanup(func() { _ = cmd.Process.Kill(); <-ended })
+		c.t.Cleanup(func() { _, _ = cmd.Process.Kill(), <-ended })
 		c.Nodes[i].PID = cmd.Process.Pid
 	}
 	for _, i := range nodes {
