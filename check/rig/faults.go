@@ -238,8 +238,8 @@ func (s *strike) eachFile(pattern string, harm func(path string) error) error {
 	return err
 }
 
-// damageSlices flips a bit in every slice file of a running node. The restart at the end has the node look
-// at its files again, so that the damage is repaired before the next fault.
+// damageSlices flips a bit in every slice file of a running node, and later restarts it, so that nothing
+// in its memory hides the damage.
 func (s *strike) damageSlices() error {
 	err := s.eachFile(sliceFiles, func(path string) error { return edit(path, flipBit(s.random)) })
 	s.sleep(3 * time.Second)
