@@ -136,7 +136,7 @@ func (b *board) question() history.Question {
 	if rand.IntN(10) == 0 {
 		q.Start, q.End = math.MinInt64, math.MaxInt64
 	}
-	if rand.IntN(3) == 0 {
+	if rand.IntN(2) == 0 {
 		q.Objects = uint16(rand.IntN(1 << seriesPerBoard))
 	}
 	return q

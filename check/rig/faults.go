@@ -142,7 +142,7 @@ func (s *strike) crash() error    { return s.down(outage, nil) }
 func (s *strike) crashAll() error { return s.down(0, nil) }
 
 // crashMany lasts long enough for a read to time out, and for its probe to do so too.
-func (s *strike) crashMany() error { return s.down(settling+2*outage, nil) }
+func (s *strike) crashMany() error { return s.down(3*outage, nil) }
 
 // dead lasts until the node's copies have been rebuilt elsewhere.
 func (s *strike) dead() error { return s.down(45*time.Second, nil) }
