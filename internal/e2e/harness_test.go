@@ -48,7 +48,13 @@ type site struct {
 
 func newSite(t *testing.T, nodes int) *site {
 	t.Helper()
-	c, err := local.Start(t.Context(), local.Options{Binary: binary, Nodes: nodes, Dir: t.TempDir()})
+	return openSite(t, local.Options{Nodes: nodes, Dir: t.TempDir()})
+}
+
+func openSite(t *testing.T, opts local.Options) *site {
+	t.Helper()
+	opts.Binary = binary
+	c, err := local.Start(t.Context(), opts)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,163 @@
+package e2e
+
+import (
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/reference"
+)
+
+const (
+	storedStart  = int64(1_700_000_000e9)
+	storedPoints = 20_000
+)
+
+// storedSeries is what every directory in testdata/stored holds: one series for each kind of encoding.
+// It must never change.
+func storedSeries() []client.Points {
+	random := uint64(1)
+	next := func() uint64 {
+		random = random*6364136223846793005 + 1442695040888963407
+		return random >> 11
+	}
+	var walk int64
+	var all []client.Points
+	for _, shape := range []struct {
+		name   string
+		points int
+		jitter uint64
+		value  func(i int) float64
+	}{
+		{"decimal", storedPoints, 1, func(int) float64 { walk += int64(next()%61) - 30; return float64(walk) / 100 }},
+		{"counter", storedPoints, 1, func(i int) float64 { return float64(3*i + i%3) }},
+		{"flat", storedPoints, 1, func(int) float64 { return math.Copysign(0, -1) }},
+		{"float32", 2000, 20, func(int) float64 { return float64(float32(float64(next()%9999) / 10)) }},
+		{"sentinel", 2000, 1, func(i int) float64 { return []float64{3e38, float64(i%50) / 10}[min(i%97, 1)] }},
+		{"bits", 1000, 900, func(int) float64 { return math.Float64frombits(next() << 9) }},
+	} {
+		p := client.Points{Series: client.Series{Name: shape.name, Labels: map[string]string{"_measurement": "stored", "site": "Ørsted"}}}
+		for i := range shape.points {
+			p.T = append(p.T, storedStart+int64(i*(storedPoints/shape.points))*1e9+int64(next()%shape.jitter)*1e6)
+			p.V = append(p.V, shape.value(i))
+		}
+		all = append(all, p)
+	}
+	return all
+}
+
+// Each directory was written by a released version. A new format adds a directory, and changes none.
+func TestDataOfEveryReleaseOpens(t *testing.T) {
+	dirs := must(filepath.Glob("testdata/stored/*"))
+	if len(dirs) == 0 {
+		t.Fatal("testdata/stored is empty")
+	}
+	for _, stored := range dirs {
+		t.Run(filepath.Base(stored), func(t *testing.T) {
+			dir := t.TempDir()
+			if err := os.CopyFS(dir, os.DirFS(stored)); err != nil {
+				t.Fatal(err)
+			}
+			s := openSite(t, local.Options{Nodes: 1, Dir: dir})
+			s.wantText(s.shardline("admin", "retention"), "scratch")
+			s.wantStoredCharts()
+			result, err := s.client.WriteBulk(t.Context(), storedSeries())
+			if want := 3*storedPoints + 5000; err != nil || result.Replays != want {
+				t.Fatalf("writing it all again gave %d replays, want %d: %v", result.Replays, want, err)
+			}
+			s.check(s.client.Seal(t.Context()))
+			s.wantStoredCharts()
+		})
+	}
+}
+
+func (s *site) wantStoredCharts() {
+	s.t.Helper()
+	const end = storedStart + storedPoints*1e9
+	for _, method := range []client.Method{client.LTTB, client.LTTBTime, client.M4} {
+		for _, count := range []int{4, 12, 300, storedPoints} {
+			answer, err := s.client.Chart(s.t.Context(), &client.ChartRequest{
+				Scope:  client.Scope{Selectors: []string{`{site="Ørsted"}`}, Start: client.Nanos(storedStart), End: client.Nanos(end)},
+				Method: method, Points: count,
+			})
+			s.check(err)
+			got, want := points{}, points{}
+			for _, line := range answer.Lines {
+				got.add(client.Points{Series: line.Series, T: line.T, V: line.V})
+			}
+			for _, p := range storedSeries() {
+				p.T, p.V = reference.Chart(chart.Method(method), p.T, p.V, storedStart, end, count)
+				want.add(p)
+			}
+			s.wantPoints(got, want)
+		}
+	}
+}
+
+// TestWriteStoredData makes a directory for testdata/stored, at the path in SHARDLINE_WRITE_STORED. It leaves
+// files, a checkpoint with a head, and log entries after it.
+func TestWriteStoredData(t *testing.T) {
+	dir := os.Getenv("SHARDLINE_WRITE_STORED")
+	if dir == "" {
+		t.Skip("only a release with a new format needs this")
+	}
+	s := openSite(t, local.Options{Nodes: 1, Groups: 1, Dir: dir})
+	write := func(keep func(p *client.Points, i int) bool) {
+		var batch []client.Points
+		for _, p := range storedSeries() {
+			part := client.Points{Series: p.Series}
+			for i := range p.T {
+				if keep(&p, i) {
+					part.T, part.V = append(part.T, p.T[i]), append(part.V, p.V[i])
+				}
+			}
+			batch = append(batch, part)
+		}
+		_, err := s.client.WriteBulk(t.Context(), batch)
+		s.check(err)
+	}
+	// Points are dealt into rounds: the last of each series, some from the middle, and the rest in bulk.
+	const bulk, sealed, head, lateHead, logged, last = 0, 1, 2, 3, 4, 5
+	round := func(n int) {
+		write(func(p *client.Points, i int) bool {
+			switch left := len(p.T) - i; {
+			case left <= 10:
+				return n == last
+			case left <= 60:
+				return n == []int{head, lateHead}[left%2]
+			case i%400 < 2 && p.Name != "flat":
+				return n == []int{sealed, logged}[i%2]
+			}
+			return n == bulk
+		})
+	}
+	round(bulk)
+	round(sealed)
+	s.check(s.client.Seal(t.Context()))
+	round(head)
+	round(lateHead)
+	for deadline := time.Now().Add(6 * time.Minute); ; time.Sleep(time.Second) {
+		names := must(filepath.Glob(dir + "/node-0/log/group-0-*.checkpoint"))
+		if slices.ContainsFunc(names, func(name string) bool { return filepath.Base(name) != "group-0-1.checkpoint" }) {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the group took no checkpoint")
+		}
+	}
+	s.shardline("admin", "retention", "--keep", "1y", "--match", "scratch")
+	round(logged)
+	s.check(s.client.Seal(t.Context()))
+	round(last)
+	s.wantStoredCharts()
+	s.Stop()
+	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK"} {
+		s.check(os.Remove(filepath.Join(dir, name)))
+	}
+}
