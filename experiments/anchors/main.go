@@ -1,5 +1,5 @@
-// Command anchors compares ways for a shard to cope with not knowing its first anchor: a relay, one
-// guess, and two guesses. It runs the real protocol and kernel in one process.
+// Command anchors compares ways for a shard to cope with not knowing its first anchor: each
+// stitch.Way. It runs the real protocol and kernel in one process.
 //
 // A dashboard here is 200 different ranges of one 90-day signal, to 1,500 points each. Its CPU time is
 // the least of a few runs on one core. Its wall time has a sleep in each round, and the work on 8 cores.
@@ -53,14 +53,15 @@ func main() {
 			log.Fatal(err)
 		}
 		lines := dashboard(signal, shards, *series)
-		for guesses, way := range []string{"relay", "1 guess", "2 guesses"} {
-			o := run(lines, shards, guesses, 1, 0)
+		for i, wayName := range []string{"relay", "1 guess", "2 guesses", "probe"} {
+			way := stitch.Way(i)
+			o := run(lines, shards, way, 1, 0)
 			for range 2 {
-				o.cpu = min(o.cpu, run(lines, shards, guesses, 1, 0).cpu)
+				o.cpu = min(o.cpu, run(lines, shards, way, 1, 0).cpu)
 			}
-			wall := run(lines, shards, guesses, 8, *roundTrip).wall
+			wall := run(lines, shards, way, 8, *roundTrip).wall
 			fmt.Printf("%-15s %-9s %6d %7d %6.1f %7.1f %8.1f\n",
-				name, way, o.rounds, o.steps, float64(o.bytes)/1e6, o.cpu.Seconds()*1e3, wall.Seconds()*1e3)
+				name, wayName, o.rounds, o.steps, float64(o.bytes)/1e6, o.cpu.Seconds()*1e3, wall.Seconds()*1e3)
 		}
 	}
 }
@@ -77,11 +78,11 @@ func dashboard(s *signals.Signal, shards []signals.Shard, series int) []line {
 	return lines
 }
 
-func run(lines []line, shards []signals.Shard, guesses, cores int, roundTrip time.Duration) (o outcome) {
+func run(lines []line, shards []signals.Shard, way stitch.Way, cores int, roundTrip time.Duration) (o outcome) {
 	began, used := time.Now(), cpuTime()
 	for i := range lines {
 		l := &lines[i]
-		l.job, l.bytes = stitch.NewChart(&l.spec, l.pieces, stitch.Strategy{Guesses: guesses, SpareBytes: *spare}), 0
+		l.job, l.bytes = stitch.NewChart(&l.spec, l.pieces, stitch.Strategy{Way: way, SpareBytes: *spare}), 0
 	}
 	workers := make([]stitch.Worker, cores)
 	answers := make([][]byte, cores)

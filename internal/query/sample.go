@@ -33,7 +33,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*storage
 		q.cutPieces(p, p.cuts < mergedCuts)
 		shapes = p.shapes(shapes[:0])
 		job := stitch.NewChart(&q.spec, shapes, stitch.Strategy{
-			Guesses: stitch.GuessesFor(len(shapes), len(plans), len(q.topo.Nodes)), SpareBytes: int(spare) / len(plans),
+			Way: stitch.WayFor(len(shapes), len(plans), len(q.topo.Nodes)), SpareBytes: int(spare) / len(plans),
 		})
 		for i := range p.pieces {
 			p.pieces[i].weight = int64(job.Work(i))

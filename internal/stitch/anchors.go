@@ -21,28 +21,6 @@ const (
 	maxKnown   = 2 // earlier walks that a question names
 )
 
-// Strategy is how a Chart copes with unknown anchors. It affects only the cost.
-type Strategy struct {
-	Guesses    int // how many anchors each piece guesses at first: 0, 1 or 2
-	SpareBytes int // what guesses may move, beyond what Spec.Bytes counts
-}
-
-// GuessesFor returns the best Strategy.Guesses for a series in so many pieces, when a request has so many
-// series on so many nodes.
-//
-// A relay wastes no work, but takes a round for each piece. That is cheap if each of its calls carries many
-// series, and quick if the pieces are few. A second guess is made anyway once a zig-zag shows. Making
-// it at once saves a round or two for a tenth more work, which only a small request can spare.
-func GuessesFor(pieces, series, nodes int) int {
-	switch {
-	case pieces <= 2 || pieces <= 16 && series >= 10*nodes:
-		return 0
-	case series <= 4:
-		return 2
-	}
-	return 1
-}
-
 // entry is what a piece must know of the picks before it.
 type entry struct {
 	kind    uint8
@@ -75,7 +53,7 @@ type walked struct {
 func (c *Chart) askWalks(r *Round) {
 	promised := 0 // about the most that this round's answers will take
 	var buffers [2][maxEntries]entry
-	entries, guessing := append(buffers[c.settled%2][:0], c.entry), c.guesses > 0 && c.spare > 0
+	entries, guessing := append(buffers[c.settled%2][:0], c.entry), c.way != Relay && c.spare > 0
 	for i := c.settled; i < len(c.pieces) && (guessing || len(entries) > 0); i++ {
 		p := &c.pieces[i]
 		exits, starts, lost := buffers[(i+1)%2][:0], len(p.walks), len(entries) == 0
@@ -102,8 +80,8 @@ func (c *Chart) askWalks(r *Round) {
 		}
 		if lost && guessing && p.touched > 1 {
 			if len(p.walks) == 0 {
-				for g := range c.guesses {
-					ask(entry{kind: startHigh + uint8(g)})
+				if ask(entry{kind: startHigh}); c.way != OneGuess {
+					ask(entry{kind: startLow})
 				}
 			}
 			for _, w := range p.known(starts) { // the missing walk will most likely meet one of these
@@ -124,7 +102,7 @@ func (c *Chart) askWalks(r *Round) {
 				r.add(i, c.Work(i)/4, min(c.points(i), 4), question)
 			}
 		}
-		entries = exits
+		entries, guessing = exits, guessing && (c.way != Probe || i == 0)
 	}
 }
 

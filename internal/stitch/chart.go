@@ -23,7 +23,7 @@ type Chart struct {
 	spec    *Spec
 	pieces  []piece
 	phase   phase
-	guesses int
+	way     Way
 	zigzag  bool  // so one guess is not enough
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
@@ -39,7 +39,7 @@ type piece struct {
 
 // NewChart returns the Job of sampling a series.
 func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
-	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), guesses: how.Guesses, spare: how.SpareBytes}
+	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), way: how.Way, spare: how.SpareBytes}
 	for i, p := range pieces {
 		c.pieces[i].Piece = p
 	}
@@ -94,7 +94,13 @@ func (c *Chart) Accept(piece int, answer []byte) error {
 	default:
 		c.spare -= len(answer)
 		p.acceptWalks(r)
-		c.zigzag = c.zigzag || p.zigzags()
+		if c.way != Probe {
+			c.zigzag = c.zigzag || p.zigzags()
+		} else if piece == 1 {
+			if c.way = Relay; p.walks[len(p.walks)-1].met >= 0 {
+				c.way = OneGuess
+			}
+		}
 	}
 	return r.end()
 }

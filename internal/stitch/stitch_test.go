@@ -107,16 +107,16 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
 
-		for guesses := range 3 {
-			job := NewChart(spec, pieces, Strategy{Guesses: guesses, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces)})
+		for way := range Probe + 1 {
+			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces)})
 			cost := drive(t, &w, job, spec, shards)
 			gotT, gotV := job.Result(nil, nil)
 			if !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(raw)) || len(pieces) > 1 && job.Len() < len(wantT) {
-				t.Fatalf("seed %d, %d guesses, %+v, %d pieces:\n got %v of %d\nwant %v of %d",
-					seed, guesses, spec, len(pieces), gotT, job.RawPoints(), wantT, len(raw))
+				t.Fatalf("seed %d, way %d, %+v, %d pieces:\n got %v of %d\nwant %v of %d",
+					seed, way, spec, len(pieces), gotT, job.RawPoints(), wantT, len(raw))
 			}
 			if cost.rounds > 2+len(pieces) {
-				t.Fatalf("seed %d, %d guesses: %d rounds for %d pieces", seed, guesses, cost.rounds, len(pieces))
+				t.Fatalf("seed %d, way %d: %d rounds for %d pieces", seed, way, cost.rounds, len(pieces))
 			}
 		}
 
@@ -164,7 +164,7 @@ func FuzzMessages(f *testing.F) {
 	f.Fuzz(func(_ *testing.T, badRound uint8, inAnswer bool, at uint8, change byte) {
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[badRound/4%2], End: 90, Points: 20}
 		shards, pieces := clip(shards, spec)
-		job := NewChart(spec, pieces, Strategy{Guesses: 2})
+		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses})
 		var w Worker
 		for round := range uint8(20) {
 			var r Round

@@ -1,0 +1,35 @@
+package stitch
+
+// Way is how a Chart copes with unknown anchors. It affects only the cost.
+type Way uint8
+
+const (
+	// Relay wastes no work, but takes a round for each piece.
+	Relay Way = iota
+	// OneGuess takes few rounds, and up to twice the work on a signal whose walks do not meet.
+	OneGuess
+	// TwoGuesses saves a round or two more on a zig-zag, for a tenth more work.
+	TwoGuesses
+	// Probe walks the second piece from two guesses. If they meet it goes on as OneGuess, and else as Relay.
+	Probe
+)
+
+// Strategy is a Way and its means.
+type Strategy struct {
+	Way        Way
+	SpareBytes int // what guesses may move, beyond what Spec.Bytes counts
+}
+
+// WayFor returns the best Way for a series in so many pieces, in a request of so many series on so many nodes.
+func WayFor(pieces, series, nodes int) Way {
+	// A round is cheap if each of its calls carries many series.
+	switch cheapRounds := series >= 10*nodes; {
+	case pieces <= 2 || cheapRounds && pieces <= 4:
+		return Relay
+	case cheapRounds && pieces <= 16:
+		return Probe
+	case series <= 4:
+		return TwoGuesses
+	}
+	return OneGuess
+}
