@@ -24,7 +24,7 @@ type Strategy struct {
 func WayFor(pieces, series, nodes int) Way {
 	// A round is cheap if each of its calls carries many series.
 	switch cheapRounds := series >= 10*nodes; {
-	case pieces <= 2 || cheapRounds && pieces <= 4:
+	case pieces <= 2 || cheapRounds && pieces <= 3:
 		return Relay
 	case cheapRounds && pieces <= 16:
 		return Probe
