@@ -54,6 +54,7 @@ func (r *replica) tickElection(now, elapsed time.Duration) time.Duration {
 		if r.unheard += elapsed; r.unheard < lostLimit && !r.host.peers.silent(r.leader) {
 			return never
 		}
+		r.host.log.Info("the leader is silent", "group", r.group, "leader", r.leader)
 		r.forgetLeader()
 	}
 	if !r.members.IsVoter(r.host.self) || r.fenced(r.store.last()) {

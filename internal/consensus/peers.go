@@ -19,7 +19,9 @@ const (
 	rousingLimit = silenceLimit - pulseInterval
 	eagerFor     = 10 * time.Second // after the last work
 
-	maxLeniency  = time.Second
+	maxLeniency  = 2 * time.Second
+	starvedAfter = 40 * time.Millisecond // timers that are often this late mean too little CPU
+	jitterMemory = 4 * time.Second
 	minProbation = 3 * time.Second
 	maxProbation = time.Minute
 )
@@ -30,6 +32,7 @@ type peers struct {
 	mu     sync.Mutex
 	list   []*peer       // sorted by id
 	jitter time.Duration // how late this node's own timers have been lately
+	judged time.Duration
 
 	eager      bool // this node has work
 	eagerSince time.Duration
@@ -120,7 +123,10 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.jitter = min(max(late, ps.jitter-ps.jitter/32), maxLeniency/2)
+	ps.jitter -= time.Duration(float64(ps.jitter) * min(float64(now-ps.judged)/float64(jitterMemory), 1))
+	// It grows by steps, so that one pause of this process does not make it slow to notice the next failure.
+	ps.jitter, ps.judged = max(ps.jitter, min(late, 2*ps.jitter+starvedAfter/2, maxLeniency/4)), now
+	leniency := ps.leniencyLocked()
 	if ps.eagerSince = min(ps.eagerSince+late, now); eager && !ps.eager {
 		ps.eagerSince = now
 	}
@@ -131,15 +137,27 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 		if p.deadline = p.heard + idleLimit; eager {
 			p.deadline = min(p.deadline, max(p.heard+silenceLimit, ps.eagerSince+rousingLimit))
 		}
-		p.deadline += 2 * ps.jitter
+		p.deadline += leniency
 		if p.unheard = p.watched && (p.unheard || now >= p.deadline); p.watched && !p.unheard {
 			next = min(next, p.deadline)
 		}
-		if p.silent() || stalled(p.disk, ownDisk) {
+		if p.silent() || stalled(p.disk-leniency, ownDisk) {
 			p.distrust(now)
 		}
 	}
 	return next
+}
+
+// leniency is the extra time that all get while this node is short of CPU. The longest delays of a starved
+// process are several times its usual ones.
+func (ps *peers) leniency() time.Duration {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.leniencyLocked()
+}
+
+func (ps *peers) leniencyLocked() time.Duration {
+	return min(2*ps.jitter+8*max(ps.jitter-starvedAfter, 0), maxLeniency)
 }
 
 // interval returns the time between this node's ticks.

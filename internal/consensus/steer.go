@@ -20,8 +20,9 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		return
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.want, followers: followers}
-	heir := s.relief(r.host.writer.waiting(now))
-	if heir == 0 && r.takesProposals() && len(r.want) > 0 {
+	heir := s.relief(r.host.writer.waiting(now) - r.host.peers.leniency())
+	stalled := heir != 0
+	if !stalled && r.takesProposals() && len(r.want) > 0 {
 		if kind, node := s.change(); node != 0 {
 			r.proposeChange(kind, node)
 			return
@@ -29,6 +30,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		heir = s.heir()
 	}
 	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
+		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "disk_stalled", stalled)
 		r.transferee, r.transferUntil = heir, now+transferLimit
 		r.raft.TransferLeader(uint64(heir))
 		r.host.Rouse()
