@@ -11,6 +11,10 @@ import (
 
 func TestSimulation(t *testing.T) { sim.Seeds(t, 100, torment) }
 
+func TestSeedsThatFoundBugs(t *testing.T) {
+	sim.Replay(t, torment, 1121, 2174, 2250, 4019, 4650, 8558, 9350, 13538, 18647, 18865)
+}
+
 func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 5, torment) }
 
 // torment runs groups of 1 to 5 replicas through faults, log truncation and membership changes.

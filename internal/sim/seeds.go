@@ -74,6 +74,16 @@ func Seeds(t *testing.T, quick int, run func(seed uint64) Result) map[string]int
 	return totals
 }
 
+// Replay runs seeds that once found a bug. Any change to the code gives a seed another history, so each
+// such bug needs a scripted test too.
+func Replay(t *testing.T, run func(seed uint64) Result, seeds ...uint64) {
+	for _, seed := range seeds {
+		if err := run(seed).Err; err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
+	}
+}
+
 // Repeats checks that each of the first seeds gives the same history twice, and another than the seed before.
 func Repeats(t *testing.T, seeds uint64, run func(seed uint64) Result) {
 	var before uint64

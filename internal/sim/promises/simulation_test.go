@@ -13,7 +13,17 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-func TestSimulation(t *testing.T) { sim.Seeds(t, 24, torment) }
+func TestSimulation(t *testing.T) {
+	const quick = 40
+	totals := sim.Seeds(t, quick, torment)
+	for _, name := range []string{"writes", "bulk writes", "conflicts", "replays", "snapshots checked", "seals", "joins", "fault at .slice"} {
+		if totals["seeds"] >= quick && totals[name] == 0 {
+			t.Errorf("the simulation no longer reaches any %s", name)
+		}
+	}
+}
+
+func TestSeedsThatFoundBugs(t *testing.T) { sim.Replay(t, torment, 706, 887, 1007, 1308, 1661) }
 
 func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 3, torment) }
 

@@ -1,0 +1,59 @@
+package promises
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// Seeds 706 and 1308: a founder's empty disk knew only nodes that had since been removed.
+func TestNodeThatKnowsNoMemberIsFound(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{2}, func(r *rig) {
+			op := operator{rig: r}
+			r.requireService()
+			for range 3 {
+				op.joining = true
+				r.Await(recoveryLimit, op.finish)
+			}
+			op.draining = r.Machines[1]
+			r.Await(recoveryLimit, op.finish)
+			r.Await(recoveryLimit, r.settled)
+
+			founder := r.Machines[0]
+			founder.Kill()
+			founder.Disk = r.World.NewDisk()
+			founder.Start()
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
+
+// The survivor had caught up, so the ledger allows no loss.
+func TestOverrideAfterALostMajority(t *testing.T) {
+	sim.Seeds(t, 5, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.every(100*time.Millisecond, r.writeSome)
+			r.Sleep(3 * time.Second)
+			r.stopClients()
+			r.Sleep(5 * time.Second)
+			var lost []string
+			for range 2 {
+				m := r.Any()
+				m.Retire()
+				lost = append(lost, member(m.ID).Name)
+			}
+			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+				_, err := n.Override(ctx, admin.Override{Lost: lost})
+				return err
+			}))
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
