@@ -190,9 +190,6 @@ func (p *Part) openClosed(from int) {
 	if s.closed = s.closed[:end]; end-from > 1 {
 		slices.SortFunc(s.closed[from:], func(a, b closedNode) int { return cmp.Compare(b.bound, a.bound) })
 	}
-	for _, c := range s.closed[from:min(end, from+3)] {
-		c.open().Prefetch(c.level-1, c.i>>slice.NodeBits(c.level))
-	}
 	if end > from && s.known > rough { // on a smooth curve, the next bucket's pick lies about as far in
 		c := s.closed[from]
 		c.open().Prefetch(c.level-1, (c.i+s.next.j-s.next.i)>>slice.NodeBits(c.level))
@@ -299,6 +296,7 @@ func (p *Part) setAside(c piece, page *slice.Page, k, start int) {
 	}
 	if bound := s.bound(math.Float64frombits(uint64(top)) + page.Node(k).Slack()); bound >= s.floor {
 		i, j := page.Covers(k)
+		c.open().Prefetch(c.level-1, i>>slice.NodeBits(c.level))
 		s.closed = append(s.closed, closedNode{span{c.source, max(i, c.i), min(j, c.j)}, c.level, bound})
 	}
 }

@@ -210,6 +210,9 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	if r.open(&c, u); 2*c.end+128 < len(c.b) { // the next page follows, and is about as long
 		vector.Prefetch(c.b[c.end : 2*c.end+128])
 	}
+	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && at+PageLen*offsetSize < len(r.run.file.data) {
+		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are
+	}
 	if err := r.check(u, &c, p.decode(&c)); err != nil {
 		return nil, err
 	}
