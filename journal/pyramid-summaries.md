@@ -72,3 +72,7 @@ dominate. They do not: one series drawn over and over took 579 ns, against 646 f
 candidates, with leaves of 512, saved only 11%. The time is spread over decoding a page (about half), many short loops
 and their mispredicted ends. Prefetching each edge leaf just in case made it slower, 646 against 619, so that is done
 only when the leaf is sure to be opened.
+
+On a real six-node cluster, under other load, decoding pages and searching them were a little over half of a 90-day
+dashboard's CPU, with no function above 10%. Fetching the leaves' offsets along with each page, and a leaf as soon as
+it is set aside, took another 4-6% off the search.
