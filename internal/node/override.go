@@ -55,12 +55,14 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		_ = sched.Sleep(ctx, n.cfg.Runtime, electionGrace)
 		groups = n.survey(ctx, t, false)
 	}
-	heirs, hopeless := map[cluster.GroupID]cluster.NodeID{}, error(nil)
+	heirs, hopeless, abandoned := map[cluster.GroupID]cluster.NodeID{}, error(nil), slices.Clone(lost)
 	for _, g := range groups {
 		if g.leader >= 0 {
 			continue
 		}
 		if heirs[g.id], err = n.chooseHeir(ctx, t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
+			// Its nodes stay members, so that one can come back from a backup.
+			abandoned = slices.DeleteFunc(abandoned, func(id cluster.NodeID) bool { return slices.Contains(g.members, id) })
 			hopeless = errors.Join(hopeless, err)
 		} else if err != nil {
 			return nil, err
@@ -71,7 +73,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		if heirs[id] == 0 {
 			return nil
 		}
-		if _, err := methodRevive.Call(ctx, n.cfg.Net, heirs[id], &revival{id, *t, slices.Clone(cut), lost}); err != nil {
+		if _, err := methodRevive.Call(ctx, n.cfg.Net, heirs[id], &revival{id, *t, slices.Clone(cut), abandoned}); err != nil {
 			return fmt.Errorf("restart %s on %s: %w", route.Name(id), t.Node(heirs[id]).Name, err)
 		}
 		return nil
@@ -97,7 +99,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	if err := n.Control.Cover(ctx, positions); err != nil {
 		return nil, err
 	}
-	if hopeless != nil { // the lost nodes stay members, so that one can come back from a backup
+	if hopeless != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", hopeless)
 	}
 	return result, n.Control.Edit(ctx, func(t *cluster.Topology) error {

@@ -141,6 +141,31 @@ func TestOverrideRevivesTheLastNode(t *testing.T) {
 	check(t, verify(other, writes+1))
 }
 
+func TestOverrideLeavesRoomForABackupOfALostGroup(t *testing.T) {
+	t.Parallel()
+	c := start(t, 4)
+	check(t, write(c.URLs()[0], 0))
+	s := atRest(t, c.URLs()[0], func(s *admin.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n admin.NodeStatus) bool { return n.Lag > 0 })
+	})
+	outsider := func(g admin.GroupStatus) int {
+		return slices.IndexFunc(s.Nodes, func(n admin.NodeStatus) bool { return !slices.Contains(g.Replicas, n.Name) })
+	}
+	// All three nodes of one home group are lost, and the survivor is in the control group.
+	group := s.Replicas[slices.IndexFunc(s.Replicas, func(g admin.GroupStatus) bool { return outsider(g) != outsider(s.Replicas[0]) })]
+	survivor, backup := outsider(group), indexOf(s, group.Replicas[0])
+	for _, name := range group.Replicas {
+		c.KillNode(indexOf(s, name))
+	}
+	if _, err := c.Admin(survivor).Override(t.Context(), group.Replicas); err == nil || !strings.Contains(err.Error(), "no replica left") {
+		t.Fatalf("got %v", err)
+	}
+	check(t, c.StartNode(backup))
+	eventually(t, func() error { _, err := c.Admin(survivor).Override(t.Context(), group.Replicas[1:]); return err })
+	check(t, verify(c.URLs()[backup], 1))
+	check(t, write(c.URLs()[survivor], 1))
+}
+
 func TestRetentionRules(t *testing.T) {
 	t.Parallel()
 	url := start(t, 1).URLs()[0]
