@@ -110,7 +110,7 @@ func (h *Holders) place(phase uint64) []cluster.NodeID {
 		own, other := rank(sides[phase&1], hash(uint64(g), phase+1)), sides[1-phase&1]
 		// A side that is too small borrows, from another node each time.
 		turn := int(phase/2) % max(1, len(other))
-		chosen := all[len(all):len(all)]
+		chosen := all[len(all):]
 		take := func(nodes []cluster.NodeID, limit int) {
 			for _, n := range nodes {
 				if len(chosen) == h.copies {
