@@ -172,6 +172,8 @@ func (d *describer) add(view *home.View) {
 			}
 			s.Last = max(s.Last, min(run.Last, last))
 			s.Count, s.Runs, s.Exact = s.Count+run.Count, s.Runs+1, s.Exact && run.First >= first && run.Last <= last
+			inside := (float64(uint64(min(run.Last, last)-max(run.First, first))) + 1) / (float64(uint64(run.Last-run.First)) + 1)
+			s.Excess += int64(float64(run.Count) * (1 - inside))
 			d.runs = append(d.runs, d.file(run.File))
 		}
 		if s.Runs > 0 {

@@ -107,6 +107,7 @@ type seriesPlan struct {
 type segment struct {
 	First, Last int64
 	Count       int64
+	Excess      int64 // how many of Count probably lie outside the range
 	Runs        int32
 	Loose       int32 // unsealed points that travel with the plan
 	Exact       bool  // if not, the range cuts a run and Count is an upper bound

@@ -652,11 +652,12 @@ func (z *resolveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
 	o = msgp.AppendInt64(o, z.Count)
+	o = msgp.AppendInt64(o, z.Excess)
 	o = msgp.AppendInt32(o, z.Runs)
 	o = msgp.AppendInt32(o, z.Loose)
 	o = msgp.AppendBool(o, z.Exact)
@@ -672,8 +673,8 @@ func (z *segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
+	if zb0001 != 8 {
+		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
 		return
 	}
 	z.First, bts, err = msgp.ReadInt64Bytes(bts)
@@ -689,6 +690,11 @@ func (z *segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Count")
+		return
+	}
+	z.Excess, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Excess")
 		return
 	}
 	z.Runs, bts, err = msgp.ReadInt32Bytes(bts)
@@ -717,7 +723,7 @@ func (z *segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *segment) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int32Size + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int32Size + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

@@ -151,7 +151,7 @@ func (p *plan) shapes(dst []stitch.Piece) []stitch.Piece {
 		pc := &p.pieces[i]
 		shape := stitch.Piece{First: pc.first, Last: pc.last, Exact: true}
 		for _, s := range pc.segments {
-			shape.Count, shape.Exact = shape.Count+s.Count, shape.Exact && s.Exact
+			shape.Count, shape.Excess, shape.Exact = shape.Count+s.Count, shape.Excess+s.Excess, shape.Exact && s.Exact
 		}
 		dst = append(dst, shape)
 	}

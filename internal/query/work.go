@@ -19,6 +19,8 @@ import (
 const (
 	// chunkWork is how much a core does in one turn: about half a millisecond.
 	chunkWork = 10_000
+	// threadWork is the least that is worth waking another core for.
+	threadWork = 4 * chunkWork
 	// keptScratchBytes is the most scratch memory that is worth reusing.
 	keptScratchBytes = 1 << 20
 )
@@ -92,7 +94,7 @@ func (e *Engine) serveWork(ctx context.Context, data []byte) (*reply, error) {
 		w.runsAt[i+1] = w.runsAt[i] + t.Runs
 	}
 	e.backlog.Add(total)
-	_ = sched.Each(e.rt, len(chunks), min(e.cfg.Cores, int(total/chunkWork)+1), func(i int) error {
+	_ = sched.Each(e.rt, len(chunks), min(e.cfg.Cores, int(total/threadWork)+1), func(i int) error {
 		defer e.backlog.Add(-chunks[i].work)
 		w.runChunk(ctx, &chunks[i])
 		return nil

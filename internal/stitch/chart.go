@@ -84,11 +84,11 @@ func (c *Chart) Accept(piece int, answer []byte) error {
 	case gathering:
 		p.Count, p.t, p.v = r.final()
 	case counting:
-		p.Count = r.int64()
+		p.Count, p.Excess = r.int64(), 0
 	case surveying:
 		var sum sample.Sum
 		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
-		p.sums = r.rest
+		p.sums, p.Excess = r.rest, 0
 		r.sum(&sum)
 		r.sum(&sum)
 	default:
@@ -140,7 +140,7 @@ func (c *Chart) points(piece int) int {
 func (c *Chart) Work(piece int) int {
 	// A bucket costs more the more points it has, until the pyramid takes over.
 	buckets := c.buckets(piece)
-	return int(buckets + min(float64(c.pieces[piece].Count)/40, 16*buckets))
+	return int(buckets + min(float64(c.pieces[piece].Count-c.pieces[piece].Excess)/40, 16*buckets))
 }
 
 func (c *Chart) askCounts(r *Round) {

@@ -23,7 +23,8 @@ type Spec struct {
 type Piece struct {
 	First, Last int64 // inclusive
 	Count       int64
-	Exact       bool // if not, Count is an upper bound
+	Exact       bool  // if not, Count is an upper bound
+	Excess      int64 // how many of Count probably lie outside the span; only a hint
 }
 
 // Job is the gateway's side of some work on one series.
