@@ -50,3 +50,9 @@ Bytes moved stay within the bill except on random bits over 400 slices (76 MiB),
 At 1 hour the kernel was a quarter of a dashboard's CPU, and moving 4.8 MB of picks was as much. By share of the profile: joining lines at the gateway fell from 7.6% to under 1% once a one-piece line was used where it arrived, and encoding replies from 3.9% to 0.8% with
 pooled buffers and no encoding for the gateway's own share. A `sync.Pool` was the wrong pool: with 32 cores and a collection every half second it mostly missed, so `internal/buffers` is plain stacks. Alternating runs could not
 resolve the gain in total CPU (41-46 ms before, 36-43 ms after, at a load of up to 157).
+
+The larger gain was a mistake found by the request count. An hour of a 7-day slice was weighed as the whole slice, so it spread over all six nodes and woke a core for every series. Weighing only the part
+in range, and waking a core only for 2 ms of work, took the 1-hour dashboard from 8 requests and 29-34 ms of CPU to 4 requests and 26-27 ms, in three alternating runs.
+
+Sent as 20 panels, it takes 81 requests and 48-52 ms, which is 1.85 times the single request and misses the target of 1.5. A day is at 1.5, and a week or more at 1.0-1.3. Each panel costs about 1.1 ms of its own: an HTTP
+request, a cut, and three calls to other nodes. Answering within the resolve round would save at most one call, and would read slices before the budget is known, so it was not built.
