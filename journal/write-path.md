@@ -61,3 +61,10 @@ group's queue; we did not count. It is out again.
 The first bulk path allocated 170 bytes a point: `append` grows a large slice by a quarter, long rows were gathered again
 after being cut in pieces, and the leader decoded all values three times. At 65 bytes, paired runs gave 7.85 against 6.70 M
 points per CPU-second. Building the file, mostly its hulls, was then 56% of the node.
+
+## Huge pages for the heap
+
+With 3 copies, 9% of all CPU is the loop that stores each value at the end of its series' head, which looked like TLB
+misses. We had the node ask Linux for huge pages for its heap (`MADV_HUGEPAGE` on the heap's mapping, after each
+collection). Paired runs gave 0.784 and 0.749 M points per CPU-second against 0.780 and 0.753 without it, and 1.13 against
+1.18 on one node with 12,000 devices. We dropped it. `GOMAXPROCS=4`, to wake fewer threads, gave 0.72 against 0.70.
