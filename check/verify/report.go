@@ -40,7 +40,8 @@ type Report struct {
 	Windows []Window
 }
 
-// Window sums up the requests that began during one fault, through nodes that it spared.
+// Window sums up the requests, through nodes that a fault spared, that began during it and ended at most
+// a second after it.
 type Window struct {
 	*history.Fault
 	Requests, Failed          int
