@@ -44,7 +44,12 @@ Nodes advertise a relay's port. To cut one direction the relay must know who dia
 | With one link cut, writes failed between its two ends: 16 in 6 s. Gateways only ever dialled the leader. | "Go round a cut link to a leader, and remind silent nodes of the topology" |
 | The storm of dials | "Limit dials to a node, and share the search for a missing leader" |
 
-It found no lost point, wrong chart or broken order in an unchanged build.
+It found no wrong chart or broken order in an unchanged build, and no lost point within the promised faults.
+
+One run went past them: it flipped a bit in every slice file of four nodes of eight within 16 s, waiting for `/ready`
+each time. Some files lost all three copies. Reads of them failed with explicit errors, and none gave a wrong answer. But
+two minutes later every `/ready` was 200 and `status` said that everything had all its copies, while the nodes were
+logging that they could not restore those files.
 
 Without fsync, the expected finding was lost points. Instead a power loss emptied every log, and the cluster rightly
 refused to serve at all. With one `sync` just after it was created, it came back and had lost them.
