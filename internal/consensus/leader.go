@@ -181,7 +181,11 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 		}
 		unsettled = unsettled || f.match < r.store.last().Index || f.behind
 	}
-	if unsettled || live <= len(r.members.Voters)/2 {
+	if live <= len(r.members.Voters)/2 {
+		r.host.Rouse() // Raft deposes it after some ticks
+		unsettled = true
+	}
+	if unsettled {
 		r.beats = max(r.beats, 1)
 	}
 	if r.reading != nil && now-r.reading.sent > readRetry {

@@ -51,13 +51,13 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	}
 	t := n.Control.Topology()
 	groups := n.survey(ctx, t, false)
-	if slices.ContainsFunc(groups, func(g groupSurvey) bool { return g.leader < 0 }) {
+	if slices.ContainsFunc(groups, func(g groupSurvey) bool { return !g.worksWithout(lost) }) {
 		_ = sched.Sleep(ctx, n.cfg.Runtime, electionGrace)
 		groups = n.survey(ctx, t, false)
 	}
 	heirs, hopeless, abandoned := map[cluster.GroupID]cluster.NodeID{}, error(nil), slices.Clone(lost)
 	for _, g := range groups {
-		if g.leader >= 0 {
+		if g.worksWithout(lost) {
 			continue
 		}
 		if heirs[g.id], err = n.chooseHeir(ctx, t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
@@ -106,6 +106,16 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		control.Abandon(t, lost)
 		return nil
 	})
+}
+
+// worksWithout reports whether the group has a leader that keeps its majority. One that has just lost it does not yet know.
+func (g groupSurvey) worksWithout(lost []cluster.NodeID) bool {
+	if g.leader < 0 {
+		return false
+	}
+	voters := g.views[g.leader].Voters
+	left := slices.DeleteFunc(slices.Clone(voters), func(id cluster.NodeID) bool { return slices.Contains(lost, id) })
+	return len(left) > len(voters)/2
 }
 
 // findLost checks that the named nodes are silent. It gathers the newest topology and cut that any node knows.
