@@ -66,8 +66,8 @@ func (q *inquiry) targets(hints []cluster.NodeID) []cluster.NodeID {
 	return slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == q.self })
 }
 
-// enough reports whether the replica may speak. want is where the group should run.
-func (q *inquiry) enough(want []cluster.NodeID) bool {
+// enough reports whether the replica may speak. named is every node that the layout names.
+func (q *inquiry) enough(named []cluster.NodeID) bool {
 	voter, missing := false, false
 	for _, m := range q.memberships() {
 		others, answered := 0, 0
@@ -84,7 +84,7 @@ func (q *inquiry) enough(want []cluster.NodeID) bool {
 			return false
 		}
 		// With no other voter, or one without data, a newer membership may have left no trace here.
-		if (others == 0 || slices.ContainsFunc(m.Voters, q.lacksData)) && !q.heardAll(want) {
+		if (others == 0 || slices.ContainsFunc(m.Voters, q.lacksData)) && !q.heardAll(named) {
 			return false
 		}
 		voter, missing = voter || m.IsVoter(q.self), missing || answered < others
@@ -187,7 +187,7 @@ func (r *replica) conclude() {
 	q := r.inquiry
 	if r.silent {
 		minTerm := q.minTerm
-		if !q.enough(r.expected()) {
+		if !q.enough(r.hints) {
 			if q.minTerm != minTerm {
 				r.ask()
 			}
@@ -199,14 +199,6 @@ func (r *replica) conclude() {
 		r.scheduleCampaign(0)
 	}
 	r.fence = q.fence()
-}
-
-// expected returns the nodes that the group is meant to run on, as far as this replica has been told.
-func (r *replica) expected() []cluster.NodeID {
-	if len(r.want) > 0 {
-		return r.want
-	}
-	return r.hints
 }
 
 // fenced reports whether a log that ends at last may lack an entry that this replica helped to commit.

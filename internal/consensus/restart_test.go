@@ -131,6 +131,19 @@ func TestFormerMemberElectsNoStaleOne(t *testing.T) {
 	}
 }
 
+// Consensus seed 19468: two disks have forgotten a move, and the layout is moving back.
+func TestLeavingMemberIsAskedWhenAVoterIsEmpty(t *testing.T) {
+	scenario(t, 3, []cluster.NodeID{1, 2}, func(r *rig, g *group) {
+		old := r.machine(1).Disk.Copy()
+		r.moveAndRelease(g, 1, 3)
+		r.wipe(2)
+		r.isolate(3)
+		r.move(g, 1, 2)
+		r.restart(1, old)
+		r.recover(g)
+	})
+}
+
 // Consensus seed 2174.
 func TestFormerOnlyVoterComesBackAsALearner(t *testing.T) {
 	scenario(t, 2, []cluster.NodeID{1}, func(r *rig, g *group) {

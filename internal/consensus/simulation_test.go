@@ -12,7 +12,7 @@ import (
 func TestSimulation(t *testing.T) { sim.Seeds(t, 100, torment) }
 
 func TestSeedsThatFoundBugs(t *testing.T) {
-	sim.Replay(t, torment, 1121, 2174, 2250, 4019, 4650, 8558, 9350, 13538, 18647, 18865)
+	sim.Replay(t, torment, 1121, 2174, 2250, 4019, 4650, 8558, 9350, 13538, 18647, 18865, 19468)
 }
 
 func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 5, torment) }
