@@ -1,9 +1,7 @@
 package main
 
 import (
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -12,22 +10,12 @@ import (
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/rig"
 	"github.com/shardline/shardline/check/verify"
+	"github.com/shardline/shardline/internal/local/localtest"
 )
 
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "shardline-check")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "shardline")
-	if out, err := exec.Command("go", "build", "-o", binary, "../cmd/shardline").CombinedOutput(); err != nil {
-		panic(fmt.Sprintf("build: %v: %s", err, out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { localtest.Main(m, &binary) }
 
 func must(t *testing.T, err error) {
 	t.Helper()

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"os/signal"
 	"path/filepath"
 	"slices"
@@ -43,9 +42,8 @@ type Setup struct {
 func (s *Setup) StartNodes(ctx context.Context, nodes int, dir string) (*bench.Target, error) {
 	if s.Binary == "" {
 		s.Binary = filepath.Join(s.Dir, "shardline")
-		build := exec.CommandContext(ctx, "go", "build", "-o", s.Binary, "github.com/shardline/shardline/cmd/shardline")
-		if output, err := build.CombinedOutput(); err != nil {
-			return nil, fmt.Errorf("build shardline: %w\n%s", err, output)
+		if err := local.Build(ctx, s.Binary); err != nil {
+			return nil, err
 		}
 	}
 	return bench.Start(ctx, local.Options{Binary: s.Binary, Nodes: nodes, Dir: dir, Port: s.Port})

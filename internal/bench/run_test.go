@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -12,8 +11,8 @@ import (
 func startCluster(t *testing.T, slice time.Duration) *Target {
 	t.Helper()
 	binary := filepath.Join(t.TempDir(), "shardline")
-	if output, err := exec.Command("go", "build", "-o", binary, "../../cmd/shardline").CombinedOutput(); err != nil {
-		t.Fatalf("build: %v\n%s", err, output)
+	if err := local.Build(t.Context(), binary); err != nil {
+		t.Fatal(err)
 	}
 	target, err := Start(t.Context(), local.Options{Binary: binary, Nodes: 3, Dir: t.TempDir(), Slice: slice})
 	if err != nil {

@@ -14,22 +14,12 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/local/localtest"
 )
 
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "shardline-e2e")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "shardline")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/shardline").CombinedOutput(); err != nil {
-		panic(string(out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { localtest.Main(m, &binary) }
 
 func must[T any](value T, err error) T {
 	if err != nil {

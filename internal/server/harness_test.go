@@ -21,23 +21,13 @@ import (
 
 	"github.com/shardline/shardline/internal/admin"
 	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/local/localtest"
 )
 
 // binary is the program that these tests run.
 var binary string
 
-func TestMain(m *testing.M) {
-	dir, err := os.MkdirTemp("", "shardline-test")
-	if err != nil {
-		panic(err)
-	}
-	defer func() { _ = os.RemoveAll(dir) }()
-	binary = filepath.Join(dir, "shardline")
-	if out, err := exec.Command("go", "build", "-o", binary, "../../cmd/shardline").CombinedOutput(); err != nil {
-		panic(string(out))
-	}
-	m.Run()
-}
+func TestMain(m *testing.M) { localtest.Main(m, &binary) }
 
 func check(t *testing.T, err error) {
 	t.Helper()
