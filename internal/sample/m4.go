@@ -7,6 +7,9 @@ import (
 	"github.com/shardline/shardline/internal/vector"
 )
 
+// minGlimpsed is the smallest bucket whose edge leaves seldom hold its lowest or highest point.
+const minGlimpsed = 1500
+
 // AppendM4 appends the first, last, lowest and highest point of each bucket [edges[k], edges[k+1]),
 // each once and in time order. Buckets may be empty.
 func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
@@ -69,25 +72,55 @@ type extremes struct{ first, last, low, high Point }
 // extremes returns the M4 points of one or more points [i, j).
 func (p *Part) extremes(i, j int) extremes {
 	e := extremes{Point{T: math.MaxInt64}, Point{T: math.MinInt64}, Point{V: math.Inf(1)}, Point{V: math.Inf(-1)}}
-	for _, c := range p.cover(i, j, false) {
-		if c.level == 0 {
-			e.add(c.points(c.i, c.j))
-		} else {
+	pieces := p.cover(i, j, false)
+	for _, c := range pieces {
+		if c.level > 0 {
 			page, a, b := c.nodes()
 			i, j := page.Start(a), page.Start(b)
 			e.add(page.T[i:j], page.V[i:j])
 		}
 	}
+	for _, c := range pieces {
+		if c.level == 0 && (j-i < minGlimpsed || !c.tall || !e.addEndsOnly(c.span)) {
+			e.add(c.points(c.i, c.j))
+		}
+	}
 	return e
 }
 
+// addEndsOnly adds the first and last of some points in a leaf, if the leaf's candidates, which include its
+// lowest and highest, show that the others do not matter.
+func (e *extremes) addEndsOnly(s span) bool {
+	page, k, _ := piece{s, 1}.nodes()
+	a, b := page.Start(k), page.Start(k+1)
+	for _, v := range page.V[a:b] {
+		if v <= e.low.V || v >= e.high.V {
+			return false
+		}
+	}
+	first, last := Point{page.T[a], page.V[a]}, Point{page.T[b-1], page.V[b-1]}
+	i, j := page.Covers(k)
+	if s.i > i {
+		first = s.point(s.i)
+	}
+	if s.j < j {
+		last = s.point(s.j - 1)
+	}
+	e.addEnds(first, last)
+	return true
+}
+
+func (e *extremes) addEnds(first, last Point) {
+	if first.T <= e.first.T {
+		e.first = first
+	}
+	if last.T >= e.last.T {
+		e.last = last
+	}
+}
+
 func (e *extremes) add(t []int64, v []float64) {
-	if t[0] <= e.first.T {
-		e.first = Point{t[0], v[0]}
-	}
-	if last := len(t) - 1; t[last] >= e.last.T {
-		e.last = Point{t[last], v[last]}
-	}
+	e.addEnds(Point{t[0], v[0]}, Point{t[len(t)-1], v[len(t)-1]})
 	low, high := vector.Extremes(v)
 	if v[low] < e.low.V || v[low] == e.low.V && t[low] < e.low.T {
 		e.low = Point{t[low], v[low]}

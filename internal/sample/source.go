@@ -109,6 +109,13 @@ func (s *source) points(i, j int) ([]int64, []float64) {
 	return t[skip : skip+j-i], v[skip : skip+j-i]
 }
 
+// point returns point i of a run, and decodes little else.
+func (s *source) point(i int) Point {
+	t, v, err := s.open().Point(i)
+	must(err)
+	return Point{t, v}
+}
+
 func (s *source) time(i int) int64 {
 	t, _ := s.points(i, i+1)
 	return t[0]

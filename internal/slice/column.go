@@ -140,7 +140,10 @@ var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 
 
 // column decodes len(dst) integers, or the decimals that they stand for in m. dst needs capacity as for
 // vector.Unpack.
-func (c *cursor) column(dst []int64, m mode) bool {
+func (c *cursor) column(dst []int64, m mode) bool { return c.columnPart(dst, m, 0, len(dst)) }
+
+// columnPart passes over a column of n integers, and decodes len(dst) of them. from is a multiple of eight.
+func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
 	head := (*[64]byte)(c.b[c.at:])
 	base, step, unit := uint(head[1]&15), uint(head[1]>>4), uint(head[2]&15)
 	var p vector.Packing
@@ -149,10 +152,11 @@ func (c *cursor) column(dst []int64, m mode) bool {
 	p.Unit = int64(le.Uint64(head[3+base+step:])&lowBytes[unit]) + 1
 	p.Width, p.Decimal, p.Digits = int(head[0]), m&modeDecimal != 0, uint8(m&modeDigits)
 	fields := c.at + int(3+base+step+unit)
-	if c.at = fields + p.Size(len(dst)); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
+	if c.at = fields + p.Size(n); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
 		return false
 	}
-	vector.Unpack(dst, c.b[fields:], &p)
+	p.Base += p.Step * int64(from)
+	vector.Unpack(dst, c.b[fields+p.Size(from):], &p)
 	return true
 }
 

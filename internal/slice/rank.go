@@ -5,21 +5,46 @@ import "math/bits"
 // Ranks sets ranks to how many points are earlier than each of the ascending times.
 func (r *Reader) Ranks(ranks []int, times []int64) (err error) {
 	for k := 0; k < len(times) && err == nil; {
-		ranks[k], err = r.Rank(times[k])
-		if k++; r.run.even {
-			for ; k < len(times) && times[k] > r.run.first && times[k] <= r.run.last; k++ {
-				ranks[k] = r.evenRank(times[k])
+		if !r.run.even && k >= 2 && times[k] > r.run.first && times[k] <= r.run.last {
+			var found int
+			if found, err = r.guessRanks(ranks[k:], times[k:], ranks[k-1], ranks[k-1]-ranks[k-2]); found > 0 || err != nil {
+				k += found
+				continue
 			}
-			continue
 		}
-		if step := ranks[k-1] - ranks[max(k-2, 0)]; step > 0 { // expect the times to go on as they have
-			r.Prefetch(0, (ranks[k-1]+2*max(step, LeafLen))/LeafLen)
-		}
-		for first, held := r.lastTimes(); k < len(times) && spans(held, times[k]); k++ {
-			ranks[k] = first + Search(held, times[k])
+		ranks[k], err = r.Rank(times[k])
+		for k++; r.run.even && k < len(times) && times[k] > r.run.first && times[k] <= r.run.last; k++ {
+			ranks[k] = r.evenRank(times[k])
 		}
 	}
 	return err
+}
+
+// guessRanks expects the ranks to go on from last by the same step, which saves decoding the pyramid. It looks
+// in that leaf and one neighbour, and returns how many of the first times it ranked.
+func (r *Reader) guessRanks(ranks []int, times []int64, last, step int) (found int, err error) {
+	r.Prefetch(0, (last+3*max(step, LeafLen))/LeafLen)
+	index := min(last+step, r.run.n-1) / LeafLen
+	held, err := r.leafTimes(index)
+	if err == nil && !spans(held, times[0]) {
+		before := times[0] < held[0]
+		if before {
+			index--
+		} else {
+			index++
+		}
+		if index < 0 || index*LeafLen >= r.run.n {
+			return 0, nil
+		}
+		held, err = r.leafTimes(index)
+		if before && times[0] > held[len(held)-1] || !before && times[0] < held[0] { // between the two
+			ranks[0], found = index*LeafLen+Search(held, times[0]), 1
+		}
+	}
+	for ; err == nil && found < len(times) && spans(held, times[found]); found++ {
+		ranks[found] = index*LeafLen + Search(held, times[found])
+	}
+	return found, err
 }
 
 func (r *Reader) evenRank(t int64) int { return min(int(uint64(t-1-r.run.first)/r.step)+1, r.run.n) }

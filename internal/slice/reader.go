@@ -27,6 +27,15 @@ type Reader struct {
 	lastLeaf   int // the slot last used
 	pages      [maxLevels + 1]*pageCache
 	lastRanked int // the level 1 page in which Rank last ended
+	glimpse    glimpse
+	times      *[LeafLen]int64 // for Ranks
+}
+
+// glimpse is the run's points [from, to).
+type glimpse struct {
+	from, to int
+	t        [2 * vector.Lanes]int64
+	v        [2 * vector.Lanes]float64
 }
 
 type leaf struct {
@@ -44,7 +53,7 @@ type pageCache struct {
 // Reset points the Reader at a run, and forgets all that it decoded.
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
-	r.leafKeys, r.lastRanked = [leafSlots]int{}, -1
+	r.leafKeys, r.lastRanked, r.glimpse.to = [leafSlots]int{}, -1, 0
 	for level := 0; level <= r.top; level++ {
 		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
 		if c := r.pages[level]; c != nil {
@@ -147,6 +156,38 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 	}
 	r.lastLeaf = slot
 	return r.leaves[slot].t[:n], r.leaves[slot].v[:n], nil
+}
+
+// Point returns point i. It decodes only a few of the leaf's points, among them the next one.
+func (r *Reader) Point(i int) (t int64, v float64, err error) {
+	g := &r.glimpse
+	if i < g.from || i >= g.to {
+		u := unitID{index: i / LeafLen}
+		if slot := slices.Index(r.leafKeys[:], u.index+1); slot >= 0 {
+			return r.leaves[slot].t[i%LeafLen], r.leaves[slot].v[i%LeafLen], nil
+		}
+		g.from, g.to = i&^(vector.Lanes-1), 0
+		skip, all := g.from%LeafLen, r.leafLen(u.index)
+		n := min(len(g.t), all-skip)
+		var c cursor
+		r.open(&c, u)
+		if err := r.check(u, &c, c.somePoints(g.t[:n], g.v[:n], skip, all)); err != nil {
+			return 0, 0, err
+		}
+		g.to = g.from + n
+	}
+	return g.t[i-g.from], g.v[i-g.from], nil
+}
+
+// leafTimes decodes the times of a leaf, and not its values.
+func (r *Reader) leafTimes(index int) ([]int64, error) {
+	if r.times == nil {
+		r.times = new([LeafLen]int64)
+	}
+	u, times := unitID{index: index}, r.times[:r.leafLen(index)]
+	var c cursor
+	r.open(&c, u)
+	return times, r.check(u, &c, c.column(times, 0))
 }
 
 // AppendPoints decodes points [i, j).

@@ -123,12 +123,15 @@ func (e *encoder) toIntegers(v []float64, m mode) mode {
 }
 
 // points decodes len(v) points that end the unit, less their times if t is nil. t and v need capacity as for vector.Unpack.
-func (c *cursor) points(t []int64, v []float64) bool {
-	if t == nil && !c.skip(len(v)) || t != nil && !c.column(t, 0) {
+func (c *cursor) points(t []int64, v []float64) bool { return c.somePoints(t, v, 0, len(v)) }
+
+// somePoints is like points for a unit that ends with n of them. from is a multiple of eight.
+func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
+	if t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
 		return false
 	}
 	m := mode(c.b[c.at])
-	if c.at++; !c.column(vector.Bits(v), m) {
+	if c.at++; !c.columnPart(vector.Bits(v), m, from, n) {
 		return false
 	}
 	if m&modeNarrow != 0 {
@@ -141,10 +144,12 @@ func (c *cursor) points(t []int64, v []float64) bool {
 		c.at += 2
 		for patches := c.take(count * patchSize); len(patches) > 0; patches = patches[patchSize:] {
 			i := int(le.Uint16(patches))
-			if i >= len(v) {
+			if i >= n {
 				return false
 			}
-			v[i] = math.Float64frombits(le.Uint64(patches[2:]))
+			if i -= from; i >= 0 && i < len(v) {
+				v[i] = math.Float64frombits(le.Uint64(patches[2:]))
+			}
 		}
 	}
 	return c.at == c.end
