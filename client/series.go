@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/url"
 	"strconv"
 	"time"
@@ -17,11 +18,7 @@ type Series struct {
 }
 
 func publicSeries(s series.Series) Series {
-	labels := map[string]string{}
-	for name, value := range series.Labels(s.Device) {
-		labels[name] = value
-	}
-	return Series{Name: s.Name, Labels: labels}
+	return Series{Name: s.Name, Labels: maps.Collect(series.Labels(s.Device))}
 }
 
 func (s Series) canonical() series.Series {

@@ -7,6 +7,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/common/model"
+
+	"github.com/shardline/shardline/internal/chart"
 )
 
 // byteSize is a flag such as 512MiB or 4GB.
@@ -25,10 +27,7 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 type longDuration time.Duration
 
 func (d *longDuration) UnmarshalText(text []byte) error {
-	value, err := time.ParseDuration(string(text))
-	if long, failed := model.ParseDuration(string(text)); failed == nil {
-		value, err = time.Duration(long), nil
-	}
+	value, err := chart.ParseDuration(string(text))
 	if err != nil || value <= 0 {
 		return fmt.Errorf("%q is not a positive duration such as 90s, 12h, 30d or 1y", text)
 	}

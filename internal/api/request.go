@@ -13,8 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/prometheus/common/model"
-
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/series"
 )
@@ -114,7 +112,7 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	if in.Gaps != "" {
 		if req.GapNanos, err = strconv.ParseInt(string(in.Gaps), 10, 64); err != nil {
 			var d time.Duration
-			d, err = parseDuration(string(in.Gaps))
+			d, err = chart.ParseDuration(string(in.Gaps))
 			req.GapNanos = int64(d)
 		}
 		if err != nil || req.GapNanos <= 0 {
@@ -198,7 +196,7 @@ func parseSettings(start, end, snapshot, timeout string, now time.Time) (scope *
 		return nil, badField("end", "it must be after start, but start is %d and end is %d", scope.Start, scope.End)
 	}
 	if timeout != "" {
-		if scope.Timeout, err = parseDuration(timeout); err != nil || scope.Timeout <= 0 || scope.Timeout > chart.MaxTimeout {
+		if scope.Timeout, err = chart.ParseDuration(timeout); err != nil || scope.Timeout <= 0 || scope.Timeout > chart.MaxTimeout {
 			return nil, badField("timeout", "%.32q is not a positive duration of at most %s, such as \"5s\"", timeout, chart.MaxTimeout)
 		}
 	}
@@ -232,15 +230,6 @@ func parseTime(text string, now time.Time, absent int64) (int64, error) {
 }
 
 func shift(now time.Time, offset string, sign time.Duration) (time.Time, error) {
-	d, err := parseDuration(offset)
+	d, err := chart.ParseDuration(offset)
 	return now.Add(sign * d), err //nolint:durationcheck // sign is 1 or -1
-}
-
-// parseDuration reads Go's durations, such as 1.5h, and Prometheus', which add d, w and y.
-func parseDuration(text string) (time.Duration, error) {
-	if d, err := time.ParseDuration(text); err == nil && d >= 0 {
-		return d, nil
-	}
-	d, err := model.ParseDuration(text)
-	return time.Duration(d), err
 }

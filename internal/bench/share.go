@@ -2,6 +2,7 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/fleet"
@@ -32,11 +33,7 @@ func (p Part) devices(f *fleet.Fleet) span { return span{0, f.Devices()}.piece(p
 
 func publicSeries(f *fleet.Fleet, i int) client.Series {
 	s := f.Series(i)
-	labels := map[string]string{}
-	for name, value := range series.Labels(s.Device) {
-		labels[name] = value
-	}
-	return client.Series{Name: s.Name, Labels: labels}
+	return client.Series{Name: s.Name, Labels: maps.Collect(series.Labels(s.Device))}
 }
 
 func seriesIndex(f *fleet.Fleet, s client.Series) (int, bool) {
