@@ -66,14 +66,6 @@ func (r *replica) nextFloor() (floor uint64) {
 	return floor
 }
 
-// abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.
-func (r *replica) abandonedJobs(upTo uint64) []uint64 {
-	jobs := r.state.OpenJobs()
-	r.jobsMu.Lock()
-	defer r.jobsMu.Unlock()
-	return slices.DeleteFunc(jobs, func(job uint64) bool { return job > upTo || slices.Contains(r.running, job) })
-}
-
 func (r *replica) tidy(ctx context.Context) error {
 	stats := r.state.Stats()
 	if r.markDue(stats) {

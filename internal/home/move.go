@@ -35,17 +35,6 @@ func sameNodes(a, b []cluster.NodeID) bool {
 	return len(a) == len(b) && !slices.ContainsFunc(a, func(n cluster.NodeID) bool { return !slices.Contains(b, n) })
 }
 
-// activeCopies counts the holders of a file that are not known to be lost.
-func (l *layout) activeCopies(ref *cluster.FileRef) (n int) {
-	for _, node := range ref.Holders {
-		// A holder that this topology lacks has only just joined.
-		if int(node) > len(l.Nodes) || l.Nodes[node-1].State == cluster.Active || l.Nodes[node-1].State == cluster.Draining {
-			n++
-		}
-	}
-	return n
-}
-
 func (r *replica) move(ctx context.Context) error {
 	l, version := r.currentLayout(), r.state.ManifestVersion()
 	misplaced := slices.DeleteFunc(r.state.Files(), func(f state.FileInfo) bool {

@@ -20,7 +20,6 @@ import (
 	"github.com/shardline/shardline/internal/consensus"
 	"github.com/shardline/shardline/internal/control"
 	"github.com/shardline/shardline/internal/holder"
-	"github.com/shardline/shardline/internal/placement"
 	"github.com/shardline/shardline/internal/route"
 	"github.com/shardline/shardline/internal/rpc"
 	"github.com/shardline/shardline/internal/sched"
@@ -170,28 +169,3 @@ func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]
 		return method.Call(ctx, s.Net, leader, req)
 	})
 }
-
-// layout is where files belong under one topology.
-type layout struct {
-	*cluster.Topology
-	holders *placement.Holders
-	members int // the nodes that are meant to hold data, whether or not they are up
-}
-
-func (s *Service) currentLayout() *layout {
-	topology := s.Control.Topology()
-	l := s.layout.Load()
-	if l == nil || l.Topology != topology {
-		l = &layout{Topology: topology, holders: placement.NewHolders(topology)}
-		for _, node := range topology.Nodes {
-			if node.State == cluster.Active || node.State == cluster.Dead {
-				l.members++
-			}
-		}
-		s.layout.Store(l)
-	}
-	return l
-}
-
-// durableCopies is how many copies a file needs to outlast the loss of any one node.
-func (l *layout) durableCopies() int { return max(1, min(2, l.members)) }
