@@ -223,6 +223,27 @@ func (s *Total) Append(dst []byte) []byte {
 	return dst
 }
 
+// Shorten keeps only the first keep digits, if more than long are not zero. It returns a bound on what it dropped.
+func (s *Total) Shorten(long, keep uint8) float64 {
+	if s.hi-s.lo < long { // a carry adds at most one digit
+		return 0
+	}
+	s.carry()
+	var nonzero uint8
+	for _, limb := range s.limbs[s.lo:s.hi] {
+		if limb != 0 {
+			nonzero++
+		}
+	}
+	if nonzero <= long {
+		return 0
+	}
+	cut := s.hi - keep
+	clear(s.limbs[s.lo:cut])
+	s.lo = cut
+	return math.Ldexp(1, int(cut)*limbBits-1074) // each digit is at most half a unit of the next
+}
+
 // Decode reads what Append wrote and returns the rest.
 func (s *Total) Decode(src []byte) ([]byte, error) {
 	if len(src) < 2 || src[0] > src[1] || src[1] > NumLimbs {

@@ -125,6 +125,7 @@ func bestInBinade(t []int64, v []float64, run, rise, origin int64) int {
 
 type bigScratch struct {
 	run, rise, anchorT, anchorV, x, left, right, best big.Int
+	area                                              big.Int // of the last point, with its sign
 }
 
 // bestBig decides among the listed points, whatever they are, and reports whether another ties the best.
@@ -149,7 +150,7 @@ func (tr *triangle) bestBig(t []int64, v []float64, list []int32) (best int, tie
 	for _, i := range list {
 		z.left.Mul(&z.run, z.x.Sub(inUnits(&z.x, v[i], unit), &z.anchorV))
 		z.right.Mul(&z.rise, z.x.Sub(z.x.SetInt64(t[i]), &z.anchorT))
-		order := z.left.Abs(z.left.Sub(&z.left, &z.right)).Cmp(&z.best)
+		order := z.left.Abs(z.area.Sub(&z.left, &z.right)).Cmp(&z.best)
 		if order > 0 || order == 0 && t[i] < t[best] {
 			best = int(i)
 			z.best.Set(&z.left)

@@ -44,6 +44,7 @@ type walked struct {
 	touched           int // how many buckets; 3 for more
 	firstKey, lastKey int64
 	open              bool   // the last bucket goes on in the next piece
+	doubt             bool   // the sums were too rough to decide one of its picks
 	sums              []byte // from the survey, and after lookAhead for the walks
 	walks             []walk // those without picks have been asked for
 	picks, more       Points // the true picks, in two parts, once it is settled
@@ -164,11 +165,13 @@ func (p *walked) exit(e entry, w *walk) (exit entry, ok bool) {
 }
 
 func (p *walked) beats(candidate sample.Point, e entry) bool {
-	var next sample.Sum
+	var next sample.Rounded
 	r := reader{rest: p.sums}
 	r.sum(&next)
 	r.sum(&next)
-	return sample.Larger(candidate, e.rival, e.anchor, &next)
+	larger, sure := next.Larger(candidate, e.rival, e.anchor)
+	p.doubt = p.doubt || !sure
+	return larger
 }
 
 // exitOf returns the exit of a walk that has a pick for each of the piece's buckets.
@@ -258,4 +261,5 @@ func (p *walked) acceptWalks(r *reader) {
 			return
 		}
 	}
+	p.doubt = r.flag() || p.doubt
 }

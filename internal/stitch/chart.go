@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/sample"
@@ -25,6 +26,7 @@ type Chart struct {
 	phase   phase
 	way     Way
 	zigzag  bool  // so one guess is not enough
+	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -57,11 +59,14 @@ func (c *Chart) RawPoints() (n int64) {
 // Ask implements Job.
 func (c *Chart) Ask(r *Round) {
 	asked := len(r.Steps)
-	if c.phase == walking {
+	if c.phase == walking && !c.inDoubt() {
 		c.askWalks(r)
 	}
-	for len(r.Steps) == asked && c.phase < walking {
+	for len(r.Steps) == asked && (c.phase < walking || c.inDoubt()) {
 		switch {
+		case c.phase == walking:
+			c.inFull, c.settled = true, 0
+			c.askSurveys(r)
 		case c.spec.Method == chart.M4 || len(c.pieces) <= 1:
 			c.gather(r, opChart)
 		case c.RawPoints() <= int64(c.spec.Points):
@@ -77,6 +82,10 @@ func (c *Chart) Ask(r *Round) {
 	}
 }
 
+func (c *Chart) inDoubt() bool {
+	return c.phase == walking && slices.ContainsFunc(c.pieces, func(p piece) bool { return p.doubt })
+}
+
 // Accept implements Job.
 func (c *Chart) Accept(piece int, answer []byte) error {
 	p, r := &c.pieces[piece], &reader{rest: answer}
@@ -86,7 +95,7 @@ func (c *Chart) Accept(piece int, answer []byte) error {
 	case counting:
 		p.Count, p.Excess = r.int64(), 0
 	case surveying:
-		var sum sample.Sum
+		var sum sample.Rounded
 		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
 		p.sums, p.Excess = r.rest, 0
 		r.sum(&sum)
@@ -170,7 +179,7 @@ func (c *Chart) askSurveys(r *Round) {
 				continue
 			}
 		}
-		r.add(i, 40, 0, p.place.append(r.begin(opSurvey)))
+		r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), c.inFull))
 	}
 }
 
@@ -180,7 +189,7 @@ func (c *Chart) lookAhead() {
 	c.entry = entry{kind: startFirst, sure: true}
 	c.spare += guessBytes(c.spec.Points, len(c.pieces))
 	// The later pieces begin with the share near of the bucket named key. The bucket after that is far.
-	var near, far, rest, next sample.Sum
+	var near, far, rest, next sample.Rounded
 	key := int64(-1)
 	buf := make([]byte, 0, 64*len(c.pieces))
 	for i := len(c.pieces) - 1; i >= 0; i-- {
@@ -188,7 +197,7 @@ func (c *Chart) lookAhead() {
 		if p.open = p.lastKey == key; p.open {
 			rest, next = near, far
 		} else {
-			rest, next = sample.Sum{}, near
+			rest, next = sample.Rounded{}, near
 		}
 		r := reader{rest: p.sums}
 		r.sum(&near)
@@ -199,6 +208,10 @@ func (c *Chart) lookAhead() {
 			far = next
 		case 2:
 			far.Merge(&rest)
+		}
+		if !c.inFull {
+			rest.Shorten()
+			next.Shorten()
 		}
 		from := len(buf)
 		buf = next.Append(rest.Append(buf))

@@ -115,7 +115,11 @@ func TestAnyCutEqualsReference(t *testing.T) {
 				t.Fatalf("seed %d, way %d, %+v, %d pieces:\n got %v of %d\nwant %v of %d",
 					seed, way, spec, len(pieces), gotT, job.RawPoints(), wantT, len(raw))
 			}
-			if cost.rounds > 2+len(pieces) {
+			limit := 2 + len(pieces)
+			if job.inFull { // it surveyed and walked a second time
+				limit += 1 + len(pieces)
+			}
+			if cost.rounds > limit {
 				t.Fatalf("seed %d, way %d: %d rounds for %d pieces", seed, way, cost.rounds, len(pieces))
 			}
 		}
@@ -128,6 +132,44 @@ func TestAnyCutEqualsReference(t *testing.T) {
 				t.Fatalf("seed %d, %+v: got gaps %v, %v, want %v", seed, spec, got, ok, want)
 			}
 		}
+	}
+}
+
+// Huge values that cancel across pieces, or that the anchor cancels, leave the picks to the digits that
+// a shortened sum drops.
+func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
+	var w Worker
+	inFull, seeds := 0, 1500
+	for seed := range seeds {
+		rng := rand.New(rand.NewPCG(uint64(seed), 1))
+		n, huge := 200+rng.IntN(400), rng.IntN(4)
+		times, values := make([]int64, n), make([]float64, n)
+		for i := range times {
+			times[i], values[i] = int64(i), math.Ldexp(rng.Float64()-0.5, rng.IntN(900)-1000)
+			if rng.IntN(8) < huge {
+				values[i] = math.Copysign(1e300, float64(rng.IntN(2*huge)-huge/2)-0.5)
+			}
+		}
+		var all []shard
+		for i := 0; i < n; {
+			j := min(n, i+10+rng.IntN(60))
+			all, i = append(all, newShard(t, times[i:j], values[i:j], 1, nil)), j
+		}
+		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 4 + rng.IntN(20)}
+		shards, pieces := clip(all, spec)
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(Probe) + 1))})
+		drive(t, &w, job, spec, shards)
+		gotT, gotV := job.Result(nil, nil)
+		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
+			t.Fatalf("seed %d:\n got %v\nwant %v", seed, gotT, wantT)
+		}
+		if job.inFull {
+			inFull++
+		}
+	}
+	t.Logf("%d of %d charts needed the sums in full", inFull, seeds)
+	if inFull == 0 || inFull == seeds {
+		t.Error("the test must reach both ways")
 	}
 }
 

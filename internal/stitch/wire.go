@@ -76,6 +76,13 @@ func appendInts[T int | int64](dst []byte, numbers ...T) []byte {
 	return dst
 }
 
+func appendFlag(dst []byte, flag bool) []byte {
+	if flag {
+		return append(dst, 1)
+	}
+	return append(dst, 0)
+}
+
 // reader decodes a message. After a failure it returns zeros, and end reports it.
 type reader struct {
 	rest []byte
@@ -95,6 +102,8 @@ func (r *reader) int64() int64 {
 }
 
 func (r *reader) int() int { return int(r.int64()) }
+
+func (r *reader) flag() bool { return r.int64() != 0 }
 
 // take returns n items of the given size.
 func (r *reader) take(n, size int) []byte {
@@ -117,7 +126,7 @@ func (r *reader) point() sample.Point {
 }
 
 // sum decodes into dst, and returns the bytes that it read.
-func (r *reader) sum(dst *sample.Sum) []byte {
+func (r *reader) sum(dst *sample.Rounded) []byte {
 	rest, err := dst.Decode(r.rest)
 	if err != nil {
 		r.fail()

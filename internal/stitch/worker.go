@@ -37,7 +37,7 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 	case opCount:
 		dst = appendInts(dst, w.Part.Len())
 	case opSurvey:
-		dst, err = w.survey(dst, r.place())
+		dst, err = w.survey(dst, r.place(), r.flag())
 	case opWalk:
 		dst, err = w.walkFromStarts(dst, r)
 	case opGaps:
@@ -81,7 +81,7 @@ func (w *Worker) chart(dst []byte) ([]byte, error) {
 			return dst, err
 		}
 		w.findEdges(&b)
-		w.walk.rest, w.walk.next = sample.Sum{}, sample.Sum{}
+		w.walk.rest, w.walk.next = sample.Rounded{}, sample.Rounded{}
 		w.picks = append(w.picks[:0], w.Part.At(0))
 		w.pickUpTo(len(w.edges) - 1)
 	}
@@ -93,8 +93,8 @@ func (w *Worker) chart(dst []byte) ([]byte, error) {
 }
 
 // survey answers with the piece's count, how many buckets it touches (3 for more), the keys of its first
-// and last bucket, and its share of the sums of its first two.
-func (w *Worker) survey(dst []byte, at place) ([]byte, error) {
+// and last bucket, and its share of the sums of its first two, which it shortens unless inFull is set.
+func (w *Worker) survey(dst []byte, at place, inFull bool) ([]byte, error) {
 	b, err := w.buckets(at)
 	if err != nil {
 		return dst, err
@@ -108,9 +108,12 @@ func (w *Worker) survey(dst []byte, at place) ([]byte, error) {
 	}
 	dst = appendInts(dst, int64(n), int64(touched), b.key(0), b.key(n-1))
 	for k := range 2 {
-		w.walk.after = sample.Sum{}
+		sum := w.walk.after.Reset()
 		if !at.first && ends[k] < ends[k+1] { // only earlier pieces look ahead to these
-			w.Part.Sum(&w.walk.after, ends[k], ends[k+1])
+			w.Part.Sum(sum, ends[k], ends[k+1])
+		}
+		if !inFull {
+			w.walk.after.Shorten()
 		}
 		dst = w.walk.after.Append(dst)
 	}

@@ -28,15 +28,17 @@ func appendMarks(dst []byte, picks Points) []byte {
 }
 
 type walkScratch struct {
-	rest  sample.Sum // later pieces' share of the piece's last bucket
-	next  sample.Sum // the bucket after that; empty at the end of the series
-	after sample.Sum
+	rest  sample.Rounded // later pieces' share of the piece's last bucket
+	next  sample.Rounded // the bucket after that; empty at the end of the series
+	after sample.Rounded
 	marks []byte // of each known walk in turn
 	known int
+	doubt bool // a rounded sum has left a pick open
 }
 
 // walkFromStarts reads a question of Chart.askWalks. For each start it answers with the number of the
 // known walk that it met, counting from one, and its picks up to there. A walk that met none becomes known.
+// The answer ends in 1 if the sums were too rough to decide a pick, and else in 0.
 func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
 	s := &w.walk
 	b, err := w.buckets(r.place())
@@ -45,7 +47,7 @@ func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
 	}
 	r.sum(&s.rest)
 	r.sum(&s.next)
-	s.known = r.int()
+	s.known, s.doubt = r.int(), false
 	s.marks = append(s.marks[:0], r.take(r.int(), 1)...)
 	w.findEdges(&b)
 	marksEach := 0
@@ -64,7 +66,7 @@ func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
 			s.known++
 		}
 	}
-	return dst, nil
+	return appendFlag(dst, s.doubt), nil
 }
 
 // pickFirst sets w.picks to the first bucket's pick.
@@ -85,7 +87,9 @@ func (w *Worker) pickFirst(r *reader) {
 		w.picks = w.picks[:0]
 		w.pick(anchor, 1)
 		if kind == startRival {
-			if rival := r.point(); !sample.Larger(w.picks[0], rival, anchor, &w.walk.after) {
+			rival := r.point()
+			larger, sure := w.walk.after.Larger(w.picks[0], rival, anchor)
+			if w.walk.doubt = w.walk.doubt || !sure; !larger {
 				w.picks[0] = rival
 			}
 		}
@@ -122,7 +126,7 @@ func (w *Worker) pick(anchor sample.Point, n int) {
 	s, last := &w.walk, len(w.edges)-2
 	switch {
 	case n <= last:
-		w.Part.Sum(&s.after, w.edges[n], w.edges[n+1])
+		w.Part.Sum(s.after.Reset(), w.edges[n], w.edges[n+1])
 		if n == last {
 			s.after.Merge(&s.rest)
 		}
@@ -132,7 +136,9 @@ func (w *Worker) pick(anchor sample.Point, n int) {
 	default:
 		s.after = s.next
 	}
-	w.picks = w.Part.Walk(w.picks, w.edges[len(w.picks):n+1], anchor, &s.after, nil)
+	var sure bool
+	w.picks, sure = w.Part.WalkRounded(w.picks, w.edges[len(w.picks):n+1], anchor, &s.after)
+	s.doubt = s.doubt || !sure
 	for len(w.picks) < n { // only after damage, which Answer reports
 		w.picks = append(w.picks, anchor)
 	}
