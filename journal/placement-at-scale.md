@@ -2,8 +2,8 @@
 
 ## The problem
 
-A group's files for one window go to three nodes of that group's band. The starting design asked for a small band, "or
-one dashboard touches all 1,000", and warned that the busy recent days must still spread evenly. Nothing had measured
+A group's files for one window go to three nodes of that group's band. We began by assuming that a band must be
+small, lest one dashboard touch all 1,000 nodes, and that the busy recent days must still spread evenly. Nothing had measured
 either claim.
 
 Placement is a pure function, so we ran it on a topology of 1,000 nodes on 50 machines, with `bandNodes` set to each

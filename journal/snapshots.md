@@ -2,7 +2,7 @@
 
 ## The problem
 
-A query reads every group as of one cut, and its token must work for 30 s through any node. The starting design
+A query reads every group as of one cut, and its token must work for 30 s through any node. Our first idea
 numbered the cuts in the control group, had home leaders report to it, and kept each point in the head, or spilled to
 disk, until the floor passed it. We kept the cuts and changed those three things. These were decided by argument and
 arithmetic, not by building both; the measurements are marked.

@@ -48,7 +48,7 @@ manifest and the fewer mappings.
 A seal, a repair, a move and a query on a node that lacks a file all need the same thing, so there is one mechanism: the
 node that needs the file pulls it in chunks and checks its hash. A new file is *offered* from memory.
 
-It also settles a corner of the starting design. A seal needs only two of three copies, so two files of one window may
+It also settles an awkward case. A seal needs only two of three copies, so two files of one window may
 lack different holders; with the common holder down, no node has both, though a piece needs both. Any node can fetch
 what it lacks, so the query goes on.
 

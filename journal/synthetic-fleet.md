@@ -19,7 +19,7 @@ the signal, so the knots could not stand in for it. A block is 13.7 time constan
 independently, which ignores a correlation of 1e-6, and the process's exact bridge joins them.
 
 Two checks say that it is the right signal. Over 90 days its mean square change at lags of 1 s and 600 s is within 3% of
-theory. And ClickHouse stores it in 1.380 bytes a point, where the figure we were given for that signal was 1.38.
+theory. And ClickHouse stores it in 1.380 bytes a point, and our disk target rests on 1.38 for that signal.
 
 Other costs, on one core of an AMD EPYC: counter 12.5 ns a point, jitter 7.5, arc 3.8, ramp 2.0, and `sparse` 378,
 because it computes 60 readings for each that it keeps. Rendering live line protocol takes 152 ns a point with 60 fields
