@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -27,6 +28,20 @@ const (
 
 func (f *connectFlags) dial(retryFor time.Duration) (*client.Client, error) {
 	return client.New(client.Config{URLs: f.URL, Token: f.Token, CAFile: f.CACert, RetryFor: retryFor})
+}
+
+// dialChecked fails at once on a wrong address, and not after the file has been read and the retries have run out.
+func (f *connectFlags) dialChecked(ctx context.Context) (*client.Client, error) {
+	brief, err := f.dial(lookupRetry)
+	if err != nil {
+		return nil, err
+	}
+	defer brief.Close()
+	err = brief.Health(ctx)
+	if _, answered := errors.AsType[*client.Error](err); err != nil && !answered {
+		return nil, err
+	}
+	return f.dial(transferRetry)
 }
 
 // explain adds to a client's error what the user can do, or which data is missing.

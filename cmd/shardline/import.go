@@ -11,9 +11,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/dustin/go-humanize"
-	"github.com/dustin/go-humanize/english"
-	"github.com/schollz/progressbar/v3"
-	"golang.org/x/term"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/importer"
@@ -114,20 +111,6 @@ func (c *importCommand) Run(ctx context.Context) error {
 	return errors.Join(failures...)
 }
 
-// dialChecked fails at once on a wrong address, and not after the file has been read and the retries have run out.
-func (f *connectFlags) dialChecked(ctx context.Context) (*client.Client, error) {
-	brief, err := f.dial(lookupRetry)
-	if err != nil {
-		return nil, err
-	}
-	defer brief.Close()
-	err = brief.Health(ctx)
-	if _, answered := errors.AsType[*client.Error](err); err != nil && !answered {
-		return nil, err
-	}
-	return f.dial(transferRetry)
-}
-
 func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, path string, opts importer.Options) error {
 	var bar transferBar
 	opts.Progress = bar.show
@@ -157,10 +140,6 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 	return fmt.Errorf("%s refused (%d listed above); the rest is stored", quantity(report.Refused, "value"), len(report.Problems))
 }
 
-func quantity[N int | int64](n N, noun string) string {
-	return humanize.Comma(int64(n)) + " " + english.PluralWord(int(n), noun, "")
-}
-
 func (c *importCommand) summarize(out io.Writer, path string, r *importer.Report, took time.Duration) {
 	what := quantity(r.Rows, "line")
 	if r.Format != importer.LineProtocol {
@@ -179,35 +158,5 @@ func (c *importCommand) summarize(out io.Writer, path string, r *importer.Report
 	}
 	for _, note := range r.Notes {
 		fmt.Fprintf(out, "  %s\n", render.Plain(note))
-	}
-}
-
-// transferBar shows one phase after another, if standard error is a terminal.
-type transferBar struct {
-	phase string
-	done  int64
-	bar   *progressbar.ProgressBar
-}
-
-// show takes a total of -1 when it is unknown.
-func (b *transferBar) show(phase string, done, total int64) {
-	if phase != b.phase || done < b.done {
-		b.clear()
-		b.phase = phase
-		if total != 0 && term.IsTerminal(int(os.Stderr.Fd())) {
-			b.bar = progressbar.NewOptions64(total, progressbar.OptionSetDescription(phase), progressbar.OptionSetWriter(os.Stderr),
-				progressbar.OptionShowBytes(true), progressbar.OptionShowCount(), progressbar.OptionSetWidth(25),
-				progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionThrottle(100*time.Millisecond))
-		}
-	}
-	if b.done = done; b.bar != nil {
-		_ = b.bar.Set64(done) // it fails only to draw
-	}
-}
-
-func (b *transferBar) clear() {
-	if b.bar != nil {
-		_ = b.bar.Clear()
-		b.bar = nil
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 	"github.com/prometheus/common/model"
 
 	"github.com/shardline/shardline/internal/chart"
@@ -36,3 +37,7 @@ func (d *longDuration) UnmarshalText(text []byte) error {
 }
 
 func (d longDuration) String() string { return model.Duration(d).String() }
+
+func quantity[N int | int64](n N, noun string) string {
+	return humanize.Comma(int64(n)) + " " + english.PluralWord(int(n), noun, "")
+}

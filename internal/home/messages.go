@@ -14,7 +14,7 @@ import (
 // writeMethod takes a writeHeader followed by a part's bytes, and returns a writeReceipt.
 const writeMethod = "home.Write"
 
-// bundleMethod takes several writeHeaders, each followed by its part as MessagePack bytes. It returns a
+// bundleMethod takes several parts as MessagePack bytes, each after its writeHeader. It returns a
 // writeReceipt for each, or nil where the write failed.
 const bundleMethod = "home.WriteBundle"
 
@@ -47,6 +47,7 @@ type writeReceipt struct {
 	Position cluster.Position // for a cut to cover
 }
 
+// position asks about a group, and for some methods about one of its log indexes.
 type position struct {
 	Group cluster.GroupID
 	Index uint64

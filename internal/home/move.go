@@ -93,7 +93,7 @@ var errSilent = cluster.Errorf(cluster.Unavailable, "the node does not answer")
 func (r *replica) copyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	// A quick question first, so that a paused node does not cost the whole copyTimeout.
+	// Reading its clock serves as a ping, so that a paused node does not cost the whole copyTimeout.
 	askCtx, cancelAsk := r.Runtime.WithTimeout(ctx, time.Second)
 	defer cancelAsk()
 	if _, err := clockMethod.Call(askCtx, r.Net, node, &rpc.Empty{}); err != nil {

@@ -82,6 +82,8 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
 	return fresh
 }
 
+// apply adds a part's new points to the heads. Series that report together have the same times, so once one
+// column has been sifted and added, the next ones follow it and skip the duplicate check.
 func (w *Write) apply(s *State, part []byte) *Result {
 	if first := s.receipts.byID[w.ID]; first != nil {
 		return &Result{Receipt: first}
@@ -94,7 +96,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	sv := sieve{w.Replays, w.Conflicts, &Receipt{ID: w.ID, Index: s.Applied}}
 	var (
 		at            = cursor{learn: true}
-		previous      = new(head) // the last that was added to the slow way
+		previous      = new(head) // the last head whose column went through the sieve
 		previousShape shape       // its shape before that
 		whole         bool        // it took the whole of the column before this one
 	)
