@@ -52,4 +52,6 @@ We rewrote the first 400 lines of the six sensor files in 303 ways, as spreadshe
 Reading the code found one more: any row between the headings and the first good time was taken for units, so a first row with the
 time `NaT` vanished. A unit row may now hold no number but `1`.
 
-Of 300 single-byte corruptions of a small Parquet file, none crashed, but one ran past 10 s and the peak was 3.8 GB. That is still so.
+Of 300 single-byte corruptions of a small Parquet file, none crashed, but one ran past 10 s and the peak was 3.8 GB. The library allocates
+whatever a Thrift length or a page header says, so `checkParquetSizes` now reads those first, with bounds. A test writes a huge length at
+every byte of a file: before, one of the first took 369 MiB; now none takes 128.

@@ -3,6 +3,9 @@ package importer
 import (
 	"bytes"
 	"math"
+	"os"
+	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -72,6 +75,36 @@ func TestParquet(t *testing.T) {
 			t.Errorf("stored %s; error %v; problems %v", f, err, report.Problems)
 		}
 	}
+}
+
+// checkInLittleMemory does a dry run, and fails if that allocates much. Any error is fine.
+func checkInLittleMemory(t *testing.T, path string, content []byte) {
+	t.Helper()
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := Run(t.Context(), nil, path, nil, Options{TagColumns: []string{"turbine"}})
+	runtime.ReadMemStats(&after)
+	if took := (after.TotalAlloc - before.TotalAlloc) >> 20; took > 128 {
+		t.Fatalf("%d bytes took %d MiB; error %v", len(content), took, err)
+	}
+}
+
+func TestDamagedParquetTakesLittleMemory(t *testing.T) {
+	whole, path := parquetFile(t), filepath.Join(t.TempDir(), "file")
+	for at := len("PAR1"); at < len(whole); at++ {
+		content := []byte(whole)
+		copy(content[at:], "\xfe\xff\xff\xff\x01") // a length of 256 Mi or more
+		checkInLittleMemory(t, path, content)
+	}
+}
+
+func FuzzParquet(f *testing.F) {
+	f.Add([]byte(parquetFile(f)))
+	path := filepath.Join(f.TempDir(), "file")
+	f.Fuzz(func(t *testing.T, content []byte) { checkInLittleMemory(t, path, content) })
 }
 
 func TestArrowIsStoredOnlyWhenWhole(t *testing.T) {

@@ -34,7 +34,10 @@ func (j *job) openParquet(times *timeline) (t *table, err error) {
 			return nil, err
 		}
 	}
-	file, err := parquet.OpenFile(j.source.file, j.source.size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+	var file *parquet.File
+	if err = checkParquetSizes(j.source.file, j.source.size); err == nil {
+		file, err = parquet.OpenFile(j.source.file, j.source.size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+	}
 	if err != nil {
 		return nil, fmt.Errorf("the Parquet file is cut short or damaged: %w", err)
 	}

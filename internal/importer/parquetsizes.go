@@ -1,0 +1,107 @@
+package importer
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/parquet-go/parquet-go/encoding/thrift"
+	"github.com/parquet-go/parquet-go/format"
+)
+
+// checkParquetSizes holds the lengths in a file's footer and page headers against each other. They have no
+// checksum, and the library allocates whatever they say.
+func checkParquetSizes(file io.ReaderAt, size int64) error {
+	var trailer [8]byte
+	if _, err := file.ReadAt(trailer[:], size-8); err != nil {
+		return err
+	}
+	footerBytes := int64(binary.LittleEndian.Uint32(trailer[:]))
+	if string(trailer[4:]) != "PAR1" || footerBytes > size-8 {
+		return errors.New("it has no footer")
+	}
+	var footer format.FileMetaData
+	buffer := bufio.NewReader(nil)
+	if _, err := decodeThrift(buffer, io.NewSectionReader(file, size-8-footerBytes, footerBytes), &footer); err != nil {
+		return fmt.Errorf("its footer: %w", err)
+	}
+	for _, group := range footer.RowGroups {
+		for i := range group.Columns {
+			if err := checkPages(buffer, file, size, &group.Columns[i].MetaData); err != nil {
+				return fmt.Errorf("column %d: %w", i+1, err)
+			}
+		}
+	}
+	return nil
+}
+
+func checkPages(buffer *bufio.Reader, file io.ReaderAt, size int64, chunk *format.ColumnMetaData) error {
+	at, left := chunk.DataPageOffset, chunk.TotalCompressedSize
+	if chunk.DictionaryPageOffset != 0 {
+		at = chunk.DictionaryPageOffset
+	}
+	if at < 0 || left > size-at {
+		return errors.New("it lies outside the file")
+	}
+	for left > 0 {
+		var h format.PageHeader
+		n, err := decodeThrift(buffer, io.NewSectionReader(file, at, left), &h)
+		if err != nil {
+			return fmt.Errorf("the page at byte %d: %w", at, err)
+		}
+		// Some writers get the chunk's totals wrong, which does no harm while a page is small.
+		const harmless = 16 << 20
+		n += int64(h.CompressedPageSize)
+		if h.CompressedPageSize < 0 || n > left || int64(h.UncompressedPageSize) > max(harmless, chunk.TotalUncompressedSize) ||
+			int64(max(h.DataPageHeader.V.NumValues, h.DataPageHeaderV2.V.NumValues)) > chunk.NumValues ||
+			int64(h.DictionaryPageHeader.V.NumValues) > 8*int64(h.UncompressedPageSize) {
+			return fmt.Errorf("the page at byte %d is larger than its column", at)
+		}
+		at, left = at+n, left-n
+	}
+	return nil
+}
+
+// decodeThrift reads v from the start of a section, and returns the bytes that it took.
+func decodeThrift(buffer *bufio.Reader, section *io.SectionReader, v any) (int64, error) {
+	buffer.Reset(section)
+	r := boundedThrift{new(thrift.CompactProtocol).NewReader(buffer), section.Size()}
+	err := thrift.NewDecoder(r).Decode(v)
+	read, _ := section.Seek(0, io.SeekCurrent) // cannot fail
+	return read - int64(buffer.Buffered()), err
+}
+
+type thriftReader = thrift.Reader
+
+// boundedThrift refuses lists and strings that are longer than its whole input.
+type boundedThrift struct {
+	thriftReader
+	size int64
+}
+
+var errThriftLength = errors.New("a length is out of range")
+
+func (r boundedThrift) ReadList() (thrift.List, error) {
+	list, err := r.thriftReader.ReadList()
+	if int64(list.Size) > r.size {
+		return thrift.List{}, errThriftLength
+	}
+	return list, err
+}
+
+func (r boundedThrift) ReadBytes() ([]byte, error) {
+	n, err := r.ReadLength()
+	if err != nil || int64(n) > r.size {
+		return nil, errThriftLength
+	}
+	b := make([]byte, n)
+	_, err = io.ReadFull(r.Reader(), b)
+	return b, err
+}
+
+func (r boundedThrift) ReadString() (string, error) {
+	b, err := r.ReadBytes()
+	return string(b), err
+}
