@@ -202,3 +202,20 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadCheckpoint(f *testing.F) {
+	const state = "the state"
+	f.Add(0, []byte{})
+	f.Add(20, []byte{0xdd, 0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, at int, damage []byte) {
+		l, _ := open(t, testConfig())
+		check(t, l.WriteCheckpoint(5, testCheckpoint, []byte(state)))
+		path := l.checkpointPath(5, testCheckpoint.Position.Index)
+		data := must(readFile(l.cfg.FS, path))
+		copy(data[uint(at)%uint(len(data)):], damage)
+		check(t, durable.WriteFile(l.cfg.FS, path, data))
+		if got, err := l.ReadCheckpoint(5, testCheckpoint.Position.Index); err == nil && string(got) != state {
+			t.Fatalf("got %q, want %q or an error", got, state)
+		}
+	})
+}
