@@ -70,6 +70,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 
 func (s *server) install(cfg api.Config) {
 	cfg.Tokens, cfg.MemoryBytes, cfg.SlowQuery = s.cfg.Tokens, s.cfg.Memory/5, s.cfg.SlowQuery
+	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
 	inner := api.New(cfg)
 	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
