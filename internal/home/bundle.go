@@ -54,15 +54,14 @@ func (s *Service) post(ctx context.Context, parts []batch.Part) []parcel {
 			for _, p := range b.parcels {
 				p.bundle = b
 			}
-			s.Runtime.Go(func() { s.sendBundle(ctx, b) })
+			request := b.encode() // now, since the caller may reuse the parts before the call begins
+			s.Runtime.Go(func() { s.sendBundle(ctx, b, request) })
 		}
 	}
 	return parcels
 }
 
-func (s *Service) sendBundle(ctx context.Context, b *bundle) {
-	defer close(b.done)
-	defer b.cancel()
+func (b *bundle) encode() []byte {
 	size := 0
 	for _, p := range b.parcels {
 		size += p.header.Msgsize() + msgp.BytesPrefixSize + len(p.part)
@@ -72,6 +71,12 @@ func (s *Service) sendBundle(ctx context.Context, b *bundle) {
 		request, _ = p.header.MarshalMsg(request)
 		request = msgp.AppendBytes(request, p.part)
 	}
+	return request
+}
+
+func (s *Service) sendBundle(ctx context.Context, b *bundle, request []byte) {
+	defer close(b.done)
+	defer b.cancel()
 	reply, err := s.Net.Call(ctx, b.to, bundleMethod, request)
 	for i := 0; i < len(b.parcels) && err == nil; i++ {
 		receipt := new(writeReceipt)

@@ -15,6 +15,10 @@ import (
 const (
 	// bulkColumnPoints is the mean column length below which a part would make poor files.
 	bulkColumnPoints = 64
+	// A part makes a file for each of its windows. Past bulkWindows it needs bulkWindowPoints for each, or
+	// the files would take longer than the write may. A seal has no deadline.
+	bulkWindows      = 64
+	bulkWindowPoints = 1024
 	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
 	bulkTries = 2
 	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
@@ -68,7 +72,9 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	}
 	entry := lookups.Write(header.ID, hits)
 	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
-		return r.writeFiles(ctx, entry, part)
+		if begin := beginBulk(part, r.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints)); begin != nil {
+			return r.writeFiles(ctx, begin, entry, part)
+		}
 	}
 	if err := r.waitForRoom(ctx); err != nil {
 		return nil, err
@@ -96,17 +102,28 @@ func (r *replica) waitForRoom(ctx context.Context) error {
 	return nil
 }
 
+// beginBulk returns the entry that opens a part's job, or nil if its points lie in more than maxWindows.
+func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
+	begin, reader, windows := new(state.Begin), batch.Reader{SkipValues: true}, map[int64]bool{}
+	for reader.Reset(part); reader.Next(); {
+		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
+		for t := reader.T; reader.NewTimes && len(t) > 0; {
+			window, n := firstWindow(t, sliceNanos)
+			if windows[window], t = true, t[n:]; len(windows) > maxWindows {
+				return nil
+			}
+		}
+	}
+	return begin
+}
+
 // writeFiles stores a part as files, which one log entry then brings into effect.
-func (r *replica) writeFiles(ctx context.Context, entry *state.Write, part []byte) (*state.Result, error) {
+func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
 	if err := r.building.Acquire(ctx, r.Runtime); err != nil {
 		return nil, err
 	}
 	defer r.building.Release()
-	begin, reader := state.Begin{}, batch.Reader{SkipValues: true}
-	for reader.Reset(part); reader.Next(); {
-		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
-	}
-	return r.runJob(ctx, "bulk", &begin, func(job uint64, ids []uint32) (state.Entry, error) {
+	return r.runJob(ctx, "bulk", begin, func(job uint64, ids []uint32) (state.Entry, error) {
 		columns, commit := r.state.Sift(entry, part, ids)
 		if commit == nil {
 			return nil, nil

@@ -3,6 +3,7 @@ package state
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/holder"
 )
@@ -46,8 +47,8 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*hol
 		deepest uint32
 		wasted  *layer
 	)
-	for _, f := range s.manifest.files {
-		if f.window != window || !f.live() {
+	for _, f := range s.manifest.byWindow[window] {
+		if !f.live() {
 			continue
 		}
 		l := layers[f.ref.ID.Job]
@@ -73,8 +74,8 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*hol
 	}
 	// Take the layers in the time order of the series with most runs, so that merged runs do not interleave.
 	var stack []*layer
-	for _, run := range s.index.series[deepest].runs {
-		if l := layers[run.file.ref.ID.Job]; run.file.window == window && run.file.live() && !slices.Contains(stack, l) {
+	for _, run := range s.index.series[deepest].runsIn(window) {
+		if l := layers[run.file.ref.ID.Job]; run.file.live() && !slices.Contains(stack, l) {
 			stack = append(stack, l)
 		}
 	}
@@ -89,6 +90,12 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*hol
 		return nil, 0
 	}
 	return s.planMerge(chosen)
+}
+
+// runsIn returns the series' runs in one window.
+func (r *record) runsIn(window int64) []run {
+	runs := r.runs[sort.Search(len(r.runs), func(i int) bool { return r.runs[i].file.window >= window }):]
+	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].file.window > window })]
 }
 
 // smallLayers returns the oldest layers that would fit in one file and are each under half of one.

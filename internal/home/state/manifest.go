@@ -30,6 +30,7 @@ func (f *file) live() bool { return f.Until == 0 }
 // manifest is the group's files.
 type manifest struct {
 	files    []*file // by ID
+	byWindow map[int64][]*file
 	arrivals []*Arrivals
 
 	// The rest is not replicated: it tells a leader where there may be work.
@@ -39,7 +40,7 @@ type manifest struct {
 }
 
 func newManifest() manifest {
-	return manifest{windows: map[int64]uint64{}, unnotified: map[cluster.NodeID]struct{}{}}
+	return manifest{byWindow: map[int64][]*file{}, windows: map[int64]uint64{}, unnotified: map[cluster.NodeID]struct{}{}}
 }
 
 func (m *manifest) search(id cluster.FileID) (int, bool) {
@@ -80,6 +81,7 @@ func (s *State) addFile(b holder.Built, life Lifetime) {
 	}
 	at, _ := s.manifest.search(b.Ref.ID)
 	s.manifest.files = slices.Insert(s.manifest.files, at, f)
+	s.manifest.byWindow[f.window] = append(s.manifest.byWindow[f.window], f)
 	s.manifest.touch(f)
 	s.manifest.windows[f.window] = s.manifest.version
 	s.LastAdded = max(s.LastAdded, life.Added)
@@ -137,6 +139,9 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 			continue
 		}
 		m.touch(f)
+		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
+			delete(m.byWindow, f.window)
+		}
 		for _, info := range f.runs {
 			r := s.index.series[info.Series]
 			r.runs = slices.DeleteFunc(r.runs, func(run run) bool { return run.file == f })
