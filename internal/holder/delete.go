@@ -42,7 +42,7 @@ func (s *Store) serveConfirm(_ context.Context, id *cluster.FileID) (*rpc.Empty,
 	defer s.mu.Unlock()
 	c := s.copies[*id]
 	if c == nil || c.damaged {
-		return nil, fmt.Errorf("slice %v is not here", *id)
+		return nil, fmt.Errorf("this node has no sound copy of slice %v", *id)
 	}
 	c.promises++
 	return &rpc.Empty{}, nil

@@ -114,7 +114,7 @@ func (s *Store) serveChunk(_ context.Context, _ cluster.NodeID, data []byte) ([]
 		return slices.Clone(offered[req.Offset:][:req.Bytes]), nil
 	}
 	if !sound {
-		return nil, fmt.Errorf("slice %v is not here", req.ID)
+		return nil, fmt.Errorf("this node has no sound copy of slice %v", req.ID)
 	}
 	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {

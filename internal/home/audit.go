@@ -122,6 +122,9 @@ func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has holder.L
 	for _, id := range inventory.Dead {
 		err = cmp.Or(err, s.Store.Delete(ctx, id))
 	}
+	if len(has.Damaged) > 0 && len(inventory.Missing) > 0 {
+		a.setRestored(group, false)
+	}
 	a.missing.Add(int64(len(inventory.Missing)))
 	var restoreErr error
 	for i := range inventory.Missing {
@@ -132,10 +135,22 @@ func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has holder.L
 		s.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
 		return restoreErr
 	}
-	a.mu.Lock()
-	delete(a.unrestored, group)
-	a.mu.Unlock()
+	a.setRestored(group, true)
+	if len(inventory.Missing) > 0 {
+		a.schedule(group, 0) // so that the leader hears that the copies are made
+	}
 	return cmp.Or(err, a.dropSurplus(ctx, group, inventory.Surplus))
+}
+
+func (a *auditor) setRestored(group cluster.GroupID, restored bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if restored {
+		delete(a.unrestored, group)
+	} else {
+		a.unrestored[group] = struct{}{}
+	}
+	a.restored.Store(len(a.unrestored) == 0)
 }
 
 // dropSurplus waits for SurplusDelay first, since queries in progress may still name the old holders.
@@ -174,5 +189,6 @@ func (s *Service) serveInventory(_ context.Context, req *inventoryRequest) (*inv
 	}
 	var reply inventoryReply
 	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, holder.Listing{Sound: req.Sound, Damaged: req.Damaged})
+	r.lacking.report(req.Node, reply.Missing, s.Runtime.Now())
 	return &reply, nil
 }

@@ -32,7 +32,7 @@ type Summary struct {
 	Series, HeadPoints, SealedPoints int64
 	Files, FileBytes                 int64
 	MisplacedFiles                   int64   // not yet on the nodes where they belong
-	ShortFiles                       int64   // with too few copies on active nodes
+	ShortFiles                       int64   // with a holder that is dead, or whose copy is missing or damaged
 	BytesByNode                      []int64 // indexed by NodeID
 }
 

@@ -23,6 +23,7 @@ type replica struct {
 	expirer   expirer
 	mover     mover
 	notifier  notifier
+	lacking   lacking
 
 	jobsMu  sync.Mutex
 	running []uint64 // the jobs that this node is working on

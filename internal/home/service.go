@@ -135,7 +135,8 @@ func (s *Service) RemoveReplica(group cluster.GroupID) {
 	delete(s.replicas, group)
 }
 
-// Restored reports whether this node has fetched every file that it should have held when it started.
+// Restored reports whether this node has fetched every file that it should have held when it started,
+// and has replaced each that it has since found damaged.
 func (s *Service) Restored() bool { return s.auditor.restored.Load() }
 
 func (s *Service) allReplicas() []*replica {

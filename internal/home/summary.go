@@ -2,6 +2,9 @@ package home
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -17,8 +20,46 @@ func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, erro
 	return r.summary(), nil
 }
 
+// lacking is the copies that holders lacked at their last audit. A holder that lacks any audits again and again.
+type lacking struct {
+	mu     sync.Mutex
+	byNode map[cluster.NodeID]lack
+}
+
+type lack struct {
+	files []cluster.FileRef
+	at    time.Duration
+}
+
+type copyOf struct {
+	file cluster.FileID
+	node cluster.NodeID
+}
+
+func (l *lacking) report(node cluster.NodeID, files []cluster.FileRef, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byNode == nil {
+		l.byNode = map[cluster.NodeID]lack{}
+	}
+	l.byNode[node] = lack{files, now}
+}
+
+// copies leaves out old reports, since the holder may have told another leader since.
+func (l *lacking) copies(now time.Duration) map[copyOf]bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	copies := map[copyOf]bool{}
+	for node, lack := range l.byNode {
+		for _, ref := range lack.files {
+			copies[copyOf{ref.ID, node}] = now-lack.at < auditEvery
+		}
+	}
+	return copies
+}
+
 func (r *replica) summary() *Summary {
-	l := r.currentLayout()
+	l, lacking := r.currentLayout(), r.lacking.copies(r.Runtime.Now())
 	sum := &Summary{
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints,
 		BytesByNode: make([]int64, len(l.Nodes)+1),
@@ -38,7 +79,8 @@ func (r *replica) summary() *Summary {
 		sum.Files++
 		sum.FileBytes += f.Ref.Size
 		sum.SealedPoints += f.Points
-		if l.activeCopies(f.Ref) < min(cluster.Copies, l.members) {
+		isLacking := func(node cluster.NodeID) bool { return lacking[copyOf{f.Ref.ID, node}] }
+		if l.activeCopies(f.Ref) < min(cluster.Copies, l.members) || slices.ContainsFunc(f.Ref.Holders, isLacking) {
 			sum.ShortFiles++
 		}
 	}
@@ -79,7 +121,7 @@ func (m *metrics) init(s *Service) {
 		func(r *replica) int64 { return int64(r.state.SeriesCount()) })
 	gauge("shardline_head_points", "Unsealed points in the groups that this node leads.",
 		func(r *replica) int64 { return r.state.Stats().HeadPoints })
-	gauge("shardline_files_short_of_copies", "Files with a holder that is dead, in the groups that this node leads.",
+	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
 		func(r *replica) int64 { return r.summary().ShortFiles })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_files_missing", Help: "Files that this node should hold and has yet to fetch.",

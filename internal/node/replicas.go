@@ -99,19 +99,19 @@ func (n *Node) CaughtUp() error {
 }
 
 // Ready returns nil once the node has caught up and restored its slices, or else the reason. It then stays
-// ready while it is healthy: a replica that it gains later is not yet counted on.
+// ready while it is healthy and knows of no damaged file: a replica that it gains later is not yet counted on.
 func (n *Node) Ready() error {
 	n.mu.Lock()
 	ready := n.ready
 	n.mu.Unlock()
+	if !n.Home.Restored() {
+		return errors.New("the slices are being restored")
+	}
 	if ready {
 		return n.Health()
 	}
 	if err := n.CaughtUp(); err != nil {
 		return err
-	}
-	if !n.Home.Restored() {
-		return errors.New("the slices are being restored")
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()

@@ -193,13 +193,13 @@ func (s *State) TakeUnnotified() []cluster.NodeID {
 	return nodes
 }
 
-// Inventory compares what a node has with the manifest. It returns the live files that the node should
+// Inventory compares what a node has with the manifest. It returns the files that the node should
 // fetch, its files that belong elsewhere, and its files that no index will ever need again.
 func (s *State) Inventory(node cluster.NodeID, has holder.Listing) (missing, surplus []cluster.FileRef, dead []cluster.FileID) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
-		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, holder.CompareIDs); !ok && f.live() && slices.Contains(f.ref.Holders, node) {
+		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, holder.CompareIDs); !ok && slices.Contains(f.ref.Holders, node) {
 			missing = append(missing, *f.ref)
 		}
 	}
