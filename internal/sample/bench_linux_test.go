@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,15 @@ type history struct {
 func generate(b *testing.B, shape string) ([]int64, []float64) {
 	if shape == "walk+late" {
 		shape = "walk"
+	}
+	if name, ok := strings.CutPrefix(shape, "scada-"); ok {
+		f, err := fleet.New("scada", 1, 1)
+		noError(b, err)
+		for i := range f.Len() {
+			if f.Series(i).Name == name {
+				return f.Append(nil, nil, i, origin, origin+int64(weeks*7*day))
+			}
+		}
 	}
 	if f, err := fleet.New(shape, 0, 1); err == nil {
 		return f.Append(nil, nil, 0, origin, origin+int64(weeks*7*day))
@@ -143,6 +153,10 @@ func BenchmarkChart(b *testing.B) {
 	vector.Limit(vector.Tier(*tier))
 	defer vector.Limit(vector.AVX512)
 	more := []string{"walk+late", "decimalramp", "floatramp", "sawtooth", "steps", "binary", "float32", "noise"}
+	for _, sensor := range strings.Fields(`power torque energy status oil_pressure vibration_1 pitch_1 current_1
+		winding_temp_1 bearing_temp_1 cabinet_temp_1`) {
+		more = append(more, "scada-"+sensor)
+	}
 	for _, shape := range append(fleet.Shapes(), more...) {
 		b.Run(shape, func(b *testing.B) {
 			h := newHistory(b, shape, 600<<20)

@@ -110,7 +110,7 @@ func (m *mean) addNodes(c piece) {
 	upTo, _ := page.Between(0, b)
 	base := float64(c.j-c.i) * vector.Since(page.T[0], m.origin) // nodes sum their times from there
 	m.t, m.tSize, m.tErr = m.t+base+t, m.tSize+math.Abs(base)+upTo, m.tErr+t*0x1p-23
-	m.v, m.vSize, m.additions = m.v+v, m.vSize+slice.PageLen*page.Largest, m.additions+slice.PageLen/4
+	m.v, m.vSize, m.additions = m.v+v, m.vSize+slice.PageLen*page.Largest(), m.additions+slice.PageLen/4
 	from, _ := page.Covers(a)
 	_, to := page.Covers(b - 1)
 	if from < c.i {

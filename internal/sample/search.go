@@ -259,7 +259,7 @@ func (s *search) add(p Point) { s.list.t, s.list.v = append(s.list.t, p.T), appe
 func (p *Part) visitNodes(c piece) {
 	s, f := &p.search, p.farthest
 	page, a, b := c.nodes()
-	if page.HasSlack && s.known == rough { // smooth curves turn on the exact slope
+	if page.HasSlack() && s.known == rough { // smooth curves turn on the exact slope
 		s.failed = true
 		return
 	}
@@ -267,7 +267,7 @@ func (p *Part) visitNodes(c piece) {
 		start, end := page.Start(a), page.Start(b)
 		s.measure(f, page.T[start:end], page.V[start:end])
 		switch first, last := start+f.First, start+f.Last; {
-		case s.bound(f.Top) < s.floor && !page.HasSlack:
+		case s.bound(f.Top) < s.floor && !page.HasSlack():
 			return
 		case first < page.Start(a+1) && !page.Within(a, first, c.i, c.j):
 			p.setAside(c, page, a, start)
@@ -277,12 +277,29 @@ func (p *Part) visitNodes(c piece) {
 			b--
 		default:
 			s.take(f, page.T[start:end], page.V[start:end])
-			for k := a; k < b && page.HasSlack; k++ {
-				if page.Node(k).Slack() > 0 {
-					p.setAside(c, page, k, start)
-				}
+			if page.HasSlack() {
+				p.setAsideSlack(c, page, a, start, end)
 			}
 			return
+		}
+	}
+}
+
+// setAsideSlack sets aside the nodes with slack that may reach the floor. The page's candidates [start, end),
+// from node k on, were just measured.
+func (p *Part) setAsideSlack(c piece, page *slice.Page, k, start, end int) {
+	s, next := &p.search, 0
+	// The limit errs low, so it passes over only nodes that setAside would.
+	limit := s.floor*(1-8*epsilon) - (s.slop+page.Slack())*(1+8*epsilon)
+	for _, i := range p.farthest.From(limit, end-start) {
+		if int(i) < next {
+			continue
+		}
+		for page.Start(k+1) <= start+int(i) {
+			k++
+		}
+		if next = page.Start(k+1) - start; page.Node(k).Slack() > 0 {
+			p.setAside(c, page, k, start)
 		}
 	}
 }

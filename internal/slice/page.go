@@ -4,9 +4,10 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/exact"
+	"github.com/shardline/shardline/internal/vector"
 )
 
-const nodeSize = 20
+const nodeSize = vector.NodeSize
 
 // Node sums up a stretch of points. Values in it are multiplied by vector.Scale, unless noted.
 type Node [nodeSize]byte
@@ -44,21 +45,27 @@ func fromBound(b uint16) float64 { return math.Float64frombits(uint64(b) << 47) 
 // Page is up to PageLen neighbouring nodes of one level, and their candidates: stored points, in time
 // order, among which are each node's first, last, first lowest and first highest.
 type Page struct {
-	T        []int64
-	V        []float64
-	HasSlack bool    // whether any node has
-	Largest  float64 // the greatest magnitude of a node's SumV
+	T []int64
+	V []float64
 
 	first, end int   // the points covered
 	bits       uint8 // NodeBits
-	starts     [PageLen + 1]uint16
-	before     [PageLen + 1]struct{ t, v float64 } // the sums of the earlier nodes
+	index      vector.NodeIndex
 	// head is the nodes, and then for each candidate the 256th of its node in which it lies.
 	head [PageLen*nodeSize + maxColumn]byte
 }
 
 // Len returns the number of nodes.
 func (p *Page) Len() int { return (p.end-p.first-1)>>(p.bits%64) + 1 }
+
+// HasSlack reports whether any node has.
+func (p *Page) HasSlack() bool { return p.index.Slack != 0 }
+
+// Slack returns the greatest Slack of a node.
+func (p *Page) Slack() float64 { return fromBound(p.index.Slack) }
+
+// Largest returns the greatest magnitude of a node's SumV.
+func (p *Page) Largest() float64 { return p.index.Largest }
 
 // Node returns node k.
 func (p *Page) Node(k int) *Node { return (*Node)(p.head[uint(k)%PageLen*nodeSize:]) }
@@ -70,15 +77,17 @@ func (p *Page) Covers(k int) (i, j int) {
 }
 
 // Start returns the index in T and V of node k's first candidate. Start(Len()) is len(T).
-func (p *Page) Start(k int) int { return int(p.starts[k]) }
+func (p *Page) Start(k int) int { return int(p.index.Starts[k]) }
 
 // Span returns the times of node k's first and last points.
-func (p *Page) Span(k int) (first, last int64) { return p.T[p.starts[k]], p.T[p.starts[k+1]-1] }
+func (p *Page) Span(k int) (first, last int64) {
+	return p.T[p.index.Starts[k]], p.T[p.index.Starts[k+1]-1]
+}
 
 // Between returns SumT and SumV for nodes [a, b) together. They are differences of running sums, so each
 // has up to PageLen+1 roundings, at the size of Between(0, b) for times and PageLen*Largest for values.
 func (p *Page) Between(a, b int) (t, v float64) {
-	return p.before[b].t - p.before[a].t, p.before[b].v - p.before[a].v
+	return p.index.SumT[b] - p.index.SumT[a], p.index.SumV[b] - p.index.SumV[a]
 }
 
 // Within reports whether candidate c, of node k, is known to be among the run's points [i, j).
@@ -98,7 +107,7 @@ func (p *Page) decode(c *cursor) bool {
 	if n > maxColumn || copy(p.head[:], c.take(nodes*nodeSize+n)) == 0 {
 		return false
 	}
-	if !p.index(nodes) || p.Start(nodes) != n {
+	if !p.index.Build(p.head[:], nodes) || p.Start(nodes) != n {
 		return false
 	}
 	if n > cap(p.T) {
@@ -107,23 +116,6 @@ func (p *Page) decode(c *cursor) bool {
 	}
 	p.T, p.V = p.T[:n], p.V[:n]
 	return c.points(p.T, p.V)
-}
-
-// index works out what the nodes say together, and reports whether each has a candidate.
-func (p *Page) index(nodes int) bool {
-	var t, v float64
-	var start, bad int
-	var slack uint16
-	var largest uint64
-	for k := range min(nodes, PageLen) {
-		node := (*Node)(p.head[k*nodeSize:])
-		t, v = t+node.SumT(), v+node.SumV()
-		bad, start = bad|(node.end()-start-1), node.end()
-		slack, largest = slack|le.Uint16(node[12:]), max(largest, le.Uint64(node[:])<<1)
-		p.starts[k+1], p.before[k+1].t, p.before[k+1].v = uint16(start), t, v
-	}
-	p.HasSlack, p.Largest = slack != 0, math.Float64frombits(largest>>1)
-	return bad >= 0
 }
 
 // Sums is the exact sums of a page's nodes.

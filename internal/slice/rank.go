@@ -103,7 +103,7 @@ func (r *Reader) rankInPages(level, index int, t int64) (int, error) {
 		}
 		k := 0 // the first node that does not end before t
 		for n := p.Len(); n > 1; n -= n / 2 {
-			k += n / 2 & -earlier(p.T[p.starts[k+n/2]-1], t)
+			k += n / 2 & -earlier(p.T[p.index.Starts[k+n/2]-1], t)
 		}
 		if level == 1 {
 			r.lastRanked = index

@@ -57,6 +57,13 @@ func (f *Farthest) Find(t []int64, v []float64, l *Line, reach, margin float64) 
 	f.Near, f.First, f.Last = f.near[:n], first, last
 }
 
+// From lists in order which of the n points last measured are not nearer than limit. It overwrites Limit
+// and Near.
+func (f *Farthest) From(limit float64, n int) []int32 {
+	f.Limit = limit
+	return f.near[:f.listNear(f.Dist[:n])]
+}
+
 // listNear lists in order the distances that are not below the limit.
 func (f *Farthest) listNear(dist []float64) (n int) {
 	if tier == AVX512 {

@@ -17,3 +17,4 @@ func residualsAsm(*Ramp, *float64, *int64, *float64, int) int    { panic("unreac
 func (*Walk) runAsm([]int32) int                                 { panic("unreachable") }
 func (*Farthest) findAsm([]int64, []float64, *Line, float64) int { panic("unreachable") }
 func listNearAsm(*Farthest, int) int                             { panic("unreachable") }
+func indexAsm(*NodeIndex, *byte) bool                            { panic("unreachable") }

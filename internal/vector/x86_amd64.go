@@ -84,6 +84,18 @@ var folds = func() (all [3][4][2]uint64) {
 //nolint:unused // by assembly
 var inversion = [192]byte{64: 0xff, 0xff, 0xff, 0xff}
 
+// nodeWords says which 32-bit words of eight nodes hold their sums of values; their sums of times and then
+// their ends; and their slacks.
+//
+//nolint:unused // by assembly
+var nodeWords = func() (all [3][16]uint32) {
+	for k := range uint32(8) {
+		at := k * NodeSize / 4
+		all[0][2*k], all[0][2*k+1], all[1][k], all[1][8+k], all[2][k] = at, at+1, at+2, at+4, at+3
+	}
+	return all
+}()
+
 func unpackAsm(dst []int64, src []byte, p *Packing) {
 	if l, r := &layouts[p.Width], &reciprocals[p.Digits]; tier == AVX512 {
 		unpack512(&dst[0], len(dst), &src[0], p, l, r)
@@ -167,3 +179,6 @@ func residualsAsm(r *Ramp, dst *float64, t *int64, v *float64, n int) (count int
 
 //go:noescape
 func listNearAsm(f *Farthest, n int) (count int)
+
+//go:noescape
+func indexAsm(x *NodeIndex, nodes *byte) bool
