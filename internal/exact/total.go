@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"math/big"
+
+	"github.com/shardline/shardline/internal/vector"
 )
 
 // NumLimbs is how many digits cover the 2,098 bits of float64's range and 63 bits of count.
@@ -68,9 +70,15 @@ func (s *Total) AddTimes(v float64, n int64) {
 // AddAll adds every value. Neighbours mostly share a sign and an exponent, and then their mantissas add
 // as plain integers.
 func (s *Total) AddAll(v []float64) {
-	for len(v) > 0 {
-		first := math.Float64bits(v[0])
-		n, fractions := sameExponent(v[:min(len(v), 1024)], first)
+	for alike := true; len(v) > 0; {
+		first, n := math.Float64bits(v[0]), min(len(v), 1024)
+		var fractions uint64
+		if alike {
+			fractions, alike = vector.Fractions(v[:n])
+		}
+		if !alike {
+			n, fractions = sameExponent(v[:n], first)
+		}
 		_, e := Split(v[0])
 		sum := int64(fractions) + int64(min(first>>52&0x7ff, 1))*int64(n)<<52
 		if int64(first) < 0 {
@@ -114,8 +122,11 @@ func (s *Total) Limbs() (first int, limbs []int64) {
 
 // AddLimb adds x units of digit i, for an i below NumLimbs.
 func (s *Total) AddLimb(i int, x int64) {
-	s.addShifted(x&limbMask, i*limbBits)
-	s.addShifted(x>>limbBits, (i+1)*limbBits)
+	if x != 0 {
+		s.limbs[i] += x & limbMask
+		s.limbs[i+1] += x >> limbBits
+		s.grow(uint8(i), uint8(i+2), 1)
+	}
 }
 
 // Float returns the total times 2^scale, within 2^-51 of its own size plus any underflow.

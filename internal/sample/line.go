@@ -86,6 +86,14 @@ func (m *mean) line(anchor Point) line {
 // leaves that i and j cut, and has more doubt.
 func (p *Part) estimate(anchor Point, i, j int, rough bool) line {
 	m := mean{origin: anchor.T, n: float64(j - i)}
+	if s, ok := p.lowSpan(i, j); ok && rough {
+		for s.i < s.j {
+			c := s.head(1)
+			m.addNodes(c)
+			s.i = c.j
+		}
+		return m.line(anchor)
+	}
 	for _, c := range p.cover(i, j, rough) {
 		if c.level > 0 {
 			m.addNodes(c)

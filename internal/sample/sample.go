@@ -162,6 +162,14 @@ func (p *Part) spansOf(i, j int) []span {
 	return p.spans
 }
 
+// lowSpan is a short cut for the usual case: that the points [i, j) are in one run, and best searched from level 1.
+func (p *Part) lowSpan(i, j int) (_ span, ok bool) {
+	g := p.groupOf(i)
+	s := &g.sources[0]
+	shift := s.from - g.start
+	return span{s, i + shift, j + shift}, len(g.sources) == 1 && j <= g.end && s.tall && slice.LevelsFor(j-i) == 1
+}
+
 func (p *Part) appendSpans(dst []span, i, j int) []span {
 	for i < j {
 		g := p.groupOf(i)

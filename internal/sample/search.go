@@ -171,9 +171,18 @@ func (p *Part) gather(i, j int) {
 	s.clearList()
 	s.closed, s.failed = s.closed[:0], false
 	s.reach, s.floor, s.ceiling = 0, 0, 0
-	s.spans = p.appendSpans(s.spans[:0], i, j)
-	for _, span := range s.spans {
-		p.visit(span, span.levelsFor(span.j-span.i))
+	switch low, ok := p.lowSpan(i, j); {
+	case ok && s.start == perfect && s.known == perfect: // the cut leaves are open already, and likely to tie
+		for _, c := range p.cover(i, j, false) { // with perfect sums known, visit makes no other cover
+			p.visit(c.span, c.level)
+		}
+	case ok:
+		p.visit(low, 1)
+	default:
+		s.spans = p.appendSpans(s.spans[:0], i, j)
+		for _, span := range s.spans {
+			p.visit(span, span.levelsFor(span.j-span.i))
+		}
 	}
 	if len(s.closed) > 0 {
 		p.openClosed(0)

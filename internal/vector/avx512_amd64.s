@@ -519,3 +519,27 @@ stop:
 	MOVQ   AX, count+40(FP)
 	VZEROUPPER
 	RET
+
+TEXT ·binadeAsm(SB), NOSPLIT, $0-40
+	MOVQ         v+0(FP), SI
+	MOVQ         n+8(FP), CX
+	TAIL
+	VPBROADCASTQ top+16(FP), Z0
+	VPXORQ.Z     (SI)(BX*8), Z0, K1, Z2
+	VMOVDQA64    Z2, Z3
+	JMP          more
+
+eight:
+	VPXORQ (SI)(BX*8), Z0, Z1
+	VPADDQ Z1, Z2, Z2
+	VPORQ  Z1, Z3, Z3
+
+more:
+	SUBQ  $8, BX
+	JGE   eight
+	FOLD(VPADDQ, Z2)
+	FOLD(VPORQ, Z3)
+	VMOVQ X2, sum+24(FP)
+	VMOVQ X3, union+32(FP)
+	VZEROUPPER
+	RET

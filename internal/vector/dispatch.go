@@ -1,6 +1,9 @@
 package vector
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+	"math"
+)
 
 // Tier is a set of instructions.
 type Tier int
@@ -48,6 +51,16 @@ func Extremes(v []float64) (low, high int) {
 		return extremesGo(v)
 	}
 	return extremesAsm(v)
+}
+
+// Fractions adds up the 52-bit fractions of one or more values that share a sign and an exponent. If they do
+// not, or there is no quick way to tell, ok is false.
+func Fractions(v []float64) (sum uint64, ok bool) {
+	if tier < AVX512 {
+		return 0, false
+	}
+	sum, union := binadeAsm(&v[0], len(v), math.Float64bits(v[0])>>52<<52)
+	return sum, union>>52 == 0
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)

@@ -18,3 +18,4 @@ func (*Walk) runAsm([]int32) int                                 { panic("unreac
 func (*Farthest) findAsm([]int64, []float64, *Line, float64) int { panic("unreachable") }
 func listNearAsm(*Farthest, int) int                             { panic("unreachable") }
 func indexAsm(*NodeIndex, *byte) bool                            { panic("unreachable") }
+func binadeAsm(*float64, int, uint64) (uint64, uint64)           { panic("unreachable") }

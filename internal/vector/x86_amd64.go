@@ -182,3 +182,6 @@ func listNearAsm(f *Farthest, n int) (count int)
 
 //go:noescape
 func indexAsm(x *NodeIndex, nodes *byte) bool
+
+//go:noescape
+func binadeAsm(v *float64, n int, top uint64) (sum, union uint64)
