@@ -100,14 +100,14 @@ func (r *Rounded) Larger(p, q, anchor Point) (larger, sure bool) {
 // WalkRounded is Walk with a rounded sum after the last bucket. sure is false if the last pick is in doubt.
 func (p *Part) WalkRounded(dst []Point, edges []int, anchor Point, after *Rounded) (all []Point, sure bool) {
 	if after.slack == 0 || len(edges) < 2 {
-		return p.Walk(dst, edges, anchor, &after.sum, nil), true
+		return p.Walk(dst, edges, anchor, &after.sum), true
 	}
 	low, high := after.ends()
-	if all = p.Walk(dst, edges, anchor, &low, nil); len(edges) > 2 {
+	if all = p.Walk(dst, edges, anchor, &low); len(edges) > 2 {
 		anchor = all[len(all)-2]
 	}
 	n := len(all)
-	all = p.Walk(all, edges[len(edges)-2:], anchor, &high, nil)
+	all = p.Walk(all, edges[len(edges)-2:], anchor, &high)
 	return all[:n], p.err == nil && all[n-1].T == all[n].T && keepsSide(all[n], anchor, &low, &high)
 }
 

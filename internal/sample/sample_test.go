@@ -82,7 +82,7 @@ func lttb(dst []sample.Point, p *sample.Part, edges []int) []sample.Point {
 	var after sample.Sum
 	first, last := p.At(0), p.At(p.Len()-1)
 	after.Add(last)
-	return append(p.Walk(append(dst, first), edges, first, &after, nil), last)
+	return append(p.Walk(append(dst, first), edges, first, &after), last)
 }
 
 func wantPoints(tb testing.TB, what string, got []sample.Point, t []int64, v []float64) {
@@ -170,6 +170,12 @@ func (c trial) checkAccess() {
 	for range c.buckets(len(c.t)) {
 		times = append(times, c.t[c.r.IntN(len(c.t))]+c.r.Int64N(3)-1)
 	}
+	for at, step := 0, len(c.t)/c.buckets(len(c.t)); at < len(c.t) && i%2 == 0; at += step { // as a grid would ask
+		if at == 0 {
+			times = times[:2]
+		}
+		times = append(times, c.t[at]+c.r.Int64N(3)-1)
+	}
 	slices.Sort(times)
 	for k, got := range c.part.AppendRanks(nil, times) {
 		if want, _ := slices.BinarySearch(c.t, times[k]); got != want {
@@ -191,7 +197,7 @@ func (c trial) checkWalk() {
 	if m < 4 {
 		return
 	}
-	// Walk a stretch in the middle, as a shard would, and stop at a guess.
+	// Walk a stretch in the middle, as a shard would.
 	from := c.r.IntN(m - 3)
 	to := from + 1 + c.r.IntN(m-3-from)
 	var after, decoded sample.Sum
@@ -199,13 +205,8 @@ func (c trial) checkWalk() {
 	if rest, err := decoded.Decode(after.Append(nil)); err != nil || len(rest) > 0 {
 		c.Fatalf("Decode left %d bytes: %v", len(rest), err)
 	}
-	guess, stop := slices.Repeat([]int64{math.MaxInt64}, to-from), to
-	if c.r.IntN(2) == 0 {
-		stop = from + 1 + c.r.IntN(to-from)
-		guess[stop-from-1] = t[stop]
-	}
-	got := c.part.Walk(nil, edges[from:to+1], picks[from], &decoded, guess)
-	wantPoints(c, "stretch", got, t[from+1:stop+1], v[from+1:stop+1])
+	got := c.part.Walk(nil, edges[from:to+1], picks[from], &decoded)
+	wantPoints(c, "stretch", got, t[from+1:to+1], v[from+1:to+1])
 	for i := edges[to-1]; i < min(edges[to], edges[to-1]+50); i++ {
 		p := sample.Point{T: c.t[i], V: c.v[i]}
 		if sample.Larger(p, picks[to], picks[to-1], &after) ||

@@ -8,10 +8,7 @@ import (
 
 // Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first
 // bucket's anchor is anchor, and the last bucket looks ahead to the mean of after.
-//
-// If guess is not nil it holds the times of an earlier walk's picks, and Walk stops after the first
-// pick that equals the guess for its bucket.
-func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum, guess []int64) (all []Point) {
+func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) (all []Point) {
 	all = append(dst, make([]Point, max(len(edges)-1, 0))...)
 	if p.err != nil {
 		return all
@@ -29,11 +26,6 @@ func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum, guess []
 				next = ahead{i: edges[k+1], j: edges[k+2], beyond: edges[min(k+3, len(picks))]}
 			}
 			picks[k], n = p.pick(edges[k], edges[k+1], anchor, next), 1
-		}
-		for i := k; i < min(k+n, len(guess)); i++ {
-			if picks[i].T == guess[i] {
-				return all[:len(dst)+i+1]
-			}
 		}
 		k += n
 		anchor = picks[k-1]

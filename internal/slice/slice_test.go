@@ -63,6 +63,13 @@ func checkRun(r *rand.Rand, run Run, ts []int64, vs []float64) error {
 	if err != nil || !slices.Equal(t, ts) || !slices.Equal(vector.Bits(v), vector.Bits(vs)) {
 		return fmt.Errorf("points differ (%w)", err)
 	}
+	var reader Reader
+	reader.Reset(&run)
+	for i := r.IntN(len(ts)); i < len(ts); i += 1 + r.IntN(40) {
+		if t, v, err := reader.Point(i); err != nil || t != ts[i] || math.Float64bits(v) != math.Float64bits(vs[i]) {
+			return fmt.Errorf("point %d is %d, %v (%w)", i, t, v, err)
+		}
+	}
 	var asked []int64
 	for range 50 {
 		asked = append(asked, ts[r.IntN(len(ts))]+r.Int64N(3)-1)

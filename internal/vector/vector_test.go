@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -203,4 +204,44 @@ func BenchmarkLeaf(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestNodeIndex(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		n = min(n, PageNodes)
+		nodes, le := randomBytes(r, n*NodeSize+Overread), binary.LittleEndian
+		var got, want NodeIndex
+		valid := true
+		for k := range n {
+			node := nodes[k*NodeSize:]
+			v, at, count := float64(r.IntN(2000)-1000), float32(r.IntN(1000)), r.IntN(60) // they add exactly
+			want.SumV[k+1], want.SumT[k+1] = want.SumV[k]+v, want.SumT[k]+float64(at)
+			want.Starts[k+1], valid = want.Starts[k]+uint16(count), valid && count > 0
+			want.Largest, want.Slack = max(want.Largest, math.Abs(v)), max(want.Slack, le.Uint16(node[12:]))
+			le.PutUint64(node, math.Float64bits(v))
+			le.PutUint32(node[8:], math.Float32bits(at))
+			le.PutUint16(node[18:], want.Starts[k+1])
+		}
+		if ok := got.Build(nodes, n); ok != valid || got != want {
+			t.Fatalf("got %v %+v, want %v %+v", ok, got, valid, want)
+		}
+	})
+}
+
+func TestFractions(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		v, top := make([]float64, n), r.Uint64()>>52<<52
+		var want uint64
+		for i := range v {
+			fraction := r.Uint64() >> 12
+			v[i], want = math.Float64frombits(top|fraction), want+fraction
+		}
+		if got, ok := Fractions(v); ok != (tier == AVX512) || ok && got != want {
+			t.Fatalf("got %d %v, want %d", got, ok, want)
+		}
+		Bits(v)[r.IntN(n)] ^= 1 << (52 + r.IntN(12))
+		if _, ok := Fractions(v); ok && n > 1 {
+			t.Fatal("accepted unlike values")
+		}
+	})
 }
