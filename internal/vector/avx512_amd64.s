@@ -61,6 +61,24 @@ TEXT ·unpack512(SB), NOSPLIT, $0-48
 	MOVQ         r+40(FP), BX
 	VBROADCASTSD (BX), Z12
 	VBROADCASTSD 8(BX), Z13
+	MOVQ         Packing_Unit(AX), BX
+	DECQ         BX
+	JNZ          decimals
+	PCALIGN      $64
+
+plainDecimals:
+	VPERMB      (SI), Z2, Z0
+	VPSRLVQ     Z4, Z0, Z0
+	VPANDQ      Z6, Z0, Z0
+	VPADDQ      Z7, Z0, Z0
+	ADDQ        DX, SI
+	VCVTQQ2PD   Z0, Z0
+	VMULPD      Z13, Z0, Z1
+	VFMADD231PD Z12, Z0, Z1
+	EMIT(Z1)
+	JG          plainDecimals
+	VZEROUPPER
+	RET
 
 decimals:
 	FIELDS
@@ -71,7 +89,7 @@ decimals:
 	JG          decimals
 	VZEROUPPER
 	RET
-
+	PCALIGN $64
 integers:
 	FIELDS
 	EMIT(Z0)
@@ -212,6 +230,7 @@ TEXT ·find512(SB), NOSPLIT, $0-56
 	VPXORQ       Z11, Z11, Z11
 	XORQ         AX, AX
 	JMP          more
+	PCALIGN      $64
 
 eight:
 	VMOVDQU64 (SI)(AX*8), Z0
