@@ -207,6 +207,8 @@ func (c trial) checkWalk() {
 	}
 	got := c.part.Walk(nil, edges[from:to+1], picks[from], &decoded)
 	wantPoints(c, "stretch", got, t[from+1:to+1], v[from+1:to+1])
+	got = c.part.Walk(nil, edges[from:to+2], picks[from], nil)
+	wantPoints(c, "stretch with no sum", got, t[from+1:to+1], v[from+1:to+1])
 	for i := edges[to-1]; i < min(edges[to], edges[to-1]+50); i++ {
 		p := sample.Point{T: c.t[i], V: c.v[i]}
 		if sample.Larger(p, picks[to], picks[to-1], &after) ||

@@ -7,9 +7,14 @@ import (
 )
 
 // Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first
-// bucket's anchor is anchor, and the last bucket looks ahead to the mean of after.
+// bucket's anchor is anchor, and the last bucket looks ahead to the mean of after. If after is nil, the
+// last bucket gets no pick and is only looked ahead to, which is cheaper than its Sum.
 func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) (all []Point) {
-	all = append(dst, make([]Point, max(len(edges)-1, 0))...)
+	buckets := len(edges) - 1
+	if after == nil {
+		buckets--
+	}
+	all = append(dst, make([]Point, max(buckets, 0))...)
 	if p.err != nil {
 		return all
 	}
@@ -23,7 +28,7 @@ func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) (all []P
 		} else {
 			next := ahead{sum: after}
 			if k+2 < len(edges) {
-				next = ahead{i: edges[k+1], j: edges[k+2], beyond: edges[min(k+3, len(picks))]}
+				next = ahead{i: edges[k+1], j: edges[k+2], beyond: edges[min(k+3, len(edges)-1)]}
 			}
 			picks[k], n = p.pick(edges[k], edges[k+1], anchor, next), 1
 		}

@@ -85,8 +85,10 @@ func (w *Worker) pickFirst(r *reader) {
 	default:
 		anchor := r.point()
 		w.picks = w.picks[:0]
-		w.pick(anchor, 1)
-		if kind == startRival {
+		if kind != startRival {
+			w.extend(anchor, 1)
+		} else {
+			w.pick(anchor, 1)
 			rival := r.point()
 			larger, sure := w.walk.after.Larger(w.picks[0], rival, anchor)
 			if w.walk.doubt = w.walk.doubt || !sure; !larger {
@@ -116,8 +118,17 @@ func (w *Worker) pickUpTo(n int) {
 	// The last bucket goes by itself, as the one before it must look ahead to more than the piece holds.
 	for _, stop := range [2]int{min(n, len(w.edges)-2), n} {
 		if len(w.picks) < stop {
-			w.pick(w.picks[len(w.picks)-1], stop)
+			w.extend(w.picks[len(w.picks)-1], stop)
 		}
+	}
+}
+
+// extend extends w.picks to the first n buckets. It needs no exact sum if the piece holds all of the next one.
+func (w *Worker) extend(anchor sample.Point, n int) {
+	if n < len(w.edges)-2 {
+		w.picks = w.Part.Walk(w.picks, w.edges[len(w.picks):n+2], anchor, nil)
+	} else {
+		w.pick(anchor, n)
 	}
 }
 
