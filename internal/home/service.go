@@ -51,16 +51,17 @@ type Tuning struct {
 	BulkJobs     int           // how many bulk parts a node builds at once
 }
 
-func (t Tuning) withDefaults() Tuning {
+// Files are built in memory, so a small node makes smaller ones, and fewer at once.
+func (t Tuning) withDefaults(headBytes int64) Tuning {
 	return Tuning{
 		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
 		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
 		BulkPoints:   cmp.Or(t.BulkPoints, 32<<10),
-		FilePoints:   cmp.Or(t.FilePoints, 16<<20),
+		FilePoints:   cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
 		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
 		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
 		SurplusDelay: cmp.Or(t.SurplusDelay, chart.MaxTimeout),
-		BulkJobs:     cmp.Or(t.BulkJobs, max(2, runtime.GOMAXPROCS(0))),
+		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(runtime.GOMAXPROCS(0), int(headBytes>>26)))),
 	}
 }
 
@@ -80,7 +81,7 @@ type Service struct {
 
 // New returns a Service that answers other nodes.
 func New(cfg Config) *Service {
-	cfg.Tuning = cfg.Tuning.withDefaults()
+	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes)
 	s := &Service{
 		Config:   cfg,
 		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
