@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"runtime"
 
 	"github.com/shardline/shardline/internal/arrowio"
 	"github.com/shardline/shardline/internal/chart"
@@ -32,7 +33,10 @@ type jsonSource struct {
 	started []chan *bytes.Buffer
 }
 
+// encodePiece gives up the core afterwards. An encoder with a quick reader never blocks, so a few dozen large
+// answers would each run for 10 ms before every step of every other query.
 func encodePiece(piece chartjson.Piece) *bytes.Buffer {
+	defer runtime.Gosched()
 	b := buffers.get()
 	*b = *bytes.NewBuffer(piece.Append(b.AvailableBuffer()))
 	return b
