@@ -248,8 +248,8 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	p.end = min(p.first+PageLen<<p.bits, r.run.n)
 	u := unitID{level: level, index: index}
 	var c cursor
-	if r.open(&c, u); 2*c.end+128 < len(c.b) { // the next page follows, and is about as long
-		vector.Prefetch(c.b[c.end : 2*c.end+128])
+	if r.open(&c, u); 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
+		c.ahead, c.stride = c.end, c.end/2+128
 	}
 	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && at+PageLen*offsetSize < len(r.run.file.data) {
 		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are

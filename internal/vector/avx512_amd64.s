@@ -30,19 +30,23 @@
 	VPADDQ  Z7, Z0, Z0   \
 	ADDQ    DX, SI
 
-// EMIT stores z, moves the line in Z7 along, and counts down.
+// EMIT stores z, prefetches, moves the line in Z7 along, and counts down.
 #define EMIT(z) \
-	VMOVDQU64 z, (DI)    \
-	VPADDQ    Z9, Z7, Z7 \
-	ADDQ      $64, DI    \
-	SUBQ      $8, CX
+	VMOVDQU64  z, (DI)    \
+	PREFETCHT0 (R12)      \
+	ADDQ       R13, R12   \
+	VPADDQ     Z9, Z7, Z7 \
+	ADDQ       $64, DI    \
+	SUBQ       $8, CX
 
-TEXT ·unpack512(SB), NOSPLIT, $0-48
+TEXT ·unpack512(SB), NOSPLIT, $0-64
 	MOVQ         dst+0(FP), DI
 	MOVQ         n+8(FP), CX
 	MOVQ         src+16(FP), SI
 	MOVQ         p+24(FP), AX
 	MOVQ         l+32(FP), BX
+	MOVQ         ahead+48(FP), R12
+	MOVQ         stride+56(FP), R13
 	MOVQ         Packing_Width(AX), DX
 	VPBROADCASTQ Packing_Step(AX), Z9
 	VPMULLQ      ·counting(SB), Z9, Z7

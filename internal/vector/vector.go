@@ -37,6 +37,8 @@ type Packing struct {
 	// float64 nearest k/10^Digits.
 	Decimal bool
 	Digits  uint8
+	// Ahead is bytes for Unpack to prefetch as it goes. Asking for them all at once would stall.
+	Ahead []byte
 }
 
 // ValidWidth rounds up to a width that Unpack takes: one whose fields never straddle nine bytes.

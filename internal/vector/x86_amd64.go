@@ -97,8 +97,17 @@ var nodeWords = func() (all [3][16]uint32) {
 }()
 
 func unpackAsm(dst []int64, src []byte, p *Packing) {
+	const cacheLine = 64
+	ahead, stride := &src[0], 0 // bytes for each vector
+	if n := len(p.Ahead); n > 0 {
+		if vectors := padded(len(dst)) / Lanes; tier == AVX512 && n < cacheLine*vectors {
+			ahead, stride = &p.Ahead[0], int(uint32(n)/uint32(vectors))+1
+		} else {
+			Prefetch(p.Ahead)
+		}
+	}
 	if l, r := &layouts[p.Width], &reciprocals[p.Digits]; tier == AVX512 {
-		unpack512(&dst[0], len(dst), &src[0], p, l, r)
+		unpack512(&dst[0], len(dst), &src[0], p, l, r, ahead, stride)
 	} else {
 		unpack256(&dst[0], len(dst), &src[0], p, l, r)
 	}
@@ -157,7 +166,7 @@ func extremes256(v *float64, n int) (low, high int)
 func find256(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (near int)
 
 //go:noescape
-func unpack512(dst *int64, n int, src *byte, p *Packing, l *layout, r *[2]float64)
+func unpack512(dst *int64, n int, src *byte, p *Packing, l *layout, r *[2]float64, ahead *byte, stride int)
 
 //go:noescape
 func walk512(w *Walk, picks *int32, n int) (done int)
