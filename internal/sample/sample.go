@@ -263,6 +263,13 @@ func (p *Part) prefetch(level, i int) {
 	}
 }
 
+// prefetchLater is like prefetch for a leaf, when another is about to be decoded.
+func (p *Part) prefetchLater(i int) {
+	if g := p.groupOf(i); len(g.sources) == 1 && g.sources[0].tall {
+		g.sources[0].open().PrefetchLater((g.sources[0].from + i - g.start) / slice.LeafLen)
+	}
+}
+
 // readAhead starts reading from disk what a pass over the buckets is sure to need. It needs nearly every
 // leaf if the buckets hold at most dense points.
 func (p *Part) readAhead(edges []int, dense int) {

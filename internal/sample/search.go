@@ -80,7 +80,7 @@ func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 		start = max(start, fine)
 	}
 	if start > rough && next.beyond > 0 {
-		p.prefetch(0, next.beyond-1)
+		p.prefetchLater(next.beyond - 1)
 	}
 	if slice.LevelsFor(next.beyond-next.j) > 1 { // then the pages at the edges are not neighbours
 		p.prefetch(1, next.beyond-1)
@@ -199,9 +199,14 @@ func (p *Part) openClosed(from int) {
 	if s.closed = s.closed[:end]; end-from > 1 {
 		slices.SortFunc(s.closed[from:], func(a, b closedNode) int { return cmp.Compare(b.bound, a.bound) })
 	}
-	if end > from && s.known > rough { // on a smooth curve, the next bucket's pick lies about as far in
-		c := s.closed[from]
-		c.open().Prefetch(c.level-1, (c.i+s.next.j-s.next.i)>>slice.NodeBits(c.level))
+	// On a smooth curve, the next bucket's pick lies about as far in.
+	for k := from; k < min(end, from+2) && s.known > rough; k++ {
+		c := &s.closed[k]
+		if index := (c.i + s.next.j - s.next.i) >> slice.NodeBits(c.level); c.level == 1 {
+			c.open().PrefetchLater(index)
+		} else {
+			c.open().Prefetch(c.level-1, index)
+		}
 	}
 	for k := from; k < end && s.closed[k].bound >= s.floor && !s.failed; k++ {
 		p.visit(s.closed[k].span, s.closed[k].level-1)

@@ -124,8 +124,8 @@ func (c *column) append(b []byte) []byte {
 type cursor struct {
 	b       []byte
 	at, end int
-	// Each column prefetches stride more bytes, from ahead on.
-	ahead, stride int
+	ahead   []byte // to prefetch while the points are decoded
+	share   int    // how much of it the next column takes
 }
 
 // take returns the next n bytes, or nil if the unit has fewer.
@@ -157,7 +157,7 @@ func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
 	if c.at = fields + p.Size(n); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
 		return false
 	}
-	p.Ahead, c.ahead = c.b[c.ahead:c.ahead+c.stride], c.ahead+c.stride
+	p.Ahead, c.ahead = c.ahead[:c.share], c.ahead[c.share:]
 	p.Base += p.Step * int64(from)
 	vector.Unpack(dst, c.b[fields+p.Size(from):], &p)
 	return true

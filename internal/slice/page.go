@@ -145,9 +145,11 @@ func (s *Sums) decode(c *cursor, nodes int) bool {
 
 // AddTo adds the times and values of nodes [a, b) to t and v.
 func (s *Sums) AddTo(t *exact.Int128, v *exact.Total, a, b int) {
-	for k := a; k < b; k++ {
-		*t = t.Add(exact.Int128{Hi: s.hi[k], Lo: uint64(s.lo[k])})
+	times, lo := *t, s.lo[a:b]
+	for k, hi := range s.hi[a:b] {
+		times = times.Add(exact.Int128{Hi: hi, Lo: uint64(lo[k])})
 	}
+	*t = times
 	for i := range s.digits {
 		var sum int64
 		for _, x := range s.digits[i][a:b] {

@@ -28,6 +28,7 @@ type Reader struct {
 	pages      [maxLevels + 1]*pageCache
 	lastRanked int // the level 1 page in which Rank last ended
 	glimpse    glimpse
+	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
 }
 
@@ -53,7 +54,7 @@ type pageCache struct {
 // Reset points the Reader at a run, and forgets all that it decoded.
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
-	r.leafKeys, r.lastRanked, r.glimpse.to = [leafSlots]int{}, -1, 0
+	r.leafKeys, r.lastRanked, r.glimpse.to, r.later = [leafSlots]int{}, -1, 0, nil
 	for level := 0; level <= r.top; level++ {
 		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
 		if c := r.pages[level]; c != nil {
@@ -99,21 +100,35 @@ func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
 // Prefetch starts loading page index of a level, or that leaf for level 0, if there is one.
 func (r *Reader) Prefetch(level, index int) {
 	if level <= r.top && r.firsts[level]+index < r.firsts[level+1] {
-		r.prefetch(unitID{level: level, index: index})
+		vector.Prefetch(r.toPrefetch(unitID{level: level, index: index}))
 	}
 }
 
 // PrefetchSums starts loading the exact sums of a page.
-func (r *Reader) PrefetchSums(level, index int) { r.prefetch(unitID{level, index, true}) }
+func (r *Reader) PrefetchSums(level, index int) {
+	vector.Prefetch(r.toPrefetch(unitID{level, index, true}))
+}
 
-func (r *Reader) prefetch(u unitID) {
-	data := r.run.file.data
-	if from, to := r.locate(u, 1); from < to && to <= r.run.table {
-		vector.Prefetch(data[from:min(to, from+4096)])
+// PrefetchLater has a leaf, if there is one, loaded while the next leaf is decoded, which stalls less.
+func (r *Reader) PrefetchLater(index int) {
+	if len(r.later) > 0 {
+		vector.Prefetch(r.later)
 	}
+	if r.later = nil; index < r.firsts[1] {
+		r.later = r.toPrefetch(unitID{index: index})
+	}
+}
+
+// toPrefetch returns some bytes of the file, which are the unit's unless it is damaged.
+func (r *Reader) toPrefetch(u unitID) []byte {
+	data := r.run.file.data
 	if ahead := r.entry(u) + 192; u.level == 0 && ahead < len(data) {
 		vector.Prefetch(data[ahead : ahead+1])
 	}
+	if from, to := r.locate(u, 1); from < to && to <= r.run.table {
+		return data[from:min(to, from+4096)]
+	}
+	return data[:1]
 }
 
 // ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
@@ -134,8 +149,9 @@ func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*Leaf
 func (r *Reader) decodeLeaf(index int, t []int64, v []float64, inTurn bool) error {
 	u := unitID{index: index}
 	var c cursor
+	c.ahead, r.later = r.later, nil
 	if r.open(&c, u); inTurn && 4*c.end < len(c.b) {
-		vector.Prefetch(c.b[3*c.end : 4*c.end])
+		c.ahead = c.b[3*c.end : 4*c.end]
 	}
 	return r.check(u, &c, c.points(t, v))
 }
@@ -249,7 +265,7 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	u := unitID{level: level, index: index}
 	var c cursor
 	if r.open(&c, u); 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
-		c.ahead, c.stride = c.end, c.end/2+128
+		c.ahead = c.b[c.end : 2*c.end+256]
 	}
 	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && at+PageLen*offsetSize < len(r.run.file.data) {
 		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are

@@ -127,11 +127,11 @@ func (c *cursor) points(t []int64, v []float64) bool { return c.somePoints(t, v,
 
 // somePoints is like points for a unit that ends with n of them. from is a multiple of eight.
 func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
-	if t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
+	if c.share = len(c.ahead) / 2; t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
 		return false
 	}
 	m := mode(c.b[c.at])
-	if c.at++; !c.columnPart(vector.Bits(v), m, from, n) {
+	if c.at, c.share = c.at+1, len(c.ahead); !c.columnPart(vector.Bits(v), m, from, n) {
 		return false
 	}
 	if m&modeNarrow != 0 {
