@@ -37,7 +37,8 @@ func slopeOf(n, run, runErr, rise, riseErr float64) (slope, doubt float64) {
 
 // offset returns how far p lies above the line.
 func (l *line) offset(p Point) float64 {
-	return p.V*vector.Scale - l.V - l.Slope*vector.Since(p.T, l.T)
+	_, offset := l.locate(p)
+	return offset
 }
 
 // reachOf returns a bound, of at least one, on how far from the anchor a time in [first, last] is.
@@ -53,8 +54,19 @@ func (l *line) slop(reach float64) float64 { return l.doubt*reach + tiny }
 // beats reports whether p is proved farther than q. Points close in time move together as the slope
 // varies, so this proves much more than a comparison of separate bounds does.
 func (l *line) beats(p, q Point) bool {
-	dp, dq := l.offset(p), l.offset(q)
-	tp, tq := vector.Since(p.T, l.T), vector.Since(q.T, l.T)
+	tp, dp := l.locate(p)
+	tq, dq := l.locate(q)
+	return l.leads(tp, dp, tq, dq)
+}
+
+// locate returns p's time since the anchor, and its offset.
+func (l *line) locate(p Point) (since, offset float64) {
+	since = vector.Since(p.T, l.T)
+	return since, p.V*vector.Scale - l.V - l.Slope*since
+}
+
+// leads is beats for located points.
+func (l *line) leads(tp, dp, tq, dq float64) bool {
 	if dp < 0 {
 		dp, dq = -dp, -dq
 	}

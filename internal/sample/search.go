@@ -142,14 +142,16 @@ func (s *search) proved() (pick Point, ok bool) {
 	if pick = s.list.at(0); len(s.list.t) == 1 {
 		return pick, true
 	}
-	top := -1.0
+	var since, offset [maxRoughList]float64
+	best := 0
 	for i := range s.list.t {
-		if d := math.Abs(s.line.offset(s.list.at(i))); d > top {
-			pick, top = s.list.at(i), d
+		if since[i], offset[i] = s.line.locate(s.list.at(i)); math.Abs(offset[i]) > math.Abs(offset[best]) {
+			best = i
 		}
 	}
+	pick = s.list.at(best)
 	for i, t := range s.list.t {
-		if t != pick.T && !s.line.beats(pick, s.list.at(i)) {
+		if t != pick.T && !s.line.leads(since[best], offset[best], since[i], offset[i]) {
 			return Point{}, false
 		}
 	}

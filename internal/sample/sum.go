@@ -29,6 +29,17 @@ func (s *Sum) Add(p Point) {
 // addAll adds one or more points in time order.
 func (s *Sum) addAll(t []int64, v []float64) {
 	wrapped, _, _ := vector.Moments(t, v)
+	s.addWrapped(t, v, wrapped)
+}
+
+// addEven is addAll for evenly spaced points.
+func (s *Sum) addEven(t []int64, v []float64) {
+	n := len(t)
+	s.addWrapped(t, v, int64(n)*t[0]+(t[min(1, n-1)]-t[0])*int64(n*(n-1)/2))
+}
+
+// addWrapped takes the sum of the times modulo 2^64.
+func (s *Sum) addWrapped(t []int64, v []float64, wrapped int64) {
 	s.n += int64(len(t))
 	s.t = s.t.Add(exact.SumRising(t, wrapped))
 	s.v.AddAll(v)
@@ -93,6 +104,10 @@ func (p *Part) Sum(dst *Sum, i, j int) {
 
 func (s *Sum) addPieces(pieces []piece) {
 	for _, c := range pieces {
+		if c.level == 0 && c.run.Even() {
+			s.addEven(c.points(c.i, c.j))
+			continue
+		}
 		if c.level == 0 {
 			s.addAll(c.points(c.i, c.j))
 			continue

@@ -60,6 +60,9 @@ func (r *Run) Len() int { return r.n }
 // Span returns the times of the first and last points.
 func (r *Run) Span() (first, last int64) { return r.first, r.last }
 
+// Even reports whether the times are evenly spaced.
+func (r *Run) Even() bool { return r.even }
+
 // Step returns the time between neighbouring points if it is always the same, and otherwise zero.
 func (r *Run) Step() uint64 {
 	if !r.even || r.n == 1 {

@@ -10,10 +10,16 @@ import (
 	"github.com/shardline/shardline/internal/fleet"
 )
 
-// BenchmarkWeeks runs the whole protocol, without a network, on 90 days of noisy walks in weekly pieces.
+// BenchmarkWeeks runs the whole protocol, without a network, on 90 days of points in weekly pieces.
 func BenchmarkWeeks(b *testing.B) {
+	for _, shape := range []string{"walk", "ramp", "arc"} {
+		b.Run(shape, func(b *testing.B) { benchmarkWeeks(b, shape) })
+	}
+}
+
+func benchmarkWeeks(b *testing.B, shape string) {
 	const day, points = int64(24 * time.Hour), 1500
-	f, err := fleet.New("walk", 16, 1)
+	f, err := fleet.New(shape, 16, 1)
 	if err != nil {
 		b.Fatal(err)
 	}
