@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/rig"
 	"github.com/shardline/shardline/check/verify"
-	"github.com/shardline/shardline/internal/local/localtest"
+	"github.com/shardline/shardline/internal/node/local/localtest"
 )
 
 var binary string

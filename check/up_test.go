@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/node/local"
 )
 
 // cluster is a run of `shardline up`, known only through cluster.json and HTTP.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 )
 
 // Method is a way to choose the points of a chart.

@@ -21,8 +21,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/arrowio"
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 var power = Series{Name: "power", Labels: map[string]string{"turbine": "T7"}}

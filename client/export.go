@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/shardline/shardline/internal/arrowio"
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -9,7 +9,7 @@ to copy each head into columns, twice a dashboard.
 
 ## Options
 
-`BenchmarkHead` in `internal/home/state`: 200 rounds of one-point writes to 36,000 series, and a seal. The machine was
+`BenchmarkHead` in `internal/storage/home/state`: 200 rounds of one-point writes to 36,000 series, and a seal. The machine was
 heavily loaded, so the times are ranges over two runs and only their ratios mean much.
 
 | Layout | 60 fields: ns a point | heap B | snapshot B | 1 field, own times: ns a point | heap B |

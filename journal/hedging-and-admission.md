@@ -48,7 +48,7 @@ Bytes moved stay within the bill except on random bits over 400 slices (76 MiB),
 ## Copies
 
 At 1 hour the kernel was a quarter of a dashboard's CPU, and moving 4.8 MB of picks was as much. By share of the profile: joining lines at the gateway fell from 7.6% to under 1% once a one-piece line was used where it arrived, and encoding replies from 3.9% to 0.8% with
-pooled buffers and no encoding for the gateway's own share. A `sync.Pool` was the wrong pool: with 32 cores and a collection every half second it mostly missed, so `internal/buffers` is plain stacks. Alternating runs could not
+pooled buffers and no encoding for the gateway's own share. A `sync.Pool` was the wrong pool: with 32 cores and a collection every half second it mostly missed, so `internal/cluster/buffers` is plain stacks. Alternating runs could not
 resolve the gain in total CPU (41-46 ms before, 36-43 ms after, at a load of up to 157).
 
 The larger gain was a mistake found by the request count. An hour of a 7-day slice was weighed as the whole slice, so it spread over all six nodes and woke a core for every series. Weighing only the part

@@ -38,7 +38,7 @@ a fifth of its M4 stage alone. The price is that a shard needs its anchor: see [
 
 ## The reference
 
-Every path is held to `internal/reference`. Plain `big.Rat` would pay a GCD for each point. Multiplying the area by the next bucket's count, and all
+Every path is held to `internal/sampling/reference`. Plain `big.Rat` would pay a GCD for each point. Multiplying the area by the next bucket's count, and all
 values by one power of two, leaves only integers. A test holds that form to real fractions, since a wrong reference would hide everything.
 
 ## Wrong guesses

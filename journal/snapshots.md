@@ -46,5 +46,5 @@ client sent it once. Parts now carry an ID, and the group keeps outcomes until t
 
 ## How it is checked
 
-`internal/home/state/model_test.go` interleaves the halves of writes, bulk jobs, seals, compactions, expiry, restarts and
+`internal/storage/home/state/model_test.go` interleaves the halves of writes, bulk jobs, seals, compactions, expiry, restarts and
 term changes, and compares random indexes between the floor and the present with a plain map.

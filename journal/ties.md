@@ -40,4 +40,4 @@ a search of the cut leaves, in every bucket.
 
 Random data seldom comes near a bound. We broke ten in turn: the underflow term, epsilon, the time sums' error, the
 spread, the uneven-time term, a sign in the rough mean, the slack, the small-bucket margin, the hull's "unsure", and the
-wrapping unit. `go test ./internal/sample` failed for each.
+wrapping unit. `go test ./internal/sampling/sample` failed for each.

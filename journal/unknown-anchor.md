@@ -7,7 +7,7 @@ year of daily slices is 365.
 
 ## Options
 
-All are one mechanism in `internal/stitch`: a piece is a function from an anchor to picks and an exit, and the gateway remembers each value of it
+All are one mechanism in `internal/sampling/stitch`: a piece is a function from an anchor to picks and an exit, and the gateway remembers each value of it
 that it has learnt. They differ in which values it asks for early.
 
 - **Relay** asks only for the true anchor.

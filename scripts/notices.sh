@@ -32,4 +32,4 @@ go_licence=$(go env GOROOT)/LICENSE
 section "Go $(go env GOVERSION)" "$go_licence"
 licence_files | LC_ALL=C sort -u | while IFS='|' read -r title file; do section "$title" "$file"; done
 echo
-cat internal/web/static/assets/licenses.txt
+cat internal/api/web/static/assets/licenses.txt

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/check/history"
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 )
 
 // tokenUse is how long after a read its token may be used again.

@@ -13,7 +13,7 @@ import (
 	"strconv"
 
 	"github.com/shardline/shardline/check/history"
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/check/history"
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 )
 
 // backfillTicks makes a write large enough to skip the log.

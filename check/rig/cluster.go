@@ -17,7 +17,7 @@ import (
 
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/load"
-	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/node/local"
 )
 
 // recovery is how long a node may take to be ready after its fault has ended.

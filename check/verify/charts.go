@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/check/history"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/reference"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
 // checkCharts holds each answer to the reference, run on all the raw points of its snapshot.

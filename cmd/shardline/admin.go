@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 )
 
 type adminCommand struct {

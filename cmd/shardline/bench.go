@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/fleet"
-	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // benchCommand writes made-up points for good, so the environment never chooses its cluster.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/importer"
+	"github.com/shardline/shardline/internal/tools/importer"
 )
 
 // connectFlags say which cluster a data command talks to.

@@ -8,10 +8,10 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/fleet"
-	"github.com/shardline/shardline/internal/local"
-	"github.com/shardline/shardline/internal/web"
+	"github.com/shardline/shardline/internal/api/web"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // demoSlice is short, so that even a day of a series lies on several nodes.

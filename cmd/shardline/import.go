@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/importer"
-	"github.com/shardline/shardline/internal/render"
+	"github.com/shardline/shardline/internal/tools/importer"
+	"github.com/shardline/shardline/internal/tools/render"
 )
 
 type importCommand struct {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/server"
+	"github.com/shardline/shardline/internal/node/server"
 )
 
 type nodeCommand struct {

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/admin"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 // operatorFlags say which cluster to administer.

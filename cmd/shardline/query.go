@@ -13,7 +13,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/render"
+	"github.com/shardline/shardline/internal/tools/render"
 )
 
 type queryCommand struct {

@@ -8,7 +8,7 @@ import (
 	"os"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/render"
+	"github.com/shardline/shardline/internal/tools/render"
 )
 
 type seriesCommand struct {

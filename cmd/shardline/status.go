@@ -12,7 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 )
 
 const maxProblemsShown = 20

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/node/local"
 )
 
 // layoutFlags are fixed when a cluster is created.

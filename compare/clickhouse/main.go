@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/compare/rig"
-	"github.com/shardline/shardline/internal/bench"
+	"github.com/shardline/shardline/internal/tools/bench"
 )
 
 type command struct {

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/compare/rig"
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/tools/bench"
 )
 
 const points = chart.DefaultPoints

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/internal/fleet"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 const createTable = `CREATE OR REPLACE TABLE points (

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/compare/rig"
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/fleet"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 type command struct {

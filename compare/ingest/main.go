@@ -13,9 +13,9 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/compare/rig"
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/fleet"
-	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // series is how many there are. Each line protocol request has one point of each.

@@ -15,9 +15,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/shardline/shardline/internal/bench"
-	"github.com/shardline/shardline/internal/fleet"
-	"github.com/shardline/shardline/internal/local"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // The size of the cluster and of a dashboard.

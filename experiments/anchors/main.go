@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/sched"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 var spare = flag.Int("spare", 70_000, "bytes that each series may spend on guesses beyond its bill")

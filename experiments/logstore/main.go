@@ -20,7 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/raftlog"
+	"github.com/shardline/shardline/internal/cluster/raftlog"
 )
 
 const (

@@ -26,7 +26,7 @@ import (
 	"storj.io/drpc/drpcwire"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/transport"
+	"github.com/shardline/shardline/internal/cluster/transport"
 )
 
 // A contender starts a server that always sends reply, and returns a call whose caller owns the result.

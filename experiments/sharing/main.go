@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 const (

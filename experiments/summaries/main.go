@@ -11,7 +11,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/fleet"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 const (

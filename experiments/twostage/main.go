@@ -14,10 +14,10 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/reference"
-	"github.com/shardline/shardline/internal/sample"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/sample"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 const points = chart.DefaultPoints

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/arrowio"
-	"github.com/shardline/shardline/internal/batch"
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 const (

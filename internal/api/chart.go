@@ -10,10 +10,10 @@ import (
 
 	"github.com/munnerz/goautoneg"
 
-	"github.com/shardline/shardline/internal/arrowio"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/chartjson"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/api/chartjson"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 func (s *server) chart(w *response, r *http.Request) error {

@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/chartjson"
+	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/series"
 )

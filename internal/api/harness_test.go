@@ -16,9 +16,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/batch"
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 // store is a backend in memory. Its charts hold every point, and it finds times before -1000 too old.

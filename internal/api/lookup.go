@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/chartjson"
+	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -14,9 +14,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/shardline/shardline/internal/arrowio"
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 func TestChartRequests(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/klauspost/compress/snappy"
 
-	"github.com/shardline/shardline/internal/batch"
-	"github.com/shardline/shardline/internal/remotewrite"
+	"github.com/shardline/shardline/internal/api/remotewrite"
+	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 // writeRemote takes Prometheus remote write.

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"runtime"
 
-	"github.com/shardline/shardline/internal/arrowio"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/chartjson"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 // source encodes an answer a piece at a time. It writes only to memory, so it cannot fail.

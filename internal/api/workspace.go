@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/batch"
-	"github.com/shardline/shardline/internal/lineproto"
+	"github.com/shardline/shardline/internal/api/lineproto"
+	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 const (

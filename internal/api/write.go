@@ -12,10 +12,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/internal/batch"
+	"github.com/shardline/shardline/internal/api/lineproto"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/lineproto"
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 // writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.

@@ -15,7 +15,7 @@ import (
 	influx "github.com/influxdata/influxdb-client-go/v2"
 	"github.com/klauspost/compress/snappy"
 
-	"github.com/shardline/shardline/internal/arrowio"
+	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/series"
 )

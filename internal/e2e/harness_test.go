@@ -13,8 +13,8 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/local"
-	"github.com/shardline/shardline/internal/local/localtest"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/node/local/localtest"
 )
 
 var binary string

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/reference"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
 func TestTurbineFileChartsExactlyThroughEveryNode(t *testing.T) {

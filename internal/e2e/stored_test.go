@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/local"
-	"github.com/shardline/shardline/internal/reference"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
 const (

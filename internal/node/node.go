@@ -16,14 +16,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/consensus"
-	"github.com/shardline/shardline/internal/control"
-	"github.com/shardline/shardline/internal/durable"
-	"github.com/shardline/shardline/internal/holder"
-	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/cluster/consensus"
+	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
 	"github.com/shardline/shardline/internal/query"
-	"github.com/shardline/shardline/internal/rpc"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/storage/durable"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // The directories inside a node's own.

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/control"
-	"github.com/shardline/shardline/internal/route"
+	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/cluster/route"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/control"
-	"github.com/shardline/shardline/internal/route"
-	"github.com/shardline/shardline/internal/rpc"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/cluster/route"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 //go:generate go tool msgp -file override.go -o override_gen.go -io=false -tests=false -unexported

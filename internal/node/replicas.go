@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/route"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/route"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 // followTopology starts and removes replicas as the topology changes, until ctx ends.

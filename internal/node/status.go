@@ -7,11 +7,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/home"
-	"github.com/shardline/shardline/internal/route"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/route"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (

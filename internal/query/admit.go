@@ -7,7 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 // newMemoryGate keeps one flow from taking all the memory, and from starting more than the cores can

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 // Chart returns the whole answer or an error.

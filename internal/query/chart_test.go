@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/reference"
-	"github.com/shardline/shardline/internal/reference/awkward"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/series"
 )
 

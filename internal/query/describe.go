@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/home"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 func TestSelectorSkipsOnlyGroupsKnownToLackItsLabels(t *testing.T) {

@@ -18,14 +18,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/home"
-	"github.com/shardline/shardline/internal/rpc"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/slice"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 // Control is what an Engine needs of a control.Client.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/chart"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/stitch"
 )
 
 const (

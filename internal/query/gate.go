@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 // flowKey names the queries that share one place in line.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 // mergedCuts is how often a series may be cut into long pieces, before each segment goes by itself.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // Series returns the snapshot's token, and the first limit series of the scope in series.Compare order.

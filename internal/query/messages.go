@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/rpc"
+	"github.com/shardline/shardline/internal/cluster/rpc"
 	"github.com/shardline/shardline/internal/series"
 )
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
 )
 
 // crowd sends the same request at a steady rate, through all nodes in turn, whatever the answers.

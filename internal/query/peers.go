@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/rpc"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 // health ranks nodes as places to send work.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 // group is a home group's plan, at the gateway.

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/shardline/shardline/internal/buffers"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/buffers"
 )
 
 // reply answers both kinds of request, with a result for each group or task.

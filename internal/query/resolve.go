@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/stitch"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/sched"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 const (

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/buffers"
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/buffers"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/stitch"
 )
 
 // waveSegments bounds the segments that are sampled together. The state of a piece in progress takes one

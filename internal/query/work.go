@@ -8,12 +8,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/buffers"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/home"
-	"github.com/shardline/shardline/internal/sched"
-	"github.com/shardline/shardline/internal/slice"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/cluster/buffers"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 const (

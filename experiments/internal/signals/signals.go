@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shardline/shardline/internal/fleet"
-	"github.com/shardline/shardline/internal/slice"
-	"github.com/shardline/shardline/internal/stitch"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 // The 90 days that every signal covers.

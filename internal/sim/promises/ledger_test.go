@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
+	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/sim"
 )

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/chart"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/reference"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/sim"
 )

@@ -13,11 +13,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/consensus"
-	"github.com/shardline/shardline/internal/home"
+	"github.com/shardline/shardline/internal/cluster/consensus"
+	"github.com/shardline/shardline/internal/cluster/placement"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/placement"
 	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 // rig is a simulated cluster and its clients.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admin"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/control"
+	"github.com/shardline/shardline/internal/cluster/control"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )

@@ -1,0 +1,157 @@
+package arrowio
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+func encode(t testing.TB, h Header, lines []chart.Line) []byte {
+	var out bytes.Buffer
+	w := NewWriter(&out, h)
+	for i := range lines {
+		if err := w.WriteLine(&lines[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := w.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return out.Bytes()
+}
+
+// decode returns each row as text.
+func decode(data []byte) (Header, []string, error) {
+	r, err := NewReader(bytes.NewReader(data))
+	if err != nil {
+		return Header{}, nil, err
+	}
+	for rows := []string(nil); ; {
+		line, err := r.Next()
+		if errors.Is(err, io.EOF) {
+			return r.Header, rows, nil
+		} else if err != nil {
+			return r.Header, rows, err
+		}
+		rows = append(rows, fmt.Sprint(*line))
+	}
+}
+
+func exampleLines(count, points int) []chart.Line {
+	lines := []chart.Line{{Series: series.Series{Name: "empty"}}}
+	for i := range count {
+		line := chart.Line{
+			Series:    series.Series{Name: "wind é", Device: series.NewDevice(map[string]string{"a": "b", "turbine": fmt.Sprint(i)})},
+			RawPoints: int64(i),
+			Gaps:      []chart.Gap{{BeforeT: 1, AfterT: 2, BeforeV: 3, AfterV: 4}}[:i%2],
+		}
+		for k := range points {
+			line.T, line.V = append(line.T, math.MinInt64+int64(k)), append(line.V, -float64(k*i)/10)
+		}
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func TestRoundTrip(t *testing.T) {
+	header := Header{Snapshot: "s", Start: math.MinInt64, End: 7, Chart: true, Gaps: true}
+	for _, lines := range [][]chart.Line{nil, exampleLines(0, 0), exampleLines(3000, 1), exampleLines(50, 1500)} {
+		var want []string
+		for _, line := range lines {
+			want = append(want, fmt.Sprint(line))
+		}
+		if h, got, err := decode(encode(t, header, lines)); err != nil || h != header || !slices.Equal(got, want) {
+			t.Fatalf("%d lines: got %d, header %v, %v", len(lines), len(got), h, err)
+		}
+	}
+}
+
+func TestEveryCutIsAnError(t *testing.T) {
+	data := encode(t, Header{}, exampleLines(2, 3))
+	for n := range data {
+		if _, _, err := decode(data[:n]); !errors.Is(err, errCutShort) {
+			t.Fatalf("cut at %d of %d: %v", n, len(data), err)
+		}
+	}
+}
+
+// foreign builds a compressed stream with the library's own builders.
+func foreign(t testing.TB, timeType arrow.DataType, rows string) []byte {
+	schema := arrow.NewSchema([]arrow.Field{
+		{Name: "v", Type: arrow.LargeListOf(arrow.PrimitiveTypes.Float64), Nullable: true},
+		{Name: "t", Type: arrow.ListOf(timeType)},
+		{Name: "name", Type: arrow.BinaryTypes.LargeString},
+	}, nil)
+	record, _, err := array.RecordFromJSON(memory.DefaultAllocator, schema, strings.NewReader(rows))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var out bytes.Buffer
+	w := ipc.NewWriter(&out, ipc.WithSchema(schema), ipc.WithLZ4())
+	if err := errors.Join(w.Write(record), w.Close()); err != nil {
+		t.Fatal(err)
+	}
+	return out.Bytes()
+}
+
+func TestOtherWritersStreams(t *testing.T) {
+	for _, c := range []struct {
+		times      arrow.DataType
+		rows, want string
+	}{
+		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1,2],"v":[3,4]}]`, "[{a 0 [1 2] [3 4] []}] <nil>"},
+		{arrow.FixedWidthTypes.Timestamp_us, `[]`, `column "t" is`},
+		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1],"v":[null]}]`, "has nulls"},
+		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1],"v":[]}]`, "1 times and 0 values"},
+		{arrow.PrimitiveTypes.Int64, `[{"name":"","t":[1],"v":[1]}]`, "no name"},
+	} {
+		_, rows, err := decode(foreign(t, c.times, c.rows))
+		if got := fmt.Sprint(rows, " ", err); !strings.Contains(got, c.want) {
+			t.Errorf("%s: got %s, want %s", c.rows, got, c.want)
+		}
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	f.Add(encode(f, Header{Chart: true, Gaps: true}, exampleLines(2, 2)))
+	f.Add(foreign(f, arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1,2],"v":[3,4]}]`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r, err := NewBoundedReader(bytes.NewReader(data), func(bytes int64) error {
+			if bytes > 1<<20 {
+				return io.ErrShortBuffer
+			}
+			return nil
+		})
+		for err == nil || errors.Is(err, ErrBadSeries) {
+			var line *chart.Line
+			if line, err = r.Next(); err == nil && (len(line.T) != len(line.V) || line.Series.Name == "") {
+				t.Fatalf("bad row %v", line)
+			}
+		}
+	})
+}
+
+func BenchmarkWriteDashboard(b *testing.B) {
+	lines := exampleLines(200, 1500)
+	for b.Loop() {
+		w := NewWriter(io.Discard, Header{Chart: true})
+		for i := range lines {
+			_ = w.WriteLine(&lines[i])
+		}
+		_ = w.Close()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*200*1500), "ns/point")
+}

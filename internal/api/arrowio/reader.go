@@ -1,0 +1,206 @@
+package arrowio
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// ErrBadSeries marks a row whose name or labels cannot be stored. Next returns it with the row's points,
+// and reading may go on.
+var ErrBadSeries = errors.New("bad series")
+
+// Reader reads a stream. It finds columns by name, and also takes large lists and strings, int64 times,
+// any time zone, compressed batches and a missing labels column.
+type Reader struct {
+	Header Header
+
+	messages messages
+	ipc      *ipc.Reader
+	index    [columnCount]int // in the stream's schema; -1 if absent
+	batch    arrow.RecordBatch
+	row      int
+	line     chart.Line
+	labels   []series.RawLabel
+	device   []byte
+}
+
+// NewReader reads the stream's schema.
+func NewReader(r io.Reader) (*Reader, error) { return NewBoundedReader(r, nil) }
+
+// NewBoundedReader is NewReader for a server. The Reader calls reserve before it holds that many bytes more,
+// and fails with its error.
+func NewBoundedReader(r io.Reader, reserve func(bytes int64) error) (*Reader, error) {
+	in := &Reader{messages: messages{r: r, reserve: reserve}}
+	var err error
+	if in.ipc, err = ipc.NewReaderFromMessageReader(&in.messages, ipc.WithAllocator(&in.messages)); err != nil {
+		return nil, cmp.Or(in.messages.err, err)
+	}
+	schema := in.ipc.Schema()
+	for i := range in.index {
+		in.index[i] = -1
+	}
+	for at, field := range schema.Fields() {
+		if err := in.placeField(at, field); err != nil {
+			return nil, err
+		}
+	}
+	for _, c := range []int{colName, colT, colV} {
+		if in.index[c] < 0 {
+			return nil, fmt.Errorf("the Arrow schema has no column %q", fields[c].Name)
+		}
+	}
+	in.Header = Header{Chart: in.index[colRawPoints] >= 0, Gaps: in.index[colGapT] >= 0 && in.index[colGapV] >= 0}
+	in.Header.Snapshot, _ = schema.Metadata().GetValue("snapshot")
+	in.Header.Start, in.Header.End = metadataInt(schema, "start"), metadataInt(schema, "end")
+	return in, nil
+}
+
+func metadataInt(schema *arrow.Schema, key string) int64 {
+	text, _ := schema.Metadata().GetValue(key)
+	n, _ := strconv.ParseInt(text, 10, 64) // zero if absent
+	return n
+}
+
+// placeField refuses an unknown column, since a misspelt "labels" would put points in the wrong series.
+func (r *Reader) placeField(at int, field arrow.Field) error {
+	for c, want := range fields {
+		if field.Name != want.Name || r.index[c] >= 0 {
+			continue
+		}
+		if !compatible(field.Type, want.Type) {
+			return fmt.Errorf("the Arrow column %q is %s, and must be %s", field.Name, field.Type, want.Type)
+		}
+		r.index[c] = at
+		return nil
+	}
+	return fmt.Errorf("the Arrow column %.64q is unknown or repeated: the columns are name, labels, t and v", field.Name)
+}
+
+func compatible(got, want arrow.DataType) bool {
+	switch want := want.(type) {
+	case *arrow.StringType:
+		return got.ID() == arrow.STRING || got.ID() == arrow.LARGE_STRING
+	case *arrow.TimestampType:
+		stamp, ok := got.(*arrow.TimestampType)
+		return ok && stamp.Unit == arrow.Nanosecond || got.ID() == arrow.INT64
+	case *arrow.MapType:
+		m, ok := got.(*arrow.MapType)
+		return ok && compatible(m.KeyType(), want.KeyType()) && compatible(m.ItemType(), want.ItemType())
+	case *arrow.ListType:
+		return (got.ID() == arrow.LIST || got.ID() == arrow.LARGE_LIST) &&
+			compatible(got.(arrow.ListLikeType).Elem(), want.Elem())
+	default:
+		return got.ID() == want.ID()
+	}
+}
+
+// Next returns the next row, whose slices are valid until the next call, or io.EOF after the last.
+// A stream that was cut short is an error.
+func (r *Reader) Next() (line *chart.Line, err error) {
+	defer func() {
+		if p := recover(); p != nil { // offsets that point outside their buffers
+			line, err = nil, fmt.Errorf("damaged Arrow stream: %v", p)
+		}
+	}()
+	for r.batch == nil || r.row >= int(r.batch.NumRows()) {
+		if r.batch = nil; !r.ipc.Next() {
+			return nil, cmp.Or(r.messages.err, r.ipc.Err(), io.EOF)
+		}
+		if err := r.checkNulls(r.ipc.RecordBatch()); err != nil {
+			return nil, err
+		}
+		r.batch, r.row = r.ipc.RecordBatch(), 0
+	}
+	defer func() { r.row++ }()
+	line = &r.line
+	if line.T, line.V = items[int64](r, colT), items[float64](r, colV); len(line.T) != len(line.V) {
+		return nil, fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V))
+	}
+	if r.Header.Chart {
+		line.RawPoints = r.column(colRawPoints).(*array.Int64).Value(r.row)
+	}
+	if line.Gaps = line.Gaps[:0]; r.Header.Gaps {
+		for t, v := items[int64](r, colGapT), items[float64](r, colGapV); len(t) > 0; t, v = t[2:], v[2:] {
+			line.Gaps = append(line.Gaps, chart.Gap{BeforeT: t[0], AfterT: t[1], BeforeV: v[0], AfterV: v[1]})
+		}
+	}
+	if err := r.readSeries(); err != nil {
+		line.Series = series.Series{}
+		return line, fmt.Errorf("%w: %w", ErrBadSeries, err)
+	}
+	return line, nil
+}
+
+func (r *Reader) column(c int) arrow.Array { return r.batch.Column(r.index[c]) }
+
+func (r *Reader) checkNulls(batch arrow.RecordBatch) error {
+	for _, c := range []int{colT, colV} {
+		lists := batch.Column(r.index[c]).(array.ListLike)
+		if lists.NullN() > 0 || lists.ListValues().NullN() > 0 {
+			return fmt.Errorf("the Arrow column %q has nulls: leave those points out", fields[c].Name)
+		}
+	}
+	return nil
+}
+
+// items returns the current row's list, in the batch's own memory.
+func items[T int64 | float64](r *Reader, c int) []T {
+	lists := r.column(c).(array.ListLike)
+	from, to := lists.ValueOffsets(r.row)
+	if from == to {
+		return nil
+	}
+	all := arrow.GetValues[T](lists.ListValues().Data(), 1)
+	return all[:len(all):len(all)][from:to:to]
+}
+
+func (r *Reader) readSeries() (err error) {
+	name := textAt(r.column(colName), r.row)
+	if err := series.CheckName([]byte(name)); err != nil {
+		return err
+	}
+	r.labels = r.labels[:0]
+	if r.index[colLabels] >= 0 && r.column(colLabels).IsValid(r.row) {
+		labels := r.column(colLabels).(*array.Map)
+		from, to := labels.ValueOffsets(r.row)
+		for i := int(from); i < int(to) && len(r.labels) <= series.MaxLabels; i++ {
+			r.labels = append(r.labels, series.RawLabel{Name: bytesAt(labels.Keys(), i), Value: bytesAt(labels.Items(), i)})
+		}
+	}
+	if r.device, err = series.AppendDevice(r.device[:0], r.labels); err != nil {
+		return err
+	}
+	s := &r.line.Series
+	if s.Name != name {
+		s.Name = strings.Clone(name)
+	}
+	if s.Device != string(r.device) {
+		s.Device = string(r.device)
+	}
+	return nil
+}
+
+// textAt returns a string in the batch's own memory. A null is empty.
+func textAt(column arrow.Array, i int) string {
+	if column.IsNull(i) {
+		return ""
+	}
+	return column.(array.StringLike).Value(i)
+}
+
+func bytesAt(column arrow.Array, i int) []byte {
+	text := textAt(column, i)
+	return unsafe.Slice(unsafe.StringData(text), len(text)) // only read
+}

@@ -1,0 +1,166 @@
+package arrowio
+
+import (
+	"errors"
+	"io"
+	"sync"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// A record batch is sent once it has this many points or rows, so that it is still in the CPU's cache.
+const (
+	batchPoints = 32 << 10
+	batchRows   = 1 << 10
+	// maxRowPoints is the longest row that WritePoints makes.
+	maxRowPoints = 256 << 10
+)
+
+// Writer writes a stream. It keeps none of the slices that it is given.
+type Writer struct {
+	ipc    *ipc.Writer
+	schema *arrow.Schema
+	*pending
+}
+
+// pending is the record batch being filled.
+type pending struct {
+	names, labelNames, labelValues lists[byte]
+	labelOffsets                   []int32
+	t, gapT                        lists[int64]
+	v, gapV                        lists[float64]
+	rawPoints                      []int64
+}
+
+var pendingPool = sync.Pool{New: func() any { return new(pending) }}
+
+// NewWriter returns a Writer. It writes nothing yet.
+func NewWriter(w io.Writer, h Header) *Writer {
+	out := &Writer{schema: h.schema(), pending: pendingPool.Get().(*pending)}
+	out.ipc = ipc.NewWriter(w, ipc.WithSchema(out.schema))
+	out.reset()
+	return out
+}
+
+// WritePoints writes raw points of a series. A long column becomes several rows.
+func (w *Writer) WritePoints(s series.Series, t []int64, v []float64) error {
+	if len(t) != len(v) {
+		return errors.New("times and values differ in number")
+	}
+	for len(t) > maxRowPoints {
+		if err := w.WriteLine(&chart.Line{Series: s, T: t[:maxRowPoints], V: v[:maxRowPoints]}); err != nil {
+			return err
+		}
+		t, v = t[maxRowPoints:], v[maxRowPoints:]
+	}
+	return w.WriteLine(&chart.Line{Series: s, T: t, V: v})
+}
+
+// WriteLine writes one row.
+func (w *Writer) WriteLine(line *chart.Line) error {
+	w.names.add([]byte(line.Series.Name))
+	for name, value := range series.Labels(line.Series.Device) {
+		w.labelNames.add([]byte(name))
+		w.labelValues.add([]byte(value))
+	}
+	w.labelOffsets = append(w.labelOffsets, int32(w.labelNames.len()))
+	w.t.add(line.T)
+	w.v.add(line.V)
+	w.rawPoints = append(w.rawPoints, line.RawPoints)
+	for _, gap := range line.Gaps {
+		w.gapT.items = append(w.gapT.items, gap.BeforeT, gap.AfterT)
+		w.gapV.items = append(w.gapV.items, gap.BeforeV, gap.AfterV)
+	}
+	w.gapT.add(nil)
+	w.gapV.add(nil)
+	if len(w.t.items)+len(w.gapT.items) >= batchPoints || w.names.len() >= batchRows {
+		return w.Flush()
+	}
+	return nil
+}
+
+// Flush sends the rows written so far.
+func (w *Writer) Flush() error {
+	rows := w.names.len()
+	if rows == 0 {
+		return nil
+	}
+	labelType := fields[colLabels].Type.(*arrow.MapType)
+	pairs := newData(labelType.Elem(), w.labelNames.len(), nil, text(&w.labelNames), text(&w.labelValues))
+	data := [columnCount]arrow.ArrayData{
+		colName:      text(&w.names),
+		colLabels:    newData(labelType, rows, [][]byte{arrow.GetBytes(w.labelOffsets)}, pairs),
+		colT:         list(timeList, &w.t),
+		colV:         list(valueList, &w.v),
+		colRawPoints: newData(arrow.PrimitiveTypes.Int64, rows, [][]byte{arrow.GetBytes(w.rawPoints)}),
+		colGapT:      list(timeList, &w.gapT),
+		colGapV:      list(valueList, &w.gapV),
+	}
+	columns := make([]arrow.Array, w.schema.NumFields())
+	for i := range columns {
+		columns[i] = array.MakeFromData(data[i])
+	}
+	defer w.reset()
+	return w.ipc.Write(array.NewRecordBatch(w.schema, columns, int64(rows)))
+}
+
+// Close sends the remaining rows and the end-of-stream marker. It must be the last call.
+func (w *Writer) Close() error {
+	if w.pending == nil {
+		return nil
+	}
+	err := w.Flush()
+	pendingPool.Put(w.pending)
+	w.pending = nil
+	if err != nil {
+		return err
+	}
+	return w.ipc.Close()
+}
+
+func (p *pending) reset() {
+	for _, l := range []interface{ reset() }{&p.names, &p.labelNames, &p.labelValues, &p.t, &p.v, &p.gapT, &p.gapV} {
+		l.reset()
+	}
+	p.labelOffsets, p.rawPoints = append(p.labelOffsets[:0], 0), p.rawPoints[:0]
+}
+
+// lists is Arrow's layout of lists and of strings. Unlike the library's builders it keeps its memory
+// between batches, and sets no validity bit for each point.
+type lists[T byte | int64 | float64] struct {
+	offsets []int32
+	items   []T
+}
+
+func (l *lists[T]) len() int { return len(l.offsets) - 1 }
+func (l *lists[T]) reset()   { l.offsets, l.items = append(l.offsets[:0], 0), l.items[:0] }
+
+// add appends items and ends the list.
+func (l *lists[T]) add(items []T) {
+	l.items = append(l.items, items...)
+	l.offsets = append(l.offsets, int32(len(l.items)))
+}
+
+func text(l *lists[byte]) arrow.ArrayData {
+	return newData(arrow.BinaryTypes.String, l.len(), [][]byte{arrow.GetBytes(l.offsets), l.items})
+}
+
+func list[T int64 | float64](typ *arrow.ListType, l *lists[T]) arrow.ArrayData {
+	items := newData(typ.Elem(), len(l.items), [][]byte{arrow.GetBytes(l.items)})
+	return newData(typ, l.len(), [][]byte{arrow.GetBytes(l.offsets)}, items)
+}
+
+// newData wraps buffers as an array with no nulls.
+func newData(typ arrow.DataType, length int, raw [][]byte, children ...arrow.ArrayData) arrow.ArrayData {
+	buffers := []*memory.Buffer{nil}
+	for _, b := range raw {
+		buffers = append(buffers, memory.NewBufferBytes(b))
+	}
+	return array.NewData(typ, length, buffers, children, 0, 0)
+}

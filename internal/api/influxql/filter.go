@@ -1,0 +1,230 @@
+package influxql
+
+import (
+	"cmp"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+const (
+	databaseLabel    = "_db"
+	measurementLabel = "_measurement"
+	// unnamed is the database of series without _db, and the measurement of series without _measurement.
+	unnamed = "_none"
+	// policy is the one retention policy that every database appears to have.
+	policy = "autogen"
+	// maxAlternatives bounds the selectors that FROM and WHERE expand to.
+	maxAlternatives = 256
+)
+
+// filter is a condition on labels as alternatives, each a list of matchers in selector syntax that must all
+// hold. No alternatives match nothing.
+type filter [][]string
+
+var everything = filter{nil}
+
+func matcher(label, op, value string) filter {
+	if label != series.NameLabel {
+		label = strconv.Quote(label)
+	}
+	return filter{{label + op + strconv.Quote(value)}}
+}
+
+// unanchored rewrites an InfluxQL pattern, which may match anywhere, as a selector's, which must match all.
+func unanchored(re *regexp.Regexp) string { return "(?s:.*)(?:" + re.String() + ")(?s:.*)" }
+
+// and returns a filter that is past maxAlternatives, but no more than needed, if the product would be.
+func (f filter) and(g filter) filter {
+	var both filter
+	for _, a := range f {
+		for _, b := range g {
+			if both = append(both, slices.Concat(a, b)); len(both) > maxAlternatives {
+				return both
+			}
+		}
+	}
+	return both
+}
+
+// named matches a database or a measurement by the name that InfluxQL knows it by.
+func named(label, name string) filter {
+	if name == unnamed {
+		name = ""
+	}
+	return matcher(label, "=", name)
+}
+
+func nameOf(s series.Series, label string) string {
+	return cmp.Or(series.Value(s.Device, label), unnamed)
+}
+
+// tags yields the labels of a device that InfluxQL sees as tags.
+func tags(d series.Device) func(yield func(key, value string) bool) {
+	return func(yield func(key, value string) bool) {
+		for key, value := range series.Labels(d) {
+			if key != databaseLabel && key != measurementLabel && !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+func checkPolicy(name string) error {
+	if name != "" && name != policy {
+		return refuse("retention policy not found: %s (the only one is %s)", name, policy)
+	}
+	return nil
+}
+
+// clauses are the parts of a statement that choose its series and its time range.
+type clauses struct {
+	database string // from ON
+	from     ql.Sources
+	where    ql.Expr
+	zone     *time.Location
+}
+
+// selection is what clauses chose.
+type selection struct {
+	labels     filter
+	start, end int64
+}
+
+func (s *session) choose(c clauses) (selection, error) {
+	sources, err := sourceFilter(cmp.Or(c.database, s.database), c.from)
+	if err != nil {
+		return selection{}, err
+	}
+	if timeUnderOr(c.where, false) {
+		return selection{}, refuse("a condition on time must be joined by AND, not OR: put the tag conditions in parentheses")
+	}
+	rest, span, err := ql.ConditionExpr(c.where, &ql.NowValuer{Now: s.now, Location: c.zone})
+	if err != nil {
+		return selection{}, refuse("WHERE: %v", err)
+	}
+	conditions, err := tagFilter(rest)
+	sel := selection{labels: sources.and(conditions), start: math.MinInt64, end: math.MaxInt64}
+	if !span.Min.IsZero() {
+		sel.start = nanos(span.Min)
+	}
+	if !span.Max.IsZero() {
+		sel.end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
+	}
+	return sel, err
+}
+
+func nanos(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) } // Sub saturates
+
+// scope returns nil if the selection can hold no points.
+func (s *session) scope(sel selection) (*chart.Scope, error) {
+	if len(sel.labels) > maxAlternatives {
+		return nil, refuse("FROM and WHERE expand to over %d alternatives: use a regular expression in place of OR", maxAlternatives)
+	}
+	if len(sel.labels) == 0 || sel.start >= sel.end {
+		return nil, nil
+	}
+	scope := &chart.Scope{Start: sel.start, End: sel.end, Snapshot: s.snapshot, Timeout: chart.DefaultTimeout}
+	for _, matchers := range sel.labels {
+		scope.Selectors = append(scope.Selectors, "{"+strings.Join(matchers, ",")+"}")
+	}
+	return scope, nil
+}
+
+func sourceFilter(database string, from ql.Sources) (filter, error) {
+	if len(from) == 0 {
+		return named(databaseLabel, database), nil
+	}
+	var all filter
+	for _, source := range from {
+		m, ok := source.(*ql.Measurement)
+		if !ok {
+			return nil, refuse("subqueries are not supported")
+		}
+		if err := checkPolicy(m.RetentionPolicy); err != nil {
+			return nil, err
+		}
+		one := named(measurementLabel, m.Name)
+		if m.Regex != nil {
+			one = matcher(measurementLabel, "=~", unanchored(m.Regex.Val)).and(matcher(measurementLabel, "!=", ""))
+			if m.Regex.Val.MatchString(unnamed) {
+				one = append(one, named(measurementLabel, unnamed)...)
+			}
+		}
+		all = append(all, named(databaseLabel, cmp.Or(m.Database, database)).and(one)...)
+	}
+	return all, nil
+}
+
+// timeUnderOr finds what the parser library would silently treat as AND.
+func timeUnderOr(e ql.Expr, underOr bool) bool {
+	switch e := e.(type) {
+	case *ql.ParenExpr:
+		return timeUnderOr(e.Expr, underOr)
+	case *ql.BinaryExpr:
+		underOr = underOr || e.Op == ql.OR
+		return timeUnderOr(e.LHS, underOr) || timeUnderOr(e.RHS, underOr)
+	case *ql.VarRef:
+		return underOr && strings.EqualFold(e.Val, "time")
+	}
+	return false
+}
+
+func tagFilter(e ql.Expr) (filter, error) {
+	switch e := e.(type) {
+	case nil:
+		return everything, nil
+	case *ql.ParenExpr:
+		return tagFilter(e.Expr)
+	case *ql.BooleanLiteral:
+		if e.Val {
+			return everything, nil
+		}
+		return nil, nil
+	case *ql.BinaryExpr:
+		if e.Op != ql.AND && e.Op != ql.OR {
+			return comparison(e)
+		}
+		left, err := tagFilter(e.LHS)
+		if err != nil {
+			return nil, err
+		}
+		right, err := tagFilter(e.RHS)
+		if e.Op == ql.OR {
+			return append(slices.Clip(left), right...), err
+		}
+		return left.and(right), err
+	}
+	return nil, unsupportedCondition(e)
+}
+
+var operators = map[ql.Token]string{ql.EQ: "=", ql.NEQ: "!=", ql.EQREGEX: "=~", ql.NEQREGEX: "!~"}
+
+func comparison(e *ql.BinaryExpr) (filter, error) {
+	tag, ok := e.LHS.(*ql.VarRef)
+	op := operators[e.Op]
+	if !ok || op == "" || (tag.Type != ql.Unknown && tag.Type != ql.Tag) || tag.Val == "_name" {
+		return nil, unsupportedCondition(e)
+	}
+	switch value := e.RHS.(type) {
+	case *ql.StringLiteral:
+		return matcher(tag.Val, op, value.Val), nil
+	case *ql.RegexLiteral:
+		if value != nil {
+			return matcher(tag.Val, op, unanchored(value.Val)), nil
+		}
+	}
+	return nil, refuse("WHERE: compare the tag %q with a 'string' in single quotes or a /pattern/; conditions on values are not supported", tag.Val)
+}
+
+func unsupportedCondition(e ql.Expr) error {
+	return refuse("WHERE %.200s is not supported: a condition is on time, or compares a tag by =, !=, =~ or !~", e.String())
+}

@@ -1,0 +1,106 @@
+package influxql
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// grouping is a GROUP BY clause.
+type grouping struct {
+	keys     []string
+	patterns []*regexp.Regexp
+}
+
+var anyKey = regexp.MustCompile("")
+
+func parseGrouping(dimensions ql.Dimensions) (grouping, error) {
+	var g grouping
+	for _, d := range dimensions {
+		switch e := d.Expr.(type) {
+		case *ql.VarRef:
+			if e.Val == "time" || (e.Type != ql.Unknown && e.Type != ql.Tag) {
+				return g, refuse("GROUP BY takes tags, and %s is not one", e)
+			}
+			g.keys = append(g.keys, e.Val)
+		case *ql.Wildcard:
+			g.patterns = append(g.patterns, anyKey)
+		case *ql.RegexLiteral:
+			g.patterns = append(g.patterns, e.Val)
+		default:
+			return g, refuse("GROUP BY %.200s is not supported: group by tags only, and %s", e.String(), usage)
+		}
+	}
+	return g, nil
+}
+
+// grouped is one chart and the group that it falls in.
+type grouped struct {
+	chart.Line
+	field       int // its place in the SELECT list
+	measurement string
+	tags        map[string]string
+	key         []string // the measurement, and the tags' values in key order
+}
+
+// split sorts charts into groups. InfluxDB would merge a group's series into one before sampling it, which
+// the store cannot do, so a group with two series of a field is an error.
+func (g grouping) split(charts []grouped) ([][]grouped, error) {
+	keys := g.expand(charts)
+	for i := range charts {
+		c := &charts[i]
+		c.measurement, c.tags = nameOf(c.Series, measurementLabel), map[string]string{}
+		c.key = []string{c.measurement}
+		for _, key := range keys {
+			c.tags[key] = series.Value(c.Series.Device, key)
+			c.key = append(c.key, c.tags[key])
+		}
+	}
+	slices.SortStableFunc(charts, func(a, b grouped) int {
+		return cmp.Or(slices.Compare(a.key, b.key), cmp.Compare(a.field, b.field), cmp.Compare(a.Series.Name, b.Series.Name))
+	})
+	var groups [][]grouped
+	first := 0
+	for i, c := range charts {
+		if i+1 < len(charts) && slices.Equal(c.key, charts[i+1].key) {
+			if next := charts[i+1]; c.field == next.field && c.Series.Name == next.Series.Name {
+				return nil, refuse("%s and %s fall in one group, and a chart is of one series: add GROUP BY %q or GROUP BY *, or narrow WHERE",
+					c.Series, next.Series, differingLabel(c.Series.Device, next.Series.Device))
+			}
+			continue
+		}
+		groups, first = append(groups, charts[first:i+1]), i+1
+	}
+	return groups, nil
+}
+
+// expand returns the sorted tag keys that the grouping names or matches.
+func (g grouping) expand(charts []grouped) []string {
+	keys := map[string]bool{}
+	for _, key := range g.keys {
+		keys[key] = true
+	}
+	for _, c := range charts {
+		for key := range tags(c.Series.Device) {
+			if !keys[key] && slices.ContainsFunc(g.patterns, func(re *regexp.Regexp) bool { return re.MatchString(key) }) {
+				keys[key] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(keys))
+}
+
+func differingLabel(a, b series.Device) string {
+	for key := range series.Labels(a + b) {
+		if series.Value(a, key) != series.Value(b, key) {
+			return key
+		}
+	}
+	return ""
+}

@@ -1,0 +1,241 @@
+package influxql
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// fakeStore answers from the reference. Each of its series has the same points.
+type fakeStore struct {
+	series   []series.Series
+	t        []int64
+	v        []float64
+	err      error
+	fresh    int // requests that named no snapshot
+	borrowed int // answers not yet released
+}
+
+func newFakeStore() *fakeStore {
+	s := &fakeStore{v: []float64{0, 1, 5, 2, 0.5, -3, 1, 4}}
+	for _, second := range []int64{1, 2, 3, 4, 101, 102, 103, 104} {
+		s.t = append(s.t, second*1e9)
+	}
+	add := func(name string, labels ...string) {
+		m := map[string]string{}
+		for pair := range slices.Chunk(labels, 2) {
+			m[pair[0]] = pair[1]
+		}
+		s.series = append(s.series, series.Series{Name: name, Device: series.NewDevice(m)})
+	}
+	add("power", "_db", "farm", "_measurement", "scada", "site", "north", "turbine", "T1")
+	add("power", "_db", "farm", "_measurement", "scada", "site", "south", "turbine", "T10")
+	add("wind", "_db", "farm", "_measurement", "scada", "site", "north", "turbine", "T1")
+	add("wind", "_db", "farm", "_measurement", "met mast", "odd tag", `a"},b`)
+	add("power", "_db", "other", "_measurement", "scada", "turbine", "T2")
+	add("up", "job", "node")
+	slices.SortFunc(s.series, series.Compare)
+	return s
+}
+
+func (s *fakeStore) Series(_ context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
+	if scope.Snapshot == "" {
+		s.fresh++
+	}
+	var found []series.Series
+	inRange, _ := reference.Clip(s.t, s.v, scope.Start, scope.End)
+	for _, one := range s.series {
+		for _, text := range scope.Selectors {
+			selector, err := series.ParseSelector(text)
+			if err != nil {
+				return "", nil, refuse("%v", err)
+			}
+			if len(inRange) > 0 && selector.Matches(one) {
+				found = append(found, one)
+				break
+			}
+		}
+	}
+	found = scope.Reduce.Apply(nil, found)
+	return "token", found[:min(len(found), limit)], s.err
+}
+
+func (s *fakeStore) Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error) {
+	token, found, err := s.Series(ctx, &req.Scope, len(s.series))
+	if err != nil {
+		return nil, err
+	}
+	if req.Points < 4 && req.Method != chart.M4 {
+		return nil, refuse("too few points")
+	}
+	s.borrowed++
+	answer := &chart.Answer{Snapshot: token, Release: func() { s.borrowed-- }}
+	raw, _ := reference.Clip(s.t, s.v, req.Start, req.End)
+	for _, one := range found {
+		line := chart.Line{Series: one, RawPoints: int64(len(raw))}
+		line.T, line.V = reference.Chart(req.Method, s.t, s.v, req.Start, req.End, req.Points)
+		if req.GapNanos > 0 {
+			line.Gaps = reference.Gaps(s.t, s.v, req.Start, req.End, req.GapNanos)
+		}
+		answer.Lines = append(answer.Lines, line)
+	}
+	return answer, nil
+}
+
+// ask posts a query as Grafana does.
+func ask(s *fakeStore, params, q string) (int, string) {
+	r := httptest.NewRequest(http.MethodPost, "/query?"+params, strings.NewReader(url.Values{"q": {q}}.Encode()))
+	r.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+	w := httptest.NewRecorder()
+	NewHandler(s).ServeHTTP(w, r)
+	return w.Code, strings.TrimSpace(w.Body.String())
+}
+
+// brief shortens an answer to its tables' names, tags and rows, or its error.
+func brief(t *testing.T, body string) string {
+	var answer struct {
+		Error   string
+		Results []struct {
+			Error  string
+			Series []table
+		}
+	}
+	if err := json.Unmarshal([]byte(body), &answer); err != nil {
+		t.Fatalf("%v in %s", err, body)
+	}
+	text := answer.Error
+	for _, r := range answer.Results {
+		text += r.Error
+		for _, s := range r.Series {
+			text += strings.ReplaceAll(fmt.Sprint(s.Name, s.Tags, s.Rows, " "), "map[]", "")
+		}
+	}
+	return strings.Join(strings.Fields(text), " ")
+}
+
+// The statements are spelled as Grafana's health check, editor, variables and panels spell them.
+func TestAnswers(t *testing.T) {
+	const timeFilter = `time >= 0ms and time <= 104000ms`
+	for q, want := range map[string]string{
+		`CREATE DATABASE "telegraf"`:        ``,
+		`SHOW DATABASES`:                    `databases [[_none] [farm] [other]]`,
+		`SHOW measurements`:                 `measurements [[met mast] [scada]]`,
+		`SHOW MEASUREMENTS LIMIT 1`:         `measurements [[met mast]]`,
+		`SHOW MEASUREMENTS ON _none`:        `measurements [[_none]]`,
+		`SHOW RETENTION POLICIES on "farm"`: `[[autogen true]]`,
+
+		`SHOW MEASUREMENTS WITH MEASUREMENT =~ /(?i)CAD/ LIMIT 100`:                        `measurements [[scada]]`,
+		`SHOW MEASUREMENTS WHERE "odd tag"::tag = 'a"},b' LIMIT 100`:                       `measurements [[met mast]]`,
+		`SHOW FIELD KEYS FROM "autogen"."scada"`:                                           `scada [[power float] [wind float]]`,
+		`SHOW TAG KEYS`:                                                                    `met mast [[odd tag]] scada [[site] [turbine]]`,
+		`SHOW TAG VALUES FROM "scada" WITH KEY = "turbine"`:                                `scada [[turbine T1] [turbine T10]]`,
+		`SHOW TAG VALUES WITH KEY = "turbine" WHERE "site"::tag =~ /^(south|east)$/`:       `scada [[turbine T10]]`,
+		`SHOW TAG VALUES WITH KEY = "turbine" WHERE time > now() - 12h`:                    ``,
+		`SHOW TAG VALUES FROM scada WITH KEY !~ /turb/ WHERE turbine = 'T1' OR site = 'x'`: `scada [[site north]]`,
+		`SHOW SERIES WHERE turbine != 'T10'`:                                               `[[met\ mast,odd\ tag=a"}\,b] [scada,site=north,turbine=T1]]`,
+
+		`SELECT lttb("power", 4) FROM "scada" WHERE ("turbine"::tag =~ /T1/) AND ` + timeFilter + ` GROUP BY "turbine"::tag fill(null)`: `scadamap[turbine:T1] [[1 0] [3 5] [52 <nil>] [102 -3] [104 4]] scadamap[turbine:T10] [[1 0] [3 5] [52 <nil>] [102 -3] [104 4]]`,
+
+		`SELECT m4(wind, 1) FROM scada WHERE ` + timeFilter + ` fill(none)`:              `scada [[1 0] [3 5] [102 -3] [104 4]]`,
+		`SELECT lttb_time(wind, 4, 1h) FROM scada WHERE time > 1s AND time < 4s`:         `scada [[2 1] [3 5]]`,
+		`SELECT lttb(wind) FROM scada WHERE time >= 3s AND time <= 102s`:                 `scada [[3 5] [4 2] [52 <nil>] [101 0.5] [102 -3]]`,
+		`SELECT lttb(*) FROM scada WHERE time = 2s GROUP BY * SLIMIT 1`:                  `scadamap[_field:power site:north turbine:T1] [[2 1]] scadamap[_field:wind site:north turbine:T1] [[2 1]]`,
+		`SELECT power FROM other.autogen./^sc/ ORDER BY time DESC LIMIT 2 OFFSET 1`:      `scada [[103 1] [102 -3]]`,
+		`SELECT lttb(wind) FROM scada WHERE time > 5s AND time < 2s`:                     ``,
+		`SELECT up FROM _none.._none WHERE time = '1970-01-01 01:00:03' tz('Etc/GMT-1')`: `_none [[3 5]]`,
+	} {
+		s := newFakeStore()
+		if status, body := ask(s, "db=farm&epoch=s", q); status != http.StatusOK || brief(t, body) != want || s.borrowed != 0 {
+			t.Errorf("%s\n got %d %s\nwant %s", q, status, brief(t, body), want)
+		}
+	}
+}
+
+func TestWireFormat(t *testing.T) {
+	s := newFakeStore()
+	const q = `SELECT lttb(wind) AS w FROM scada WHERE time = 101s GROUP BY site; SELECT wind FROM nothing; DROP DATABASE farm`
+	for params, when := range map[string]string{"db=farm&epoch=ms": `101000`, "db=farm": `"1970-01-01T00:01:41Z"`} {
+		want := `{"results":[{"statement_id":0,"series":[{"name":"scada","tags":{"site":"north"},"columns":["time","w"],"values":[[` + when +
+			`,0.5]]}]},{"statement_id":1},{"statement_id":2,"error":"this statement is not supported`
+		if _, body := ask(s, params, q); !strings.HasPrefix(body, want) {
+			t.Errorf("got %s", body)
+		}
+	}
+	if s.fresh != 2 {
+		t.Errorf("two requests read %d snapshots", s.fresh)
+	}
+}
+
+func TestOutsideTheSubset(t *testing.T) {
+	for q, want := range map[string]string{
+		`SELECT mean("value") FROM "scada" WHERE time > 0 GROUP BY time(1m) fill(null)`: "mean() is not supported",
+		`SELECT lttb(power) FROM scada`:                                             `add GROUP BY "site"`,
+		`SELECT lttb(wind) FROM scada GROUP BY time(1m)`:                            "GROUP BY time(1m) is not supported",
+		`SELECT lttb(wind) * 2 FROM scada`:                                          "is not supported",
+		`SELECT lttb(wind * 2) FROM scada`:                                          "not the name of a field",
+		`SELECT lttb(wind, 1.5) FROM scada`:                                         "whole number",
+		`SELECT lttb(wind) FROM scada fill(0)`:                                      "fill(null)",
+		`SELECT lttb(wind) INTO x FROM scada`:                                       "INTO",
+		`SELECT lttb(wind) FROM (SELECT * FROM scada)`:                              "subqueries",
+		`SELECT lttb(wind) FROM weekly.scada`:                                       "retention policy not found",
+		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                               "is not supported",
+		`SELECT lttb(wind) FROM scada WHERE wind = 5`:                               "conditions on values",
+		`SELECT lttb(wind) FROM scada WHERE site = "north"`:                         "single quotes",
+		`SELECT lttb(wind) FROM scada WHERE wind::field = '5'`:                      "is not supported",
+		`SELECT lttb(wind) FROM scada WHERE site = 'x' OR time > 5s`:                "joined by AND",
+		`SELECT m4(wind) FROM scada`:                                                "need its start",
+		`SELECT wind, power FROM scada`:                                             "the only one",
+		`SELECT * FROM scada`:                                                       "is not supported",
+		`CREATE DATABASE x WITH DURATION 1d`:                                        "is not supported",
+		`SELEKT`:                                                                    "error parsing query",
+		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`: "alternatives",
+	} {
+		if _, body := ask(newFakeStore(), "db=farm", q); !strings.Contains(brief(t, body), want) || strings.Contains(body, "values\":") {
+			t.Errorf("%s gave %s", q, body)
+		}
+	}
+}
+
+func TestUnavailableNamesTheRanges(t *testing.T) {
+	s := newFakeStore()
+	s.err = &cluster.Error{Code: cluster.Unavailable, Message: "no copy", Unreachable: []cluster.Gap{{Series: "wind", End: 60e9}}}
+	status, body := ask(s, "db=farm", `SELECT lttb(wind) FROM scada`)
+	if status != http.StatusServiceUnavailable || !strings.Contains(body, "wind from 1970-01-01T00:00:00Z to 1970-01-01T00:01:00Z") {
+		t.Errorf("got %d %s", status, body)
+	}
+}
+
+func TestShowIsNeverSilentlyPartial(t *testing.T) {
+	defer func(n int) { maxListed = n }(maxListed)
+	maxListed = 2
+	for q, want := range map[string]string{
+		`SHOW FIELD KEYS FROM scada`: `scada [[power float] [wind float]]`,
+		`SHOW SERIES`:                `over 2 rows match: narrow the statement with FROM or WHERE`,
+	} {
+		if _, body := ask(newFakeStore(), "db=farm", q); brief(t, body) != want {
+			t.Errorf("%s gave %s", q, body)
+		}
+	}
+}
+
+func FuzzQuery(f *testing.F) {
+	f.Add(`SELECT m4(/p/, 2, 3s), lttb(wind) FROM /./ WHERE (site = 'north' OR turbine !~ /0/) AND time > 1s GROUP BY * ORDER BY time DESC LIMIT 3`)
+	f.Add(`SHOW TAG VALUES ON farm FROM scada WITH KEY IN (site, turbine) WHERE time < now() LIMIT 1 OFFSET 1`)
+	f.Fuzz(func(t *testing.T, q string) {
+		s := newFakeStore()
+		if _, body := ask(s, "db=farm", q); !json.Valid([]byte(body)) || s.borrowed != 0 {
+			t.Errorf("got %s", body)
+		}
+	})
+}

@@ -1,0 +1,192 @@
+package influxql
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+)
+
+const (
+	// maxRawPoints is the most points of one series that a SELECT without a function returns.
+	maxRawPoints = 10_000
+	maxFields    = 64
+	// fieldTag tells apart the tables of a statement that selects several fields.
+	fieldTag = "_field"
+	usage    = `write SELECT lttb("field", 1500), or likewise lttb_time or m4`
+)
+
+var methods = map[string]chart.Method{"lttb": chart.LTTB, "lttb_time": chart.LTTBTime, "m4": chart.M4}
+
+// field is one item of a SELECT list.
+type field struct {
+	names   filter
+	many    bool // names is a pattern
+	column  string
+	method  chart.Method
+	points  int
+	raw     bool
+	longGap time.Duration // 0 to judge from the range and the data
+}
+
+func parseField(f *ql.Field) (field, error) {
+	if ref, ok := f.Expr.(*ql.VarRef); ok {
+		names, _, err := fieldNames(ref)
+		return field{names: names, column: f.Name(), method: chart.LTTB, points: maxRawPoints, raw: true}, err
+	}
+	call, ok := f.Expr.(*ql.Call)
+	if !ok {
+		return field{}, refuse("SELECT %.200s is not supported: %s", f.Expr.String(), usage)
+	}
+	out := field{column: f.Name(), method: methods[call.Name], points: chart.DefaultPoints}
+	if out.method == "" {
+		return out, refuse("%s() is not supported, because Shardline returns only stored points: %s", call.Name, usage)
+	}
+	if len(call.Args) == 0 || len(call.Args) > 3 {
+		return out, refuse("%s takes a field, and optionally a number of points and a gap length: %s", call.Name, usage)
+	}
+	if len(call.Args) > 1 {
+		points, ok := call.Args[1].(*ql.IntegerLiteral)
+		if !ok || points.Val < 1 || points.Val > math.MaxInt32 {
+			return out, refuse("the second argument of %s must be a positive whole number of points", call.Name)
+		}
+		out.points = int(points.Val)
+	}
+	if len(call.Args) > 2 {
+		gap, ok := call.Args[2].(*ql.DurationLiteral)
+		if !ok || gap.Val <= 0 {
+			return out, refuse("the third argument of %s must be a positive duration, such as 10m", call.Name)
+		}
+		out.longGap = gap.Val
+	}
+	var err error
+	out.names, out.many, err = fieldNames(call.Args[0])
+	return out, err
+}
+
+func fieldNames(e ql.Expr) (names filter, many bool, err error) {
+	switch e := e.(type) {
+	case *ql.VarRef:
+		if e.Type == ql.Unknown || e.Type == ql.AnyField || e.Type == ql.Float {
+			return matcher(series.NameLabel, "=", e.Val), false, nil
+		}
+	case *ql.RegexLiteral:
+		return matcher(series.NameLabel, "=~", unanchored(e.Val)), true, nil
+	case *ql.Wildcard:
+		if e.Type != ql.TAG {
+			return everything, true, nil
+		}
+	}
+	return nil, false, refuse("%.200s is not the name of a field: %s", e.String(), usage)
+}
+
+func parseSelect(st *ql.SelectStatement) ([]field, grouping, error) {
+	switch {
+	case st.Target != nil:
+		return nil, grouping{}, refuse("SELECT INTO is not supported")
+	case st.Fill != ql.NullFill && st.Fill != ql.NoFill:
+		return nil, grouping{}, refuse("only fill(null) and fill(none) are supported, because Shardline returns only stored points")
+	case len(st.Fields) > maxFields:
+		return nil, grouping{}, refuse("SELECT has %d fields, and the limit is %d", len(st.Fields), maxFields)
+	}
+	var fields []field
+	for _, item := range st.Fields {
+		f, err := parseField(item)
+		if err != nil {
+			return nil, grouping{}, err
+		}
+		if f.raw && len(st.Fields) > 1 {
+			return nil, grouping{}, refuse("a field without a function must be the only one selected: %s", usage)
+		}
+		fields = append(fields, f)
+	}
+	groups, err := parseGrouping(st.Dimensions)
+	return fields, groups, err
+}
+
+func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]table, error) {
+	fields, groups, err := parseSelect(st)
+	if err != nil {
+		return nil, err
+	}
+	sel, err := s.choose(clauses{from: st.Sources, where: st.Condition, zone: st.Location})
+	if err != nil {
+		return nil, err
+	}
+	var charts []grouped
+	for i, f := range fields {
+		lines, err := s.chart(ctx, sel, f, st.Fill == ql.NullFill)
+		if err != nil {
+			return nil, err
+		}
+		for _, line := range lines {
+			charts = append(charts, grouped{Line: line, field: i})
+		}
+	}
+	runs, err := groups.split(charts)
+	if err != nil {
+		return nil, err
+	}
+	var tables []table
+	for _, run := range page(runs, st.SOffset, st.SLimit) {
+		for _, g := range run {
+			f := fields[g.field]
+			t := table{Name: g.measurement, Tags: g.tags, Columns: []string{"time", f.column}, zone: cmp.Or(st.Location, time.UTC)}
+			if f.many || len(fields) > 1 {
+				t.Tags[fieldTag] = g.Series.Name
+			}
+			t.t, t.v = withNulls(g.Line)
+			if !st.TimeAscending() {
+				slices.Reverse(t.t)
+				slices.Reverse(t.v)
+			}
+			if t.t, t.v = page(t.t, st.Offset, st.Limit), page(t.v, st.Offset, st.Limit); len(t.t) > 0 {
+				tables = append(tables, t)
+			}
+		}
+	}
+	return tables, nil
+}
+
+// chart returns one field's lines, with only the gaps that should break them.
+func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool) ([]chart.Line, error) {
+	if f.method != chart.LTTB {
+		if sel.start == math.MinInt64 {
+			return nil, refuse("lttb_time and m4 divide a time range, so they need its start: add WHERE time >= now() - 1h, or $timeFilter")
+		}
+		if sel.end == math.MaxInt64 {
+			sel.end = s.now.UnixNano() + 1
+		}
+	}
+	sel.labels = sel.labels.and(f.names)
+	scope, err := s.scope(sel)
+	if scope == nil {
+		return nil, err
+	}
+	req := &chart.Request{Scope: *scope, Method: f.method, Points: f.points, Client: s.client}
+	if nulls && !f.raw {
+		req.GapNanos = cmp.Or(int64(f.longGap), visibleGap(sel, s.now, f.points))
+	}
+	answer, err := s.store.Chart(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	s.answers, s.snapshot = append(s.answers, answer), answer.Snapshot
+	for i := range answer.Lines {
+		line := &answer.Lines[i]
+		if f.raw && line.RawPoints > maxRawPoints {
+			return nil, refuse("%s has %d points in this range, and the limit without a function is %d: %s",
+				line.Series, line.RawPoints, maxRawPoints, usage)
+		}
+		if f.longGap == 0 {
+			line.Gaps = unusualGaps(line)
+		}
+	}
+	return answer.Lines, nil
+}

@@ -1,0 +1,223 @@
+package lineproto
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
+)
+
+var (
+	errNoMeasurement = errors.New("the line has no measurement")
+	errTag           = errors.New("a tag is not of the form key=value")
+)
+
+// The bytes that end a token, unless a backslash precedes them.
+const (
+	measurementStops = ", "
+	keyStops         = ",= "
+)
+
+// token appends the unescaped text before the first stop to dst, and returns the place of that stop.
+func token(dst, text []byte, at int, stops string) ([]byte, int) {
+	for ; at < len(text); at++ {
+		if special[text[at]] {
+			if text[at] == '\\' && at+1 < len(text) && strings.IndexByte(stops, text[at+1]) >= 0 {
+				at++
+			} else if strings.IndexByte(stops, text[at]) >= 0 {
+				break
+			}
+		}
+		dst = append(dst, text[at])
+	}
+	return dst, at
+}
+
+// special marks the bytes that need a second look: stops, the backslash and all that is not ASCII.
+var special = func() (table [256]bool) {
+	for c := range table {
+		table[c] = c >= 0x80 || strings.IndexByte(keyStops+`\`, byte(c)) >= 0
+	}
+	return table
+}()
+
+// deviceCache turns the measurement and tags of a line into a device. It remembers the last.
+type deviceCache struct {
+	database []byte
+	prefix   []byte // what every device of the request starts with, if its tags sort after _measurement
+
+	lastKey []byte // with the space after it
+	lastID  batch.DeviceID
+
+	device, text []byte
+	labels       []series.RawLabel
+}
+
+var (
+	measurementLabel = []byte(series.MeasurementLabel)
+	databaseLabel    = []byte(series.DatabaseLabel)
+)
+
+func (c *deviceCache) reset(database string) {
+	c.database, c.lastKey, c.prefix = append(c.database[:0], database...), c.lastKey[:0], c.prefix[:0]
+	if database != "" {
+		c.prefix = append(c.prefix, series.DatabaseLabel+"\xff"+database+"\xff"...)
+	}
+	c.prefix = append(c.prefix, series.MeasurementLabel+"\xff"...)
+}
+
+// read returns the device at the start of line, and the length of its text, also after an error.
+func (c *deviceCache) read(b *batch.Builder, line []byte) (batch.DeviceID, int, error) {
+	if len(c.lastKey) > 0 && bytes.HasPrefix(line, c.lastKey) {
+		return c.lastID, len(c.lastKey), nil
+	}
+	n := c.translate(line)
+	if n == 0 {
+		n = keyLength(line)
+		if err := c.build(line[:n]); err != nil {
+			return 0, n, err
+		}
+	}
+	c.lastID, c.lastKey = b.Device(c.device), c.lastKey[:0]
+	if n < len(line) {
+		c.lastKey = append(c.lastKey, line[:n+1]...)
+	}
+	return c.lastID, n, nil
+}
+
+// translate is the quick way to set c.device, for sorted tags in plain ASCII: it only swaps the separators.
+// It returns the length of the key, or zero to leave the line to build.
+func (c *deviceCache) translate(line []byte) int {
+	n := bytes.IndexByte(line, ' ')
+	if n <= 0 || len(c.prefix)+n >= series.MaxDeviceBytes {
+		return 0
+	}
+	key := line[:n+1]
+	c.device = append(append(c.device[:0], c.prefix...), key...)
+	out := c.device[len(c.prefix):]
+	previous := measurementLabel
+	at := plainEnd(key, 0)
+	for labels := 2; at > 0 && key[at] == ',' && labels < series.MaxLabels; labels++ {
+		equals := plainEnd(key, at+1)
+		name := key[at+1 : equals]
+		if key[equals] != '=' || len(name) == 0 ||
+			name[0] < previous[0] || name[0] == previous[0] && bytes.Compare(name, previous) <= 0 {
+			return 0
+		}
+		out[at], out[equals], previous = 0xff, 0xff, name
+		if at = plainEnd(key, equals+1); at == equals+1 {
+			return 0
+		}
+	}
+	if at != n {
+		return 0
+	}
+	out[n] = 0xff
+	return n
+}
+
+// plainEnd returns the place of the next special byte. There is one, as key ends with a space.
+func plainEnd(key []byte, at int) int {
+	for !special[key[at]] {
+		at++
+	}
+	return at
+}
+
+// keyLength returns the place of the first space that is not escaped.
+func keyLength(line []byte) int {
+	for i, c := range line {
+		if c == ' ' && (i == 0 || line[i-1] != '\\') {
+			return i
+		}
+	}
+	return len(line)
+}
+
+// build sets c.device from any key.
+func (c *deviceCache) build(key []byte) (err error) {
+	c.text = slices.Grow(c.text[:0], len(key)) // so that the labels' slices stay in place
+	at := 0
+	next := func(stops string) []byte {
+		start := len(c.text)
+		c.text, at = token(c.text, key, at, stops)
+		return c.text[start:]
+	}
+	c.labels = c.labels[:0]
+	if len(c.database) > 0 {
+		c.labels = append(c.labels, series.RawLabel{Name: databaseLabel, Value: c.database})
+	}
+	c.labels = append(c.labels, series.RawLabel{Name: measurementLabel, Value: next(measurementStops)})
+	if at == 0 {
+		return errNoMeasurement
+	}
+	for at < len(key) && len(c.labels) <= series.MaxLabels {
+		at++
+		name := next(keyStops)
+		if len(name) == 0 || at == len(key) || key[at] != '=' {
+			return errTag
+		}
+		start := len(c.text)
+		if at++; at < len(key) && key[at] == '=' { // Influx lets a value begin with one
+			c.text, at = append(c.text, '='), at+1
+		}
+		next(keyStops)
+		value := c.text[start:]
+		if len(value) == 0 || at < len(key) && key[at] != ',' {
+			return errTag
+		}
+		c.labels = append(c.labels, series.RawLabel{Name: name, Value: value})
+	}
+	if c.device, err = series.AppendDevice(c.device[:0], c.labels); err != nil {
+		return badSeries{err}
+	}
+	return nil
+}
+
+// nameCache turns field keys into names. Senders repeat their keys in one order, so it first tries the key
+// that followed the previous one last time.
+type nameCache struct {
+	known    []knownName // by batch.NameID
+	keys     []byte
+	previous batch.NameID
+	text     []byte
+}
+
+type knownName struct {
+	from, to uint32 // in keys: the name as it was written, with its '='
+	next     batch.NameID
+}
+
+func (c *nameCache) reset() {
+	c.known, c.keys, c.previous = append(c.known[:0], knownName{}), c.keys[:0], 0
+}
+
+// read returns the name at the start of text, and its length with the '='. The length is zero if there is no key.
+func (c *nameCache) read(b *batch.Builder, text []byte) (batch.NameID, int, error) {
+	guess := c.known[c.previous].next
+	if key := c.keys[c.known[guess].from:c.known[guess].to]; len(key) > 0 && bytes.HasPrefix(text, key) {
+		c.previous = guess
+		return guess, len(key), nil
+	}
+	var n int
+	if c.text, n = token(c.text[:0], text, 0, keyStops); n == 0 || n == len(text) || text[n] != '=' {
+		return 0, 0, errField
+	}
+	n++
+	if err := series.CheckName(c.text); err != nil {
+		return 0, n, err
+	}
+	id := b.Name(c.text)
+	for len(c.known) <= int(id) {
+		c.known = append(c.known, knownName{})
+	}
+	if k := &c.known[id]; k.to == 0 {
+		k.from, c.keys = uint32(len(c.keys)), append(c.keys, text[:n]...)
+		k.to = uint32(len(c.keys))
+	}
+	c.known[c.previous].next, c.previous = id, id
+	return id, n, nil
+}

@@ -1,0 +1,172 @@
+package lineproto
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math"
+	"math/bits"
+	"strconv"
+	"time"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/storage/batch"
+)
+
+var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
+
+// readValue reads the unquoted value at line[start], and returns the place after it. A reason means it is refused.
+func readValue(line []byte, start int) (float64, int, batch.Reason) {
+	// With at most 15 digits both the digits and the power of ten are exact, so one division rounds correctly.
+	at, sign := start, uint64(0)
+	if at < len(line) && line[at] == '-' {
+		at, sign = at+1, 1<<63
+	}
+	first, mantissa := at, int64(0)
+	for ; at < len(line) && line[at]-'0' <= 9; at++ {
+		mantissa = 10*mantissa + int64(line[at]-'0')
+	}
+	digits, decimals := at-first, 0
+	if at < len(line) && line[at] == '.' {
+		at++
+		for first = at; at < len(line) && line[at]-'0' <= 9; at++ {
+			mantissa = 10*mantissa + int64(line[at]-'0')
+		}
+		decimals = at - first
+		digits += decimals
+	} else if at < len(line) && line[at] == 'i' && mantissa != 0 {
+		at++
+	}
+	plain := digits > 0 && endsValue(line, at)
+	if plain && digits < len(powersOfTen) {
+		return math.Float64frombits(math.Float64bits(float64(mantissa)/powersOfTen[decimals]) | sign), at, ""
+	}
+	for !endsValue(line, at) {
+		at++
+	}
+	v, reason := parseValue(line[start:at], plain)
+	return v, at, reason
+}
+
+func endsValue(line []byte, at int) bool {
+	return at == len(line) || line[at] == ',' || line[at] == ' '
+}
+
+// parseValue reads any unquoted value. If plain is set, it is known to have none of Go's other number forms.
+func parseValue(text []byte, plain bool) (float64, batch.Reason) {
+	switch string(text) {
+	case "":
+		return 0, batch.Syntax
+	case "t", "T", "true", "True", "TRUE":
+		return 1, ""
+	case "f", "F", "false", "False", "FALSE":
+		return 0, ""
+	}
+	if suffix := text[len(text)-1]; suffix == 'i' || suffix == 'u' {
+		return parseInteger(text[:len(text)-1], suffix == 'i')
+	}
+	v, err := strconv.ParseFloat(view(text), 64)
+	switch {
+	case math.IsNaN(v) || math.IsInf(v, 0):
+		return 0, batch.NonFinite
+	case err != nil || !plain && (text[0] == '+' || bytes.ContainsAny(text, "xX_")):
+		return 0, batch.Syntax
+	default:
+		return v, ""
+	}
+}
+
+func parseInteger(text []byte, signed bool) (float64, batch.Reason) {
+	negative := signed && len(text) > 0 && text[0] == '-'
+	if negative {
+		text = text[1:]
+	}
+	n, err := strconv.ParseUint(view(text), 10, 64)
+	switch {
+	case errors.Is(err, strconv.ErrSyntax):
+		return 0, batch.Syntax
+	case err != nil || bits.Len64(n)-bits.TrailingZeros64(n) > 53:
+		return 0, batch.InexactInteger
+	case negative && n != 0:
+		return -float64(n), ""
+	default:
+		return float64(n), ""
+	}
+}
+
+// view lends text to strconv, which keeps no reference to its argument.
+func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
+
+// clock reads timestamps. It remembers the last, which the next line often repeats.
+type clock struct {
+	now, unit, lowest, highest int64
+
+	lastText []byte
+	last     int64
+}
+
+func (c *clock) reset(precision time.Duration, now int64) {
+	c.now, c.lastText, c.last = now, c.lastText[:0], now
+	c.unit = max(int64(precision), 1)
+	c.lowest, c.highest = math.MinInt64/c.unit, math.MaxInt64/c.unit
+}
+
+// read returns the time in the text that follows the fields.
+func (c *clock) read(text []byte) (int64, error) {
+	if string(text) != string(c.lastText) {
+		t, err := c.parse(text)
+		if err != nil {
+			return 0, err
+		}
+		c.lastText, c.last = append(c.lastText[:0], text...), t
+	}
+	return c.last, nil
+}
+
+func (c *clock) parse(text []byte) (int64, error) {
+	text = text[skipBlanks(text, 0):]
+	for len(text) > 0 && (text[len(text)-1] == ' ' || text[len(text)-1] == '\t') {
+		text = text[:len(text)-1]
+	}
+	if len(text) == 0 {
+		return c.now, nil
+	}
+	t, ok := parseDigits(text)
+	if !ok {
+		var err error
+		if t, err = strconv.ParseInt(view(text), 10, 64); errors.Is(err, strconv.ErrRange) {
+			return 0, errTimeOverflow
+		} else if err != nil || text[0] == '+' {
+			return 0, errTimestamp
+		}
+	}
+	if t < c.lowest || t > c.highest {
+		return 0, errTimeOverflow
+	}
+	return t * c.unit, nil
+}
+
+// parseDigits reads a positive int64, eight digits at a time.
+func parseDigits(text []byte) (int64, bool) {
+	if len(text) > 19 {
+		return 0, false
+	}
+	const ones = 0x0101010101010101
+	var n uint64
+	for ; len(text) >= 8; text = text[8:] {
+		w := binary.LittleEndian.Uint64(text) ^ '0'*ones
+		if (w|(w+6*ones))&(0xf0*ones) != 0 {
+			return 0, false
+		}
+		w = (10*w + w>>8) & 0x00ff00ff00ff00ff
+		w = (100*w + w>>16) & 0x0000ffff0000ffff
+		n = 1e8*n + (1e4*w+w>>32)&0xffffffff
+	}
+	for _, c := range text {
+		if c-'0' > 9 {
+			return 0, false
+		}
+		n = 10*n + uint64(c-'0')
+	}
+	return int64(n), n <= math.MaxInt64
+}

@@ -1,0 +1,255 @@
+// Package lineproto reads Influx line protocol into a batch.Builder.
+//
+// It differs from Influx's own parser in what a mistake costs. A bad value refuses only its field, and any
+// other mistake only its line.
+package lineproto
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
+)
+
+// MaxLineBytes is the length of the longest line, with its line break.
+const MaxLineBytes = 1 << 20
+
+// Options are the settings of one request.
+type Options struct {
+	Database  string        // the value of the label _db, or ""
+	Precision time.Duration // the unit of timestamps; zero is nanoseconds
+	Now       int64         // the time of lines that have none
+}
+
+// ParsePrecision reads the precision parameter of either version of Influx's API.
+func ParsePrecision(text string) (time.Duration, error) {
+	switch text {
+	case "", "n", "ns":
+		return time.Nanosecond, nil
+	case "u", "us", "µ", "µs", "ms", "s", "m", "h":
+		if text == "u" || text == "µ" {
+			text = "us"
+		}
+		return time.ParseDuration("1" + text)
+	default:
+		return 0, fmt.Errorf("%.32q is not one of ns, us, ms, s, m and h", text)
+	}
+}
+
+// Parser reads one body, in any number of pieces. Its zero value is ready for Reset, and reuse avoids allocation.
+type Parser struct {
+	builder *batch.Builder
+	report  *batch.Report
+
+	line     int  // the number of the line at hand
+	skipping bool // inside a line that was refused as too long
+	last     bool // no data follows the piece at hand
+
+	devices deviceCache
+	names   nameCache
+	clock   clock
+
+	// The fields of the line at hand wait here for its timestamp.
+	ids    []batch.NameID
+	values []float64
+	bad    []badField
+}
+
+// badField is a field that is refused once its line proves sound.
+type badField struct {
+	before int // how many good fields precede it
+	name   batch.NameID
+	reason batch.Reason
+}
+
+var (
+	errNeedMore     = errors.New("the line goes on in the next piece")
+	errTooLong      = fmt.Errorf("the line is longer than %d bytes", MaxLineBytes)
+	errNoFields     = errors.New("the line has no fields")
+	errField        = errors.New("a field is not of the form key=value")
+	errOpenString   = errors.New("a string has no closing quote")
+	errTimestamp    = errors.New("the timestamp is not an integer")
+	errTimeOverflow = errors.New("the timestamp does not fit in 64 bits of nanoseconds: check the precision")
+)
+
+// badSeries marks a line that is well formed, but names a series that cannot be stored.
+type badSeries struct{ error }
+
+// Reset starts a body whose points go to b, and whose refusals go to report.
+func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
+	p.builder, p.report = b, report
+	p.line, p.skipping = 1, false
+	p.devices.reset(opts.Database)
+	p.names.reset()
+	p.clock.reset(opts.Precision, opts.Now)
+}
+
+// Parse reads the whole lines at the start of data, and returns how many bytes it has used. The caller passes
+// the others again, with what follows them; they are fewer than MaxLineBytes. If last is set it uses all.
+func (p *Parser) Parse(data []byte, last bool) int {
+	rest := data
+	for len(rest) > 0 {
+		if p.skipping {
+			_, after, found := bytes.Cut(rest, newline)
+			if rest, p.skipping = after, !found; found {
+				p.line++
+			}
+			continue
+		}
+		// Judging a line by this window alone makes the result independent of where the pieces are cut.
+		window := rest[:min(len(rest), MaxLineBytes)]
+		p.last = last && len(rest) < MaxLineBytes
+		n, breaks, err := p.parseLine(window)
+		if err != nil && errors.Is(err, errNeedMore) {
+			if len(window) < MaxLineBytes {
+				break
+			}
+			n, breaks, err, p.skipping = 0, 0, errTooLong, true
+		}
+		if err != nil {
+			p.refuseLine(err)
+		}
+		rest, p.line = rest[n:], p.line+breaks
+	}
+	return len(data) - len(rest)
+}
+
+var newline = []byte{'\n'}
+
+// lineEnd returns the end of the text of the physical line that holds data[from], and the start of the next.
+func (p *Parser) lineEnd(data []byte, from int) (end, next int, ok bool) {
+	i := bytes.IndexByte(data[from:], '\n')
+	if end, next = from+i, from+i+1; i < 0 {
+		end, next = len(data), len(data)
+	}
+	if end > from && data[end-1] == '\r' {
+		end--
+	}
+	return end, next, i >= 0 || p.last
+}
+
+// parseLine reads one line, and returns its length and how many line breaks it holds.
+func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
+	end, next, ok := p.lineEnd(data, 0)
+	if !ok {
+		return 0, 0, errNeedMore
+	}
+	at := skipBlanks(data[:end], 0)
+	if p.line == 1 && bytes.HasPrefix(data, []byte("\ufeff")) {
+		at = skipBlanks(data[:end], len("\ufeff"))
+	}
+	if at == end || data[at] == '#' {
+		return next, 1, nil
+	}
+	// A mistake in the labels is held back until the fields are read, since only they show where the line ends.
+	device, n, mistake := p.devices.read(p.builder, data[at:end])
+	if at = skipBlanks(data[:end], at+n); at == end {
+		return next, 1, errNoFields
+	}
+	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
+	for breaks = 1; ; at++ {
+		name, n, err := p.names.read(p.builder, data[at:end])
+		if n == 0 {
+			return next, breaks, cmp.Or(mistake, err)
+		}
+		at += n
+		reason := batch.String
+		if at < end && data[at] == '"' {
+			closed, err := p.stringEnd(data, at)
+			if err != nil {
+				return next, breaks, err
+			}
+			if closed > end {
+				breaks += bytes.Count(data[at:closed], newline)
+				if end, next, ok = p.lineEnd(data, closed); !ok {
+					return 0, 0, errNeedMore
+				}
+			}
+			at = closed
+		} else {
+			var v float64
+			if v, at, reason = readValue(data[:end], at); reason == "" && err == nil {
+				p.ids, p.values = append(p.ids, name), append(p.values, v)
+			}
+		}
+		if err != nil {
+			p.bad = append(p.bad, badField{before: len(p.ids), reason: batch.BadSeries})
+		} else if reason != "" {
+			p.bad = append(p.bad, badField{len(p.ids), name, reason})
+		}
+		if at == end || data[at] != ',' {
+			break
+		}
+	}
+	if mistake != nil {
+		return next, breaks, mistake
+	}
+	t, err := p.clock.read(data[at:end])
+	if err == nil {
+		p.commit(device, t)
+	}
+	return next, breaks, err
+}
+
+// stringEnd returns the place after the string that opens at data[open]. A string may hold line breaks. So that
+// a stray quote does not swallow the lines after it, a quote closes the string only where a field can end.
+func (p *Parser) stringEnd(data []byte, open int) (int, error) {
+	for i := open + 1; i < len(data); i++ {
+		switch {
+		case data[i] == '\\':
+			i++
+		case data[i] != '"':
+		case i+1 == len(data) && !p.last:
+			return 0, errNeedMore
+		case i+1 == len(data) || data[i+1] == ',' || data[i+1] == ' ' || data[i+1] == '\r' || data[i+1] == '\n':
+			return i + 1, nil
+		default:
+			return 0, errOpenString
+		}
+	}
+	if !p.last {
+		return 0, errNeedMore
+	}
+	return 0, errOpenString
+}
+
+func skipBlanks(text []byte, at int) int {
+	for at < len(text) && (text[at] == ' ' || text[at] == '\t') {
+		at++
+	}
+	return at
+}
+
+// commit adds the line's good fields, and refuses the others in their places.
+func (p *Parser) commit(device batch.DeviceID, t int64) {
+	p.builder.BeginLine(device, p.line)
+	done := 0
+	for _, field := range p.bad {
+		p.builder.AddFields(p.ids[done:field.before], t, p.values[done:field.before])
+		done = field.before
+		p.report.Refuse(p.builder, func() batch.Refusal {
+			refusal := batch.Refusal{Line: p.line, Reason: field.reason, T: new(t)}
+			if field.reason == batch.BadSeries {
+				refusal.Message = fmt.Sprintf("a field key is not UTF-8, or is longer than %d bytes", series.MaxNameBytes)
+			} else {
+				refusal.Series = p.builder.Series(device, field.name).String()
+			}
+			return refusal
+		})
+	}
+	p.builder.AddFields(p.ids[done:], t, p.values[done:])
+}
+
+func (p *Parser) refuseLine(err error) {
+	p.report.Refuse(p.builder, func() batch.Refusal {
+		reason := batch.Syntax
+		if _, ok := errors.AsType[badSeries](err); ok {
+			reason = batch.BadSeries
+		}
+		return batch.Refusal{Line: p.line, Reason: reason, Message: err.Error()}
+	})
+}

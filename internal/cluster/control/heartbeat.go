@@ -1,0 +1,74 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+)
+
+// heartbeatPeriod grows with the cluster, so that the leader gets at most 500 a second.
+func heartbeatPeriod(t *cluster.Topology) time.Duration {
+	return max(time.Second, time.Duration(len(t.Nodes))*2*time.Millisecond)
+}
+
+// Run tells the control leader that this node lives, until ctx ends. The leader holds each heartbeat for a
+// period, and answers early when the topology changes, so news is prompt and an idle cluster is quiet.
+func (c *Client) Run(ctx context.Context) {
+	rt := c.cfg.Runtime
+	for failures := 0; ctx.Err() == nil; {
+		period := heartbeatPeriod(c.Topology())
+		if c.beat(ctx, period, failures == 0 && c.InContact()) == nil {
+			failures = 0
+			continue
+		}
+		failures++
+		if failures%cluster.Copies == 0 {
+			c.askAnyNode(ctx, period)
+			_ = sched.Sleep(ctx, rt, min(period, period/200*time.Duration(failures)))
+		}
+	}
+}
+
+func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) error {
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, period+time.Second)
+	defer cancel()
+	leader := c.router.Leader(cluster.ControlGroup)
+	n, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold})
+	if err != nil {
+		c.router.Failed(cluster.ControlGroup, leader, err)
+		return err
+	}
+	return c.hear(n)
+}
+
+// askAnyNode finds the control group after all the replicas that this node knew have been replaced.
+func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, limit/4)
+	defer cancel()
+	t := c.Topology()
+	peer := t.Nodes[c.cfg.Runtime.Rand()%uint64(len(t.Nodes))]
+	if peer.State != cluster.Removed {
+		_, _ = c.Poll(ctx, peer.ID) // next time, another may answer
+	}
+}
+
+func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
+	if err := c.learnEncoded(req.Command.Topology); err != nil {
+		return nil, err
+	}
+	n := &news{Cut: c.KnownCut()}
+	if t := c.Topology(); t.Version > req.Version {
+		n.Topology = must(t.MarshalMsg(nil))
+	}
+	return n, nil
+}
+
+// InContact reports whether the control leader has answered lately. The limit outlasts a change of leader
+// that costs two heartbeats.
+func (c *Client) InContact() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.contacted && c.cfg.Runtime.Now()-c.contact < 2*heartbeatPeriod(c.Topology())+3*time.Second
+}

@@ -1,0 +1,93 @@
+package local
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/cluster/control"
+)
+
+// form creates the cluster if told to, and waits until it takes writes through every node.
+func (c *Cluster) form(ctx context.Context, create bool) (shape, error) {
+	n := len(c.nodes)
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute+time.Duration(n)*200*time.Millisecond)
+	defer cancel()
+	first := c.Admin(0)
+	if create {
+		for i := range n { // so that a node that cannot start is reported at once
+			if err := c.poll(ctx, i, func() error { return c.Admin(i).Listening(ctx) }); err != nil {
+				return shape{}, err
+			}
+		}
+		err := first.Create(ctx, admin.Creation{Nodes: n, Slice: c.opts.Slice, Groups: c.opts.Groups})
+		// A conflict means that an earlier start created the cluster, and was killed before it could note that.
+		if e, ok := errors.AsType[*admin.Error](err); err != nil && (!ok || e.Status != http.StatusConflict) {
+			return shape{}, fmt.Errorf("create the cluster: %w", err)
+		}
+	} else if !c.anyData() {
+		return shape{}, fmt.Errorf("every node's data in %s is gone; delete that directory to create a new cluster", c.opts.Dir)
+	}
+	for i := range n {
+		if err := c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, "/health") }); err != nil {
+			return shape{}, err
+		}
+	}
+	var layout *admin.Layout
+	err := c.poll(ctx, 0, func() (err error) {
+		layout, err = first.Writable(ctx)
+		return err
+	})
+	if err != nil {
+		return shape{}, err
+	}
+	// The restart rule makes a group wait if one replica fails before the others have caught up.
+	for i := range n {
+		if err := c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, admin.CaughtUpPath) }); err != nil {
+			return shape{}, err
+		}
+	}
+	return shape{Nodes: n, Slice: layout.Slice, Groups: layout.Groups}, nil
+}
+
+// Admin returns an operator's client for a node.
+func (c *Cluster) Admin(i int) *admin.Client {
+	n, _ := c.node(i)
+	return &admin.Client{URL: n.URL(), Token: c.opts.Token}
+}
+
+// WaitReady returns once the node's replicas have caught up and its files are restored.
+func (c *Cluster) WaitReady(ctx context.Context, i int) error {
+	return c.poll(ctx, i, func() error { return c.Admin(i).Check(ctx, "/ready") })
+}
+
+// poll repeats try until it succeeds, node i ends, or ctx does.
+func (c *Cluster) poll(ctx context.Context, i int, try func() error) error {
+	for pause := 5 * time.Millisecond; ; pause = min(pause*5/4, 250*time.Millisecond) {
+		err := try()
+		if died := c.died(i); died != nil {
+			return died
+		}
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("wait for node %d: %w: %w", i, ctx.Err(), err)
+		case <-time.After(pause):
+		}
+	}
+}
+
+func (c *Cluster) anyData() bool {
+	return slices.ContainsFunc(c.nodes, func(n Node) bool {
+		_, err := os.Stat(filepath.Join(n.Dir, control.TopologyFile))
+		return err == nil
+	})
+}

@@ -1,0 +1,233 @@
+// Package local runs a cluster of node processes on this machine.
+package local
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/node/machine"
+	"github.com/shardline/shardline/internal/storage/durable"
+)
+
+// Options says what to start.
+type Options struct {
+	Binary string // the shardline program; by default, the running one
+	Nodes  int
+	Dir    string
+	Port   int           // node i serves HTTP on Port+i; zero picks free ports
+	Slice  time.Duration // zero is the default, or what Dir already has
+	Groups int           // likewise
+	Memory int64         // bytes for each node; zero divides the machine
+	Args   []string      // more flags for every node
+	Token  string        // the write token, if Args or the environment give the nodes one
+	// Outlive lets the nodes run on if this process is killed. The next Start in Dir replaces them.
+	Outlive bool
+}
+
+// Node is one process, as cluster.json lists it.
+type Node struct {
+	HTTP string   `json:"http"`
+	PID  int      `json:"pid"`
+	Dir  string   `json:"dir"`
+	Argv []string `json:"argv"`
+}
+
+// URL is the base of the node's HTTP API.
+func (n Node) URL() string { return "http://" + n.HTTP }
+
+// Cluster is a set of node processes. It restarts none by itself.
+type Cluster struct {
+	opts Options
+	lock io.Closer
+
+	mu    sync.Mutex
+	nodes []Node
+	procs []*process
+}
+
+// shape is what a directory remembers of its cluster. Once it is saved, no cluster is created there again.
+type shape struct {
+	Nodes  int           `json:"nodes"`
+	Slice  time.Duration `json:"slice_ns"`
+	Groups int           `json:"groups"`
+}
+
+const (
+	listFile  = "cluster.json"
+	shapeFile = "shape.json"
+	maxSeeds  = 5
+)
+
+// Start creates or reopens the cluster in opts.Dir, and returns once it takes writes. ctx limits only the start.
+func Start(ctx context.Context, opts Options) (*Cluster, error) {
+	if err := opts.complete(); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(opts.Dir, 0o750); err != nil {
+		return nil, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(opts.Dir, machine.LockFile))
+	if err != nil {
+		return nil, fmt.Errorf("another cluster is running in %s: %w", opts.Dir, err)
+	}
+	c := &Cluster{opts: opts, lock: lock, procs: make([]*process, opts.Nodes)}
+	if err := c.start(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (o *Options) complete() (err error) {
+	if o.Nodes < 1 {
+		return errors.New("a cluster needs at least one node")
+	}
+	if o.Binary == "" {
+		if o.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if o.Binary, err = filepath.Abs(o.Binary); err != nil {
+		return err
+	}
+	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+		return err
+	}
+	if o.Memory == 0 {
+		o.Memory = machine.MemoryShare(o.Nodes)
+	}
+	if o.Port == 0 {
+		o.Port, err = FreePorts(2 * o.Nodes)
+	}
+	if o.Port < 0 || o.Port+2*o.Nodes > 1<<16 {
+		return fmt.Errorf("%d nodes need the ports %d to %d, and the last port is 65535", o.Nodes, o.Port, o.Port+2*o.Nodes-1)
+	}
+	return err
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	old, err := c.readShape()
+	if err != nil {
+		return err
+	}
+	for i := range c.opts.Nodes {
+		c.nodes = append(c.nodes, c.describe(i))
+	}
+	c.stopAll()
+	if err := os.Remove(filepath.Join(c.opts.Dir, listFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for i := range c.nodes {
+		if err := c.StartNode(i); err != nil {
+			return err
+		}
+	}
+	now, err := c.form(ctx, old == nil)
+	if err != nil {
+		return err
+	}
+	if err := c.save(shapeFile, now); err != nil {
+		return err
+	}
+	return c.save(listFile, map[string]any{"nodes": c.nodes})
+}
+
+// readShape returns nil for a new directory, and an error if the options contradict an old one.
+func (c *Cluster) readShape() (*shape, error) {
+	data, err := os.ReadFile(filepath.Join(c.opts.Dir, shapeFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	var s shape
+	if err := json.Unmarshal(data, &s); err != nil {
+		return nil, fmt.Errorf("read %s: %w", shapeFile, err)
+	}
+	switch o := c.opts; {
+	case o.Nodes < s.Nodes:
+		return nil, fmt.Errorf("%s holds a cluster of %d nodes, which cannot run on %d", o.Dir, s.Nodes, o.Nodes)
+	case o.Slice != 0 && o.Slice != s.Slice:
+		return nil, fmt.Errorf("%s holds a cluster with --slice %s, which cannot change", o.Dir, s.Slice)
+	case o.Groups != 0 && o.Groups != s.Groups:
+		return nil, fmt.Errorf("%s holds a cluster with --groups %d, which cannot change", o.Dir, s.Groups)
+	}
+	return &s, nil
+}
+
+func (c *Cluster) save(name string, value any) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return durable.WriteFile(vfs.Default, filepath.Join(c.opts.Dir, name), append(data, '\n'))
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func (c *Cluster) describe(i int) Node {
+	o := c.opts
+	name := "node-" + strconv.Itoa(i)
+	var seeds []string
+	for s := range min(o.Nodes, maxSeeds) {
+		seeds = append(seeds, loopback(o.Port+o.Nodes+s))
+	}
+	// A few nodes may each use the whole machine. Hundreds would pay for idle threads.
+	cores := min(runtime.GOMAXPROCS(0), max(2, 8*runtime.GOMAXPROCS(0)/o.Nodes))
+	n := Node{HTTP: loopback(o.Port + i), Dir: filepath.Join(o.Dir, name)}
+	n.Argv = append([]string{
+		o.Binary, "node", "--dir", n.Dir, "--name", name, "--failure-domain", name,
+		"--http", n.HTTP, "--listen", loopback(o.Port + o.Nodes + i), "--seed", strings.Join(seeds, ","),
+		"--memory", strconv.FormatInt(o.Memory, 10), "--cores", strconv.Itoa(cores),
+	}, o.Args...)
+	return n
+}
+
+// Nodes lists the nodes, each with the ID of its latest process.
+func (c *Cluster) Nodes() []Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// URLs lists the base of each node's HTTP API.
+func (c *Cluster) URLs() []string {
+	var urls []string
+	for _, n := range c.Nodes() {
+		urls = append(urls, n.URL())
+	}
+	return urls
+}
+
+// Stop ends the nodes, also those that were started again from their argv, and waits for them.
+func (c *Cluster) Stop() {
+	c.stopAll()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.lock != nil {
+		_ = c.lock.Close() // the lock goes with the descriptor
+		c.lock = nil
+	}
+}
+
+func (c *Cluster) stopAll() {
+	var wg sync.WaitGroup
+	for i := range c.Nodes() {
+		wg.Go(func() { c.StopNode(i) })
+	}
+	wg.Wait()
+}

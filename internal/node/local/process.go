@@ -1,0 +1,158 @@
+package local
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/shardline/shardline/internal/node/machine"
+)
+
+// stopGrace is how long a node has to finish its requests before it is killed.
+const stopGrace = 5 * time.Second
+
+type process struct {
+	*os.Process
+	exited chan struct{}
+}
+
+func (p *process) running() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+func (c *Cluster) node(i int) (Node, *process) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.nodes[i], c.procs[i]
+}
+
+// LogFile is where the node's log goes.
+func (n Node) LogFile() string { return n.Dir + ".log" }
+
+// StartNode runs the argv of a stopped node. WaitReady tells when it has caught up.
+func (c *Cluster) StartNode(i int) error {
+	n, _ := c.node(i)
+	log, err := os.OpenFile(n.LogFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
+	cmd.Stdout, cmd.Stderr = log, log
+	// The environment may describe a real machine's node. These nodes speak plain HTTP on loopback.
+	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
+		return strings.HasPrefix(setting, "SHARDLINE_TLS_") || strings.HasPrefix(setting, "SHARDLINE_ADVERTISE=")
+	})
+	if !c.opts.Outlive {
+		cmd.SysProcAttr = dieWithParent()
+	}
+	if err := cmd.Start(); err != nil {
+		return fmt.Errorf("start node %d: %w", i, err)
+	}
+	p := &process{cmd.Process, make(chan struct{})}
+	go func() {
+		_ = cmd.Wait() // the log says why it ended
+		close(p.exited)
+	}()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.nodes[i].PID, c.procs[i] = p.Pid, p
+	return nil
+}
+
+// Signal sends a signal to a node, such as SIGSTOP to pause it.
+func (c *Cluster) Signal(i int, sig os.Signal) error {
+	_, p := c.node(i)
+	return p.Signal(sig)
+}
+
+// KillNode ends a node as a crash would, and waits for it.
+func (c *Cluster) KillNode(i int) {
+	if _, p := c.node(i); p.running() {
+		_ = p.Kill() // fails only if it has just ended
+		<-p.exited
+	}
+}
+
+// StopNode asks a node to end, and waits for it.
+func (c *Cluster) StopNode(i int) {
+	n, p := c.node(i)
+	if p.running() {
+		terminate(p.Process, p.running)
+	}
+	// A node that was started from its argv, or by a launcher since killed, is known only by its lock.
+	lock := filepath.Join(n.Dir, machine.LockFile)
+	if pid := machine.LockHolder(lock); pid > 0 {
+		if other, err := os.FindProcess(pid); err == nil {
+			terminate(other, func() bool { return machine.LockHolder(lock) == pid })
+		}
+	}
+}
+
+func terminate(p *os.Process, running func() bool) {
+	for _, sig := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
+		if errors.Is(p.Signal(sig), os.ErrProcessDone) {
+			return
+		}
+		_ = p.Signal(syscall.SIGCONT) // in case it is paused
+		for end := time.Now().Add(stopGrace); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if !running() {
+				return
+			}
+		}
+	}
+}
+
+// died explains the end of a node that should be running, or returns nil.
+func (c *Cluster) died(i int) error {
+	n, p := c.node(i)
+	if p.running() {
+		return nil
+	}
+	return fmt.Errorf("node %d ended; %s says: %s", i, n.LogFile(), lastLine(n.LogFile()))
+}
+
+func lastLine(path string) string {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err.Error()
+	}
+	text := strings.TrimSpace(string(data))
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+// FreePorts returns the first of n free ports on loopback. They lie below those that Linux and macOS
+// give to outgoing connections, which could take one while its node is down.
+func FreePorts(n int) (int, error) {
+	const first, end = 10000, 32768
+	for try := 0; try < 100 && n < end-first; try++ {
+		base := first + rand.IntN(end-first-n)
+		free := 0
+		for ; free < n; free++ {
+			l, err := net.Listen("tcp", loopback(base+free))
+			if err != nil || l.Close() != nil {
+				break
+			}
+		}
+		if free == n {
+			return base, nil
+		}
+	}
+	return 0, fmt.Errorf("found no %d free ports in a row", n)
+}

@@ -1,0 +1,44 @@
+package server
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
+)
+
+// absent stands behind the API while no node runs. It fails every request with its text as the reason.
+type absent string
+
+func (a absent) failure(scope *chart.Scope) error {
+	err := cluster.Errorf(cluster.Unavailable, "%s", a)
+	for _, selector := range scope.Selectors {
+		err.Unreachable = append(err.Unreachable, cluster.Gap{Series: selector, Start: scope.Start, End: scope.End})
+	}
+	for _, s := range scope.Exact {
+		err.Unreachable = append(err.Unreachable, cluster.Gap{Series: s.String(), Start: scope.Start, End: scope.End})
+	}
+	return err
+}
+
+func (a absent) Chart(_ context.Context, req *chart.Request) (*chart.Answer, error) {
+	return nil, a.failure(&req.Scope)
+}
+
+func (a absent) Series(_ context.Context, scope *chart.Scope, _ int) (string, []series.Series, error) {
+	return "", nil, a.failure(scope)
+}
+
+func (a absent) Export(_ context.Context, scope *chart.Scope, _ func(string) error, _ func(series.Series, []int64, []float64) error) error {
+	return a.failure(scope)
+}
+
+func (a absent) Write(ctx context.Context, _ []batch.Part) ([]batch.Outcome, error) {
+	return nil, a.check(ctx)
+}
+
+func (a absent) Seal(ctx context.Context) error { return a.check(ctx) }
+
+func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) }

@@ -1,0 +1,114 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"runtime"
+	"time"
+
+	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/node/machine"
+)
+
+// minTokenLength refuses tokens that could be guessed over the network.
+const minTokenLength = 16
+
+// Config is the settings of a node's process.
+type Config struct {
+	Dir       string
+	HTTP      string // the address for clients
+	Listen    string // the address for other nodes
+	Advertise string // how other nodes reach Listen, if that differs
+	Seeds     []string
+	Name      string // by default, the advertised address
+	Domain    string // by default, the host's name
+
+	Secret            string
+	Tokens            api.Tokens
+	CertFile, KeyFile string
+
+	Memory    int64
+	Cores     int
+	DeadAfter time.Duration
+	SlowQuery time.Duration
+	Version   string
+	Log       *slog.Logger
+}
+
+// complete fills in the defaults, refuses unsafe settings, and returns the node's entry in the topology.
+func (c *Config) complete() (cluster.Node, error) {
+	if err := c.checkExposure(); err != nil {
+		return cluster.Node{}, err
+	}
+	c.Cores, c.Memory = cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), cmp.Or(c.Memory, machine.MemoryShare(1))
+	if c.Memory < machine.MinMemory {
+		return cluster.Node{}, fmt.Errorf("--memory is %d bytes, and a node needs %d MiB", c.Memory, machine.MinMemory>>20)
+	}
+	hostname, err := os.Hostname()
+	if err != nil {
+		return cluster.Node{}, err
+	}
+	self := cluster.Node{Addr: reachable(cmp.Or(c.Advertise, c.Listen), hostname), Domain: cmp.Or(c.Domain, hostname)}
+	host, _, err := net.SplitHostPort(self.Addr)
+	if err != nil {
+		return cluster.Node{}, fmt.Errorf("--advertise: %w", err)
+	}
+	self.Name, self.HTTP = cmp.Or(c.Name, self.Addr), reachable(c.HTTP, host)
+	for _, seed := range c.Seeds {
+		if _, _, err := net.SplitHostPort(seed); err != nil {
+			return cluster.Node{}, fmt.Errorf("--seed takes other nodes' --listen addresses, as HOST:PORT: %w", err)
+		}
+	}
+	return self, nil
+}
+
+func (c *Config) checkExposure() error {
+	const help = "; `shardline secure` makes the secret and the tokens"
+	for _, flag := range [][2]string{{"--listen", c.Listen}, {"--http", c.HTTP}} {
+		host, port, err := net.SplitHostPort(flag[1])
+		if err != nil {
+			return fmt.Errorf("%s: %w", flag[0], err)
+		}
+		if port == "" || port == "0" {
+			return fmt.Errorf("%s %s needs a fixed port", flag[0], flag[1])
+		}
+		if ip, err := netip.ParseAddr(host); host == "localhost" || err == nil && ip.IsLoopback() {
+			continue
+		}
+		if c.Secret == "" {
+			return fmt.Errorf("%s %s is off loopback, which needs --secret"+help, flag[0], flag[1])
+		}
+		if flag[0] == "--http" && c.Tokens.Write == "" {
+			return fmt.Errorf("--http %s is off loopback, which needs --write-token"+help, flag[1])
+		}
+	}
+	for _, token := range []string{c.Tokens.Read, c.Tokens.Write, c.Tokens.Admin} {
+		if token != "" && len(token) < minTokenLength {
+			return fmt.Errorf("a token has %d characters, want at least %d"+help, len(token), minTokenLength)
+		}
+	}
+	switch t := c.Tokens; {
+	case t.Write == "" && (t.Read != "" || t.Admin != ""):
+		return errors.New("--read-token and --admin-token need --write-token")
+	case t.Read != "" && (t.Read == t.Write || t.Read == t.Admin):
+		return errors.New("--read-token must differ from the other tokens")
+	case (c.CertFile == "") != (c.KeyFile == ""):
+		return errors.New("--tls-cert and --tls-key go together")
+	}
+	return nil
+}
+
+// reachable puts host in an address that names none, such as 0.0.0.0:8400.
+func reachable(addr, host string) string {
+	h, port, err := net.SplitHostPort(addr)
+	if ip, bad := netip.ParseAddr(h); err == nil && (h == "" || bad == nil && ip.IsUnspecified()) {
+		return net.JoinHostPort(host, port)
+	}
+	return addr
+}

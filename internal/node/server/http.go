@@ -1,0 +1,138 @@
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/api/influxql"
+	"github.com/shardline/shardline/internal/api/web"
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/node"
+)
+
+const (
+	startHold      = 2 * time.Second
+	adminTimeout   = 20 * time.Second
+	maxAdminBytes  = 1 << 20
+	profilesPrefix = "/debug/pprof/"
+	adminPrefix    = "/api/v1/admin"
+)
+
+// ServeHTTP holds a request for data that comes while the process is starting, as the node is about to open.
+func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if s.starting.Err() == nil && r.URL.Path != "/health" && r.URL.Path != "/ready" && r.URL.Path != admin.CreatePath {
+		_ = sched.Real.Wait(r.Context(), s.starting.Done(), sched.Forever)
+	}
+	(*s.handler.Load()).ServeHTTP(w, r)
+}
+
+// refuse answers as a process with no node, for the given reason.
+func (s *server) refuse(reason string) {
+	down := absent(reason)
+	mux := s.adminMux()
+	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fail(w, errors.New(reason)) })
+	s.install(api.Config{
+		Backend: api.Backend{Querier: down, Writer: down, Groups: func() int { return 1 }, Health: down.check, Ready: down.check},
+		Metrics: s.newMetrics(), Admin: mux,
+	})
+}
+
+// serve answers as a running node.
+func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
+	mux := s.adminMux()
+	mux.Handle("GET "+admin.StatusPath, answer(func(ctx context.Context, _ struct{}) (*admin.Status, error) { return n.Status(ctx), nil }))
+	mux.Handle("GET "+admin.WritablePath, answer(func(ctx context.Context, _ struct{}) (admin.Layout, error) { return n.Writable(ctx) }))
+	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
+	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
+	mux.Handle("POST "+admin.RetentionPath, answer(n.ChangeRetention))
+	mux.Handle("POST "+admin.NodePath, answer(func(ctx context.Context, c admin.NodeChange) (any, error) { return c, n.ChangeNode(ctx, c) }))
+	mux.Handle("POST "+admin.OverridePath, answer(n.Override))
+	groups := len(n.Control.Topology().Groups)
+	s.install(api.Config{
+		Backend: api.Backend{
+			Querier: n.Query, Writer: n.Home, Groups: func() int { return groups },
+			Health: func(context.Context) error { return n.Health() },
+			Ready:  func(context.Context) error { return n.Ready() },
+		},
+		Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
+	})
+}
+
+func (s *server) install(cfg api.Config) {
+	cfg.Tokens, cfg.MemoryBytes, cfg.SlowQuery = s.cfg.Tokens, s.cfg.Memory/5, s.cfg.SlowQuery
+	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
+	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
+	inner := api.New(cfg)
+	var handler http.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.HasPrefix(r.URL.Path, profilesPrefix) { // it needs the operator's token
+			r = r.Clone(r.Context())
+			r.URL.Path, r.URL.RawPath = adminPrefix+r.URL.Path, ""
+		}
+		inner.ServeHTTP(w, r)
+	})
+	s.handler.Store(&handler)
+}
+
+// adminMux has the endpoints that need no running node.
+func (s *server) adminMux() *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+admin.CreatePath, answer(s.lobby.create))
+	// There is no cmdline, which could show the secret.
+	mux.Handle(adminPrefix+profilesPrefix, http.StripPrefix(adminPrefix, http.HandlerFunc(pprof.Index)))
+	mux.HandleFunc(adminPrefix+profilesPrefix+"profile", pprof.Profile)
+	mux.HandleFunc(adminPrefix+profilesPrefix+"trace", pprof.Trace)
+	return mux
+}
+
+// answer serves f with JSON in and out.
+func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var in In
+		if r.Method == http.MethodPost {
+			decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxAdminBytes))
+			decoder.DisallowUnknownFields()
+			if err := decoder.Decode(&in); err != nil {
+				fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
+				return
+			}
+		}
+		limit := adminTimeout
+		if r.URL.Path == admin.CreatePath {
+			limit = creationTimeout
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), limit)
+		defer cancel()
+		out, err := f(ctx, in)
+		if err != nil {
+			fail(w, err)
+			return
+		}
+		writeJSON(w, http.StatusOK, out)
+	}
+}
+
+func fail(w http.ResponseWriter, err error) {
+	status, code := http.StatusServiceUnavailable, string(cluster.AsError(err).Code)
+	if cluster.Is(err, cluster.BadRequest) {
+		status = http.StatusBadRequest
+	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, errExists) {
+		status, code = http.StatusConflict, "conflict"
+	}
+	writeJSON(w, status, admin.Error{Code: code, Message: err.Error()})
+}
+
+func writeJSON(w http.ResponseWriter, status int, value any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(value) // fails if the client has left
+}

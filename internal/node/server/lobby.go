@@ -1,0 +1,211 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"iter"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/node"
+)
+
+const (
+	helloTimeout  = 2 * time.Second
+	maxHelloPause = time.Second
+	// helloLife is how long a hello is remembered. Its sender repeats it for as long as it matters.
+	helloLife = 10 * time.Second
+)
+
+// lobby is where processes meet by address: before they have a node ID, and when addresses have changed so
+// that the control group cannot find itself.
+type lobby struct {
+	*server
+	wake     sched.Signal
+	member   atomic.Pointer[membership] // nil until the process has a cluster
+	creating sync.Mutex                 // held by a creation that this process leads
+	planning sync.Mutex                 // orders changes of the plan file against taking up a membership
+	planned  visit                      // the creator of the latest plan
+
+	mu      sync.Mutex
+	waiting map[string]visit // by name
+	moved   map[cluster.NodeID]visit
+	lead    string // the address of a member that called while this process had no cluster
+}
+
+// membership is what it takes to open a node.
+type membership struct {
+	id       cluster.NodeID
+	topology *cluster.Topology
+	create   bool
+}
+
+type visit struct {
+	node cluster.Node
+	at   time.Time
+}
+
+func (v visit) recent() bool { return time.Since(v.at) < helloLife }
+
+func newLobby(s *server) (*lobby, error) {
+	l := &lobby{server: s, wake: sched.NewSignal(), waiting: map[string]visit{}, moved: map[cluster.NodeID]visit{}}
+	id, t, err := control.LoadTopology(vfs.Default, l.path(control.TopologyFile))
+	if err == nil {
+		if other, ok := t.Named(s.self.Name); ok && other.ID != id && t.Node(id).State != cluster.Removed {
+			return nil, errors.New(s.cfg.Dir + " holds the data of " + t.Node(id).Name + ", not of " + other.Name)
+		}
+		l.member.Store(&membership{id: id, topology: t})
+	} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, control.ErrDamaged) {
+		return nil, err
+	}
+	methodHello.Handle(s.transport, l.hello)
+	methodJoin.Handle(s.transport, l.admit)
+	methodPrepare.Handle(s.transport, l.prepare)
+	return l, nil
+}
+
+func (s *server) path(name string) string { return filepath.Join(s.cfg.Dir, name) }
+
+// topology returns the newest that the process knows, which is empty while it has no cluster.
+func (l *lobby) topology() *cluster.Topology {
+	if n := l.node.Load(); n != nil {
+		return n.Control.Topology()
+	}
+	if m := l.member.Load(); m != nil {
+		return m.topology
+	}
+	return &cluster.Topology{}
+}
+
+// address is the transport's directory.
+func (l *lobby) address(id cluster.NodeID) string {
+	l.mu.Lock()
+	v, ok := l.moved[id]
+	l.mu.Unlock()
+	if ok && v.recent() {
+		return v.node.Addr
+	}
+	if n := l.topology().Node(id); n.State != cluster.Removed {
+		return n.Addr
+	}
+	return ""
+}
+
+func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
+	t := l.topology()
+	w := &welcome{Name: l.self.Name, ClusterID: t.ClusterID}
+	if (h.ClusterID == 0 || h.ClusterID == t.ClusterID) && t.Version > h.Version {
+		w.Topology = t
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case t.ClusterID == 0 && h.ClusterID == 0:
+		l.waiting[h.Node.Name] = visit{h.Node, time.Now()}
+	case t.ClusterID == 0:
+		l.lead = h.Node.Addr
+		l.wake.Notify()
+	case t.ClusterID == h.ClusterID:
+		l.noteAddress(t, h.Node)
+		for _, id := range t.Control.Members() {
+			if v := l.moved[id]; v.recent() && v.node.Addr != t.Node(id).Addr {
+				w.Moved = append(w.Moved, v.node)
+			}
+		}
+	}
+	if h.Roll {
+		maps.DeleteFunc(l.waiting, func(_ string, v visit) bool { return !v.recent() })
+		for _, v := range l.waiting {
+			w.Waiting = append(w.Waiting, v.node)
+		}
+	}
+	return w, nil
+}
+
+// noteAddress needs l.mu. A wrong address does no harm, as each request names the node that it is for.
+func (l *lobby) noteAddress(t *cluster.Topology, n cluster.Node) {
+	if known := t.Node(n.ID); known.Addr == n.Addr || known.State == cluster.Removed {
+		delete(l.moved, n.ID)
+	} else {
+		l.moved[n.ID] = visit{n, time.Now()}
+	}
+}
+
+// greeting is the outcome of a hello.
+type greeting struct {
+	addr string
+	*welcome
+	err error
+}
+
+func (l *lobby) greet(ctx context.Context, addr string, roll bool) greeting {
+	t := l.topology()
+	h := &hello{Node: l.self, ClusterID: t.ClusterID, Version: t.Version, Roll: roll}
+	if m := l.member.Load(); m != nil {
+		h.Node.ID = m.id
+	}
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	w, err := methodHello.Call(ctx, l.transport.At(addr), 0, h)
+	return greeting{addr, w, err}
+}
+
+// greetAll says hello to the seeds, and yields the outcomes as they come.
+func (l *lobby) greetAll(ctx context.Context, roll bool, more ...string) iter.Seq[greeting] {
+	addrs := slices.DeleteFunc(slices.Concat(l.cfg.Seeds, more), func(a string) bool { return a == "" || a == l.self.Addr })
+	return func(yield func(greeting) bool) {
+		outcomes := make(chan greeting, len(addrs))
+		for _, addr := range addrs {
+			go func() { outcomes <- l.greet(ctx, addr, roll) }()
+		}
+		for range addrs {
+			if !yield(<-outcomes) {
+				return
+			}
+		}
+	}
+}
+
+// stayInTouch says hello to the seeds whenever the node cannot reach the control group, or has moved.
+func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
+	id := l.member.Load().id
+	l.forgetPlan()
+	for pause := l.firstPause(); ; pause = min(pause*3/2, maxHelloPause) {
+		if t := n.Control.Topology(); !n.Control.InContact() || t.Node(id).Addr != l.self.Addr {
+			for g := range l.greetAll(ctx, false) {
+				if g.err != nil || g.ClusterID != t.ClusterID {
+					continue
+				}
+				if g.Topology != nil {
+					n.Control.Learn(g.Topology)
+				}
+				l.mu.Lock()
+				for _, m := range g.Moved {
+					// What this process heard itself is newer, and must not be kept alive by its own echo.
+					if !l.moved[m.ID].recent() {
+						l.noteAddress(t, m)
+					}
+				}
+				l.mu.Unlock()
+			}
+		}
+		if sched.Sleep(ctx, sched.Real, pause) != nil {
+			return
+		}
+	}
+}
+
+// firstPause keeps a thousand nodes that start together from flooding their seeds.
+func (l *lobby) firstPause() time.Duration {
+	return 20*time.Millisecond + time.Duration(len(l.topology().Nodes))*time.Millisecond
+}

@@ -1,0 +1,38 @@
+package server
+
+import (
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:tuple hello welcome plan
+
+// hello introduces a process to a seed.
+type hello struct {
+	Node      cluster.Node // with no ID if it has no cluster
+	ClusterID uint64
+	Version   uint64
+	Roll      bool // asks who is waiting
+}
+
+// welcome is a process's answer to hello.
+type welcome struct {
+	Name      string
+	ClusterID uint64            // zero if it has no cluster
+	Topology  *cluster.Topology // if it is newer than the caller's
+	Moved     []cluster.Node    // replicas of the control group that are not where the topology says
+	Waiting   []cluster.Node    // those that said hello lately, and have no cluster
+}
+
+// plan is the first topology of a cluster that may come to exist.
+type plan struct {
+	Creator  string
+	Topology cluster.Topology
+}
+
+var (
+	methodHello   = rpc.NewMethod[hello, welcome]("Hello")
+	methodJoin    = rpc.NewMethod[cluster.Node, cluster.Topology]("Join")
+	methodPrepare = rpc.NewMethod[plan, rpc.Empty]("Prepare")
+)

@@ -1,0 +1,192 @@
+// Package server is a node's process: its sockets, how it finds or creates its cluster, and how it
+// comes back from a failed disk.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/cluster/transport"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/node/machine"
+	"github.com/shardline/shardline/internal/storage/durable"
+)
+
+type server struct {
+	cfg       Config
+	self      cluster.Node // without its ID
+	transport *transport.Transport
+	lobby     *lobby
+	web       *http.Server
+	node      atomic.Pointer[node.Node] // nil while none runs
+	handler   atomic.Pointer[http.Handler]
+	starting  context.Context // ends when the node first opens, or after startHold
+	started   context.CancelFunc
+}
+
+// Run serves until ctx ends, or until the node is removed or cannot be opened.
+func Run(ctx context.Context, cfg Config) error {
+	self, err := cfg.complete()
+	if err != nil {
+		return err
+	}
+	runtime.GOMAXPROCS(cfg.Cores)
+	machine.LimitMemory(cfg.Memory)
+	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
+		return err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(cfg.Dir, machine.LockFile))
+	if err != nil {
+		return fmt.Errorf("lock %s, which another node may be using: %w", cfg.Dir, err)
+	}
+	defer lock.Close()
+
+	s := &server{cfg: cfg, self: self}
+	s.starting, s.started = context.WithTimeout(ctx, startHold)
+	defer s.started()
+	if s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	defer s.transport.Close()
+	if s.lobby, err = newLobby(s); err != nil {
+		return err
+	}
+	s.refuse("this node is waiting for its cluster; `shardline create` makes a new one")
+	if s.web, err = s.serveHTTP(); err != nil {
+		return err
+	}
+	cfg.Log.Info("started", "name", self.Name, "http", cfg.HTTP, "listen", cfg.Listen, "version", cfg.Version)
+
+	// The node outlives ctx, to finish the requests in progress.
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() { s.shutDown(); stop() })()
+	if err = s.keepRunning(running); running.Err() != nil {
+		cfg.Log.Info("stopped")
+		return nil
+	}
+	s.shutDown()
+	return err
+}
+
+func (s *server) serveHTTP() (*http.Server, error) {
+	web := &http.Server{
+		Handler:           s,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       5 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
+	}
+	if s.cfg.CertFile != "" {
+		cert, err := tls.LoadX509KeyPair(s.cfg.CertFile, s.cfg.KeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		}
+		web.TLSConfig = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}
+	}
+	l, err := net.Listen("tcp", s.cfg.HTTP)
+	if err != nil {
+		return nil, fmt.Errorf("--http: %w", err)
+	}
+	if web.TLSConfig != nil {
+		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
+	} else {
+		go func() { _ = web.Serve(l) }()
+	}
+	return web, nil
+}
+
+func (s *server) shutDown() {
+	ctx, cancel := context.WithTimeout(context.Background(), node.StopGrace)
+	defer cancel()
+	if s.web.Shutdown(ctx) != nil {
+		_ = s.web.Close()
+	}
+}
+
+// leaveWhenRemoved turns new clients away while the node can still finish the requests that it has.
+func (s *server) leaveWhenRemoved(ctx context.Context, n *node.Node, id cluster.NodeID) {
+	for ctx.Err() == nil {
+		t, changed := n.Control.Watch()
+		if t.Node(id).State == cluster.Removed {
+			s.shutDown()
+			return
+		}
+		_ = sched.Real.Wait(ctx, changed, sched.Forever)
+	}
+}
+
+// keepRunning opens the node again whenever its disk has failed and works once more.
+func (s *server) keepRunning(ctx context.Context) error {
+	for hasRun := false; ; {
+		m, err := s.lobby.find(ctx)
+		if err != nil {
+			return err
+		}
+		opened, err := s.runNode(ctx, m)
+		hasRun = hasRun || opened
+		diskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		if ctx.Err() != nil || errors.Is(err, node.ErrRemoved) || !hasRun && !diskFull {
+			return err
+		}
+		s.cfg.Log.Error("the node is down until its disk works", "error", err)
+		s.refuse(fmt.Sprintf("this node's disk failed: %v", err))
+		for works := false; !works; works = s.diskWorks() {
+			if err := sched.Sleep(ctx, sched.Real, time.Second); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// diskWorks asks for some room, so that a nearly full disk does not stop the node again at once.
+func (s *server) diskWorks() bool {
+	const room = 16 << 20
+	if usage, err := vfs.Default.GetDiskUsage(s.cfg.Dir); err != nil || usage.AvailBytes < room {
+		return false
+	}
+	path := filepath.Join(s.cfg.Dir, "probe")
+	return errors.Join(durable.WriteFile(vfs.Default, path, make([]byte, 64<<10)), os.Remove(path)) == nil
+}
+
+func (s *server) runNode(ctx context.Context, m membership) (opened bool, err error) {
+	network := s.transport.Open(m.topology.ClusterID, m.id, s.lobby.address)
+	defer network.Close()
+	metrics := s.newMetrics()
+	n, err := node.Open(node.Config{
+		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: metrics,
+		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
+		// The rest is for write requests, the log, the index of series and garbage.
+		HeadBytes: s.cfg.Memory / 4, QueryBytes: s.cfg.Memory / 3,
+	})
+	if err != nil {
+		return false, err
+	}
+	s.node.Store(n)
+	defer func() {
+		s.lobby.member.Store(&membership{id: m.id, topology: n.Control.Topology()})
+		s.node.Store(nil)
+	}()
+	s.serve(n, metrics)
+	s.started()
+	s.cfg.Log.Info("opened", "cluster", fmt.Sprintf("%x", m.topology.ClusterID), "id", m.id)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go s.lobby.stayInTouch(ctx, n)
+	go s.leaveWhenRemoved(ctx, n, m.id)
+	return true, n.Run(ctx)
+}

@@ -1,0 +1,66 @@
+package sample
+
+import "github.com/shardline/shardline/internal/storage/slice"
+
+// AppendGaps appends the two points around each gap longer than nanos, for at most limit gaps. It skips
+// what the pyramids show to have no gap, and scans the rest.
+func (p *Part) AppendGaps(dst []Point, nanos int64, limit int) (all []Point) {
+	if all = dst; p.err != nil {
+		return all
+	}
+	defer p.catch()
+	longest := uint64(max(nanos, 0))
+	for i, stride := 0, slice.LeafLen; i < p.n-1 && limit > 0; {
+		if skipped := p.skipCovered(i, longest); skipped > i+slice.LeafLen {
+			i, stride = skipped, slice.LeafLen
+		}
+		t, v := p.load(i, min(i+stride+1, p.n), true)
+		for k := 1; k < len(t) && limit > 0; k++ {
+			if uint64(t[k]-t[k-1]) > longest {
+				all, limit = append(all, Point{t[k-1], v[k-1]}, Point{t[k], v[k]}), limit-1
+			}
+		}
+		i, stride = i+stride, min(2*stride, windowLen-1)
+	}
+	return all
+}
+
+// skipCovered returns a point up to which, from point i, some one source leaves no gap.
+func (p *Part) skipCovered(i int, longest uint64) int {
+	g, start := p.groupOf(i), p.at(i).T
+	end := start
+	for k := range g.sources {
+		s := &g.sources[k]
+		from, levels := s.rank(start), s.levelsFor(s.size)
+		if levels > 0 && from < s.to && apart(s.time(from), start) <= longest {
+			last := span{s, from, s.to}.gapless(levels, longest)
+			end = max(end, s.time(last))
+		}
+	}
+	return min(g.rank(end), g.end-1)
+}
+
+// gapless returns a point up to which, from its start, the span has no gap.
+func (s span) gapless(level int, longest uint64) int {
+	var before int64
+	for i := s.i; i < s.j; {
+		page, k, _ := piece{span{s.source, i, i + 1}, level}.nodes()
+		from, to := page.Covers(k)
+		first, last := page.Span(k)
+		if i > s.i && apart(first, before) > longest {
+			return i - 1
+		}
+		gap := page.Node(k).Gap()
+		if gap > float64(longest) || gap == 0 && apart(first, last)/uint64(max(to-from-1, 1)) > longest {
+			if level == 1 {
+				return i
+			}
+			inside := span{s.source, i, min(to, s.j)}
+			if end := inside.gapless(level-1, longest); end < inside.j-1 {
+				return end
+			}
+		}
+		i, before = to, last
+	}
+	return s.j - 1
+}

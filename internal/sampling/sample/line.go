@@ -1,0 +1,162 @@
+package sample
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/sampling/exact"
+	"github.com/shardline/shardline/internal/sampling/vector"
+	"github.com/shardline/shardline/internal/storage/slice"
+)
+
+const (
+	// epsilon covers eight roundings.
+	epsilon = 0x1p-50
+	// tiny covers every underflow, even one in a slope that is then multiplied by 2^64 ns.
+	tiny = 0x1p-1000
+)
+
+// line estimates the line from the anchor through the next bucket's mean. A point's triangle is in
+// proportion to its vertical distance from that line.
+//
+// A computed distance d is within epsilon*d + doubt*|t-T| + tiny of the true one. All are scaled by
+// vector.Scale.
+type line struct {
+	vector.Line
+	doubt float64
+}
+
+// slopeOf returns rise/run and its doubt, where those are the summed offsets of n points from the anchor,
+// and are off by at most riseErr and runErr.
+func slopeOf(n, run, runErr, rise, riseErr float64) (slope, doubt float64) {
+	if run-runErr < n/2 { // the mean may not follow the anchor, so only exact arithmetic will do
+		return 0, math.Inf(1)
+	}
+	slope = rise / run
+	return slope, (riseErr+math.Abs(slope)*runErr)*(1.001/(run-runErr)) + math.Abs(slope)*epsilon
+}
+
+// offset returns how far p lies above the line.
+func (l *line) offset(p Point) float64 {
+	_, offset := l.locate(p)
+	return offset
+}
+
+// reachOf returns a bound, of at least one, on how far from the anchor a time in [first, last] is.
+func (l *line) reachOf(first, last int64) float64 {
+	return float64(max(apart(first, l.T), apart(last, l.T), 1))
+}
+
+func apart(a, b int64) uint64 { return uint64(max(a, b) - min(a, b)) }
+
+// slop returns the part of the error that does not grow with the distance.
+func (l *line) slop(reach float64) float64 { return l.doubt*reach + tiny }
+
+// beats reports whether p is proved farther than q. Points close in time move together as the slope
+// varies, so this proves much more than a comparison of separate bounds does.
+func (l *line) beats(p, q Point) bool {
+	tp, dp := l.locate(p)
+	tq, dq := l.locate(q)
+	return l.leads(tp, dp, tq, dq)
+}
+
+// locate returns p's time since the anchor, and its offset.
+func (l *line) locate(p Point) (since, offset float64) {
+	since = vector.Since(p.T, l.T)
+	return since, p.V*vector.Scale - l.V - l.Slope*since
+}
+
+// leads is beats for located points.
+func (l *line) leads(tp, dp, tq, dq float64) bool {
+	if dp < 0 {
+		dp, dq = -dp, -dq
+	}
+	rounding := (dp+math.Abs(dq)+(math.Abs(l.Slope)+l.doubt)*(math.Abs(tp)+math.Abs(tq)))*epsilon + 2*tiny
+	return dp-dq > l.doubt*math.Abs(tp-tq)+rounding && dp+dq > l.doubt*math.Abs(tp+tq)+rounding
+}
+
+// mean estimates the sums of a bucket's points: of their times' offsets from an origin, and of their
+// scaled values.
+type mean struct {
+	origin    int64
+	n         float64
+	t, tErr   float64
+	v, vErr   float64
+	tSize     float64 // the sums of the terms' magnitudes
+	vSize     float64
+	additions int
+}
+
+func (m *mean) line(anchor Point) line {
+	l := line{Line: vector.Line{T: anchor.T, V: anchor.V * vector.Scale}}
+	rounding := float64(m.additions+2) * epsilon
+	l.Slope, l.doubt = slopeOf(m.n, m.t, m.tErr+m.tSize*rounding,
+		m.v-m.n*l.V, m.vErr+m.vSize*rounding+m.n*math.Abs(l.V)*epsilon)
+	return l
+}
+
+// estimate returns the line from anchor to the mean of the points [i, j). If rough, it leaves closed the
+// leaves that i and j cut, and has more doubt.
+func (p *Part) estimate(anchor Point, i, j int, rough bool) line {
+	m := mean{origin: anchor.T, n: float64(j - i)}
+	if s, ok := p.lowSpan(i, j); ok && rough {
+		for s.i < s.j {
+			c := s.head(1)
+			m.addNodes(c)
+			s.i = c.j
+		}
+		return m.line(anchor)
+	}
+	for _, c := range p.cover(i, j, rough) {
+		if c.level > 0 {
+			m.addNodes(c)
+		} else {
+			m.addPoints(c.points(c.i, c.j))
+		}
+	}
+	return m.line(anchor)
+}
+
+func (m *mean) addPoints(times []int64, values []float64) {
+	wrapped, v, size := vector.Moments(times, values)
+	t := exact.SumRising(times, wrapped).Sub(exact.Mul64(m.origin, int64(len(times)))).Float()
+	m.t, m.tSize = m.t+t, m.tSize+math.Abs(t)
+	m.v, m.vSize, m.additions = m.v+v, m.vSize+size, m.additions+1
+	m.vErr += size * float64(len(times)) * (epsilon / 4)
+}
+
+func (m *mean) addNodes(c piece) {
+	page, a, b := c.nodes()
+	t, v := page.Between(a, b)
+	upTo, _ := page.Between(0, b)
+	base := float64(c.j-c.i) * vector.Since(page.T[0], m.origin) // nodes sum their times from there
+	m.t, m.tSize, m.tErr = m.t+base+t, m.tSize+math.Abs(base)+upTo, m.tErr+t*0x1p-23
+	m.v, m.vSize, m.additions = m.v+v, m.vSize+slice.PageLen*page.Largest(), m.additions+slice.PageLen/4
+	from, _ := page.Covers(a)
+	_, to := page.Covers(b - 1)
+	if from < c.i {
+		m.leaveOut(page, a, c.i-from, -1)
+	}
+	if to > c.j {
+		m.leaveOut(page, b-1, to-c.j, 1)
+	}
+}
+
+// leaveOut takes a node's first n points out of the sums, or its last n if side is 1. Their sum is their
+// share of the node's, plus n*(all-n)/all times how far their mean lies from that of the rest. That is some
+// fraction of the way along the node's chord, and for values within its spread of the chord.
+func (m *mean) leaveOut(page *slice.Page, k, n int, side float64) {
+	from, to := page.Covers(k)
+	first, last := page.Start(k), page.Start(k+1)-1
+	node, all := page.Node(k), float64(to-from)
+	share := float64(n) / all
+	weight := share * float64(to-from-n)
+	run := weight * float64(uint64(page.T[last]-page.T[first]))
+	rise := weight * (page.V[last]*vector.Scale - page.V[first]*vector.Scale)
+	fraction := side * all / (2 * (all - 1))
+	if node.Gap() != 0 { // with uneven times it is anything up to one
+		fraction, m.tErr, m.vErr = side/2, m.tErr+run/2, m.vErr+math.Abs(rise)/2
+	}
+	m.t, m.tSize = m.t-share*node.SumT()-fraction*run, m.tSize+run
+	m.v, m.vSize = m.v-share*node.SumV()-fraction*rise, m.vSize+math.Abs(rise)
+	m.vErr, m.additions = m.vErr+weight*node.Spread(), m.additions+1
+}

@@ -1,0 +1,131 @@
+package sample
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/sampling/vector"
+)
+
+// minGlimpsed is the smallest bucket whose edge leaves seldom hold its lowest or highest point.
+const minGlimpsed = 1500
+
+// AppendM4 appends the first, last, lowest and highest point of each bucket [edges[k], edges[k+1]),
+// each once and in time order. Buckets may be empty.
+func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
+	if all = dst; p.err != nil {
+		return all
+	}
+	defer p.catch()
+	p.readAhead(edges, 6000) // every edge's leaf is opened
+	for len(edges) > 1 {
+		n := smallBuckets(edges)
+		if n == 0 {
+			p.prefetch(0, edges[min(3, len(edges)-1)]-1)
+			e := p.extremes(edges[0], edges[1])
+			if e.low.T > e.high.T {
+				e.low, e.high = e.high, e.low
+			}
+			all = append(all, e.first)
+			for _, point := range [3]Point{e.low, e.high, e.last} {
+				if point.T != all[len(all)-1].T {
+					all = append(all, point)
+				}
+			}
+			edges = edges[1:]
+			continue
+		}
+		t, v := p.load(edges[0], edges[n], true)
+		all, edges = appendScannedM4(all, t, v, edges[:n+1]), edges[n:]
+	}
+	return all
+}
+
+func appendScannedM4(dst []Point, t []int64, v []float64, edges []int) []Point {
+	n, base := len(dst), edges[0]
+	dst = slices.Grow(dst, min(len(t)+1, 4*len(edges)))
+	dst = dst[:cap(dst)]
+	for k, end := range edges[1:] {
+		first, last := edges[k]-base, end-1-base
+		if last-first < 2 {
+			for i := first; i <= last; i++ {
+				dst[n], n = Point{t[i], v[i]}, n+1
+			}
+			continue
+		}
+		low, high := vector.Extremes(v[first : last+1])
+		a, b := first+min(low, high), first+max(low, high)
+		// Write all four, and move on only past those that are new.
+		dst[n], n = Point{t[first], v[first]}, n+1
+		dst[n], n = Point{t[a], v[a]}, n+differ(a, first)
+		dst[n], n = Point{t[b], v[b]}, n+differ(b, a)
+		dst[n], n = Point{t[last], v[last]}, n+differ(last, b)
+	}
+	return dst[:n]
+}
+
+// differ returns 1 if a > b and 0 if they are equal, without a branch.
+func differ(a, b int) int { return int(uint64(b-a) >> 63) }
+
+type extremes struct{ first, last, low, high Point }
+
+// extremes returns the M4 points of one or more points [i, j).
+func (p *Part) extremes(i, j int) extremes {
+	e := extremes{Point{T: math.MaxInt64}, Point{T: math.MinInt64}, Point{V: math.Inf(1)}, Point{V: math.Inf(-1)}}
+	pieces := p.cover(i, j, false)
+	for _, c := range pieces {
+		if c.level > 0 {
+			page, a, b := c.nodes()
+			i, j := page.Start(a), page.Start(b)
+			e.add(page.T[i:j], page.V[i:j])
+		}
+	}
+	for _, c := range pieces {
+		if c.level == 0 && (j-i < minGlimpsed || !c.tall || !e.addEndsOnly(c.span)) {
+			e.add(c.points(c.i, c.j))
+		}
+	}
+	return e
+}
+
+// addEndsOnly adds the first and last of some points in a leaf, if the leaf's candidates, which include its
+// lowest and highest, show that the others do not matter.
+func (e *extremes) addEndsOnly(s span) bool {
+	page, k, _ := piece{s, 1}.nodes()
+	a, b := page.Start(k), page.Start(k+1)
+	for _, v := range page.V[a:b] {
+		if v <= e.low.V || v >= e.high.V {
+			return false
+		}
+	}
+	first, last := Point{page.T[a], page.V[a]}, Point{page.T[b-1], page.V[b-1]}
+	i, j := page.Covers(k)
+	if s.i > i {
+		first = s.point(s.i)
+	}
+	if s.j < j {
+		last = s.point(s.j - 1)
+	}
+	e.addEnds(first, last)
+	return true
+}
+
+func (e *extremes) addEnds(first, last Point) {
+	if first.T <= e.first.T {
+		e.first = first
+	}
+	if last.T >= e.last.T {
+		e.last = last
+	}
+}
+
+func (e *extremes) add(t []int64, v []float64) {
+	e.addEnds(Point{t[0], v[0]}, Point{t[len(t)-1], v[len(t)-1]})
+	low, high := vector.Extremes(v)
+	if v[low] < e.low.V || v[low] == e.low.V && t[low] < e.low.T {
+		e.low = Point{t[low], v[low]}
+	}
+	if v[high] > e.high.V || v[high] == e.high.V && t[high] < e.high.T {
+		e.high = Point{t[high], v[high]}
+	}
+}

@@ -1,0 +1,290 @@
+// Package sample picks exact chart points from the part of a series that one node can read.
+//
+// Every choice is first tried in floating point, with a bound on the error, and made in exact arithmetic
+// only among the points that the bound cannot tell apart. docs/error-bound.md has the proofs.
+package sample
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/sampling/vector"
+	"github.com/shardline/shardline/internal/storage/slice"
+)
+
+// Point is a stored point.
+type Point struct {
+	T int64
+	V float64
+}
+
+// Part is the points of one series in a span of time, drawn from any number of runs and loose points,
+// which may interleave but share no time. Indexes count in time order from zero.
+//
+// Damage in a run makes the methods return arbitrary results, and Err report it: check Err before
+// using any result. A Part is for one goroutine and must not be copied. It keeps some 100 KiB of scratch
+// space, so reuse it.
+type Part struct {
+	sources []source  // by first time
+	groups  []group   // in time order
+	readers []*reader // shared among the sources in turn
+	n       int
+	err     error
+
+	lastGroup int
+	splits    splitter
+	spans     []span
+	pieces    []piece
+	ranks     []int
+	window    window
+	spare     columns // for merging
+	search    search
+	triangle  triangle
+	next      Sum
+	farthest  *vector.Farthest
+}
+
+// columns is points in two slices of one length. It is too large for registers, so hot paths pass the
+// slices themselves.
+type columns struct {
+	t []int64
+	v []float64
+}
+
+func (c *columns) at(i int) Point        { return Point{c.t[i], c.v[i]} }
+func (c columns) slice(i, j int) columns { return columns{c.t[i:j], c.v[i:j]} }
+func (c columns) join(o columns) columns { return columns{append(c.t, o.t...), append(c.v, o.v...)} }
+
+// group is sources whose spans of time overlap. Ordinarily it has one.
+type group struct {
+	sources     []source
+	start, end  int // in the Part
+	first, last int64
+}
+
+// span is the points [i, j) of a source.
+type span struct {
+	*source
+	i, j int
+}
+
+// Reset points the Part at what runs and the sorted loose points t, v hold in [first, last].
+func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64) {
+	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
+	p.splits.forget()
+	p.search.patience, p.search.setback, p.window.start, p.window.end = 0, 0, 0, 0
+	defer p.catch()
+	if p.farthest == nil {
+		p.farthest = new(vector.Farthest)
+	}
+	for k := range runs {
+		s := source{run: runs[k], size: runs[k].Len(), tall: slice.LevelsFor(runs[k].Len()) > 0}
+		s.first, s.last = s.run.Span()
+		p.addSource(s, first, last)
+	}
+	if len(t) > 0 {
+		p.addSource(source{loose: columns{t, v}, size: len(t), first: t[0], last: t[len(t)-1]}, first, last)
+	}
+	slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.first, b.first) })
+	p.findGroups()
+}
+
+func (p *Part) addSource(s source, first, last int64) {
+	if s.size == 0 || max(s.first, first) > min(s.last, last) {
+		return
+	}
+	s.to = s.size
+	p.sources = append(p.sources, s)
+	added := &p.sources[len(p.sources)-1]
+	added.reader = p.reader(0)
+	if first > s.first {
+		s.from, s.first = added.rank(first), first
+	}
+	if last < s.last {
+		s.to, s.last = added.rank(last+1), last
+	}
+	if *added = s; s.from >= s.to {
+		p.sources = p.sources[:len(p.sources)-1]
+	}
+}
+
+// reader returns the k-th reader, with nothing in it.
+func (p *Part) reader(k int) *reader {
+	if k == len(p.readers) {
+		p.readers = append(p.readers, new(reader))
+	}
+	p.readers[k].owner = nil
+	return p.readers[k]
+}
+
+func (p *Part) findGroups() {
+	widest := 0
+	for k := range p.sources {
+		s := &p.sources[k]
+		if k == 0 || s.first > p.groups[len(p.groups)-1].last {
+			p.groups = append(p.groups, group{sources: p.sources[k:k], start: p.n, first: s.first, last: math.MinInt64})
+		}
+		g := &p.groups[len(p.groups)-1]
+		p.n += s.to - s.from
+		g.sources, g.end, g.last = g.sources[:len(g.sources)+1], p.n, max(g.last, s.last)
+		widest = max(widest, len(g.sources))
+	}
+	for k := range p.sources { // enough readers for two neighbouring groups
+		p.sources[k].reader = p.reader(k % min(2*widest, maxReaders))
+	}
+}
+
+// Err returns the first damage met since Reset.
+func (p *Part) Err() error { return p.err }
+
+// Len returns the number of points.
+func (p *Part) Len() int { return p.n }
+
+// groupOf returns the group that holds point i.
+func (p *Part) groupOf(i int) *group {
+	if g := &p.groups[p.lastGroup]; g.start <= i && i < g.end {
+		return g
+	}
+	for i < p.groups[p.lastGroup].start {
+		p.lastGroup--
+	}
+	for i >= p.groups[p.lastGroup].end {
+		p.lastGroup++
+	}
+	return &p.groups[p.lastGroup]
+}
+
+// spansOf returns each source's share of the points [i, j). The next call overwrites them.
+func (p *Part) spansOf(i, j int) []span {
+	p.spans = p.appendSpans(p.spans[:0], i, j)
+	return p.spans
+}
+
+// lowSpan is a short cut for the usual case: that the points [i, j) are in one run, and best searched from level 1.
+func (p *Part) lowSpan(i, j int) (_ span, ok bool) {
+	g := p.groupOf(i)
+	s := &g.sources[0]
+	shift := s.from - g.start
+	return span{s, i + shift, j + shift}, len(g.sources) == 1 && j <= g.end && s.tall && slice.LevelsFor(j-i) == 1
+}
+
+func (p *Part) appendSpans(dst []span, i, j int) []span {
+	for i < j {
+		g := p.groupOf(i)
+		end := min(j, g.end)
+		if s := &g.sources[0]; len(g.sources) == 1 {
+			dst = append(dst, span{s, s.from + i - g.start, s.from + end - g.start})
+		} else {
+			dst = p.splits.appendSpans(dst, g, i, end)
+		}
+		i = end
+	}
+	return dst
+}
+
+// At returns point i.
+func (p *Part) At(i int) (point Point) {
+	if p.err != nil {
+		return Point{}
+	}
+	defer p.catch()
+	return p.at(i)
+}
+
+func (p *Part) at(i int) Point {
+	s := p.spansOf(i, i+1)[0]
+	t, v := s.points(s.i, s.j)
+	return Point{t[0], v[0]}
+}
+
+// AppendRanks appends, for each of the ascending times, how many points are earlier.
+func (p *Part) AppendRanks(dst []int, times []int64) (all []int) {
+	all = append(dst, make([]int, len(times))...)
+	if p.err != nil {
+		return all
+	}
+	defer p.catch()
+	ranks := all[len(dst):]
+	for k := range p.groups {
+		g := &p.groups[k]
+		n := sort.Search(len(times), func(i int) bool { return times[i] > g.last })
+		for i := range n {
+			ranks[i] = g.start
+		}
+		p.ranks = slices.Grow(p.ranks[:0], n)[:n]
+		for i := range g.sources {
+			g.sources[i].addRanks(ranks, times[:n], p.ranks)
+		}
+		ranks, times = ranks[n:], times[n:]
+	}
+	for i := range ranks {
+		ranks[i] = p.n
+	}
+	return all
+}
+
+func (g *group) rank(t int64) int {
+	rank := g.start
+	for k := range g.sources {
+		rank += g.sources[k].rank(t) - g.sources[k].from
+	}
+	return rank
+}
+
+// AppendPoints appends points [i, j).
+func (p *Part) AppendPoints(t []int64, v []float64, i, j int) (allT []int64, allV []float64) {
+	allT, allV = t, v
+	if p.err != nil {
+		return allT, allV
+	}
+	defer p.catch()
+	all := p.appendPoints(columns{t, v}, i, j)
+	return all.t, all.v
+}
+
+func (p *Part) appendPoints(dst columns, i, j int) columns {
+	for i < j {
+		g := p.groupOf(i)
+		end := min(j, g.end)
+		if len(g.sources) > 1 {
+			end = min(end, i+mergeLen)
+		}
+		dst, i = p.appendMerged(dst, p.spansOf(i, end)), end
+	}
+	return dst
+}
+
+// prefetch starts loading point i's page at a level, or its leaf for level 0, if that is quick to find.
+func (p *Part) prefetch(level, i int) {
+	if g := p.groupOf(i); len(g.sources) == 1 && g.sources[0].tall {
+		g.sources[0].open().Prefetch(level, (g.sources[0].from+i-g.start)>>slice.NodeBits(level+1))
+	}
+}
+
+// prefetchLater is like prefetch for a leaf, when another is about to be decoded.
+func (p *Part) prefetchLater(i int) {
+	if g := p.groupOf(i); len(g.sources) == 1 && g.sources[0].tall {
+		g.sources[0].open().PrefetchLater((g.sources[0].from + i - g.start) / slice.LeafLen)
+	}
+}
+
+// readAhead starts reading from disk what a pass over the buckets is sure to need. It needs nearly every
+// leaf if the buckets hold at most dense points.
+func (p *Part) readAhead(edges []int, dense int) {
+	const fewest = 8192 // points, for a hint to be worth working out
+	if len(edges) < 4 || edges[len(edges)-1]-edges[0] < fewest {
+		return
+	}
+	i, j := edges[0], edges[len(edges)-1]
+	bucket := (j - i) / (len(edges) - 1)
+	for _, s := range p.spansOf(i, j) {
+		if s.tall && bucket > maxScan {
+			s.open().ReadAhead(slice.LevelsFor(bucket), s.i, s.j)
+		}
+		if s.tall && bucket <= dense {
+			s.open().ReadAhead(0, s.i, s.j)
+		}
+	}
+}

@@ -1,0 +1,198 @@
+package sample
+
+import (
+	"github.com/shardline/shardline/internal/storage/slice"
+)
+
+// maxReaders bounds a Part's memory. Past it, interleaved runs take turns with a reader and decode more.
+const maxReaders = 24
+
+// source is a run, or the loose points. Its indexes count from its own first point.
+type source struct {
+	run         slice.Run
+	reader      *reader
+	loose       columns
+	size        int
+	tall        bool  // whether it has a pyramid
+	from, to    int   // the points that are in the Part
+	first, last int64 // bounds on their times
+}
+
+type reader struct {
+	slice.Reader
+	owner *source
+}
+
+// damage carries a run's error from the middle of a search to the exported method that began it. No such
+// panic leaves the package.
+type damage struct{ err error }
+
+func must(err error) {
+	if err != nil {
+		panic(damage{err})
+	}
+}
+
+func (p *Part) catch() {
+	switch r := recover().(type) {
+	case nil:
+	case damage:
+		p.err = r.err
+	default:
+		panic(r)
+	}
+}
+
+func (s *source) isLoose() bool { return s.loose.t != nil }
+
+func (s *source) open() *slice.Reader {
+	if s.reader.owner != s {
+		s.reader.owner = s
+		s.reader.Reset(&s.run)
+	}
+	return &s.reader.Reader
+}
+
+// levelsFor returns the level of the pyramid from which to search n of the source's points.
+func (s *source) levelsFor(n int) int {
+	if !s.tall {
+		return 0
+	}
+	return slice.LevelsFor(n)
+}
+
+// rank returns the index of the first of the Part's points in s that is not earlier than t.
+func (s *source) rank(t int64) int {
+	switch {
+	case t <= s.first:
+		return s.from
+	case t > s.last:
+		return s.to
+	case s.isLoose():
+		return slice.Search(s.loose.t, t)
+	}
+	i, err := s.open().Rank(t)
+	must(err)
+	return min(max(i, s.from), s.to)
+}
+
+// addRanks adds to ranks how many of the Part's points in s are earlier than each of the ascending times.
+func (s *source) addRanks(ranks []int, times []int64, scratch []int) {
+	if s.isLoose() {
+		for k, t := range times {
+			scratch[k] = s.rank(t)
+		}
+	} else if len(times) > 0 {
+		must(s.open().Ranks(scratch, times))
+	}
+	for k, rank := range scratch {
+		ranks[k] += min(max(rank, s.from), s.to) - s.from
+	}
+}
+
+// chunkEnd returns how far towards j one call of points can go from i.
+func (s *source) chunkEnd(i, j int) int {
+	if s.isLoose() {
+		return min(j, i+4*slice.LeafLen)
+	}
+	return min(j, i|(slice.LeafLen-1)+1)
+}
+
+// points returns [i, j), which ends by chunkEnd, in memory that the next read may reuse.
+func (s *source) points(i, j int) ([]int64, []float64) {
+	if s.isLoose() {
+		return s.loose.t[i:j], s.loose.v[i:j]
+	}
+	t, v, err := s.open().Leaf(i / slice.LeafLen)
+	must(err)
+	skip := i % slice.LeafLen
+	return t[skip : skip+j-i], v[skip : skip+j-i]
+}
+
+// point returns point i of a run, and decodes little else.
+func (s *source) point(i int) Point {
+	t, v, err := s.open().Point(i)
+	must(err)
+	return Point{t, v}
+}
+
+func (s *source) time(i int) int64 {
+	t, _ := s.points(i, i+1)
+	return t[0]
+}
+
+func (s span) appendTo(dst columns) columns {
+	if s.isLoose() {
+		return dst.join(s.loose.slice(s.i, s.j))
+	}
+	t, v, err := s.open().AppendPoints(dst.t, dst.v, s.i, s.j)
+	must(err)
+	return columns{t, v}
+}
+
+// piece is points within one leaf, at level 0, and otherwise within one page of its level.
+type piece struct {
+	span
+	level int
+}
+
+// nodes returns the piece's page, and the nodes [a, b) in it that the piece touches.
+func (c piece) nodes() (page *slice.Page, a, b int) {
+	index, a, b := c.place()
+	page, err := c.open().Page(c.level, index)
+	must(err)
+	return page, a, b
+}
+
+func (c piece) place() (page, a, b int) {
+	bits := uint(slice.NodeBits(c.level)) % 64
+	first, last := uint(c.i)>>bits, uint(c.j-1)>>bits
+	return int(first / slice.PageLen), int(first % slice.PageLen), int(last%slice.PageLen) + 1
+}
+
+// head returns the first piece of s at a level.
+func (s span) head(level int) piece {
+	if level == 0 {
+		return piece{span{s.source, s.i, s.chunkEnd(s.i, s.j)}, 0}
+	}
+	return piece{span{s.source, s.i, min(s.j, s.i|(1<<slice.NodeBits(level+1)-1)+1)}, level}
+}
+
+// cover returns the points [i, j) as whole nodes, as high in the pyramid as is useful, and the points left
+// over at the edges. If rough, those stay part of the pieces of level 1, which then cut their nodes. The
+// next call overwrites the pieces.
+func (p *Part) cover(i, j int, rough bool) []piece {
+	p.pieces = p.pieces[:0]
+	for _, s := range p.spansOf(i, j) {
+		level, lowest := s.levelsFor(s.j-s.i), 0
+		if rough && s.tall {
+			level, lowest = max(level, 1), 1
+		}
+		p.addCover(s, level, lowest)
+	}
+	return p.pieces
+}
+
+func (p *Part) addCover(s span, level, lowest int) {
+	whole := s
+	if level > lowest {
+		mask := 1<<slice.NodeBits(level) - 1
+		if whole.i = (s.i + mask) &^ mask; s.j < s.size {
+			whole.j &^= mask
+		}
+		if whole.i >= whole.j {
+			p.addCover(s, level-1, lowest)
+			return
+		}
+	}
+	if s.i < whole.i {
+		p.addCover(span{s.source, s.i, whole.i}, level-1, lowest)
+	}
+	for whole.i < whole.j {
+		c := whole.head(level)
+		p.pieces, whole.i = append(p.pieces, c), c.j
+	}
+	if whole.j < s.j {
+		p.addCover(span{s.source, whole.j, s.j}, level-1, lowest)
+	}
+}

@@ -1,0 +1,106 @@
+package sample
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/sampling/vector"
+)
+
+// Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first
+// bucket's anchor is anchor, and the last bucket looks ahead to the mean of after. If after is nil, the
+// last bucket gets no pick and is only looked ahead to, which is cheaper than its Sum.
+func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) (all []Point) {
+	buckets := len(edges) - 1
+	if after == nil {
+		buckets--
+	}
+	all = append(dst, make([]Point, max(buckets, 0))...)
+	if p.err != nil {
+		return all
+	}
+	defer p.catch()
+	p.readAhead(edges, 2000)
+	picks := all[len(dst):]
+	for k := 0; k < len(picks); {
+		n := smallBuckets(edges[k:]) - 1 // the last is only looked ahead to
+		if n > 0 {
+			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
+		} else {
+			next := ahead{sum: after}
+			if k+2 < len(edges) {
+				next = ahead{i: edges[k+1], j: edges[k+2], beyond: edges[min(k+3, len(edges)-1)]}
+			}
+			picks[k], n = p.pick(edges[k], edges[k+1], anchor, next), 1
+		}
+		k += n
+		anchor = picks[k-1]
+	}
+	return all
+}
+
+// scan fills picks from small buckets, which it decodes whole. There is one more bucket than picks.
+func (p *Part) scan(picks []Point, edges []int, anchor Point) {
+	i, j := edges[0], edges[len(edges)-1]
+	first, step := p.spacing(i, j)
+	back := uint64(first - anchor.T)
+	if step == 0 || anchor.T >= first || back%step != 0 || back/step > math.MaxInt32 {
+		t, v := p.load(i, j, true)
+		p.scanPoints(picks, t, v, edges, anchor)
+		return
+	}
+	// Counting time in steps changes no pick, and leaves the times undecoded.
+	_, v := p.load(i, j, false)
+	p.scanPoints(picks, counting[:j-i], v, edges, Point{-int64(back / step), anchor.V})
+	for k := range picks {
+		picks[k].T = first + picks[k].T*int64(step)
+	}
+}
+
+func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, anchor Point) {
+	base := edges[0]
+	walk := vector.Walk{T: t, V: v, Base: base}
+	indexes, fits := p.window.picks, fitsWalk(t, edges, anchor)
+	for stuck := false; len(picks) > 0; {
+		n := 0
+		if fits && !stuck {
+			walk.Edges, walk.AnchorT, walk.AnchorV = edges, anchor.T, anchor.V
+			n = walk.Run(indexes)
+		}
+		if stuck = n > 0; !stuck {
+			n = p.window.straight.run(indexes, t, v, edges, base, anchor)
+		}
+		for k, i := range indexes[:n] {
+			picks[k] = Point{t[i], v[i]}
+		}
+		if n == 0 {
+			i, end := edges[0]-base, edges[2]-base
+			picks[0], n = p.pickExact(t[i:end], v[i:end], edges[1]-edges[0], anchor), 1
+		}
+		anchor, picks, edges = picks[n-1], picks[n:], edges[n:]
+	}
+}
+
+// fitsWalk reports whether the times are as vector.Walk needs them.
+func fitsWalk(t []int64, edges []int, anchor Point) bool {
+	span, widest := uint64(t[len(t)-1]-anchor.T), maxScan
+	if span >= math.MaxInt64/maxScan {
+		widest = 1
+		for k, end := range edges[1:] {
+			widest = max(widest, end-edges[k])
+		}
+	}
+	return anchor.T < t[0] && span < math.MaxInt64/uint64(widest)
+}
+
+// pickExact returns the pick among the first n points, which the next bucket follows.
+func (p *Part) pickExact(t []int64, v []float64, n int, anchor Point) Point {
+	if v[0] == anchor.V {
+		if low, high := vector.Extremes(v); low == high {
+			return Point{t[0], v[0]}
+		}
+	}
+	p.next = Sum{}
+	p.next.addAll(t[n:], v[n:])
+	p.triangle.reset(anchor, &p.next)
+	return p.triangle.best(p.farthest, t[:n], v[:n], p.triangle.line.reachOf(t[0], t[n-1]))
+}

@@ -1,0 +1,148 @@
+package stitch
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+// A bucket's key is the same in every piece that it touches. The series' first and last points are
+// buckets of their own, and the others have their cell's number plus one.
+const (
+	firstKey = 0
+	lastKey  = math.MaxInt64
+)
+
+// place is where a piece lies in its series.
+type place struct {
+	first, last   bool
+	offset, total int64 // the points before the piece, and in the series; for lttb only
+}
+
+func (p place) append(dst []byte) []byte {
+	var flags int64
+	if p.first {
+		flags |= 1
+	}
+	if p.last {
+		flags |= 2
+	}
+	return appendInts(dst, flags, p.offset, p.total)
+}
+
+func (r *reader) place() place {
+	flags := r.int64()
+	return place{first: flags&1 != 0, last: flags&2 != 0, offset: r.int64(), total: r.int64()}
+}
+
+// buckets finds LTTB's buckets in a piece. Indexes count from the piece's first point.
+type buckets struct {
+	spec     *Spec
+	part     *sample.Part
+	byTime   bool
+	time     grid
+	index    indexGrid
+	offset   int64
+	from, to int // the points that are neither the series' first nor its last
+}
+
+// buckets fails unless the piece fits its place.
+func (w *Worker) buckets(at place) (buckets, error) {
+	n := w.Part.Len()
+	b := buckets{spec: w.spec, part: &w.Part, byTime: w.spec.Method == chart.LTTBTime, offset: at.offset, to: n}
+	if at.first {
+		b.from++
+	}
+	if at.last {
+		b.to--
+	}
+	if n == 0 || b.from > b.to {
+		return b, errMalformed
+	}
+	if b.byTime {
+		b.time = timeGrid(w.spec)
+		return b, nil
+	}
+	after := at.total - at.offset - int64(n)
+	if at.total <= int64(w.spec.Points) || after < 0 || at.last != (after == 0) || at.first != (at.offset == 0) {
+		return b, errMalformed
+	}
+	b.index = countGrid(at.total, w.spec.Points)
+	return b, nil
+}
+
+func (b *buckets) key(i int) int64 {
+	switch {
+	case i < b.from:
+		return firstKey
+	case i >= b.to:
+		return lastKey
+	case b.byTime:
+		return 1 + b.time.cell(b.spec.clamp(b.part.At(i).T))
+	}
+	return 1 + b.index.cell(b.offset+int64(i))
+}
+
+// end returns where the piece's share of the bucket of point i ends.
+func (w *Worker) end(b *buckets, i int) int {
+	if i < b.from || i >= b.to {
+		return i + 1
+	}
+	cell := b.key(i) - 1
+	switch {
+	case !b.byTime:
+		w.edges = b.index.appendStarts(w.edges[:0], b.offset, cell, cell+1)
+	case cell >= b.time.cell(w.spec.End-1):
+		return b.to
+	default:
+		w.times = b.time.appendStarts(w.times[:0], cell, cell+1)
+		w.edges = b.part.AppendRanks(w.edges[:0], w.times)
+	}
+	return max(i+1, min(w.edges[0], b.to))
+}
+
+// findEdges sets w.edges to the edges of all the piece's buckets.
+func (w *Worker) findEdges(b *buckets) {
+	w.edges = append(w.edges[:0], 0)
+	if b.from > 0 {
+		w.edges = append(w.edges, b.from)
+	}
+	if b.from < b.to {
+		if b.byTime {
+			w.appendTimeEdges(b.time, b.from, b.to)
+		} else {
+			w.edges = append(b.index.appendStarts(w.edges, b.offset, b.key(b.from)-1, b.key(b.to-1)-1), b.to)
+		}
+	}
+	if n := b.part.Len(); b.to < n {
+		w.edges = append(w.edges, n)
+	}
+}
+
+// appendTimeEdges appends to w.edges, which ends in from, where each non-empty cell of the points [from, to) ends.
+func (w *Worker) appendTimeEdges(g grid, from, to int) {
+	low, high := g.cell(w.spec.clamp(w.Part.At(from).T)), g.cell(w.spec.clamp(w.Part.At(to-1).T))
+	if high-low < int64(to-from) {
+		w.times = g.appendStarts(w.times[:0], low, high)
+		known := len(w.edges)
+		ranks := w.Part.AppendRanks(w.edges, w.times)
+		w.edges = ranks[:known]
+		for _, rank := range ranks[known:] {
+			if rank > w.edges[len(w.edges)-1] && rank < to {
+				w.edges = append(w.edges, rank)
+			}
+		}
+	} else { // there are fewer points than cells, of which there may be 2^63
+		w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], from, to)
+		for i, t := range w.times {
+			if cell := g.cell(w.spec.clamp(t)); cell != low && i > 0 {
+				w.edges, low = append(w.edges, from+i), cell
+			}
+		}
+	}
+	w.edges = append(w.edges, to)
+}
+
+// clamp keeps the arbitrary times of a damaged file out of the grid's arithmetic.
+func (s *Spec) clamp(t int64) int64 { return max(s.Start, min(t, s.End-1)) }

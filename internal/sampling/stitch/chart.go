@@ -1,0 +1,280 @@
+package stitch
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+// phase is the round that a Chart has asked last.
+type phase uint8
+
+const (
+	starting  phase = iota
+	counting        // lttb's buckets depend on the count of every piece
+	surveying       // a piece's last picks depend on sums from later pieces
+	walking         // its first picks depend on picks from earlier pieces; this takes one round or more
+	gathering       // each piece's answer is final: m4, a series of one piece, or one that needs no sampling
+)
+
+// Chart is the Job of sampling one series.
+type Chart struct {
+	spec    *Spec
+	pieces  []piece
+	phase   phase
+	way     Way
+	zigzag  bool  // so one guess is not enough
+	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
+	settled int   // the pieces whose true picks are known
+	entry   entry // into the first piece that is not settled
+	spare   int   // the bytes that may still be spent on guesses
+}
+
+type piece struct {
+	Piece
+	t []int64 // a final answer
+	v []float64
+	*walked
+}
+
+// NewChart returns the Job of sampling a series.
+func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
+	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), way: how.Way, spare: how.SpareBytes}
+	for i, p := range pieces {
+		c.pieces[i].Piece = p
+	}
+	return c
+}
+
+// RawPoints returns the number of points in the series. Until the Job is done it is an upper bound.
+func (c *Chart) RawPoints() (n int64) {
+	for i := range c.pieces {
+		n += c.pieces[i].Count
+	}
+	return n
+}
+
+// Ask implements Job.
+func (c *Chart) Ask(r *Round) {
+	asked := len(r.Steps)
+	if c.phase == walking && !c.inDoubt() {
+		c.askWalks(r)
+	}
+	for len(r.Steps) == asked && (c.phase < walking || c.inDoubt()) {
+		switch {
+		case c.phase == walking:
+			c.inFull, c.settled = true, 0
+			c.askSurveys(r)
+		case c.spec.Method == chart.M4 || len(c.pieces) <= 1:
+			c.gather(r, opChart)
+		case c.RawPoints() <= int64(c.spec.Points):
+			c.gather(r, opRaw)
+		case c.phase == starting:
+			c.askCounts(r)
+		case c.phase == counting:
+			c.askSurveys(r)
+		default:
+			c.lookAhead()
+			c.askWalks(r)
+		}
+	}
+}
+
+func (c *Chart) inDoubt() bool {
+	return c.phase == walking && slices.ContainsFunc(c.pieces, func(p piece) bool { return p.doubt })
+}
+
+// Accept implements Job.
+func (c *Chart) Accept(piece int, answer []byte) error {
+	p, r := &c.pieces[piece], &reader{rest: answer}
+	switch c.phase {
+	case gathering:
+		p.Count, p.t, p.v = r.final()
+	case counting:
+		p.Count, p.Excess = r.int64(), 0
+	case surveying:
+		var sum sample.Rounded
+		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
+		p.sums, p.Excess = r.rest, 0
+		r.sum(&sum)
+		r.sum(&sum)
+	default:
+		c.spare -= len(answer)
+		p.acceptWalks(r)
+		if c.way != Probe {
+			c.zigzag = c.zigzag || p.zigzags()
+		} else if piece == 1 {
+			if c.way = Relay; p.walks[len(p.walks)-1].met >= 0 {
+				c.way = OneGuess
+			}
+		}
+	}
+	return r.end()
+}
+
+func (c *Chart) gather(r *Round, op byte) {
+	c.phase = gathering
+	for i := range c.pieces {
+		if op == opRaw {
+			r.add(i, rawWork(c.pieces[i].Count), int(c.pieces[i].Count), appendInts(r.begin(op), 0, math.MaxInt))
+		} else {
+			r.add(i, c.Work(i), c.points(i), r.begin(op))
+		}
+	}
+}
+
+// buckets estimates how many buckets a piece touches.
+func (c *Chart) buckets(piece int) float64 {
+	p, share := &c.pieces[piece], 1.0
+	switch {
+	case p.walked != nil && p.place.total > 0:
+		share = float64(p.Count) / float64(p.place.total)
+	case len(c.pieces) > 1:
+		share = float64(uint64(p.Last-p.First)) / float64(uint64(c.pieces[len(c.pieces)-1].Last-c.pieces[0].First))
+	}
+	return min(share*float64(c.spec.Points), float64(p.Count))
+}
+
+// points estimates how many points are picked from a piece.
+func (c *Chart) points(piece int) int {
+	if c.spec.Method == chart.M4 {
+		return int(min(4*c.buckets(piece), float64(c.pieces[piece].Count)))
+	}
+	return int(c.buckets(piece))
+}
+
+// Work estimates the work of picking from all of a piece's buckets.
+func (c *Chart) Work(piece int) int {
+	// A bucket costs more the more points it has, until the pyramid takes over.
+	buckets := c.buckets(piece)
+	return int(buckets + min(float64(c.pieces[piece].Count-c.pieces[piece].Excess)/40, 16*buckets))
+}
+
+func (c *Chart) askCounts(r *Round) {
+	c.phase = counting
+	for i := range c.pieces {
+		if !c.pieces[i].Exact && c.spec.Method == chart.LTTB { // lttb-time counts as it surveys
+			r.add(i, 0, 0, r.begin(opCount))
+		}
+	}
+}
+
+func (c *Chart) askSurveys(r *Round) {
+	c.phase = surveying
+	all := make([]walked, len(c.pieces))
+	offset, total := int64(0), c.RawPoints()
+	for i := range c.pieces {
+		p := &c.pieces[i]
+		p.walked = &all[i]
+		p.place = place{first: i == 0, last: i == len(c.pieces)-1}
+		if c.spec.Method == chart.LTTB {
+			p.place.offset, p.place.total = offset, total
+			offset += p.Count
+			if i == 0 { // nobody needs its sums, and the counts tell the rest
+				if p.touched = 1; p.Count > 1 {
+					p.touched, p.lastKey = 3, 1+countGrid(total, c.spec.Points).cell(p.Count-1)
+				}
+				continue
+			}
+		}
+		r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), c.inFull))
+	}
+}
+
+// lookAhead works out for each piece, from the last backwards, the sums of the later points that it needs.
+func (c *Chart) lookAhead() {
+	c.phase = walking
+	c.entry = entry{kind: startFirst, sure: true}
+	c.spare += guessBytes(c.spec.Points, len(c.pieces))
+	// The later pieces begin with the share near of the bucket named key. The bucket after that is far.
+	var near, far, rest, next sample.Rounded
+	key := int64(-1)
+	buf := make([]byte, 0, 64*len(c.pieces))
+	for i := len(c.pieces) - 1; i >= 0; i-- {
+		p := &c.pieces[i]
+		if p.open = p.lastKey == key; p.open {
+			rest, next = near, far
+		} else {
+			rest, next = sample.Rounded{}, near
+		}
+		r := reader{rest: p.sums}
+		r.sum(&near)
+		r.sum(&far)
+		switch key = p.firstKey; p.touched {
+		case 1:
+			near.Merge(&rest)
+			far = next
+		case 2:
+			far.Merge(&rest)
+		}
+		if !c.inFull {
+			rest.Shorten()
+			next.Shorten()
+		}
+		from := len(buf)
+		buf = next.Append(rest.Append(buf))
+		p.sums = buf[from:]
+	}
+}
+
+// Len returns at least the number of points that Result appends.
+func (c *Chart) Len() (n int) {
+	for i := 0; i < len(c.pieces) && len(c.pieces) > 1; i++ {
+		if p := &c.pieces[i]; c.phase == gathering {
+			n += len(p.t)
+		} else {
+			n += p.picks.Len() + p.more.Len()
+		}
+	}
+	return n
+}
+
+// Result returns the chart, once the Job is done. The chart of a single piece lies in its accepted answer.
+// Any other is appended to t and v, which must be empty.
+func (c *Chart) Result(t []int64, v []float64) ([]int64, []float64) {
+	if len(c.pieces) == 1 {
+		return c.pieces[0].t, c.pieces[0].v
+	}
+	for i := range c.pieces {
+		p, shared := &c.pieces[i], 0
+		if c.phase != gathering {
+			t, v = p.more.AppendTo(p.picks.AppendTo(t, v))
+			continue
+		}
+		if c.spec.Method == chart.M4 && len(t) > 0 {
+			t, v, shared = mergeColumn(timeGrid(c.spec), t, v, p)
+		}
+		t, v = append(t, p.t[shared:]...), append(v, p.v[shared:]...)
+	}
+	return t, v
+}
+
+// mergeColumn appends the next piece's points in the pixel column that t ends in, and reduces that column
+// to its first, last, lowest and highest point again. It returns how many it took.
+func mergeColumn(g grid, t []int64, v []float64, next *piece) ([]int64, []float64, int) {
+	column, first, shared := g.cell(t[len(t)-1]), len(t)-1, 0
+	for first > 0 && g.cell(t[first-1]) == column {
+		first--
+	}
+	for shared < len(next.t) && g.cell(next.t[shared]) == column {
+		shared++
+	}
+	t, v = append(t, next.t[:shared]...), append(v, next.v[:shared]...)
+	low, high, kept := first, first, first
+	for i := first; i < len(t); i++ {
+		if v[i] < v[low] {
+			low = i
+		} else if v[i] > v[high] {
+			high = i
+		}
+	}
+	for i := first; i < len(t); i++ {
+		if i == first || i == low || i == high || i == len(t)-1 {
+			t[kept], v[kept] = t[i], v[i]
+			kept++
+		}
+	}
+	return t[:kept], v[:kept], shared
+}

@@ -1,0 +1,85 @@
+package stitch
+
+import "github.com/shardline/shardline/internal/query/chart"
+
+// Gaps is the Job of finding the long gaps between a series' raw points.
+//
+// Each piece may first send an equal share of Spec.MaxGaps. One that has more sends only their number,
+// and is asked again if the series' total allows it.
+type Gaps struct {
+	spec   *Spec
+	pieces []gapPiece
+	rounds int
+}
+
+type gapPiece struct {
+	work  int
+	found int
+	ends  Points // the first and last point, if any
+	gaps  Points
+}
+
+// NewGaps returns the Job of finding a series' gaps.
+func NewGaps(spec *Spec, pieces []Piece) *Gaps {
+	g := &Gaps{spec: spec, pieces: make([]gapPiece, len(pieces))}
+	for i, p := range pieces {
+		g.pieces[i].work = rawWork(p.Count) / 256
+	}
+	return g
+}
+
+// Ask implements Job.
+func (g *Gaps) Ask(r *Round) {
+	if g.rounds++; g.rounds > 2 || g.rounds == 2 && g.inner() > g.spec.MaxGaps {
+		return
+	}
+	for i, p := range g.pieces {
+		if g.rounds == 1 {
+			r.add(i, p.work, 0, appendInts(r.begin(opGaps), g.spec.MaxGaps/len(g.pieces)))
+		} else if p.gaps.Len() < 2*p.found {
+			r.add(i, p.work, 2*p.found, appendInts(r.begin(opGaps), p.found))
+		}
+	}
+}
+
+// Accept implements Job.
+func (g *Gaps) Accept(piece int, answer []byte) error {
+	p, r := &g.pieces[piece], &reader{rest: answer}
+	p.found = r.int()
+	p.ends = r.points(r.int())
+	p.gaps = r.points(r.int())
+	return r.end()
+}
+
+func (g *Gaps) inner() (n int) {
+	for _, p := range g.pieces {
+		n += p.found
+	}
+	return n
+}
+
+// Result returns the gaps once the Job is done. It returns false if there are more than Spec.MaxGaps.
+func (g *Gaps) Result() ([]chart.Gap, bool) {
+	if g.inner() > g.spec.MaxGaps {
+		return nil, false
+	}
+	var gaps []chart.Gap
+	add := func(before Points, i int, after Points, j int) {
+		a, b := before.at(i), after.at(j)
+		gaps = append(gaps, chart.Gap{BeforeT: a.T, AfterT: b.T, BeforeV: a.V, AfterV: b.V})
+	}
+	var previous Points
+	for _, p := range g.pieces {
+		if p.ends.Len() < 2 {
+			continue
+		}
+		if previous != nil && uint64(p.ends.time(0)-previous.time(1)) > uint64(g.spec.GapNanos) {
+			add(previous, 1, p.ends, 0)
+		}
+		for i := 1; i < p.gaps.Len(); i += 2 {
+			add(p.gaps, i-1, p.gaps, i)
+		}
+		previous = p.ends
+	}
+	return gaps, len(gaps) <= g.spec.MaxGaps
+}

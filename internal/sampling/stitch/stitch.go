@@ -1,0 +1,80 @@
+// Package stitch makes one exact chart from a series that is cut into pieces on different nodes.
+//
+// It is the protocol alone, with no I/O. A Job at the gateway asks questions in rounds, and a Worker
+// beside the points answers them. Workers remember nothing, and an answer depends only on the question
+// and the piece's points, so any copy may be asked, at any time, any number of times.
+//
+// docs/exactness.md argues why the result equals sampling the raw points in one place.
+package stitch
+
+import "github.com/shardline/shardline/internal/query/chart"
+
+// Spec is what all series of a request share.
+type Spec struct {
+	Method     chart.Method
+	Start, End int64
+	Points     int
+	GapNanos   int64
+	MaxGaps    int // in one series
+}
+
+// Piece is all points of a series in a span of time. A series' pieces are in time order and do not
+// overlap. A piece may be empty only if it is the only one.
+type Piece struct {
+	First, Last int64 // inclusive
+	Count       int64
+	Exact       bool  // if not, Count is an upper bound
+	Excess      int64 // how many of Count probably lie outside the span; only a hint
+}
+
+// Job is the gateway's side of some work on one series.
+type Job interface {
+	// Ask adds the next round's steps, at most one for each piece. A Job that adds none is done.
+	// Every step must be accepted before the next call.
+	Ask(r *Round)
+	// Accept takes a Worker's answer, and keeps it.
+	Accept(piece int, answer []byte) error
+}
+
+// Step is a question for whoever holds a piece.
+type Step struct {
+	Piece    int
+	Work     int // in units of roughly 50 ns
+	Bytes    int // about the most that the answer will take; only a hint
+	Question []byte
+}
+
+// Round collects steps. Its zero value is ready.
+type Round struct {
+	Steps []Step
+	buf   []byte
+}
+
+// The first byte of a question.
+const (
+	opChart  byte = iota // sample the piece as if it were the series
+	opRaw                // send a run of raw points
+	opCount              // count the points
+	opSurvey             // sum the first two buckets
+	opWalk               // pick from each bucket
+	opGaps               // find the gaps
+)
+
+// begin returns the start of a question, to be extended and passed to add.
+func (r *Round) begin(op byte) []byte {
+	const room, block = 512, 16 << 10
+	if cap(r.buf) < room {
+		r.buf = make([]byte, 0, min(block, 4*room+32*len(r.Steps)))
+	}
+	return append(r.buf, op)
+}
+
+// add adds a step whose answer should have about so many points.
+func (r *Round) add(piece, work, points int, question []byte) {
+	const leastWork, leastBytes = 40, 80
+	r.Steps = append(r.Steps, Step{piece, leastWork + work, leastBytes + points*PointBytes, question[:len(question):len(question)]})
+	r.buf = question[len(question):]
+}
+
+// rawWork is the Work of copying n points.
+func rawWork(n int64) int { return int(n / 16) }

@@ -1,0 +1,137 @@
+package stitch
+
+import (
+	"cmp"
+
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+// Worker answers questions about a piece. Its zero value is ready, and reuse avoids allocation.
+type Worker struct {
+	// Part must be Reset to the piece before Answer.
+	Part sample.Part
+
+	spec   *Spec
+	edges  []int
+	times  []int64
+	values []float64
+	picks  []sample.Point
+	walk   walkScratch
+}
+
+// Answer appends the answer to a Step's question.
+func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error) {
+	if err := w.Part.Err(); err != nil {
+		return dst, err
+	}
+	w.spec = spec
+	r := &reader{rest: question}
+	var err error
+	switch byte(r.int()) {
+	case opChart:
+		dst, err = w.chart(dst)
+	case opRaw:
+		from := min(r.int(), w.Part.Len())
+		dst = w.raw(dst, from, from+min(r.int(), w.Part.Len()-from))
+	case opCount:
+		dst = appendInts(dst, w.Part.Len())
+	case opSurvey:
+		dst, err = w.survey(dst, r.place(), r.flag())
+	case opWalk:
+		dst, err = w.walkFromStarts(dst, r)
+	case opGaps:
+		dst = w.gaps(dst, r.int())
+	default:
+		r.fail()
+	}
+	return dst, cmp.Or(w.Part.Err(), err, r.end())
+}
+
+// ScratchBytes returns about how much memory the Worker keeps between answers.
+func (w *Worker) ScratchBytes() int {
+	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)) + PointBytes*cap(w.picks)
+}
+
+// raw and chart give a final answer.
+func (w *Worker) raw(dst []byte, from, to int) []byte {
+	const batch = 8192
+	dst, times, values := appendFinal(dst, w.Part.Len(), to-from)
+	for i := from; i < to; i += batch {
+		w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], i, min(to, i+batch))
+		for k, t := range w.times {
+			putColumns(times, values, i-from+k, t, w.values[k])
+		}
+	}
+	return dst
+}
+
+func (w *Worker) chart(dst []byte) ([]byte, error) {
+	n := w.Part.Len()
+	switch {
+	case n == 0 || w.spec.Method != chart.M4 && n <= w.spec.Points:
+		return w.raw(dst, 0, n), nil
+	case w.spec.Method == chart.M4:
+		w.edges = append(w.edges[:0], 0)
+		w.appendTimeEdges(timeGrid(w.spec), 0, n)
+		w.picks = w.Part.AppendM4(w.picks[:0], w.edges)
+	default:
+		b, err := w.buckets(place{first: true, last: true, total: int64(n)})
+		if err != nil {
+			return dst, err
+		}
+		w.findEdges(&b)
+		w.walk.rest, w.walk.next = sample.Rounded{}, sample.Rounded{}
+		w.picks = append(w.picks[:0], w.Part.At(0))
+		w.pickUpTo(len(w.edges) - 1)
+	}
+	dst, times, values := appendFinal(dst, n, len(w.picks))
+	for i, p := range w.picks {
+		putColumns(times, values, i, p.T, p.V)
+	}
+	return dst, nil
+}
+
+// survey answers with the piece's count, how many buckets it touches (3 for more), the keys of its first
+// and last bucket, and its share of the sums of its first two, which it shortens unless inFull is set.
+func (w *Worker) survey(dst []byte, at place, inFull bool) ([]byte, error) {
+	b, err := w.buckets(at)
+	if err != nil {
+		return dst, err
+	}
+	n := w.Part.Len()
+	ends, touched := [3]int{0, w.end(&b, 0), n}, 1
+	if ends[1] < n {
+		if ends[2], touched = w.end(&b, ends[1]), 2; ends[2] < n {
+			touched = 3
+		}
+	}
+	dst = appendInts(dst, int64(n), int64(touched), b.key(0), b.key(n-1))
+	for k := range 2 {
+		sum := w.walk.after.Reset()
+		if !at.first && ends[k] < ends[k+1] { // only earlier pieces look ahead to these
+			w.Part.Sum(sum, ends[k], ends[k+1])
+		}
+		if !inFull {
+			w.walk.after.Shorten()
+		}
+		dst = w.walk.after.Append(dst)
+	}
+	return dst, nil
+}
+
+// gaps answers with the number of gaps, the first and last point if there are any points, and the points
+// around each gap unless there are more than limit gaps.
+func (w *Worker) gaps(dst []byte, limit int) []byte {
+	n := w.Part.Len()
+	if n == 0 {
+		return appendInts(dst, 0, 0, 0)
+	}
+	w.picks = w.Part.AppendGaps(w.picks[:0], w.spec.GapNanos, w.spec.MaxGaps+1)
+	found := len(w.picks) / 2
+	dst = appendPoints(appendInts(dst, found, 2), w.Part.At(0), w.Part.At(n-1))
+	if found > limit {
+		return appendInts(dst, 0)
+	}
+	return appendPoints(appendInts(dst, len(w.picks)), w.picks...)
+}

@@ -1,0 +1,156 @@
+package stitch
+
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+// The ways in which a walk can start. A walk yields a pick for each bucket that the piece touches.
+const (
+	startFirst  = iota // the piece holds the series' first point
+	startAnchor        // from an anchor
+	startRival         // from an anchor, and the best point that earlier pieces have in the first bucket
+	startHigh          // guess that the first bucket's pick is the piece's highest point in it
+	startLow
+)
+
+// nextMark returns the next bucket after k at which walks are compared. A walk that meets another has
+// the same picks from there on, and stops. Marks thin out, so that naming a walk takes few bytes.
+func nextMark(k int) int { return k + max(1, k/2) }
+
+// appendMarks appends the times by which a Worker knows a walk.
+func appendMarks(dst []byte, picks Points) []byte {
+	for k := 0; k < picks.Len()-1; k = nextMark(k) {
+		dst = append(dst, picks.slice(k, k+1)[:8]...)
+	}
+	return dst
+}
+
+type walkScratch struct {
+	rest  sample.Rounded // later pieces' share of the piece's last bucket
+	next  sample.Rounded // the bucket after that; empty at the end of the series
+	after sample.Rounded
+	marks []byte // of each known walk in turn
+	known int
+	doubt bool // a rounded sum has left a pick open
+}
+
+// walkFromStarts reads a question of Chart.askWalks. For each start it answers with the number of the
+// known walk that it met, counting from one, and its picks up to there. A walk that met none becomes known.
+// The answer ends in 1 if the sums were too rough to decide a pick, and else in 0.
+func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
+	s := &w.walk
+	b, err := w.buckets(r.place())
+	if err != nil {
+		return dst, err
+	}
+	r.sum(&s.rest)
+	r.sum(&s.next)
+	s.known, s.doubt = r.int(), false
+	s.marks = append(s.marks[:0], r.take(r.int(), 1)...)
+	w.findEdges(&b)
+	marksEach := 0
+	for k := 0; k < len(w.edges)-2; k = nextMark(k) {
+		marksEach++
+	}
+	if r.bad || s.known > maxKnown || len(s.marks) != 8*marksEach*s.known || (s.next.Count() == 0) != (b.to < w.Part.Len()) {
+		return dst, errMalformed
+	}
+	for len(r.rest) > 0 {
+		w.pickFirst(r)
+		met := w.pickUntilMet(marksEach)
+		dst = appendPoints(appendInts(dst, met, len(w.picks)), w.picks...)
+		if met == 0 {
+			s.marks = appendMarks(s.marks, dst[len(dst)-len(w.picks)*PointBytes:])
+			s.known++
+		}
+	}
+	return appendFlag(dst, s.doubt), nil
+}
+
+// pickFirst sets w.picks to the first bucket's pick.
+func (w *Worker) pickFirst(r *reader) {
+	switch kind := r.int(); kind {
+	case startFirst:
+		w.picks = append(w.picks[:0], w.Part.At(0))
+	case startHigh, startLow:
+		w.picks = append(w.Part.AppendM4(w.picks[:0], w.edges[:2]), w.Part.At(0))
+		for _, p := range w.picks {
+			if (p.V > w.picks[0].V) == (kind == startHigh) {
+				w.picks[0] = p
+			}
+		}
+		w.picks = w.picks[:1]
+	default:
+		anchor := r.point()
+		w.picks = w.picks[:0]
+		if kind != startRival {
+			w.extend(anchor, 1)
+		} else {
+			w.pick(anchor, 1)
+			rival := r.point()
+			larger, sure := w.walk.after.Larger(w.picks[0], rival, anchor)
+			if w.walk.doubt = w.walk.doubt || !sure; !larger {
+				w.picks[0] = rival
+			}
+		}
+	}
+}
+
+// pickUntilMet goes on from the first pick, and returns the number of the known walk that it met, or zero.
+func (w *Worker) pickUntilMet(marksEach int) int {
+	s := &w.walk
+	for mark, k := 0, 0; mark < marksEach && s.known > 0; mark, k = mark+1, nextMark(k) {
+		w.pickUpTo(k + 1)
+		for i := range s.known {
+			if int64(binary.LittleEndian.Uint64(s.marks[8*(i*marksEach+mark):])) == w.picks[k].T {
+				return i + 1
+			}
+		}
+	}
+	w.pickUpTo(len(w.edges) - 1)
+	return 0
+}
+
+// pickUpTo extends w.picks to the first n buckets.
+func (w *Worker) pickUpTo(n int) {
+	// The last bucket goes by itself, as the one before it must look ahead to more than the piece holds.
+	for _, stop := range [2]int{min(n, len(w.edges)-2), n} {
+		if len(w.picks) < stop {
+			w.extend(w.picks[len(w.picks)-1], stop)
+		}
+	}
+}
+
+// extend extends w.picks to the first n buckets. It needs no exact sum if the piece holds all of the next one.
+func (w *Worker) extend(anchor sample.Point, n int) {
+	if n < len(w.edges)-2 {
+		w.picks = w.Part.Walk(w.picks, w.edges[len(w.picks):n+2], anchor, nil)
+	} else {
+		w.pick(anchor, n)
+	}
+}
+
+// pick extends w.picks to the first n buckets, and leaves in w.walk.after what the last of them looked ahead to.
+func (w *Worker) pick(anchor sample.Point, n int) {
+	s, last := &w.walk, len(w.edges)-2
+	switch {
+	case n <= last:
+		w.Part.Sum(s.after.Reset(), w.edges[n], w.edges[n+1])
+		if n == last {
+			s.after.Merge(&s.rest)
+		}
+	case s.next.Count() == 0:
+		w.picks = append(w.picks, w.Part.At(w.Part.Len()-1))
+		return
+	default:
+		s.after = s.next
+	}
+	var sure bool
+	w.picks, sure = w.Part.WalkRounded(w.picks, w.edges[len(w.picks):n+1], anchor, &s.after)
+	s.doubt = s.doubt || !sure
+	for len(w.picks) < n { // only after damage, which Answer reports
+		w.picks = append(w.picks, anchor)
+	}
+}

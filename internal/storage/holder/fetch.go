@@ -1,0 +1,198 @@
+package holder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/durable"
+)
+
+const (
+	chunkBytes           = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
+	stallLimit           = 200 * time.Millisecond
+	chunkTimeout         = 2 * time.Second
+	repairBytesPerSecond = 96 << 20
+)
+
+// Restore makes sure that a durable copy is here, at a pace that spares the queries.
+func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef) error {
+	return s.fetch(ctx, ref, true)
+}
+
+// CopyTo makes sure that another node has a durable copy, at the same pace.
+func (s *Store) CopyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
+	_, err := pullMethod.Call(ctx, s.cfg.Net, node, &pullRequest{File: *ref, Paced: true})
+	return err
+}
+
+func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, error) {
+	if err := s.fetch(ctx, &req.File, req.Paced); err != nil {
+		return nil, err
+	}
+	return s.serveConfirm(ctx, &req.File.ID)
+}
+
+// fetch pulls a file from the nodes that ref names, unless a sound copy is here.
+func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, paced bool) error {
+	if s.Has(ref.ID) {
+		return nil
+	}
+	var rate int64
+	if paced {
+		if err := s.repairing.Acquire(ctx, s.cfg.Runtime); err != nil {
+			return err
+		}
+		defer s.repairing.Release()
+		rate = repairBytesPerSecond
+	}
+	release, err := s.claim(ctx, ref.ID)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if s.Has(ref.ID) {
+		return nil
+	}
+	s.mu.Lock()
+	offered, sources := s.offers[ref.ID], s.byHealth(ref.Holders)
+	s.mu.Unlock()
+	if offered != nil {
+		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
+	}
+	err = errors.New("no other node holds it")
+	for _, node := range sources {
+		if node == s.cfg.Net.Self() || ctx.Err() != nil {
+			continue
+		}
+		if err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, rate) }); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("fetch slice %v: %w", ref.ID, err)
+}
+
+func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, rate int64) error {
+	for offset := int64(0); offset < ref.Size; offset += chunkBytes {
+		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(chunkBytes, ref.Size-offset)}).MarshalMsg(nil)
+		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, chunkTimeout)
+		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)
+		cancel()
+		if err != nil {
+			s.noteFailure(node)
+			return fmt.Errorf("from node %d: %w", node, err)
+		}
+		if _, err := w.Write(chunk); err != nil {
+			return err
+		}
+		if err := s.pace(ctx, len(chunk), rate); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) serveChunk(_ context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+	var req chunkRequest
+	if _, err := req.UnmarshalMsg(data); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	offered, c := s.offers[req.ID], s.copies[req.ID]
+	sound := c != nil && !c.damaged
+	s.mu.Unlock()
+	if offered != nil {
+		return slices.Clone(offered[req.Offset:][:req.Bytes]), nil
+	}
+	if !sound {
+		return nil, fmt.Errorf("this node has no sound copy of slice %v", req.ID)
+	}
+	file, err := s.cfg.FS.Open(s.path(c))
+	if err != nil {
+		return nil, err
+	}
+	chunk := make([]byte, req.Bytes)
+	_, err = file.ReadAt(chunk, req.Offset)
+	return chunk, cmp.Or(err, file.Close())
+}
+
+// publish stores what write produces, if it has ref's checksum. On success the file is durable under its
+// final name. The caller has claimed the ID.
+func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error {
+	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size}
+	err := durable.Write(s.cfg.FS, s.path(c), func(file io.Writer) error {
+		hash := xxhash.New()
+		if err := write(io.MultiWriter(hash, file)); err != nil {
+			return err
+		}
+		if sum := hash.Sum64(); sum != ref.Checksum {
+			return fmt.Errorf("the copy has checksum %x, want %x", sum, ref.Checksum)
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.syncing[ref.ID] = s.cfg.Runtime.Now()
+		return nil
+	})
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.syncing, ref.ID); err != nil {
+		return err
+	}
+	s.fetchedBytes.Add(float64(ref.Size))
+	s.copies[ref.ID] = c
+	return nil
+}
+
+// stalled reports whether a new copy has been waiting for the disk for long.
+func (s *Store) stalled() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, since := range s.syncing {
+		if s.cfg.Runtime.Now()-since > stallLimit {
+			return true
+		}
+	}
+	return false
+}
+
+// claim waits until nothing else is working on the file.
+func (s *Store) claim(ctx context.Context, id cluster.FileID) (release func(), err error) {
+	for {
+		if release := s.tryClaim(id); release != nil {
+			return release, nil
+		}
+		s.mu.Lock()
+		done := s.busy[id]
+		s.mu.Unlock()
+		if done != nil {
+			if err := s.cfg.Runtime.Wait(ctx, done, sched.Forever); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+func (s *Store) tryClaim(id cluster.FileID) (release func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.busy[id] != nil {
+		return nil
+	}
+	done := make(chan struct{})
+	s.busy[id] = done
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.busy, id)
+		close(done)
+	}
+}

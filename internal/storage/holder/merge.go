@@ -1,0 +1,75 @@
+package holder
+
+import (
+	"context"
+	"math"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/sampling/sample"
+	"github.com/shardline/shardline/internal/storage/slice"
+)
+
+// mergeStepPoints is how many points a merge holds decoded.
+const mergeStepPoints = 32 << 10
+
+// Merge has one of the window's holders rewrite the files, and returns the new ones once they are durable.
+func (s *Store) Merge(ctx context.Context, m *Merge) ([]Built, error) {
+	// Start from a different holder for each job, so that merges spread over them.
+	turn := int(m.Job % uint64(len(m.Holders)))
+	s.mu.Lock()
+	node := s.byHealth(append(m.Holders[turn:len(m.Holders):len(m.Holders)], m.Holders[:turn]...))[0]
+	s.mu.Unlock()
+	reply, err := mergeMethod.Call(ctx, s.cfg.Net, node, m)
+	if err != nil {
+		s.noteFailure(node)
+		return nil, err
+	}
+	return reply.Files, nil
+}
+
+func (s *Store) serveMerge(ctx context.Context, m *Merge) (*mergeReply, error) {
+	if err := s.merging.Acquire(ctx, s.cfg.Runtime); err != nil {
+		return nil, err
+	}
+	defer s.merging.Release()
+	w := s.NewWriter(Job{
+		Group: m.Group, Index: m.Job, Copies: m.Copies, MaxPoints: m.MaxPoints,
+		Holders: func(int64) []cluster.NodeID { return m.Holders },
+	})
+	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {
+		var (
+			part sample.Part
+			runs []slice.Run
+			t    []int64
+			v    []float64
+		)
+		for _, series := range m.Series {
+			runs = runs[:0]
+			for _, i := range series.Files {
+				run, err := files[i].Run(series.Series)
+				if err != nil {
+					return err
+				}
+				runs = append(runs, run)
+			}
+			part.Reset(runs, nil, nil, series.KeepFrom, math.MaxInt64)
+			for i := 0; i < part.Len() && ctx.Err() == nil; i += mergeStepPoints {
+				if t, v = part.AppendPoints(t[:0], v[:0], i, min(i+mergeStepPoints, part.Len())); part.Err() != nil {
+					break
+				}
+				if err := w.Add(ctx, m.Window, series.Series, t, v); err != nil {
+					return err
+				}
+			}
+			if part.Err() != nil {
+				return part.Err()
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return nil, err
+	}
+	built, err := w.Close(ctx)
+	return &mergeReply{Files: built}, err
+}

@@ -1,0 +1,120 @@
+package holder
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"syscall"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+)
+
+const (
+	scrubBytesPerSecond = 8 << 20
+	// The scrub rests for scrubRest between passes, and for scrubRestFactor times as long as a pass took.
+	scrubRest       = 20 * time.Second
+	scrubRestFactor = 4
+)
+
+// Run scrubs the files until ctx ends, and then closes them.
+func (s *Store) Run(ctx context.Context) {
+	rt := s.cfg.Runtime
+	for rest := scrubRest; sched.Sleep(ctx, rt, rest) == nil; {
+		began := rt.Now()
+		s.mu.Lock()
+		all := s.sortedCopies()
+		s.mu.Unlock()
+		for _, c := range all {
+			s.verify(ctx, c, scrubBytesPerSecond)
+		}
+		rest = scrubRest + scrubRestFactor*(rt.Now()-began)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.mapped {
+		c.unmap()
+	}
+	s.mapped = nil
+}
+
+// suspect finds out in the background which of the files made a read fail.
+func (s *Store) suspect(refs []cluster.FileRef) {
+	for _, ref := range refs {
+		release := s.tryClaim(ref.ID)
+		if release == nil {
+			continue
+		}
+		s.cfg.Runtime.Go(func() {
+			defer release()
+			s.mu.Lock()
+			c := s.copies[ref.ID]
+			if c != nil {
+				c.unmap()
+			}
+			s.mu.Unlock()
+			if c != nil {
+				s.verify(context.Background(), c, 0)
+			}
+		})
+	}
+}
+
+// verify reads a whole copy, and marks it if it is damaged. It stays on disk until a good one replaces it.
+func (s *Store) verify(ctx context.Context, c *localCopy, bytesPerSecond int64) {
+	s.mu.Lock()
+	known := c.damaged
+	s.mu.Unlock()
+	if known || ctx.Err() != nil {
+		return
+	}
+	sum, err := s.checksum(ctx, c, bytesPerSecond)
+	lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
+	if !lost && (err != nil || sum == c.checksum) {
+		return // other errors, such as too many open files, say nothing about the copy
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.copies[c.id] == c && !c.damaged {
+		c.damaged = true
+		c.unmap()
+		s.damagedFiles.Inc()
+		s.damage.Notify()
+		s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)
+	}
+}
+
+func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64) (uint64, error) {
+	file, err := s.cfg.FS.Open(s.path(c))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { _ = file.Close() }()
+	hash := xxhash.New()
+	buf := make([]byte, min(c.size+1, 256<<10))
+	for {
+		n, err := file.Read(buf)
+		_, _ = hash.Write(buf[:n])
+		if errors.Is(err, io.EOF) {
+			return hash.Sum64(), nil
+		}
+		if err == nil {
+			err = s.pace(ctx, n, bytesPerSecond)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// pace waits as long as moving n bytes should take. A rate of zero is no limit.
+func (s *Store) pace(ctx context.Context, n int, bytesPerSecond int64) error {
+	if bytesPerSecond == 0 {
+		return nil
+	}
+	return sched.Sleep(ctx, s.cfg.Runtime, time.Duration(int64(n)*int64(time.Second)/bytesPerSecond))
+}

@@ -1,0 +1,203 @@
+// Package holder keeps a node's slice files, and copies, checks and repairs them.
+//
+// Files never change, so any copy is as good as another, and every copy is made the same way: the node
+// that needs it pulls it and checks its checksum.
+package holder
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/durable"
+)
+
+// Config is what a Store runs on.
+type Config struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	FS      vfs.FS
+	Dir     string
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+}
+
+// Store is the slice files of one node.
+type Store struct {
+	cfg Config
+
+	merging   sched.Semaphore
+	repairing sched.Semaphore
+	damage    sched.Signal
+
+	fetchedBytes prometheus.Counter
+	damagedFiles prometheus.Counter
+
+	mu       sync.Mutex
+	copies   map[cluster.FileID]*localCopy
+	mapped   []*localCopy                     // those with a mapping, oldest first; may hold stale items
+	busy     map[cluster.FileID]chan struct{} // being fetched or deleted; closed when that ends
+	offers   map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
+	failedAt map[cluster.NodeID]time.Duration // when a node last let a call down
+	syncing  map[cluster.FileID]time.Duration // since when
+}
+
+// localCopy is a file on this node's disk.
+type localCopy struct {
+	id       cluster.FileID
+	checksum uint64
+	size     int64
+	damaged  bool
+	promises uint64 // counts the times that another node was told that this copy exists
+	mapping  *mapping
+}
+
+const nameFormat = "%d-%d-%d-%x.slice"
+
+// Open lists the files in cfg.Dir and starts answering other nodes.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{
+		cfg:       cfg,
+		merging:   sched.NewSemaphore(2),
+		repairing: sched.NewSemaphore(1),
+		damage:    sched.NewSignal(),
+		copies:    map[cluster.FileID]*localCopy{},
+		busy:      map[cluster.FileID]chan struct{}{},
+		offers:    map[cluster.FileID][]byte{},
+		syncing:   map[cluster.FileID]time.Duration{},
+		failedAt:  map[cluster.NodeID]time.Duration{},
+	}
+	if err := s.list(); err != nil {
+		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)
+	}
+	s.registerMetrics()
+	cfg.Net.Handle(chunkMethod, s.serveChunk)
+	pullMethod.Handle(cfg.Net, s.servePull)
+	confirmMethod.Handle(cfg.Net, s.serveConfirm)
+	findMethod.Handle(cfg.Net, s.serveFind)
+	pointsMethod.Handle(cfg.Net, s.servePoints)
+	timesMethod.Handle(cfg.Net, s.serveTimes)
+	mergeMethod.Handle(cfg.Net, s.serveMerge)
+	return s, nil
+}
+
+func (s *Store) list() error {
+	fs := s.cfg.FS
+	if err := durable.MkdirAll(fs, s.cfg.Dir); err != nil {
+		return err
+	}
+	// A process that was killed may have renamed a file without syncing the directory.
+	if err := durable.SyncDir(fs, s.cfg.Dir); err != nil {
+		return err
+	}
+	names, err := fs.List(s.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		path := fs.PathJoin(s.cfg.Dir, name)
+		if strings.HasSuffix(name, durable.AsideSuffix) {
+			if err := fs.Remove(path); err != nil {
+				return err
+			}
+			continue
+		}
+		c := new(localCopy)
+		if _, err := fmt.Sscanf(name, nameFormat, &c.id.Group, &c.id.Job, &c.id.Seq, &c.checksum); err != nil || s.path(c) != path {
+			continue
+		}
+		info, err := fs.Stat(path)
+		if err != nil {
+			return err
+		}
+		c.size = info.Size()
+		s.copies[c.id] = c
+	}
+	return nil
+}
+
+func (s *Store) path(c *localCopy) string {
+	return s.cfg.FS.PathJoin(s.cfg.Dir, fmt.Sprintf(nameFormat, c.id.Group, c.id.Job, c.id.Seq, c.checksum))
+}
+
+func (s *Store) registerMetrics() {
+	with := promauto.With(s.cfg.Metrics)
+	s.fetchedBytes = with.NewCounter(prometheus.CounterOpts{
+		Name: "shardline_slice_stored_bytes_total", Help: "Bytes of slice files written to this node's disk.",
+	})
+	s.damagedFiles = with.NewCounter(prometheus.CounterOpts{
+		Name: "shardline_slice_damaged_total", Help: "Slice files on this node that were found damaged.",
+	})
+	gauge := func(name, help string, of func(*localCopy) int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			var sum int64
+			for _, c := range s.copies {
+				sum += of(c)
+			}
+			return float64(sum)
+		})
+	}
+	gauge("shardline_slice_files", "Slice files on this node.", func(*localCopy) int64 { return 1 })
+	gauge("shardline_slice_bytes", "Bytes of slice files on this node.", func(c *localCopy) int64 { return c.size })
+}
+
+// Has reports whether a copy of the file is here, with no known damage.
+func (s *Store) Has(id cluster.FileID) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.copies[id]
+	return c != nil && !c.damaged
+}
+
+// Listing is the files of one group on one node, in ID order.
+type Listing struct {
+	Sound, Damaged []cluster.FileID
+}
+
+// List returns what is here, by group.
+func (s *Store) List() map[cluster.GroupID]Listing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	groups := map[cluster.GroupID]Listing{}
+	for _, c := range s.sortedCopies() {
+		l := groups[c.id.Group]
+		if c.damaged {
+			l.Damaged = append(l.Damaged, c.id)
+		} else {
+			l.Sound = append(l.Sound, c.id)
+		}
+		groups[c.id.Group] = l
+	}
+	return groups
+}
+
+// Damage is notified when a copy is found damaged, so that the owner of the manifest can have it replaced.
+func (s *Store) Damage() <-chan struct{} { return s.damage }
+
+func (s *Store) sortedCopies() []*localCopy {
+	all := make([]*localCopy, 0, len(s.copies))
+	for _, c := range s.copies {
+		all = append(all, c)
+	}
+	slices.SortFunc(all, func(a, b *localCopy) int { return CompareIDs(a.id, b.id) })
+	return all
+}
+
+// CompareIDs orders files by group and then by age.
+func CompareIDs(a, b cluster.FileID) int {
+	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Job, b.Job), cmp.Compare(a.Seq, b.Seq))
+}

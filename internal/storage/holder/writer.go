@@ -1,0 +1,166 @@
+package holder
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/slice"
+)
+
+const (
+	saveWidth   = 8
+	saveTimeout = 30 * time.Second
+	// lastCopyGrace is how long the other holders may go on pulling once enough copies are durable.
+	// A holder that misses it gets the file when it next compares its disk with the manifest.
+	lastCopyGrace = 2 * time.Second
+)
+
+// Job says what the files of a Writer are called and where they go.
+type Job struct {
+	Group     cluster.GroupID
+	Index     uint64
+	Holders   func(window int64) []cluster.NodeID
+	Copies    int // durable before a file counts as built
+	MaxPoints int // in a file
+}
+
+// Writer builds the files of one job and stores them on their holders.
+type Writer struct {
+	store *Store
+	job   Job
+	open  map[int64]*draft
+	seq   uint32
+	built []Built
+}
+
+type draft struct {
+	builder slice.Builder
+	points  int
+	Built
+}
+
+// NewWriter starts a job's files.
+func (s *Store) NewWriter(job Job) *Writer {
+	return &Writer{store: s, job: job, open: map[int64]*draft{}}
+}
+
+// Add appends points of one series that lie in one window. Within a window, series never fall from call to
+// call, and times rise within a series.
+func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64, v []float64) error {
+	d := w.open[window]
+	if d != nil {
+		// Files end between series, unless one series alone is too long.
+		continues := d.Runs[len(d.Runs)-1].Series == series
+		if d.points >= w.job.MaxPoints && (!continues || d.points >= 2*w.job.MaxPoints) {
+			if err := w.flush(ctx, []int64{window}); err != nil {
+				return err
+			}
+			d = nil
+		}
+	}
+	if d == nil {
+		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
+		w.seq++
+		d = &draft{Built: Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
+		w.open[window] = d
+	}
+	if n := len(d.Runs); n == 0 || d.Runs[n-1].Series != series {
+		d.Runs = append(d.Runs, RunInfo{Series: series, First: t[0]})
+	}
+	run := &d.Runs[len(d.Runs)-1]
+	run.Count += uint32(len(t))
+	run.Last = t[len(t)-1]
+	d.points += len(t)
+	d.builder.Add(series, t, v)
+	return nil
+}
+
+// Close returns all the job's files, once each is durable. After an error, what was stored is garbage
+// that the end of the job declares dead.
+func (w *Writer) Close(ctx context.Context) ([]Built, error) {
+	err := w.flush(ctx, slices.Sorted(maps.Keys(w.open)))
+	return w.built, err
+}
+
+func (w *Writer) flush(ctx context.Context, windows []int64) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	err := sched.Each(w.store.cfg.Runtime, len(windows), saveWidth, func(i int) error {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		d := w.open[windows[i]]
+		data := d.builder.Finish()
+		d.Ref.Size, d.Ref.Checksum = int64(len(data)), xxhash.Sum64(data)
+		err := w.store.save(ctx, d.Ref, data, w.job.Copies)
+		if err != nil {
+			cancel()
+		}
+		return err
+	})
+	for _, window := range windows {
+		w.built = append(w.built, w.open[window].Built)
+		delete(w.open, window)
+	}
+	return err
+}
+
+// save offers a new file to its holders, and returns once enough of them have pulled it.
+func (s *Store) save(ctx context.Context, ref cluster.FileRef, data []byte, copies int) error {
+	rt := s.cfg.Runtime
+	s.mu.Lock()
+	s.offers[ref.ID] = data
+	s.mu.Unlock()
+
+	var (
+		mu              sync.Mutex
+		durable, failed int
+		failures        error
+		decided, ended  = sched.NewSignal(), sched.NewSignal()
+	)
+	pull := &pullRequest{File: ref}
+	pull.File.Holders = []cluster.NodeID{s.cfg.Net.Self()}
+	pullCtx, cancel := rt.WithTimeout(context.WithoutCancel(ctx), saveTimeout)
+	for _, node := range ref.Holders {
+		rt.Go(func() {
+			_, err := pullMethod.Call(pullCtx, s.cfg.Net, node, pull)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				durable++
+			} else {
+				failed++
+				failures = errors.Join(failures, fmt.Errorf("node %d: %w", node, err))
+			}
+			if durable >= copies || len(ref.Holders)-failed < copies {
+				decided.Notify()
+			}
+			if durable+failed == len(ref.Holders) {
+				ended.Notify()
+			}
+		})
+	}
+	waitErr := rt.Wait(ctx, decided, saveTimeout)
+	rt.Go(func() {
+		_ = rt.Wait(pullCtx, ended, lastCopyGrace)
+		cancel()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		delete(s.offers, ref.ID)
+	})
+	mu.Lock()
+	defer mu.Unlock()
+	if durable < copies {
+		return errors.Join(fmt.Errorf("slice %v has %d durable copies, want %d", ref.ID, durable, copies), failures, waitErr)
+	}
+	return nil
+}

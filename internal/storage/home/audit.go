@@ -1,0 +1,194 @@
+package home
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+const (
+	// auditEvery is how often a group's files are audited when its leader has not asked for it.
+	auditEvery   = 2 * time.Minute
+	auditRetry   = time.Second
+	auditTimeout = 2 * time.Second
+	auditWidth   = 4
+)
+
+// auditor makes this node's files agree with the groups' manifests: it fetches what is missing or damaged,
+// and deletes what is dead or has moved away.
+type auditor struct {
+	s        *Service
+	wake     sched.Signal
+	restored atomic.Bool
+	missing  atomic.Int64
+
+	mu         sync.Mutex
+	due        map[cluster.GroupID]time.Duration
+	unrestored map[cluster.GroupID]struct{}
+	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
+}
+
+func (a *auditor) init(s *Service) {
+	a.s, a.wake = s, sched.NewSignal()
+	a.due = map[cluster.GroupID]time.Duration{}
+	a.unrestored = map[cluster.GroupID]struct{}{}
+	a.surplus = map[cluster.GroupID]map[cluster.FileID]time.Duration{}
+	auditMethod.Handle(s.Net, func(_ context.Context, req *position) (*rpc.Empty, error) {
+		a.schedule(req.Group, 0)
+		a.wake.Notify()
+		return &rpc.Empty{}, nil
+	})
+}
+
+// schedule has a group audited after the delay at the latest.
+func (a *auditor) schedule(group cluster.GroupID, delay time.Duration) {
+	at := a.s.Runtime.Now() + delay
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if before, ok := a.due[group]; !ok || at < before {
+		a.due[group] = at
+	}
+}
+
+func (a *auditor) run(ctx context.Context) {
+	s := a.s
+	l, listing := s.currentLayout(), s.Store.List()
+	for g := range l.Groups {
+		group := cluster.GroupID(g)
+		if _, ok := listing[group]; ok || l.holders.MayHold(group, s.Net.Self()) {
+			a.unrestored[group] = struct{}{}
+			a.schedule(group, 0)
+		}
+	}
+	for sweepAt := s.Runtime.Now() + auditEvery; ctx.Err() == nil; {
+		// Files also arrive unannounced: for a query, or from a job that was never finished.
+		sweep := s.Runtime.Now() >= sweepAt
+		select {
+		case <-s.Store.Damage():
+			sweep = true
+		default:
+		}
+		if sweep {
+			sweepAt = s.Runtime.Now() + auditEvery
+			for group := range s.Store.List() {
+				a.schedule(group, 0)
+			}
+		}
+		a.auditDue(ctx)
+		_ = s.Runtime.Wait(ctx, a.wake, patrolEvery)
+	}
+}
+
+func (a *auditor) auditDue(ctx context.Context) {
+	s, now := a.s, a.s.Runtime.Now()
+	a.mu.Lock()
+	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(a.due)), func(g cluster.GroupID) bool { return a.due[g] > now })
+	for _, group := range groups {
+		delete(a.due, group)
+	}
+	a.mu.Unlock()
+	if len(groups) > 0 {
+		listing := s.Store.List()
+		_ = sched.Each(s.Runtime, len(groups), auditWidth, func(i int) error {
+			if err := a.audit(ctx, groups[i], listing[groups[i]]); err != nil && ctx.Err() == nil {
+				s.Log.Debug("audit failed and will be tried again", "group", groups[i], "error", err)
+				a.schedule(groups[i], auditRetry)
+			}
+			return nil
+		})
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.restored.Store(len(a.unrestored) == 0)
+}
+
+func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has holder.Listing) error {
+	s := a.s
+	askCtx, cancel := s.Runtime.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	inventory, err := callLeader(askCtx, s, group, inventoryMethod, &inventoryRequest{group, s.Net.Self(), has.Sound, has.Damaged})
+	if err != nil {
+		return err
+	}
+	for _, id := range inventory.Dead {
+		err = cmp.Or(err, s.Store.Delete(ctx, id))
+	}
+	if len(has.Damaged) > 0 && len(inventory.Missing) > 0 {
+		a.setRestored(group, false)
+	}
+	a.missing.Add(int64(len(inventory.Missing)))
+	var restoreErr error
+	for i := range inventory.Missing {
+		restoreErr = cmp.Or(s.Store.Restore(ctx, &inventory.Missing[i]), restoreErr)
+		a.missing.Add(-1)
+	}
+	if restoreErr != nil {
+		s.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
+		return restoreErr
+	}
+	a.setRestored(group, true)
+	if len(inventory.Missing) > 0 {
+		a.schedule(group, 0) // so that the leader hears that the copies are made
+	}
+	return cmp.Or(err, a.dropSurplus(ctx, group, inventory.Surplus))
+}
+
+func (a *auditor) setRestored(group cluster.GroupID, restored bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if restored {
+		delete(a.unrestored, group)
+	} else {
+		a.unrestored[group] = struct{}{}
+	}
+	a.restored.Store(len(a.unrestored) == 0)
+}
+
+// dropSurplus waits for SurplusDelay first, since queries in progress may still name the old holders.
+func (a *auditor) dropSurplus(ctx context.Context, group cluster.GroupID, files []cluster.FileRef) error {
+	s, now := a.s, a.s.Runtime.Now()
+	since := map[cluster.FileID]time.Duration{}
+	a.mu.Lock()
+	for _, ref := range files {
+		if at, ok := a.surplus[group][ref.ID]; ok {
+			since[ref.ID] = at
+		} else {
+			since[ref.ID] = now
+		}
+	}
+	a.surplus[group] = since
+	a.mu.Unlock()
+	for i, ref := range files {
+		if wait := since[ref.ID] + s.Tuning.SurplusDelay - now; wait > 0 {
+			a.schedule(group, wait)
+			continue
+		}
+		ctx, cancel := s.Runtime.WithTimeout(ctx, auditTimeout)
+		err := s.Store.DropSurplus(ctx, &files[i])
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Service) serveInventory(_ context.Context, req *inventoryRequest) (*inventoryReply, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	var reply inventoryReply
+	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, holder.Listing{Sound: req.Sound, Damaged: req.Damaged})
+	r.lacking.report(req.Node, reply.Missing, s.Runtime.Now())
+	return &reply, nil
+}

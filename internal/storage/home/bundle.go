@@ -1,0 +1,135 @@
+package home
+
+import (
+	"context"
+	"slices"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/route"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+// parcel is a part on its way to its group's leader.
+type parcel struct {
+	header  writeHeader
+	part    []byte
+	bundle  *bundle       // nil if it travels alone
+	receipt *writeReceipt // from the bundle, once that is done
+}
+
+// bundle is one call that carries the small parts of all the groups that a node seems to lead. It is only a
+// first try: a part that it fails to store goes again alone, under the same ID, and so learns why.
+type bundle struct {
+	to      cluster.NodeID
+	parcels []*parcel
+	cancel  context.CancelFunc
+	done    chan struct{}
+}
+
+// post wraps the parts, and sends off those that can travel together.
+func (s *Service) post(ctx context.Context, parts []batch.Part) []parcel {
+	parcels := make([]parcel, len(parts))
+	var bundles []*bundle
+	for i, part := range parts {
+		id := state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}
+		parcels[i] = parcel{header: writeHeader{Group: part.Group, ID: id, Points: part.Points}, part: part.Data}
+		if part.Points >= s.Tuning.BulkPoints {
+			continue
+		}
+		to := s.Router.Leader(part.Group)
+		k := slices.IndexFunc(bundles, func(b *bundle) bool { return b.to == to })
+		if k < 0 {
+			k, bundles = len(bundles), append(bundles, &bundle{to: to, done: make(chan struct{})})
+		}
+		bundles[k].parcels = append(bundles[k].parcels, &parcels[i])
+	}
+	for _, b := range bundles {
+		if len(b.parcels) > 1 {
+			ctx, cancel := context.WithCancel(ctx)
+			b.cancel = cancel
+			for _, p := range b.parcels {
+				p.bundle = b
+			}
+			request := b.encode() // now, since the caller may reuse the parts before the call begins
+			s.Runtime.Go(func() { s.sendBundle(ctx, b, request) })
+		}
+	}
+	return parcels
+}
+
+func (b *bundle) encode() []byte {
+	size := 0
+	for _, p := range b.parcels {
+		size += p.header.Msgsize() + msgp.BytesPrefixSize + len(p.part)
+	}
+	request := make([]byte, 0, size)
+	for _, p := range b.parcels {
+		request, _ = p.header.MarshalMsg(request)
+		request = msgp.AppendBytes(request, p.part)
+	}
+	return request
+}
+
+func (s *Service) sendBundle(ctx context.Context, b *bundle, request []byte) {
+	defer close(b.done)
+	defer b.cancel()
+	reply, err := s.Net.Call(ctx, b.to, bundleMethod, request)
+	for i := 0; i < len(b.parcels) && err == nil; i++ {
+		receipt := new(writeReceipt)
+		if msgp.IsNil(reply) {
+			reply, err = msgp.ReadNilBytes(reply)
+		} else if reply, err = receipt.UnmarshalMsg(reply); err == nil {
+			b.parcels[i].receipt = receipt
+		}
+	}
+}
+
+// deliver returns a parcel's receipt, following its group's leader through any change.
+func (s *Service) deliver(ctx context.Context, p *parcel) (*writeReceipt, error) {
+	return route.ToLeader(ctx, s.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*writeReceipt, error) {
+		if b := p.bundle; b != nil {
+			if p.bundle = nil; b.to == leader && s.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
+				return p.receipt, nil
+			}
+			b.cancel() // it may be stuck on this part, which must not hold up the others
+		}
+		request, _ := p.header.MarshalMsg(nil)
+		reply, err := s.Net.Call(ctx, leader, writeMethod, append(request, p.part...))
+		if err != nil {
+			return nil, err
+		}
+		receipt := new(writeReceipt)
+		_, err = receipt.UnmarshalMsg(reply)
+		return receipt, err
+	})
+}
+
+func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []byte) (reply []byte, err error) {
+	var parcels []parcel
+	for len(request) > 0 {
+		var p parcel
+		if request, err = p.header.UnmarshalMsg(request); err == nil {
+			p.part, request, err = msgp.ReadBytesZC(request)
+		}
+		if err != nil {
+			return nil, err
+		}
+		parcels = append(parcels, p)
+	}
+	_ = sched.Each(s.Runtime, len(parcels), len(parcels), func(i int) (err error) {
+		parcels[i].receipt, err = s.writeAsLeader(ctx, &parcels[i].header, parcels[i].part)
+		return err
+	})
+	for _, p := range parcels {
+		if p.receipt == nil {
+			reply = msgp.AppendNil(reply)
+		} else {
+			reply, _ = p.receipt.MarshalMsg(reply)
+		}
+	}
+	return reply, nil
+}

@@ -1,0 +1,107 @@
+package home
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+const (
+	// A merge is given up, and tried on another holder, when it is slower than this.
+	mergeTimeout      = 30 * time.Second
+	mergeTimePerPoint = time.Microsecond
+	// compactionsPerTurn lets the chore end now and then, so that it sees which windows have changed.
+	compactionsPerTurn = 64
+)
+
+// compactor watches the windows that have changed.
+type compactor struct {
+	chore
+	windows map[int64]*windowWatch
+	due     []int64
+}
+
+type windowWatch struct {
+	version   uint64
+	changedAt time.Duration
+	checked   bool // this version needs no merge until the window is quiet
+	quiet     bool
+}
+
+func (r *replica) compactionDue() bool {
+	c, now := &r.compactor, r.Runtime.Now()
+	windows, versions := r.state.Unsettled()
+	if len(windows) == 0 {
+		c.windows = nil
+		return false
+	}
+	watches := make(map[int64]*windowWatch, len(windows))
+	newest := cluster.WindowOf(r.state.Stats().SealedLast, r.currentLayout().SliceNanos)
+	c.due = c.due[:0]
+	for _, window := range windows {
+		w := c.windows[window]
+		if w == nil || w.version != versions[window] {
+			w = &windowWatch{version: versions[window], changedAt: now}
+		}
+		// The newest window is quiet only once it has missed its regular seals.
+		quietAfter := r.Tuning.QuietAfter
+		if window == newest {
+			quietAfter += 2 * r.Tuning.SealAge
+		}
+		if w.quiet = now-w.changedAt >= quietAfter; w.quiet || !w.checked {
+			c.due = append(c.due, window)
+		}
+		watches[window] = w
+	}
+	c.windows = watches
+	return len(c.due) > 0
+}
+
+func (r *replica) compact(ctx context.Context) error {
+	merged := 0
+	for _, window := range r.compactor.due {
+		w := r.compactor.windows[window]
+		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.Tuning.FilePoints))
+		if merge == nil {
+			if w.checked = true; w.quiet {
+				r.state.Settle(window, w.version)
+			}
+			continue
+		}
+		if err := r.merge(ctx, merge, points); err != nil {
+			return err
+		}
+		if merged++; merged == compactionsPerTurn {
+			break
+		}
+	}
+	if merged == 0 {
+		return nil
+	}
+	defer r.wake.Notify()
+	return r.cover(ctx, r.state.Stats().Applied)
+}
+
+func (r *replica) merge(ctx context.Context, merge *holder.Merge, points int64) error {
+	l := r.currentLayout()
+	merge.Holders, merge.Copies, merge.MaxPoints = l.holders.Of(r.group, merge.Window), l.durableCopies(), r.Tuning.FilePoints
+	if len(merge.Holders) < merge.Copies {
+		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
+	}
+	_, err := r.runJob(ctx, "compact", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
+		ctx, cancel := r.Runtime.WithTimeout(ctx, mergeTimeout+time.Duration(points)*mergeTimePerPoint)
+		defer cancel()
+		merge.Job = job
+		entry := &state.Compact{Job: job}
+		for _, input := range merge.Inputs {
+			entry.Inputs = append(entry.Inputs, input.ID)
+		}
+		var err error
+		entry.Files, err = r.Store.Merge(ctx, merge)
+		return entry, err
+	})
+	return err
+}

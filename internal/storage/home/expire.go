@@ -1,0 +1,89 @@
+package home
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+// expirer turns the topology's retention rules into times in the log.
+type expirer struct {
+	chore
+	logged []cluster.RetentionRule
+	at     time.Duration
+	term   uint64
+}
+
+func (r *replica) expiryDue() bool {
+	e, rules := &r.expirer, r.Control.Topology().Retention
+	if len(rules) == 0 {
+		return len(r.state.Rules()) > 0
+	}
+	every := time.Minute
+	for _, rule := range rules {
+		if rule.KeepNanos > 0 {
+			every = min(every, max(time.Duration(rule.KeepNanos/20), time.Second))
+		}
+	}
+	return !slices.Equal(rules, e.logged) || e.term != r.state.Stats().Term || r.Runtime.Now()-e.at >= every
+}
+
+func (r *replica) expire(ctx context.Context) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	now, err := r.agreedTime(ctx)
+	if err != nil {
+		return err
+	}
+	// Expiry cannot be undone, so it must not rest on rules that an operator has since relaxed.
+	if _, err := r.Control.ReadCut(ctx); err != nil {
+		return err
+	}
+	topology := r.Control.Topology()
+	var entry state.Expire
+	for _, rule := range topology.Retention {
+		keepFrom := int64(math.MinInt64)
+		if rule.KeepNanos > 0 && now >= math.MinInt64+rule.KeepNanos {
+			keepFrom = now - rule.KeepNanos
+		}
+		entry.Rules = append(entry.Rules, state.Rule{Selector: rule.Selector, KeepFrom: keepFrom})
+	}
+	index, _, err := r.propose(ctx, &entry, nil)
+	if err != nil {
+		return err
+	}
+	r.expirer.logged, r.expirer.at, r.expirer.term = topology.Retention, r.Runtime.Now(), r.state.Stats().Term
+	return r.cover(ctx, index)
+}
+
+// agreedTime returns the latest time that a majority of the group's clocks have reached, so that one
+// clock that jumps ahead deletes nothing.
+func (r *replica) agreedTime(ctx context.Context) (int64, error) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	voters := r.Host.Status(r.group).Voters
+	times := make([]int64, len(voters))
+	err := sched.Each(r.Runtime, len(voters), len(voters), func(i int) error {
+		times[i] = math.MinInt64
+		reply, err := clockMethod.Call(ctx, r.Net, voters[i], &rpc.Empty{})
+		if err == nil {
+			times[i] = reply.UnixNanos
+		}
+		return err
+	})
+	slices.Sort(times)
+	if len(times) == 0 || times[(len(times)-1)/2] == math.MinInt64 {
+		return 0, cluster.Errorf(cluster.Unavailable, "too few replicas told the time: %v", err)
+	}
+	return times[(len(times)-1)/2], nil
+}
+
+func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {
+	return &clockReply{s.Runtime.Wall().UnixNano()}, nil
+}

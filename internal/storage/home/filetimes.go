@@ -1,0 +1,67 @@
+package home
+
+import (
+	"context"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+const (
+	rememberedFiles = 512
+	// pointsPerProbe is about how many points can be decoded in a row for the cost of one probe.
+	pointsPerProbe = 256
+)
+
+// fileTimes lets a leader skip the duplicate check in files that a backfill keeps missing. A backfill asks every
+// series about the same absent time, in each file that spans it. Series mostly share their times, so one small
+// set answers for a whole file. Files never change, so it stays true.
+//
+// A set is fetched once the probes so far have cost as much as reading the file, so a stray late point stays cheap.
+type fileTimes struct {
+	files *lru.Cache[cluster.FileID, *probedFile]
+}
+
+type probedFile struct {
+	probes   atomic.Int64
+	fetching atomic.Bool
+	times    atomic.Pointer[holder.TimeSet]
+}
+
+func newFileTimes() fileTimes {
+	files, _ := lru.New[cluster.FileID, *probedFile](rememberedFiles) // fails only on a size below one
+	return fileTimes{files}
+}
+
+// known returns a file's times, or nil.
+func (ft fileTimes) known(id cluster.FileID) *holder.TimeSet {
+	if f, ok := ft.files.Get(id); ok {
+		return f.times.Load()
+	}
+	return nil
+}
+
+// learn counts a part's probes, and fetches the sets that they have paid for. It reports whether it got any.
+func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *state.Lookups) (learnt bool) {
+	for i, cost := range lookups.Costs {
+		f := new(probedFile)
+		if old, ok, _ := ft.files.PeekOrAdd(lookups.Files[i].ID, f); ok {
+			f = old
+		}
+		if f.probes.Add(int64(cost.Probes))*pointsPerProbe < cost.Points || f.fetching.Swap(true) {
+			continue
+		}
+		times, err := store.Times(ctx, lookups.Files[i], cost.Runs)
+		if err != nil { // the probes still give the answer, or the error
+			ft.files.Remove(lookups.Files[i].ID)
+			break
+		}
+		f.times.Store(times)
+		learnt = true
+	}
+	return learnt
+}

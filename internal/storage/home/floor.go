@@ -1,0 +1,98 @@
+package home
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+// marksPerDelay is how many steps the floor takes in one FloorDelay.
+const marksPerDelay = 16
+
+// keeper raises the floor. An index may be forgotten once no cut that was the latest in the last
+// FloorDelay lies below it. So the leader has a cut cover the index, and then waits on its own clock.
+// A clock that runs fast makes a snapshot expire early, with an error; it never changes an answer.
+type keeper struct {
+	chore
+	term  uint64
+	marks []mark // oldest first
+
+	mu    sync.Mutex
+	holds []mark // indexes that an export is reading
+}
+
+type mark struct {
+	index uint64
+	at    time.Duration
+}
+
+func (r *replica) tidyDue() bool {
+	k, stats := &r.keeper, r.state.Stats()
+	if k.term != stats.Term {
+		// Exports told the leaders in between what they hold, so this one waits anew.
+		k.term, k.marks = stats.Term, nil
+	}
+	return r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0
+}
+
+func (r *replica) markDue(stats state.Counters) bool {
+	if len(r.keeper.marks) == 0 {
+		return stats.LastChange > stats.Floor
+	}
+	last := r.keeper.marks[len(r.keeper.marks)-1]
+	return stats.LastChange > last.index && r.Runtime.Now()-last.at >= r.Tuning.FloorDelay/marksPerDelay
+}
+
+func (r *replica) nextFloor() (floor uint64) {
+	k := &r.keeper
+	old := func(m mark) bool { return r.Runtime.Now()-m.at >= r.Tuning.FloorDelay }
+	for len(k.marks) > 1 && old(k.marks[1]) {
+		k.marks = k.marks[1:]
+	}
+	if len(k.marks) > 0 && old(k.marks[0]) {
+		floor = k.marks[0].index
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.holds = slices.DeleteFunc(k.holds, old)
+	for _, hold := range k.holds {
+		floor = min(floor, hold.index)
+	}
+	return floor
+}
+
+func (r *replica) tidy(ctx context.Context) error {
+	stats := r.state.Stats()
+	if r.markDue(stats) {
+		if err := r.cover(ctx, stats.LastChange); err != nil {
+			return err
+		}
+		r.keeper.marks = append(r.keeper.marks, mark{stats.LastChange, r.Runtime.Now()})
+	}
+	floor := max(r.nextFloor(), stats.Floor)
+	abandoned := r.abandonedJobs(floor)
+	if floor == stats.Floor && len(abandoned) == 0 {
+		return nil
+	}
+	_, _, err := r.propose(ctx, &state.Tidy{Floor: floor, Abandoned: abandoned}, nil)
+	return err
+}
+
+func (s *Service) serveHold(_ context.Context, req *position) (*rpc.Empty, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	if req.Index < r.state.Stats().Floor {
+		return nil, cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+	}
+	r.keeper.mu.Lock()
+	defer r.keeper.mu.Unlock()
+	r.keeper.holds = append(r.keeper.holds, mark{req.Index, s.Runtime.Now()})
+	return &rpc.Empty{}, nil
+}

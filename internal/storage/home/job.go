@@ -1,0 +1,78 @@
+package home
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+// runJob logs the start of a job, lets work make its files, and logs the entry that work returns.
+// A nil entry means that the job turned out stale. The files of a job that ends in any other way
+// are dead once the term ends or a Tidy closes the job.
+func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
+	work func(job uint64, series []uint32) (state.Entry, error),
+) (*state.Result, error) {
+	job, begun, err := r.propose(ctx, begin, nil)
+	if err != nil {
+		return nil, err
+	}
+	r.jobsMu.Lock()
+	r.running = append(r.running, job)
+	r.jobsMu.Unlock()
+	defer func() {
+		r.jobsMu.Lock()
+		defer r.jobsMu.Unlock()
+		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
+	}()
+	began := r.Runtime.Now()
+	entry, err := work(job, begun.Series)
+	if err != nil {
+		return nil, err
+	}
+	if entry == nil {
+		return &state.Result{Stale: true}, nil
+	}
+	_, result, err := r.propose(ctx, entry, nil)
+	if err == nil && !result.Stale {
+		r.metrics.jobSeconds.WithLabelValues(kind).Observe((r.Runtime.Now() - began).Seconds())
+	}
+	return result, err
+}
+
+// newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
+func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Column) error, finish func() ([]holder.Built, error)) {
+	l := r.currentLayout()
+	w := r.Store.NewWriter(holder.Job{
+		Group: r.group, Index: job, Copies: l.durableCopies(), MaxPoints: r.Tuning.FilePoints,
+		Holders: func(window int64) []cluster.NodeID { return l.holders.Of(r.group, window) },
+	})
+	add = func(col state.Column) error {
+		for t, v := col.T, col.V; len(t) > 0; {
+			window, n := firstWindow(t, l.SliceNanos)
+			if err := w.Add(ctx, window, col.Series, t[:n], v[:n]); err != nil {
+				return err
+			}
+			t, v = t[n:], v[n:]
+		}
+		return nil
+	}
+	return add, func() ([]holder.Built, error) { return w.Close(ctx) }
+}
+
+// abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.
+func (r *replica) abandonedJobs(upTo uint64) []uint64 {
+	jobs := r.state.OpenJobs()
+	r.jobsMu.Lock()
+	defer r.jobsMu.Unlock()
+	return slices.DeleteFunc(jobs, func(job uint64) bool { return job > upTo || slices.Contains(r.running, job) })
+}
+
+// firstWindow returns the window of the first of some ascending times, and how many of them lie in it.
+func firstWindow(t []int64, sliceNanos int64) (window int64, n int) {
+	window = cluster.WindowOf(t[0], sliceNanos)
+	return window, sort.Search(len(t), func(i int) bool { return cluster.WindowOf(t[i], sliceNanos) > window })
+}

@@ -1,0 +1,67 @@
+package home
+
+import (
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:tuple Summary writeHeader writeReceipt position inventoryRequest inventoryReply clockReply
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+// writeMethod takes a writeHeader followed by a part's bytes, and returns a writeReceipt.
+const writeMethod = "home.Write"
+
+// bundleMethod takes several parts as MessagePack bytes, each after its writeHeader. It returns a
+// writeReceipt for each, or nil where the write failed.
+const bundleMethod = "home.WriteBundle"
+
+var (
+	sealMethod      = rpc.NewMethod[position, cluster.Position]("home.Seal")
+	holdMethod      = rpc.NewMethod[position, rpc.Empty]("home.Hold")
+	summaryMethod   = rpc.NewMethod[position, Summary]("home.Summary")
+	inventoryMethod = rpc.NewMethod[inventoryRequest, inventoryReply]("home.Inventory")
+	auditMethod     = rpc.NewMethod[position, rpc.Empty]("home.Audit")
+	clockMethod     = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
+)
+
+// Summary is the size and health of one group.
+type Summary struct {
+	Series, HeadPoints, SealedPoints int64
+	Files, FileBytes                 int64
+	MisplacedFiles                   int64   // not yet on the nodes where they belong
+	ShortFiles                       int64   // with a holder that is dead, or whose copy is missing or damaged
+	BytesByNode                      []int64 // indexed by NodeID
+}
+
+type writeHeader struct {
+	Group  cluster.GroupID
+	ID     state.WriteID
+	Points int
+}
+
+type writeReceipt struct {
+	Outcome  state.Receipt
+	Position cluster.Position // for a cut to cover
+}
+
+// position asks about a group, and for some methods about one of its log indexes.
+type position struct {
+	Group cluster.GroupID
+	Index uint64
+}
+
+type inventoryRequest struct {
+	Group          cluster.GroupID
+	Node           cluster.NodeID
+	Sound, Damaged []cluster.FileID
+}
+
+type inventoryReply struct {
+	Missing, Surplus []cluster.FileRef
+	Dead             []cluster.FileID
+}
+
+type clockReply struct{ UnixNanos int64 }

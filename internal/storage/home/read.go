@@ -1,0 +1,50 @@
+package home
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+// The question and the answer of a Read.
+type (
+	Selection = state.Selection
+	Reading   = state.Reading
+	View      = state.View
+	Run       = state.Run
+)
+
+// Read returns series as of a committed index, from this node's replica, once it has applied that index.
+// It fails with cluster.SnapshotExpired if the group has forgotten the index.
+func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection) (*Reading, error) {
+	r := s.replica(group)
+	if r == nil {
+		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no replica of group %d", s.Net.Self(), group)
+	}
+	if need := max(index+1, sel.Layout) - 1; r.state.Stats().Applied < need {
+		if err := s.Host.WaitApplied(ctx, group, need); err != nil {
+			return nil, err
+		}
+	}
+	reading, unsealing, err := r.state.Read(index, sel)
+	if err != nil || len(unsealing.Probes) == 0 {
+		return reading, err
+	}
+	runs, err := s.Store.Points(ctx, unsealing.Files, unsealing.Probes)
+	if err != nil {
+		return nil, err
+	}
+	unsealing.Finish(reading, runs, sel.Last)
+	return reading, nil
+}
+
+// Labels returns the sorted hashes of a group's labels, from this node's replica. They include all that it had
+// at the index. If there are more than limit, it fails with cluster.OverBudget.
+func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error) {
+	r := s.replica(group)
+	if r == nil || r.state.Stats().Applied < index {
+		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no replica of group %d at index %d", s.Net.Self(), group, index)
+	}
+	return r.state.Labels(limit)
+}

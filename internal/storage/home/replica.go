@@ -1,0 +1,98 @@
+package home
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+// replica is one group on this node. While it leads, it does the group's upkeep as chores that run side by side.
+type replica struct {
+	*Service
+	group cluster.GroupID
+	state *state.State
+
+	sealer    sealer
+	compactor compactor
+	keeper    keeper
+	expirer   expirer
+	mover     mover
+	notifier  notifier
+	lacking   lacking
+
+	jobsMu  sync.Mutex
+	running []uint64 // the jobs that this node is working on
+}
+
+func newReplica(s *Service, group cluster.GroupID) *replica {
+	r := &replica{Service: s, group: group, state: state.New(group)}
+	r.sealer.turn = sched.NewSemaphore(1)
+	return r
+}
+
+// patrol starts the chores that are due. It does not block.
+func (r *replica) patrol(ctx context.Context) {
+	status := r.Host.Status(r.group)
+	if !status.Leading {
+		return
+	}
+	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
+	r.start(ctx, &r.compactor.chore, "compact", r.compactionDue, r.compact)
+	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
+	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
+	r.start(ctx, &r.mover.chore, "move files", r.moveDue, r.move)
+	r.start(ctx, &r.notifier.chore, "notify holders", r.notifyDue, r.notify)
+}
+
+// chore is work that runs in at most one goroutine. The fields beside it belong to that goroutine while
+// it runs, and to the patrol otherwise.
+type chore struct {
+	active  atomic.Bool
+	retryAt time.Duration
+	backoff time.Duration
+}
+
+func (c *chore) busy() bool { return c.active.Load() }
+
+func (r *replica) start(ctx context.Context, c *chore, name string, due func() bool, do func(context.Context) error) {
+	if c.busy() || r.Runtime.Now() < c.retryAt || !due() {
+		return
+	}
+	c.active.Store(true)
+	r.Runtime.Go(func() {
+		defer c.active.Store(false)
+		err := do(ctx)
+		if err == nil || ctx.Err() != nil || cluster.Is(err, cluster.NotLeader) {
+			c.backoff = 0
+			return
+		}
+		c.backoff = min(max(2*c.backoff, 250*time.Millisecond), 5*time.Second)
+		c.retryAt = r.Runtime.Now() + c.backoff
+		r.Log.Warn("upkeep failed and will be tried again", "group", r.group, "step", name, "error", err)
+	})
+}
+
+// stepTimeout bounds a call that moves little data.
+const stepTimeout = 10 * time.Second
+
+func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, 3*stepTimeout)
+	defer cancel()
+	index, result, err := r.Host.Propose(ctx, r.group, state.Encode(entry, rest))
+	if err != nil {
+		return 0, nil, err
+	}
+	return index, result.(*state.Result), nil
+}
+
+// cover makes fresh snapshots include the entry at index.
+func (r *replica) cover(ctx context.Context, index uint64) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	return r.Control.Cover(ctx, []cluster.Position{r.state.Position(index)})
+}

@@ -1,0 +1,107 @@
+package home
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+const (
+	// runPoints is the mean run length that a seal waits for, if memory allows.
+	runPoints    = 256
+	minHeadBytes = 1 << 20
+	// A burst of writes is sealed soon after it ends, as files are cheaper to chart than the head.
+	burstPoints = 16 << 10
+	burstQuiet  = 2 * time.Second
+	// Late points travel with each query that needs them, so they may not pile up.
+	latePoints     = 96 << 10
+	lateAgedPoints = 4 << 10
+	lateAge        = 5 * time.Second
+)
+
+// sealer decides when the head goes into files.
+type sealer struct {
+	chore
+	turn      sched.Semaphore // held for a whole seal, also by one that a client asked for
+	seen      state.Counters
+	changedAt time.Duration
+	headSince time.Duration
+}
+
+// headLimit is the bytes at which a head takes no more points. A third of its share is left for spare room.
+func (r *replica) headLimit() int64 {
+	r.mu.RLock()
+	defer r.mu.RUnlock()
+	return max(r.HeadBytes/int64(max(1, len(r.replicas)))*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
+}
+
+// headIsLarge leaves room under the limit for the points that come during the seal.
+func (r *replica) headIsLarge(stats state.Counters) bool {
+	wanted := max(r.Tuning.SealPoints, min(runPoints, r.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
+	return stats.HeadPoints >= wanted || stats.HeadBytes >= r.headLimit()*2/3
+}
+
+func (r *replica) sealDue() bool {
+	s, now, stats := &r.sealer, r.Runtime.Now(), r.state.Stats()
+	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
+		s.headSince = now
+	}
+	if stats.HeadPoints != s.seen.HeadPoints {
+		s.changedAt = now
+	}
+	s.seen = stats
+	age := now - s.headSince
+	return r.headIsLarge(stats) ||
+		stats.HeadPoints > 0 && age >= r.Tuning.SealAge ||
+		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*int64(r.state.SeriesCount())/4 ||
+		stats.LatePoints >= latePoints ||
+		stats.LatePoints >= lateAgedPoints && age >= lateAge
+}
+
+func (r *replica) sealAll(ctx context.Context) error {
+	if err := r.seal(ctx, r.state.Stats().Applied); err != nil {
+		return err
+	}
+	r.wake.Notify() // the head may be full again, and there may be files to compact
+	return nil
+}
+
+// seal returns once the points written up to an applied index are in files.
+func (r *replica) seal(ctx context.Context, index uint64) error {
+	if err := r.sealer.turn.Acquire(ctx, r.Runtime); err != nil {
+		return err
+	}
+	defer r.sealer.turn.Release()
+	if stats := r.state.Stats(); stats.HeadPoints == 0 || stats.SealedThrough >= index {
+		return nil
+	}
+	result, err := r.runJob(ctx, "seal", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
+		add, finish := r.newFiles(ctx, job)
+		if err := r.state.EachUnsealed(job, add); err != nil {
+			return nil, err
+		}
+		files, err := finish()
+		return &state.Seal{Job: job, Files: files}, err
+	})
+	if err == nil && result.Stale {
+		err = cluster.Errorf(cluster.Unavailable, "group %d changed leader during a seal", r.group)
+	}
+	return err
+}
+
+func (s *Service) serveSeal(ctx context.Context, req *position) (*cluster.Position, error) {
+	r, err := s.leader(req.Group)
+	if err == nil {
+		err = s.Host.WaitApplied(ctx, req.Group, req.Index)
+	}
+	if err == nil {
+		err = r.seal(ctx, req.Index)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return new(r.state.Position(r.state.Stats().Applied)), nil
+}

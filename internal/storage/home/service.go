@@ -1,0 +1,173 @@
+// Package home runs the home groups, each the authority on a set of devices: their series, their unsealed
+// points and the list of their slice files. Package state holds what they replicate; this one does their I/O.
+package home
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/consensus"
+	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/cluster/route"
+	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+// Config is what a Service runs on.
+type Config struct {
+	Runtime   sched.Runtime
+	Net       rpc.Network
+	Host      *consensus.Host
+	Control   *control.Client
+	Router    *route.Router
+	Store     *holder.Store
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
+	HeadBytes int64 // the memory for unsealed points, over all of this node's replicas
+	Tuning    Tuning
+}
+
+// Tuning lets a simulation reach every path with little data and time. Zero fields take the defaults.
+type Tuning struct {
+	SealPoints   int64         // a head this large is sealed, unless its series have few points each
+	SealAge      time.Duration // so is a head this old
+	BulkPoints   int           // a part this large, in long columns, goes straight into files
+	FilePoints   int           // a file ends after this many points
+	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
+	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
+	SurplusDelay time.Duration // how long a copy stays after its file has moved away
+	BulkJobs     int           // how many bulk parts a node builds at once
+}
+
+// Files are built in memory, so a small node makes smaller ones, and fewer at once.
+func (t Tuning) withDefaults(headBytes int64) Tuning {
+	return Tuning{
+		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
+		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
+		BulkPoints:   cmp.Or(t.BulkPoints, 32<<10),
+		FilePoints:   cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
+		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
+		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
+		SurplusDelay: cmp.Or(t.SurplusDelay, chart.MaxTimeout),
+		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(runtime.GOMAXPROCS(0), int(headBytes>>26)))),
+	}
+}
+
+// Service is a node's replicas of home groups, and its way to write to any group.
+type Service struct {
+	Config
+	metrics  metrics
+	auditor  auditor
+	building sched.Semaphore
+	times    fileTimes
+	wake     sched.Signal // some replica's head wants sealing
+	layout   atomic.Pointer[layout]
+
+	mu       sync.RWMutex
+	replicas map[cluster.GroupID]*replica
+}
+
+// New returns a Service that answers other nodes.
+func New(cfg Config) *Service {
+	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes)
+	s := &Service{
+		Config:   cfg,
+		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
+		times:    newFileTimes(),
+		wake:     sched.NewSignal(),
+		replicas: map[cluster.GroupID]*replica{},
+	}
+	s.auditor.init(s)
+	s.metrics.init(s)
+	cfg.Net.Handle(writeMethod, s.serveWrite)
+	cfg.Net.Handle(bundleMethod, s.serveBundle)
+	sealMethod.Handle(cfg.Net, s.serveSeal)
+	holdMethod.Handle(cfg.Net, s.serveHold)
+	summaryMethod.Handle(cfg.Net, s.serveSummary)
+	inventoryMethod.Handle(cfg.Net, s.serveInventory)
+	clockMethod.Handle(cfg.Net, s.serveClock)
+	return s
+}
+
+// patrolEvery is how often a node looks at its replicas for work that time alone brings about.
+const patrolEvery = 500 * time.Millisecond
+
+// Run seals, compacts, expires and repairs until ctx ends. The node must know its topology.
+func (s *Service) Run(ctx context.Context) {
+	audited := make(chan struct{})
+	s.Runtime.Go(func() {
+		defer close(audited)
+		s.auditor.run(ctx)
+	})
+	for ctx.Err() == nil {
+		for _, r := range s.allReplicas() {
+			r.patrol(ctx)
+		}
+		_ = s.Runtime.Wait(ctx, s.wake, patrolEvery)
+	}
+	_ = s.Runtime.Wait(context.Background(), audited, sched.Forever)
+}
+
+// AddReplica returns the empty state of a new local replica, to be started on the consensus.Host.
+func (s *Service) AddReplica(group cluster.GroupID) consensus.StateMachine {
+	r := newReplica(s, group)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.replicas[group] = r
+	return r.state
+}
+
+// RemoveReplica forgets a local replica.
+func (s *Service) RemoveReplica(group cluster.GroupID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.replicas, group)
+}
+
+// Restored reports whether this node has fetched every file that it should have held when it started,
+// and has replaced each that it has since found damaged.
+func (s *Service) Restored() bool { return s.auditor.restored.Load() }
+
+func (s *Service) allReplicas() []*replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.SortedFunc(maps.Values(s.replicas), func(a, b *replica) int { return cmp.Compare(a.group, b.group) })
+}
+
+func (s *Service) replica(group cluster.GroupID) *replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.replicas[group]
+}
+
+// leader returns the local replica if it leads its group.
+func (s *Service) leader(group cluster.GroupID) (*replica, error) {
+	r, status := s.replica(group), s.Host.Status(group)
+	if r == nil || !status.Leading {
+		err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", s.Net.Self(), group)
+		err.Leader = status.Leader
+		return nil, err
+	}
+	return r, nil
+}
+
+// callLeader runs a method on a group's leader.
+func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
+	group cluster.GroupID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
+) (*Reply, error) {
+	return route.ToLeader(ctx, s.Router, group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
+		return method.Call(ctx, s.Net, leader, req)
+	})
+}

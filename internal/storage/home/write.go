@@ -1,0 +1,142 @@
+package home
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+const (
+	// bulkColumnPoints is the mean column length below which a part would make poor files.
+	bulkColumnPoints = 64
+	// A part makes a file for each of its windows. Past bulkWindows it needs bulkWindowPoints for each, or
+	// the files would take longer than the write may. A seal has no deadline.
+	bulkWindows      = 64
+	bulkWindowPoints = 1024
+	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
+	bulkTries = 2
+	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
+	roomTimeout = 3 * time.Second
+)
+
+func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
+	var header writeHeader
+	part, err := header.UnmarshalMsg(request)
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := s.writeAsLeader(ctx, &header, part)
+	if err != nil {
+		return nil, err
+	}
+	return receipt.MarshalMsg(nil)
+}
+
+func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part []byte) (*writeReceipt, error) {
+	r, err := s.leader(header.Group)
+	if err != nil {
+		return nil, err
+	}
+	for try := 0; ; try++ {
+		result, err := r.write(ctx, header, part, try < bulkTries)
+		if err != nil {
+			return nil, err
+		}
+		if !result.Stale {
+			return &writeReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
+		}
+		s.metrics.staleWrites.Inc()
+	}
+}
+
+// write checks a part against the sealed points, and logs it.
+func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, mayBulk bool) (*state.Result, error) {
+	lookups, err := r.state.Lookups(part, r.times.known)
+	if err == nil && r.times.learn(ctx, r.Store, lookups) {
+		lookups, err = r.state.Lookups(part, r.times.known)
+	}
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
+	}
+	var hits []holder.Hit
+	if len(lookups.Probes) > 0 {
+		if hits, err = r.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
+			return nil, err
+		}
+	}
+	entry := lookups.Write(header.ID, hits)
+	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
+		if begin := beginBulk(part, r.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints)); begin != nil {
+			return r.writeFiles(ctx, begin, entry, part)
+		}
+	}
+	if err := r.waitForRoom(ctx); err != nil {
+		return nil, err
+	}
+	_, result, err := r.propose(ctx, entry, part)
+	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) {
+		r.wake.Notify()
+	}
+	return result, err
+}
+
+func (r *replica) waitForRoom(ctx context.Context) error {
+	for began := r.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit(); {
+		if r.Runtime.Now()-began > roomTimeout {
+			r.metrics.fullHeads.Inc()
+			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
+		}
+		if !r.sealer.busy() {
+			r.wake.Notify()
+		}
+		if err := sched.Sleep(ctx, r.Runtime, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// beginBulk returns the entry that opens a part's job, or nil if its points lie in more than maxWindows.
+func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
+	begin, reader, windows := new(state.Begin), batch.Reader{SkipValues: true}, map[int64]bool{}
+	for reader.Reset(part); reader.Next(); {
+		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
+		for t := reader.T; reader.NewTimes && len(t) > 0; {
+			window, n := firstWindow(t, sliceNanos)
+			if windows[window], t = true, t[n:]; len(windows) > maxWindows {
+				return nil
+			}
+		}
+	}
+	return begin
+}
+
+// writeFiles stores a part as files, which one log entry then brings into effect.
+func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
+	if err := r.building.Acquire(ctx, r.Runtime); err != nil {
+		return nil, err
+	}
+	defer r.building.Release()
+	return r.runJob(ctx, "bulk", begin, func(job uint64, ids []uint32) (state.Entry, error) {
+		columns, commit := r.state.Sift(entry, part, ids)
+		if commit == nil {
+			return nil, nil
+		}
+		add, finish := r.newFiles(ctx, job)
+		for _, col := range columns {
+			if err := add(col); err != nil {
+				return nil, err
+			}
+		}
+		var err error
+		commit.Job = job
+		commit.Files, err = finish()
+		return commit, err
+	})
+}

@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+const (
+	// checkStride spreads a class's checks over a window: its first dashboard, its 11th, and so on.
+	checkStride = 10
+	// wholePoints is the most raw points of one series that a check holds in memory.
+	wholePoints = 10_000_000
+	maxProblems = 10
+)
+
+// claim is what an answer said of one series.
+type claim struct {
+	series     int
+	start, end int64
+	ackedUntil int64 // earlier points were acknowledged before the question was sent
+	rawPoints  int64
+	t          []int64
+	v          []float64
+}
+
+// storedUntil returns the end of the points that the snapshot must have held. Writes in flight may or
+// may not be in it, but they arrive in order, and every method returns the last point.
+func (c *claim) storedUntil() int64 {
+	until := c.ackedUntil
+	if len(c.t) > 0 {
+		until = max(until, c.t[len(c.t)-1]+1)
+	}
+	return min(until, c.end)
+}
+
+// Checks is the outcome of holding answers to the reference. It counts series.
+type Checks struct {
+	Exact    int      `json:"exact"`
+	Wrong    int      `json:"wrong"`
+	Skipped  int      `json:"skipped"` // too long to check by its method
+	Problems []string `json:"problems,omitempty"`
+}
+
+// checker keeps a sample of answers during a run, and checks them afterwards, when that disturbs nothing.
+type checker struct {
+	fleet     *fleet.Fleet
+	method    chart.Method
+	points    int
+	perWindow int
+
+	mu     sync.Mutex
+	seen   map[int]int // dashboards of each class in this window
+	claims []claim
+	result Checks
+}
+
+func (c *checker) newWindow() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.seen = map[int]int{}
+}
+
+// wants reports whether to check the dashboard that is about to open.
+func (c *checker) wants(class int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.seen == nil {
+		return false
+	}
+	n := c.seen[class]
+	c.seen[class]++
+	return n%checkStride == 0 && n/checkStride < c.perWindow
+}
+
+// keep compares the series of an answer with those asked for. It keeps for checking all that are
+// absent, and a sample of the others.
+func (c *checker) keep(asked []claim, lines []client.Line, sample int) {
+	absent := map[int]claim{}
+	for _, a := range asked {
+		absent[a.series] = a
+	}
+	var kept []claim
+	for n, k := range rand.Perm(len(lines)) {
+		line := lines[k]
+		i, inFleet := seriesIndex(c.fleet, line.Series)
+		a, ok := absent[i]
+		if !ok || !inFleet {
+			c.record(fmt.Errorf("%s came twice, or was not asked for", line.Series))
+			continue
+		}
+		delete(absent, i)
+		if n < sample {
+			a.rawPoints, a.t, a.v = line.RawPoints, slices.Clone(line.T), slices.Clone(line.V)
+			kept = append(kept, a)
+		}
+	}
+	for _, a := range absent {
+		kept = append(kept, a)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.claims = append(c.claims, kept...)
+}
+
+var errTooLong = errors.New("too long to check")
+
+func (c *checker) record(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case err == nil:
+		c.result.Exact++
+	case errors.Is(err, errTooLong):
+		c.result.Skipped++
+	default:
+		if c.result.Wrong++; c.result.Wrong <= maxProblems {
+			c.result.Problems = append(c.result.Problems, err.Error())
+		}
+	}
+}
+
+// finish checks the kept answers.
+func (c *checker) finish(ctx context.Context) Checks {
+	var whole errgroup.Group
+	whole.SetLimit(min(runtime.GOMAXPROCS(0), 16))
+	check := func(a claim, by func(context.Context, claim) error) {
+		if err := by(ctx, a); ctx.Err() == nil {
+			if err != nil {
+				err = fmt.Errorf("%s in [%d, %d): %w", c.fleet.Series(a.series), a.start, a.end, err)
+			}
+			c.record(err)
+		}
+	}
+	for _, a := range c.claims {
+		if c.fleet.Rate(a.series)*time.Duration(a.storedUntil()-a.start).Seconds() > wholePoints {
+			check(a, c.checkByBucket)
+		} else if ctx.Err() == nil {
+			whole.Go(func() error { check(a, c.checkWhole); return nil })
+		}
+	}
+	_ = whole.Wait() // the outcomes are recorded
+	return c.result
+}
+
+func (c *checker) checkWhole(_ context.Context, a claim) error {
+	t, v := c.fleet.Append(nil, nil, a.series, a.start, a.storedUntil())
+	if int64(len(t)) != a.rawPoints {
+		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, len(t))
+	}
+	if t, v = reference.Chart(c.method, t, v, a.start, a.end, c.points); len(t) != len(a.t) {
+		return fmt.Errorf("%d points came, want %d", len(a.t), len(t))
+	}
+	for k := range t {
+		if err := a.mustHave(k, t[k], v[k]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *claim) mustHave(k int, t int64, v float64) error {
+	if c.t[k] != t || math.Float64bits(c.v[k]) != math.Float64bits(v) {
+		return fmt.Errorf("point %d is (%d, %v), want (%d, %v)", k, c.t[k], c.v[k], t, v)
+	}
+	return nil
+}

@@ -1,0 +1,91 @@
+package bench
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+const someTime = 1_750_000_000_123_456_789
+
+func mustFleet(t *testing.T, name string, devices int) *fleet.Fleet {
+	t.Helper()
+	f, err := fleet.New(name, devices, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// honestLine answers for series 0 from a snapshot that holds the points before storedUntil.
+func honestLine(c *checker, a claim, storedUntil int64) client.Line {
+	t, v := c.fleet.Append(nil, nil, 0, a.start, storedUntil)
+	line := client.Line{Series: publicSeries(c.fleet, 0), RawPoints: int64(len(t))}
+	line.T, line.V = reference.Chart(c.method, t, v, a.start, a.end, c.points)
+	return line
+}
+
+func TestCheckerTellsRightFromWrong(t *testing.T) {
+	const second = int64(time.Second)
+	f := mustFleet(t, "jitter", 2)
+	asked := claim{start: someTime, end: someTime + 3600*second, ackedUntil: someTime + 3590*second}
+	cases := []struct {
+		name        string
+		storedUntil int64
+		change      func(l client.Line) []client.Line
+		wrong       bool
+	}{
+		{name: "only acknowledged points", storedUntil: asked.ackedUntil},
+		{name: "points in flight too", storedUntil: asked.ackedUntil + 5*second},
+		{name: "an acknowledged point is missing", storedUntil: asked.ackedUntil - second, wrong: true},
+		{"one bit is off", asked.end, func(l client.Line) []client.Line {
+			l.V[50] = math.Nextafter(l.V[50], 0)
+			return []client.Line{l}
+		}, true},
+		{"the count is off", asked.end, func(l client.Line) []client.Line { l.RawPoints--; return []client.Line{l} }, true},
+		{"the series is absent", asked.end, func(client.Line) []client.Line { return nil }, true},
+		{"the series comes twice", asked.end, func(l client.Line) []client.Line { return []client.Line{l, l} }, true},
+		{"another series comes too", asked.end, func(l client.Line) []client.Line {
+			return []client.Line{l, {Series: publicSeries(f, 1)}}
+		}, true},
+	}
+	for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
+		for _, test := range cases {
+			c := &checker{fleet: f, method: method, points: 100}
+			lines := []client.Line{honestLine(c, asked, test.storedUntil)}
+			if test.change != nil {
+				lines = test.change(lines[0])
+			}
+			c.keep([]claim{asked}, lines, 2)
+			if got := c.finish(t.Context()); (got.Wrong > 0) != test.wrong || got.Wrong+got.Exact == 0 {
+				t.Errorf("%s, %s: got %+v, want wrong = %v", method, test.name, got, test.wrong)
+			}
+		}
+	}
+}
+
+func TestCheckByBucketAgreesWithTheWholeReference(t *testing.T) {
+	for _, name := range []string{"scada", "sparse", "flat"} {
+		c := &checker{fleet: mustFleet(t, name, 1), method: chart.LTTB, points: 12}
+		a := claim{start: someTime, end: someTime + int64(day), ackedUntil: someTime + int64(day)}
+		line := honestLine(c, a, a.end)
+		a.rawPoints, a.t, a.v = line.RawPoints, line.T, line.V
+		if err := c.checkByBucket(t.Context(), a); err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+		for k := range a.t {
+			wrong := a
+			wrong.t = slices.Clone(a.t)
+			wrong.t[k] += int64(time.Second)
+			if c.checkByBucket(t.Context(), wrong) == nil {
+				t.Errorf("%s: a wrong point %d passed", name, k)
+			}
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/node/local"
+)
+
+func startCluster(t *testing.T, slice time.Duration) *Target {
+	t.Helper()
+	binary := filepath.Join(t.TempDir(), "shardline")
+	if err := local.Build(t.Context(), binary); err != nil {
+		t.Fatal(err)
+	}
+	target, err := Start(t.Context(), local.Options{Binary: binary, Nodes: 3, Dir: t.TempDir(), Slice: slice})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(target.Close)
+	return target
+}
+
+func TestOnARealCluster(t *testing.T) {
+	if testing.Short() {
+		t.Skip("starts node processes")
+	}
+	target := startCluster(t, time.Hour)
+
+	t.Run("a load sends only what is missing", func(t *testing.T) {
+		const hour = int64(time.Hour)
+		f := mustFleet(t, "ramp", 4)
+		for _, step := range []struct {
+			part             Part
+			start, end, want int64
+		}{
+			{Part{1, 2}, someTime + hour, someTime + hour + hour/2, 2 * 1800},
+			{Part{}, someTime, someTime + 3*hour, 4*3*3600 - 2*1800},
+			{Part{}, someTime, someTime + 3*hour, 0},
+		} {
+			loader := Loader{Target: target, Fleet: f, Part: step.part, Window: time.Hour, Workers: 2}
+			if sent, err := loader.Load(t.Context(), step.start, step.end); err != nil || sent != step.want {
+				t.Fatalf("%+v: sent %d points, error %v", step, sent, err)
+			}
+		}
+	})
+
+	o := DefaultOptions()
+	o.Fleet, o.Slice, o.History, o.Rate, o.Burst, o.Points = mustFleet(t, "scada", 2), time.Hour, Length(3*time.Hour), 10, 5, 100
+	o.WarmUp, o.Duration, o.FaultFor, o.RecoverFor, o.BurstWithin = 0, time.Second, time.Second, 0, time.Second/2
+
+	t.Run("answers are exact beside live writes and faults", func(t *testing.T) {
+		faulty := o
+		faulty.Faults = []Fault{{pause, busiestNode}, {kill, 1}}
+		report, err := Run(t.Context(), target, faulty)
+		if err != nil || report.Err() != nil {
+			t.Fatalf("error %v, report %+v", err, report)
+		}
+		if len(report.Windows) != 6 || report.Checks.Exact == 0 {
+			t.Fatalf("want a load, a healthy window, two faults, two recoveries and some checks; got %+v", report)
+		}
+		for _, i := range []int{1, 2, 4} {
+			if w := report.Windows[i]; w.Dashboards.Count == 0 || w.Points == 0 {
+				t.Errorf("the window %q was idle: %+v", w.Name, w)
+			}
+		}
+	})
+
+	t.Run("other data is found wrong", func(t *testing.T) {
+		other := o
+		other.End, other.NoLoad, other.History = time.Unix(0, someTime).Add(4*time.Hour), true, Length(4*time.Hour)
+		other.Fleet, other.Classes = mustFleet(t, "ramp", 4), []Class{{other.History, 4, 1}}
+		if report, err := Run(t.Context(), target, other); err != nil || report.Checks.Wrong == 0 {
+			t.Fatalf("the last hour was never loaded, yet: error %v, report %+v", err, report)
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package bench
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+const (
+	maxWidth   = 200
+	boardCount = 1000
+	zipfSkew   = 1.1
+	// liveShare is the share of dashboards that end at the present. The others lie anywhere in the history.
+	liveShare = 0.8
+)
+
+// widths gives the boards their numbers of series, in order of popularity, over and over.
+var widths = []int{60, 12, maxWidth, 30, 120, 4, 100, 1}
+
+// board is some fields of some devices.
+type board struct{ devices, fields []int }
+
+// fieldCounts returns the numbers of fields with which a board can have width series.
+func fieldCounts(f *fleet.Fleet, width int) []int {
+	var counts []int
+	for n := 1; n <= f.Fields(); n++ {
+		if width%n == 0 && width/n <= f.Devices() {
+			counts = append(counts, n)
+		}
+	}
+	return counts
+}
+
+// widest returns the most series, up to limit, that a board can have.
+func widest(f *fleet.Fleet, limit int) int {
+	width := min(limit, f.Len())
+	for len(fieldCounts(f, width)) == 0 {
+		width--
+	}
+	return width
+}
+
+// newBoard returns the board of a rank, which is the same in every generator.
+func newBoard(f *fleet.Fleet, rank uint64, width int) board {
+	width = widest(f, width)
+	random, counts := rand.New(rand.NewPCG(rank, uint64(width))), fieldCounts(f, width)
+	b := board{fields: random.Perm(f.Fields())[:counts[random.IntN(len(counts))]]}
+	first := random.IntN(f.Devices())
+	for i := range width / len(b.fields) {
+		b.devices = append(b.devices, (first+i)%f.Devices())
+	}
+	return b
+}
+
+func (b board) series(f *fleet.Fleet) []int {
+	var all []int
+	for _, device := range b.devices {
+		for _, field := range b.fields {
+			all = append(all, device*f.Fields()+field)
+		}
+	}
+	return all
+}
+
+// panels cuts the board along its longer side, into at most n pieces.
+func (b board) panels(n int) []board {
+	side := max(len(b.devices), len(b.fields))
+	panels := slices.Repeat([]board{b}, min(n, side))
+	for i := range panels {
+		piece := span{0, side}.piece(i, len(panels))
+		if side == len(b.devices) {
+			panels[i].devices = b.devices[piece.from:piece.to]
+		} else {
+			panels[i].fields = b.fields[piece.from:piece.to]
+		}
+	}
+	return panels
+}
+
+func (b board) selector(f *fleet.Fleet) string {
+	var names, turbines []string
+	for _, field := range b.fields {
+		names = append(names, f.Series(field).Name)
+	}
+	for _, device := range b.devices {
+		turbines = append(turbines, fleet.Turbine(device))
+	}
+	return fmt.Sprintf(`{%s=~%s,_measurement=%q,turbine=~%s}`, series.NameLabel,
+		strconv.Quote(strings.Join(names, "|")), f.Name(), strconv.Quote(strings.Join(turbines, "|")))
+}
+
+// dashboard is one opening of a board.
+type dashboard struct {
+	class      int
+	board      board
+	start, end int64
+	due        time.Time
+	burst      bool
+}
+
+// workload draws dashboards. It is for one goroutine.
+type workload struct {
+	*rand.Rand
+	fleet   *fleet.Fleet
+	classes []Class
+	ranks   *rand.Zipf
+}
+
+// newWorkload draws its own seed, so that a cluster never sees a range twice, even across runs.
+func newWorkload(f *fleet.Fleet, classes []Class) *workload {
+	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	return &workload{Rand: random, fleet: f, classes: classes, ranks: rand.NewZipf(random, zipfSkew, 1, boardCount-1)}
+}
+
+func (w *workload) drawClass() int {
+	total, class := 0, 0
+	for i, c := range w.classes {
+		if total += c.Weight; w.IntN(total) < c.Weight {
+			class = i
+		}
+	}
+	return class
+}
+
+// draw returns a dashboard of a class within [first, last).
+func (w *workload) draw(class int, first, last int64, live bool) dashboard {
+	c, rank := w.classes[class], w.ranks.Uint64()
+	width := c.Series
+	if width == 0 {
+		width = widths[rank%uint64(len(widths))]
+	}
+	d := dashboard{class: class, board: newBoard(w.fleet, rank, width)}
+	if d.start, d.end = c.DrawRange(first, last); live && w.Float64() < liveShare {
+		d.start, d.end = last-(d.end-d.start), last
+	}
+	return d
+}

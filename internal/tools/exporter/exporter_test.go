@@ -1,0 +1,95 @@
+package exporter
+
+import (
+	"bytes"
+	"encoding/csv"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/tools/importer"
+)
+
+// export writes n random points to w, from a node that may never finish its answer.
+func export(t *testing.T, n int, finishes bool, format Format, w io.Writer) error {
+	times, values, random := make([]int64, n), make([]float64, n), rand.New(rand.NewPCG(1, 2))
+	for i := range times {
+		times[i], values[i] = int64(i), random.Float64()
+	}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s"})
+		if _ = out.WritePoints(series.Series{Name: "a"}, times, values); finishes {
+			_ = out.Close()
+		}
+	}))
+	defer server.Close()
+	c, _ := client.New(client.Config{URLs: []string{server.URL}})
+	_, err := Write(t.Context(), c, client.Scope{}, format, w, func(Totals) {})
+	return err
+}
+
+func imports(t *testing.T, file []byte) bool {
+	_, err := importer.Run(t.Context(), nil, "-", bytes.NewReader(file), importer.Options{})
+	return err == nil
+}
+
+func TestNoCutOrDamagedBackupImports(t *testing.T) {
+	var b bytes.Buffer
+	if err := export(t, 50, true, ArrowZstd, &b); err != nil || !imports(t, b.Bytes()) {
+		t.Fatalf("the whole export does not import: %v", err)
+	}
+	for n := range b.Len() {
+		if imports(t, b.Bytes()[:n]) {
+			t.Errorf("the first %d of %d bytes import", n, b.Len())
+		}
+	}
+	for n := b.Len() / 2; n < b.Len(); n += 7 {
+		damaged := slices.Clone(b.Bytes())
+		if damaged[n] ^= 0x55; imports(t, damaged) {
+			t.Errorf("damage to byte %d went unseen", n)
+		}
+	}
+}
+
+func TestFailedExportFailsOrdinaryReaders(t *testing.T) {
+	for format, reads := range map[Format]func(*bytes.Buffer) bool{
+		ArrowZstd: func(b *bytes.Buffer) bool { return imports(t, b.Bytes()) },
+		CSV: func(b *bytes.Buffer) bool {
+			_, err := csv.NewReader(b).ReadAll()
+			return err == nil
+		},
+		Arrow: func(b *bytes.Buffer) bool {
+			in, err := ipc.NewReader(b)
+			for err == nil && in.Next() {
+			}
+			return err == nil && in.Err() == nil
+		},
+	} {
+		var b bytes.Buffer
+		if err := export(t, 100_000, false, format, &b); err == nil || b.Len() == 0 && format != ArrowZstd || reads(&b) {
+			t.Errorf("%s: a failed export reads cleanly; its error was %v", format, err)
+		}
+	}
+}
+
+func TestFailedExportKeepsTheOlderFile(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "backup")
+	for _, finishes := range []bool{true, false} {
+		err := ToFile(path, func(w io.Writer) error { return export(t, 100_000, finishes, ArrowZstd, w) })
+		file, _ := os.ReadFile(path)
+		if left, _ := os.ReadDir(dir); (err == nil) != finishes || !imports(t, file) || len(left) != 1 {
+			t.Errorf("the error is %v, and the folder holds %v", err, left)
+		}
+	}
+}

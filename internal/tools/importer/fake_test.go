@@ -1,0 +1,128 @@
+package importer
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/series"
+)
+
+// fakeCluster keeps the first value at each timestamp, and reports the others as a node does.
+type fakeCluster struct {
+	client *client.Client
+
+	mu     sync.Mutex
+	points map[string]map[int64]float64 // by series, less its _measurement
+	lines  []string                     // of line protocol, each after its request's query
+}
+
+func newFakeCluster(t testing.TB) *fakeCluster {
+	f := &fakeCluster{points: map[string]map[int64]float64{}}
+	server := httptest.NewServer(f)
+	t.Cleanup(server.Close)
+	var err error
+	if f.client, err = client.New(client.Config{URLs: []string{server.URL}}); err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f *fakeCluster) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == "/health" {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var refused []client.Refusal
+	if r.URL.Path == "/api/v1/bulk" {
+		var replays int
+		refused, replays = f.bulk(r.Body)
+		w.Header().Set("X-Shardline-Replays", fmt.Sprint(replays))
+	}
+	for in, n := bufio.NewScanner(r.Body), 1; in.Scan(); n++ {
+		if strings.Contains(in.Text(), `"`) {
+			refused = append(refused, client.Refusal{Line: n, Reason: "string"})
+		} else if in.Text() != "" {
+			f.lines = append(f.lines, r.URL.RawQuery+" "+in.Text())
+		}
+	}
+	if len(refused) == 0 {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.WriteHeader(http.StatusBadRequest)
+	_ = json.NewEncoder(w).Encode(client.Error{
+		Code: client.RefusedPoints, Message: "refused", RefusedCount: len(refused), Refused: refused[:min(len(refused), 100)],
+	})
+}
+
+func (f *fakeCluster) bulk(body io.Reader) (refused []client.Refusal, replays int) {
+	in, err := arrowio.NewReader(body)
+	if err != nil {
+		panic(err)
+	}
+	for place := 0; ; {
+		line, err := in.Next()
+		if err != nil {
+			return refused, replays
+		}
+		labels := maps.Collect(series.Labels(line.Series.Device))
+		delete(labels, "_measurement")
+		name := client.Series{Name: line.Series.Name, Labels: labels}.String()
+		if f.points[name] == nil {
+			f.points[name] = map[int64]float64{}
+		}
+		for i, t := range line.T {
+			place++
+			if old, taken := f.points[name][t]; !taken {
+				f.points[name][t] = line.V[i]
+			} else if math.Float64bits(old) == math.Float64bits(line.V[i]) {
+				replays++
+			} else {
+				refused = append(refused, client.Refusal{Line: place, Reason: "conflict", Series: name, T: t})
+			}
+		}
+	}
+}
+
+// String lists the points as "series time=value time=value; series ...".
+func (f *fakeCluster) String() string {
+	var all []string
+	for _, name := range slices.Sorted(maps.Keys(f.points)) {
+		text := name
+		for _, t := range slices.Sorted(maps.Keys(f.points[name])) {
+			text += fmt.Sprintf(" %s=%v", strings.TrimSuffix(formatTime(t), "Z"), f.points[name][t])
+		}
+		all = append(all, text)
+	}
+	return strings.Join(all, "; ")
+}
+
+func (f *fakeCluster) load(t testing.TB, content string, opts Options) (*Report, error) {
+	path := filepath.Join(t.TempDir(), "file.csv")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return Run(t.Context(), f.client, path, nil, opts)
+}
+
+func problemLines(r *Report) (lines []int) {
+	for _, p := range r.Problems {
+		lines = append(lines, p.Line)
+	}
+	return lines
+}
