@@ -21,7 +21,7 @@ choose() {
     's.Runtime.Go(func() { _ = s.Control.Cover(context.Background(), positions) })' ;;
   restart-rule) set -- cluster/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
   duplicate-check) set -- storage/home/state/write.go 'r.head.find(t); ok {' 'r.head.find(t); ok && false {' ;;
-  slice-fsync) set -- durable/durable.go 'err = f.Sync()' 'err = nil' ;;
+  slice-fsync) set -- storage/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/home/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
   *)
     tests=("${consensus[@]}")
