@@ -1,0 +1,54 @@
+# Journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what we got wrong. The
+figures are from the day of each decision, often on a busy machine. Current ones are in `docs/`.
+
+| Sampling | Decision |
+|---|---|
+| [sampling-proof](sampling-proof.md) | Prove each pick beside the points; proving at the gateway from M4 gathers nearly everything |
+| [pyramid-summaries](pyramid-summaries.md) | Pyramid nodes keep hulls, not boxes, and edge leaves stay closed |
+| [ties](ties.md) | Settle near ties exactly, without big integers in the usual case |
+| [search-tuning](search-tuning.md) | What made the 90-day search cheaper, and what did not |
+| [unknown-anchor](unknown-anchor.md) | Relay for few pieces, guess and check for many |
+| [shortened-sums](shortened-sums.md) | Long sums travel shortened, and the picks that use them are proved |
+| [sharing-work](sharing-work.md) | No result cache |
+
+| Storage | Decision |
+|---|---|
+| [storage-layout](storage-layout.md) | Weekly windows, tiered compaction, and copies that are pulled |
+| [slice-encoding](slice-encoding.md) | Packed leaves with checksums, decoded by vector loops |
+| [head-layout](head-layout.md) | Unsealed points are columns with shared times |
+| [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
+| [write-path](write-path.md) | Our own parser, one call for each leader, and what did not pay |
+| [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |
+
+| Cluster | Decision |
+|---|---|
+| [log-store](log-store.md) | Segment files in Pebble's framing, not a Pebble database |
+| [restart-rule](restart-rule.md) | What a replica must learn before it votes |
+| [take-over](take-over.md) | How a silent leader is replaced |
+| [reading-the-cut](reading-the-cut.md) | Read the cut from a majority when the control leader is slow |
+| [membership](membership.md) | Creating, finding and overriding a cluster |
+| [placement](placement.md) | Where replicas and files go |
+| [placement-at-scale](placement-at-scale.md) | The width of a band and the number of groups at 1,000 nodes |
+| [transport](transport.md) | Our own frames, after measuring three libraries |
+| [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
+| [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
+| [garbage-collection](garbage-collection.md) | Pace the collector by the rate of allocation |
+| [libraries](libraries.md) | What we took, and what we wrote |
+
+| Interfaces | Decision |
+|---|---|
+| [answers-on-the-wire](answers-on-the-wire.md) | Fast JSON, Arrow, and when to compress |
+| [client-failover](client-failover.md) | How the client leaves a paused node |
+| [import-reads-twice](import-reads-twice.md) | Import settles a file's ambiguities before it writes |
+| [export-format](export-format.md) | An Arrow stream in a Zstandard frame |
+| [influxql-subset](influxql-subset.md) | What InfluxQL means here |
+| [page-times-and-drawing](page-times-and-drawing.md) | How the page reads and draws 200 series |
+
+| Evidence | Decision |
+|---|---|
+| [simulation](simulation.md) | Real nodes under one seed |
+| [history-check](history-check.md) | A purpose-built checker, held to Porcupine |
+| [synthetic-fleet](synthetic-fleet.md) | A fleet that is a function of time |
+| [load-generator](load-generator.md) | Open-loop load that checks its answers |
