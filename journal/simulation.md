@@ -19,9 +19,9 @@ These were weighed by argument; only the last was built.
 We expected to hunt stray map orders for a long time. The first run of whole nodes repeated exactly.
 
 Pebble's crashable `MemFS` was the obvious disk, but we wanted syncs that take virtual time, stalls, torn sectors and
-damage, all drawn from the seed in a fixed order. Our own is 350 lines.
+damage, all drawn from the seed in a fixed order. Our own is 380 lines.
 
-A seed of whole nodes is about 40 virtual seconds and 35,000 steps, and takes about 0.3 s of a core.
+A seed of whole nodes is about 40 virtual seconds and 40,000 steps, and takes about 0.2 s of a core.
 
 ## What it cannot see
 
@@ -31,16 +31,18 @@ measured on real processes. HTTP, TLS and the socket transport are outside it.
 ## What it found
 
 Consensus alone is in [restart-rule.md](restart-rule.md), and waits under one failure in [take-over.md](take-over.md).
-Whole clusters gave no wrong answer in any run. They got stuck in three ways:
+Whole clusters gave no wrong answer in any run. They lost a file in one way, and got stuck in three:
 
 | Seeds | What happened | Outcome |
 |---|---|---|
+| 9741 | A leader that woke from a pause told a node with an empty disk that it lacked no file. The node was then ready, the next disk was replaced, and a slice with two copies was gone. | A starting node's inventory takes a read barrier. By argument, it also waits for jobs that began before its start. |
 | 706, 1308 | A founder's empty disk knew only nodes that had since been removed, and never learned of the others. | The control leader sends the topology to silent members. |
 | The override script, seeds 1 and 3 | The override skipped a group whose leader had not yet noticed that its majority was gone. | It counts the leader's remaining voters. |
 | 887, 1007, 1661 | A one-node cluster admitted a node, lost the answer and restarted. It then waited for the joiner, which waited for it. | The simulated joiner was wrong: a real one takes its ID from any node. If it never comes, the cluster needs an override. |
 
-Two other failures were the checker's. It began to time recovery while a stutter or a restart was still under way, and it
-did not allow a one-node cluster to expire points by its own wrong clock.
+Three other failures were the harness's. It began to time recovery while a stutter or a restart was still under way. It did
+not allow a one-node cluster to expire points by its own wrong clock. And its stand-in for the control group let a member
+delete its data before the leader had heard of the latest layout (consensus seed 24057), which the real one does not.
 
 ## Seeds are poor regression tests
 

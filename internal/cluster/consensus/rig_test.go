@@ -30,6 +30,7 @@ type group struct {
 	id       cluster.GroupID
 	founders []cluster.NodeID
 	layout   cluster.Group
+	moves    int
 	history  map[uint64]uint64 // the hash of all entries up to each index
 	newest   uint64            // the highest index that any replica has applied
 }
@@ -37,6 +38,7 @@ type group struct {
 type node struct {
 	*consensus.Host
 	machines map[cluster.GroupID]*machine
+	moves    map[cluster.GroupID]int // how many moves of each group it has heard of
 }
 
 // simulate creates the groups on the given number of nodes, and runs main once they work.
@@ -75,7 +77,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) (err error) {
 		}
 		m.Backup()
 	}
-	n := &node{Host: host, machines: map[cluster.GroupID]*machine{}}
+	n := &node{Host: host, machines: map[cluster.GroupID]*machine{}, moves: map[cluster.GroupID]int{}}
 	ctx, stop := context.WithCancel(ctx)
 	return sched.Each(p, 2, 2, func(part int) error {
 		defer stop()
@@ -95,7 +97,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) (err error) {
 
 func (r *rig) follow(m *sim.Machine, n *node) error {
 	for _, g := range r.groups {
-		layout := g.layout
+		layout, moves := g.layout, g.moves
 		if !slices.Contains(layout.Members(), m.ID) {
 			if delete(n.machines, g.id); n.Status(g.id).Running || slices.Contains(n.Stored(), g.id) {
 				if err := n.Remove(g.id); err != nil {
@@ -111,6 +113,7 @@ func (r *rig) follow(m *sim.Machine, n *node) error {
 			}
 		}
 		n.SetMembers(g.id, layout.Replicas, layout.Leaving)
+		n.moves[g.id] = moves
 	}
 	return nil
 }
@@ -185,6 +188,7 @@ func (r *rig) read(id cluster.NodeID, g *group) error {
 func (r *rig) move(g *group, want ...cluster.NodeID) {
 	r.Logf("group %d should run on %v", g.id, want)
 	leaving := slices.DeleteFunc(slices.Clone(g.layout.Members()), func(n cluster.NodeID) bool { return slices.Contains(want, n) })
+	g.moves++
 	g.layout = cluster.Group{Replicas: want, Leaving: leaving}
 }
 
@@ -192,13 +196,38 @@ func hasMembers(s consensus.Status, want []cluster.NodeID) bool {
 	return len(s.Learners) == 0 && slices.Equal(slices.Sorted(slices.Values(s.Voters)), slices.Sorted(slices.Values(want)))
 }
 
-// release lets former members delete their data, once a leader confirms that they are out.
+// release lets former members delete their data, once a leader confirms that they are out. Like the
+// control group, it first waits until no live member would undo the move.
 func (r *rig) release(g *group) {
-	leader, want := r.leader(g), g.layout.Replicas
-	if len(g.layout.Leaving) > 0 && r.read(leader, g) == nil && hasMembers(r.status(leader, g), want) && slices.Equal(want, g.layout.Replicas) {
+	leader, want, moves := r.leader(g), g.layout.Replicas, g.moves
+	for _, id := range want {
+		if !r.heard(id, g) && !r.silentTo(leader, id) {
+			return
+		}
+	}
+	if !r.heard(leader, g) {
+		return
+	}
+	if len(g.layout.Leaving) > 0 && r.read(leader, g) == nil && hasMembers(r.status(leader, g), want) && moves == g.moves {
 		r.Logf("group %d releases %v", g.id, g.layout.Leaving)
 		g.layout.Leaving = nil
 	}
+}
+
+func (r *rig) heard(id cluster.NodeID, g *group) bool {
+	return r.node(id) != nil && r.node(id).moves[g.id] == g.moves
+}
+
+func (r *rig) silentTo(observer, id cluster.NodeID) bool {
+	return r.node(observer) != nil && r.node(observer).Silent(id)
+}
+
+// node returns nil for node zero, and for one that is down.
+func (r *rig) node(id cluster.NodeID) *node {
+	if id == 0 {
+		return nil
+	}
+	return r.nodes[r.machine(id).Process]
 }
 
 // settled returns nil if every group runs as wanted, and all its replicas have applied everything.

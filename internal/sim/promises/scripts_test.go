@@ -57,3 +57,35 @@ func TestOverrideAfterALostMajority(t *testing.T) {
 		})
 	})
 }
+
+// Seed 9741: a leader that woke from a pause told a node with an empty disk that it lacked no file. The node
+// said that it was ready, so the operator went on to the only other copy.
+func TestReadyNodeHasItsSlices(t *testing.T) {
+	sim.Seeds(t, 10, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.Sleep(5 * time.Second)
+			stale := r.Machines[r.topologies[0].Groups[0].Replicas[0]-1]
+			first, second := r.Machines[stale.ID%3], r.Machines[(stale.ID+1)%3]
+			stale.Process.Pause()
+			for range 20 {
+				r.Must(r.write(first, r.newPoints()))
+			}
+			r.Must(r.on(first, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+			for _, m := range []*sim.Machine{first, second} {
+				m.Kill()
+				m.Disk = r.World.NewDisk()
+				m.Start()
+				r.Sleep(200 * time.Millisecond)
+				stale.Process.Resume()
+				for deadline := r.World.Now() + 10*time.Second; !r.Repaired(m); {
+					if r.World.Now() > deadline {
+						r.World.Failf("node %d cannot restore its slices", m.ID)
+					}
+					r.Sleep(time.Millisecond)
+				}
+			}
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}

@@ -23,7 +23,7 @@ func TestSimulation(t *testing.T) {
 	}
 }
 
-func TestSeedsThatFoundBugs(t *testing.T) { sim.Replay(t, torment, 706, 887, 1007, 1308, 1661) }
+func TestSeedsThatFoundBugs(t *testing.T) { sim.Replay(t, torment, 706, 887, 1007, 1308, 1661, 9741) }
 
 func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 3, torment) }
 

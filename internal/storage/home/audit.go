@@ -33,14 +33,14 @@ type auditor struct {
 
 	mu         sync.Mutex
 	due        map[cluster.GroupID]time.Duration
-	unrestored map[cluster.GroupID]struct{}
+	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
 	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
 }
 
 func (a *auditor) init(s *Service) {
 	a.s, a.wake = s, sched.NewSignal()
 	a.due = map[cluster.GroupID]time.Duration{}
-	a.unrestored = map[cluster.GroupID]struct{}{}
+	a.unrestored = map[cluster.GroupID]uint64{}
 	a.surplus = map[cluster.GroupID]map[cluster.FileID]time.Duration{}
 	auditMethod.Handle(s.Net, func(_ context.Context, req *position) (*rpc.Empty, error) {
 		a.schedule(req.Group, 0)
@@ -65,7 +65,7 @@ func (a *auditor) run(ctx context.Context) {
 	for g := range l.Groups {
 		group := cluster.GroupID(g)
 		if _, ok := listing[group]; ok || l.holders.MayHold(group, s.Net.Self()) {
-			a.unrestored[group] = struct{}{}
+			a.unrestored[group] = 0
 			a.schedule(group, 0)
 		}
 	}
@@ -113,9 +113,12 @@ func (a *auditor) auditDue(ctx context.Context) {
 
 func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has holder.Listing) error {
 	s := a.s
+	a.mu.Lock()
+	since, restoring := a.unrestored[group]
+	a.mu.Unlock()
 	askCtx, cancel := s.Runtime.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	inventory, err := callLeader(askCtx, s, group, inventoryMethod, &inventoryRequest{group, s.Net.Self(), has.Sound, has.Damaged})
+	inventory, err := callLeader(askCtx, s, group, inventoryMethod, &inventoryRequest{group, s.Net.Self(), has.Sound, has.Damaged, restoring})
 	if err != nil {
 		return err
 	}
@@ -135,7 +138,15 @@ func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has holder.L
 		s.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
 		return restoreErr
 	}
-	a.setRestored(group, true)
+	// A job that began before this start may still count on a copy that the disk has lost.
+	if since = cmp.Or(since, inventory.Applied); restoring && inventory.OldestJob != 0 && inventory.OldestJob <= since {
+		a.mu.Lock()
+		a.unrestored[group] = since
+		a.mu.Unlock()
+		a.schedule(group, 0)
+	} else {
+		a.setRestored(group, true)
+	}
 	if len(inventory.Missing) > 0 {
 		a.schedule(group, 0) // so that the leader hears that the copies are made
 	}
@@ -148,7 +159,7 @@ func (a *auditor) setRestored(group cluster.GroupID, restored bool) {
 	if restored {
 		delete(a.unrestored, group)
 	} else {
-		a.unrestored[group] = struct{}{}
+		a.unrestored[group] = 0
 	}
 	a.restored.Store(len(a.unrestored) == 0)
 }
@@ -182,12 +193,20 @@ func (a *auditor) dropSurplus(ctx context.Context, group cluster.GroupID, files 
 	return nil
 }
 
-func (s *Service) serveInventory(_ context.Context, req *inventoryRequest) (*inventoryReply, error) {
+func (s *Service) serveInventory(ctx context.Context, req *inventoryRequest) (*inventoryReply, error) {
 	r, err := s.leader(req.Group)
+	if err == nil && req.Restoring {
+		err = s.Host.ReadBarrier(ctx, req.Group)
+	}
 	if err != nil {
 		return nil, err
 	}
-	var reply inventoryReply
+	reply := inventoryReply{Applied: r.state.Stats().Applied}
+	r.jobsMu.Lock()
+	if len(r.running) > 0 {
+		reply.OldestJob = slices.Min(r.running)
+	}
+	r.jobsMu.Unlock()
 	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, holder.Listing{Sound: req.Sound, Damaged: req.Damaged})
 	r.lacking.report(req.Node, reply.Missing, s.Runtime.Now())
 	return &reply, nil

@@ -57,11 +57,14 @@ type inventoryRequest struct {
 	Group          cluster.GroupID
 	Node           cluster.NodeID
 	Sound, Damaged []cluster.FileID
+	Restoring      bool // the node becomes ready by the answer, so that must not come from a deposed leader
 }
 
 type inventoryReply struct {
 	Missing, Surplus []cluster.FileRef
 	Dead             []cluster.FileID
+	Applied          uint64
+	OldestJob        uint64 // of those that the leader is working on, or zero
 }
 
 type clockReply struct{ UnixNanos int64 }

@@ -140,8 +140,8 @@ func (z clockReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *inventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o, err = z.Missing[za0001].MarshalMsg(o)
@@ -166,6 +166,8 @@ func (z *inventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Applied)
+	o = msgp.AppendUint64(o, z.OldestJob)
 	return
 }
 
@@ -177,8 +179,8 @@ func (z *inventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	var zb0002 uint32
@@ -235,6 +237,16 @@ func (z *inventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Applied")
+		return
+	}
+	z.OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "OldestJob")
+		return
+	}
 	o = bts
 	return
 }
@@ -253,14 +265,15 @@ func (z *inventoryReply) Msgsize() (s int) {
 	for za0003 := range z.Dead {
 		s += z.Dead[za0003].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *inventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sound)))
@@ -279,6 +292,7 @@ func (z *inventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBool(o, z.Restoring)
 	return
 }
 
@@ -290,8 +304,8 @@ func (z *inventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	{
@@ -348,6 +362,11 @@ func (z *inventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Restoring")
+		return
+	}
 	o = bts
 	return
 }
@@ -362,6 +381,7 @@ func (z *inventoryRequest) Msgsize() (s int) {
 	for za0002 := range z.Damaged {
 		s += z.Damaged[za0002].Msgsize()
 	}
+	s += msgp.BoolSize
 	return
 }
 
