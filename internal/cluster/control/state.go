@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/cluster"
 )
 
@@ -31,9 +33,18 @@ func FirstSnapshot(t *cluster.Topology) []byte {
 	return must(first.MarshalMsg(nil))
 }
 
+// decode first walks the data, since generated code allocates whatever the length of a list asks for.
+func decode(data []byte, into msgp.Unmarshaler) error {
+	_, err := msgp.Skip(data)
+	if err == nil {
+		_, err = into.UnmarshalMsg(data)
+	}
+	return err
+}
+
 func decodeTopology(data []byte) (*cluster.Topology, error) {
 	t := new(cluster.Topology)
-	if _, err := t.UnmarshalMsg(data); err != nil {
+	if err := decode(data, t); err != nil {
 		return nil, fmt.Errorf("decode the topology: %w", err)
 	}
 	return t, nil
@@ -107,11 +118,14 @@ func (s *state) Restore(_ uint64, data []byte) error {
 		err error
 	)
 	if len(data) > 0 {
-		if _, err = n.UnmarshalMsg(data); err == nil && len(n.Topology) > 0 {
+		if err = decode(data, &n); err == nil && len(n.Topology) > 0 {
 			t, err = decodeTopology(n.Topology)
 		}
 		if err != nil {
 			return fmt.Errorf("restore the control group: %w", err)
+		}
+		if len(n.Labeled) > 0 && len(n.Labeled) != len(n.Cut) {
+			return fmt.Errorf("restore the control group: a cut of %d groups has label indexes for %d", len(n.Cut), len(n.Labeled))
 		}
 	}
 	s.mu.Lock()
