@@ -72,7 +72,7 @@ func randomLine(rng *rand.Rand) string {
 	for i := range 1 + rng.IntN(4) {
 		n := fmt.Sprint(rng.Uint64() >> rng.IntN(64))
 		cut := rng.IntN(len(n) + 1)
-		line += ","[:min(i, 1)] + word(`\=`) + "=" + pick(
+		line += ","[:min(i, 1)] + word(pick(`\=`, `\"`)) + "=" + pick(
 			n, "-"+n, n+"i", "-"+n+"i", n+"u", n[:cut]+"."+n[cut:], "-0."+n, n+pick("e", "E+", "e-")+fmt.Sprint(rng.IntN(330)),
 			pick("t", "T", "True", "false", "F", "yes", "", "1..2", "+1", "1e", "0x10"), `"`+word(pick(`\"`, `\\`, " ", ",", "=", "\n"))+`"`)
 	}

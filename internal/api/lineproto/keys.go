@@ -21,11 +21,14 @@ const (
 	keyStops         = ",= "
 )
 
+// fieldKeyEscapes has the quote too. The reference omits it, but Influx 1's client escapes it and its parser undoes that.
+const fieldKeyEscapes = keyStops + `"`
+
 // token appends the unescaped text before the first stop to dst, and returns the place of that stop.
-func token(dst, text []byte, at int, stops string) ([]byte, int) {
+func token(dst, text []byte, at int, stops, escapes string) ([]byte, int) {
 	for ; at < len(text); at++ {
 		if special[text[at]] {
-			if text[at] == '\\' && at+1 < len(text) && strings.IndexByte(stops, text[at+1]) >= 0 {
+			if text[at] == '\\' && at+1 < len(text) && strings.IndexByte(escapes, text[at+1]) >= 0 {
 				at++
 			} else if strings.IndexByte(stops, text[at]) >= 0 {
 				break
@@ -143,7 +146,7 @@ func (c *deviceCache) build(key []byte) (err error) {
 	at := 0
 	next := func(stops string) []byte {
 		start := len(c.text)
-		c.text, at = token(c.text, key, at, stops)
+		c.text, at = token(c.text, key, at, stops, stops)
 		return c.text[start:]
 	}
 	c.labels = c.labels[:0]
@@ -203,7 +206,7 @@ func (c *nameCache) read(b *batch.Builder, text []byte) (batch.NameID, int, erro
 		return guess, len(key), nil
 	}
 	var n int
-	if c.text, n = token(c.text[:0], text, 0, keyStops); n == 0 || n == len(text) || text[n] != '=' {
+	if c.text, n = token(c.text[:0], text, 0, keyStops, fieldKeyEscapes); n == 0 || n == len(text) || text[n] != '=' {
 		return 0, 0, errField
 	}
 	n++
