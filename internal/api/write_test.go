@@ -14,6 +14,8 @@ import (
 
 	influx "github.com/influxdata/influxdb-client-go/v2"
 	"github.com/klauspost/compress/snappy"
+	"github.com/prometheus/prometheus/model/value"
+	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/cluster"
@@ -121,6 +123,43 @@ func TestRemoteWriteHeaders(t *testing.T) {
 	h.want(h.do("POST /api/v1/write", body, "Content-Encoding", "gzip"), 415)
 	h.want(h.do("POST /api/v1/write", "\x05junk"), 400, "snappy")
 	h.want(h.do("POST /api/v1/write", "\xff\xff\xff\x7f"), 413)
+}
+
+// Prometheus reports as lost whatever these counts leave out, even after a 204.
+func TestRemoteWriteCounts(t *testing.T) {
+	h := start(t, Config{})
+	up := func(ts writev2.TimeSeries) writev2.Request {
+		ts.LabelsRefs, ts.Metadata = []uint32{1, 2}, writev2.Metadata{Type: writev2.Metadata_METRIC_TYPE_GAUGE}
+		return writev2.Request{Symbols: []string{"", "__name__", "up"}, Timeseries: []writev2.TimeSeries{ts}}
+	}
+	type samples = []writev2.Sample
+	for _, c := range []struct {
+		name    string
+		request writev2.Request
+		status  int
+		written string
+	}{
+		{"empty", writev2.Request{}, 204, "0"},
+		{"only metadata", up(writev2.TimeSeries{}), 204, "0"},
+		{"new", up(writev2.TimeSeries{Samples: samples{{Timestamp: 1}, {Timestamp: 2}}}), 204, "2"},
+		{"replay and conflict", up(writev2.TimeSeries{Samples: samples{{Timestamp: 1}, {Timestamp: 2, Value: 1}}}), 400, "1"},
+		{"stale", up(writev2.TimeSeries{Samples: samples{{Timestamp: 3, Value: math.Float64frombits(value.StaleNaN)}}}), 204, "1"},
+		{"histogram", up(writev2.TimeSeries{Histograms: make([]writev2.Histogram, 1)}), 400, "0"},
+		{"exemplar", up(writev2.TimeSeries{Samples: samples{{Timestamp: 4}}, Exemplars: make([]writev2.Exemplar, 1)}), 400, "1"},
+	} {
+		message, err := c.request.Marshal()
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := h.do("POST /api/v1/write", string(snappy.Encode(nil, message)),
+			"Content-Type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+		h.want(r, c.status)
+		for kind, want := range map[string]string{"Samples": c.written, "Histograms": "0", "Exemplars": "0"} {
+			if got := r.header.Get("X-Prometheus-Remote-Write-" + kind + "-Written"); got != want {
+				t.Errorf("%s: %s written is %q, want %s", c.name, kind, got, want)
+			}
+		}
+	}
 }
 
 func TestBulkIsLongerThanMemory(t *testing.T) {
