@@ -38,3 +38,4 @@ as it is needed by argument, but no test fails without it.
 
 So each of these bugs has a script in `restart_test.go`. Mutants in `scripts/mutants.sh` put most of them back, and two of those
 survived at first, because a later safeguard covered the scripts' empty disks. The scripts now use old disks too.
+The last fix also covers the script for seed 2174, so its mutant is now caught only by random seeds, as a stuck group.

@@ -21,7 +21,7 @@ We expected to hunt stray map orders for a long time. The first run of whole nod
 Pebble's crashable `MemFS` was the obvious disk, but we wanted syncs that take virtual time, stalls, torn sectors and
 damage, all drawn from the seed in a fixed order. Our own is 380 lines.
 
-A seed of whole nodes is about 40 virtual seconds and 40,000 steps, and takes about 0.2 s of a core.
+A seed of whole nodes is about 40 virtual seconds and 40,000 steps, and takes 0.2 to 0.3 s of a core.
 
 ## What it cannot see
 

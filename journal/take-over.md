@@ -14,7 +14,7 @@ Survivors notice at the same instant, so they campaign in the layout's order, 25
 For a stalled disk we first meant to treat the node as silent. But its heartbeats keep arriving and cancel every
 pre-vote. The leader knows its own fsync time and, from the pulses, its followers', so it hands over instead.
 
-From the failure to the next commit, in virtual time, 20 seeds each (`go test -v -run 'TakeOver$' ./internal/consensus`),
+From the failure to the next commit, in virtual time, 20 seeds each (`go test -v -run 'TakeOver$' ./internal/cluster/consensus`),
 as first measured:
 
 | Failure | Median, ms | Longest, ms |
