@@ -26,7 +26,9 @@ func (c *Client) Run(ctx context.Context) {
 		failures++
 		if failures%cluster.Copies == 0 {
 			c.askAnyNode(ctx, period)
-			_ = sched.Sleep(ctx, rt, min(period, period/200*time.Duration(failures)))
+			// All nodes lose the leader together, so the more there are, the longer each waits.
+			crowd := time.Duration(len(c.Topology().Nodes)) * time.Millisecond
+			_ = sched.Sleep(ctx, rt, min(period, max(crowd, period/200*time.Duration(failures))))
 		}
 	}
 }

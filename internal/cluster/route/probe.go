@@ -93,11 +93,23 @@ func (r *Router) watch() {
 }
 
 // probe asks a group's members, but one, who leads. That also has idle ones look for a failure.
+// A member that still owes an answer is not asked again: each such call would need a new connection, and
+// on a busy cluster the handshakes make more calls hang.
 func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	for _, node := range r.cfg.Topology().Group(group).Members() {
-		if node != except {
-			r.cfg.Runtime.Go(func() { r.learn(group, r.Ask(context.Background(), node, group)) })
+		p := probe{group, node}
+		if node == except || r.probing[p] {
+			continue
 		}
+		r.probing[p] = true
+		r.cfg.Runtime.Go(func() {
+			r.learn(group, r.Ask(context.Background(), node, group))
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			delete(r.probing, p)
+		})
 	}
 }
 

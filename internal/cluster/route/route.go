@@ -38,6 +38,7 @@ type Router struct {
 	groups   map[cluster.GroupID]*belief
 	attempts []*attempt // in flight, oldest first
 	watching bool
+	probing  map[probe]bool                    // in flight
 	paths    map[cluster.NodeID]cluster.NodeID // the nodes whose path is in doubt, each with its relay or zero
 }
 
@@ -50,6 +51,12 @@ type belief struct {
 	answeredAt time.Duration // when a call last succeeded
 }
 
+// probe is a question to one member of a group.
+type probe struct {
+	group cluster.GroupID
+	node  cluster.NodeID
+}
+
 // attempt is one call to a supposed leader.
 type attempt struct {
 	group   cluster.GroupID
@@ -60,7 +67,7 @@ type attempt struct {
 
 // New returns a Router that tells other nodes about this node's replicas.
 func New(cfg Config) *Router {
-	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}, paths: map[cluster.NodeID]cluster.NodeID{}}
+	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}, probing: map[probe]bool{}, paths: map[cluster.NodeID]cluster.NodeID{}}
 	cfg.Net.Handle(relayMethod, r.relay)
 	cfg.Net.Handle(pingMethod, func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, nil })
 	methodReplica.Handle(cfg.Net, r.describe)

@@ -59,6 +59,17 @@ func (a *auditor) schedule(group cluster.GroupID, delay time.Duration) {
 	}
 }
 
+// stagger returns a random delay for an audit that all nodes may want at once. Each needs a connection of
+// its own, and a thousand nodes that start together have 33,000 to make.
+func (a *auditor) stagger() time.Duration {
+	const calmNodes, perNode = 64, 40 * time.Millisecond
+	crowd := len(a.s.Control.Topology().Nodes) - calmNodes
+	if crowd <= 0 {
+		return 0
+	}
+	return time.Duration(a.s.Runtime.Rand() % uint64(time.Duration(crowd)*perNode))
+}
+
 func (a *auditor) run(ctx context.Context) {
 	s := a.s
 	l, listing := s.currentLayout(), s.Store.List()
@@ -66,21 +77,21 @@ func (a *auditor) run(ctx context.Context) {
 		group := cluster.GroupID(g)
 		if _, ok := listing[group]; ok || l.holders.MayHold(group, s.Net.Self()) {
 			a.unrestored[group] = 0
-			a.schedule(group, 0)
+			a.schedule(group, a.stagger())
 		}
 	}
 	for sweepAt := s.Runtime.Now() + auditEvery; ctx.Err() == nil; {
 		// Files also arrive unannounced: for a query, or from a job that was never finished.
-		sweep := s.Runtime.Now() >= sweepAt
+		sweep, delay := s.Runtime.Now() >= sweepAt, a.stagger
 		select {
 		case <-s.Store.Damage():
-			sweep = true
+			sweep, delay = true, func() time.Duration { return 0 }
 		default:
 		}
 		if sweep {
 			sweepAt = s.Runtime.Now() + auditEvery
 			for group := range s.Store.List() {
-				a.schedule(group, 0)
+				a.schedule(group, delay())
 			}
 		}
 		a.auditDue(ctx)
@@ -101,7 +112,7 @@ func (a *auditor) auditDue(ctx context.Context) {
 		_ = sched.Each(s.Runtime, len(groups), auditWidth, func(i int) error {
 			if err := a.audit(ctx, groups[i], listing[groups[i]]); err != nil && ctx.Err() == nil {
 				s.Log.Debug("audit failed and will be tried again", "group", groups[i], "error", err)
-				a.schedule(groups[i], auditRetry)
+				a.schedule(groups[i], auditRetry+a.stagger())
 			}
 			return nil
 		})
