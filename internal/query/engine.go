@@ -133,6 +133,7 @@ type query struct {
 	nodes  []nodeUse // by NodeID
 	cost   chart.Cost
 
+	resolved []*group // those with series, in the latest resolve
 	replies  [][]byte // which its jobs refer to
 	mentions int      // counts the work requests that it has encoded
 }

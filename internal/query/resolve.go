@@ -46,6 +46,7 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 		}
 	}
 	req.Spec, req.Travel = toWire(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
+	q.resolved = nil
 	r := &resolution{q: q, req: req, groups: make([]*group, len(tasks))}
 	err := q.runRound(ctx, r, tasks)
 	if err == nil && stale {
@@ -81,7 +82,9 @@ func (r *resolution) accept(task int32, data []byte) error {
 		return err
 	}
 	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
-	r.groups[task] = g
+	if r.groups[task] = g; g.Bill.Series > 0 {
+		r.q.resolved = append(r.q.resolved, g)
+	}
 	return nil
 }
 

@@ -299,11 +299,23 @@ func (r *round) chase(now time.Duration) {
 	r.send(slices.DeleteFunc(again, func(i int32) bool { return r.tasks[i].running != 0 }), down, nil)
 	r.send(running, shunned, nil)
 	if r.retryAfter > 2*firstRetry { // the query may fail, and must then know all that is out of reach
-		for _, n := range r.topo.Nodes {
-			if n.State != cluster.Removed {
-				r.peers.silent(n.ID, now-time.Second)
-			}
+		r.pingSources(now)
+	}
+}
+
+// pingSources pings the nodes that have some of the query's data, and no others: in a large cluster,
+// each ping may need a new connection.
+func (q *query) pingSources(now time.Duration) {
+	var nodes []cluster.NodeID
+	for _, g := range q.resolved {
+		nodes = append(nodes, q.topo.Groups[g.at.Group].Members()...)
+		for _, file := range g.Files {
+			nodes = append(nodes, file.Holders...)
 		}
+	}
+	slices.Sort(nodes)
+	for _, id := range slices.Compact(nodes) {
+		q.peers.silent(id, now-time.Second)
 	}
 }
 
