@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/buffers"
 )
 
 const (
@@ -75,7 +76,7 @@ func (n *Network) runLane(l *lane) {
 		time.Sleep(redialPause)
 		return
 	}
-	idle := time.NewTicker(idleTimeout)
+	idle := time.NewTicker(n.t.idleTimeout)
 	defer idle.Stop()
 	var messages [][]byte
 	for used := false; ; {
@@ -120,19 +121,45 @@ func (n *Network) connect(ctx context.Context, hungUp func(), l *lane) (func([][
 		_, _ = c.r.Peek(1) // the peer never writes
 		hungUp()
 	}()
-	return func(messages [][]byte) error {
-		for _, m := range messages {
-			if err := c.queueFrame("", m); err != nil {
+	return c.writeMessages, nil
+}
+
+// writeMessages joins small messages in one write.
+func (c *conn) writeMessages(messages [][]byte) error {
+	for len(messages) > 0 {
+		count, size := 0, frameHeaderBytes
+		for ; count < len(messages) && len(messages[count]) <= copyBytes && size < pieceBytes; count++ {
+			size += frameHeaderBytes + len(messages[count])
+		}
+		b := burst{head: buffers.Get(size)[:0]}
+		for _, m := range messages[:count] {
+			b.head = append(appendFrameHeader(b.head, "", len(m)), m...)
+			c.sent.Add(int64(len(m)))
+		}
+		var last []byte
+		if messages = messages[count:]; len(messages) > 0 {
+			last, messages = messages[0], messages[1:]
+			if err := checkSize("", last); err != nil {
+				return err
+			}
+			b.head = appendFrameHeader(b.head, "", len(last))
+			c.sent.Add(int64(len(last)))
+		}
+		// TLS copies what it is given, so that is a piece at a time.
+		for ; len(b.head)+len(last) > 0; b.head = nil {
+			n := min(len(last), pieceBytes)
+			b.tail, last = last[:n], last[n:]
+			if err := c.write(b); err != nil {
 				return err
 			}
 		}
-		return c.flush()
-	}, nil
+	}
+	return nil
 }
 
 func (n *Network) serveLane(c *conn, from cluster.NodeID, name string) {
 	for {
-		_, message, err := c.readFrame(maxMessageBytes, allocate)
+		_, message, err := readFrame(c.r, maxMessageBytes)
 		if err != nil {
 			return
 		}

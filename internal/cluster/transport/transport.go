@@ -1,15 +1,14 @@
 // Package transport carries rpc.Network over TCP.
 //
-// A call has a connection to itself, so a large reply delays nobody, is read straight into its buffer, and is
-// cancelled by hanging up. The caller's goroutine writes and reads, and the goroutine that reads a request
-// also answers it: handing a call between goroutines, as RPC libraries do, costs more than the call itself.
+// All calls from one node to another share a connection, and each lane has one more. Giving up on a call costs
+// a small frame, and never a handshake: a cluster that is short of cores would spend them on those. Large
+// messages go in pieces, so that small ones can pass, and are read straight into their buffers.
 package transport
 
 import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"sync"
@@ -17,7 +16,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/buffers"
 	"github.com/shardline/shardline/internal/cluster/rpc"
 )
 
@@ -27,6 +25,7 @@ const (
 	// keep it silent for minutes after a partition has healed.
 	stallTimeout = 4 * time.Second
 	acceptPause  = 50 * time.Millisecond
+	warnSeconds  = 10
 )
 
 // Transport is a process's listener and its connections. It outlives the Networks that are opened on it.
@@ -39,25 +38,31 @@ type Transport struct {
 	cancel   context.CancelFunc
 	lobby    registry[rpc.Handler]
 	network  atomic.Pointer[Network]
-	idle     pool
-	gates    gates
-	slow     lookout
 	open     atomic.Int64
 	sent     atomic.Int64
+	warnedAt atomic.Int64 // of another version, in Unix seconds
+
+	idleTimeout time.Duration
+
+	mu    sync.Mutex // before a link's
+	links map[endpoint]*link
 }
 
 // Listen starts answering on addr. With a secret, it talks only to those that have the same, over TLS.
 func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
-	t = &Transport{log: log, dialer: net.Dialer{
+	t = &Transport{log: log, idleTimeout: idleTimeout, links: map[endpoint]*link{}, dialer: net.Dialer{
+		Timeout:         connectTimeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 3},
-		Control:         limitStalls,
+		Control:         tune,
 	}}
 	if secret != "" {
 		if t.tls, err = mutualTLS(secret); err != nil {
 			return nil, err
 		}
 	}
-	if t.listener, err = net.Listen("tcp", addr); err != nil {
+	config := net.ListenConfig{Control: tune} // accepted sockets inherit the options
+	config.SetMultipathTCP(false)             // which that kind lacks
+	if t.listener, err = config.Listen(context.Background(), "tcp", addr); err != nil {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -74,10 +79,9 @@ func (t *Transport) Connections() int64 { return t.open.Load() }
 // SentBytes counts the requests, replies and messages sent to other nodes.
 func (t *Transport) SentBytes() int64 { return t.sent.Load() }
 
-// Close stops listening and ends the calls that it is answering.
+// Close stops listening and ends all calls.
 func (t *Transport) Close() error {
 	t.cancel()
-	t.idle.closeOlder(0)
 	return t.listener.Close()
 }
 
@@ -113,11 +117,17 @@ func (t *Transport) accept() {
 func (t *Transport) serve(socket net.Conn) {
 	t.open.Add(1)
 	defer t.open.Add(-1)
-	defer socket.Close()
 	c := t.newConn(socket, tls.Server)
-	_ = socket.SetDeadline(time.Now().Add(2 * dialTimeout))
-	r, lane, err := c.readGreeting()
-	if err != nil {
+	defer c.close()
+	_ = socket.SetDeadline(time.Now().Add(greetingTimeout))
+	r, lane, err := readGreeting(c.r)
+	if errors.Is(err, errVersion) {
+		if now, last := time.Now().Unix(), t.warnedAt.Load(); now-last >= warnSeconds && t.warnedAt.CompareAndSwap(last, now) {
+			t.log.Warn("refused a node of another release", "from", socket.RemoteAddr(), "error", err)
+		}
+		_ = c.answerGreeting(err)
+		return
+	} else if err != nil {
 		t.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 		return
 	}
@@ -127,64 +137,15 @@ func (t *Transport) serve(socket net.Conn) {
 			ctx, methods = n.ctx, &n.methods
 		}
 	}
-	if c.writeReply(nil, err) != nil || err != nil || socket.SetDeadline(time.Time{}) != nil {
+	if c.answerGreeting(err) != nil {
 		return
 	}
-	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
+	defer context.AfterFunc(ctx, c.close)()
 	if lane != "" {
 		n.serveLane(c, r.from, lane)
 	} else {
-		t.serveCalls(ctx, c, r.from, methods)
+		_ = newAnswerer(c, r.from, methods).readRequests(ctx, c.r, maxMessageBytes)
 	}
-}
-
-func (t *Transport) serveCalls(ctx context.Context, c *conn, from cluster.NodeID, methods *registry[rpc.Handler]) {
-	for {
-		method, request, err := c.readFrame(maxMessageBytes, allocate)
-		if err != nil {
-			return
-		}
-		callCtx, cancel := context.WithCancel(ctx)
-		call := t.slow.begin(c, cancel)
-		reply, err := dispatch(callCtx, methods, from, method, request)
-		watched := t.slow.end(call)
-		cancel()
-		if c.writeReply(reply, err) != nil {
-			return
-		}
-		buffers.Put(reply)
-		if watched != nil {
-			<-watched
-		}
-	}
-}
-
-func dispatch(ctx context.Context, methods *registry[rpc.Handler], from cluster.NodeID, method string, request []byte) ([]byte, error) {
-	h, ok := methods.get(method)
-	if !ok {
-		return nil, cluster.Errorf(cluster.Unavailable, "the node does not answer %s yet", method)
-	}
-	return h(ctx, from, request)
-}
-
-// call sends a request at most once.
-func (t *Transport) call(ctx context.Context, to endpoint, method string, request []byte) (reply []byte, err error) {
-	c, err := t.connection(ctx, to)
-	if err != nil {
-		return nil, err
-	}
-	var refusal error
-	err = c.during(ctx, func() error {
-		if err = c.writeFrame(method, request); err == nil {
-			reply, refusal, err = c.readReply()
-		}
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("call %s: %w", to.addr, err)
-	}
-	t.idle.put(to, c)
-	return reply, refusal
 }
 
 // registry maps names to handlers.

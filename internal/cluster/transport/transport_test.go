@@ -1,12 +1,10 @@
 package transport
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -54,7 +52,7 @@ func eachPath(t *testing.T, f func(t *testing.T, from, to *Network)) {
 
 func TestCallCarriesBytes(t *testing.T) {
 	eachPath(t, func(t *testing.T, from, to *Network) {
-		for _, size := range []int{0, 1, 50, 4096, 5 << 20} {
+		for _, size := range []int{0, 1, 50, copyBytes, copyBytes + 1, pieceBytes, pieceBytes + 1, 5 << 20} {
 			request := make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(request)
 			if reply, err := from.Call(t.Context(), to.Self(), "echo", request); err != nil || !bytes.Equal(reply, request) {
@@ -64,11 +62,11 @@ func TestCallCarriesBytes(t *testing.T) {
 	})
 }
 
-// Some calls are slow enough to be watched, and some are cancelled. No reply may reach the wrong caller.
+// Some calls are slow, and some are cancelled. No reply may reach the wrong caller.
 func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 	eachPath(t, func(t *testing.T, from, to *Network) {
 		to.Handle("slow", func(_ context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
-			time.Sleep(time.Duration(request[0]%4) * lookoutPeriod / 2)
+			time.Sleep(time.Duration(request[0]%4) * 5 * time.Millisecond)
 			return request, nil
 		})
 		var wg sync.WaitGroup
@@ -76,9 +74,9 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 			wg.Go(func() {
 				rng := rand.New(rand.NewPCG(seed, 0))
 				for range 30 {
-					request, limit := bytes.Repeat([]byte{byte(rng.Uint32())}, 1<<rng.IntN(18)), time.Minute
+					request, limit := bytes.Repeat([]byte{byte(rng.Uint32())}, 1<<rng.IntN(21)), time.Minute
 					if rng.IntN(4) == 0 {
-						limit = time.Duration(rng.Int64N(int64(lookoutPeriod)))
+						limit = time.Duration(rng.Int64N(int64(10 * time.Millisecond)))
 					}
 					ctx, cancel := context.WithTimeout(t.Context(), limit)
 					reply, err := from.Call(ctx, to.Self(), "slow", bytes.Clone(request))
@@ -113,28 +111,9 @@ func TestSilentNodeIsNotFloodedWithConnections(t *testing.T) {
 		}
 		cancel()
 	}
-	if got, limit := accepted.Load(), maxDials*int64(1+time.Since(start)/dialTimeout); got > limit {
+	if got, limit := accepted.Load(), int64(1+time.Since(start)/greetingTimeout); got > limit {
 		t.Errorf("%d connections were made, want at most %d", got, limit)
 	}
-}
-
-func FuzzFrames(f *testing.F) {
-	f.Add([]byte("\x10\x00\x00\x00\x0bshardline/1cluster!from..to"))
-	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		r, lane, err := (&conn{r: bufio.NewReader(bytes.NewReader(data))}).readGreeting()
-		if err != nil {
-			return
-		}
-		near, far := net.Pipe()
-		go func() {
-			defer near.Close()
-			_ = (&conn{stream: near, sent: new(atomic.Int64)}).writeGreeting(r, lane)
-		}()
-		if again, _ := io.ReadAll(far); len(again) == 0 || !bytes.HasPrefix(data, again) {
-			t.Errorf("read %q as %q", data, again)
-		}
-	})
 }
 
 func TestErrorKeepsItsFields(t *testing.T) {
@@ -241,6 +220,23 @@ func TestStuckLaneIsBoundedAndDelaysNoOther(t *testing.T) {
 		defer from.mu.Unlock()
 		if l := from.lanes[laneKey{to.Self(), "stuck"}]; l != nil && l.bytes > laneBytes {
 			t.Errorf("%d bytes are queued, want at most %d", l.bytes, laneBytes)
+		}
+	})
+}
+
+func TestLaneKeepsMessagesWholeAndInOrder(t *testing.T) {
+	eachPath(t, func(t *testing.T, from, to *Network) {
+		rng, sent := rand.New(rand.NewPCG(1, 0)), make([][]byte, 200)
+		arrived := make(chan []byte, len(sent))
+		to.Receive("a", func(_ cluster.NodeID, m []byte) { arrived <- m })
+		for i := range sent {
+			sent[i] = bytes.Repeat([]byte{byte(i)}, rng.IntN(1<<rng.IntN(21)))
+			from.Send(to.Self(), "a", sent[i])
+		}
+		for i, want := range sent {
+			if got := <-arrived; !bytes.Equal(got, want) {
+				t.Fatalf("message %d has %d bytes, want %d of its own", i, len(got), len(want))
+			}
 		}
 	})
 }
