@@ -31,7 +31,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	dir, err := os.MkdirTemp("", "shardline-history")
 	must(t, err)
 	run := localCmd{
-		Options: rig.Options{Binary: binary, Dir: filepath.Join(dir, "run"), Nodes: 4, Slice: time.Minute, TLS: true},
+		Options: rig.Options{Binary: binary, Dir: filepath.Join(dir, "run"), Nodes: 4, Memory: 512, Slice: time.Minute, TLS: true},
 		Rounds:  1, Calm: 500 * time.Millisecond, Seed: 1, Rate: 40,
 	}
 	run.Fault = slices.DeleteFunc([]string{

@@ -147,7 +147,8 @@ type Fault struct {
 	Nodes    []int
 	From, To int64
 	// Nothing about the fault changed between these two times. Both may be zero.
-	SteadyFrom, SteadyTo int64 `json:",omitempty"`
+	SteadyFrom, SteadyTo int64     `json:",omitempty"`
+	Overload             *Overload `json:",omitempty"`
 }
 
 // History is a whole record.

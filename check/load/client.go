@@ -11,6 +11,8 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -33,6 +35,7 @@ type Client struct {
 	TLS    *tls.Config
 
 	lastOp atomic.Int64
+	modest atomic.Bool // the load is at a fifth of its rate
 	mu     sync.Mutex
 	nodes  []*node
 }
@@ -83,15 +86,30 @@ func (c *Client) Readiness(ctx context.Context, id int) int {
 	return response.status
 }
 
+// Metric returns the value of a node's metric that has no labels.
+func (c *Client) Metric(ctx context.Context, id int, name string) (float64, error) {
+	_, text, err := c.roundTrip(ctx, c.all()[id], http.MethodGet, "/metrics", nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.Lines(string(text)) {
+		if value, ok := strings.CutPrefix(line, name+" "); ok {
+			return strconv.ParseFloat(strings.TrimSpace(value), 64)
+		}
+	}
+	return 0, fmt.Errorf("node %d has no metric %s", id, name)
+}
+
 type reply struct {
 	status int
 	header http.Header
 }
 
-func (c *Client) roundTrip(ctx context.Context, n *node, method, path string, header http.Header, body []byte) (reply, []byte, error) {
-	request, err := http.NewRequestWithContext(ctx, method, n.url+path, bytes.NewReader(body))
+// open sends a request, and returns once its answer begins.
+func (c *Client) open(ctx context.Context, pool *http.Transport, method, url string, header http.Header, body []byte) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
-		return reply{}, nil, err
+		return nil, err
 	}
 	request.GetBody = nil // with it, the transport would resend some requests by itself
 	if header != nil {
@@ -100,7 +118,11 @@ func (c *Client) roundTrip(ctx context.Context, n *node, method, path string, he
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
-	response, err := n.pool.RoundTrip(request)
+	return pool.RoundTrip(request)
+}
+
+func (c *Client) roundTrip(ctx context.Context, n *node, method, path string, header http.Header, body []byte) (reply, []byte, error) {
+	response, err := c.open(ctx, n.pool, method, n.url+path, header, body)
 	if err != nil {
 		n.pool.CloseIdleConnections() // a machine that lost power has forgotten them all
 		return reply{}, nil, err

@@ -47,6 +47,9 @@ func (l *Load) every(ctx context.Context, mean time.Duration, limit int, task fu
 	running := make(chan struct{}, limit)
 	l.tasks.Go(func() {
 		for sleep(ctx, mean/2+rand.N(mean)) {
+			if l.client.modest.Load() && rand.IntN(5) > 0 {
+				continue
+			}
 			select {
 			case running <- struct{}{}:
 				l.tasks.Go(func() { task(ctx); <-running })

@@ -31,6 +31,7 @@ type Options struct {
 	Port   int           `help:"The first of 3 ports a node, counting those that join (default: free ones)."`
 	Slice  time.Duration `default:"1m" help:"The cluster's slice length."`
 	TLS    bool          `help:"Use a cluster secret, tokens and HTTPS."`
+	Memory int64         `default:"512" help:"Each node's --memory, in MiB."`
 	Tmpfs  bool          `help:"Mount a small disk for each node, which the full-disk fault needs. Only for root on Linux."`
 }
 
@@ -43,6 +44,7 @@ type Cluster struct {
 	network network
 	nodes   []*node // by number, removed ones included
 	members []int
+	plant   *load.Plant // made by the first overload
 }
 
 type node struct {
@@ -146,7 +148,7 @@ func (c *Cluster) add(port int) error {
 	n.disk = filepath.Join(c.opts.Dir, n.name)
 	n.dir = filepath.Join(n.disk, "data")
 	n.argv = []string{
-		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", "1GiB", "--cores", "2",
+		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", fmt.Sprintf("%dMiB", c.opts.Memory), "--cores", "2",
 		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", loopback(port + 2),
 	}
 	if err := os.MkdirAll(n.disk, 0o700); err != nil {

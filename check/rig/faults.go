@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"syscall"
 	"time"
@@ -30,6 +31,12 @@ type fault struct {
 
 // faults lists what can be done to a cluster. Each ends with every node running and connected.
 var faults = []fault{
+	{"flood", 0, overload((*load.Flood).Ordinary)},
+	{"crowd", 0, overload((*load.Flood).Crowd)},
+	{"huge", 0, overload((*load.Flood).Huge)},
+	{"abandoned", 0, overload((*load.Flood).Abandoned)},
+	{"slow-readers", 0, overload((*load.Flood).SlowReaders)},
+	{"backfill", 0, overload((*load.Flood).Backfill)},
 	{"kill", 1, (*strike).crash},
 	{"pause", 1, (*strike).pause},
 	{"cut-off", 1, (*strike).split},
@@ -64,6 +71,10 @@ func (o Options) Faults() []string {
 		switch f.name {
 		case "cut-off", "deaf", "mute", "split", "one-link":
 			if !canCut() {
+				continue
+			}
+		case "flood", "crowd", "huge", "abandoned", "slow-readers", "backfill":
+			if runtime.GOOS != "linux" {
 				continue
 			}
 		case "full-disk", "full-disks":

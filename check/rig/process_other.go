@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"errors"
 	"net"
 	"syscall"
 )
@@ -12,3 +13,9 @@ func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgi
 func sockets(int) []uint32 { return nil }
 
 func peerInode(net.Conn) uint32 { return 0 }
+
+func cores() []int { return []int{0} }
+
+func pin(int, []int) error { return errors.ErrUnsupported }
+
+func anonymousBytes(int) int64 { return 0 }

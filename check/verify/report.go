@@ -28,6 +28,11 @@ const (
 	Token       Rule = "a snapshot token does not give the same answer"
 	Unreachable Rule = "an error does not name what was unreachable"
 	Service     Rule = "a request failed with at most one other node faulty"
+	Crowded     Rule = "an overload holds up another client"
+	Excess      Rule = "the excess of an overload is not refused early"
+	Collapse    Rule = "an overload halves the throughput"
+	Elections   Rule = "an overload causes an election"
+	Memory      Rule = "a node passes its memory limit"
 	Expiry      Rule = "retention is not as set"
 	Form        Rule = "an answer is malformed"
 	Unfinished  Rule = "a board could not be read at the end"
@@ -38,6 +43,7 @@ type Report struct {
 	Checked map[string]int // how much of each kind of evidence there was
 	Broken  map[Rule][]string
 	Windows []Window
+	Floods  []Flood
 }
 
 // Window sums up the requests, through nodes that a fault spared, that began during it and ended at most
@@ -64,6 +70,13 @@ func (r *Report) String() string {
 		for _, w := range r.Windows {
 			fmt.Fprintf(table, "%s\t%v\t%s\t%v\t%d\t%d\t%v\t%v\n", clock(w.From), time.Duration(w.To-w.From).Round(100*time.Millisecond),
 				w.Kind, w.Nodes, w.Requests, w.Failed, w.SlowestRead.Round(time.Millisecond), w.SlowestWrite.Round(time.Millisecond))
+		}
+		fmt.Fprintln(table)
+	}
+	if len(r.Floods) > 0 {
+		fmt.Fprintln(table, "OVERLOAD\tCAPACITY\tANSWERED\tP99\tREFUSED\tP99\tFAILED\tLEFT\tOTHERS' SLOWEST DASHBOARD\tELECTIONS\tMEMORY")
+		for _, f := range r.Floods {
+			fmt.Fprintln(table, f)
 		}
 		fmt.Fprintln(table)
 	}

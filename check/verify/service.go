@@ -40,7 +40,7 @@ func checkService(r *Report, ops []*history.Op, faults []*history.Fault) {
 				continue
 			}
 			own := slices.Contains(f.Nodes, op.Node)
-			excused = excused || own || len(f.Nodes) > 1
+			excused = excused || own || len(f.Nodes) > 1 || mayRefuse(f, op)
 			if !own && op.Call >= f.From && op.Return <= f.To+int64(time.Second) {
 				r.Windows[i].count(op)
 			}

@@ -37,6 +37,7 @@ func History(h *history.History, faultsKnown bool) *Report {
 	checkErrors(r, ops)
 	checkTokens(r, ops)
 	checkUnreachable(r, ops, h.Faults)
+	checkOverloads(r, ops, h.Faults)
 	if faultsKnown {
 		checkService(r, ops, h.Faults)
 	}

@@ -100,6 +100,17 @@ func (s *script) missing(call, ret int64) *history.Op {
 	return op
 }
 
+// overload adds a flood that is handled well.
+func (s *script) overload(from, to int64) *history.Overload {
+	answered, refused := history.Outcome{Status: 200}, history.Outcome{Status: 503, Code: "overloaded"}
+	o := &history.Overload{
+		Flood: []history.Outcome{answered, refused, refused}, Dashboards: []history.Outcome{answered}, Capacity: 1, MemoryLimit: 1,
+	}
+	s.fault(from, to).Overload = o
+	s.final()
+	return o
+}
+
 var (
 	a, a2, other = p(0, 1, 1), p(0, 2, 1), p(1, 1, 1)
 	rivalOfA     = p(0, 1, 2)
@@ -273,6 +284,24 @@ func TestHistories(t *testing.T) {
 		{"a status that the API does not have", Form, func(s *script) { s.write(1, 2, a).Status = 429; s.final() }},
 		{"no final read", Unfinished, func(s *script) { s.write(1, 2, a) }},
 		{"no requests", Unfinished, func(*script) {}},
+
+		{"a flood is refused", none, func(s *script) { s.overload(1, 9) }},
+		{"a flood times out", Excess, func(s *script) { s.overload(1, 9).Flood[1].Code = "unavailable" }},
+		{"a flood is refused late", Excess, func(s *script) { s.overload(1, 9).Flood[1].Wait = 2 * time.Second }},
+		{"a flood is answered late", Excess, func(s *script) { s.overload(1, 9).Flood[0].Wait = 3 * time.Second }},
+		{"a flood gets a wrong answer", Form, func(s *script) { s.overload(1, 9).Flood[0].Wrong = "other bytes" }},
+		{"all of a flood is refused", Collapse, func(s *script) { o := s.overload(1, 9); o.Flood = o.Flood[1:] }},
+		{"a flood delays a dashboard", Crowded, func(s *script) { s.overload(1, 9).Dashboards[0].Wait = 2 * time.Second }},
+		{"a flood delays a chart", Crowded, func(s *script) { s.overload(1, 9); s.read(2, 4) }},
+		{"a flood gets another client refused", Service, func(s *script) { s.overload(1, 9); unavailable(s.read(2, 2)).Code = "overloaded" }},
+		{"a crowd gets a read refused", none, func(s *script) { s.overload(1, 9).Crowd = true; unavailable(s.read(2, 2)).Code = "overloaded" }},
+		{"a crowd gets a write refused", Service, func(s *script) {
+			s.overload(1, 9).Crowd = true
+			unavailable(s.write(2, 2, a)).Code = "overloaded"
+		}},
+		{"a flood takes too much memory", Memory, func(s *script) { s.overload(1, 9).PeakMemory = 2 }},
+		{"a flood causes an election", Elections, func(s *script) { s.overload(1, 9).Elections = 1 }},
+		{"a node gets its leads back during a flood", none, func(s *script) { s.fault(0, 1, 0); s.overload(2, 9).Elections = 1 }},
 
 		{"a point expires", none, func(s *script) {
 			s.board, s.fault(5, 6).Kind = 3, history.Retention

@@ -1,0 +1,73 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/shardline/shardline/check/load"
+)
+
+// overload makes a fault of a flood. It confines all the nodes to half of this program's cores, and at most
+// two, and watches their memory and elections.
+func overload(flood func(*load.Flood)) func(*strike) error {
+	return func(s *strike) (err error) {
+		if s.plant == nil {
+			if s.plant, err = load.NewPlant(s.ctx, s.Client); err != nil {
+				return err
+			}
+		}
+		all := cores()
+		few := min(2, max(1, len(all)/2))
+		defer func() { err = errors.Join(err, s.confine(all, all)) }()
+		if err := s.confine(all[:few], all[min(few, len(all)-1):]); err != nil {
+			return err
+		}
+		before, err := s.elections()
+		if err != nil {
+			return err
+		}
+		watching, stop := context.WithCancel(s.ctx)
+		peak := make(chan int64)
+		go func() { peak <- s.peakMemory(watching) }()
+		s.From = s.Client.Record.Now()
+		s.Overload = s.plant.Overload(s.ctx, flood)
+		stop()
+		s.Overload.PeakMemory, s.Overload.MemoryLimit = <-peak, s.opts.Memory<<20
+		after, err := s.elections()
+		s.Overload.Elections = after - before
+		return err
+	}
+}
+
+// confine gives the nodes some cores, and this program others.
+func (c *Cluster) confine(nodes, own []int) error {
+	err := pin(os.Getpid(), own)
+	for _, i := range c.members {
+		err = errors.Join(err, pin(c.nodes[i].process.Pid, nodes))
+	}
+	return err
+}
+
+func (s *strike) elections() (int, error) {
+	total := 0
+	for _, i := range s.members {
+		won, err := s.Client.Metric(s.ctx, i, "shardline_raft_elections_total")
+		if err != nil {
+			return 0, err
+		}
+		total += int(won)
+	}
+	return total, nil
+}
+
+// peakMemory returns the most that any node held until ctx ended.
+func (c *Cluster) peakMemory(ctx context.Context) (peak int64) {
+	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		for _, i := range c.members {
+			peak = max(peak, anonymousBytes(c.nodes[i].process.Pid))
+		}
+	}
+	return peak
+}
