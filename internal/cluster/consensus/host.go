@@ -71,6 +71,7 @@ type Host struct {
 	eagerTill      atomic.Int64  // a time.Duration
 	regroup        atomic.Bool   // the set of peers may have changed
 	segment        atomic.Uint64 // the log's newest
+	share          atomic.Int64
 	checkpointJobs atomic.Int32
 	transfers      sched.Semaphore
 

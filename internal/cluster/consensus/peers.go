@@ -49,6 +49,7 @@ type peer struct {
 	eager     bool
 	deaf      bool // it does not hear this node
 	disk      time.Duration
+	share     int64
 
 	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
 	steadyAt, probation time.Duration
@@ -111,7 +112,7 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 	if !ps.eager {
 		p.deadline = now + idleLimit
 	}
-	p.eager, p.deaf, p.disk = m.Eager, m.Deaf, time.Duration(m.DiskNanos)
+	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
 	if m.Watching {
 		p.askedTill = now + 2*idleLimit
 	}

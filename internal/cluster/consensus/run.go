@@ -27,7 +27,7 @@ func (h *Host) Run(ctx context.Context) error {
 		if now >= pulsedAt+interval {
 			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now)
 			for _, p := range due {
-				h.send(p.id, kindPulse, 0, &pulse{Watching: p.watched, Eager: eager, Deaf: p.unheard, DiskNanos: int64(disk)})
+				h.send(p.id, kindPulse, 0, &pulse{Watching: p.watched, Eager: eager, Deaf: p.unheard, DiskNanos: int64(disk), Share: h.share.Load()})
 			}
 		}
 		wakeAt = min(verdictAt, pulsedAt+interval, h.tickReplicas(elapsed))
@@ -72,6 +72,22 @@ func (h *Host) watchPeers() {
 	}
 	slices.Sort(nodes)
 	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), h.rt.Now())
+}
+
+// SetShare says how many bytes of memory this node has for each state machine. Pulses carry that to its peers.
+func (h *Host) SetShare(bytes int64) { h.share.Store(bytes) }
+
+// Share returns the least share of this node and of the group's members that it has heard from.
+func (h *Host) Share(group cluster.GroupID) int64 {
+	least, status := h.share.Load(), h.Status(group)
+	for _, nodes := range [][]cluster.NodeID{status.Voters, status.Learners} {
+		for _, node := range nodes {
+			if share := h.peers.get(node).share; share > 0 {
+				least = min(least, share)
+			}
+		}
+	}
+	return least
 }
 
 // Silent reports whether a node that shares a group with this one has stopped answering, or its disk has.

@@ -15,6 +15,7 @@ type pulse struct {
 	Eager     bool  // and wants them often
 	Deaf      bool  // the sender has stopped hearing the receiver
 	DiskNanos int64 // how long the sender's log writes take
+	Share     int64 // see Host.SetShare
 }
 
 // question asks a peer for its report.

@@ -87,12 +87,13 @@ func (z *chunk) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *pulse) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendBool(o, z.Watching)
 	o = msgp.AppendBool(o, z.Eager)
 	o = msgp.AppendBool(o, z.Deaf)
 	o = msgp.AppendInt64(o, z.DiskNanos)
+	o = msgp.AppendInt64(o, z.Share)
 	return
 }
 
@@ -104,8 +105,8 @@ func (z *pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Watching, bts, err = msgp.ReadBoolBytes(bts)
@@ -128,13 +129,18 @@ func (z *pulse) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "DiskNanos")
 		return
 	}
+	z.Share, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Share")
+		return
+	}
 	o = bts
 	return
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pulse) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

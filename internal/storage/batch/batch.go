@@ -18,6 +18,7 @@ type Outcome struct {
 	Replays   int
 	Conflicts []uint32 // ordinals, ascending
 	TooOld    []uint32 // ordinals, ascending
+	NoRoom    []uint32 // ordinals, ascending
 }
 
 // The first bytes of a Part's Data.

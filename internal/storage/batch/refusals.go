@@ -12,6 +12,7 @@ type Reason string
 const (
 	Conflict       Reason = "conflict"
 	TooOld         Reason = "too_old"
+	SeriesLimit    Reason = "series_limit"
 	Syntax         Reason = "syntax"
 	String         Reason = "string"
 	NonFinite      Reason = "non_finite"
@@ -54,18 +55,20 @@ func (r *Report) Refuse(b *Builder, describe func() Refusal) {
 
 // AddOutcomes counts what the home groups did with the parts of b's last Split.
 func (r *Report) AddOutcomes(b *Builder, parts []Part, outcomes []Outcome) {
-	var conflicts, tooOld []uint32
+	var conflicts, tooOld, noRoom []uint32
 	for i, outcome := range outcomes {
 		r.Replays += outcome.Replays
-		if n := len(outcome.Conflicts) + len(outcome.TooOld); n > 0 {
+		if n := len(outcome.Conflicts) + len(outcome.TooOld) + len(outcome.NoRoom); n > 0 {
 			r.Refused += n
 			indexes := b.Indexes(parts[i])
 			conflicts = earliest(conflicts, outcome.Conflicts, indexes)
 			tooOld = earliest(tooOld, outcome.TooOld, indexes)
+			noRoom = earliest(noRoom, outcome.NoRoom, indexes)
 		}
 	}
-	r.list(b, Conflict, conflicts)
-	r.list(b, TooOld, tooOld)
+	r.list(b, Conflict, "", conflicts)
+	r.list(b, TooOld, "", tooOld)
+	r.list(b, SeriesLimit, "the nodes' --memory has no room for a new series: raise it, or add nodes", noRoom)
 }
 
 // earliest adds the ordinals' indexes to found, and keeps as many of the lowest as an answer lists.
@@ -80,12 +83,12 @@ func earliest(found, ordinals, indexes []uint32) []uint32 {
 	return found
 }
 
-func (r *Report) list(b *Builder, reason Reason, indexes []uint32) {
+func (r *Report) list(b *Builder, reason Reason, message string, indexes []uint32) {
 	var other Report
 	for _, index := range indexes {
 		o := b.Origin(index)
 		other.First = append(other.First, Refusal{
-			Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, position: 2*uint64(index) + 1,
+			Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, Message: message, position: 2*uint64(index) + 1,
 		})
 	}
 	r.Merge(&other)

@@ -6,7 +6,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple RunInfo Built Probe Hit Points MergeSeries Merge chunkRequest pullRequest
+//msgp:vartuple RunInfo
+//msgp:tuple Built Probe Hit Points MergeSeries Merge chunkRequest pullRequest
 //msgp:tuple findRequest findReply Grid TimeSet pointsReply mergeReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
@@ -23,11 +24,19 @@ var (
 	mergeMethod   = rpc.NewMethod[Merge, mergeReply]("holder.Merge")
 )
 
-// RunInfo describes the points of one series in one file.
+// RunInfo describes the points of a series in one file. Series that report together share one.
 type RunInfo struct {
 	Series      uint32
 	Count       uint32
 	First, Last int64
+	More        uint32 // how many of the following series have such a run too
+}
+
+// EachSeries yields the series that have this run.
+func (r *RunInfo) EachSeries(yield func(uint32) bool) {
+	for i := uint32(0); i <= r.More && yield(r.Series+i); {
+		i++
+	}
 }
 
 // Built is a file that is durable on enough of its holders. It is stored in the home groups' logs.

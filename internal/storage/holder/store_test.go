@@ -188,7 +188,7 @@ func TestMergeInterleavesAndFindFailsOver(t *testing.T) {
 	}
 	wantT, wantV := ramp(100, 1, 39_900)
 	gotT, gotV, err := readAll(c.stores[3], built[0].Ref)
-	if err != nil || !slices.Equal(gotT, wantT) || !slices.Equal(gotV, wantV) || built[0].Runs[0] != (RunInfo{7, 39_900, 100, 39_999}) {
+	if err != nil || !slices.Equal(gotT, wantT) || !slices.Equal(gotV, wantV) || built[0].Runs[0] != (RunInfo{7, 39_900, 100, 39_999, 0}) {
 		t.Fatalf("merged %d points as %+v: %v", len(gotT), built[0].Runs, err)
 	}
 	c.down.Store(cluster.NodeID(1), true)

@@ -21,9 +21,11 @@ var errIrregular = errors.New("the file's times are too irregular to list")
 
 // Times returns the TimeSet of a file, given all its runs. It reads the whole file, where it lies.
 func (s *Store) Times(ctx context.Context, file cluster.FileRef, runs []RunInfo) (*TimeSet, error) {
-	probes := make([]Probe, len(runs))
-	for i, run := range runs {
-		probes[i].Series = run.Series
+	var probes []Probe
+	for _, run := range runs {
+		for series := range run.EachSeries {
+			probes = append(probes, Probe{Series: series})
+		}
 	}
 	var set *TimeSet
 	err := s.probe(ctx, []cluster.FileRef{file}, probes, func(ctx context.Context, node cluster.NodeID, req *findRequest, _ []int) (err error) {

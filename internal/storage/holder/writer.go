@@ -42,10 +42,66 @@ type Writer struct {
 	built []Built
 }
 
+// draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
+// kilobytes, so the first points wait in t and v.
 type draft struct {
-	builder slice.Builder
+	builder *slice.Builder
+	t       []int64
+	v       []float64
 	points  int
 	Built
+}
+
+const waitingPoints = 256
+
+func (d *draft) add(series uint32, t []int64, v []float64) {
+	if d.builder == nil && d.points+len(t) <= waitingPoints {
+		d.t, d.v = append(d.t, t...), append(d.v, v...)
+	} else {
+		d.build().Add(series, t, v)
+	}
+	if n := len(d.Runs); n == 0 || d.Runs[n-1].Series != series {
+		d.Runs = append(d.Runs, RunInfo{Series: series, First: t[0]})
+	}
+	run := &d.Runs[len(d.Runs)-1]
+	run.Count += uint32(len(t))
+	run.Last = t[len(t)-1]
+	d.points += len(t)
+}
+
+// build returns the builder, with all points so far.
+func (d *draft) build() *slice.Builder {
+	if d.builder == nil {
+		d.builder = new(slice.Builder)
+		for _, run := range d.Runs {
+			d.builder.Add(run.Series, d.t[:run.Count], d.v[:run.Count])
+			d.t, d.v = d.t[run.Count:], d.v[run.Count:]
+		}
+	}
+	return d.builder
+}
+
+// finish returns the file's bytes, and completes d.Built.
+func (d *draft) finish() []byte {
+	data := d.build().Finish()
+	d.builder, d.t, d.v, d.Runs = nil, nil, nil, JoinRuns(d.Runs)
+	d.Ref.Size, d.Ref.Checksum = int64(len(data)), xxhash.Sum64(data)
+	return data
+}
+
+// JoinRuns turns the runs of single series into as few as describe them all.
+func JoinRuns(runs []RunInfo) (joined []RunInfo) {
+	for _, run := range runs {
+		if n := len(joined); n > 0 {
+			last := &joined[n-1]
+			if last.Series+last.More+1 == run.Series && last.Count == run.Count && last.First == run.First && last.Last == run.Last {
+				last.More++
+				continue
+			}
+		}
+		joined = append(joined, run)
+	}
+	return joined
 }
 
 // NewWriter starts a job's files.
@@ -73,14 +129,7 @@ func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64
 		d = &draft{Built: Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
 		w.open[window] = d
 	}
-	if n := len(d.Runs); n == 0 || d.Runs[n-1].Series != series {
-		d.Runs = append(d.Runs, RunInfo{Series: series, First: t[0]})
-	}
-	run := &d.Runs[len(d.Runs)-1]
-	run.Count += uint32(len(t))
-	run.Last = t[len(t)-1]
-	d.points += len(t)
-	d.builder.Add(series, t, v)
+	d.add(series, t, v)
 	return nil
 }
 
@@ -99,8 +148,7 @@ func (w *Writer) flush(ctx context.Context, windows []int64) error {
 			return ctx.Err()
 		}
 		d := w.open[windows[i]]
-		data := d.builder.Finish()
-		d.Ref.Size, d.Ref.Checksum = int64(len(data)), xxhash.Sum64(data)
+		data := d.finish()
 		err := w.store.save(ctx, d.Ref, data, w.job.Copies)
 		if err != nil {
 			cancel()

@@ -55,7 +55,7 @@ func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *sta
 		if f.probes.Add(int64(cost.Probes))*pointsPerProbe < cost.Points || f.fetching.Swap(true) {
 			continue
 		}
-		times, err := store.Times(ctx, lookups.Files[i], cost.Runs)
+		times, err := store.Times(ctx, lookups.Files[i], cost.Runs())
 		if err != nil { // the probes still give the answer, or the error
 			ft.files.Remove(lookups.Files[i].ID)
 			break

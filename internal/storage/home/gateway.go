@@ -24,7 +24,8 @@ func (s *Service) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcom
 			return err
 		}
 		o := &receipt.Outcome
-		outcomes[i], positions[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld}, receipt.Position
+		outcomes[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
+		positions[i] = receipt.Position
 		return nil
 	})
 	if err == nil && len(parts) > 0 {

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"slices"
-	"sort"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
@@ -52,7 +51,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Colu
 	})
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
-			window, n := firstWindow(t, l.SliceNanos)
+			window, n := state.FirstWindow(t, l.SliceNanos)
 			if err := w.Add(ctx, window, col.Series, t[:n], v[:n]); err != nil {
 				return err
 			}
@@ -69,10 +68,4 @@ func (r *replica) abandonedJobs(upTo uint64) []uint64 {
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
 	return slices.DeleteFunc(jobs, func(job uint64) bool { return job > upTo || slices.Contains(r.running, job) })
-}
-
-// firstWindow returns the window of the first of some ascending times, and how many of them lie in it.
-func firstWindow(t []int64, sliceNanos int64) (window int64, n int) {
-	window = cluster.WindowOf(t[0], sliceNanos)
-	return window, sort.Search(len(t), func(i int) bool { return cluster.WindowOf(t[i], sliceNanos) > window })
 }

@@ -2,7 +2,6 @@ package home
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -23,12 +22,13 @@ const (
 // mover brings files to the nodes where the topology wants them. That both repairs and rebalances.
 type mover struct {
 	chore
-	// Nothing was left to move at these versions.
-	topology, manifest uint64
+	// settled is the version of the topology under which every file that was taken from the state lies where it
+	// should, or zero. While it holds, only a new file can be misplaced.
+	settled uint64
 }
 
 func (r *replica) moveDue() bool {
-	return r.mover.topology != r.Control.Topology().Version || r.mover.manifest != r.state.ManifestVersion()
+	return r.mover.settled != r.Control.Topology().Version || r.state.HasUnplaced()
 }
 
 func sameNodes(a, b []cluster.NodeID) bool {
@@ -36,8 +36,12 @@ func sameNodes(a, b []cluster.NodeID) bool {
 }
 
 func (r *replica) move(ctx context.Context) error {
-	l, version := r.currentLayout(), r.state.ManifestVersion()
-	misplaced := slices.DeleteFunc(r.state.Files(), func(f state.FileInfo) bool {
+	l, files := r.currentLayout(), r.state.TakeUnplaced()
+	if r.mover.settled != l.Version {
+		files = r.state.Files()
+	}
+	r.mover.settled = 0
+	misplaced := slices.DeleteFunc(files, func(f state.FileInfo) bool {
 		want := l.holders.Of(r.group, f.Window)
 		return sameNodes(f.Ref.Holders, want) || len(want) < l.durableCopies()
 	})
@@ -47,7 +51,7 @@ func (r *replica) move(ctx context.Context) error {
 	var (
 		entry   state.Move
 		bytes   int64
-		failed  []cluster.NodeID
+		answers = map[cluster.NodeID]error{} // to a ping
 		lastErr error
 	)
 	for i, f := range misplaced {
@@ -56,12 +60,10 @@ func (r *replica) move(ctx context.Context) error {
 		}
 		moved := *f.Ref
 		moved.Holders = l.holders.Of(r.group, f.Window)
-		if !slices.ContainsFunc(moved.Holders, func(n cluster.NodeID) bool { return slices.Contains(failed, n) }) {
-			if node, err := r.copyFile(ctx, f.Ref, moved.Holders); err == nil {
-				entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
-			} else if lastErr = err; errors.Is(err, errSilent) {
-				failed = append(failed, node)
-			}
+		if err := r.copyFile(ctx, f.Ref, moved.Holders, answers); err == nil {
+			entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
+		} else {
+			lastErr = err
 		}
 		if len(entry.Files) > 0 && (len(entry.Files) >= moveFiles || bytes >= moveBytes || i == len(misplaced)-1) {
 			if _, _, err := r.propose(ctx, &entry, nil); err != nil {
@@ -72,32 +74,36 @@ func (r *replica) move(ctx context.Context) error {
 		}
 	}
 	if lastErr == nil {
-		r.mover.topology, r.mover.manifest = l.Version, version
+		r.mover.settled = l.Version
 	}
 	return lastErr
 }
 
-// copyFile makes sure that all the nodes have the file. On failure it names the node.
-func (r *replica) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cluster.NodeID) (cluster.NodeID, error) {
+// copyFile makes sure that all the nodes have the file. A node is pinged once a pass, and again after it has
+// failed, so that a paused one does not cost each file the whole copyTimeout.
+func (r *replica) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cluster.NodeID, answers map[cluster.NodeID]error) error {
 	for _, node := range nodes {
-		if err := r.copyTo(ctx, node, ref); err != nil {
-			return node, err
+		if _, pinged := answers[node]; !pinged {
+			answers[node] = r.ping(ctx, node)
+		}
+		if err := answers[node]; err != nil {
+			return fmt.Errorf("node %d does not answer: %w", node, err)
 		}
 	}
-	return 0, nil
+	for _, node := range nodes {
+		ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
+		err := r.Store.CopyTo(ctx, node, ref)
+		if cancel(); err != nil {
+			delete(answers, node)
+			return err
+		}
+	}
+	return nil
 }
 
-// errSilent marks a node that is not worth trying for other files.
-var errSilent = cluster.Errorf(cluster.Unavailable, "the node does not answer")
-
-func (r *replica) copyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
+func (r *replica) ping(ctx context.Context, node cluster.NodeID) error {
+	ctx, cancel := r.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	// Reading its clock serves as a ping, so that a paused node does not cost the whole copyTimeout.
-	askCtx, cancelAsk := r.Runtime.WithTimeout(ctx, time.Second)
-	defer cancelAsk()
-	if _, err := clockMethod.Call(askCtx, r.Net, node, &rpc.Empty{}); err != nil {
-		return fmt.Errorf("node %d: %w", node, errSilent)
-	}
-	return r.Store.CopyTo(ctx, node, ref)
+	_, err := clockMethod.Call(ctx, r.Net, node, &rpc.Empty{})
+	return err
 }

@@ -24,6 +24,7 @@ type replica struct {
 	mover     mover
 	notifier  notifier
 	lacking   lacking
+	scatter   scatter
 
 	jobsMu  sync.Mutex
 	running []uint64 // the jobs that this node is working on

@@ -11,8 +11,7 @@ import (
 
 const (
 	// runPoints is the mean run length that a seal waits for, if memory allows.
-	runPoints    = 256
-	minHeadBytes = 1 << 20
+	runPoints = 256
 	// A burst of writes is sealed soon after it ends, as files are cheaper to chart than the head.
 	burstPoints = 16 << 10
 	burstQuiet  = 2 * time.Second
@@ -31,13 +30,6 @@ type sealer struct {
 	headSince time.Duration
 }
 
-// headLimit is the bytes at which a head takes no more points. A third of its share is left for spare room.
-func (r *replica) headLimit() int64 {
-	r.mu.RLock()
-	defer r.mu.RUnlock()
-	return max(r.HeadBytes/int64(max(1, len(r.replicas)))*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
-}
-
 // headIsLarge leaves room under the limit for the points that come during the seal.
 func (r *replica) headIsLarge(stats state.Counters) bool {
 	wanted := max(r.Tuning.SealPoints, min(runPoints, r.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
@@ -54,7 +46,7 @@ func (r *replica) sealDue() bool {
 	}
 	s.seen = stats
 	age := now - s.headSince
-	return r.headIsLarge(stats) ||
+	return r.headIsLarge(stats) || r.scatter.wantsSeal() ||
 		stats.HeadPoints > 0 && age >= r.Tuning.SealAge ||
 		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*int64(r.state.SeriesCount())/4 ||
 		stats.LatePoints >= latePoints ||
@@ -75,12 +67,22 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 		return err
 	}
 	defer r.sealer.turn.Release()
-	if stats := r.state.Stats(); stats.HeadPoints == 0 || stats.SealedThrough >= index {
+	stats := r.state.Stats()
+	if stats.HeadPoints > 0 && stats.SealedThrough >= index {
+		return nil
+	}
+	if r.scatter.beginSeal(r.state.SeriesCount()); stats.HeadPoints == 0 {
+		r.scatter.endSeal()
 		return nil
 	}
 	result, err := r.runJob(ctx, "seal", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
 		add, finish := r.newFiles(ctx, job)
-		if err := r.state.EachUnsealed(job, add); err != nil {
+		// A node's heads fill together. Sealed together, they would leave no core for the writes.
+		if err := r.sealing.Acquire(ctx, r.Runtime); err != nil {
+			return nil, err
+		}
+		err := r.state.EachUnsealed(job, add)
+		if r.sealing.Release(); err != nil {
 			return nil, err
 		}
 		files, err := finish()
@@ -88,6 +90,9 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	})
 	if err == nil && result.Stale {
 		err = cluster.Errorf(cluster.Unavailable, "group %d changed leader during a seal", r.group)
+	}
+	if err == nil {
+		r.scatter.endSeal()
 	}
 	return err
 }

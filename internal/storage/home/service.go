@@ -35,7 +35,7 @@ type Config struct {
 	Store     *holder.Store
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-	HeadBytes int64 // the memory for unsealed points, over all of this node's replicas
+	HeadBytes int64 // for unsealed points, over all replicas; their indexes may take as much, and both 1.5 times that
 	Tuning    Tuning
 }
 
@@ -48,7 +48,7 @@ type Tuning struct {
 	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
 	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
 	SurplusDelay time.Duration // how long a copy stays after its file has moved away
-	BulkJobs     int           // how many bulk parts a node builds at once
+	BulkJobs     int           // how many bulk parts a node builds at once; half as many seals
 }
 
 // Files are built in memory, so a small node makes smaller ones, and fewer at once.
@@ -71,6 +71,7 @@ type Service struct {
 	metrics  metrics
 	auditor  auditor
 	building sched.Semaphore
+	sealing  sched.Semaphore
 	times    fileTimes
 	wake     sched.Signal // some replica's head wants sealing
 	layout   atomic.Pointer[layout]
@@ -85,6 +86,7 @@ func New(cfg Config) *Service {
 	s := &Service{
 		Config:   cfg,
 		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
+		sealing:  sched.NewSemaphore(max(1, cfg.Tuning.BulkJobs/2)),
 		times:    newFileTimes(),
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},
@@ -126,6 +128,7 @@ func (s *Service) AddReplica(group cluster.GroupID) consensus.StateMachine {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.replicas[group] = r
+	s.announceShare()
 	return r.state
 }
 
@@ -134,6 +137,7 @@ func (s *Service) RemoveReplica(group cluster.GroupID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.replicas, group)
+	s.announceShare()
 }
 
 // Restored reports whether this node has fetched every file that it should have held when it started,

@@ -88,8 +88,8 @@ func (r *replica) summary() *Summary {
 }
 
 type metrics struct {
-	staleWrites, fullHeads, movedBytes prometheus.Counter
-	jobSeconds                         *prometheus.HistogramVec
+	staleWrites, fullHeads, fullIndexes, movedBytes prometheus.Counter
+	jobSeconds                                      *prometheus.HistogramVec
 }
 
 func (m *metrics) init(s *Service) {
@@ -99,6 +99,7 @@ func (m *metrics) init(s *Service) {
 	}
 	m.staleWrites = counter("shardline_write_rechecks_total", "Writes checked again because their time range was sealed meanwhile.")
 	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full.")
+	m.fullIndexes = counter("shardline_write_index_full_total", "Writes refused because a manifest had no room for their windows of time.")
 	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
 	m.jobSeconds = with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions and bulk writes.",
@@ -123,6 +124,14 @@ func (m *metrics) init(s *Service) {
 		func(r *replica) int64 { return r.state.Stats().HeadPoints })
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
 		func(r *replica) int64 { return r.summary().ShortFiles })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory in use. At 1, new series are refused.",
+	}, func() (most float64) {
+		for _, r := range s.allReplicas() {
+			most = max(most, float64(r.state.PromisedBytes())/float64(max(1, r.share())))
+		}
+		return most
+	})
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_files_missing", Help: "Files that this node should hold and has yet to fetch.",
 	}, func() float64 { return float64(s.auditor.missing.Load()) })

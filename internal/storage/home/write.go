@@ -2,10 +2,8 @@ package home
 
 import (
 	"context"
-	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
 	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/storage/batch"
 	"github.com/shardline/shardline/internal/storage/holder"
@@ -21,8 +19,6 @@ const (
 	bulkWindowPoints = 1024
 	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
 	bulkTries = 2
-	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
-	roomTimeout = 3 * time.Second
 )
 
 func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
@@ -64,6 +60,10 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
 	}
+	spread, err := r.checkSpread(part, lookups)
+	if err != nil {
+		return nil, err
+	}
 	var hits []holder.Hit
 	if len(lookups.Probes) > 0 {
 		if hits, err = r.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
@@ -71,12 +71,14 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 		}
 	}
 	entry := lookups.Write(header.ID, hits)
+	entry.MaxSeries = r.state.MaxSeries(lookups, r.share())
 	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
-		if begin := beginBulk(part, r.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints)); begin != nil {
+		begin := beginBulk(part, r.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
+		if begin != nil && r.state.Fits(begin.Define, entry.MaxSeries) {
 			return r.writeFiles(ctx, begin, entry, part)
 		}
 	}
-	if err := r.waitForRoom(ctx); err != nil {
+	if err := r.waitForRoom(ctx, spread); err != nil {
 		return nil, err
 	}
 	_, result, err := r.propose(ctx, entry, part)
@@ -86,29 +88,13 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	return result, err
 }
 
-func (r *replica) waitForRoom(ctx context.Context) error {
-	for began := r.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit(); {
-		if r.Runtime.Now()-began > roomTimeout {
-			r.metrics.fullHeads.Inc()
-			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
-		}
-		if !r.sealer.busy() {
-			r.wake.Notify()
-		}
-		if err := sched.Sleep(ctx, r.Runtime, 5*time.Millisecond); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // beginBulk returns the entry that opens a part's job, or nil if its points lie in more than maxWindows.
 func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 	begin, reader, windows := new(state.Begin), batch.Reader{SkipValues: true}, map[int64]bool{}
 	for reader.Reset(part); reader.Next(); {
 		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
 		for t := reader.T; reader.NewTimes && len(t) > 0; {
-			window, n := firstWindow(t, sliceNanos)
+			window, n := state.FirstWindow(t, sliceNanos)
 			if windows[window], t = true, t[n:]; len(windows) > maxWindows {
 				return nil
 			}

@@ -33,6 +33,7 @@ type column struct {
 const (
 	valueBytes = 8
 	tickBytes  = 16
+	axisBytes  = 96
 )
 
 // extend appends points, and returns the bytes that they take. neighbour is the axis of the series that was
@@ -46,7 +47,7 @@ func (c *column) extend(t []int64, v []float64, index uint64, neighbour *axis) (
 		if n > 0 {
 			own.t, own.index = slices.Clone(c.axis.t[:n]), slices.Clone(c.axis.index[:n])
 		}
-		c.axis, bytes = own, n*tickBytes
+		c.axis, bytes = own, axisBytes+n*tickBytes
 	}
 	if a := c.axis; len(a.t) < n+len(t) {
 		more := t[len(a.t)-n:]
@@ -108,7 +109,7 @@ func (c *column) drop(upTo uint64) (bytes int) {
 	sealed := sort.Search(len(a.index), func(k int) bool { return a.index[k] > upTo })
 	if a.rest == nil {
 		a.rest = &axis{t: remainder(a.t, sealed), index: remainder(a.index, sealed)}
-		bytes = len(a.rest.t) * tickBytes
+		bytes = min(len(a.rest.t), 1)*axisBytes + len(a.rest.t)*tickBytes
 	}
 	c.axis, c.v = a.rest, remainder(c.v, min(sealed, len(c.v)))
 	return bytes + len(c.v)*valueBytes

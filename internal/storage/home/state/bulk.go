@@ -58,7 +58,7 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 
 func (b *Bulk) apply(s *State, _ []byte) *Result {
 	open := s.closeJob(b.Job)
-	if first := s.receipts.byID[b.Receipt.ID]; first != nil {
+	if first := s.receipts.find(b.Receipt.ID); first != nil {
 		return &Result{Receipt: first}
 	}
 	if !open {
@@ -66,9 +66,10 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	}
 	for _, built := range b.Files {
 		for _, run := range built.Runs {
-			r := s.index.series[run.Series]
-			if r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
-				return &Result{Stale: true}
+			for _, r := range s.index.series[run.Series:][:run.More+1] {
+				if r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
+					return &Result{Stale: true}
+				}
 			}
 		}
 	}

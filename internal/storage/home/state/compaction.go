@@ -39,14 +39,18 @@ func (s *State) Settle(window int64, version uint64) {
 // number of its points, or nil. A quiet window is worth more work than one that is still being written:
 // its small files are joined, up to filePoints, even if they share no series.
 func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*holder.Merge, int64) {
+	chosen := s.chooseMerge(window, quiet, filePoints)
+	if chosen == nil {
+		return nil, 0
+	}
+	return s.planMerge(chosen)
+}
+
+func (s *State) chooseMerge(window int64, quiet bool, filePoints int64) []*layer {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	layers := map[uint64]*layer{}
-	depth := map[uint32]int{}
-	var (
-		deepest uint32
-		wasted  *layer
-	)
+	var wasted *layer
 	for _, f := range s.manifest.byWindow[window] {
 		if !f.live() {
 			continue
@@ -56,25 +60,17 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*hol
 			l = new(layer)
 			layers[f.ref.ID.Job] = l
 		}
-		for i, info := range f.runs {
-			if n := len(l.files); i == 0 && n > 0 && l.files[n-1].runs[len(l.files[n-1].runs)-1].Series == info.Series {
-				continue // one long series, in two files of the layer
-			}
-			if depth[info.Series]++; depth[info.Series] > depth[deepest] {
-				deepest = info.Series
-			}
-		}
 		l.files, l.points = append(l.files, f), l.points+f.points
 		if s.LastExpiry > 0 && 4*s.expiredPoints(f) >= f.points {
 			wasted = &layer{files: []*file{f}, points: f.points}
 		}
 	}
-	if len(layers) == 0 {
-		return nil, 0
+	if len(layers) == 0 || len(layers) <= MaxRuns && !quiet && wasted == nil {
+		return nil
 	}
 	// Take the layers in the time order of the series with most runs, so that merged runs do not interleave.
 	var stack []*layer
-	for _, run := range s.index.series[deepest].runsIn(window) {
+	for _, run := range s.index.series[deepestSeries(layers)].runsIn(window) {
 		if l := layers[run.file.ref.ID.Job]; run.file.live() && !slices.Contains(stack, l) {
 			stack = append(stack, l)
 		}
@@ -86,14 +82,41 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*hol
 	if chosen == nil && wasted != nil {
 		chosen = []*layer{wasted}
 	}
-	if chosen == nil {
-		return nil, 0
+	return chosen
+}
+
+// deepestSeries returns the first series that is in most layers.
+func deepestSeries(layers map[uint64]*layer) (deepest uint32) {
+	var starts, ends []uint32 // of stretches of series that a layer has
+	for _, l := range layers {
+		first := len(ends)
+		for _, f := range l.files {
+			for i := range f.runs {
+				// A long series may go on in the layer's next file.
+				if run, n := &f.runs[i], len(ends); n > first && run.Series <= ends[n-1] {
+					ends[n-1] = run.Series + run.More + 1
+				} else {
+					starts, ends = append(starts, run.Series), append(ends, run.Series+run.More+1)
+				}
+			}
+		}
 	}
-	return s.planMerge(chosen)
+	slices.Sort(starts)
+	slices.Sort(ends)
+	ended, most := 0, 0
+	for i, start := range starts {
+		for ends[ended] <= start {
+			ended++
+		}
+		if depth := i + 1 - ended; depth > most {
+			deepest, most = start, depth
+		}
+	}
+	return deepest
 }
 
 // runsIn returns the series' runs in one window.
-func (r *record) runsIn(window int64) []run {
+func (r *record) runsIn(window int64) []*run {
 	runs := r.runs[sort.Search(len(r.runs), func(i int) bool { return r.runs[i].file.window >= window }):]
 	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].file.window > window })]
 }
@@ -136,22 +159,40 @@ func chooseLayers(stack []*layer, quiet bool) []*layer {
 	return best
 }
 
+// planMerge lists each series' inputs without the lock, as that takes long in a large group.
 func (s *State) planMerge(layers []*layer) (*holder.Merge, int64) {
-	merge := &holder.Merge{Group: s.group}
-	inputs := map[uint32][]int{}
-	var points int64
+	var (
+		files  []*file
+		runs   []uint64 // a series, and below it a place in files
+		points int64
+	)
 	for _, l := range layers {
 		points += l.points
 		for _, f := range l.files {
-			merge.Window = f.window
-			for _, info := range f.runs {
-				inputs[info.Series] = append(inputs[info.Series], len(merge.Inputs))
+			for id := range f.eachRun {
+				runs = append(runs, uint64(id)<<32|uint64(len(files)))
 			}
-			merge.Inputs = append(merge.Inputs, *f.ref)
+			files = append(files, f)
 		}
 	}
-	for _, id := range slices.Sorted(maps.Keys(inputs)) {
-		merge.Series = append(merge.Series, holder.MergeSeries{Series: id, KeepFrom: s.index.series[id].keepFrom, Files: inputs[id]})
+	slices.Sort(runs)
+	merge, places := &holder.Merge{Group: s.group, Window: files[0].window}, make([]int, len(runs))
+	for from, to := 0, 0; from < len(runs); from = to {
+		for ; to < len(runs) && runs[to]>>32 == runs[from]>>32; to++ {
+			places[to] = int(uint32(runs[to]))
+		}
+		merge.Series = append(merge.Series, holder.MergeSeries{Series: uint32(runs[from] >> 32), Files: places[from:to:to]})
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, f := range files {
+		merge.Inputs = append(merge.Inputs, *f.ref)
+	}
+	for i := range merge.Series {
+		if int(merge.Series[i].Series) >= len(s.index.series) { // a Restore has failed meanwhile
+			return nil, 0
+		}
+		merge.Series[i].KeepFrom = s.index.series[merge.Series[i].Series].keepFrom
 	}
 	return merge, points
 }

@@ -11,7 +11,8 @@ import (
 )
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
-//msgp:tuple WriteID Receipt Write Begin Seal Bulk Compact Tidy Rule Expire Move
+//msgp:vartuple Receipt Write
+//msgp:tuple WriteID Begin Seal Bulk Compact Tidy Rule Expire Move
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -32,6 +33,7 @@ type Receipt struct {
 	Replays   int
 	Conflicts []uint32
 	TooOld    []uint32
+	NoRoom    []uint32 // of series that the group had no room to add
 }
 
 // Write adds points to the head. The encoded batch.Part follows it.
@@ -41,6 +43,9 @@ type Write struct {
 	Checked   uint64
 	Replays   []uint32
 	Conflicts []uint32
+	// MaxSeries is the count at which the group adds no more series. Zero is no limit. The leader chooses it
+	// from the members' memory, and it is logged so that all replicas refuse the same points.
+	MaxSeries int
 }
 
 // Begin opens a job, whose files are named by this entry's index. A Seal, Bulk or Compact closes it.
@@ -87,7 +92,7 @@ type Expire struct{ Rules []Rule }
 // Move records new holders of files. They all have their copies already.
 type Move struct{ Files []cluster.FileRef }
 
-// The kinds are stored. An entry whose fields change takes a new kind.
+// The kinds are stored. A field may be added at the end if its zero value means what it did without.
 const (
 	kindWrite byte = iota + 1
 	kindBegin

@@ -380,8 +380,8 @@ func (z *Move) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -396,6 +396,10 @@ func (z *Receipt) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.TooOld {
 		o = msgp.AppendUint32(o, z.TooOld[za0002])
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NoRoom)))
+	for za0003 := range z.NoRoom {
+		o = msgp.AppendUint32(o, z.NoRoom[za0003])
+	}
 	return
 }
 
@@ -407,74 +411,115 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.ID.High, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID", "High")
-		return
-	}
-	z.ID.Low, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID", "Low")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.Replays, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replays")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Conflicts")
-		return
-	}
-	if cap(z.Conflicts) >= int(zb0003) {
-		z.Conflicts = (z.Conflicts)[:zb0003]
-	} else {
-		z.Conflicts = make([]uint32, zb0003)
-	}
-	for za0001 := range z.Conflicts {
-		z.Conflicts[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Conflicts", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "TooOld")
-		return
-	}
-	if cap(z.TooOld) >= int(zb0004) {
-		z.TooOld = (z.TooOld)[:zb0004]
-	} else {
-		z.TooOld = make([]uint32, zb0004)
-	}
-	for za0002 := range z.TooOld {
-		z.TooOld[za0002], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "TooOld", za0002)
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 			return
+		}
+		z.ID.High, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID", "High")
+			return
+		}
+		z.ID.Low, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID", "Low")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Replays, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replays")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Conflicts")
+			return
+		}
+		if cap(z.Conflicts) >= int(zb0003) {
+			z.Conflicts = (z.Conflicts)[:zb0003]
+		} else {
+			z.Conflicts = make([]uint32, zb0003)
+		}
+		for za0001 := range z.Conflicts {
+			z.Conflicts[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conflicts", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "TooOld")
+			return
+		}
+		if cap(z.TooOld) >= int(zb0004) {
+			z.TooOld = (z.TooOld)[:zb0004]
+		} else {
+			z.TooOld = make([]uint32, zb0004)
+		}
+		for za0002 := range z.TooOld {
+			z.TooOld[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "TooOld", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoRoom")
+			return
+		}
+		if cap(z.NoRoom) >= int(zb0005) {
+			z.NoRoom = (z.NoRoom)[:zb0005]
+		} else {
+			z.NoRoom = make([]uint32, zb0005)
+		}
+		for za0003 := range z.NoRoom {
+			z.NoRoom[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NoRoom", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -483,7 +528,7 @@ func (z *Receipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Receipt) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.TooOld) * (msgp.Uint32Size))
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.TooOld) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.NoRoom) * (msgp.Uint32Size))
 	return
 }
 
@@ -655,8 +700,8 @@ func (z *Tidy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -670,6 +715,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.Conflicts {
 		o = msgp.AppendUint32(o, z.Conflicts[za0002])
 	}
+	o = msgp.AppendInt(o, z.MaxSeries)
 	return
 }
 
@@ -681,69 +727,94 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	z.ID.High, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID", "High")
-		return
-	}
-	z.ID.Low, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID", "Low")
-		return
-	}
-	z.Checked, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Checked")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replays")
-		return
-	}
-	if cap(z.Replays) >= int(zb0003) {
-		z.Replays = (z.Replays)[:zb0003]
-	} else {
-		z.Replays = make([]uint32, zb0003)
-	}
-	for za0001 := range z.Replays {
-		z.Replays[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Replays", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Conflicts")
-		return
-	}
-	if cap(z.Conflicts) >= int(zb0004) {
-		z.Conflicts = (z.Conflicts)[:zb0004]
-	} else {
-		z.Conflicts = make([]uint32, zb0004)
-	}
-	for za0002 := range z.Conflicts {
-		z.Conflicts[za0002], bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Conflicts", za0002)
+		if zb0002 != 2 {
+			err = msgp.ArrayError{Wanted: 2, Got: zb0002}
 			return
+		}
+		z.ID.High, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID", "High")
+			return
+		}
+		z.ID.Low, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID", "Low")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Checked, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replays")
+			return
+		}
+		if cap(z.Replays) >= int(zb0003) {
+			z.Replays = (z.Replays)[:zb0003]
+		} else {
+			z.Replays = make([]uint32, zb0003)
+		}
+		for za0001 := range z.Replays {
+			z.Replays[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Replays", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Conflicts")
+			return
+		}
+		if cap(z.Conflicts) >= int(zb0004) {
+			z.Conflicts = (z.Conflicts)[:zb0004]
+		} else {
+			z.Conflicts = make([]uint32, zb0004)
+		}
+		for za0002 := range z.Conflicts {
+			z.Conflicts[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conflicts", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxSeries, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxSeries")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -752,7 +823,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size))
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/series"
 )
@@ -15,7 +16,7 @@ type record struct {
 	head     head
 	id       uint32
 	device   *device
-	runs     []run    // sorted by first
+	runs     []*run   // sorted by First
 	cutoffs  []Cutoff // what keepFrom was at indexes that may still be read, oldest first
 }
 
@@ -24,8 +25,8 @@ func (r *record) series() series.Series { return series.Series{Name: r.name, Dev
 type device struct {
 	key    series.Device
 	series []*record
-	byName map[string]int // places in series, once there are too many to scan
-	next   *device        // the one that followed it in its last write; writers repeat their order of devices
+	byName map[string]int         // places in series, once there are too many to scan
+	next   atomic.Pointer[device] // the one that followed it in its last write; writers repeat their order of devices
 }
 
 const scanLimit = 8
@@ -49,14 +50,30 @@ func place[S string | []byte](d *device, name S, guess int) int {
 type index struct {
 	series  []*record
 	devices map[series.Device]*device
-	byLabel map[series.Label][]*device
 	byName  map[string][]*record
+	bytes   int64 // of memory
+
+	// Most labels of a large fleet belong to one device, so the lists are chained through one array, and
+	// found by the label's hash. Labels whose hashes collide share a list.
+	byLabel  map[uint32]postingList
+	postings []posting
+}
+
+type postingList struct{ last, count uint32 }
+
+type posting struct {
+	series   uint32 // the first of a device
+	previous uint32
+}
+
+func (x *index) labelled(name, value string) postingList {
+	return x.byLabel[series.Label{Name: name, Value: value}.Hash()]
 }
 
 func newIndex() index {
 	return index{
 		devices: map[series.Device]*device{},
-		byLabel: map[series.Label][]*device{},
+		byLabel: map[uint32]postingList{},
 		byName:  map[string][]*record{},
 	}
 }
@@ -76,14 +93,23 @@ func (x *index) add(s series.Series) *record {
 		d = &device{key: s.Device}
 		x.devices[d.key] = d
 		for name, value := range series.Labels(d.key) {
-			label := series.Label{Name: name, Value: value}
-			x.byLabel[label] = append(x.byLabel[label], d)
+			hash := series.Label{Name: name, Value: value}.Hash()
+			list := x.byLabel[hash]
+			x.byLabel[hash] = postingList{uint32(len(x.postings)), list.count + 1}
+			x.postings = append(x.postings, posting{uint32(len(x.series)), list.last})
+			if x.bytes += postingBytes; list.count == 0 {
+				x.bytes += labelBytes
+			}
 		}
+		x.bytes += deviceCost(len(d.key), 0)
 	}
 	namesakes := x.byName[s.Name]
 	if len(namesakes) > 0 {
 		s.Name = namesakes[0].name // share the bytes
+	} else {
+		x.bytes += nameCost(len(s.Name))
 	}
+	x.bytes += seriesBytes
 	r := &record{name: s.Name, device: d, id: uint32(len(x.series)), keepFrom: math.MinInt64}
 	x.series = append(x.series, r)
 	x.byName[r.name] = append(namesakes, r)
@@ -101,7 +127,6 @@ func (x *index) add(s series.Series) *record {
 type cursor struct {
 	device *device
 	next   int
-	learn  bool // may change the index's hints
 }
 
 // find returns nil for an unknown series.
@@ -121,25 +146,28 @@ func (c *cursor) find(x *index, key, name []byte) *record {
 
 func (c *cursor) move(x *index, key []byte) {
 	from := c.device
-	if c.next = 0; from != nil && from.next != nil && from.next.key == string(key) {
-		c.device = from.next
-		return
+	if c.next = 0; from != nil {
+		if c.device = from.next.Load(); c.device != nil && c.device.key == string(key) {
+			return
+		}
 	}
-	if c.device = x.devices[string(key)]; c.learn && from != nil {
-		from.next = c.device
+	if c.device = x.devices[string(key)]; from != nil {
+		from.next.Store(c.device)
 	}
 }
 
-// match calls found for each series that the selector picks, until found returns false.
+// match calls found for each series that the selector picks, perhaps twice, until found returns false.
 func (x *index) match(sel series.Selector, found func(*record) bool) {
 	byName, byLabel := x.narrowest(sel)
 	switch {
 	case byLabel != nil:
 		for _, value := range byLabel.OneOf {
-			for _, d := range x.byLabel[series.Label{Name: byLabel.Label, Value: value}] {
-				if matchesLabels(sel, d) && !matchDevice(sel, d, byName, found) {
+			for list := x.labelled(byLabel.Label, value); list.count > 0; list.count-- {
+				p := x.postings[list.last]
+				if d := x.series[p.series].device; matchesLabels(sel, d) && !matchDevice(sel, d, byName, found) {
 					return
 				}
+				list.last = p.previous
 			}
 		}
 	case byName != nil:
@@ -172,7 +200,7 @@ func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher)
 			continue
 		}
 		for _, value := range m.OneOf {
-			count += len(x.byLabel[series.Label{Name: m.Label, Value: value}])
+			count += int(x.labelled(m.Label, value).count)
 		}
 		if count <= deviceCount {
 			byLabel, deviceCount = m, count

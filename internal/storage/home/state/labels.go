@@ -21,8 +21,8 @@ func (s *State) Labels(limit int) ([]uint32, error) {
 		return nil, cluster.Errorf(cluster.OverBudget, "group %d has more than %d labels", s.group, limit)
 	}
 	hashes := make([]uint32, 0, len(s.index.byLabel))
-	for label := range s.index.byLabel {
-		hashes = append(hashes, label.Hash())
+	for hash := range s.index.byLabel {
+		hashes = append(hashes, hash)
 	}
 	s.mu.RUnlock()
 	slices.Sort(hashes)

@@ -1,6 +1,8 @@
 package state
 
 import (
+	"bytes"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -14,7 +16,10 @@ type Lookups struct {
 	Probes []holder.Probe
 	Costs  []FileCost // for each of Files
 
-	Columns int // in the whole part
+	// These describe the whole part.
+	Columns       int
+	First, Last   int64
+	maxSeriesCost int64
 
 	index  uint64
 	places map[*file]int
@@ -26,7 +31,7 @@ type Lookups struct {
 
 // FileCost says what it takes to read all of a file, and how many probes that might have saved.
 type FileCost struct {
-	Runs   []holder.RunInfo
+	Runs   func() []holder.RunInfo
 	Points int64
 	Probes int
 }
@@ -46,12 +51,17 @@ func (s *State) Lookups(part []byte, known func(cluster.FileID) *holder.TimeSet)
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
 func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
-	l := &Lookups{index: s.Applied, known: known}
+	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	reader, at := batch.Reader{SkipValues: true}, cursor{}
+	longestName, dearestDevice := 0, int64(0)
 	for reader.Reset(part); reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
 			clear(l.absent)
+			l.First, l.Last = min(l.First, col.T[0]), max(l.Last, col.T[len(col.T)-1])
+		}
+		if longestName = max(longestName, len(col.Name)); col.NewDevice {
+			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
 		if col.T[0] > s.SealedLast {
 			continue
@@ -60,6 +70,7 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 			l.addColumn(r, &reader, since)
 		}
 	}
+	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(longestName)
 	return l, reader.Err()
 }
 
@@ -69,14 +80,14 @@ func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 		v []float64
 	)
 	for k, run := range r.runs {
-		if run.first > col.T[len(col.T)-1] {
+		if run.First > col.T[len(col.T)-1] {
 			break
 		}
-		if run.last < col.T[0] || !run.file.live() || run.file.Added <= since || l.rulesOut(k, run.file, col.T) {
+		if run.Last < col.T[0] || !run.file.live() || run.file.Added <= since || l.rulesOut(k, run.file, col.T) {
 			continue
 		}
-		i, _ := slices.BinarySearch(col.T, run.first)
-		j, _ := slices.BinarySearchFunc(col.T, run.last, func(t, last int64) int {
+		i, _ := slices.BinarySearch(col.T, run.First)
+		j, _ := slices.BinarySearchFunc(col.T, run.Last, func(t, last int64) int {
 			if t <= last {
 				return -1
 			}
@@ -116,7 +127,7 @@ func (l *Lookups) place(f *file) int {
 			l.places = map[*file]int{}
 		}
 		i, l.places[f] = len(l.Files), len(l.Files)
-		l.Files, l.Costs = append(l.Files, *f.ref), append(l.Costs, FileCost{Runs: f.runs, Points: f.points})
+		l.Files, l.Costs = append(l.Files, *f.ref), append(l.Costs, FileCost{Runs: f.runInfos, Points: f.points})
 	}
 	return i
 }
@@ -139,7 +150,7 @@ func (l *Lookups) Write(id WriteID, hits []holder.Hit) *Write {
 
 // overlapsAdded reports whether points in [first, last] may have entered files after index since.
 func (r *record) overlapsAdded(first, last int64, since uint64) bool {
-	return slices.ContainsFunc(r.runs, func(run run) bool {
-		return run.first <= last && run.last >= first && run.file.live() && run.file.Added > since
+	return slices.ContainsFunc(r.runs, func(run *run) bool {
+		return run.First <= last && run.Last >= first && run.file.live() && run.file.Added > since
 	})
 }

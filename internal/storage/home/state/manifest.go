@@ -9,38 +9,64 @@ import (
 	"github.com/shardline/shardline/internal/storage/holder"
 )
 
-// run is the points of a series in one file.
+// run is the points of a series in one file. Series that report together share one.
 type run struct {
-	first, last int64
-	count       uint32
-	file        *file
+	holder.RunInfo
+	file *file
 }
 
 // file is a slice file that some readable index needs.
 type file struct {
 	ref    *cluster.FileRef // replaced, never changed, since readers share it
 	window int64
-	runs   []holder.RunInfo
+	runs   []run
 	points int64
 	Lifetime
 }
 
 func (f *file) live() bool { return f.Until == 0 }
 
+// runInfos needs no lock, as runs never change.
+func (f *file) runInfos() []holder.RunInfo {
+	infos := make([]holder.RunInfo, len(f.runs))
+	for i := range f.runs {
+		infos[i] = f.runs[i].RunInfo
+	}
+	return infos
+}
+
+// eachRun yields every series of the file, with its run.
+func (f *file) eachRun(yield func(uint32, *run) bool) {
+	for i := range f.runs {
+		for id := range f.runs[i].EachSeries {
+			if !yield(id, &f.runs[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (f *file) info() FileInfo { return FileInfo{f.ref, f.window, f.points, f.live()} }
+
 // manifest is the group's files.
 type manifest struct {
 	files    []*file // by ID
 	byWindow map[int64][]*file
 	arrivals []*Arrivals
+	bytes    int64 // of memory
 
 	// The rest is not replicated: it tells a leader where there may be work.
 	version    uint64                      // counts changes
+	unplaced   map[*file]struct{}          // files with new holders, which may not be the right ones
 	windows    map[int64]uint64            // the windows that may need compaction, and the version of their last change
 	unnotified map[cluster.NodeID]struct{} // holders whose files have changed
 }
 
 func newManifest() manifest {
-	return manifest{byWindow: map[int64][]*file{}, windows: map[int64]uint64{}, unnotified: map[cluster.NodeID]struct{}{}}
+	return manifest{
+		byWindow: map[int64][]*file{}, windows: map[int64]uint64{},
+		unplaced: map[*file]struct{}{}, unnotified: map[cluster.NodeID]struct{}{},
+	}
 }
 
 func (m *manifest) search(id cluster.FileID) (int, bool) {
@@ -69,16 +95,24 @@ func (s *State) addFiles(built []holder.Built, life Lifetime) {
 }
 
 func (s *State) addFile(b holder.Built, life Lifetime) {
-	f := &file{ref: &b.Ref, window: b.Window, runs: b.Runs, Lifetime: life}
-	for _, info := range b.Runs {
-		r := s.index.series[info.Series]
-		at, _ := slices.BinarySearchFunc(r.runs, info.First, func(run run, first int64) int {
-			return cmp.Or(cmp.Compare(run.first, first), holder.CompareIDs(run.file.ref.ID, b.Ref.ID))
-		})
-		r.runs = slices.Insert(r.runs, at, run{info.First, info.Last, info.Count, f})
-		f.points += int64(info.Count)
+	f := &file{ref: new(b.Ref), window: b.Window, runs: make([]run, len(b.Runs)), Lifetime: life}
+	for i, info := range b.Runs {
+		f.runs[i] = run{info, f}
 		s.SealedLast = max(s.SealedLast, info.Last)
 	}
+	for id, added := range f.eachRun {
+		r := s.index.series[id]
+		at, _ := slices.BinarySearchFunc(r.runs, added, func(a, b *run) int {
+			if a.First != b.First {
+				return cmp.Compare(a.First, b.First)
+			}
+			return holder.CompareIDs(a.file.ref.ID, b.file.ref.ID)
+		})
+		r.runs = slices.Insert(r.runs, at, added)
+		f.points += int64(added.Count)
+	}
+	s.manifest.bytes += f.bytes()
+	s.manifest.unplaced[f] = struct{}{}
 	at, _ := s.manifest.search(b.Ref.ID)
 	s.manifest.files = slices.Insert(s.manifest.files, at, f)
 	s.manifest.byWindow[f.window] = append(s.manifest.byWindow[f.window], f)
@@ -119,7 +153,7 @@ func (m *Move) apply(s *State, _ []byte) *Result {
 	for _, ref := range m.Files {
 		if f := s.manifest.find(ref.ID); f != nil {
 			s.manifest.touch(f)
-			f.ref = &ref
+			f.ref, s.manifest.unplaced[f] = &ref, struct{}{}
 			s.manifest.touch(f)
 		}
 	}
@@ -139,12 +173,15 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 			continue
 		}
 		m.touch(f)
+		m.bytes -= f.bytes()
+		delete(m.unplaced, f)
 		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
 			delete(m.byWindow, f.window)
 		}
-		for _, info := range f.runs {
-			r := s.index.series[info.Series]
-			r.runs = slices.DeleteFunc(r.runs, func(run run) bool { return run.file == f })
+		for id, gone := range f.eachRun {
+			r := s.index.series[id]
+			at := slices.Index(r.runs, gone)
+			r.runs = slices.Delete(r.runs, at, at+1)
 		}
 	}
 	m.files = slices.DeleteFunc(m.files, dead)
@@ -172,16 +209,28 @@ func (s *State) Files() []FileInfo {
 	defer s.mu.RUnlock()
 	infos := make([]FileInfo, len(s.manifest.files))
 	for i, f := range s.manifest.files {
-		infos[i] = FileInfo{f.ref, f.window, f.points, f.live()}
+		infos[i] = f.info()
 	}
 	return infos
 }
 
-// ManifestVersion changes whenever Files does.
-func (s *State) ManifestVersion() uint64 {
+// HasUnplaced reports whether TakeUnplaced would return any file.
+func (s *State) HasUnplaced() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.manifest.version
+	return len(s.manifest.unplaced) > 0
+}
+
+// TakeUnplaced returns the files that have come or moved since the last call.
+func (s *State) TakeUnplaced() (infos []FileInfo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for f := range s.manifest.unplaced {
+		infos = append(infos, f.info())
+	}
+	s.manifest.unplaced = map[*file]struct{}{}
+	slices.SortFunc(infos, func(a, b FileInfo) int { return holder.CompareIDs(a.Ref.ID, b.Ref.ID) })
+	return infos
 }
 
 // TakeUnnotified returns the holders whose files have changed since the last call.

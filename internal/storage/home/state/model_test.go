@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -176,6 +177,9 @@ func (w *world) build(job uint64, columns []Column) []holder.Built {
 			w.files[b.Ref.ID][col.Series] = holder.Points{T: append(run.T, t), V: append(run.V, col.V[i])}
 		}
 	}
+	for i := range built {
+		built[i].Runs = holder.JoinRuns(built[i].Runs)
+	}
 	return built
 }
 
@@ -188,7 +192,7 @@ func (w *world) write() {
 		result := w.apply(entry, part.Data)
 		w.settle(part, result, w.index)
 		if !result.Stale && w.rng.IntN(4) == 0 {
-			if again := w.apply(entry, part.Data); again.Receipt != result.Receipt {
+			if again := w.apply(entry, part.Data); !reflect.DeepEqual(again.Receipt, result.Receipt) {
 				w.t.Fatalf("a repeated entry got %v, want its first receipt %v", again.Receipt, result.Receipt)
 			}
 		}

@@ -154,23 +154,23 @@ func (rd *reading) mayHavePoints(r *record) bool {
 	if r.head.holds(first, last, 0, rd.index) {
 		return true
 	}
-	return slices.ContainsFunc(r.runs, func(run run) bool {
-		return run.first <= last && run.last >= first &&
+	return slices.ContainsFunc(r.runs, func(run *run) bool {
+		return run.First <= last && run.Last >= first &&
 			(rd.inManifest(run.file) || rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true))
 	})
 }
 
 // visible says which points of a sealed run had arrived by the index.
-func (rd *reading) visible(r *record, of run) []bool {
+func (rd *reading) visible(r *record, of *run) []bool {
 	m := &rd.s.manifest
 	arrivals := m.arrivals[slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })]
 	var earlier uint32
 	for _, run := range r.runs {
-		if run.file.Sealed == of.file.Sealed && run.first < of.first {
-			earlier += run.count
+		if run.file.Sealed == of.file.Sealed && run.First < of.First {
+			earlier += run.Count
 		}
 	}
-	return arrivals.visible(r.id, rd.index)[earlier:][:of.count]
+	return arrivals.visible(r.id, rd.index)[earlier:][:of.Count]
 }
 
 func (rd *reading) fill(views []View, records []*record) {
@@ -178,7 +178,7 @@ func (rd *reading) fill(views []View, records []*record) {
 	runCount := 0
 	for i, r := range records {
 		for _, run := range r.runs {
-			if run.first <= last && run.last >= views[i].First {
+			if run.First <= last && run.Last >= views[i].First {
 				runCount++
 			}
 		}
@@ -191,9 +191,9 @@ func (rd *reading) fill(views []View, records []*record) {
 		}
 		for _, run := range r.runs {
 			switch {
-			case run.first > last || run.last < view.First:
+			case run.First > last || run.Last < view.First:
 			case rd.inManifest(run.file):
-				runs = append(runs, Run{run.file.ref, run.first, run.last, int64(run.count)})
+				runs = append(runs, Run{run.file.ref, run.First, run.Last, int64(run.Count)})
 			case rd.inHead(run.file):
 				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))
 			}

@@ -63,10 +63,10 @@ func (e *Expire) apply(s *State, _ []byte) *Result {
 			continue
 		}
 		for _, run := range r.runs {
-			if run.first >= from {
+			if run.First >= from {
 				break
 			}
-			if run.last < from && run.last >= r.keepFrom && run.file.live() && !slices.Contains(expired, run.file) {
+			if run.Last < from && run.Last >= r.keepFrom && run.file.live() && !slices.Contains(expired, run.file) {
 				expired = append(expired, run.file)
 			}
 		}
@@ -85,9 +85,9 @@ func (e *Expire) apply(s *State, _ []byte) *Result {
 
 // expiredPoints counts the points of the file's runs that have expired whole.
 func (s *State) expiredPoints(f *file) (n int64) {
-	for _, info := range f.runs {
-		if info.Last < s.index.series[info.Series].keepFrom {
-			n += int64(info.Count)
+	for id, run := range f.eachRun {
+		if run.Last < s.index.series[id].keepFrom {
+			n += int64(run.Count)
 		}
 	}
 	return n

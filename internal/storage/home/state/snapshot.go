@@ -14,7 +14,7 @@ import (
 
 const (
 	snapshotMagic   = "SLHM"
-	snapshotVersion = 1
+	snapshotVersion = 2 // version 1 differs only in fields that it lacks
 )
 
 var le = binary.LittleEndian
@@ -25,10 +25,10 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
-		Jobs: s.jobs, Receipts: s.receipts.order, Rules: s.plainRules(),
+		Jobs: s.jobs, Packed: s.receipts.order, Rules: s.plainRules(),
 	}
 	for _, f := range s.manifest.files {
-		header.Files = append(header.Files, storedFile{holder.Built{Ref: *f.ref, Window: f.window, Runs: f.runs}, f.Lifetime})
+		header.Files = append(header.Files, storedFile{holder.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
 	}
 	data, _ := header.MarshalMsg(append([]byte(snapshotMagic), snapshotVersion))
 	data = slices.Grow(data, int(s.HeadBytes)+header.Series*64)
@@ -84,8 +84,8 @@ func (s *State) decode(data []byte) error {
 	if len(data) <= len(snapshotMagic) || string(data[:len(snapshotMagic)]) != snapshotMagic {
 		return errors.New("not a home group's snapshot")
 	}
-	if version := data[len(snapshotMagic)]; version != snapshotVersion {
-		return fmt.Errorf("snapshot version %d, want %d", version, snapshotVersion)
+	if version := data[len(snapshotMagic)]; version < 1 || version > snapshotVersion {
+		return fmt.Errorf("snapshot version %d, want at most %d", version, snapshotVersion)
 	}
 	var header storedState
 	data, err := header.UnmarshalMsg(data[len(snapshotMagic)+1:])
@@ -110,17 +110,20 @@ func (s *State) decode(data []byte) error {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
 	}
-	if slices.Contains(header.Receipts, nil) || slices.Contains(header.Arrivals, nil) {
+	if slices.Contains(header.Receipts, nil) || slices.Contains(header.Packed, nil) || slices.Contains(header.Arrivals, nil) {
 		return errors.New("a receipt or an arrival list is nil")
 	}
 	for _, f := range header.Files {
-		if slices.ContainsFunc(f.Built.Runs, func(run holder.RunInfo) bool { return int(run.Series) >= header.Series }) {
+		if slices.ContainsFunc(f.Built.Runs, func(run holder.RunInfo) bool { return int(run.Series)+int(run.More) >= header.Series }) {
 			return fmt.Errorf("file %v has an unknown series", f.Built.Ref.ID)
 		}
 		s.addFile(f.Built, f.Lifetime)
 	}
 	for _, r := range header.Receipts {
 		s.receipts.add(r)
+	}
+	for _, r := range header.Packed {
+		s.receipts.keep(r)
 	}
 	s.Counters, s.manifest.arrivals, s.jobs, s.rules = header.Counters, header.Arrivals, header.Jobs, parseRules(header.Rules)
 	return nil

@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/storage/holder"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:tuple Lifetime Cutoff Arrivals storedSeries storedFile
+//msgp:tuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -48,8 +48,17 @@ type storedState struct {
 	Files    []storedFile
 	Arrivals []*Arrivals
 	Jobs     []uint64
-	Receipts []*Receipt
+	Receipts []*Receipt // only in version 1
+	Packed   []*packedReceipt
 	Rules    []Rule
+}
+
+// packedReceipt is a Receipt whose lists of ordinals take little room.
+type packedReceipt struct {
+	ID      WriteID
+	Index   uint64
+	Replays int
+	Lists   []byte
 }
 
 type storedSeries struct {

@@ -346,6 +346,64 @@ func (z *Lifetime) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *packedReceipt) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendInt(o, z.Replays)
+	o = msgp.AppendBytes(o, z.Lists)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *packedReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
+		return
+	}
+	bts, err = z.ID.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	z.Replays, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Replays")
+		return
+	}
+	z.Lists, bts, err = msgp.ReadBytesBytes(bts, z.Lists)
+	if err != nil {
+		err = msgp.WrapError(err, "Lists")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *packedReceipt) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.IntSize + msgp.BytesPrefixSize + len(z.Lists)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *storedFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
@@ -516,9 +574,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 7
+	// map header, size 8
 	// string "Counters"
-	o = append(o, 0x87, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0x88, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -578,13 +636,27 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			}
 		}
 	}
+	// string "Packed"
+	o = append(o, 0xa6, 0x50, 0x61, 0x63, 0x6b, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Packed)))
+	for za0005 := range z.Packed {
+		if z.Packed[za0005] == nil {
+			o = msgp.AppendNil(o)
+		} else {
+			o, err = z.Packed[za0005].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed", za0005)
+				return
+			}
+		}
+	}
 	// string "Rules"
 	o = append(o, 0xa5, 0x52, 0x75, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
-	for za0005 := range z.Rules {
-		o, err = z.Rules[za0005].MarshalMsg(o)
+	for za0006 := range z.Rules {
+		o, err = z.Rules[za0006].MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Rules", za0005)
+			err = msgp.WrapError(err, "Rules", za0006)
 			return
 		}
 	}
@@ -734,22 +806,52 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
-		case "Rules":
+		case "Packed":
 			var zb0007 uint32
 			zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Packed")
+				return
+			}
+			if cap(z.Packed) >= int(zb0007) {
+				z.Packed = (z.Packed)[:zb0007]
+			} else {
+				z.Packed = make([]*packedReceipt, zb0007)
+			}
+			for za0005 := range z.Packed {
+				if msgp.IsNil(bts) {
+					bts, err = msgp.ReadNilBytes(bts)
+					if err != nil {
+						return
+					}
+					z.Packed[za0005] = nil
+				} else {
+					if z.Packed[za0005] == nil {
+						z.Packed[za0005] = new(packedReceipt)
+					}
+					bts, err = z.Packed[za0005].UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Packed", za0005)
+						return
+					}
+				}
+			}
+		case "Rules":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Rules")
 				return
 			}
-			if cap(z.Rules) >= int(zb0007) {
-				z.Rules = (z.Rules)[:zb0007]
+			if cap(z.Rules) >= int(zb0008) {
+				z.Rules = (z.Rules)[:zb0008]
 			} else {
-				z.Rules = make([]Rule, zb0007)
+				z.Rules = make([]Rule, zb0008)
 			}
-			for za0005 := range z.Rules {
-				bts, err = z.Rules[za0005].UnmarshalMsg(bts)
+			for za0006 := range z.Rules {
+				bts, err = z.Rules[za0006].UnmarshalMsg(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0005)
+					err = msgp.WrapError(err, "Rules", za0006)
 					return
 				}
 			}
@@ -787,9 +889,17 @@ func (z *storedState) Msgsize() (s int) {
 			s += z.Receipts[za0004].Msgsize()
 		}
 	}
+	s += 7 + msgp.ArrayHeaderSize
+	for za0005 := range z.Packed {
+		if z.Packed[za0005] == nil {
+			s += msgp.NilSize
+		} else {
+			s += z.Packed[za0005].Msgsize()
+		}
+	}
 	s += 6 + msgp.ArrayHeaderSize
-	for za0005 := range z.Rules {
-		s += z.Rules[za0005].Msgsize()
+	for za0006 := range z.Rules {
+		s += z.Rules[za0006].Msgsize()
 	}
 	return
 }

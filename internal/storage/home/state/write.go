@@ -8,27 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/storage/batch"
 )
 
-// receipts keeps the outcome of each write until the floor passes it.
-type receipts struct {
-	byID  map[WriteID]*Receipt
-	order []*Receipt
-}
-
-func (rs *receipts) add(r *Receipt) {
-	if rs.byID == nil {
-		rs.byID = map[WriteID]*Receipt{}
-	}
-	rs.byID[r.ID] = r
-	rs.order = append(rs.order, r)
-}
-
-func (rs *receipts) forget(floor uint64) {
-	for len(rs.order) > 0 && rs.order[0].Index <= floor {
-		delete(rs.byID, rs.order[0].ID)
-		rs.order[0], rs.order = nil, rs.order[1:]
-	}
-}
-
 // judge records a point whose time already holds the value stored.
 func (r *Receipt) judge(ordinal uint32, v, stored float64) {
 	if sameBits(v, stored) {
@@ -85,7 +64,7 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
 // apply adds a part's new points to the heads. Series that report together have the same times, so once one
 // column has been sifted and added, the next ones follow it and skip the duplicate check.
 func (w *Write) apply(s *State, part []byte) *Result {
-	if first := s.receipts.byID[w.ID]; first != nil {
+	if first := s.receipts.find(w.ID); first != nil {
 		return &Result{Receipt: first}
 	}
 	if s.LastAdded > w.Checked {
@@ -95,7 +74,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	}
 	sv := sieve{w.Replays, w.Conflicts, &Receipt{ID: w.ID, Index: s.Applied}}
 	var (
-		at            = cursor{learn: true}
+		at            cursor
 		previous      = new(head) // the last head whose column went through the sieve
 		previousShape shape       // its shape before that
 		whole         bool        // it took the whole of the column before this one
@@ -103,6 +82,13 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	for s.reader.Reset(part); s.reader.Next(); {
 		col := &s.reader.Column
 		r := at.find(&s.index, col.Device, col.Name)
+		if r == nil && w.MaxSeries > 0 && len(s.index.series) >= w.MaxSeries {
+			for i := range col.T {
+				sv.receipt.NoRoom = append(sv.receipt.NoRoom, col.Ordinal+uint32(i))
+			}
+			whole = false
+			continue
+		}
 		if r == nil {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 		}
@@ -183,8 +169,8 @@ func (s *State) countInHead(r *record, t []int64) {
 	if len(t) == 0 || t[0] > s.SealedLast || len(r.runs) == 0 {
 		return
 	}
-	i, _ := slices.BinarySearch(t, r.runs[0].first)
-	j, _ := slices.BinarySearch(t, r.runs[len(r.runs)-1].last)
+	i, _ := slices.BinarySearch(t, r.runs[0].First)
+	j, _ := slices.BinarySearch(t, r.runs[len(r.runs)-1].Last)
 	s.LatePoints += int64(j - i)
 }
 

@@ -1,0 +1,140 @@
+package home
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/storage/home/state"
+)
+
+const (
+	// roomTimeout is how long a write waits for a seal to make room. Telegraf gives up after 5 s.
+	roomTimeout  = 3 * time.Second
+	minHeadBytes = 1 << 20
+)
+
+// announceShare divides the node's memory among its replicas, and one more for the copy that a checkpoint makes.
+// The caller holds s.mu.
+func (s *Service) announceShare() { s.Host.SetShare(s.HeadBytes / int64(len(s.replicas)+1)) }
+
+// share is the memory that the group's index may take, and also its head, on the member that has least.
+// Together they may take one and a half shares.
+func (r *replica) share() int64 { return r.Host.Share(r.group) }
+
+// headLimit is the bytes at which a head takes no more points. A third of its memory is left for spare room.
+func (r *replica) headLimit() int64 {
+	share := r.share()
+	memory := min(max(share*3/2-r.state.IndexBytes(), share/4), share)
+	return max(memory*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
+}
+
+// waitForRoom returns once the head can take a part.
+func (r *replica) waitForRoom(ctx context.Context, spread state.Spread) error {
+	for began := r.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit() || !r.reserve(spread); {
+		if r.Runtime.Now()-began > roomTimeout {
+			r.metrics.fullHeads.Inc()
+			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
+		}
+		if !r.sealer.busy() {
+			r.wake.Notify()
+		}
+		if err := sched.Sleep(ctx, r.Runtime, 5*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkSpread finds a part's points that are more than a window from the present, and refuses the part if the
+// manifest has no room for them. Points of the present are never refused, so live series go on in a full group.
+func (r *replica) checkSpread(part []byte, lookups *state.Lookups) (state.Spread, error) {
+	const century = int64(100 * 365 * 24 * time.Hour)
+	slice, now := r.currentLayout().SliceNanos, r.Runtime.Wall().UnixNano()
+	first, last := now-min(slice, century), now+min(slice, century)
+	if lookups.First >= first && lookups.Last <= last {
+		return state.Spread{}, nil
+	}
+	spread := r.state.Spread(part, slice, first, last, int(r.share()/state.FileBytes))
+	if spread.Runs == 0 || sealBytes(len(spread.Windows), spread.Runs) <= r.manifestRoom(spread) {
+		return spread, nil
+	}
+	r.metrics.fullIndexes.Inc()
+	return spread, cluster.Errorf(cluster.Overloaded,
+		"the nodes' --memory has no room to list points of group %d in %d more windows of time: check the timestamps, "+
+			"send a shorter span at once, raise --memory or add nodes", r.group, len(spread.Windows))
+}
+
+// manifestRoom allows more to a part that only adds to its series' windows, as compaction will give that back.
+func (r *replica) manifestRoom(spread state.Spread) int64 {
+	limit := r.share()
+	if spread.NewRuns == 0 {
+		limit += limit / 4
+	}
+	return limit - r.state.IndexBytes()
+}
+
+func sealBytes(windows, runs int) int64 {
+	return int64(windows)*state.FileBytes + int64(runs)*state.SealRunBytes
+}
+
+// scatter is what the head's points far from the present will add to the manifest. A point takes 8 bytes in the
+// head, but alone in its window it becomes a file. Only the leader counts, so a new one starts from zero.
+type scatter struct {
+	mu      sync.Mutex
+	windows map[int64]struct{}
+	runs    int
+	sealing int64 // the bytes of the seal in progress
+	crowded bool  // a part waits for a seal
+}
+
+// reserve counts a part, if the manifest has room for it beside the others that await a seal.
+func (r *replica) reserve(spread state.Spread) bool {
+	if spread.Runs == 0 {
+		return true
+	}
+	room, series, s := r.manifestRoom(spread), r.state.SeriesCount(), &r.scatter
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if waiting := s.sealing + s.bytes(series); waiting > 0 && waiting+sealBytes(len(spread.Windows), spread.Runs) > room {
+		s.crowded = true
+		return false
+	}
+	if s.windows == nil {
+		s.windows = map[int64]struct{}{}
+	}
+	maps.Copy(s.windows, spread.Windows)
+	s.runs += spread.Runs
+	return true
+}
+
+// bytes leaves out one run for each series, which every seal makes.
+func (s *scatter) bytes(series int) int64 {
+	if len(s.windows) <= 1 {
+		return 0
+	}
+	return sealBytes(len(s.windows), min(s.runs, series*(len(s.windows)-1)))
+}
+
+func (s *scatter) wantsSeal() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.crowded
+}
+
+func (s *scatter) beginSeal(series int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sealing += s.bytes(series)
+	s.windows, s.runs = nil, 0
+}
+
+// endSeal follows a seal that has succeeded, whose files now count in the manifest.
+func (s *scatter) endSeal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sealing, s.crowded = 0, false
+}

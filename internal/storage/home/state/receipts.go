@@ -1,0 +1,69 @@
+package state
+
+import "encoding/binary"
+
+// receipts keeps the outcome of each write until the floor passes it. A flood may have every point refused, so
+// they are kept packed.
+type receipts struct {
+	byID  map[WriteID]*packedReceipt
+	order []*packedReceipt
+}
+
+func (r *Receipt) lists() []*[]uint32 { return []*[]uint32{&r.Conflicts, &r.TooOld, &r.NoRoom} }
+
+// add packs each list as pairs of varints, ended by a zero: the length of a stretch of ordinals, and the gap
+// before it.
+func (rs *receipts) add(r *Receipt) {
+	p := &packedReceipt{ID: r.ID, Index: r.Index, Replays: r.Replays}
+	if len(r.Conflicts)+len(r.TooOld)+len(r.NoRoom) > 0 {
+		for _, list := range r.lists() {
+			for rest, next := *list, uint32(0); len(rest) > 0; {
+				n := 1
+				for n < len(rest) && rest[n] == rest[n-1]+1 {
+					n++
+				}
+				p.Lists = binary.AppendUvarint(binary.AppendUvarint(p.Lists, uint64(n)), uint64(rest[0]-next))
+				rest, next = rest[n:], rest[n-1]+1
+			}
+			p.Lists = append(p.Lists, 0)
+		}
+	}
+	rs.keep(p)
+}
+
+func (rs *receipts) keep(p *packedReceipt) {
+	if rs.byID == nil {
+		rs.byID = map[WriteID]*packedReceipt{}
+	}
+	rs.byID[p.ID] = p
+	rs.order = append(rs.order, p)
+}
+
+// find returns nil for a write that is new.
+func (rs *receipts) find(id WriteID) *Receipt {
+	p := rs.byID[id]
+	if p == nil {
+		return nil
+	}
+	r, data := &Receipt{ID: id, Index: p.Index, Replays: p.Replays}, p.Lists
+	read := func() uint32 {
+		x, size := binary.Uvarint(data)
+		data = data[size:]
+		return uint32(x)
+	}
+	for _, list := range r.lists() {
+		for n, next := read(), uint32(0); n > 0; n = read() {
+			for next += read(); n > 0; n, next = n-1, next+1 {
+				*list = append(*list, next)
+			}
+		}
+	}
+	return r
+}
+
+func (rs *receipts) forget(floor uint64) {
+	for len(rs.order) > 0 && rs.order[0].Index <= floor {
+		delete(rs.byID, rs.order[0].ID)
+		rs.order[0], rs.order = nil, rs.order[1:]
+	}
+}
