@@ -23,14 +23,16 @@ type Outcome struct {
 
 // The first bytes of a Part's Data.
 const (
-	magic   = "SLB"
-	version = 1
+	magic           = "SLB"
+	version         = 1
+	numberedVersion = 2 // see Numbered
 )
 
 // sharedStart, which UTF-8 never holds, begins a device that goes on from the start of the previous one.
 const sharedStart = 0xfe
 
-// A column begins with the index of its name, shifted left over these flags.
+// A column begins with the index of its name, or if numbered with the step from the previous column's number,
+// shifted left over these flags.
 const (
 	flagDevice = 1 << iota // a device follows; else the column has the previous one
 	flagTimes              // times follow; else the column has the previous ones

@@ -14,7 +14,9 @@ type Column struct {
 	Device    []byte // a series.Device
 	NewDevice bool   // false if the previous column had this device; a device's columns are adjacent
 	Name      []byte
-	NameIndex int    // equal within one Part for equal names, and below Reader.Names
+	NameIndex int  // equal within one Part for equal names, and below Reader.Names
+	Numbered  bool // the column has Series in place of the fields above
+	Series    uint32
 	Ordinal   uint32 // of T[0]
 	NewTimes  bool   // false if the previous column had these times
 	T         []int64
@@ -32,6 +34,7 @@ type Reader struct {
 	SkipValues bool
 
 	rest   []byte
+	points []byte // from the column's times on
 	values []byte // the column's, encoded
 	keptT  bool
 	names  [][]byte
@@ -45,8 +48,9 @@ func (r *Reader) Reset(data []byte) {
 		r.fail("no magic number")
 		return
 	}
-	if got := data[len(magic)]; got != version {
-		r.fail(fmt.Sprintf("version %d, want %d", got, version))
+	got := data[len(magic)]
+	if r.Numbered = got == numberedVersion; got != version && !r.Numbered {
+		r.fail(fmt.Sprintf("version %d, want %d or %d", got, version, numberedVersion))
 		return
 	}
 	r.rest = data[len(magic)+1:]
@@ -64,16 +68,15 @@ func (r *Reader) Next() bool {
 		return false
 	}
 	tag := r.uvarint()
-	const both = flagDevice | flagTimes
-	if tag>>flagBits >= uint64(len(r.names)) || len(r.T) == 0 && tag&both != both {
+	if len(r.T) == 0 && tag&flagTimes == 0 {
 		return r.fail("bad column tag")
 	}
-	r.Ordinal += uint32(len(r.T))
-	r.NameIndex = int(tag >> flagBits)
-	r.Name = r.names[r.NameIndex]
-	if r.NewDevice = tag&flagDevice != 0; r.NewDevice && !r.readDevice() {
+	if r.Numbered {
+		r.Series += uint32(unzigzag(tag >> flagBits))
+	} else if !r.readSeries(tag) {
 		return false
 	}
+	r.Ordinal, r.points = r.Ordinal+uint32(len(r.T)), r.rest
 	if r.NewTimes = tag&flagTimes != 0; r.NewTimes && !r.readTimes() {
 		return false
 	}
@@ -106,6 +109,15 @@ func (r *Reader) Keep() (t []int64, v []float64) {
 
 // Err returns the damage that Next met.
 func (r *Reader) Err() error { return r.err }
+
+func (r *Reader) readSeries(tag uint64) bool {
+	if r.NewDevice = tag&flagDevice != 0; tag>>flagBits >= uint64(len(r.names)) || len(r.T) == 0 && !r.NewDevice {
+		return r.fail("bad column tag")
+	}
+	r.NameIndex = int(tag >> flagBits)
+	r.Name = r.names[r.NameIndex]
+	return !r.NewDevice || r.readDevice()
+}
 
 func (r *Reader) readDevice() bool {
 	text, shared := r.text(), 0

@@ -81,7 +81,7 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	if err := r.waitForRoom(ctx, spread); err != nil {
 		return nil, err
 	}
-	_, result, err := r.propose(ctx, entry, part)
+	_, result, err := r.propose(ctx, entry, r.state.Shorten(part, lookups))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) {
 		r.wake.Notify()
 	}

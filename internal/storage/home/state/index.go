@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 // record is all that the group knows of one series.
@@ -130,13 +131,16 @@ type cursor struct {
 }
 
 // find returns nil for an unknown series.
-func (c *cursor) find(x *index, key, name []byte) *record {
-	if c.device == nil || c.device.key != string(key) {
-		if c.move(x, key); c.device == nil {
+func (c *cursor) find(x *index, col *batch.Column) *record {
+	if col.Numbered {
+		return x.series[col.Series]
+	}
+	if c.device == nil || c.device.key != string(col.Device) {
+		if c.move(x, col.Device); c.device == nil {
 			return nil
 		}
 	}
-	i := place(c.device, name, c.next)
+	i := place(c.device, col.Name, c.next)
 	if i < 0 {
 		return nil
 	}

@@ -20,6 +20,7 @@ type Lookups struct {
 	Columns       int
 	First, Last   int64
 	maxSeriesCost int64
+	labelBytes    int
 
 	index  uint64
 	places map[*file]int
@@ -61,12 +62,13 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 			l.First, l.Last = min(l.First, col.T[0]), max(l.Last, col.T[len(col.T)-1])
 		}
 		if longestName = max(longestName, len(col.Name)); col.NewDevice {
+			l.labelBytes += len(col.Device)
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
 		if col.T[0] > s.SealedLast {
 			continue
 		}
-		if r := at.find(&s.index, col.Device, col.Name); r != nil {
+		if r := at.find(&s.index, col); r != nil {
 			l.addColumn(r, &reader, since)
 		}
 	}

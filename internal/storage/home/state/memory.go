@@ -113,7 +113,7 @@ func (s *State) Spread(part []byte, sliceNanos, first, last int64, maxWindows in
 		if spread.Runs += len(windows); len(windows) == 0 {
 			continue
 		}
-		r := at.find(&s.index, reader.Device, reader.Name)
+		r := at.find(&s.index, &reader.Column)
 		for _, window := range windows {
 			if r == nil || len(r.runsIn(window)) == 0 {
 				spread.NewRuns++

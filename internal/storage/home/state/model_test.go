@@ -187,9 +187,12 @@ func (w *world) later(f func()) { w.steps = append(w.steps, f) }
 
 func (w *world) write() {
 	part := w.newPart()
-	entry := w.check(part)
+	entry, logged := w.check(part), part.Data
+	if w.rng.IntN(2) == 0 {
+		logged = w.s.Shorten(logged, &Lookups{labelBytes: len(logged)})
+	}
 	w.later(func() {
-		result := w.apply(entry, part.Data)
+		result := w.apply(entry, logged)
 		w.settle(part, result, w.index)
 		if !result.Stale && w.rng.IntN(4) == 0 {
 			if again := w.apply(entry, part.Data); !reflect.DeepEqual(again.Receipt, result.Receipt) {

@@ -81,7 +81,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	)
 	for s.reader.Reset(part); s.reader.Next(); {
 		col := &s.reader.Column
-		r := at.find(&s.index, col.Device, col.Name)
+		r := at.find(&s.index, col)
 		if r == nil && w.MaxSeries > 0 && len(s.index.series) >= w.MaxSeries {
 			for i := range col.T {
 				sv.receipt.NoRoom = append(sv.receipt.NoRoom, col.Ordinal+uint32(i))
@@ -120,6 +120,27 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	}
 	s.receipts.add(sv.receipt)
 	return &Result{Receipt: sv.receipt}
+}
+
+// Shorten returns what to log for a part: its series' IDs in place of their labels, if that is worth a pass over
+// it and the group has them all. IDs are committed and never change, so every replica reads them alike.
+func (s *State) Shorten(part []byte, l *Lookups) []byte {
+	if 4*l.labelBytes < len(part) {
+		return part
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var at cursor
+	numbered := batch.Numbered(part, func(col *batch.Column) (uint32, bool) {
+		if r := at.find(&s.index, col); r != nil {
+			return r.id, true
+		}
+		return 0, false
+	})
+	if numbered == nil {
+		return part
+	}
+	return numbered
 }
 
 // scratch is memory that Apply reuses.

@@ -1,0 +1,26 @@
+package batch
+
+import "encoding/binary"
+
+// Numbered returns a Part's Data with a number in place of each series' device and name, which are most of the
+// bytes when devices have few fields. Ordinals stay the same. It returns nil if some series has no number.
+func Numbered(data []byte, number func(*Column) (uint32, bool)) []byte {
+	out := append(append(make([]byte, 0, len(data)/2), magic...), numberedVersion, 0) // and no names
+	r, previous := Reader{SkipValues: true}, uint32(0)
+	for r.Reset(data); r.Next(); {
+		series, ok := number(&r.Column)
+		if !ok {
+			return nil
+		}
+		step := int64(series) - int64(previous)
+		tag := uint64(step<<1^step>>63) << flagBits
+		if r.NewTimes {
+			tag |= flagTimes
+		}
+		out, previous = append(binary.AppendUvarint(out, tag), r.points[:len(r.points)-len(r.rest)]...), series
+	}
+	if r.Err() != nil {
+		return nil
+	}
+	return out
+}
