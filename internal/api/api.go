@@ -80,7 +80,7 @@ func New(cfg Config) http.Handler {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	s := &server{Config: cfg, mux: http.NewServeMux(), guard: newGuard(cfg.Tokens), memory: newAllowance(cfg.MemoryBytes)}
-	s.metrics = newMetrics(s)
+	s.metrics, s.gates = newMetrics(s), newWriteGates()
 
 	s.route("/health", "GET", anyone, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", anyone, s.status(cfg.Ready, "ready"))
@@ -114,6 +114,7 @@ type server struct {
 	memory     *allowance
 	metrics    *metrics
 	workspaces workspaces
+	gates      *writeGates
 
 	charts, exports, compressing atomic.Int64 // in progress
 	spooledBytes                 atomic.Int64

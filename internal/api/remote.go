@@ -26,6 +26,9 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	if err := s.shed(w, r); err != nil {
+		return err
+	}
 	in, err := s.openRaw(w, r, remotewrite.MaxMessageBytes)
 	if err != nil {
 		return err
@@ -64,7 +67,7 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err := decoder.Decode(message); err != nil {
 		return orBadRequest(err, "body")
 	}
-	stored, err := s.store(ctx, &ws.builder, &report)
+	stored, err := s.storeInTurn(ctx, &ws.builder, &report)
 	if err != nil {
 		return err
 	}

@@ -44,6 +44,9 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	if err != nil {
 		return badField("precision", "%v", err)
 	}
+	if err := s.shed(w, r); err != nil {
+		return err
+	}
 	in, err := s.open(w, r, maxWriteBytes)
 	if err != nil {
 		return err
@@ -57,7 +60,7 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	if err := ws.parseLines(r.Context(), in); err != nil {
 		return orBadRequest(err, "body")
 	}
-	if _, err := s.store(r.Context(), &ws.builder, &report); err != nil {
+	if _, err := s.storeInTurn(r.Context(), &ws.builder, &report); err != nil {
 		return err
 	}
 	return s.answerWrite(w, &report)
@@ -84,11 +87,37 @@ func (ws *workspace) parseLines(ctx context.Context, in *input) error {
 	}
 }
 
-// store writes the builder's points, adds what became of them to report, and returns how many are now stored.
-func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Report) (int, error) {
+// shed refuses a write before it is parsed, if it would wait too long. It reads the body all the same, as that
+// costs less than the sender's next connection.
+func (s *server) shed(w *response, r *http.Request) error {
+	const bytesPerPoint = 64 // the most that is usual, so only a write that is surely large counts as one
+	if !s.gates.of(int(r.ContentLength / bytesPerPoint)).crowded() {
+		return nil
+	}
+	if in, err := s.openRaw(w, r, maxWriteBytes); err == nil {
+		_, _ = io.Copy(io.Discard, in)
+		in.close()
+	}
+	return errWritesOverloaded
+}
+
+// storeInTurn is store for a request that does not pace itself, as a bulk stream does.
+func (s *server) storeInTurn(ctx context.Context, b *batch.Builder, report *batch.Report) (int, error) {
 	if b.Points() == 0 {
 		return 0, nil
 	}
+	gate := s.gates.of(b.Points())
+	ticket, err := gate.enter(ctx, b.Points())
+	if err != nil {
+		return 0, err
+	}
+	stored, err := s.store(ctx, b, report)
+	gate.leave(ticket, err == nil)
+	return stored, err
+}
+
+// store writes the builder's points, adds what became of them to report, and returns how many are now stored.
+func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Report) (int, error) {
 	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(b.Points())*writeTimeoutPerPoint)
 	defer cancel()
 	parts := b.Split(s.Groups())
