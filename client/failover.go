@@ -119,6 +119,7 @@ type flight struct {
 	last        *reply // the failure to report
 	failingFrom time.Time
 	unavailable int
+	overloaded  int // in this round
 	backoff     time.Duration
 	nextRound   time.Time
 	startedAt   time.Time // of the latest attempt
@@ -174,6 +175,9 @@ func (f *flight) retries(r *reply) bool {
 		f.unavailable++
 		return f.unavailable < min(2, len(f.nodes))
 	}
+	if refusal.Code == Overloaded {
+		f.overloaded++
+	}
 	return refusal.Status >= http.StatusInternalServerError
 }
 
@@ -205,9 +209,12 @@ func (f *flight) advance(ctx context.Context) bool {
 	if time.Now().Before(f.nextRound) {
 		return true
 	}
-	if n := f.pick(f.busy); n != nil {
-		f.start(ctx, n)
-		return true
+	// One node may be busy. When a second is too, asking all the others would only add to their load.
+	if f.overloaded < 2 {
+		if n := f.pick(f.busy); n != nil {
+			f.start(ctx, n)
+			return true
+		}
 	}
 	if time.Since(f.failingFrom) >= f.retryFor {
 		// The suspicion may prove wrong, and a node that is unwell but alive will say what is the matter.
@@ -224,7 +231,7 @@ func (f *flight) advance(ctx context.Context) bool {
 	}
 	f.nextRound = time.Now().Add(wait + rand.N(wait/2))
 	f.backoff = min(2*f.backoff, maxBackoff)
-	f.tried = f.tried[:0]
+	f.tried, f.overloaded = f.tried[:0], 0
 	return true
 }
 

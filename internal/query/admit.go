@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math/bits"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,11 +11,13 @@ import (
 	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
-// newMemoryGate keeps one flow from taking all the memory, and from starting more than the cores can
-// finish soon.
-func newMemoryGate(rt sched.Runtime, bytes int64, cores int) *gate {
-	perFlow := min(bytes/2, int64(max(8, cores))*32<<20)
-	return newGate(rt, bytes, perFlow, func(class) int64 { return max(perFlow/8, 64<<20) })
+// encodingTime is how long an answer keeps its place in the window while it is sent. Encoding costs as
+// much as sampling, but a slow reader costs nothing.
+const encodingTime = 100 * time.Millisecond
+
+// newMemoryGate keeps one flow from taking all the memory.
+func newMemoryGate(rt sched.Runtime, bytes int64) *gate {
+	return newGate(rt, bytes, func(class) int64 { return bytes / 2 })
 }
 
 // newCoreGate keeps some cores from all queries, if there are enough, so that writes and heartbeats never
@@ -24,7 +27,7 @@ func newCoreGate(rt sched.Runtime, cores int) *gate {
 	if cores >= 4 {
 		places = int64(cores - max(1, cores/8))
 	}
-	return newGate(rt, places, places, func(c class) int64 {
+	return newGate(rt, places, func(c class) int64 {
 		if c == huge {
 			return places - max(1, places/4)
 		}
@@ -46,28 +49,102 @@ func (q *query) kind() uint64 {
 	return h
 }
 
-// checkQueue refuses a query if the queue for its class is so long that it would time out half done.
-func (q *query) checkQueue(c class) error {
-	if q.memory.delay(flowKey{q.client, c}) > q.timeout()/2 {
-		return overloaded(c)
+// checkQueues refuses a query that would wait too long.
+func (q *query) checkQueues() error {
+	if !q.windows[q.class].admits(q.flow(), q.timeout()) || q.memory.delay(q.flow()) > q.timeout()/2 {
+		return overloaded(q.class)
 	}
 	return nil
 }
 
 func overloaded(c class) error {
-	return cluster.Errorf(cluster.Overloaded, "this node has too many queries of class %q waiting; try again shortly", c)
+	return cluster.Errorf(cluster.Overloaded, "the cluster has too many queries of class %q waiting; try again shortly", c)
 }
 
-// reserve takes memory for the query. If it has to wait, it calls beforeWait first.
-func (q *query) reserve(ctx context.Context, bytes int64, beforeWait func()) error {
-	if err := q.checkQueue(q.class); err != nil || q.memory.tryAcquire(q.flow(), bytes) {
-		return err
+// take gets size from a gate, while there is time left to use it. If it has to wait, it calls beforeWait first.
+func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()) error {
+	if g.tryAcquire(q.flow(), size) {
+		return nil
 	}
 	beforeWait()
 	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()*2/3-(q.rt.Now()-q.began), 0))
 	defer cancel()
-	if q.memory.acquire(ctx, q.flow(), q.began, bytes) != nil {
+	if g.acquire(ctx, q.flow(), q.began, size) != nil {
 		return overloaded(q.class)
 	}
 	return nil
+}
+
+// admit opens the snapshot and waits for the query's turn, or refuses it. A fail-over of the control group
+// thus takes up no places.
+func (q *query) admit(ctx context.Context) error {
+	if err := q.checkQueues(); err != nil {
+		return err
+	}
+	if err := q.openSnapshot(ctx); err != nil {
+		return err
+	}
+	return q.enter(ctx, func() {})
+}
+
+// changeClass moves a planned query to its true class.
+func (q *query) changeClass(ctx context.Context, c class, beforeWait func()) error {
+	if c == q.class {
+		return nil
+	}
+	if q.place != nil {
+		q.place.finished = true
+	}
+	q.leave()
+	q.class = c
+	if err := q.checkQueues(); err != nil {
+		return err
+	}
+	return q.enter(ctx, beforeWait)
+}
+
+// enter takes a place in the window of the query's class. The query gives it up when it ends, if not before.
+func (q *query) enter(ctx context.Context, beforeWait func()) error {
+	w := q.windows[q.class]
+	if err := q.take(ctx, w.gate, 1, beforeWait); err != nil {
+		return err
+	}
+	q.place = &place{window: w, flow: q.flow(), since: q.rt.Now()}
+	return nil
+}
+
+// leave gives up the query's place, if it has one.
+func (q *query) leave() {
+	if q.place != nil {
+		q.place.leave()
+		q.place = nil
+	}
+}
+
+// leaveOnceSent passes the query's place on to its answer, and returns the function to call when that is sent.
+func (q *query) leaveOnceSent() func() {
+	p, rt, sent := q.place, q.rt, sched.NewSignal()
+	if q.place = nil; p != nil {
+		p.finished = true
+		rt.Go(func() {
+			_ = rt.Wait(context.Background(), sent, encodingTime)
+			p.leave()
+		})
+	}
+	return sent.Notify
+}
+
+// noteQueueing adds to the time that the query has lost in other queries' way.
+func (q *query) noteQueueing(d time.Duration) {
+	if q.place != nil {
+		q.place.queued += d
+	}
+}
+
+// reserve takes memory for the query. If it has to wait, it calls beforeWait first.
+func (q *query) reserve(ctx context.Context, bytes int64, beforeWait func()) error {
+	began := q.rt.Now()
+	err := q.take(ctx, q.memory, bytes, beforeWait)
+	q.noteQueueing(q.rt.Now() - began)
+	return err
 }

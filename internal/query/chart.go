@@ -47,39 +47,33 @@ func check(req *chart.Request) error {
 
 func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	// Planning takes rounds, and a flood would spend the cluster on planning queries only to refuse them.
+	// So a query queues before it is planned, in the class that requests like it have had.
 	kind := q.kind()
-	if likely, ok := q.classes.Get(kind); ok {
-		if err := q.checkQueue(likely); err != nil {
-			return nil, err
-		}
-		if likely == huge { // even its plan may be costly
-			q.class = huge
-		}
-	}
-	if err := q.openSnapshot(ctx); err != nil {
+	q.class, _ = q.classes.Get(kind)
+	if err := q.admit(ctx); err != nil {
 		return nil, err
 	}
 	groups, bill, err := q.plan(ctx)
 	if err != nil {
 		if cluster.Is(err, cluster.OverBudget) {
-			q.classes.Add(kind, huge)
+			q.classes.Add(kind, huge) // even its plan may be costly
 		}
 		return nil, err
 	}
-	spare := spareBytes(bill, q.spec.Method)
-	q.class, q.cost.ReservedBytes = classOf(bill, q.spec.Points), max(bill.Bytes+spare, seriesBytes)
-	q.classes.Add(kind, q.class)
+	spare, class := spareBytes(bill, q.spec.Method), classOf(bill, q.spec.Points)
+	q.cost.ReservedBytes = max(bill.Bytes+spare, seriesBytes)
+	q.classes.Add(kind, class)
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
-	if err := q.reserve(ctx, q.cost.ReservedBytes, func() { groups, waited, q.replies = nil, true, nil }); err != nil {
+	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
+	if err := q.changeClass(ctx, class, dropPlan); err != nil {
+		return nil, err
+	}
+	if err := q.reserve(ctx, q.cost.ReservedBytes, dropPlan); err != nil {
 		return nil, err
 	}
 	var kept int64
-	admitted := q.rt.Now()
-	defer func() {
-		q.memory.pace(q.flow(), q.cost.ReservedBytes, q.rt.Now()-admitted, kept > 0)
-		q.memory.exchange(q.flow(), q.cost.ReservedBytes, flowKey{q.client, sending}, kept)
-	}()
+	defer func() { q.memory.exchange(q.flow(), q.cost.ReservedBytes, flowKey{q.client, sending}, kept) }()
 	if waited {
 		if groups, _, err = q.plan(ctx); err != nil {
 			return nil, err
@@ -91,10 +85,11 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	kept = min(held.bytes, q.cost.ReservedBytes)
-	memory, sender := q.memory, flowKey{q.client, sending}
+	memory, sender, sent := q.memory, flowKey{q.client, sending}, q.leaveOnceSent()
 	release := sync.OnceFunc(func() {
 		recycle(held.buffers)
 		memory.release(sender, kept)
+		sent()
 	})
 	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.cost, Release: release}, nil
 }

@@ -80,7 +80,7 @@ func (e *Engine) serveResolve(ctx context.Context, data []byte) (*reply, error) 
 	if err != nil {
 		return nil, err
 	}
-	return &reply{backlog: e.backlog.Load(), results: results}, nil
+	return turn.reply(results, min(width, len(results))), nil
 }
 
 // awaitIndex waits until the local replica has applied an index, so that no core is held meanwhile.

@@ -1,8 +1,8 @@
 // Package query answers chart requests: it plans at the gateway, and does each step where the points lie.
 //
-// A query reads a cut (snapshot.go), asks a replica of each home group where its series' points are
-// (resolve.go, describe.go), reserves memory (budget.go, gate.go), cuts each series into pieces (plan.go)
-// and runs package stitch's jobs on them (jobs.go, work.go). Every exchange is a round of at most one
+// A query reads a cut (snapshot.go), waits for its turn (admit.go, window.go), asks a replica of each home group
+// where its series' points are (resolve.go, describe.go), reserves memory (budget.go, gate.go), cuts each series
+// into pieces (plan.go) and runs package stitch's jobs on them (jobs.go, work.go). Every exchange is a round of at most one
 // request to a node, which moves to other copies when a node fails or lags (round.go, peers.go).
 package query
 
@@ -73,10 +73,11 @@ type Engine struct {
 	parsed   *lru.Cache[string, series.Selector]
 	classes  *lru.Cache[uint64, class] // by query.kind
 	handlers map[string]handler
-	memory   *gate        // as a gateway, in bytes
-	cores    *gate        // as a worker
-	queries  atomic.Int64 // open at this gateway
-	backlog  atomic.Int64 // the work that this worker has taken and not finished
+	windows  [export]*window // as a gateway, by class
+	memory   *gate           // as a gateway, in bytes
+	cores    *gate           // as a worker
+	queries  atomic.Int64    // open at this gateway
+	backlog  atomic.Int64    // the work that this worker has taken and not finished
 }
 
 const (
@@ -95,8 +96,11 @@ func New(cfg Config) *Engine {
 		rt:       cfg.Runtime,
 		handlers: map[string]handler{},
 		peers:    newPeers(cfg.Runtime, cfg.Net, cfg.Log),
-		memory:   newMemoryGate(cfg.Runtime, cfg.MemoryBytes, cfg.Cores),
+		memory:   newMemoryGate(cfg.Runtime, cfg.MemoryBytes),
 		cores:    newCoreGate(cfg.Runtime, cfg.Cores),
+	}
+	for c := range e.windows {
+		e.windows[c] = newWindow(e.rt, class(c), cfg.Cores)
 	}
 	e.parsed, _ = lru.New[string, series.Selector](parsedSelectors) // fails only for a size of zero
 	e.classes, _ = lru.New[uint64, class](maxQueries)
@@ -128,6 +132,7 @@ type query struct {
 	cut    cluster.Cut
 	client string
 	class  class
+	place  *place // in its class's window
 	began  time.Duration
 	salt   uint64
 	nodes  []nodeUse // by NodeID
@@ -166,6 +171,7 @@ func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
 }
 
 func (q *query) end() {
+	q.leave()
 	recycle(q.replies)
 	q.queries.Add(-1)
 }

@@ -20,8 +20,7 @@ type flowKey struct {
 // before newer ones are started.
 type gate struct {
 	rt      sched.Runtime
-	perFlow int64             // the most that a flow may hold
-	atFirst func(class) int64 // its limit until it is paced
+	perFlow func(class) int64 // the most that a flow may hold
 
 	mu      sync.Mutex
 	free    int64
@@ -33,7 +32,6 @@ type gate struct {
 type flow struct {
 	key     flowKey
 	held    int64
-	limit   int64
 	waiters []*waiter // oldest first
 }
 
@@ -43,8 +41,8 @@ type waiter struct {
 	granted chan struct{}
 }
 
-func newGate(rt sched.Runtime, capacity, perFlow int64, atFirst func(class) int64) *gate {
-	return &gate{rt: rt, free: capacity, atFirst: atFirst, perFlow: perFlow, flows: map[flowKey]*flow{}}
+func newGate(rt sched.Runtime, capacity int64, perFlow func(class) int64) *gate {
+	return &gate{rt: rt, free: capacity, perFlow: perFlow, flows: map[flowKey]*flow{}}
 }
 
 // delay returns how old a flow's oldest waiter is.
@@ -55,6 +53,20 @@ func (g *gate) delay(key flowKey) time.Duration {
 		return g.rt.Now() - f.waiters[0].born
 	}
 	return 0
+}
+
+// ahead returns about how many waiters would go before one that joined the flow now.
+func (g *gate) ahead(key flowKey) (n int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	turns := 1
+	if f := g.flows[key]; f != nil {
+		turns += len(f.waiters)
+	}
+	for _, f := range g.waiting {
+		n += min(len(f.waiters), turns)
+	}
+	return n
 }
 
 // tryAcquire takes size if that needs no waiting.
@@ -129,18 +141,12 @@ func (g *gate) exchange(from flowKey, size int64, to flowKey, kept int64) {
 	g.grant()
 }
 
-// pace is told how long a query that holds size took once it was admitted. It limits the flow to as
-// many at once as would take about paceTarget, so that the rest wait here, where giving up wastes nothing.
-func (g *gate) pace(key flowKey, size int64, took time.Duration, finished bool) {
-	const paceTarget, leastAtOnce = 500 * time.Millisecond, 4
-	if !finished && took < paceTarget { // it says nothing of how long it would have taken
-		return
-	}
+// resize adds to the capacity. If that takes away what is held, nothing is granted until it is given back.
+func (g *gate) resize(by int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	f := g.flow(key)
-	fits := float64(f.held) * float64(paceTarget) / float64(max(took, 1))
-	f.limit = max(int64(min(fits, float64(2*f.limit), float64(g.perFlow))), leastAtOnce*size)
+	g.free += by
+	g.grant()
 }
 
 // grant serves waiters until the next in line does not fit. Nobody passes it, so large ones do not starve.
@@ -170,13 +176,13 @@ func (g *gate) next() int {
 }
 
 func (g *gate) mayGrow(f *flow, size int64) bool {
-	return f.held == 0 || f.held+size <= min(f.limit, g.perFlow)
+	return f.held == 0 || f.held+size <= g.perFlow(f.key.class)
 }
 
 func (g *gate) flow(key flowKey) *flow {
 	f := g.flows[key]
 	if f == nil {
-		f = &flow{key: key, limit: g.atFirst(key.class)}
+		f = &flow{key: key}
 		g.flows[key] = f
 	}
 	return f

@@ -25,13 +25,14 @@ func (e *Engine) Series(ctx context.Context, scope *chart.Scope, limit int) (str
 	q.class = listing
 	limited, cancel := e.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
-	if err := q.openSnapshot(limited); err != nil {
+	if err := q.admit(limited); err != nil {
 		return "", nil, e.metrics.failed(ctx, err)
 	}
 	found, err := q.list(limited, series.Series{}, limit)
 	if err != nil {
 		return "", nil, e.metrics.failed(ctx, err)
 	}
+	q.leaveOnceSent()()
 	e.metrics.answered(q)
 	return q.token(), found, nil
 }

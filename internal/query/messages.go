@@ -47,7 +47,9 @@ type wireSpec struct {
 
 type replyHeader struct {
 	Backlog int64
-	Sizes   []int // of each result's data, or -1 for the next of Errors
+	Took    time.Duration // from the request's arrival
+	Waited  time.Duration // the part of that spent waiting for a core
+	Sizes   []int         // of each result's data, or -1 for the next of Errors
 	Errors  []cluster.Error
 }
 

@@ -401,9 +401,11 @@ func (z labelsRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Backlog)
+	o = msgp.AppendDuration(o, z.Took)
+	o = msgp.AppendDuration(o, z.Waited)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
 	for za0001 := range z.Sizes {
 		o = msgp.AppendInt(o, z.Sizes[za0001])
@@ -427,13 +429,23 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 5 {
+		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
 		return
 	}
 	z.Backlog, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Backlog")
+		return
+	}
+	z.Took, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Took")
+		return
+	}
+	z.Waited, bts, err = msgp.ReadDurationBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Waited")
 		return
 	}
 	var zb0002 uint32
@@ -478,7 +490,7 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replyHeader) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}

@@ -36,6 +36,14 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 		return int64(waiters)
 	})
 	gauge("nodes_down", "Nodes that this gateway avoids because they do not answer.", func() int64 { return int64(e.peers.countDown()) })
+	for _, c := range []class{planning, panel, dashboard, history, huge, listing} {
+		byClass := func(name, help string, value func(size, waiters int) int) {
+			with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help, ConstLabels: prometheus.Labels{"class": c.String()}},
+				func() float64 { return float64(value(e.windows[c].state())) })
+		}
+		byClass("window", "Queries that this gateway would run at once.", func(size, _ int) int { return size })
+		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_, waiters int) int { return waiters })
+	}
 	m := &metrics{
 		waits: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "shardline_query_seconds", Help: "Time from a query's arrival until its answer was ready, by class.",

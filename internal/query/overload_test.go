@@ -78,9 +78,6 @@ func TestFloodSparesOtherClasses(t *testing.T) {
 		w.addWalks("b", 60, 0, 0, 1000) // 20 charts a second
 		ordinary := &crowd{req: request("a", 10), count: 200, every: 50 * time.Millisecond}
 		flood := &crowd{req: request("b", 900), count: 600, every: 10 * time.Millisecond, patience: patience}
-		for _, n := range w.nodes {
-			n.engine.memory.perFlow = 32 << 20
-		}
 		w.run(t, func() { w.release(ordinary, flood) })
 		if ordinary.answered != 200 || ordinary.slowest > 250*time.Millisecond {
 			t.Errorf("patience %v: ordinary %+v", patience, ordinary)

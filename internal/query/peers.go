@@ -68,8 +68,9 @@ type peer struct {
 	strikes    int
 	struck     time.Duration
 	shunnedTil time.Duration
-	sent       int64 // the work in this gateway's open calls
-	backlog    int64 // from all gateways, as of heard
+	sent       int64         // the work in this gateway's open calls
+	backlog    int64         // from all gateways, as of heard
+	distance   time.Duration // about the least that a call spends on its way there and back
 }
 
 func newPeers(rt sched.Runtime, net rpc.Network, log *slog.Logger) *peers {
@@ -83,7 +84,7 @@ func newPeers(rt sched.Runtime, net rpc.Network, log *slog.Logger) *peers {
 func (ps *peers) peer(id cluster.NodeID) *peer {
 	p := ps.byID[id]
 	if p == nil {
-		p = &peer{heard: math.MinInt64 / 2, pingSent: math.MinInt64 / 2}
+		p = &peer{heard: math.MinInt64 / 2, pingSent: math.MinInt64 / 2, distance: time.Hour}
 		ps.byID[id] = p
 	}
 	return p
@@ -223,6 +224,10 @@ func (ps *peers) returned(c *call, cancelled bool) {
 	}
 	ps.hear(p, now)
 	p.backlog = c.reply.backlog
+	// Time on the way, beyond the least, was spent in the network's queues or waiting to be scheduled.
+	onTheWay := max(0, now-c.sent-c.reply.took)
+	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond)
+	c.queued = onTheWay - p.distance + c.reply.waited
 	ps.hedges = min(ps.hedges+hedgesPerCall, hedgeBurst)
 	// These steps balance when one call in twenty is slower than the pace.
 	if float64(now-c.sent) > ps.pace*float64(c.work+callWork) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/cluster/buffers"
@@ -13,9 +14,10 @@ import (
 //
 // Between nodes it is a replyHeader and then the results' data, each at its aligned offset.
 type reply struct {
-	backlog int64
-	results []result
-	buffers [][]byte // hold the results' data, and belong to the reply
+	backlog      int64
+	took, waited time.Duration
+	results      []result
+	buffers      [][]byte // hold the results' data, and belong to the reply
 }
 
 type result struct {
@@ -33,7 +35,7 @@ func aligned(offset, size int) int {
 }
 
 func (r *reply) encode() []byte {
-	header, size := replyHeader{Backlog: r.backlog, Sizes: make([]int, len(r.results))}, 0
+	header, size := replyHeader{Backlog: r.backlog, Took: r.took, Waited: r.waited, Sizes: make([]int, len(r.results))}, 0
 	for i, result := range r.results {
 		if result.err != nil {
 			header.Sizes[i], header.Errors = -1, append(header.Errors, *result.err)
@@ -59,7 +61,10 @@ func decodeReply(data []byte) (*reply, error) {
 	if err != nil {
 		return nil, fmt.Errorf("decode a reply: %w", err)
 	}
-	r := &reply{backlog: header.Backlog, results: make([]result, len(header.Sizes)), buffers: [][]byte{data}}
+	r := &reply{
+		backlog: header.Backlog, took: header.Took, waited: header.Waited,
+		results: make([]result, len(header.Sizes)), buffers: [][]byte{data},
+	}
 	at := len(data) - len(rest)
 	for i, size := range header.Sizes {
 		switch at = aligned(at, size); {

@@ -52,9 +52,10 @@ type call struct {
 	hedged, givenUp, over bool
 
 	// The call's goroutine sets these, before it hands the call back.
-	reply *reply
-	moved int
-	err   error
+	reply  *reply
+	moved  int
+	queued time.Duration
+	err    error
 }
 
 // timeoutError says that a round ended with tasks left.
@@ -75,6 +76,7 @@ type round struct {
 	tasks  []task
 	left   int
 	open   []*call
+	queued time.Duration // the longest that a useful call has queued
 
 	stranded    []int32 // tasks that have tried every node
 	retryAt     time.Duration
@@ -102,6 +104,9 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 		slept := q.rt.Now()
 		tick := min(max(leastTick, (slept-began)/8), mostTick)
 		if _ = q.rt.Wait(ctx, r.wake, tick); ctx.Err() != nil {
+			if r.retryAfter == firstRetry { // every task had a node, so they must have been busy
+				q.noteQueueing(q.rt.Now() - began)
+			}
 			return &timeoutError{r.lastFailure}
 		}
 		r.mu.Lock()
@@ -119,6 +124,7 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 			r.chase(now)
 		}
 	}
+	q.noteQueueing(r.queued)
 	return nil
 }
 
@@ -212,7 +218,7 @@ func (r *round) receive(c *call) error {
 		if err := r.errand.accept(i, c.reply.results[k].data); err != nil {
 			return fmt.Errorf("the answer of node %d: %w", c.node, err)
 		}
-		t.done = true
+		t.done, r.queued = true, max(r.queued, c.queued)
 		r.left--
 	}
 	if failure != nil {
@@ -287,6 +293,9 @@ func (r *round) chase(now time.Duration) {
 	}
 	if len(r.stranded) == 0 || now < r.retryAt {
 		return
+	}
+	if r.place != nil && !r.place.window.congested() { // it waits for a node to come back, which costs nothing
+		r.leave()
 	}
 	again := slices.DeleteFunc(r.stranded, r.isDone)
 	r.stranded, r.retryAfter = nil, min(2*r.retryAfter, lastRetry)

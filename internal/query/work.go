@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/cluster/buffers"
@@ -25,32 +24,12 @@ const (
 	keptScratchBytes = 1 << 20
 )
 
-// turn is a query's claim on this node's cores.
-type turn struct {
-	cores *gate
-	flow  flowKey
-	born  time.Duration
-}
-
-func (e *Engine) turnOf(t ticket) turn {
-	return turn{e.cores, flowKey{t.Client, class(t.Class)}, e.rt.Now() - t.Age}
-}
-
-// run calls f once a core is free, unless ctx ends first.
-func (t turn) run(ctx context.Context, f func() error) error {
-	if err := t.cores.acquire(ctx, t.flow, t.born, 1); err != nil {
-		return err
-	}
-	defer t.cores.release(t.flow, 1) // also when a mapped page cannot be read, which panics
-	return f()
-}
-
 // workCall is one request at a worker.
 type workCall struct {
 	*Engine
 	workRequest
 	spec    *stitch.Spec
-	turn    turn
+	turn    *turn
 	runsAt  []int // where each task's runs begin, and where the last one's end
 	results []result
 }
@@ -94,7 +73,8 @@ func (e *Engine) serveWork(ctx context.Context, data []byte) (*reply, error) {
 		w.runsAt[i+1] = w.runsAt[i] + t.Runs
 	}
 	e.backlog.Add(total)
-	_ = sched.Each(e.rt, len(chunks), min(e.cfg.Cores, int(total/threadWork)+1), func(i int) error {
+	width := min(e.cfg.Cores, len(chunks), int(total/threadWork)+1)
+	_ = sched.Each(e.rt, len(chunks), width, func(i int) error {
 		defer e.backlog.Add(-chunks[i].work)
 		w.runChunk(ctx, &chunks[i])
 		return nil
@@ -102,7 +82,7 @@ func (e *Engine) serveWork(ctx context.Context, data []byte) (*reply, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	r := &reply{backlog: e.backlog.Load(), results: w.results}
+	r := w.turn.reply(w.results, width)
 	for i := range chunks {
 		r.buffers = append(r.buffers, chunks[i].out...)
 	}

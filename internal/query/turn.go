@@ -1,0 +1,40 @@
+package query
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// turn is one request's claim on this node's cores.
+type turn struct {
+	*Engine
+	flow    flowKey
+	born    time.Duration // when its query began
+	arrived time.Duration
+	waited  atomic.Int64 // for a core, summed over its goroutines
+}
+
+func (e *Engine) turnOf(t ticket) *turn {
+	now := e.rt.Now()
+	return &turn{Engine: e, flow: flowKey{t.Client, class(t.Class)}, born: now - t.Age, arrived: now}
+}
+
+// run calls f once a core is free, unless ctx ends first.
+func (t *turn) run(ctx context.Context, f func() error) error {
+	asked := t.rt.Now()
+	if err := t.cores.acquire(ctx, t.flow, t.born, 1); err != nil {
+		return err
+	}
+	defer t.cores.release(t.flow, 1) // also when a mapped page cannot be read, which panics
+	t.waited.Add(int64(t.rt.Now() - asked))
+	return f()
+}
+
+// reply adds how busy this node is to the results of a request that ran in width goroutines.
+func (t *turn) reply(results []result, width int) *reply {
+	return &reply{
+		results: results, backlog: t.backlog.Load(),
+		took: t.rt.Now() - t.arrived, waited: time.Duration(t.waited.Load() / int64(max(1, width))),
+	}
+}
