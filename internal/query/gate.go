@@ -19,14 +19,15 @@ type flowKey struct {
 // flow the oldest query. So a flood delays only its own kind, and a query that has begun is finished
 // before newer ones are started.
 type gate struct {
-	rt      sched.Runtime
-	perFlow func(class) int64 // the most that a flow may hold
+	rt sched.Runtime
 
-	mu      sync.Mutex
-	free    int64
-	flows   map[flowKey]*flow
-	waiting []*flow // those with waiters, in the order of their last turn
-	waiters int
+	mu       sync.Mutex
+	capacity int64
+	perFlow  func(class) int64 // the most that a flow may hold
+	free     int64
+	flows    map[flowKey]*flow
+	waiting  []*flow // those with waiters, in the order of their last turn
+	waiters  int
 }
 
 type flow struct {
@@ -42,7 +43,7 @@ type waiter struct {
 }
 
 func newGate(rt sched.Runtime, capacity int64, perFlow func(class) int64) *gate {
-	return &gate{rt: rt, free: capacity, perFlow: perFlow, flows: map[flowKey]*flow{}}
+	return &gate{rt: rt, capacity: capacity, free: capacity, perFlow: perFlow, flows: map[flowKey]*flow{}}
 }
 
 // delay returns how old a flow's oldest waiter is.
@@ -64,7 +65,9 @@ func (g *gate) ahead(key flowKey) (n int) {
 		turns += len(f.waiters)
 	}
 	for _, f := range g.waiting {
-		n += min(len(f.waiters), turns)
+		if f.key == key || g.mayGrow(f, f.waiters[0].size) {
+			n += min(len(f.waiters), turns)
+		}
 	}
 	return n
 }
@@ -141,11 +144,11 @@ func (g *gate) exchange(from flowKey, size int64, to flowKey, kept int64) {
 	g.grant()
 }
 
-// resize adds to the capacity. If that takes away what is held, nothing is granted until it is given back.
-func (g *gate) resize(by int64) {
+// resize changes the capacity. If that takes away what is held, nothing is granted until it is given back.
+func (g *gate) resize(capacity int64, perFlow func(class) int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.free += by
+	g.capacity, g.free, g.perFlow = capacity, g.free+capacity-g.capacity, perFlow
 	g.grant()
 }
 
@@ -194,8 +197,8 @@ func (g *gate) forgetIfIdle(f *flow) {
 	}
 }
 
-func (g *gate) state() (free int64, waiters int) {
+func (g *gate) state() (held int64, waiters int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.free, g.waiters
+	return g.capacity - g.free, g.waiters
 }

@@ -280,13 +280,13 @@ func (w *world) checkIdle() {
 	for _, n := range w.nodes {
 		e := n.engine
 		for c, window := range e.windows {
-			if free, _ := window.gate.state(); !n.process.Dead() && (free != int64(window.size) || len(window.gate.flows) > 0) {
-				w.Failf("node %d has %d free places of %.1f for class %v", n.id, free, window.size, class(c))
+			if held, _ := window.gate.state(); !n.process.Dead() && (held != 0 || len(window.gate.flows) > 0) {
+				w.Failf("node %d still has %d places taken by class %v", n.id, held, class(c))
 			}
 		}
-		if free, _ := e.memory.state(); !n.process.Dead() &&
-			(free != e.cfg.MemoryBytes || len(e.memory.flows)+len(e.cores.flows) > 0 || e.backlog.Load() != 0 || e.queries.Load() != 0) {
-			w.Failf("node %d is not idle: %d bytes free, flows %v and %v, backlog %d", n.id, free, e.memory.flows, e.cores.flows, e.backlog.Load())
+		if held, _ := e.memory.state(); !n.process.Dead() &&
+			(held != 0 || len(e.memory.flows)+len(e.cores.flows) > 0 || e.backlog.Load() != 0 || e.queries.Load() != 0) {
+			w.Failf("node %d is not idle: %d bytes held, flows %v and %v, backlog %d", n.id, held, e.memory.flows, e.cores.flows, e.backlog.Load())
 		}
 	}
 }

@@ -24,8 +24,8 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
 	gauge("reserved_bytes", "Memory that queries have reserved at this gateway.", func() int64 {
-		free, _ := e.memory.state()
-		return e.cfg.MemoryBytes - free
+		held, _ := e.memory.state()
+		return held
 	})
 	gauge("waiting_for_memory", "Queries that wait for memory at this gateway.", func() int64 {
 		_, waiters := e.memory.state()

@@ -25,6 +25,8 @@ type window struct {
 	rt    sched.Runtime
 	gate  *gate
 	usual float64 // the size that it returns to while it is not needed
+	// One client may fill the window. Light classes have as many places again, so that others need not wait for it.
+	shares float64
 
 	mu          sync.Mutex
 	size        float64
@@ -35,26 +37,30 @@ type window struct {
 }
 
 func newWindow(rt sched.Runtime, c class, cores int) *window {
-	size := int64(cores)
-	if c < history {
-		size *= 4
-	}
 	const never = math.MinInt64 / 2
-	return &window{
-		rt: rt, gate: newGate(rt, size, func(class) int64 { return maxQueries }),
-		usual: float64(size), size: float64(size), congestedAt: never, longAt: never,
+	w := &window{rt: rt, gate: newGate(rt, 0, nil), usual: float64(cores), shares: 1, congestedAt: never, longAt: never}
+	if c < history {
+		w.usual, w.shares = 4*w.usual, 2
 	}
+	w.resize(w.usual)
+	return w
+}
+
+func (w *window) resize(size float64) {
+	w.size = size
+	w.gate.resize(int64(size*w.shares), func(class) int64 { return int64(size) })
 }
 
 // admits reports whether a query should join the queue. A burst may wait for much of its timeout, as the
 // queue will drain. Under lasting overload a long queue would delay every answer and add none.
 func (w *window) admits(flow flowKey, timeout time.Duration) bool {
 	ahead, wait := w.gate.ahead(flow), w.gate.delay(flow)
+	running, _ := w.gate.state()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := w.rt.Now()
 	if now-w.congestedAt < calm { // otherwise the window is about to grow
-		wait = max(wait, time.Duration(ahead)*w.stay/time.Duration(w.size))
+		wait = max(wait, time.Duration(ahead)*w.stay/time.Duration(max(1, running)))
 	}
 	if wait <= timeout/10 {
 		return true
@@ -63,7 +69,7 @@ func (w *window) admits(flow flowKey, timeout time.Duration) bool {
 		w.longFrom = now
 	}
 	w.longAt = now
-	return wait <= timeout*2/5 && now-w.longFrom < burstTime
+	return wait <= timeout/4 && now-w.longFrom < burstTime
 }
 
 func (w *window) congested() bool {
@@ -101,23 +107,21 @@ func queueingTarget(size float64) time.Duration {
 
 // adapt moves the size by at most a half for each query, which is by half for each windowful.
 func (w *window) adapt(p *place) {
-	free, _ := w.gate.state()
+	held, _ := w.gate.state()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now, before := w.rt.Now(), w.size
-	running := math.Floor(w.size) - float64(free)
-	target := queueingTarget(w.size)
+	now, running, target := w.rt.Now(), float64(held), queueingTarget(w.size)
 	step := float64(target-p.queued) / float64(2*max(target, p.queued))
 	switch {
 	case step < 0:
-		w.size, w.congestedAt = max(1, min(w.size, running+1)+step), now
+		w.resize(max(1, min(w.size, running+1)+step))
+		w.congestedAt = now
 	case !p.finished:
 		return
 	case w.size < max(w.usual, 2*running):
-		w.size += step
+		w.resize(w.size + step)
 	default:
-		w.size = max(w.usual, w.size-step/8)
+		w.resize(max(w.usual, w.size-step/8))
 	}
 	w.stay += (now - p.since - w.stay) / 4
-	w.gate.resize(int64(w.size) - int64(before))
 }
