@@ -34,10 +34,11 @@ type Client struct {
 	Token  string
 	TLS    *tls.Config
 
-	lastOp atomic.Int64
-	modest atomic.Bool // the load is at a fifth of its rate
-	mu     sync.Mutex
-	nodes  []*node
+	lastOp  atomic.Int64
+	writing sync.RWMutex // read-locked by each write and seal
+	modest  atomic.Bool  // the load is at a fifth of its rate
+	mu      sync.Mutex
+	nodes   []*node
 }
 
 type node struct {
@@ -59,6 +60,12 @@ func (c *Client) Add(url string) {
 
 // Retire stops using a node.
 func (c *Client) Retire(id int) { c.all()[id].retired.Store(true) }
+
+// HoldWrites waits for the writes and seals in progress, and keeps back new ones.
+func (c *Client) HoldWrites() (resume func()) {
+	c.writing.Lock()
+	return c.writing.Unlock
+}
 
 func (c *Client) all() []*node {
 	c.mu.Lock()
@@ -134,6 +141,10 @@ func (c *Client) roundTrip(ctx context.Context, n *node, method, path string, he
 
 // send posts a request to a node, and records op with the answer.
 func (c *Client) send(n *node, names naming, op *history.Op, path string, header http.Header, body []byte) {
+	if op.Batch != 0 || op.Kind == history.Seal {
+		c.writing.RLock()
+		defer c.writing.RUnlock()
+	}
 	limit := patience
 	if op.Kind == history.Seal {
 		limit = sealPatience

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/check/history"
@@ -25,8 +26,11 @@ func (l *Load) ask(n *node, b *board, op *history.Op) *history.Op {
 // look draws a chart on a fresh snapshot. Through other nodes it then reads that snapshot's raw points,
 // draws another chart of it, and repeats the first at some later time.
 func (l *Load) look(ctx context.Context, b *board) {
-	n := l.client.pick()
-	first := l.ask(n, b, &history.Op{Question: b.question()})
+	n, q := l.client.pick(), b.question()
+	if rand.IntN(10) == 0 {
+		q = b.whole()
+	}
+	first := l.ask(n, b, &history.Op{Question: q})
 	if first.Code == "unavailable" {
 		l.probe(n, b, first)
 	}
@@ -50,10 +54,12 @@ func (l *Load) look(ctx context.Context, b *board) {
 	})
 }
 
-// probe asks for a part of a failed read that its error did not list as unreachable.
+// probe asks, for each series of a failed read, for a part that its error did not list as unreachable.
 func (l *Load) probe(n *node, b *board, failed *history.Op) {
-	for _, i := range rand.Perm(int(seriesPerBoard)) {
-		s, q := history.Series(i), failed.Question
+	var probes sync.WaitGroup
+	defer probes.Wait()
+	for s := range seriesPerBoard {
+		q := failed.Question
 		if !q.Asks(s) {
 			continue
 		}
@@ -68,8 +74,7 @@ func (l *Load) probe(n *node, b *board, failed *history.Op) {
 			}
 		}
 		if q.Objects = 1 << s; q.Start < q.End {
-			l.ask(n, b, &history.Op{Question: q, At: failed.At, Probes: failed.ID})
-			return
+			probes.Go(func() { l.ask(n, b, &history.Op{Question: q, At: failed.At, Probes: failed.ID}) })
 		}
 	}
 }

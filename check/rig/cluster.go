@@ -2,6 +2,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,8 @@ type Options struct {
 	Slice  time.Duration `default:"1m" help:"The cluster's slice length."`
 	TLS    bool          `help:"Use a cluster secret, tokens and HTTPS."`
 	Memory int64         `default:"512" help:"Each node's --memory, in MiB."`
-	Tmpfs  bool          `help:"Mount a small disk for each node, which the full-disk fault needs. Only for root on Linux."`
+	Tmpfs  bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
+	From   string        `type:"existingfile" help:"An earlier release, which the nodes run until the fault upgrade."`
 }
 
 // Cluster is a set of node processes, whose traffic passes through a network that can be cut.
@@ -40,6 +42,7 @@ type Cluster struct {
 	Client *load.Client
 
 	opts    Options
+	binary  string
 	env     []string
 	network network
 	nodes   []*node // by number, removed ones included
@@ -59,6 +62,7 @@ type node struct {
 // Start creates a cluster. Even if it fails, the caller must call Stop.
 func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recorder) error {
 	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record}, map[int]attachment{}
+	c.binary = cmp.Or(opts.From, opts.Binary)
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
 	if opts.TLS {
 		if err := c.secure(ctx); err != nil {
@@ -129,11 +133,19 @@ func (c *Cluster) operate(ctx context.Context, through int, args ...string) erro
 	return c.command(ctx, append(args, "--url", c.nodes[through].url)...)
 }
 
-func (c *Cluster) command(ctx context.Context, args ...string) error {
-	cmd := exec.CommandContext(ctx, c.opts.Binary, args...)
+func (c *Cluster) shardline(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, c.binary, args...)
 	cmd.Env = c.env
+	return cmd
+}
+
+func (c *Cluster) command(ctx context.Context, args ...string) error {
+	return run(c.shardline(ctx, args...))
+}
+
+func run(cmd *exec.Cmd) error {
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return fmt.Errorf("shardline %s: %w: %s", strings.Join(args, " "), err, out)
+		return fmt.Errorf("%v: %w: %s", cmd, err, out)
 	}
 	return nil
 }
@@ -155,8 +167,8 @@ func (c *Cluster) add(port int) error {
 		return err
 	}
 	if c.opts.Tmpfs {
-		if out, err := exec.Command("mount", "-t", "tmpfs", "-o", "size=512m", "tmpfs", n.disk).CombinedOutput(); err != nil {
-			return fmt.Errorf("mount a disk: %w: %s", err, out)
+		if err := n.makeDisk(); err != nil {
+			return errors.Join(err, n.removeDisk())
 		}
 	}
 	c.nodes, c.members = append(c.nodes, n), append(c.members, i)
@@ -171,7 +183,7 @@ func (c *Cluster) start(nodes ...int) error {
 		if err != nil {
 			return err
 		}
-		cmd := exec.Command(c.opts.Binary, n.argv...)
+		cmd := exec.Command(c.binary, n.argv...)
 		cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = c.env, log, log, childAttributes()
 		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
 			return err
@@ -234,7 +246,7 @@ func (c *Cluster) Stop() error {
 	var err error
 	for i, n := range c.nodes {
 		if c.kill(i); c.opts.Tmpfs {
-			err = errors.Join(err, exec.Command("umount", n.disk).Run())
+			err = errors.Join(err, n.removeDisk())
 		}
 	}
 	c.network.cut.Store(nil)

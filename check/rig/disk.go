@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"syscall"
 )
 
 // files lists a node's files of one kind, by name. It is an error if there are none to harm.
@@ -68,21 +67,4 @@ func (n *node) restore() error {
 		return err
 	}
 	return errors.Join(os.CopyFS(n.dir, os.DirFS(n.disk+".old")), os.RemoveAll(n.disk+".old"))
-}
-
-func (n *node) ballast() string { return filepath.Join(n.disk, "ballast") }
-
-// fill takes all the free space of a node's own disk.
-func (n *node) fill() error {
-	file, err := os.OpenFile(n.ballast(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-	if err != nil {
-		return err
-	}
-	for block := make([]byte, 1<<20); err == nil; {
-		_, err = file.Write(block)
-	}
-	if errors.Is(err, syscall.ENOSPC) {
-		err = nil
-	}
-	return errors.Join(err, file.Close())
 }

@@ -6,13 +6,17 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"syscall"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/load"
+	"github.com/shardline/shardline/internal/api/admin"
 )
 
 const (
@@ -24,65 +28,70 @@ const (
 )
 
 type fault struct {
-	name    string
-	victims int
-	inflict func(*strike) error
+	name     string
+	victims  int
+	inflict  func(*strike) error
+	possible func(Options) bool
 }
 
-// faults lists what can be done to a cluster. Each ends with every node running and connected.
+func always(Options) bool      { return true }
+func onLinux(Options) bool     { return runtime.GOOS == "linux" }
+func withCuts(Options) bool    { return canCut() }
+func withDisks(o Options) bool { return o.Tmpfs }
+func fromOlder(o Options) bool { return o.From != "" }
+
+// faults lists what can be done to a cluster. Each ends with every node running and connected. The overloads
+// come before any node is harmed, so that every election during them is needless.
 var faults = []fault{
-	{"flood", 0, overload((*load.Flood).Ordinary)},
-	{"crowd", 0, overload((*load.Flood).Crowd)},
-	{"huge", 0, overload((*load.Flood).Huge)},
-	{"abandoned", 0, overload((*load.Flood).Abandoned)},
-	{"slow-readers", 0, overload((*load.Flood).SlowReaders)},
-	{"backfill", 0, overload((*load.Flood).Backfill)},
-	{"kill", 1, (*strike).crash},
-	{"pause", 1, (*strike).pause},
-	{"cut-off", 1, (*strike).split},
-	{"old-disk", 1, (*strike).oldDisk},
-	{"damaged-slices", 1, (*strike).damageSlices},
-	{"kill-all", everyNode, (*strike).crashAll},
-	{"retention", 0, (*strike).setRetention},
-	{"stutter", 1, (*strike).stutter},
-	{"empty-disk", 1, (*strike).emptyDisk},
-	{"old-majority", 3, (*strike).oldMajority},
-	{"deaf", 1, (*strike).deaf},
-	{"torn-log", 1, (*strike).tearLog},
-	{"kill-two", 2, (*strike).crashMany},
-	{"mute", 1, (*strike).mute},
-	{"deleted-slices", 1, (*strike).deleteSlices},
-	{"damaged-log", 1, (*strike).damageLog},
-	{"split", 2, (*strike).split},
-	{"one-link", 1, (*strike).cutLink},
-	{"restart", 1, (*strike).restart},
-	{"full-disk", 1, (*strike).fullDisk},
-	{"kill-three", 3, (*strike).crashMany},
-	{"full-disks", everyNode, (*strike).fullDisk},
-	{"join", 0, (*strike).join},
-	{"remove", 0, (*strike).remove},
-	{"dead", 1, (*strike).dead},
+	{"flood", 0, overload((*load.Flood).Ordinary), onLinux},
+	{"crowd", 0, overload((*load.Flood).Crowd), onLinux},
+	{"huge", 0, overload((*load.Flood).Huge), onLinux},
+	{"abandoned", 0, overload((*load.Flood).Abandoned), onLinux},
+	{"slow-readers", 0, overload((*load.Flood).SlowReaders), onLinux},
+	{"backfill", 0, overload((*load.Flood).Backfill), onLinux},
+	{"kill", 1, (*strike).crash, always},
+	{"pause", 1, (*strike).pause, always},
+	{"cut-off", 1, (*strike).split, withCuts},
+	{"old-disk", 1, (*strike).oldDisk, always},
+	{"damaged-slices", 1, (*strike).damageSlices, always},
+	{"kill-all", everyNode, (*strike).crashAll, always},
+	{"retention", 0, (*strike).setRetention, always},
+	{"upgrade", everyNode, (*strike).upgrade, fromOlder},
+	{"stutter", 1, (*strike).stutter, always},
+	{"power", 1, (*strike).powerLoss, withDisks},
+	{"empty-disk", 1, (*strike).emptyDisk, always},
+	{"old-majority", 3, (*strike).oldMajority, always},
+	{"deaf", 1, (*strike).deaf, withCuts},
+	{"power-all", everyNode, (*strike).powerLoss, withDisks},
+	{"torn-log", 1, (*strike).tearLog, always},
+	{"kill-two", 2, (*strike).crashMany, always},
+	{"mute", 1, (*strike).mute, withCuts},
+	{"deleted-slices", 1, (*strike).deleteSlices, always},
+	{"failed-fsync", 1, (*strike).failFsync, withDisks},
+	{"damaged-log", 1, (*strike).damageLog, always},
+	{"split", 2, (*strike).split, withCuts},
+	{"one-link", 1, (*strike).cutLink, withCuts},
+	{"restart", 1, (*strike).restart, always},
+	{"full-disk", 1, (*strike).fullDisk, withDisks},
+	{"import", 1, (*strike).importAndExport, always},
+	{"kill-three", 3, (*strike).crashMany, always},
+	{"full-disks", everyNode, (*strike).fullDisk, withDisks},
+	{"missing-slices", everyNode, (*strike).hideSlices, always},
+	{"failed-fsyncs", everyNode, (*strike).failFsync, withDisks},
+	{"join", 0, (*strike).join, always},
+	{"rebalance", 0, (*strike).rebalance, always},
+	{"remove", 0, (*strike).remove, always},
+	{"override", 2, (*strike).override, always},
+	{"dead", 1, (*strike).dead, always},
 }
 
 // Faults names the faults that are possible with these options on this system.
 func (o Options) Faults() []string {
 	var names []string
 	for _, f := range faults {
-		switch f.name {
-		case "cut-off", "deaf", "mute", "split", "one-link":
-			if !canCut() {
-				continue
-			}
-		case "flood", "crowd", "huge", "abandoned", "slow-readers", "backfill":
-			if runtime.GOOS != "linux" {
-				continue
-			}
-		case "full-disk", "full-disks":
-			if !o.Tmpfs {
-				continue
-			}
+		if f.possible(o) {
+			names = append(names, f.name)
 		}
-		names = append(names, f.name)
 	}
 	return names
 }
@@ -155,8 +164,25 @@ func (s *strike) crashAll() error { return s.down(0, nil) }
 // crashMany lasts long enough for a read to time out, and for its probe to do so too.
 func (s *strike) crashMany() error { return s.down(3*outage, nil) }
 
-// dead lasts until the node's copies have been rebuilt elsewhere.
-func (s *strike) dead() error { return s.down(45*time.Second, nil) }
+// dead lasts until the node's copies have been rebuilt elsewhere. To show that they have, a second node is
+// then killed. That is a fault of its own, so it excuses no request through a third.
+func (s *strike) dead() error {
+	s.kill(s.Nodes...)
+	if len(s.spared) >= 3 {
+		if err := s.awaitStatus(func(st *admin.Status) bool { return rebuilt(st, s.victim().name) }); err != nil {
+			return err
+		}
+		record := s.Client.Record
+		second := *s
+		second.Fault = &history.Fault{Kind: "dead, then kill", Nodes: s.spared[:1], From: record.Now()}
+		err := errors.Join(second.crash(), s.await(s.ctx, second.Nodes...))
+		second.To = record.Now()
+		if record.Fault(second.Fault); err != nil {
+			return err
+		}
+	}
+	return s.start(s.Nodes...)
+}
 
 func (s *strike) restart() error {
 	s.end(syscall.SIGTERM, s.Nodes...)
@@ -279,53 +305,77 @@ func (s *strike) tearLog() error {
 	})
 }
 
-func (s *strike) fullDisk() error {
-	var err error
-	for end := time.Now().Add(outage); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
-		for _, i := range s.Nodes {
-			err = errors.Join(err, s.nodes[i].fill())
+// hideSlices takes every copy of some slice files away for a while. Reads must then fail, and say where.
+func (s *strike) hideSlices() error {
+	s.kill(s.Nodes...)
+	hidden, salt := map[string]string{}, s.random.Uint64()
+	for _, i := range s.Nodes {
+		paths, err := s.nodes[i].files(sliceFiles)
+		if err != nil {
+			return err
+		}
+		for _, path := range paths {
+			if name := filepath.Base(path); (xxhash.Sum64String(name)^salt)%5 == 0 {
+				hidden[path] = filepath.Join(s.nodes[i].disk, name)
+				if err := os.Rename(path, hidden[path]); err != nil {
+					return err
+				}
+			}
 		}
 	}
-	for _, i := range s.Nodes {
-		err = errors.Join(err, os.Remove(s.nodes[i].ballast()))
+	if err := s.start(s.Nodes...); err != nil {
+		return err
 	}
+	s.sleep(settling)
+	s.hold(3 * outage)
+	s.kill(s.Nodes...)
+	for path, aside := range hidden {
+		if err := os.Rename(aside, path); err != nil {
+			return err
+		}
+	}
+	return s.start(s.Nodes...)
+}
+
+func (s *strike) eachVictim(do func(*node) error) (err error) {
+	for _, i := range s.Nodes {
+		err = errors.Join(err, do(s.nodes[i]))
+	}
+	return err
+}
+
+// starve keeps a file system of each victim full for a while.
+func (s *strike) starve(fileSystem func(*node) string) (err error) {
+	ballast := func(n *node) string { return filepath.Join(fileSystem(n), "ballast") }
+	for end := time.Now().Add(outage); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		err = errors.Join(err, s.eachVictim(func(n *node) error { return fill(ballast(n)) }))
+	}
+	err = errors.Join(err, s.eachVictim(func(n *node) error { return os.Remove(ballast(n)) }))
 	s.sleep(settling) // a node may call itself ready throughout
 	return err
 }
 
-func (s *strike) setRetention() error {
-	return s.operate(s.ctx, s.spared[0], "admin", "retention", "--keep", "10y", "--match", load.AgingSelector)
+func (s *strike) fullDisk() error { return s.starve(func(n *node) string { return n.disk }) }
+
+// failFsync leaves the disks no room for new blocks, though their file systems believe that they have some. So
+// writes succeed and fsyncs fail. Once the nodes have recovered, they lose what is only in the page cache.
+func (s *strike) failFsync() error {
+	if err := errors.Join(s.eachVictim((*node).trim), s.starve((*node).store)); err != nil {
+		return err
+	}
+	if s.eachVictim((*node).writable) == nil { // after some errors, ext4 stays read-only
+		if err := s.await(s.ctx, s.Nodes...); err != nil {
+			return err
+		}
+	}
+	return s.powerLoss()
 }
 
-// join adds a node. Only requests through that node may fail, until it is ready.
-func (s *strike) join() error {
-	i := len(s.nodes)
-	s.Nodes = []int{i}
-	port, err := s.ports(i)
-	if err != nil {
+func (s *strike) powerLoss() error {
+	s.kill(s.Nodes...)
+	if err := s.eachVictim((*node).cutPower); err != nil {
 		return err
 	}
-	if err := s.add(port); err != nil {
-		return err
-	}
-	return s.await(s.ctx, i)
-}
-
-// remove drains a node and deletes its disk.
-func (s *strike) remove() error {
-	if len(s.members) <= 3 {
-		return errors.New("three nodes must stay")
-	}
-	i := s.spared[0]
-	s.Nodes = []int{i}
-	ctx, cancel := context.WithTimeout(s.ctx, 2*recovery)
-	defer cancel()
-	if err := s.operate(ctx, s.spared[1], "admin", "remove", s.nodes[i].name); err != nil {
-		return err
-	}
-	s.Client.Retire(i)
-	s.kill(i)
-	s.members = slices.DeleteFunc(s.members, func(member int) bool { return member == i })
-	s.sleep(100 * time.Millisecond) // for the requests that had picked it
-	return os.RemoveAll(s.nodes[i].dir)
+	s.sleep(time.Second)
+	return errors.Join(s.eachVictim((*node).remount), s.start(s.Nodes...))
 }

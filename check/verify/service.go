@@ -34,13 +34,14 @@ func checkService(r *Report, ops []*history.Op, faults []*history.Fault) {
 		r.Windows = append(r.Windows, Window{Fault: f})
 	}
 	for _, op := range ops {
-		excused := false
+		during := func(f *history.Fault) bool { return op.Return >= f.From && op.Call <= f.To }
+		own := slices.ContainsFunc(faults, func(f *history.Fault) bool { return during(f) && slices.Contains(f.Nodes, op.Node) })
+		excused := own
 		for i, f := range faults {
-			if op.Return < f.From || op.Call > f.To {
+			if !during(f) {
 				continue
 			}
-			own := slices.Contains(f.Nodes, op.Node)
-			excused = excused || own || len(f.Nodes) > 1 || mayRefuse(f, op)
+			excused = excused || len(f.Nodes) > 1 || mayRefuse(f, op)
 			if !own && op.Call >= f.From && op.Return <= f.To+int64(time.Second) {
 				r.Windows[i].count(op)
 			}
