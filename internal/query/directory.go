@@ -13,21 +13,24 @@ import (
 
 const (
 	directoryLabels = 4 << 20 // of all groups together, at four bytes each
-	// refreshSpacing bounds the work that is wasted on groups that gain labels all the time.
-	refreshSpacing = 10 * time.Second
-	refreshTimeout = 5 * time.Second
-	refreshWidth   = 4
+	// The pause after a refresh grows with what it fetched. That bounds the work that is wasted on groups that
+	// gain labels all the time.
+	leastRefreshSpacing = time.Second
+	refreshSpacing      = 10 * time.Second
+	spacingPerLabel     = 100 * time.Microsecond
+	fetchTimeout        = 2 * time.Second
+	refreshWidth        = 4
 )
 
-// directory is what a gateway knows of each group's labels, so that a selector need not ask every group.
+// directory is what a node knows of each group's labels, so that a selector need not ask every group.
 //
 // The control group says, with each cut, when each group last gained a label. A list that is older than
 // that rules nothing out, so the directory never changes an answer.
 type directory struct {
 	mu         sync.Mutex
-	lists      []*labelList // by group; replaced, never changed
-	refreshing bool
-	refreshAt  time.Duration
+	lists      []*labelList  // by group; replaced, never changed
+	refreshing chan struct{} // closed when the refresh ends; nil if none runs
+	refreshAt  time.Duration // when the running one began, or the next one may
 }
 
 // labelList holds every label that a group had at an index.
@@ -71,65 +74,107 @@ func (l *labelList) meets(n needs) bool {
 	return l.tooMany || !slices.ContainsFunc(n, func(oneOf []uint32) bool { return !slices.ContainsFunc(oneOf, l.has) })
 }
 
-// selectGroups says which groups may have series that the selectors match, and whether newer lists might
-// have ruled out more.
-func (q *query) selectGroups(selectors []string) (selected []bool, stale bool) {
-	labeled := q.cfg.Control.Labeled()
+// needsOfAll returns nil if a selector may match any group.
+func (e *Engine) needsOfAll(selectors []string) []needs {
 	wanted := make([]needs, len(selectors))
 	for i, text := range selectors {
-		selector, _ := q.parse(text) // begin has checked it
-		if wanted[i] = needsOf(selector); wanted[i] == nil || labeled == nil {
-			return slices.Repeat([]bool{true}, len(q.cut)), false
+		selector, _ := e.parse(text) // the gateway has checked it
+		if wanted[i] = needsOf(selector); wanted[i] == nil {
+			return nil
 		}
 	}
-	q.labels.mu.Lock()
-	lists := q.labels.lists
-	q.labels.mu.Unlock()
-	selected = make([]bool, len(q.cut))
-	for g := 0; g < len(selected) && len(wanted) > 0; g++ {
+	return wanted
+}
+
+// match says which groups may meet one of the needs, and whether newer lists might have ruled out more.
+func (d *directory) match(wanted []needs, labeled cluster.Cut) (selected []bool, stale bool) {
+	d.mu.Lock()
+	lists := d.lists
+	d.mu.Unlock()
+	selected = make([]bool, len(labeled))
+	for g := range selected {
 		list := current(lists, labeled, g)
-		selected[g], stale = list == nil || slices.ContainsFunc(wanted, list.meets), stale || list == nil
+		selected[g], stale = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets), stale || list == nil
 	}
 	return selected, stale
 }
 
-// refreshLabels fetches, in the background, the lists that are out of date. It asks the replicas that
-// the query has just used, as their connections are open.
-func (q *query) refreshLabels(asks []groupAsk, tasks []task) {
-	e, d := q.Engine, &q.labels
+// selectGroups says which groups may have series that the selectors match, and whether this node should
+// refresh its lists.
+func (q *query) selectGroups(ctx context.Context, selectors []string) (selected []bool, stale bool) {
+	labeled, wanted := q.cfg.Control.Labeled(), q.needsOfAll(selectors)
+	switch {
+	case len(selectors) == 0:
+		return make([]bool, len(q.cut)), false
+	case wanted == nil || labeled == nil:
+	case len(q.topo.Nodes) <= mostNodesUnscouted:
+		return q.labels.match(wanted, labeled)
+	default:
+		if selected = q.askScout(ctx, scoutRequest{selectors, labeled}); selected != nil {
+			return selected, false
+		}
+	}
+	return slices.Repeat([]bool{true}, len(q.cut)), false
+}
+
+// refreshFrom refreshes the lists from the replicas that the query has just used, as their connections are open.
+func (q *query) refreshFrom(asks []groupAsk, tasks []task) {
+	used := make([][]cluster.NodeID, len(q.cut))
+	for i, ask := range asks {
+		used[ask.Group] = []cluster.NodeID{tasks[i].last}
+	}
+	q.refreshLabels(q.cfg.Control.Labeled(), refreshWidth, func(g int) []cluster.NodeID { return used[g] })
+}
+
+// refreshLabels fetches, in the background, the lists that are out of date, each from the first of its sources
+// that answers. It returns the end and the age of the refresh that is running, or nil if it is too soon for one.
+func (e *Engine) refreshLabels(labeled cluster.Cut, width int, sources func(group int) []cluster.NodeID) (done <-chan struct{}, age time.Duration) {
+	d := &e.labels
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.refreshing || e.rt.Now() < d.refreshAt {
-		return
+	now := e.rt.Now()
+	if d.refreshing != nil || now < d.refreshAt {
+		return d.refreshing, now - d.refreshAt
 	}
-	d.refreshing = true
-	lists, labeled := make([]*labelList, len(q.cut)), e.cfg.Control.Labeled()
-	copy(lists, d.lists)
+	d.refreshing, d.refreshAt = make(chan struct{}), now
+	old, spacing := d.lists, leastRefreshSpacing
 	e.rt.Go(func() {
-		_ = sched.Each(e.rt, len(asks), refreshWidth, func(i int) error {
-			if g := asks[i].Group; current(lists, labeled, int(g)) == nil {
-				lists[g] = e.fetchLabels(tasks[i].last, &labelsRequest{g, asks[i].Index, directoryLabels / len(lists)})
+		_ = sched.Each(e.rt, len(labeled), width, func(g int) error {
+			if current(old, labeled, g) != nil {
+				return nil
+			}
+			if list := e.fetchLabels(sources(g), &labelsRequest{cluster.GroupID(g), labeled[g], directoryLabels / len(labeled)}); list != nil {
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				lists := make([]*labelList, len(labeled))
+				copy(lists, d.lists)
+				lists[g], d.lists = list, lists
+				spacing += time.Duration(len(list.hashes)) * spacingPerLabel
 			}
 			return nil
 		})
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.lists, d.refreshing, d.refreshAt = lists, false, e.rt.Now()+refreshSpacing
+		close(d.refreshing)
+		d.refreshing, d.refreshAt = nil, e.rt.Now()+min(spacing, refreshSpacing)
 	})
+	return d.refreshing, 0
 }
 
 // fetchLabels returns nil if it fails. The group is then asked like any other, until the next refresh.
-func (e *Engine) fetchLabels(node cluster.NodeID, req *labelsRequest) *labelList {
-	ctx, cancel := e.rt.WithTimeout(context.Background(), refreshTimeout)
-	defer cancel()
-	switch reply, err := labelsMethod.Call(ctx, e.cfg.Net, node, req); {
-	case cluster.Is(err, cluster.OverBudget):
-		return &labelList{index: req.Index, tooMany: true}
-	case err != nil:
-		return nil
-	default:
-		return &labelList{index: req.Index, hashes: reply.Hashes}
+func (e *Engine) fetchLabels(sources []cluster.NodeID, req *labelsRequest) *labelList {
+	for _, node := range sources {
+		ctx, cancel := e.rt.WithTimeout(context.Background(), fetchTimeout)
+		reply, err := labelsMethod.Call(ctx, e.cfg.Net, node, req)
+		cancel()
+		switch {
+		case cluster.Is(err, cluster.OverBudget):
+			return &labelList{index: req.Index, tooMany: true}
+		case err == nil:
+			return &labelList{index: req.Index, hashes: reply.Hashes}
+		}
 	}
+	return nil
 }
 
 func (e *Engine) serveLabels(_ context.Context, req *labelsRequest) (*labelsReply, error) {

@@ -107,6 +107,7 @@ func New(cfg Config) *Engine {
 	e.metrics = newMetrics(cfg.Metrics, e)
 	e.handle(resolveMethod, e.serveResolve)
 	e.handle(workMethod, e.serveWork)
+	e.handle(scoutMethod, e.serveScout)
 	labelsMethod.Handle(cfg.Net, e.serveLabels)
 	return e
 }

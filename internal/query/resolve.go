@@ -36,7 +36,7 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 	if req.Names > 0 {
 		work = listWork
 	}
-	selected, stale := q.selectGroups(req.Selectors)
+	selected, stale := q.selectGroups(ctx, req.Selectors)
 	for g, ask := range asks {
 		if req.All || selected[g] || len(ask.Exact) > 0 {
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
@@ -50,7 +50,7 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 	r := &resolution{q: q, req: req, groups: make([]*group, len(tasks))}
 	err := q.runRound(ctx, r, tasks)
 	if err == nil && stale {
-		q.refreshLabels(req.Groups, tasks)
+		q.refreshFrom(req.Groups, tasks)
 	}
 	var found []*group
 	for i, g := range r.groups {
