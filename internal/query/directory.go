@@ -86,15 +86,17 @@ func (e *Engine) needsOfAll(selectors []string) []needs {
 	return wanted
 }
 
-// match says which groups may meet one of the needs, and whether newer lists might have ruled out more.
-func (d *directory) match(wanted []needs, labeled cluster.Cut) (selected []bool, stale bool) {
+// match says which groups may meet one of the needs, and how many do so for lack of a fresh list.
+func (d *directory) match(wanted []needs, labeled cluster.Cut) (selected []bool, stale int) {
 	d.mu.Lock()
 	lists := d.lists
 	d.mu.Unlock()
 	selected = make([]bool, len(labeled))
 	for g := range selected {
 		list := current(lists, labeled, g)
-		selected[g], stale = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets), stale || list == nil
+		if selected[g] = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets); list == nil {
+			stale++
+		}
 	}
 	return selected, stale
 }
@@ -108,7 +110,8 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (selected 
 		return make([]bool, len(q.cut)), false
 	case wanted == nil || labeled == nil:
 	case len(q.topo.Nodes) <= mostNodesUnscouted:
-		return q.labels.match(wanted, labeled)
+		selected, lacking := q.labels.match(wanted, labeled)
+		return selected, lacking > 0
 	default:
 		if selected = q.askScout(ctx, scoutRequest{selectors, labeled}); selected != nil {
 			return selected, false
@@ -127,14 +130,14 @@ func (q *query) refreshFrom(asks []groupAsk, tasks []task) {
 }
 
 // refreshLabels fetches, in the background, the lists that are out of date, each from the first of its sources
-// that answers. It returns the end and the age of the refresh that is running, or nil if it is too soon for one.
-func (e *Engine) refreshLabels(labeled cluster.Cut, width int, sources func(group int) []cluster.NodeID) (done <-chan struct{}, age time.Duration) {
+// that answers. It returns the end and the start of the refresh that is running, or nil if it is too soon for one.
+func (e *Engine) refreshLabels(labeled cluster.Cut, width int, sources func(group int) []cluster.NodeID) (done <-chan struct{}, began time.Duration) {
 	d := &e.labels
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := e.rt.Now()
 	if d.refreshing != nil || now < d.refreshAt {
-		return d.refreshing, now - d.refreshAt
+		return d.refreshing, d.refreshAt
 	}
 	d.refreshing, d.refreshAt = make(chan struct{}), now
 	old, spacing := d.lists, leastRefreshSpacing
@@ -158,7 +161,7 @@ func (e *Engine) refreshLabels(labeled cluster.Cut, width int, sources func(grou
 		close(d.refreshing)
 		d.refreshing, d.refreshAt = nil, e.rt.Now()+min(spacing, refreshSpacing)
 	})
-	return d.refreshing, 0
+	return d.refreshing, now
 }
 
 // fetchLabels returns nil if it fails. The group is then asked like any other, until the next refresh.

@@ -2,11 +2,13 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
 //go:generate go tool msgp -file scout.go -o scout_gen.go -io=false -tests=false -unexported
@@ -22,12 +24,12 @@ const (
 
 	// mostNodesUnscouted is the largest cluster in which each gateway keeps lists of its own.
 	mostNodesUnscouted = 64
-	nodesPerScoutGroup = 256
-	// scoutPatience is how long a scout waits for fresh lists. A group without one may match.
-	scoutPatience = 600 * time.Millisecond
-	// scoutTimeout is how long a query waits for the scouts before it asks every group.
-	scoutTimeout = 2 * time.Second
-	scoutWidth   = 32
+	nodesPerScoutGroup = 512
+	scoutWidth         = 32
+	// A group without a fresh list may match. A scout stops waiting for lists after scoutPatience, but not while
+	// it lacks more than fewStale: when it is slow the cluster is busy, and least able to have all groups asked.
+	scoutPatience = 50 * time.Millisecond
+	fewStale      = 16
 )
 
 type scoutRequest struct {
@@ -41,9 +43,9 @@ type scouting struct {
 	selected []bool
 }
 
-// askScout returns nil if no scout answers.
+// askScout returns nil if no scout answers in half of the query's time.
 func (q *query) askScout(ctx context.Context, req scoutRequest) []bool {
-	ctx, cancel := q.rt.WithTimeout(ctx, min(scoutTimeout, q.timeout()/2))
+	ctx, cancel := q.rt.WithTimeout(ctx, q.timeout()/2)
 	defer cancel()
 	groups := min(1+len(q.topo.Nodes)/nodesPerScoutGroup, len(q.topo.Groups))
 	scouts, s := q.topo.Groups[int(q.cfg.Net.Self())%groups].Replicas, &scouting{req: req}
@@ -79,12 +81,14 @@ func (e *Engine) serveScout(ctx context.Context, data []byte) (*reply, error) {
 	}
 	wanted := e.needsOfAll(req.Selectors)
 	selected, stale := e.labels.match(wanted, req.Labeled)
-	if stale {
-		done, age := e.refreshLabels(req.Labeled, scoutWidth, func(g int) []cluster.NodeID { return e.byHealth(topo.Groups[g].Replicas) })
-		if done != nil && age < scoutPatience {
-			_ = e.rt.Wait(ctx, done, scoutPatience-age)
+	if stale > 0 {
+		done, began := e.refreshLabels(req.Labeled, scoutWidth, func(g int) []cluster.NodeID { return e.byHealth(topo.Groups[g].Replicas) })
+		for done != nil && (stale > fewStale || e.rt.Now()-began < scoutPatience) {
+			if !errors.Is(e.rt.Wait(ctx, done, scoutPatience), sched.ErrTimeout) {
+				done = nil
+			}
+			selected, stale = e.labels.match(wanted, req.Labeled)
 		}
-		selected, _ = e.labels.match(wanted, req.Labeled)
 	}
 	answer := make([]byte, len(selected))
 	for g, may := range selected {
