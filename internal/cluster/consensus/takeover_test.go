@@ -149,3 +149,17 @@ func TestFollowersLearnOfCommitsAtOnce(t *testing.T) {
 		r.Must(r.settled())
 	})
 }
+
+func TestAGroupsShareIsThatOfItsSmallestMember(t *testing.T) {
+	scenario(t, 4, three, func(r *rig, g *group) {
+		for i, share := range []int64{30, 20, 40, 10} {
+			r.node(cluster.NodeID(i + 1)).SetShare(share)
+		}
+		r.Sleep(2 * time.Second)
+		for _, id := range three {
+			if got := r.node(id).Share(g.id); got != 20 {
+				r.World.Failf("node %d takes the share for %d, want 20", id, got)
+			}
+		}
+	})
+}

@@ -1,0 +1,46 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestFloodsAreRefusedWhileKnownSeriesGoOn(t *testing.T) {
+	url := start(t, 3, "--memory", "256MiB").URLs()[0]
+	lines := func(n int, format string, number func(i int) int) string {
+		var text strings.Builder
+		for i := range n {
+			fmt.Fprintf(&text, format, number(i))
+		}
+		return text.String()
+	}
+	wantRefusal := func(body string, status int, text string) error {
+		answer, err := post(url+"/write?precision=s", body, status)
+		if err == nil && !strings.Contains(string(answer), text) {
+			err = fmt.Errorf("the answer %.300s lacks %q", answer, text)
+		}
+		return err
+	}
+	check(t, write(url, 0))
+
+	// A slice is a minute long, so each of these points would become a file.
+	check(t, wantRefusal(lines(20_000, "m,device=0 stray=1 %d\n", func(i int) int { return 60 * i }), http.StatusServiceUnavailable, "windows of time"))
+
+	const request, limit = 10_000, 200_000
+	for sent := 0; ; sent += request {
+		// The known series in the request is stored whatever becomes of the others.
+		body := lines(request, "flood,id=%d v=1\n", func(i int) int { return sent + i }) + "m,device=0 live=1\n"
+		err := wantRefusal(body, http.StatusBadRequest, fmt.Sprintf(`"refused_count":%d,"refused":[{"line":1,"reason":"series_limit"`, request))
+		if err == nil {
+			break
+		}
+		if sent > limit {
+			t.Fatalf("%d new series were not refused: %.300v", limit, err)
+		}
+	}
+	check(t, write(url, 1))
+	check(t, seal(url))
+	check(t, verify(url, 2))
+}
