@@ -134,6 +134,21 @@ func TestSlowHealthyNodeIsNotHedged(t *testing.T) {
 	}
 }
 
+func TestNodeWithOpenRequestsGetsFewer(t *testing.T) {
+	a, b := newFakeNode(t, acknowledge), newFakeNode(t, acknowledge)
+	c := connect(t, Config{}, a, b)
+	c.nodes[0].open.Add(5)
+	for range 400 {
+		if err := write(c); err != nil {
+			t.Fatal(err)
+		}
+	}
+	// It keeps a quarter: the turns in which it is also the one drawn.
+	if got := a.requests.Load(); got < 50 || got > 150 {
+		t.Errorf("the busier node got %d of 400 requests", got)
+	}
+}
+
 func TestRetriedWriteKeepsItsTimestamps(t *testing.T) {
 	bodies := make(chan string, 3)
 	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {

@@ -74,6 +74,8 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 
 // attempt sends a call to one node.
 func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
+	n.open.Add(1)
+	defer n.open.Add(-1)
 	resp, err := c.send(ctx, n, call)
 	if err != nil {
 		return &reply{node: n, err: err}

@@ -3,8 +3,10 @@ package client
 import (
 	"context"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,7 +18,8 @@ const (
 
 // node is what a Client knows of one node's health. All requests share its health checks.
 type node struct {
-	url string
+	url  string
+	open atomic.Int64 // requests in flight
 
 	mu       sync.Mutex
 	probing  bool
@@ -84,6 +87,7 @@ func (c *Client) healthStatus(n *node) int {
 }
 
 // pick returns the next node in turn that is not busy, preferring those above suspicion, or nil.
+// If a node drawn at random has fewer requests open, it takes the turn, so a slower machine gets less work.
 func (c *Client) pick(busy func(*node) bool) *node {
 	var fallback *node
 	// Passing over a node uses up its turn, so that its share is spread over all the others.
@@ -95,6 +99,9 @@ func (c *Client) pick(busy func(*node) bool) *node {
 		}
 		if !c.suspect(n) {
 			c.turn.Add(i)
+			if other := c.nodes[rand.N(len(c.nodes))]; other.open.Load() < n.open.Load() && !busy(other) && !c.suspect(other) {
+				return other
+			}
 			return n
 		}
 		c.probe(n, recheckEvery)
