@@ -127,6 +127,7 @@ func TestRecentRangeTakesTwoRounds(t *testing.T) {
 func TestPausedNodeCostsOneShortDelay(t *testing.T) {
 	w := newWorld(2, 6, 8)
 	w.addWalks("a", 20, 13, 100, 200)
+	w.nodes[0].engine.copies.limit = 0 // so that every chart needs every node
 	w.run(t, func() {
 		req := request("a", 100)
 		w.nodes[0].mustChart(req)

@@ -6,6 +6,11 @@ import (
 	"github.com/shardline/shardline/internal/cluster"
 )
 
+// stayWork is how much more work a gateway takes on for each of its cores than it gives to another node: about
+// 12 ms. Moving a result costs both nodes a good part of what sampling it does. For the same reason the work
+// that was already waiting at the gateway counts half.
+const stayWork = 25 * chunkWork
+
 // nodeUse is one query's view of a node.
 type nodeUse struct {
 	used   bool // it has had a call
@@ -28,6 +33,9 @@ func (q *query) node(id cluster.NodeID) *nodeUse {
 		n.assessed = true
 		if n.health, n.load = q.peers.assess(id); n.failed || q.cfg.Silent != nil && q.cfg.Silent(id) {
 			n.health = max(n.health, shunned)
+		}
+		if id == q.cfg.Net.Self() {
+			n.load = n.load/2 - int64(q.cfg.Cores)*stayWork
 		}
 	}
 	return n
@@ -66,10 +74,7 @@ func (q *query) choose(t *task, remote int, worst health, far bool) int {
 			return i
 		}
 		score := n.load + int64((q.salt^uint64(id))*0x9e3779b97f4a7c15>>56)
-		switch {
-		case id == self:
-			score -= price / 2
-		case n.call == nil:
+		if id != self && n.call == nil {
 			score += price - price/2*int64(n.offers)/int64(remote)
 		}
 		if i >= t.near {

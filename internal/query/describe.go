@@ -72,7 +72,7 @@ func (e *Engine) serveResolve(ctx context.Context, data []byte) (*reply, error) 
 			case req.Names > 0:
 				results[i].data = listNames(&req, reading.Views)
 			default:
-				results[i].data = d.describe(reading, e.cfg.Control.Topology().Group(ask.Group).Replicas)
+				results[i].data = d.describe(reading, ask.Heads, e.cfg.Control.Topology().Group(ask.Group).Replicas)
 			}
 			return nil
 		})
@@ -104,12 +104,14 @@ type describer struct {
 	segments []segment
 	runs     []uint32
 	travel   int
+	wanted   wantedHeads
 }
 
 // describe returns an encoded groupPlan.
-func (d *describer) describe(reading *home.Reading, replicas []cluster.NodeID) []byte {
+func (d *describer) describe(reading *home.Reading, heads seriesSet, replicas []cluster.NodeID) []byte {
 	d.plan = groupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	d.replicas, d.files, d.segments, d.runs, d.travel = replicas, nil, d.segments[:0], d.runs[:0], d.req.Travel
+	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
 	for i := range reading.Views {
 		d.add(&reading.Views[i])
 	}
@@ -150,6 +152,7 @@ func (d *describer) add(view *home.View) {
 		switch n := len(times); {
 		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
 			d.travel -= n
+		case d.wanted.take(view, n, d.spec.Points):
 		case len(view.T) > loneHead || !d.sealedApart(view):
 			s.AtHome = true
 		}

@@ -70,6 +70,7 @@ type Engine struct {
 	metrics  *metrics
 	peers    *peers
 	labels   directory
+	copies   *copies
 	parsed   *lru.Cache[string, series.Selector]
 	classes  *lru.Cache[uint64, class] // by query.kind
 	handlers map[string]handler
@@ -97,6 +98,7 @@ func New(cfg Config) *Engine {
 		handlers: map[string]handler{},
 		peers:    newPeers(cfg.Runtime, cfg.Net, cfg.Log),
 		memory:   newMemoryGate(cfg.Runtime, cfg.MemoryBytes),
+		copies:   newCopies(cfg.Net.Self(), cfg.MemoryBytes*3/8),
 		cores:    newCoreGate(cfg.Runtime, cfg.Cores),
 	}
 	for c := range e.windows {
@@ -109,6 +111,7 @@ func New(cfg Config) *Engine {
 	e.handle(workMethod, e.serveWork)
 	e.handle(scoutMethod, e.serveScout)
 	labelsMethod.Handle(cfg.Net, e.serveLabels)
+	copyMethod.Handle(cfg.Net, e.serveCopy)
 	return e
 }
 

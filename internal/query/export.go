@@ -108,7 +108,7 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
 	for i := range plans {
 		p := &plans[i]
-		x.cutPieces(p, false)
+		x.cutPieces(p, false, nil)
 		for k := range p.pieces {
 			if err := x.exportPiece(ctx, p, k); err != nil {
 				return err

@@ -76,6 +76,7 @@ type groupAsk struct {
 	Group cluster.GroupID
 	Index uint64
 	Exact []series.Series
+	Heads []byte // a seriesSet: those whose unsealed points the gateway would rather sample itself
 }
 
 // groupPlan says where the points of a group's chosen series lie.

@@ -65,8 +65,8 @@ func (z *bill) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *groupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exact)))
@@ -77,6 +77,7 @@ func (z *groupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.Heads)
 	return
 }
 
@@ -88,8 +89,8 @@ func (z *groupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	{
@@ -124,6 +125,11 @@ func (z *groupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
+	z.Heads, bts, err = msgp.ReadBytesBytes(bts, z.Heads)
+	if err != nil {
+		err = msgp.WrapError(err, "Heads")
+		return
+	}
 	o = bts
 	return
 }
@@ -134,6 +140,7 @@ func (z *groupAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.Heads)
 	return
 }
 

@@ -13,6 +13,7 @@ type metrics struct {
 	waits            *prometheus.HistogramVec
 	failures, hedges *prometheus.CounterVec
 	requests, moved  prometheus.Counter
+	copied           prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
@@ -44,6 +45,7 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 		byClass("window", "Queries that this gateway would run at once.", func(size, _ int) int { return size })
 		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_, waiters int) int { return waiters })
 	}
+	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", e.copies.size)
 	m := &metrics{
 		waits: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "shardline_query_seconds", Help: "Time from a query's arrival until its answer was ready, by class.",
@@ -52,6 +54,7 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 		failures: with.NewCounterVec(counter("failures", "Queries that were refused, failed or were abandoned, by code."), []string{"code"}),
 		hedges:   with.NewCounterVec(counter("hedges", "Requests whose work was sent to other copies, by cause."), []string{"cause"}),
 		requests: with.NewCounter(counter("node_requests", "Requests to nodes, for the queries that were answered.")),
+		copied:   with.NewCounter(counter("copied_bytes", "Bytes of popular runs that this gateway has fetched.")),
 		moved:    with.NewCounter(counter("moved_bytes", "Bytes moved between nodes, for the queries that were answered.")),
 	}
 	for _, code := range []cluster.Code{cluster.OverBudget, cluster.Overloaded, cluster.Unavailable} {

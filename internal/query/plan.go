@@ -10,8 +10,9 @@ import (
 // group is a home group's plan, at the gateway.
 type group struct {
 	groupPlan
-	at       groupAt
-	replicas *sites
+	at          groupAt
+	replicas    *sites
+	headsWanted bool
 	mention
 	sent []mention // for each file
 }
@@ -56,13 +57,17 @@ func plansOf(groups []*group) []plan {
 
 // cutPieces divides a series into pieces. If merge is set, each is as long as one of the healthiest nodes can
 // read by itself, because every boundary between pieces costs steps, and often a round.
-func (q *query) cutPieces(p *plan, merge bool) {
+// here says, if it is not empty, of which segments this node has all runs.
+func (q *query) cutPieces(p *plan, merge bool, here []bool) {
 	p.pieces, p.cuts, p.recut = nil, p.cuts+1, false
 	var open struct{ segment, run, loose int } // where the last piece begins
 	run, loose := 0, 0
 	for i := range p.Segments {
 		s := &p.Segments[i]
 		at := p.group.sitesOf(s, p.Runs[run:run+int(s.Runs)])
+		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.nodes, q.cfg.Net.Self())) {
+			at = q.withSelf(at)
+		}
 		if n := len(p.pieces); n == 0 || !merge || !q.absorb(&p.pieces[n-1].sites, at) {
 			p.pieces = append(p.pieces, piece{sites: at, first: s.First})
 			open.segment, open.run, open.loose = i, run, loose
@@ -109,6 +114,26 @@ func (g *group) sitesOf(s *segment, runs []uint32) sites {
 		at = sites{nodes: append(near, far...), near: len(near)}
 	}
 	return at
+}
+
+// withSelf adds this node to the near ones, unless one of those is idler. It must be decided now, because
+// pieces that only this node can read together are joined, and then have nowhere else to go.
+func (q *query) withSelf(at sites) sites {
+	self := q.cfg.Net.Self()
+	if at.nodes == nil || slices.Contains(at.nodes[:at.near], self) || len(at.nodes) == 64 {
+		return at
+	}
+	own := q.node(self).load
+	if slices.ContainsFunc(at.nodes[:at.near], func(id cluster.NodeID) bool { n := q.node(id); return n.health == healthy && n.load < own }) {
+		return at
+	}
+	nodes := append(make([]cluster.NodeID, 0, len(at.nodes)+1), self)
+	for _, id := range at.nodes {
+		if id != self {
+			nodes = append(nodes, id)
+		}
+	}
+	return sites{nodes: nodes, near: at.near + 1}
 }
 
 // absorb narrows into to the nodes that can read next as well, if some of the healthiest can.

@@ -3,11 +3,13 @@ package query
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (
@@ -15,7 +17,25 @@ const (
 	leastTravelPoints = 4 << 10   // for one group
 	resolveWork       = 200       // for one group
 	listWork          = 200_000
+	// wantedTravel is how many times more may travel to a gateway that has the rest of their series.
+	wantedTravel = 4
 )
+
+// wantedHeads is a gateway's wish for unsealed points, as a replica sees it.
+type wantedHeads struct {
+	series seriesSet
+	room   int // in points
+}
+
+// take reports whether n of a series' unsealed points are to travel. Past a few times the chart's points,
+// the rounds to sample them where they lie are cheaper.
+func (w *wantedHeads) take(view *home.View, n, chartPoints int) bool {
+	if !w.series.has(view.ID) || n > w.room || n > 4*chartPoints {
+		return false
+	}
+	w.room -= n
+	return true
+}
 
 // resolution is the round that asks each home group about its series.
 type resolution struct {
@@ -26,6 +46,18 @@ type resolution struct {
 
 // resolve asks the groups that may have the selected series, and returns the plans of those that have some.
 func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.Series) ([]*group, error) {
+	groups, err := q.askGroups(ctx, req, exact, q.spec.Method != "")
+	if err != nil || !slices.ContainsFunc(groups, func(g *group) bool { return g.headsWanted }) {
+		return groups, err
+	}
+	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
+	if _, err := q.price(groups); err != nil {
+		return q.askGroups(ctx, req, exact, false)
+	}
+	return groups, nil
+}
+
+func (q *query) askGroups(ctx context.Context, req resolveRequest, exact []series.Series, wantHeads bool) ([]*group, error) {
 	asks := make([]groupAsk, len(q.topo.Groups))
 	for _, s := range exact {
 		ask := &asks[cluster.HomeOf(s.Device, len(asks))]
@@ -40,8 +72,11 @@ func (q *query) resolve(ctx context.Context, req resolveRequest, exact []series.
 	for g, ask := range asks {
 		if req.All || selected[g] || len(ask.Exact) > 0 {
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
-			req.Groups = append(req.Groups, ask)
 			members := q.topo.Groups[g].Members()
+			if wantHeads && !slices.Contains(members, q.cfg.Net.Self()) {
+				ask.Heads = q.copies.wantedHeads(ask.Group)
+			}
+			req.Groups = append(req.Groups, ask)
 			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: work})
 		}
 	}
@@ -77,7 +112,7 @@ func (r *resolution) request(tasks []int32) (string, []byte) {
 
 func (r *resolution) accept(task int32, data []byte) error {
 	ask := &r.req.Groups[task]
-	g := &group{at: groupAt{Group: ask.Group, Index: ask.Index}}
+	g := &group{at: groupAt{Group: ask.Group, Index: ask.Index}, headsWanted: len(ask.Heads) > 0}
 	if _, err := g.UnmarshalMsg(data); err != nil {
 		return err
 	}

@@ -29,14 +29,23 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*storage
 	q.replies = nil
 	held := &storage{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
 	var shapes []stitch.Piece
+	var here []bool
+	defer q.fetchWishes()
 	start := func(p *plan) {
-		q.cutPieces(p, p.cuts < mergedCuts)
+		if here = here[:0]; p.cuts == 0 {
+			raw, _ := p.size()
+			here = q.copies.visit(here, p, stitch.PointBytes*min(raw, int64(q.spec.Points)))
+		}
+		q.cutPieces(p, p.cuts < mergedCuts, here)
 		shapes = p.shapes(shapes[:0])
 		job := stitch.NewChart(&q.spec, shapes, stitch.Strategy{
 			Way: stitch.WayFor(len(shapes), len(plans), len(q.topo.Nodes)), SpareBytes: int(spare) / len(plans),
 		})
 		for i := range p.pieces {
-			p.pieces[i].weight = int64(job.Work(i))
+			pc := &p.pieces[i]
+			if pc.weight = int64(job.Work(i)); pc.nodes[0] == q.cfg.Net.Self() {
+				q.node(pc.nodes[0]).load += pc.weight // for withSelf
+			}
 		}
 		if p.jobs = []stitch.Job{job}; q.spec.GapNanos > 0 {
 			p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, shapes))

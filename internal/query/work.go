@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -44,7 +45,8 @@ type chunk struct {
 type scratch struct {
 	stitch.Worker
 	refs   []cluster.FileRef
-	files  []uint32 // the index in the request of each ref, ascending
+	files  []uint32   // the index in the request of each ref, ascending
+	kept   []*runCopy // for each of the chunk's runs; nil if it is read from its file
 	runs   []slice.Run
 	ids    []uint32
 	times  []int64
@@ -122,7 +124,15 @@ func (w *workCall) runChunk(ctx context.Context, c *chunk) {
 
 func (w *workCall) answer(ctx context.Context, c *chunk) error {
 	s := scratchPool.Get().(*scratch)
-	s.files = append(s.files[:0], w.Runs[w.runsAt[c.from]:w.runsAt[c.to]]...)
+	s.files, s.kept = s.files[:0], s.kept[:0]
+	for i := c.from; i < c.to; i++ {
+		for _, file := range w.Runs[w.runsAt[i]:w.runsAt[i+1]] {
+			kept := w.copies.find(&w.Files[file], w.Tasks[i].ID)
+			if s.kept = append(s.kept, kept); kept == nil {
+				s.files = append(s.files, file)
+			}
+		}
+	}
 	slices.Sort(s.files)
 	s.files, s.refs = slices.Compact(s.files), s.refs[:0]
 	for _, i := range s.files {
@@ -133,14 +143,18 @@ func (w *workCall) answer(ctx context.Context, c *chunk) error {
 		return w.turn.run(ctx, func() error {
 			heads, err := w.readHeads(ctx, c, s)
 			for i := c.from; i < c.to && err == nil; i++ {
-				if err = w.load(i, s, files, heads); err == nil {
+				if err = w.load(i, s, s.kept[w.runsAt[i]-w.runsAt[c.from]:], files, heads); err == nil {
 					err = w.answerTask(i, s, c)
 				}
 			}
 			return err
 		})
 	})
+	if errors.Is(err, slice.ErrDamaged) {
+		w.copies.drop(s.kept)
+	}
 	if err == nil && s.ScratchBytes() <= keptScratchBytes {
+		clear(s.kept)
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Put(s)
 	}
@@ -189,10 +203,14 @@ func (w *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]home.
 }
 
 // load points the worker at task i's piece.
-func (w *workCall) load(i int, s *scratch, files []*slice.File, heads []home.View) error {
+func (w *workCall) load(i int, s *scratch, kept []*runCopy, files []*slice.File, heads []home.View) error {
 	t := &w.Tasks[i]
 	s.runs = s.runs[:0]
-	for _, file := range w.Runs[w.runsAt[i]:w.runsAt[i+1]] {
+	for n, file := range w.Runs[w.runsAt[i]:w.runsAt[i+1]] {
+		if kept[n] != nil {
+			s.runs = append(s.runs, kept[n].Run)
+			continue
+		}
 		k, _ := slices.BinarySearch(s.files, file)
 		run, err := files[k].Run(t.ID)
 		if err != nil {

@@ -1,0 +1,193 @@
+package query
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/storage/slice"
+)
+
+const (
+	// runBytes guesses a run's size from its points, before it is fetched.
+	runBytesPerPoint, leastRunBytes = 2, 512
+	// A run is copied once its shares add up to one. A chart earns at most mostShare, so that one look copies
+	// nothing, and shares under leastShare are not worth remembering.
+	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
+	creditedRuns          = 32 << 10
+	// A group's set of wanted heads has a bit for each remainder of a series' ID.
+	wantedBits = 2048
+)
+
+// copies is the runs that a gateway charts so often that it keeps them in memory.
+//
+// A popular series would otherwise be sampled by its three holders, however large the cluster is, and each of
+// its charts would cross the network. Runs never change, and only a plan says which of them a snapshot has.
+// So a copy is never out of date, and one that no plan names any more is pushed out in time.
+type copies struct {
+	self  cluster.NodeID
+	limit int64
+
+	mu     sync.Mutex
+	bytes  int64
+	kept   *simplelru.LRU[runKey, *runCopy]
+	credit *simplelru.LRU[runKey, float64]
+	wanted map[cluster.GroupID]seriesSet // the series whose newest run is here; replaced, never changed
+	wishes []wish
+	busy   bool // a goroutine is fetching the wishes
+}
+
+// runKey has the checksum too, as a group that lost its log by an override may use a file's ID again.
+type runKey struct {
+	file     cluster.FileID
+	checksum uint64
+	series   uint32
+}
+
+func keyOf(ref *cluster.FileRef, series uint32) runKey { return runKey{ref.ID, ref.Checksum, series} }
+
+type runCopy struct {
+	slice.Run
+	key   runKey
+	bytes int64
+}
+
+// wish is a run that is worth fetching.
+type wish struct {
+	file   cluster.FileRef
+	series uint32
+	bytes  int64 // a guess
+}
+
+// seriesSet may hold more IDs than were put in.
+type seriesSet []byte
+
+func (s seriesSet) has(id uint32) bool {
+	at := int(id % wantedBits / 8)
+	return at < len(s) && s[at]&(1<<(id%8)) != 0
+}
+
+// flipped returns a new set that differs in one ID.
+func (s seriesSet) flipped(id uint32) seriesSet {
+	at := int(id % wantedBits / 8)
+	next := make(seriesSet, max(len(s), at+1))
+	copy(next, s)
+	next[at] ^= 1 << (id % 8)
+	return next
+}
+
+func newCopies(self cluster.NodeID, limit int64) *copies {
+	c := &copies{self: self, limit: limit, wanted: map[cluster.GroupID]seriesSet{}}
+	// These fail only for a size of zero.
+	c.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *runCopy) { c.bytes -= run.bytes })
+	c.credit, _ = simplelru.NewLRU[runKey, float64](creditedRuns, nil)
+	return c
+}
+
+// visit notes a chart of a series, whose answer takes so many bytes. It appends to here whether each
+// segment's runs are all on this node.
+//
+// The runs that are not share the answer's bytes by their sizes, and each is wished for once its credit would
+// have paid for it. So copying costs the network at most as much again as not copying.
+func (c *copies) visit(here []bool, p *plan, answerBytes int64) []bool {
+	var buffer [32]wish
+	absent, absentBytes := buffer[:0], int64(0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	runs, newestHere := p.Runs, true
+	for i := range p.Segments {
+		s, before := &p.Segments[i], len(absent)
+		for _, run := range runs[:s.Runs] {
+			if ref := &p.group.Files[run]; !slices.Contains(ref.Holders, c.self) {
+				if _, ok := c.kept.Get(keyOf(ref, p.ID)); !ok {
+					bytes := leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs)
+					absent, absentBytes = append(absent, wish{*ref, p.ID, bytes}), absentBytes+bytes
+				}
+			}
+		}
+		if runs, here = runs[s.Runs:], append(here, len(absent) == before); s.Runs > 0 {
+			newestHere = len(absent) == before
+		}
+	}
+	if g := p.group.at.Group; p.Segments[len(p.Segments)-1].Runs == 0 && c.wanted[g].has(p.ID) != newestHere {
+		c.wanted[g] = c.wanted[g].flipped(p.ID)
+	}
+	if share := float64(answerBytes) / float64(max(1, absentBytes)); share >= leastShare {
+		for _, w := range absent {
+			c.earn(w, min(share, mostShare))
+		}
+	}
+	return here
+}
+
+func (c *copies) earn(w wish, share float64) {
+	const mostWishes = 8 << 10
+	key := keyOf(&w.file, w.series)
+	credit, _ := c.credit.Peek(key)
+	if credit < 1 && credit+share >= 1 { // a credit of one or more marks a wish
+		if len(c.wishes) == mostWishes || w.bytes > c.longestRun() {
+			return
+		}
+		c.wishes = append(c.wishes, w)
+	}
+	c.credit.Add(key, credit+share)
+}
+
+func (c *copies) longestRun() int64 { return min(c.limit/16, mostRunBytes) }
+
+// wantedHeads returns the series of a group whose unsealed points this node would rather sample itself.
+func (c *copies) wantedHeads(group cluster.GroupID) seriesSet {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wanted[group]
+}
+
+// find returns the copy of a run, or nil.
+func (c *copies) find(ref *cluster.FileRef, series uint32) *runCopy {
+	if slices.Contains(ref.Holders, c.self) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	run, _ := c.kept.Peek(keyOf(ref, series))
+	return run
+}
+
+// settle ends a wish. data is a slice file with the run, or nil if it could not be fetched.
+func (c *copies) settle(w *wish, data []byte) {
+	const overhead = 384 // for the key, the Run and the lists that hold them
+	run := &runCopy{key: keyOf(&w.file, w.series), bytes: int64(cap(data)) + overhead}
+	file, err := slice.Open(data)
+	if err == nil {
+		run.Run, err = file.Run(w.series)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.credit.Remove(run.key); err != nil || c.kept.Contains(run.key) {
+		return
+	}
+	c.kept.Add(run.key, run)
+	for c.bytes += run.bytes; c.bytes > c.limit; {
+		c.kept.RemoveOldest()
+	}
+}
+
+// drop forgets copies, one of which is damaged. Some may be nil.
+func (c *copies) drop(runs []*runCopy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, run := range runs {
+		if run != nil {
+			c.kept.Remove(run.key)
+		}
+	}
+}
+
+func (c *copies) size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}
