@@ -27,6 +27,7 @@ const (
 // and deletes what is dead or has moved away.
 type auditor struct {
 	s        *Service
+	census   census
 	wake     sched.Signal
 	restored atomic.Bool
 	missing  atomic.Int64
@@ -39,6 +40,7 @@ type auditor struct {
 
 func (a *auditor) init(s *Service) {
 	a.s, a.wake = s, sched.NewSignal()
+	a.census.init(s)
 	a.due = map[cluster.GroupID]time.Duration{}
 	a.unrestored = map[cluster.GroupID]uint64{}
 	a.surplus = map[cluster.GroupID]map[cluster.FileID]time.Duration{}
@@ -59,8 +61,8 @@ func (a *auditor) schedule(group cluster.GroupID, delay time.Duration) {
 	}
 }
 
-// stagger returns a random delay for an audit that all nodes may want at once. Each needs a connection of
-// its own, and a thousand nodes that start together have 33,000 to make.
+// stagger returns a random delay for an audit that all nodes may want at once. Each may need a new
+// connection, and a thousand nodes that start together have some ten thousand to make.
 func (a *auditor) stagger() time.Duration {
 	const calmNodes, perNode = 64, 40 * time.Millisecond
 	crowd := len(a.s.Control.Topology().Nodes) - calmNodes
@@ -72,12 +74,15 @@ func (a *auditor) stagger() time.Duration {
 
 func (a *auditor) run(ctx context.Context) {
 	s := a.s
-	l, listing := s.currentLayout(), s.Store.List()
-	for g := range l.Groups {
+	listing := s.Store.List()
+	var unsure []cluster.GroupID
+	for g := range s.Control.Topology().Groups {
 		group := cluster.GroupID(g)
-		if _, ok := listing[group]; ok || l.holders.MayHold(group, s.Net.Self()) {
-			a.unrestored[group] = 0
+		a.setRestored(group, false)
+		if _, ok := listing[group]; ok {
 			a.schedule(group, a.stagger())
+		} else {
+			unsure = append(unsure, group)
 		}
 	}
 	for sweepAt := s.Runtime.Now() + auditEvery; ctx.Err() == nil; {
@@ -94,9 +99,31 @@ func (a *auditor) run(ctx context.Context) {
 				a.schedule(group, delay())
 			}
 		}
+		unsure = a.sortOut(ctx, unsure)
 		a.auditDue(ctx)
 		_ = s.Runtime.Wait(ctx, a.wake, patrolEvery)
 	}
+}
+
+// sortOut finds out whether groups of which this node had no file at its start need an audit. It returns
+// those that are still in doubt.
+func (a *auditor) sortOut(ctx context.Context, unsure []cluster.GroupID) []cluster.GroupID {
+	if len(unsure) == 0 {
+		return nil
+	}
+	reply, err := a.census.ask(ctx, unsure)
+	if err != nil {
+		return unsure
+	}
+	for _, group := range reply.Involved {
+		a.schedule(group, a.stagger())
+	}
+	for _, group := range reply.Clear {
+		a.setRestored(group, true)
+	}
+	return slices.DeleteFunc(unsure, func(g cluster.GroupID) bool {
+		return slices.Contains(reply.Involved, g) || slices.Contains(reply.Clear, g)
+	})
 }
 
 func (a *auditor) auditDue(ctx context.Context) {

@@ -160,11 +160,15 @@ func (s *Service) replica(group cluster.GroupID) *replica {
 func (s *Service) leader(group cluster.GroupID) (*replica, error) {
 	r, status := s.replica(group), s.Host.Status(group)
 	if r == nil || !status.Leading {
-		err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", s.Net.Self(), group)
-		err.Leader = status.Leader
-		return nil, err
+		return nil, s.notLeader(group, status.Leader)
 	}
 	return r, nil
+}
+
+func (s *Service) notLeader(group cluster.GroupID, leader cluster.NodeID) error {
+	err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", s.Net.Self(), group)
+	err.Leader = leader
+	return err
 }
 
 // callLeader runs a method on a group's leader.
