@@ -9,18 +9,19 @@ import (
 )
 
 const (
-	// bandNodes is how many nodes a group's files spread over, which bounds a query's fan-out in that group.
-	bandNodes = 128
 	// cycle is how many windows pass before the holders repeat. It is even, so that the sides keep alternating.
 	cycle = 256
+	// shortList is how many of a side's best nodes nearly always have a file's holders among them.
+	shortList = 12
 )
 
 // Holders answers where files belong under one topology. It is safe for concurrent use.
 //
-// Each group ranks the nodes by a hash, takes the best as its band, and splits that into two sides: one for
-// even windows and one for odd. Within a side, a hash with the window ranks the nodes again, and those that
-// already have their share of that window are passed over. The hashes depend on node IDs alone, so a change
-// of members moves few files.
+// Each group splits the nodes into two sides: one for even windows and one for odd. Within a side, a hash with
+// the window ranks the nodes, and those that already have their share of that window are passed over. The hashes
+// depend on node IDs alone, so a change of members moves few files.
+//
+// Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {
 	groups  int
 	nodes   []cluster.NodeID // the active ones
@@ -46,33 +47,21 @@ func NewHolders(t *cluster.Topology) *Holders {
 // Of returns the active nodes, in different domains, that should hold a group's files for a window.
 // With too few domains, the copies span all that there are.
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
-	h.split.Do(h.drawBands)
+	h.split.Do(h.drawSides)
 	phase := uint64(window) % cycle
 	w := &h.windows[phase]
 	w.once.Do(func() { w.holders = h.place(phase) })
 	return slices.Clone(w.holders[int(group)*h.copies:][:h.copies])
 }
 
-// MayHold reports whether a node is among those that a group's files spread over.
-func (h *Holders) MayHold(group cluster.GroupID, node cluster.NodeID) bool {
-	h.split.Do(h.drawBands)
-	return slices.Contains(h.sides[group][0], node) || slices.Contains(h.sides[group][1], node)
-}
-
-func (h *Holders) drawBands() {
+func (h *Holders) drawSides() {
 	for g := range h.groups {
 		h.sides = append(h.sides, h.sidesOf(uint64(g)))
 	}
 }
 
 func (h *Holders) sidesOf(group uint64) (sides [2][]cluster.NodeID) {
-	var band []cluster.NodeID
-	for _, n := range rank(h.nodes, hash(group, 0)) {
-		if len(band) < bandNodes || h.domain.span(band) < h.spread && !h.domain.has(band, n) {
-			band = append(band, n)
-		}
-	}
-	for _, n := range band {
+	for _, n := range rank(h.nodes, hash(group, 0), len(h.nodes)) {
 		// Nodes come in pairs that take opposite sides, and so do groups. That evens out small clusters exactly.
 		side := (hash(group/2, uint64(n+1)/2) ^ group ^ uint64(n)) & 1
 		sides[side] = append(sides[side], n)
@@ -107,7 +96,7 @@ func (h *Holders) place(phase uint64) []cluster.NodeID {
 	// One more than the rounded mean. With no slack, one change of members would ripple through all groups.
 	share := (h.groups*h.copies+len(h.nodes)/2)/max(1, len(h.nodes)) + 1
 	for g, sides := range h.sides {
-		own, other := rank(sides[phase&1], hash(uint64(g), phase+1)), sides[1-phase&1]
+		side, seed, other := sides[phase&1], hash(uint64(g), phase+1), sides[1-phase&1]
 		// A side that is too small borrows, from another node each time.
 		turn := int(phase/2) % max(1, len(other))
 		chosen := all[len(all):]
@@ -122,7 +111,12 @@ func (h *Holders) place(phase uint64) []cluster.NodeID {
 				}
 			}
 		}
-		take(own, share)
+		own := rank(side, seed, shortList)
+		if take(own, share); len(chosen) < h.copies {
+			tried := len(own)
+			own = rank(side, seed, len(side))
+			take(own[tried:], share)
+		}
 		// The second round takes nodes that fit only once every domain has a copy.
 		for range 2 {
 			take(own, cap(all))
@@ -134,14 +128,18 @@ func (h *Holders) place(phase uint64) []cluster.NodeID {
 	return all
 }
 
-// rank orders the nodes by their hash with seed.
-func rank(nodes []cluster.NodeID, seed uint64) []cluster.NodeID {
-	keys := make([]uint64, len(nodes))
-	for i, n := range nodes {
-		keys[i] = hash(seed, uint64(n))<<32 | uint64(n)
+// rank orders the nodes by their hash with seed, and returns about the first count of them, or all.
+func rank(nodes []cluster.NodeID, seed uint64, count int) []cluster.NodeID {
+	// Hashes are uniform, so about count of them fall under this. Only those need sorting.
+	limit := uint64(count) << 32 / uint64(max(1, len(nodes)))
+	keys := make([]uint64, 0, min(len(nodes), 2*count))
+	for _, n := range nodes {
+		if key := hash(seed, uint64(n)) << 32; key>>32 < limit {
+			keys = append(keys, key|uint64(n))
+		}
 	}
 	slices.Sort(keys)
-	ranked := make([]cluster.NodeID, len(nodes))
+	ranked := make([]cluster.NodeID, len(keys))
 	for i, key := range keys {
 		ranked[i] = cluster.NodeID(key)
 	}

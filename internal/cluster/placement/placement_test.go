@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/cluster"
 )
 
@@ -168,27 +170,39 @@ func TestHoldersAreEvenAndStable(t *testing.T) {
 		mean := float64(len(top.Groups)*cluster.Copies) / float64(nodes)
 		onJoin, onDeath := moved(top, grow(top, "new"))*float64(nodes+1), moved(top, dead)*float64(nodes)
 		t.Logf("%d nodes: busiest %d of mean %.1f; a join moves %.2f shares, a death %.2f", nodes, most, mean, onJoin, onDeath)
-		limit := 2.0
-		if nodes > bandNodes {
-			limit *= 2 // as one node enters a band, another leaves it
-		}
+		const limit = 2
 		if float64(most) > max(1.5*mean, mean+2) || onJoin > limit || onDeath > limit {
 			t.Errorf("%d nodes are uneven or unstable", nodes)
 		}
 	}
 }
 
-func TestYearSpreadsOverTheBandAlone(t *testing.T) {
-	h, seen := NewHolders(layout(1000, 50)), map[cluster.NodeID]bool{}
-	for w := range int64(365) {
+func TestYearSpreadsOverTheWholeCluster(t *testing.T) {
+	h, seen := NewHolders(layout(300, 50)), map[cluster.NodeID]bool{}
+	for w := range int64(301) {
 		for _, n := range h.Of(5, w) {
-			if seen[n] = true; !h.MayHold(5, n) {
-				t.Fatalf("node %d is outside the band", n)
+			seen[n] = true
+		}
+	}
+	if len(seen) < 265 {
+		t.Errorf("a year is on %d of 300 nodes", len(seen))
+	}
+}
+
+// An upgrade moves no file in a cluster of up to 128 nodes. The digest is from release 0.1.0.
+func TestHoldersAreThoseOfTheFirstRelease(t *testing.T) {
+	digest := xxhash.New()
+	for _, size := range [][2]int{{1, 1}, {3, 3}, {6, 6}, {7, 2}, {48, 48}, {100, 5}, {128, 50}} {
+		top := layout(size[0], size[1])
+		h := NewHolders(top)
+		for g := range cluster.GroupID(len(top.Groups)) {
+			for w := range int64(40) {
+				fmt.Fprint(digest, h.Of(g, w))
 			}
 		}
 	}
-	if len(seen) < bandNodes*3/4 || len(seen) > bandNodes {
-		t.Errorf("a year is on %d nodes, want most of %d", len(seen), bandNodes)
+	if got := digest.Sum64(); got != 0xd7cb67bb2390d45f {
+		t.Errorf("the holders have digest %#x", got)
 	}
 }
 

@@ -34,8 +34,18 @@ type rig struct {
 	clients    int
 }
 
-// simulate creates a cluster of one of the sizes, with thresholds so small that every path runs all the time.
+// shape is a cluster's size. The history takes so many windows.
+type shape struct{ nodes, groups, windows int }
+
+// simulate creates a cluster of one of the sizes, with a few groups and windows.
 func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
+	return simulateShape(seed, func(w *sim.World) shape {
+		return shape{nodes: sizes[w.Rand.IntN(len(sizes))], groups: 1 + w.Rand.IntN(3), windows: 1 + w.Rand.IntN(6)}
+	}, main)
+}
+
+// simulateShape creates a cluster with thresholds so small that every path runs all the time.
+func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) sim.Result {
 	r := &rig{nodes: map[*sim.Process]*node.Node{}, created: map[cluster.NodeID]bool{}}
 	return sim.Simulate(seed, r, func(f *sim.Fleet) {
 		w, rand := f.World, f.World.Rand
@@ -46,12 +56,13 @@ func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
 			FilePoints: 128 << rand.IntN(6), QuietAfter: w.Between(time.Second, 5*time.Second),
 			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), SurplusDelay: requestLimit, BulkJobs: 2,
 		}
-		members := make([]cluster.Node, sizes[rand.IntN(len(sizes))])
+		size := draw(w)
+		members := make([]cluster.Node, size.nodes)
 		r.ledger.oneClock = len(members) == 1
 		for i := range members {
 			members[i] = member(cluster.NodeID(i + 1))
 		}
-		topology := placement.NewTopology(seed, members, 1+rand.IntN(3), history/time.Duration(1+rand.IntN(6)))
+		topology := placement.NewTopology(seed, members, size.groups, history/time.Duration(size.windows))
 		for range members {
 			r.topologies = append(r.topologies, topology)
 			f.Add()
