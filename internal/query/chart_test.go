@@ -175,6 +175,9 @@ func TestUnreachableRangesAreExact(t *testing.T) {
 	w.run(t, func() {
 		w.lost[s.view.Runs[8].File.ID] = true
 		expect(request("a", 50), cluster.Gap{Series: name, Start: 8000, End: 8991})
+		// The first round needs only the first file, which the range cuts.
+		w.lost[s.view.Runs[0].File.ID] = true
+		expect(request("a", 50), cluster.Gap{Series: name, Start: 1, End: 991}, cluster.Gap{Series: name, Start: 8000, End: 8991})
 		clear(w.lost)
 
 		w.nodes[4].endpoint.Kill()

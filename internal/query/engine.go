@@ -46,6 +46,7 @@ type Home interface {
 // Store is what an Engine needs of a holder.Store.
 type Store interface {
 	Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error
+	Has(id cluster.FileID) bool
 }
 
 // Config is what an Engine runs on.
@@ -112,6 +113,7 @@ func New(cfg Config) *Engine {
 	e.handle(scoutMethod, e.serveScout)
 	labelsMethod.Handle(cfg.Net, e.serveLabels)
 	copyMethod.Handle(cfg.Net, e.serveCopy)
+	hasMethod.Handle(cfg.Net, e.serveHas)
 	return e
 }
 
@@ -142,9 +144,10 @@ type query struct {
 	nodes  []nodeUse // by NodeID
 	cost   chart.Cost
 
-	resolved []*group // those with series, in the latest resolve
-	replies  [][]byte // which its jobs refer to
-	mentions int      // counts the work requests that it has encoded
+	resolved []*group  // those with series, in the latest resolve
+	roll     *rollCall // of their files; nil until the query is in trouble
+	replies  [][]byte  // which its jobs refer to
+	mentions int       // counts the work requests that it has encoded
 }
 
 // begin checks a scope and counts the query as open. The caller must call end.

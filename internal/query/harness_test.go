@@ -195,6 +195,8 @@ func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64
 
 type testStore struct{ *testNode }
 
+func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }
+
 func (n testStore) Read(_ context.Context, refs []cluster.FileRef, f func([]*slice.File) error) error {
 	files := make([]*slice.File, len(refs))
 	for i, ref := range refs {

@@ -13,6 +13,7 @@ const mergedCuts = 2
 // steps is a round of the jobs' steps.
 type steps struct {
 	q      *query
+	ctx    context.Context
 	round  stitch.Round
 	owners []owner     // of each step
 	req    workRequest // reused
@@ -26,7 +27,7 @@ type owner struct {
 // runJobs runs the plans' jobs to their end, all in the same rounds. When a plan must be cut again it
 // calls restart, which replaces the plan's pieces and jobs.
 func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) error {
-	s := &steps{q: q}
+	s := &steps{q: q, ctx: ctx}
 	var tasks []task
 	for {
 		s.round.Steps, s.owners, tasks = s.round.Steps[:0], s.owners[:0], tasks[:0]
@@ -102,5 +103,8 @@ func (s *steps) accept(task int32, data []byte) error {
 func (s *steps) withdraw(task int32) bool {
 	p := s.owners[task].plan
 	p.recut = p.recut || len(p.pieces[s.round.Steps[task].Piece].segments) > 1
+	if !p.recut {
+		s.q.callRoll(s.ctx)
+	}
 	return p.recut
 }

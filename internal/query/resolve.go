@@ -40,6 +40,7 @@ func (w *wantedHeads) take(view *home.View, n, chartPoints int) bool {
 // resolution is the round that asks each home group about its series.
 type resolution struct {
 	q      *query
+	ctx    context.Context
 	req    resolveRequest // without a ticket, and with all groups
 	groups []*group       // nil until answered
 }
@@ -81,8 +82,8 @@ func (q *query) askGroups(ctx context.Context, req resolveRequest, exact []serie
 		}
 	}
 	req.Spec, req.Travel = toWire(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
-	q.resolved = nil
-	r := &resolution{q: q, req: req, groups: make([]*group, len(tasks))}
+	q.resolved, q.roll = nil, nil
+	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*group, len(tasks))}
 	err := q.runRound(ctx, r, tasks)
 	if err == nil && stale {
 		q.refreshFrom(req.Groups, tasks)
@@ -123,7 +124,10 @@ func (r *resolution) accept(task int32, data []byte) error {
 	return nil
 }
 
-func (*resolution) withdraw(int32) bool { return false }
+func (r *resolution) withdraw(int32) bool {
+	r.q.callRoll(r.ctx)
+	return false
+}
 
 // unanswered names what the groups that did not answer might have had.
 func (r *resolution) unanswered() []cluster.Gap {

@@ -55,8 +55,8 @@ func (s *steps) unanswered(tasks []task) (gaps []cluster.Gap) {
 	return gaps
 }
 
-// outOfReach names the segments that need nodes which are all down. A query that stops at one round has
-// not asked for all of them. Neighbours are joined, since the series has no points between them.
+// outOfReach names the segments that need nodes which are all down or lack the file. A query that stops at one
+// round has not asked for all of them. Neighbours are joined, since the series has no points between them.
 func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
 	q.forget()
 	allDown := func(nodes []cluster.NodeID) bool { return q.bestHealth(&sites{nodes: nodes, near: len(nodes)}) == down }
@@ -65,7 +65,7 @@ func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
 		runs := p.Runs
 		for _, s := range p.Segments {
 			lost := s.AtHome && allDown(p.group.replicas.nodes) ||
-				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(p.group.Files[run].Holders) })
+				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.roll.holders(&p.group.Files[run])) })
 			switch runs = runs[s.Runs:]; {
 			case lost && joined:
 				gaps[len(gaps)-1].End = s.Last + 1
