@@ -58,7 +58,7 @@ type Config struct {
 	Store       Store
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
-	MemoryBytes int64 // what all queries together may hold on this node
+	MemoryBytes int64 // what all queries together may hold on this node, with the copies of popular runs
 	Cores       int
 	// Silent, if set, reports nodes that have stopped sending heartbeats, before any query has to find out.
 	Silent func(cluster.NodeID) bool
@@ -93,13 +93,15 @@ const (
 func New(cfg Config) *Engine {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.MemoryBytes = max(cfg.MemoryBytes, 2*chart.BudgetBytes)
+	copyBytes := min(cfg.MemoryBytes*3/8, cfg.MemoryBytes-2*chart.BudgetBytes)
+	cfg.MemoryBytes -= copyBytes
 	e := &Engine{
 		cfg:      cfg,
 		rt:       cfg.Runtime,
 		handlers: map[string]handler{},
 		peers:    newPeers(cfg.Runtime, cfg.Net, cfg.Log),
 		memory:   newMemoryGate(cfg.Runtime, cfg.MemoryBytes),
-		copies:   newCopies(cfg.Net.Self(), cfg.MemoryBytes*3/8),
+		copies:   newCopies(cfg.Net.Self(), copyBytes),
 		cores:    newCoreGate(cfg.Runtime, cfg.Cores),
 	}
 	for c := range e.windows {
