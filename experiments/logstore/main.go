@@ -44,8 +44,7 @@ func segments(fs vfs.FS, dir string) store {
 	l, _, err := raftlog.Open(raftlog.Config{FS: fs, Dir: dir, SegmentBytes: 16 << 20, Rand: rand.Uint64})
 	check(err)
 	return store{l.Write, func(uint64) error {
-		_, last := l.Segments()
-		return l.Trim(last)
+		return l.Trim(l.LastSegment())
 	}}
 }
 

@@ -59,8 +59,9 @@ func (r *replica) apply(m *pb.Message) {
 			}
 		}
 		result := r.sm.Apply(e.GetIndex(), e.GetTerm(), data)
+		buffered := r.bufferedBytes()
 		running := r.do(func() {
-			r.applied = positionOf(e)
+			r.applied, r.buffered = positionOf(e), buffered
 			r.sinceBytes, r.sinceEntries = r.sinceBytes+int64(len(data)), r.sinceEntries+1
 			if isChange {
 				r.applyChange(e)
@@ -109,9 +110,10 @@ func (r *replica) restore(cp *received) {
 		r.host.stop(errRestore(r.group, err))
 		return
 	}
+	buffered := r.bufferedBytes()
 	r.do(func() {
 		r.applied, r.members = cp.Position, cp.Members
-		r.restartCount(len(cp.data))
+		r.restartCount(len(cp.data), buffered)
 		for _, p := range r.proposals {
 			p.term = 0 // its result is unknown
 		}

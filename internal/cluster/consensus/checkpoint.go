@@ -22,7 +22,8 @@ const (
 // checkpoints is a replica's state of taking checkpoints and dropping the log before them.
 type checkpoints struct {
 	sinceBytes, sinceEntries int64 // applied since the last one
-	checkpointBytes          int64
+	lastingBytes             int64 // of the last one, without what was buffered
+	buffered                 int64 // now
 	checkpointAt             time.Duration
 	checkpointing            bool
 	durable, previous        uint64   // the indexes of the last two that the disk counts on
@@ -36,22 +37,32 @@ func errRestore(group cluster.GroupID, err error) error {
 	return fmt.Errorf("restore group %d from its checkpoint: %w", group, err)
 }
 
-func (r *replica) restartCount(checkpointBytes int) {
-	r.sinceBytes, r.sinceEntries = 0, 0
-	r.checkpointBytes, r.checkpointAt = int64(checkpointBytes), r.host.rt.Now()
+// bufferedBytes calls the state machine, so it belongs on the applier.
+func (r *replica) bufferedBytes() int64 {
+	if b, ok := r.sm.(Buffering); ok {
+		return b.BufferedBytes()
+	}
+	return 0
+}
+
+func (r *replica) restartCount(checkpointBytes int, buffered int64) {
+	r.sinceBytes, r.sinceEntries, r.buffered = 0, 0, buffered
+	r.lastingBytes, r.checkpointAt = max(int64(checkpointBytes)-buffered, 0), r.host.rt.Now()
 }
 
 // checkpointDue holds checkpoints to half the log's bytes under load, and still frees an idle group's log.
+// While the state machine buffers much, a checkpoint would only write the log's points a second time.
 func (r *replica) checkpointDue(now time.Duration) bool {
 	tuning, age := r.host.tuning, now-r.checkpointAt
+	size, swollen := r.lastingBytes+r.buffered, r.buffered > max(tuning.CheckpointBytes, r.lastingBytes)
 	switch {
 	case r.applied.Index <= r.store.state.Checkpoint.Position.Index:
 		return false
 	case r.store.wantCheckpoint:
 		return true
-	case r.sinceBytes >= max(tuning.CheckpointBytes, 2*r.checkpointBytes), r.sinceEntries >= tuning.CheckpointEntries:
+	case r.sinceBytes >= max(tuning.CheckpointBytes, 2*size), age > 5*time.Minute:
 		return true
-	case age > 5*time.Minute, age > time.Minute && r.sinceBytes >= r.checkpointBytes/8:
+	case !swollen && (r.sinceEntries >= tuning.CheckpointEntries || age > time.Minute && r.sinceBytes >= size/8):
 		return true
 	}
 	segment := r.store.at(r.store.state.Checkpoint.Position.Index + 1).Segment
@@ -95,7 +106,7 @@ func (r *replica) takeCheckpoint() {
 	data := r.sm.Snapshot()
 	r.do(func() {
 		cp := raftlog.Checkpoint{Position: r.applied, Members: r.members}
-		r.restartCount(len(data))
+		r.restartCount(len(data), r.buffered)
 		r.spawn(func() {
 			if err := r.host.disk.WriteCheckpoint(r.group, cp, data); err != nil {
 				r.host.stop(err)

@@ -33,6 +33,12 @@ type StateMachine interface {
 	Restore(index uint64, data []byte) error
 }
 
+// Buffering is a StateMachine that gathers data and then lets it go. Its checkpoints are taken when it holds little.
+type Buffering interface {
+	// BufferedBytes says how much of a Snapshot would be such data.
+	BufferedBytes() int64
+}
+
 // Config is what a Host runs on.
 type Config struct {
 	Runtime sched.Runtime
@@ -73,6 +79,7 @@ type Host struct {
 	segment        atomic.Uint64 // the log's newest
 	share          atomic.Int64
 	checkpointJobs atomic.Int32
+	trimming       atomic.Bool
 	transfers      sched.Semaphore
 
 	jobsMu sync.Mutex
@@ -118,7 +125,7 @@ func Open(cfg Config) (*Host, error) {
 		cancel(reason)
 		h.wake.Notify()
 	}
-	h.writer.queued = sched.NewSignal()
+	h.writer.queued, h.writer.queuedAt = sched.NewSignal(), never
 	h.spawn(h.drain)
 	h.net.Receive(quickLane, h.receive)
 	h.net.Receive(bulkLane, h.receive)

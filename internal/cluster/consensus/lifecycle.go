@@ -93,7 +93,7 @@ func (h *Host) Start(group cluster.GroupID, sm StateMachine, peers []cluster.Nod
 		}
 	}
 	r := newReplica(h, group, sm, stored)
-	r.restartCount(size)
+	r.restartCount(size, r.bufferedBytes())
 	h.run(r, peers, created)
 	return nil
 }

@@ -20,7 +20,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		return
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.want, followers: followers}
-	heir := s.relief(r.host.writer.waiting(now) - r.host.peers.leniency())
+	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.leniency())
 	stalled := heir != 0
 	if !stalled && r.takesProposals() && len(r.want) > 0 {
 		if kind, node := s.change(); node != 0 {

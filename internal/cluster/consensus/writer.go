@@ -21,6 +21,9 @@ type writer struct {
 	took     time.Duration // by the last write
 	tookTill time.Duration // when took stops saying anything about the disk
 	mayTrim  bool
+
+	// Since when entries have been in the queue, and in the write in progress, or never.
+	queuedAt, entriesAt time.Duration
 }
 
 type write struct {
@@ -32,6 +35,9 @@ func (h *Host) enqueue(update raftlog.Update, done func()) {
 	w := &h.writer
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(update.Entries) > 0 {
+		w.queuedAt = min(w.queuedAt, h.rt.Now())
+	}
 	w.queue = append(w.queue, write{update, done})
 	w.queued.Notify()
 }
@@ -50,15 +56,14 @@ func (h *Host) drain() {
 	w := &h.writer
 	for h.wait(h.ctx, w.queued) == nil && h.ctx.Err() == nil {
 		w.mu.Lock()
-		batch, trim := w.queue, w.mayTrim
-		w.queue, w.mayTrim = nil, false
+		batch, trim := w.queue, w.mayTrim && !h.trimming.Load()
+		w.queue, w.mayTrim = nil, w.mayTrim && !trim
+		w.entriesAt, w.queuedAt = w.queuedAt, never
 		w.mu.Unlock()
-		err := h.writeBatch(batch)
-		if err == nil && trim {
-			err = h.trim()
-		}
-		if err != nil {
+		if err := h.writeBatch(batch); err != nil {
 			h.stop(err)
+		} else if trim {
+			h.trim()
 		}
 	}
 }
@@ -85,8 +90,7 @@ func (h *Host) writeBatch(batch []write) error {
 		h.writer.end(now)
 		h.metrics.syncSeconds.Observe((now - began).Seconds())
 		h.metrics.logBytes.Add(float64(bytes))
-		_, last := h.disk.Segments()
-		h.segment.Store(last)
+		h.segment.Store(h.disk.LastSegment())
 	}
 	for _, b := range batch {
 		if b.done != nil {
@@ -130,6 +134,15 @@ func (w *writer) waiting(now time.Duration) time.Duration {
 	return max(now-w.began, 0)
 }
 
+// holdingUp says how long the write in progress has kept entries waiting. Only then are the followers writing
+// too, so that their disks can be compared with this one.
+func (w *writer) holdingUp(now time.Duration) time.Duration {
+	waiting := w.waiting(now)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return min(waiting, max(now-min(w.entriesAt, w.queuedAt), 0))
+}
+
 // requestTrim has the writer delete the segments that no group needs.
 func (h *Host) requestTrim() {
 	h.writer.mu.Lock()
@@ -138,8 +151,9 @@ func (h *Host) requestTrim() {
 	h.enqueue(raftlog.Update{}, nil)
 }
 
-// trim runs between writes, so every written entry knows its segment.
-func (h *Host) trim() error {
+// trim runs between writes, so every written entry knows its segment. The deleting runs beside the next
+// writes, as it syncs the directory for each segment.
+func (h *Host) trim() {
 	needed := uint64(math.MaxUint64)
 	h.mu.Lock()
 	replicas := h.ordered
@@ -154,12 +168,15 @@ func (h *Host) trim() error {
 		needed = min(needed, r.firstSegment())
 		r.mu.Unlock()
 	}
-	if first, last := h.disk.Segments(); min(needed, last) <= first {
-		return nil
-	}
-	h.writer.begin(h.rt.Now())
-	defer func() { h.writer.end(h.rt.Now()) }()
-	return h.disk.Trim(needed)
+	needed = min(needed, h.disk.LastSegment())
+	h.trimming.Store(true)
+	h.spawn(func() {
+		if err := h.disk.Trim(needed); err != nil {
+			h.stop(err)
+		}
+		h.trimming.Store(false)
+		h.writer.queued.Notify() // another trim may have been requested
+	})
 }
 
 // firstSegment returns the oldest segment that the replica needs.

@@ -68,7 +68,8 @@ type Config struct {
 	Rand         func() uint64
 }
 
-// Log is an open log. Write, Trim and Close must be called one at a time; the rest is safe at any time.
+// Log is an open log. Write, LastSegment and Close must be called one at a time, and so must Trim.
+// The rest is safe at any time.
 type Log struct {
 	cfg         Config
 	states      map[cluster.GroupID]*State
@@ -180,13 +181,13 @@ func (l *Log) startSegment() error {
 	return nil
 }
 
-// Segments returns the numbers of the oldest and the newest segment. Only the writer may call it.
-func (l *Log) Segments() (first, last uint64) { return l.first, l.last }
+// LastSegment returns the number of the newest segment.
+func (l *Log) LastSegment() uint64 { return l.last }
 
-// Trim deletes the segments before the given one, but never the newest. The caller must know that
+// Trim deletes the segments before the given one, which is at most LastSegment. The caller must know that
 // durable checkpoints cover their entries.
 func (l *Log) Trim(before uint64) error {
-	for ; l.first < min(before, l.last); l.first++ {
+	for ; l.first < before; l.first++ {
 		if err := l.cfg.FS.Remove(l.segmentPath(l.first)); err != nil {
 			return fmt.Errorf("trim the log: %w", err)
 		}

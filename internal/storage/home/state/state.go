@@ -50,6 +50,9 @@ func (s *State) Stats() Counters {
 	return s.Counters
 }
 
+// BufferedBytes implements consensus.Buffering.
+func (s *State) BufferedBytes() int64 { return s.Stats().HeadBytes }
+
 // SeriesCount returns how many series the group has.
 func (s *State) SeriesCount() int {
 	s.mu.RLock()
