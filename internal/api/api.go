@@ -81,6 +81,7 @@ func New(cfg Config) http.Handler {
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	s := &server{Config: cfg, mux: http.NewServeMux(), guard: newGuard(cfg.Tokens), memory: newAllowance(cfg.MemoryBytes)}
 	s.metrics, s.gates = newMetrics(s), newWriteGates()
+	s.workspaces.most = int(cfg.MemoryBytes / 8)
 
 	s.route("/health", "GET", anyone, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", anyone, s.status(cfg.Ready, "ready"))

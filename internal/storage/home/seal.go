@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"math/bits"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -31,9 +32,13 @@ type sealer struct {
 }
 
 // headIsLarge leaves room under the limit for the points that come during the seal.
+//
+// All groups fill at one rate, so each seals up to a quarter early, by a measure of its own. Otherwise they
+// would all seal, and later all compact, in the same few seconds.
 func (r *replica) headIsLarge(stats state.Counters) bool {
 	wanted := max(r.Tuning.SealPoints, min(runPoints, r.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
-	return stats.HeadPoints >= wanted || stats.HeadBytes >= r.headLimit()*2/3
+	sooner := func(size int64) int64 { return size - size*int64(bits.Reverse8(uint8(r.group)))/1024 }
+	return stats.HeadPoints >= sooner(wanted) || stats.HeadBytes >= sooner(r.headLimit()*2/3)
 }
 
 func (r *replica) sealDue() bool {
