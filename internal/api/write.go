@@ -130,9 +130,9 @@ func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Repo
 		}
 		return 0, cluster.Errorf(code, "some points may not be stored, so send the request again: %v", err)
 	}
-	refused, replays := report.Refused, report.Replays
+	left, replays := report.Refused+report.NoRoom, report.Replays
 	report.AddOutcomes(b, parts, outcomes)
-	stored := b.Points() - (report.Refused - refused)
+	stored := b.Points() - (report.Refused + report.NoRoom - left)
 	s.metrics.written.Add(float64(stored - (report.Replays - replays)))
 	return stored, nil
 }
@@ -140,6 +140,10 @@ func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Repo
 func (s *server) answerWrite(w *response, report *batch.Report) error {
 	s.metrics.replayed.Add(float64(report.Replays))
 	s.metrics.refused.Add(float64(report.Refused))
+	if report.NoRoom > 0 {
+		return cluster.Errorf(cluster.Overloaded, "the nodes' --memory has no room for new series, such as %.200s, "+
+			"so %d points are not stored: raise it or add nodes, and send the request again", report.NoRoomFor, report.NoRoom)
+	}
 	w.Header().Set("X-Shardline-Replays", strconv.Itoa(report.Replays))
 	if report.Refused == 0 {
 		w.WriteHeader(http.StatusNoContent)

@@ -116,7 +116,7 @@ func Open(cfg Config) (*Node, error) {
 	router := n.Control.Router()
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store,
-		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Tuning: cfg.HomeTuning,
+		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
 	})
 	n.Query = query.New(query.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,

@@ -26,13 +26,13 @@ func TestFloodsAreRefusedWhileKnownSeriesGoOn(t *testing.T) {
 	check(t, write(url, 0))
 
 	// A slice is a minute long, so each of these points would become a file.
-	check(t, wantRefusal(lines(20_000, "m,device=0 stray=1 %d\n", func(i int) int { return 60 * i }), http.StatusServiceUnavailable, "windows of time"))
+	check(t, wantRefusal(lines(30_000, "m,device=0 stray=1 %d\n", func(i int) int { return 60 * i }), http.StatusServiceUnavailable, "windows of time"))
 
-	const request, limit = 10_000, 200_000
+	const request, limit = 10_000, 300_000
 	for sent := 0; ; sent += request {
 		// The known series in the request is stored whatever becomes of the others.
 		body := lines(request, "flood,id=%d v=1\n", func(i int) int { return sent + i }) + "m,device=0 live=1\n"
-		err := wantRefusal(body, http.StatusBadRequest, fmt.Sprintf(`"refused_count":%d,"refused":[{"line":1,"reason":"series_limit"`, request))
+		err := wantRefusal(body, http.StatusServiceUnavailable, fmt.Sprintf("so %d points are not stored", request))
 		if err == nil {
 			break
 		}
@@ -40,6 +40,8 @@ func TestFloodsAreRefusedWhileKnownSeriesGoOn(t *testing.T) {
 			t.Fatalf("%d new series were not refused: %.300v", limit, err)
 		}
 	}
+	_, err := post(url+"/write", "m,device=0 live=2", http.StatusNoContent)
+	check(t, err)
 	check(t, write(url, 1))
 	check(t, seal(url))
 	check(t, verify(url, 2))

@@ -12,7 +12,6 @@ type Reason string
 const (
 	Conflict       Reason = "conflict"
 	TooOld         Reason = "too_old"
-	SeriesLimit    Reason = "series_limit"
 	Syntax         Reason = "syntax"
 	String         Reason = "string"
 	NonFinite      Reason = "non_finite"
@@ -41,6 +40,10 @@ type Report struct {
 	Replays int
 	Refused int
 	First   []Refusal // in line order
+
+	// NoRoom counts the points of new series that the cluster has no memory for at present.
+	NoRoom    int
+	NoRoomFor string // one of those series
 }
 
 // Refuse counts something that a parser left out of b. It calls describe only if the refusal is listed.
@@ -55,20 +58,21 @@ func (r *Report) Refuse(b *Builder, describe func() Refusal) {
 
 // AddOutcomes counts what the home groups did with the parts of b's last Split.
 func (r *Report) AddOutcomes(b *Builder, parts []Part, outcomes []Outcome) {
-	var conflicts, tooOld, noRoom []uint32
+	var conflicts, tooOld []uint32
 	for i, outcome := range outcomes {
 		r.Replays += outcome.Replays
-		if n := len(outcome.Conflicts) + len(outcome.TooOld) + len(outcome.NoRoom); n > 0 {
+		if r.NoRoom += len(outcome.NoRoom); len(outcome.NoRoom) > 0 && r.NoRoomFor == "" {
+			r.NoRoomFor = b.Origin(b.Indexes(parts[i])[outcome.NoRoom[0]]).Series.String()
+		}
+		if n := len(outcome.Conflicts) + len(outcome.TooOld); n > 0 {
 			r.Refused += n
 			indexes := b.Indexes(parts[i])
 			conflicts = earliest(conflicts, outcome.Conflicts, indexes)
 			tooOld = earliest(tooOld, outcome.TooOld, indexes)
-			noRoom = earliest(noRoom, outcome.NoRoom, indexes)
 		}
 	}
-	r.list(b, Conflict, "", conflicts)
-	r.list(b, TooOld, "", tooOld)
-	r.list(b, SeriesLimit, "the nodes' --memory has no room for a new series: raise it, or add nodes", noRoom)
+	r.list(b, Conflict, conflicts)
+	r.list(b, TooOld, tooOld)
 }
 
 // earliest adds the ordinals' indexes to found, and keeps as many of the lowest as an answer lists.
@@ -83,12 +87,12 @@ func earliest(found, ordinals, indexes []uint32) []uint32 {
 	return found
 }
 
-func (r *Report) list(b *Builder, reason Reason, message string, indexes []uint32) {
+func (r *Report) list(b *Builder, reason Reason, indexes []uint32) {
 	var other Report
 	for _, index := range indexes {
 		o := b.Origin(index)
 		other.First = append(other.First, Refusal{
-			Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, Message: message, position: 2*uint64(index) + 1,
+			Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, position: 2*uint64(index) + 1,
 		})
 	}
 	r.Merge(&other)
@@ -98,6 +102,7 @@ func (r *Report) list(b *Builder, reason Reason, message string, indexes []uint3
 func (r *Report) Merge(other *Report) {
 	r.Replays += other.Replays
 	r.Refused += other.Refused
+	r.NoRoom, r.NoRoomFor = r.NoRoom+other.NoRoom, cmp.Or(r.NoRoomFor, other.NoRoomFor)
 	r.First = append(r.First, other.First...)
 	slices.SortStableFunc(r.First, func(a, b Refusal) int {
 		return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.position, b.position))

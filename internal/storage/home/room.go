@@ -21,14 +21,14 @@ const (
 // The caller holds s.mu.
 func (s *Service) announceShare() { s.Host.SetShare(s.HeadBytes / int64(len(s.replicas)+1)) }
 
-// share is the memory that the group's index may take, and also its head, on the member that has least.
-// Together they may take one and a half shares.
-func (r *replica) share() int64 { return r.Host.Share(r.group) }
+// indexLimit is one and a half shares of the member that has least memory. The head may take one share, and
+// both together two.
+func (r *replica) indexLimit() int64 { return r.Host.Share(r.group) * 3 / 2 }
 
 // headLimit is the bytes at which a head takes no more points. A third of its memory is left for spare room.
 func (r *replica) headLimit() int64 {
-	share := r.share()
-	memory := min(max(share*3/2-r.state.IndexBytes(), share/4), share)
+	share := r.Host.Share(r.group)
+	memory := min(max(2*share-r.state.IndexBytes(), share/4), share)
 	return max(memory*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
 }
 
@@ -58,7 +58,7 @@ func (r *replica) checkSpread(part []byte, lookups *state.Lookups) (state.Spread
 	if lookups.First >= first && lookups.Last <= last {
 		return state.Spread{}, nil
 	}
-	spread := r.state.Spread(part, slice, first, last, int(r.share()/state.FileBytes))
+	spread := r.state.Spread(part, slice, first, last, int(r.indexLimit()/state.FileBytes))
 	if spread.Runs == 0 || sealBytes(len(spread.Windows), spread.Runs) <= r.manifestRoom(spread) {
 		return spread, nil
 	}
@@ -70,9 +70,9 @@ func (r *replica) checkSpread(part []byte, lookups *state.Lookups) (state.Spread
 
 // manifestRoom allows more to a part that only adds to its series' windows, as compaction will give that back.
 func (r *replica) manifestRoom(spread state.Spread) int64 {
-	limit := r.share()
+	limit := r.indexLimit()
 	if spread.NewRuns == 0 {
-		limit += limit / 4
+		limit += limit / 8
 	}
 	return limit - r.state.IndexBytes()
 }

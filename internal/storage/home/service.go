@@ -7,7 +7,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,7 +34,8 @@ type Config struct {
 	Store     *holder.Store
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-	HeadBytes int64 // for unsealed points, over all replicas; their indexes may take as much, and both 1.5 times that
+	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that
+	Cores     int
 	Tuning    Tuning
 }
 
@@ -48,11 +48,11 @@ type Tuning struct {
 	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
 	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
 	SurplusDelay time.Duration // how long a copy stays after its file has moved away
-	BulkJobs     int           // how many bulk parts a node builds at once; half as many seals
+	BulkJobs     int           // how many bulk parts a node builds at once
 }
 
 // Files are built in memory, so a small node makes smaller ones, and fewer at once.
-func (t Tuning) withDefaults(headBytes int64) Tuning {
+func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 	return Tuning{
 		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
 		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
@@ -61,7 +61,7 @@ func (t Tuning) withDefaults(headBytes int64) Tuning {
 		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
 		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
 		SurplusDelay: cmp.Or(t.SurplusDelay, chart.MaxTimeout),
-		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(runtime.GOMAXPROCS(0), int(headBytes>>26)))),
+		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
 	}
 }
 
@@ -82,11 +82,11 @@ type Service struct {
 
 // New returns a Service that answers other nodes.
 func New(cfg Config) *Service {
-	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes)
+	cfg.Tuning = cfg.Tuning.withDefaults(cfg.HeadBytes, cfg.Cores)
 	s := &Service{
 		Config:   cfg,
 		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
-		sealing:  sched.NewSemaphore(max(1, cfg.Tuning.BulkJobs/2)),
+		sealing:  sched.NewSemaphore(max(1, cfg.Cores/2)),
 		times:    newFileTimes(),
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},

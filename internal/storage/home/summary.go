@@ -128,7 +128,7 @@ func (m *metrics) init(s *Service) {
 		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory in use. At 1, new series are refused.",
 	}, func() (most float64) {
 		for _, r := range s.allReplicas() {
-			most = max(most, float64(r.state.PromisedBytes())/float64(max(1, r.share())))
+			most = max(most, float64(r.state.PromisedBytes())/float64(max(1, r.indexLimit())))
 		}
 		return most
 	})

@@ -44,6 +44,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part [
 		if err != nil {
 			return nil, err
 		}
+		if !result.Stale && result.Receipt.Replays == state.Forgotten {
+			return nil, cluster.Errorf(cluster.Overloaded, "group %d has refused too many points to remember which", r.group)
+		}
 		if !result.Stale {
 			return &writeReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
 		}
@@ -71,7 +74,7 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 		}
 	}
 	entry := lookups.Write(header.ID, hits)
-	entry.MaxSeries = r.state.MaxSeries(lookups, r.share())
+	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit())
 	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry.MaxSeries) {

@@ -26,7 +26,7 @@ func TestAPartInTooManyWindowsIsNotBulk(t *testing.T) {
 func TestFilesInTheMakingFitASmallNode(t *testing.T) {
 	const memory = 512 << 20
 	const merges, bytesPerPoint = 2, 20 // of random values, while their buffer grows
-	tuning := Tuning{}.withDefaults(memory / 4)
+	tuning := Tuning{}.withDefaults(memory/4, 64)
 	// One series alone may fill a file twice over.
 	if got := merges * 2 * tuning.FilePoints * bytesPerPoint; got > memory/3 || tuning.BulkJobs > 2 {
 		t.Errorf("merges may take %d MiB, beside %d bulk jobs", got>>20, tuning.BulkJobs)

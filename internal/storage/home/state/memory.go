@@ -24,7 +24,7 @@ const (
 	SealRunBytes = 128
 
 	// runReserve is set aside for the runs of each series, so that the series that were let in can go on.
-	runReserve = 384
+	runReserve = 192
 )
 
 // deviceCost is the most that a device takes, which is when all its labels are new.

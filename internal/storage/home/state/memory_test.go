@@ -107,3 +107,22 @@ func TestShortenLeavesOutLabelsOnlyOfKnownSeries(t *testing.T) {
 		t.Errorf("100 points of known series take %d bytes", got)
 	}
 }
+
+func TestAFloodOfRefusalsForgetsTheOldestLists(t *testing.T) {
+	var rs receipts
+	everyOther := make([]uint32, 10_000)
+	for i := range everyOther {
+		everyOther[i] = uint32(2 * i)
+	}
+	rs.add(&Receipt{Replays: 3})
+	for i := range uint64(100) {
+		rs.add(&Receipt{ID: WriteID{Low: i + 1}, Index: i + 1, Conflicts: everyOther})
+	}
+	plain, oldest, newest := rs.find(WriteID{}), rs.find(WriteID{Low: 1}), rs.find(WriteID{Low: 100})
+	if rs.listBytes > maxListBytes || plain.Replays != 3 || oldest.Replays != Forgotten || !slices.Equal(newest.Conflicts, everyOther) {
+		t.Errorf("%d bytes of lists, %+v, %+v and %d conflicts", rs.listBytes, plain, oldest, len(newest.Conflicts))
+	}
+	if rs.forget(100); rs.listBytes != 0 || len(rs.listed)+len(rs.byID) != 0 {
+		t.Errorf("%d bytes of lists are left", rs.listBytes)
+	}
+}

@@ -7,7 +7,17 @@ import "encoding/binary"
 type receipts struct {
 	byID  map[WriteID]*packedReceipt
 	order []*packedReceipt
+
+	listed    []*packedReceipt // those with Lists, oldest first
+	listBytes int
 }
+
+// maxListBytes bounds the lists, but for the newest. A write is sent twice only around a change of leader, and
+// if its lists are gone by then it fails, which is always safe.
+const maxListBytes = 512 << 10
+
+// Forgotten is the Replays of a repeated write whose lists of refusals are gone.
+const Forgotten = -1
 
 func (r *Receipt) lists() []*[]uint32 { return []*[]uint32{&r.Conflicts, &r.TooOld, &r.NoRoom} }
 
@@ -37,6 +47,18 @@ func (rs *receipts) keep(p *packedReceipt) {
 	}
 	rs.byID[p.ID] = p
 	rs.order = append(rs.order, p)
+	if len(p.Lists) > 0 {
+		rs.listed, rs.listBytes = append(rs.listed, p), rs.listBytes+len(p.Lists)
+	}
+	for rs.listBytes > maxListBytes && len(rs.listed) > 1 {
+		rs.dropOldestLists()
+	}
+}
+
+func (rs *receipts) dropOldestLists() {
+	p := rs.listed[0]
+	rs.listed[0], rs.listed, rs.listBytes = nil, rs.listed[1:], rs.listBytes-len(p.Lists)
+	p.Lists, p.Replays = nil, Forgotten
 }
 
 // find returns nil for a write that is new.
@@ -63,6 +85,9 @@ func (rs *receipts) find(id WriteID) *Receipt {
 
 func (rs *receipts) forget(floor uint64) {
 	for len(rs.order) > 0 && rs.order[0].Index <= floor {
+		if len(rs.order[0].Lists) > 0 {
+			rs.dropOldestLists()
+		}
 		delete(rs.byID, rs.order[0].ID)
 		rs.order[0], rs.order = nil, rs.order[1:]
 	}
