@@ -115,10 +115,11 @@ type server struct {
 	memory     *allowance
 	metrics    *metrics
 	workspaces workspaces
+	exports    exports
 	gates      *writeGates
 
-	charts, exports, compressing atomic.Int64 // in progress
-	spooledBytes                 atomic.Int64
+	charts, compressing atomic.Int64 // in progress
+	spooledBytes        atomic.Int64
 }
 
 // handler answers a request, or returns the error to answer with.

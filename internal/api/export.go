@@ -5,12 +5,49 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/cluster"
 	"github.com/shardline/shardline/internal/series"
 )
+
+// exports counts the exports in progress. The last few places are for clients that have few.
+type exports struct {
+	mu       sync.Mutex
+	total    int
+	byClient map[string]int
+}
+
+func (e *exports) add(client string) error {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.total >= maxExports+spareExports || e.total >= maxExports && e.byClient[client] >= spareExports {
+		return cluster.Errorf(cluster.Overloaded, "this node is already running %d exports", e.total)
+	}
+	if e.byClient == nil {
+		e.byClient = map[string]int{}
+	}
+	e.byClient[client]++
+	e.total++
+	return nil
+}
+
+func (e *exports) remove(client string) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.total--
+	if e.byClient[client]--; e.byClient[client] == 0 {
+		delete(e.byClient, client)
+	}
+}
+
+func (e *exports) count() int64 {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return int64(e.total)
+}
 
 // export streams raw points. Unlike a chart it cannot be complete before its status is sent, so a later failure
 // breaks the connection, and leaves the Arrow stream without its end marker.
@@ -27,10 +64,11 @@ func (s *server) export(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	defer s.exports.Add(-1)
-	if s.exports.Add(1) > maxExports {
-		return cluster.Errorf(cluster.Overloaded, "this node is already running %d exports", maxExports)
+	scope.Client = clientOf(r)
+	if err := s.exports.add(scope.Client); err != nil {
+		return err
 	}
+	defer s.exports.remove(scope.Client)
 
 	buffered := bufio.NewWriterSize(w, 64<<10)
 	out, finish := io.Writer(buffered), func() error { return nil }
@@ -58,7 +96,7 @@ func (s *server) export(w *response, r *http.Request) error {
 		w.Header().Del("Content-Encoding")
 		return withUnreachable(err, scope)
 	default:
-		s.Log.Warn("export broken off", "client", clientOf(r), "error", err)
+		s.Log.Warn("export broken off", "client", scope.Client, "error", err)
 		panic(http.ErrAbortHandler)
 	}
 }

@@ -11,6 +11,7 @@ const (
 	maxSelectorBytes = 1 << 20 // of all of a request's selectors
 	maxExactSeries   = 20_000
 	maxExports       = 16
+	spareExports     = 8
 
 	defaultListed = 10_000
 	maxListed     = 100_000

@@ -52,6 +52,7 @@ func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (snapshot 
 	if err != nil {
 		return "", nil, false, err
 	}
+	scope.Client = clientOf(r)
 	if snapshot, found, err = querier.Series(r.Context(), scope, limit+1); err != nil {
 		return "", nil, false, withUnreachable(err, scope)
 	}

@@ -28,7 +28,7 @@ func newMetrics(s *server) *metrics {
 	}
 	gauge("shardline_http_request_memory_bytes", "Memory held by request bodies in progress.", s.memory.inUse)
 	gauge("shardline_http_spooled_bytes", "Answers on disk, waiting for slow readers.", s.spooledBytes.Load)
-	gauge("shardline_http_exports", "Exports in progress.", s.exports.Load)
+	gauge("shardline_http_exports", "Exports in progress.", s.exports.count)
 	points := with.NewCounterVec(prometheus.CounterOpts{
 		Name: "shardline_http_points_total", Help: "Points sent to this node, by what became of them.",
 	}, []string{"outcome"})

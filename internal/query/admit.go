@@ -3,6 +3,7 @@ package query
 import (
 	"context"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,9 +12,15 @@ import (
 	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
-// encodingTime is how long an answer keeps its place in the window while it is sent. Encoding costs as
-// much as sampling, but a slow reader costs nothing.
-const encodingTime = 100 * time.Millisecond
+const (
+	// An answer keeps its place in the window while it is sent, for at most about as long as encoding it
+	// could take. Encoding costs as much as sampling, but a slow reader costs nothing.
+	encodingTime, encodingTimePerPoint = 20 * time.Millisecond, time.Microsecond
+	// While ordinary queries meet long queues, a huge query or an export leaves its place empty for restFactor
+	// times as long as it ran. One for each gateway can be too many, as it spreads over all cores.
+	restFactor, longestRest = 3, 2 * time.Second
+	restMemory              = 10 * time.Second
+)
 
 // newMemoryGate keeps one flow from taking all the memory.
 func newMemoryGate(rt sched.Runtime, bytes int64) *gate {
@@ -51,7 +58,8 @@ func (q *query) kind() uint64 {
 
 // checkQueues refuses a query that would wait too long.
 func (q *query) checkQueues() error {
-	if !q.windows[q.class].admits(q.flow(), q.timeout()) || q.memory.delay(q.flow()) > q.timeout()/2 {
+	w := q.windows[q.class]
+	if w.refuses(w.gate.ahead(q.flow(), nil), q.timeout()) || max(w.gate.delay(q.flow()), q.memory.delay(q.flow())) > q.timeout()/2 {
 		return overloaded(q.class)
 	}
 	return nil
@@ -62,14 +70,14 @@ func overloaded(c class) error {
 }
 
 // take gets size from a gate, while there is time left to use it. If it has to wait, it calls beforeWait first.
-func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()) error {
+func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func(), hopeless func(ahead int) bool) error {
 	if g.tryAcquire(q.flow(), size) {
 		return nil
 	}
 	beforeWait()
 	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()*2/3-(q.rt.Now()-q.began), 0))
 	defer cancel()
-	if g.acquire(ctx, q.flow(), q.began, size) != nil {
+	if g.acquire(ctx, q.flow(), q.began, size, hopeless) != nil {
 		return overloaded(q.class)
 	}
 	return nil
@@ -92,10 +100,7 @@ func (q *query) changeClass(ctx context.Context, c class, beforeWait func()) err
 	if c == q.class {
 		return nil
 	}
-	if q.place != nil {
-		q.place.finished = true
-	}
-	q.leave()
+	q.finish()
 	q.class = c
 	if err := q.checkQueues(); err != nil {
 		return err
@@ -103,35 +108,57 @@ func (q *query) changeClass(ctx context.Context, c class, beforeWait func()) err
 	return q.enter(ctx, beforeWait)
 }
 
-// enter takes a place in the window of the query's class. The query gives it up when it ends, if not before.
+// enter waits for a place in the window of the query's class. The query gives it up when it ends, if not before.
 func (q *query) enter(ctx context.Context, beforeWait func()) error {
-	w := q.windows[q.class]
-	if err := q.take(ctx, w.gate, 1, beforeWait); err != nil {
-		return err
+	w, began := q.windows[q.class], q.rt.Now()
+	err := q.take(ctx, w.gate, 1, beforeWait, func(ahead int) bool { return w.hopeless(ahead, q.rt.Now()-began, q.timeout()) })
+	if err == nil {
+		q.takePlace()
 	}
-	q.place = &place{window: w, flow: q.flow(), since: q.rt.Now()}
-	return nil
+	return err
 }
+
+func (q *query) takePlace() { q.place = q.windows[q.class].newPlace(q.flow()) }
 
 // leave gives up the query's place, if it has one.
 func (q *query) leave() {
 	if q.place != nil {
-		q.place.leave()
+		q.vacate(q.place)
 		q.place = nil
 	}
 }
 
+// finish is leave for a query that has done all its work.
+func (q *query) finish() {
+	if q.place != nil {
+		q.place.finished = true
+	}
+	q.leave()
+}
+
 // leaveOnceSent passes the query's place on to its answer, and returns the function to call when that is sent.
-func (q *query) leaveOnceSent() func() {
-	p, rt, sent := q.place, q.rt, sched.NewSignal()
+func (q *query) leaveOnceSent(points int) func() {
+	e, p, sent := q.Engine, q.place, sched.NewSignal()
 	if q.place = nil; p != nil {
 		p.finished = true
-		rt.Go(func() {
-			_ = rt.Wait(context.Background(), sent, encodingTime)
-			p.leave()
+		e.rt.Go(func() {
+			_ = e.rt.Wait(context.Background(), sent, encodingTime+time.Duration(points)*encodingTimePerPoint)
+			e.vacate(p)
 		})
 	}
 	return sent.Notify
+}
+
+func (e *Engine) vacate(p *place) {
+	hurt := func(w *window) bool { return w.congestedWithin(restMemory) }
+	if c := p.flow.class; c != huge && c != export || !slices.ContainsFunc(e.windows[:huge], hurt) {
+		p.leave()
+		return
+	}
+	e.rt.Go(func() {
+		_ = sched.Sleep(context.Background(), e.rt, min(restFactor*(e.rt.Now()-p.since), longestRest))
+		p.leave()
+	})
 }
 
 // noteQueueing adds to the time that the query has lost in other queries' way.
@@ -144,7 +171,7 @@ func (q *query) noteQueueing(d time.Duration) {
 // reserve takes memory for the query. If it has to wait, it calls beforeWait first.
 func (q *query) reserve(ctx context.Context, bytes int64, beforeWait func()) error {
 	began := q.rt.Now()
-	err := q.take(ctx, q.memory, bytes, beforeWait)
+	err := q.take(ctx, q.memory, bytes, beforeWait, nil)
 	q.noteQueueing(q.rt.Now() - began)
 	return err
 }

@@ -13,7 +13,7 @@ func (e *Engine) Chart(ctx context.Context, req *chart.Request) (*chart.Answer, 
 	if err := check(req); err != nil {
 		return nil, e.metrics.failed(ctx, err)
 	}
-	q, err := e.begin(&req.Scope, req.Client)
+	q, err := e.begin(&req.Scope)
 	if err != nil {
 		return nil, e.metrics.failed(ctx, err)
 	}
@@ -85,7 +85,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	kept = min(held.bytes, q.cost.ReservedBytes)
-	memory, sender, sent := q.memory, flowKey{q.client, sending}, q.leaveOnceSent()
+	memory, sender, sent := q.memory, flowKey{q.client, sending}, q.leaveOnceSent(held.points())
 	release := sync.OnceFunc(func() {
 		recycle(held.buffers)
 		memory.release(sender, kept)

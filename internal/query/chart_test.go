@@ -226,7 +226,7 @@ func TestBudget(t *testing.T) {
 	}
 	priced := func(req *chart.Request) (err error) {
 		w.nodes[0].do(func() {
-			q, _ := w.nodes[0].engine.begin(&req.Scope, "")
+			q, _ := w.nodes[0].engine.begin(&req.Scope)
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points = w.cut, req.Method, req.Points
 			var groups []*group

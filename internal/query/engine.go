@@ -75,11 +75,11 @@ type Engine struct {
 	parsed   *lru.Cache[string, series.Selector]
 	classes  *lru.Cache[uint64, class] // by query.kind
 	handlers map[string]handler
-	windows  [export]*window // as a gateway, by class
-	memory   *gate           // as a gateway, in bytes
-	cores    *gate           // as a worker
-	queries  atomic.Int64    // open at this gateway
-	backlog  atomic.Int64    // the work that this worker has taken and not finished
+	windows  [sending]*window // as a gateway, by class
+	memory   *gate            // as a gateway, in bytes
+	cores    *gate            // as a worker
+	queries  atomic.Int64     // open at this gateway
+	backlog  atomic.Int64     // the work that this worker has taken and not finished
 }
 
 const (
@@ -153,7 +153,7 @@ type query struct {
 }
 
 // begin checks a scope and counts the query as open. The caller must call end.
-func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
+func (e *Engine) begin(scope *chart.Scope) (*query, error) {
 	if scope.Start >= scope.End {
 		return nil, cluster.Errorf(cluster.BadRequest, "start: must be before end")
 	}
@@ -167,7 +167,7 @@ func (e *Engine) begin(scope *chart.Scope, client string) (*query, error) {
 	}
 	q := &query{
 		Engine: e, scope: scope, spec: stitch.Spec{Start: scope.Start, End: scope.End},
-		topo: e.cfg.Control.Topology(), client: client, began: e.rt.Now(), salt: e.rt.Rand(),
+		topo: e.cfg.Control.Topology(), client: scope.Client, began: e.rt.Now(), salt: e.rt.Rand(),
 	}
 	if q.topo == nil {
 		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())

@@ -25,7 +25,7 @@ const (
 func (e *Engine) Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
 	emit func(s series.Series, t []int64, v []float64) error,
 ) error {
-	q, err := e.begin(scope, "")
+	q, err := e.begin(scope)
 	if err != nil {
 		return e.metrics.failed(ctx, err)
 	}
@@ -146,6 +146,11 @@ func (x *exporter) flush(ctx context.Context) error {
 		last := &plans[len(plans)-1]
 		last.active = append(last.active, x.pages[i])
 	}
+	// An export that has begun cannot be refused, so it waits for its turn as long as that takes.
+	if err := x.windows[export].gate.acquire(ctx, x.flow(), x.rt.Now(), 1, nil); err != nil {
+		return x.metrics.failed(ctx, err)
+	}
+	x.takePlace()
 	bytes := 2*stitch.PointBytes*x.points + seriesBytes
 	if err := x.step(ctx, func(ctx context.Context) error { return x.reserve(ctx, bytes, func() {}) }); err != nil {
 		return err
@@ -154,6 +159,9 @@ func (x *exporter) flush(ctx context.Context) error {
 	sender := flowKey{x.client, sending}
 	x.memory.exchange(x.flow(), bytes, sender, bytes/2)
 	defer x.memory.release(sender, bytes/2)
+	if err == nil {
+		defer x.leaveOnceSent(int(x.points) / 8)() // Arrow is that much cheaper than JSON
+	}
 	for i := 0; i < len(x.pages) && err == nil; i++ {
 		if page := x.pages[i]; len(page.T) > 0 {
 			err = x.emit(x.owners[i].Series, page.T, page.V)

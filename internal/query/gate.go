@@ -2,12 +2,15 @@ package query
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster/sched"
 )
+
+const hopePeriod = 100 * time.Millisecond
 
 // flowKey names the queries that share one place in line.
 type flowKey struct {
@@ -19,7 +22,8 @@ type flowKey struct {
 // flow the oldest query. So a flood delays only its own kind, and a query that has begun is finished
 // before newer ones are started.
 type gate struct {
-	rt sched.Runtime
+	rt      sched.Runtime
+	overdue time.Duration // if set, queries older than this go first, the oldest first
 
 	mu       sync.Mutex
 	capacity int64
@@ -56,16 +60,21 @@ func (g *gate) delay(key flowKey) time.Duration {
 	return 0
 }
 
-// ahead returns about how many waiters would go before one that joined the flow now.
-func (g *gate) ahead(key flowKey) (n int) {
+// ahead returns about how many would go before a waiter of a flow, or if that is nil, before a new one.
+func (g *gate) ahead(key flowKey, w *waiter) (n int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	turns := 1
-	if f := g.flows[key]; f != nil {
-		turns += len(f.waiters)
+	own := g.flows[key]
+	if own != nil {
+		if n = len(own.waiters); w != nil {
+			n = max(0, slices.Index(own.waiters, w))
+		}
 	}
+	turns := n + 1
 	for _, f := range g.waiting {
-		if f.key == key || g.mayGrow(f, f.waiters[0].size) {
+		if f == own && w != nil {
+			turns-- // the flows after its own in line
+		} else if f != own && g.mayGrow(f, f.waiters[0].size) {
 			n += min(len(f.waiters), turns)
 		}
 	}
@@ -88,8 +97,9 @@ func (g *gate) tryAcquire(key flowKey, size int64) bool {
 	return true
 }
 
-// acquire waits for size, for a query that began at born. It fails only when ctx ends.
-func (g *gate) acquire(ctx context.Context, key flowKey, born time.Duration, size int64) error {
+// acquire waits for size, for a query that began at born. It fails when ctx ends, or when hopeless says so,
+// which if not nil is told now and then how many are ahead.
+func (g *gate) acquire(ctx context.Context, key flowKey, born time.Duration, size int64, hopeless func(ahead int) bool) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -111,7 +121,14 @@ func (g *gate) acquire(ctx context.Context, key flowKey, born time.Duration, siz
 	g.grant()
 	g.mu.Unlock()
 
-	err := g.rt.Wait(ctx, w.granted, sched.Forever)
+	limit := sched.Forever
+	if hopeless != nil {
+		limit = hopePeriod
+	}
+	err := g.rt.Wait(ctx, w.granted, limit)
+	for errors.Is(err, sched.ErrTimeout) && !hopeless(g.ahead(key, w)) {
+		err = g.rt.Wait(ctx, w.granted, limit)
+	}
 	if err == nil {
 		return nil
 	}
@@ -169,11 +186,20 @@ func (g *gate) grant() {
 
 // next returns the index of the waiting flow whose turn it is, or -1.
 func (g *gate) next() int {
-	best := -1
+	best, oldest := -1, -1
 	for i, f := range g.waiting {
-		if g.mayGrow(f, f.waiters[0].size) && (best < 0 || f.held < g.waiting[best].held) {
+		if !g.mayGrow(f, f.waiters[0].size) {
+			continue
+		}
+		if best < 0 || f.held < g.waiting[best].held {
 			best = i
 		}
+		if oldest < 0 || f.waiters[0].born < g.waiting[oldest].waiters[0].born {
+			oldest = i
+		}
+	}
+	if g.overdue > 0 && oldest >= 0 && g.rt.Now()-g.waiting[oldest].waiters[0].born > g.overdue {
+		return oldest
 	}
 	return best
 }

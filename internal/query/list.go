@@ -17,7 +17,7 @@ func (e *Engine) Series(ctx context.Context, scope *chart.Scope, limit int) (str
 	if limit <= 0 {
 		return "", nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")
 	}
-	q, err := e.begin(scope, "")
+	q, err := e.begin(scope)
 	if err != nil {
 		return "", nil, e.metrics.failed(ctx, err)
 	}
@@ -32,7 +32,7 @@ func (e *Engine) Series(ctx context.Context, scope *chart.Scope, limit int) (str
 	if err != nil {
 		return "", nil, e.metrics.failed(ctx, err)
 	}
-	q.leaveOnceSent()()
+	q.finish()
 	e.metrics.answered(q)
 	return q.token(), found, nil
 }

@@ -37,7 +37,7 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 		return int64(waiters)
 	})
 	gauge("nodes_down", "Nodes that this gateway avoids because they do not answer.", func() int64 { return int64(e.peers.countDown()) })
-	for _, c := range []class{planning, panel, dashboard, history, huge, listing} {
+	for c := range sending {
 		byClass := func(name, help string, value func(size, waiters int) int) {
 			with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help, ConstLabels: prometheus.Labels{"class": c.String()}},
 				func() float64 { return float64(value(e.windows[c].state())) })

@@ -294,7 +294,7 @@ func (r *round) chase(now time.Duration) {
 	if len(r.stranded) == 0 || now < r.retryAt {
 		return
 	}
-	if r.place != nil && !r.place.window.congested() { // it waits for a node to come back, which costs nothing
+	if r.place != nil && !r.place.window.congestedWithin(calm) { // it waits for a node to come back, which costs nothing
 		r.leave()
 	}
 	again := slices.DeleteFunc(r.stranded, r.isDone)

@@ -77,6 +77,13 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*storage
 	return held, nil
 }
 
+func (s *storage) points() (n int) {
+	for i := range s.lines {
+		n += len(s.lines[i].T)
+	}
+	return n
+}
+
 // columns returns empty columns that hold so many points.
 func (s *storage) columns(points int) ([]int64, []float64) {
 	b := buffers.Get(points * stitch.PointBytes)

@@ -23,7 +23,7 @@ func (e *Engine) turnOf(t ticket) *turn {
 // run calls f once a core is free, unless ctx ends first.
 func (t *turn) run(ctx context.Context, f func() error) error {
 	asked := t.rt.Now()
-	if err := t.cores.acquire(ctx, t.flow, t.born, 1); err != nil {
+	if err := t.cores.acquire(ctx, t.flow, t.born, 1, nil); err != nil {
 		return err
 	}
 	defer t.cores.release(t.flow, 1) // also when a mapped page cannot be read, which panics

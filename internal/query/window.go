@@ -11,6 +11,8 @@ import (
 const (
 	// calm is how long a window remembers congestion.
 	calm = 2 * time.Second
+	// overdue is the age at which a query no longer lets other clients' queries pass.
+	overdue = 700 * time.Millisecond
 	// burstTime is how long a queue may be long before it counts as overload.
 	burstTime = 6 * time.Second
 )
@@ -20,10 +22,12 @@ const (
 //
 // A gateway cannot know the cluster's capacity, nor what other gateways ask of it. So, as in delay-based
 // congestion control, the window grows while its queries meet short queues, and shrinks while they meet
-// long ones. Slow disks, distant nodes and fail-overs make a query long without making it queue.
+// long ones. Distant nodes and fail-overs make a query long without making it queue.
 type window struct {
 	rt    sched.Runtime
 	gate  *gate
+	class class
+	least float64
 	usual float64 // the size that it returns to while it is not needed
 	// One client may fill the window. Light classes have as many places again, so that others need not wait for it.
 	shares float64
@@ -31,6 +35,7 @@ type window struct {
 	mu          sync.Mutex
 	size        float64
 	stay        time.Duration // how long a query keeps its place, on average
+	enteredAt   time.Duration
 	congestedAt time.Duration
 	longFrom    time.Duration // the queue has been long, with short breaks, from then until longAt
 	longAt      time.Duration
@@ -38,10 +43,17 @@ type window struct {
 
 func newWindow(rt sched.Runtime, c class, cores int) *window {
 	const never = math.MinInt64 / 2
-	w := &window{rt: rt, gate: newGate(rt, 0, nil), usual: float64(cores), shares: 1, congestedAt: never, longAt: never}
-	if c < history {
+	w := &window{rt: rt, gate: newGate(rt, 0, nil), class: c, least: 1, usual: float64(cores), shares: 1, congestedAt: never, longAt: never}
+	switch c {
+	case planning, panel: // too light to be the cause of congestion, unless there are many
+		w.least, w.usual, w.shares = 4, 4*w.usual, 2
+	case dashboard, listing:
 		w.usual, w.shares = 4*w.usual, 2
+	case huge, export:
+		w.usual = max(1, w.usual/4)
+	default:
 	}
+	w.gate.overdue = overdue
 	w.resize(w.usual)
 	return w
 }
@@ -51,31 +63,52 @@ func (w *window) resize(size float64) {
 	w.gate.resize(int64(size*w.shares), func(class) int64 { return int64(size) })
 }
 
-// admits reports whether a query should join the queue. A burst may wait for much of its timeout, as the
-// queue will drain. Under lasting overload a long queue would delay every answer and add none.
-func (w *window) admits(flow flowKey, timeout time.Duration) bool {
-	ahead, wait := w.gate.ahead(flow), w.gate.delay(flow)
+// wait predicts how long it takes until so many queries have had their turn.
+func (w *window) wait(ahead int) time.Duration {
 	running, _ := w.gate.state()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	now, each := w.rt.Now(), w.stay/time.Duration(max(1, running))
+	switch {
+	case w.class == huge: // it may be a second before the first has finished
+		each = max(each, now-w.enteredAt)
+	case now-w.congestedAt > calm: // the window is about to grow, or a node is being replaced
+		return 0
+	}
+	return time.Duration(ahead) * each
+}
+
+// patience is how long a query of a burst should wait for its turn.
+func patience(timeout time.Duration) time.Duration { return timeout / 5 }
+
+// refuses reports whether a query should not join the queue behind so many. Under lasting overload
+// it is less patient, as a long queue would delay every answer and add none.
+func (w *window) refuses(ahead int, timeout time.Duration) bool {
+	wait := w.wait(ahead)
+	if wait <= patience(timeout)/2 {
+		return false
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	now := w.rt.Now()
-	if now-w.congestedAt < calm { // otherwise the window is about to grow
-		wait = max(wait, time.Duration(ahead)*w.stay/time.Duration(max(1, running)))
-	}
-	if wait <= timeout/10 {
-		return true
-	}
 	if now-w.longAt > burstTime {
 		w.longFrom = now
 	}
 	w.longAt = now
-	return wait <= timeout/4 && now-w.longFrom < burstTime
+	return wait > patience(timeout) || now-w.longFrom > burstTime
 }
 
-func (w *window) congested() bool {
+// hopeless reports whether a queue has turned out so much slower than it seemed that a query should leave it.
+// One that has already waited for long is let through if at all possible, since refusals must be prompt.
+func (w *window) hopeless(ahead int, waited, timeout time.Duration) bool {
+	wait, limit := w.wait(ahead), patience(timeout)
+	return wait > 2*limit || waited < limit*3/4 && waited+wait > limit*5/4
+}
+
+func (w *window) congestedWithin(d time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.rt.Now()-w.congestedAt < calm
+	return w.rt.Now()-w.congestedAt < d
 }
 
 func (w *window) state() (size, waiters int) {
@@ -92,6 +125,14 @@ type place struct {
 	since    time.Duration
 	queued   time.Duration // lost in other queries' way
 	finished bool          // if not, it might have queued for longer
+}
+
+// newPlace is for a query that has passed the gate.
+func (w *window) newPlace(flow flowKey) *place {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.enteredAt = w.rt.Now()
+	return &place{window: w, flow: flow, since: w.enteredAt}
 }
 
 func (p *place) leave() {
@@ -114,7 +155,7 @@ func (w *window) adapt(p *place) {
 	step := float64(target-p.queued) / float64(2*max(target, p.queued))
 	switch {
 	case step < 0:
-		w.resize(max(1, min(w.size, running+1)+step))
+		w.resize(max(w.least, min(w.size, running+1)+step))
 		w.congestedAt = now
 	case !p.finished:
 		return

@@ -132,7 +132,7 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 	if len(sel.labels) == 0 || sel.start >= sel.end {
 		return nil, nil
 	}
-	scope := &chart.Scope{Start: sel.start, End: sel.end, Snapshot: s.snapshot, Timeout: chart.DefaultTimeout}
+	scope := &chart.Scope{Start: sel.start, End: sel.end, Snapshot: s.snapshot, Timeout: chart.DefaultTimeout, Client: s.client}
 	for _, matchers := range sel.labels {
 		scope.Selectors = append(scope.Selectors, "{"+strings.Join(matchers, ",")+"}")
 	}

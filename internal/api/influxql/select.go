@@ -169,7 +169,7 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 	if scope == nil {
 		return nil, err
 	}
-	req := &chart.Request{Scope: *scope, Method: f.method, Points: f.points, Client: s.client}
+	req := &chart.Request{Scope: *scope, Method: f.method, Points: f.points}
 	if nulls && !f.raw {
 		req.GapNanos = cmp.Or(int64(f.longGap), visibleGap(sel, s.now, f.points))
 	}

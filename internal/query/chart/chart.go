@@ -47,6 +47,7 @@ type Scope struct {
 	Snapshot   string          // a token, or "" for a fresh snapshot
 	Timeout    time.Duration
 	Reduce     Reduction // of the selectors' matches, in a listing only
+	Client     string    // groups requests for fair queueing
 }
 
 // Request asks for a chart of each series in a Scope.
@@ -56,8 +57,6 @@ type Request struct {
 	Points int
 	// GapNanos, if positive, asks for the gaps between neighbouring raw points that are longer than this.
 	GapNanos int64
-	// Client groups requests for fair queueing.
-	Client string
 }
 
 // Gap is two neighbouring raw points that lie far apart.
