@@ -27,18 +27,15 @@ func newMemoryGate(rt sched.Runtime, bytes int64) *gate {
 	return newGate(rt, bytes, func(class) int64 { return bytes / 2 })
 }
 
-// newCoreGate keeps some cores from all queries, if there are enough, so that writes and heartbeats never
-// wait for one. Only huge queries have steps that take long, so they must leave a place for the others.
+// newCoreGate runs no more steps than there are cores, so that the process's spare threads are free for
+// writes and heartbeats. Only huge queries have steps that take long, so they must leave a place for the others.
 func newCoreGate(rt sched.Runtime, cores int) *gate {
-	places := int64(cores + 1)
-	if cores >= 4 {
-		places = int64(cores - max(1, cores/8))
-	}
+	places := int64(max(2, cores))
 	return newGate(rt, places, func(c class) int64 {
 		if c == huge {
 			return places - max(1, places/4)
 		}
-		return min(places, int64(cores))
+		return places
 	})
 }
 
@@ -75,7 +72,7 @@ func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()
 		return nil
 	}
 	beforeWait()
-	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()*2/3-(q.rt.Now()-q.began), 0))
+	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()-(q.rt.Now()-q.began), 0)*2/3)
 	defer cancel()
 	if g.acquire(ctx, q.flow(), q.began, size, hopeless) != nil {
 		return overloaded(q.class)

@@ -41,21 +41,21 @@ type flow struct {
 }
 
 type waiter struct {
-	born    time.Duration
-	size    int64
-	granted chan struct{}
+	born, came time.Duration
+	size       int64
+	granted    chan struct{}
 }
 
 func newGate(rt sched.Runtime, capacity int64, perFlow func(class) int64) *gate {
 	return &gate{rt: rt, capacity: capacity, free: capacity, perFlow: perFlow, flows: map[flowKey]*flow{}}
 }
 
-// delay returns how old a flow's oldest waiter is.
+// delay returns how long a flow's first waiter has been here.
 func (g *gate) delay(key flowKey) time.Duration {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if f := g.flows[key]; f != nil && len(f.waiters) > 0 {
-		return g.rt.Now() - f.waiters[0].born
+		return g.rt.Now() - f.waiters[0].came
 	}
 	return 0
 }
@@ -106,7 +106,7 @@ func (g *gate) acquire(ctx context.Context, key flowKey, born time.Duration, siz
 	if g.tryAcquire(key, size) {
 		return nil
 	}
-	w := &waiter{born: born, size: size, granted: make(chan struct{})}
+	w := &waiter{born: born, came: g.rt.Now(), size: size, granted: make(chan struct{})}
 	g.mu.Lock()
 	f := g.flow(key)
 	if len(f.waiters) == 0 {

@@ -224,10 +224,11 @@ func (ps *peers) returned(c *call, cancelled bool) {
 	}
 	ps.hear(p, now)
 	p.backlog = c.reply.backlog
-	// Time on the way, beyond the least, was spent in the network's queues or waiting to be scheduled.
+	// Time on the way, beyond the least, was spent in the network's queues or waiting to be scheduled. It
+	// counts double, because writes and heartbeats wait in those queues too.
 	onTheWay := max(0, now-c.sent-c.reply.took)
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond)
-	c.queued = onTheWay - p.distance + c.reply.waited
+	c.queued = 2*(onTheWay-p.distance) + c.reply.waited
 	ps.hedges = min(ps.hedges+hedgesPerCall, hedgeBurst)
 	// These steps balance when one call in twenty is slower than the pace.
 	if float64(now-c.sent) > ps.pace*float64(c.work+callWork) {

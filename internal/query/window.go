@@ -13,8 +13,8 @@ const (
 	calm = 2 * time.Second
 	// overdue is the age at which a query no longer lets other clients' queries pass.
 	overdue = 700 * time.Millisecond
-	// burstTime is how long a queue may be long before it counts as overload.
-	burstTime = 6 * time.Second
+	// overloadMemory is how long it remembers a refusal.
+	overloadMemory = 5 * time.Second
 )
 
 // window limits how many queries of one class a gateway runs at once, so that the others wait here,
@@ -34,21 +34,20 @@ type window struct {
 
 	mu          sync.Mutex
 	size        float64
-	stay        time.Duration // how long a query keeps its place, on average
+	interval    time.Duration // between two turns, on average, while all places are taken
 	enteredAt   time.Duration
 	congestedAt time.Duration
-	longFrom    time.Duration // the queue has been long, with short breaks, from then until longAt
-	longAt      time.Duration
+	refusedAt   time.Duration
 }
 
 func newWindow(rt sched.Runtime, c class, cores int) *window {
 	const never = math.MinInt64 / 2
-	w := &window{rt: rt, gate: newGate(rt, 0, nil), class: c, least: 1, usual: float64(cores), shares: 1, congestedAt: never, longAt: never}
+	w := &window{rt: rt, gate: newGate(rt, 0, nil), class: c, least: 1, usual: float64(cores), shares: 1, congestedAt: never, refusedAt: never}
 	switch c {
 	case planning, panel: // too light to be the cause of congestion, unless there are many
 		w.least, w.usual, w.shares = 4, 4*w.usual, 2
 	case dashboard, listing:
-		w.usual, w.shares = 4*w.usual, 2
+		w.usual, w.shares = 2*w.usual, 2
 	case huge, export:
 		w.usual = max(1, w.usual/4)
 	default:
@@ -65,10 +64,9 @@ func (w *window) resize(size float64) {
 
 // wait predicts how long it takes until so many queries have had their turn.
 func (w *window) wait(ahead int) time.Duration {
-	running, _ := w.gate.state()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now, each := w.rt.Now(), w.stay/time.Duration(max(1, running))
+	now, each := w.rt.Now(), w.interval
 	switch {
 	case w.class == huge: // it may be a second before the first has finished
 		each = max(each, now-w.enteredAt)
@@ -78,37 +76,44 @@ func (w *window) wait(ahead int) time.Duration {
 	return time.Duration(ahead) * each
 }
 
-// patience is how long a query of a burst should wait for its turn.
-func patience(timeout time.Duration) time.Duration { return timeout / 5 }
-
-// refuses reports whether a query should not join the queue behind so many. Under lasting overload
-// it is less patient, as a long queue would delay every answer and add none.
+// refuses reports whether a query should not join the queue behind so many. A burst may wait for a fifth of
+// its timeout. Once some are refused, a long queue would delay every answer and add none, so that is halved.
 func (w *window) refuses(ahead int, timeout time.Duration) bool {
-	wait := w.wait(ahead)
-	if wait <= patience(timeout)/2 {
+	limit := timeout / 5
+	if w.overloaded() {
+		limit /= 2
+	}
+	if w.wait(ahead) <= limit {
 		return false
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	now := w.rt.Now()
-	if now-w.longAt > burstTime {
-		w.longFrom = now
-	}
-	w.longAt = now
-	return wait > patience(timeout) || now-w.longFrom > burstTime
+	w.refusedAt = w.rt.Now()
+	return true
 }
 
-// hopeless reports whether a queue has turned out so much slower than it seemed that a query should leave it.
-// One that has already waited for long is let through if at all possible, since refusals must be prompt.
+// hopeless reports whether a query should leave a queue that has turned out slower than it seemed.
 func (w *window) hopeless(ahead int, waited, timeout time.Duration) bool {
-	wait, limit := w.wait(ahead), patience(timeout)
-	return wait > 2*limit || waited < limit*3/4 && waited+wait > limit*5/4
+	wait := w.wait(ahead + 1)
+	return wait > 0 && w.overloaded() && waited+wait > timeout/6 || wait > timeout/3
+}
+
+func (w *window) overloaded() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.rt.Now()-w.refusedAt < overloadMemory
 }
 
 func (w *window) congestedWithin(d time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.rt.Now()-w.congestedAt < d
+}
+
+// saturated reports whether queries wait here because the cluster is busy.
+func (w *window) saturated() bool {
+	_, waiters := w.gate.state()
+	return waiters > 0 && w.congestedWithin(calm)
 }
 
 func (w *window) state() (size, waiters int) {
@@ -123,16 +128,18 @@ type place struct {
 	window   *window
 	flow     flowKey
 	since    time.Duration
+	company  int64         // the places taken then, this one included
 	queued   time.Duration // lost in other queries' way
 	finished bool          // if not, it might have queued for longer
 }
 
 // newPlace is for a query that has passed the gate.
 func (w *window) newPlace(flow flowKey) *place {
+	held, _ := w.gate.state()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.enteredAt = w.rt.Now()
-	return &place{window: w, flow: flow, since: w.enteredAt}
+	return &place{window: w, flow: flow, since: w.enteredAt, company: held}
 }
 
 func (p *place) leave() {
@@ -146,7 +153,8 @@ func queueingTarget(size float64) time.Duration {
 	return 50*time.Millisecond + time.Duration(float64(200*time.Millisecond)/math.Sqrt(size))
 }
 
-// adapt moves the size by at most a half for each query, which is by half for each windowful.
+// adapt moves the size by at most a half for each query, which is by half for each windowful. A full window
+// that meets no queue at all doubles.
 func (w *window) adapt(p *place) {
 	held, _ := w.gate.state()
 	w.mu.Lock()
@@ -159,10 +167,12 @@ func (w *window) adapt(p *place) {
 		w.congestedAt = now
 	case !p.finished:
 		return
+	case w.size < 2*running && p.queued < target/8:
+		w.resize(w.size + 1)
 	case w.size < max(w.usual, 2*running):
 		w.resize(w.size + step)
 	default:
 		w.resize(max(w.usual, w.size-step/8))
 	}
-	w.stay += (now - p.since - w.stay) / 4
+	w.interval += ((now-p.since)*2/time.Duration(p.company+held) - w.interval) / 4
 }

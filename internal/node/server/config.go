@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/shardline/shardline/internal/api"
@@ -46,7 +45,7 @@ func (c *Config) complete() (cluster.Node, error) {
 	if err := c.checkExposure(); err != nil {
 		return cluster.Node{}, err
 	}
-	c.Cores, c.Memory = cmp.Or(c.Cores, runtime.GOMAXPROCS(0)), cmp.Or(c.Memory, machine.MemoryShare(1))
+	c.Cores, c.Memory = cmp.Or(c.Cores, machine.Cores), cmp.Or(c.Memory, machine.MemoryShare(1))
 	if c.Memory < machine.MinMemory {
 		return cluster.Node{}, fmt.Errorf("--memory is %d bytes, and a node needs %d MiB", c.Memory, machine.MinMemory>>20)
 	}

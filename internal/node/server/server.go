@@ -12,7 +12,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -45,7 +44,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	runtime.GOMAXPROCS(cfg.Cores)
+	machine.UseCores(cfg.Cores)
 	machine.LimitMemory(cfg.Memory)
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
 		return err
