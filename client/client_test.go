@@ -149,6 +149,21 @@ func TestNodeWithOpenRequestsGetsFewer(t *testing.T) {
 	}
 }
 
+func TestOverloadedClusterIsAskedTwiceARound(t *testing.T) {
+	var asked atomic.Int64
+	nodes := make([]*fakeNode, 6)
+	for i := range nodes {
+		nodes[i] = newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+			asked.Add(1)
+			refuseWith(http.StatusServiceUnavailable, `{"code":"overloaded","message":"busy"}`)(w, r)
+		})
+	}
+	err := write(connect(t, Config{RetryFor: time.Nanosecond}, nodes...))
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.Code != Overloaded || asked.Load() != 2 {
+		t.Fatalf("got %v after %d requests, want overloaded after 2", err, asked.Load())
+	}
+}
+
 func TestRetriedWriteKeepsItsTimestamps(t *testing.T) {
 	bodies := make(chan string, 3)
 	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {

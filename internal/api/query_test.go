@@ -150,6 +150,22 @@ func TestExport(t *testing.T) {
 	}
 }
 
+func TestOneClientCannotTakeAllExports(t *testing.T) {
+	var running exports
+	fill := func(client string) (n int) {
+		for running.add(client) == nil {
+			n++
+		}
+		return n
+	}
+	if a, b, c := fill("a"), fill("b"), fill("c"); a != maxExports || b != spareExports || c != 0 {
+		t.Fatalf("three clients got %d, %d and %d exports", a, b, c)
+	}
+	if running.remove("a"); fill("a") != 0 || fill("c") != 1 {
+		t.Fatal("a free place should go to the client that has none")
+	}
+}
+
 func TestLookups(t *testing.T) {
 	h := start(t, Config{})
 	h.want(h.do("GET /api/v1/series", ""), 200, `{"snapshot":"snap","truncated":false,"series":[]}`)

@@ -167,8 +167,9 @@ func (q *query) noteQueueing(d time.Duration) {
 
 // reserve takes memory for the query. If it has to wait, it calls beforeWait first.
 func (q *query) reserve(ctx context.Context, bytes int64, beforeWait func()) error {
-	began := q.rt.Now()
-	err := q.take(ctx, q.memory, bytes, beforeWait, nil)
-	q.noteQueueing(q.rt.Now() - began)
-	return err
+	return q.take(ctx, q.memory, bytes, func() {
+		if beforeWait(); q.place != nil {
+			q.place.cramped = true
+		}
+	}, nil)
 }

@@ -37,6 +37,7 @@ type world struct {
 	refs    []*cluster.FileRef
 	lost    map[cluster.FileID]bool // damaged on every holder
 
+	leaderlessTil       time.Duration // no cut can be read before this
 	sliceReads, fetches int
 }
 
@@ -145,10 +146,16 @@ func (w *world) addWalks(name string, count, slices, perSlice, head int) {
 	}
 }
 
-func (n *testNode) Topology() *cluster.Topology                  { return n.w.topo }
-func (n *testNode) KnownCut() cluster.Cut                        { return nil }
-func (n *testNode) ReadCut(context.Context) (cluster.Cut, error) { return n.w.cut, nil }
-func (n *testNode) Hold(context.Context, cluster.Cut) error      { n.w.holds++; return nil }
+func (n *testNode) Topology() *cluster.Topology             { return n.w.topo }
+func (n *testNode) KnownCut() cluster.Cut                   { return nil }
+func (n *testNode) Hold(context.Context, cluster.Cut) error { n.w.holds++; return nil }
+
+func (n *testNode) ReadCut(context.Context) (cluster.Cut, error) {
+	if wait := n.w.leaderlessTil - n.w.Now(); wait > 0 {
+		n.process.Sleep(wait)
+	}
+	return n.w.cut, nil
+}
 
 func (n *testNode) Labeled() cluster.Cut { return n.w.labeled }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -15,19 +16,27 @@ type crowd struct {
 	count    int
 	every    time.Duration
 	patience time.Duration // after which a client leaves, if not zero
+	clients  int           // that take turns, if there are several
+	gateways []*testNode   // if not all
 
 	answered, hedges, requests int
 	failures                   map[cluster.Code]int
-	slowest                    time.Duration
+	slowest, slowestFailure    time.Duration
 }
 
 func (w *world) release(crowds ...*crowd) {
 	for _, c := range crowds {
 		c.failures = map[cluster.Code]int{}
+		if c.gateways == nil {
+			c.gateways = w.nodes
+		}
 		w.Main().Go(func() {
 			for i := range c.count {
-				n := w.nodes[i%len(w.nodes)]
-				n.process.Go(func() { c.ask(n) })
+				n, req := c.gateways[i%len(c.gateways)], *c.req
+				if c.clients > 0 {
+					req.Client = strconv.Itoa(w.rng.IntN(c.clients))
+				}
+				n.process.Go(func() { c.ask(n, &req) })
 				w.Main().Sleep(c.every)
 			}
 		})
@@ -35,16 +44,17 @@ func (w *world) release(crowds ...*crowd) {
 	w.checkIdle()
 }
 
-func (c *crowd) ask(n *testNode) {
+func (c *crowd) ask(n *testNode, req *chart.Request) {
 	ctx, began := context.Background(), n.w.Now()
 	if c.patience > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = n.process.WithTimeout(ctx, c.patience)
 		defer cancel()
 	}
-	answer, err := n.engine.Chart(ctx, c.req)
+	answer, err := n.engine.Chart(ctx, req)
 	if err != nil {
 		c.failures[cluster.AsError(err).Code]++
+		c.slowestFailure = max(c.slowestFailure, n.w.Now()-began)
 		return
 	}
 	c.answered, c.slowest = c.answered+1, max(c.slowest, n.w.Now()-began)
@@ -86,5 +96,52 @@ func TestFloodSparesOtherClasses(t *testing.T) {
 			t.Errorf("the flood should be served as far as the cores go, and the rest refused: %+v", flood)
 		}
 		t.Logf("%+v\n%+v", ordinary, flood)
+	}
+}
+
+func TestCrowdIsServedAsFarAsTheCoresGo(t *testing.T) {
+	w := busyWorld(3)
+	w.addWalks("b", 60, 0, 0, 1000) // 20 charts a second
+	flood := &crowd{req: request("b", 900), count: 1500, every: 10 * time.Millisecond, clients: 700}
+	w.run(t, func() { w.release(flood) })
+	if flood.answered < 240 || flood.answered+flood.failures[cluster.Overloaded] != flood.count ||
+		flood.slowest > 2500*time.Millisecond || flood.slowestFailure > 1500*time.Millisecond {
+		t.Fatalf("%+v", flood)
+	}
+}
+
+func TestDistanceIsNotOverload(t *testing.T) {
+	w := newWorld(4, 6, 4)
+	w.net.MinDelay, w.net.MaxDelay = 70*time.Millisecond, 72*time.Millisecond
+	w.addWalks("b", 60, 2, 500, 0)
+	w.nodes[0].engine.memory = newMemoryGate(w.nodes[0].process, 1<<30) // so that only the window limits it
+	users := &crowd{req: request("b", 900), count: 300, every: 25 * time.Millisecond, gateways: w.nodes[:1]}
+	w.run(t, func() { w.release(users) })
+	if users.answered != users.count {
+		t.Fatalf("%+v", users)
+	}
+}
+
+func TestQueriesHeldUpByAFailOverAreNotRefused(t *testing.T) {
+	w := busyWorld(5)
+	w.addWalks("a", 2, 0, 0, 200)
+	w.leaderlessTil = 4 * time.Second
+	users := &crowd{req: request("a", 10), count: 500, every: 10 * time.Millisecond}
+	w.run(t, func() { w.release(users) })
+	if users.answered != users.count {
+		t.Fatalf("%+v", users)
+	}
+}
+
+func TestQueriesForLostDataHoldUpNoOthers(t *testing.T) {
+	w := newWorld(6, 3, 4)
+	w.addWalks("a", 1, 2, 100, 0)
+	w.addWalks("lost", 1, 2, 100, 0)
+	w.lost[w.stored[1].view.Runs[0].File.ID] = true
+	users := &crowd{req: request("a", 10), count: 500, every: 20 * time.Millisecond}
+	doomed := &crowd{req: request("lost", 10), count: 500, every: 20 * time.Millisecond}
+	w.run(t, func() { w.release(users, doomed) })
+	if users.answered != users.count || users.slowest > 100*time.Millisecond || doomed.failures[cluster.Unavailable] != doomed.count {
+		t.Fatalf("%+v\n%+v", users, doomed)
 	}
 }

@@ -130,6 +130,7 @@ type place struct {
 	since    time.Duration
 	company  int64         // the places taken then, this one included
 	queued   time.Duration // lost in other queries' way
+	cramped  bool          // it had to wait for memory
 	finished bool          // if not, it might have queued for longer
 }
 
@@ -161,6 +162,9 @@ func (w *window) adapt(p *place) {
 	defer w.mu.Unlock()
 	now, running, target := w.rt.Now(), float64(held), queueingTarget(w.size)
 	step := float64(target-p.queued) / float64(2*max(target, p.queued))
+	if p.cramped { // one place too many, however long it waited
+		step = min(step, -0.25)
+	}
 	switch {
 	case step < 0:
 		w.resize(max(w.least, min(w.size, running+1)+step))
