@@ -17,6 +17,8 @@ import (
 const (
 	firstBackoff = 50 * time.Millisecond
 	maxBackoff   = 2 * time.Second
+	// roundNodes is how many nodes are offered a call before it pauses.
+	roundNodes = 16
 	// maxErrorBytes bounds the body of a refusal.
 	maxErrorBytes = 16 << 20
 	// maxPreallocBytes bounds how far a Content-Length is trusted.
@@ -116,7 +118,7 @@ type flight struct {
 	call    *call
 	replies chan *reply
 	running map[*node]context.CancelCauseFunc
-	tried   []*node // in this round; a round offers the call to each node once
+	tried   []*node // in this round; a round offers the call to no node twice
 
 	last        *reply // the failure to report
 	failingFrom time.Time
@@ -212,7 +214,7 @@ func (f *flight) advance(ctx context.Context) bool {
 		return true
 	}
 	// One node may be busy. When a second is too, asking all the others would only add to their load.
-	if f.overloaded < 2 {
+	if f.overloaded < 2 && len(f.tried) < roundNodes {
 		if n := f.pick(f.busy); n != nil {
 			f.start(ctx, n)
 			return true

@@ -88,7 +88,15 @@ func recycle(all [][]byte) {
 type handler func(ctx context.Context, request []byte) (*reply, error)
 
 // handle lets other nodes call a method.
-func (e *Engine) handle(method string, h handler) {
+func (e *Engine) handle(method string, serve handler) {
+	h := func(ctx context.Context, request []byte) (*reply, error) {
+		arrived := e.rt.Now()
+		r, err := serve(ctx, request)
+		if err == nil {
+			r.took, r.backlog = e.rt.Now()-arrived, e.backlog.Load()
+		}
+		return r, err
+	}
 	e.handlers[method] = h
 	e.cfg.Net.Handle(method, func(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
 		r, err := h(ctx, request)

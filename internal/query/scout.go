@@ -96,7 +96,7 @@ func (e *Engine) serveScout(ctx context.Context, data []byte) (*reply, error) {
 			answer[g] = 1
 		}
 	}
-	return &reply{backlog: e.backlog.Load(), results: []result{{data: answer}}}, nil
+	return &reply{results: []result{{data: answer}}}, nil
 }
 
 // byHealth returns the nodes with the healthiest first.

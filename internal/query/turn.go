@@ -9,15 +9,13 @@ import (
 // turn is one request's claim on this node's cores.
 type turn struct {
 	*Engine
-	flow    flowKey
-	born    time.Duration // when its query began
-	arrived time.Duration
-	waited  atomic.Int64 // for a core, summed over its goroutines
+	flow   flowKey
+	born   time.Duration // when its query began
+	waited atomic.Int64  // for a core, summed over its goroutines
 }
 
 func (e *Engine) turnOf(t ticket) *turn {
-	now := e.rt.Now()
-	return &turn{Engine: e, flow: flowKey{t.Client, class(t.Class)}, born: now - t.Age, arrived: now}
+	return &turn{Engine: e, flow: flowKey{t.Client, class(t.Class)}, born: e.rt.Now() - t.Age}
 }
 
 // run calls f once a core is free, unless ctx ends first.
@@ -31,10 +29,7 @@ func (t *turn) run(ctx context.Context, f func() error) error {
 	return f()
 }
 
-// reply adds how busy this node is to the results of a request that ran in width goroutines.
+// reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []result, width int) *reply {
-	return &reply{
-		results: results, backlog: t.backlog.Load(),
-		took: t.rt.Now() - t.arrived, waited: time.Duration(t.waited.Load() / int64(max(1, width))),
-	}
+	return &reply{results: results, waited: time.Duration(t.waited.Load() / int64(max(1, width)))}
 }
