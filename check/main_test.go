@@ -35,7 +35,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		Rounds:  1, Calm: 500 * time.Millisecond, Seed: 1, Rate: 40,
 	}
 	run.Fault = slices.DeleteFunc([]string{
-		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "join",
+		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "join",
 	}, func(name string) bool { return !slices.Contains(run.Faults(), name) })
 	if err := run.record(t.Context()); err != nil {
 		t.Error(err)

@@ -68,6 +68,7 @@ var faults = []fault{
 	{"mute", 1, (*strike).mute, withCuts},
 	{"deleted-slices", 1, (*strike).deleteSlices, always},
 	{"failed-fsync", 1, (*strike).failFsync, withDisks},
+	{"stalled-disk", 1, (*strike).stallDisk, withDisks},
 	{"damaged-log", 1, (*strike).damageLog, always},
 	{"split", 2, (*strike).split, withCuts},
 	{"one-link", 1, (*strike).cutLink, withCuts},
@@ -356,6 +357,16 @@ func (s *strike) starve(fileSystem func(*node) string) (err error) {
 }
 
 func (s *strike) fullDisk() error { return s.starve(func(n *node) string { return n.disk }) }
+
+func (s *strike) stallDisk() error {
+	if err := s.victim().freezeDisk(); err != nil {
+		return err
+	}
+	s.sleep(outage)
+	err := s.victim().thawDisk()
+	s.sleep(settling) // a node may call itself ready throughout
+	return err
+}
 
 // failFsync leaves the disks no room for new blocks, though their file systems believe that they have some. So
 // writes succeed and fsyncs fail. Once the nodes have recovered, they lose what is only in the page cache.
