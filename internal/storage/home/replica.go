@@ -24,6 +24,7 @@ type replica struct {
 	mover     mover
 	notifier  notifier
 	lacking   lacking
+	queue     roomQueue
 	scatter   scatter
 
 	jobsMu  sync.Mutex

@@ -32,10 +32,26 @@ func (r *replica) headLimit() int64 {
 	return max(memory*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
 }
 
+// roomQueue is the writes that wait for a seal. Once the first has given up, the others need not wait to learn the same.
+type roomQueue struct {
+	mu    sync.Mutex
+	after uint64 // one more than the last seal when they began to wait
+	since time.Duration
+}
+
+func (q *roomQueue) waited(lastSeal uint64, now time.Duration) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.after <= lastSeal {
+		q.after, q.since = lastSeal+1, now
+	}
+	return now - q.since
+}
+
 // waitForRoom returns once the head can take a part.
 func (r *replica) waitForRoom(ctx context.Context, spread state.Spread) error {
 	for began := r.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit() || !r.reserve(spread); {
-		if r.Runtime.Now()-began > roomTimeout {
+		if now := r.Runtime.Now(); max(now-began, r.queue.waited(r.state.Stats().LastSeal, now)) > roomTimeout {
 			r.metrics.fullHeads.Inc()
 			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
 		}
