@@ -55,6 +55,7 @@ type peers struct {
 	byID     map[cluster.NodeID]*peer
 	slowPing time.Duration // about the slowest recent ping, as of pingedAt
 	pingedAt time.Duration
+	transits transits
 	pace     float64 // the 95th percentile of nanoseconds per unit of work
 	hedges   float64 // the allowance, as of hedgedAt
 	hedgedAt time.Duration
@@ -120,7 +121,7 @@ func (ps *peers) silent(id cluster.NodeID, since time.Duration) bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	p, now := ps.peer(id), ps.rt.Now()
-	if now-max(since, p.heard) >= quietBeforePing && (!p.down || now-p.pingSent > pingSpacing) {
+	if now-max(since, p.heard) >= max(quietBeforePing, 3*ps.transits.usual(now)) && (!p.down || now-p.pingSent > pingSpacing) {
 		ps.ping(id, p, now)
 	}
 	return ps.isSilent(id, p, now) || p.down && now-since >= quietBeforePing
@@ -137,7 +138,7 @@ func (ps *peers) isSilent(id cluster.NodeID, p *peer, now time.Duration) bool {
 
 // silence returns how long a ping may take. It grows when the machines are too busy to answer promptly.
 func (ps *peers) silence(now time.Duration) time.Duration {
-	return min(leastSilence+2*ps.recentPing(now), mostSilence)
+	return max(min(leastSilence+2*ps.recentPing(now), mostSilence), 3*ps.transits.usual(now))
 }
 
 func (ps *peers) recentPing(now time.Duration) time.Duration {
@@ -227,6 +228,7 @@ func (ps *peers) returned(c *call, cancelled bool) {
 	// Time on the way, beyond the least, was spent in the network's queues or waiting to be scheduled. It
 	// counts double, because writes and heartbeats wait in those queues too.
 	onTheWay := max(0, now-c.sent-c.reply.took)
+	ps.transits.add(onTheWay, now)
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond)
 	c.queued = 2*(onTheWay-p.distance) + c.reply.waited
 	ps.hedges = min(ps.hedges+hedgesPerCall, hedgeBurst)
@@ -239,10 +241,13 @@ func (ps *peers) returned(c *call, cancelled bool) {
 }
 
 // mayHedge takes one hedge from the allowance, if there is one and some node is much idler than the late one.
-func (ps *peers) mayHedge(late cluster.NodeID) bool {
+func (ps *peers) mayHedge(late cluster.NodeID, age time.Duration) bool {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	now := ps.rt.Now()
+	if age < 6*ps.transits.usual(now) {
+		return false
+	}
 	idler, limit := len(ps.byID) == 1, ps.peer(late).load(now)/4
 	for _, p := range ps.byID {
 		idler = idler || !p.down && p.load(now) <= limit

@@ -281,10 +281,10 @@ func (r *round) chase(now time.Duration) {
 			}
 			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
 			r.giveUp(c, shunned, "silent")
-		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge(c.node):
+		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge(c.node, age):
 			r.peers.shun(c.node)
 			r.giveUp(c, healthy, "stuck")
-		case age > c.late && !c.hedged && c.hedgeFor == nil && !r.windows[r.class].saturated() && r.peers.mayHedge(c.node):
+		case age > c.late && !c.hedged && c.hedgeFor == nil && !r.windows[r.class].saturated() && r.peers.mayHedge(c.node, age):
 			c.hedged = true
 			if r.send(slices.DeleteFunc(slices.Clone(c.tasks), r.isDone), healthy, c) > 0 {
 				r.countHedge("late")
