@@ -74,7 +74,7 @@ func (t *Transport) begin(to endpoint, c *call) (l *link, id uint64, err error) 
 	if l = t.links[to]; l == nil {
 		l = &link{ready: make(chan struct{}), calls: map[uint64]*call{}}
 		t.links[to] = l
-		go t.runLink(l, to)
+		go t.connectLink(l, to)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -95,7 +95,7 @@ func (l *link) forget(id uint64) bool {
 	return waiting
 }
 
-func (t *Transport) runLink(l *link, to endpoint) {
+func (t *Transport) connectLink(l *link, to endpoint) {
 	c, err := t.dial(t.ctx, to, "")
 	if err != nil {
 		l.fail(err)
@@ -106,12 +106,14 @@ func (t *Transport) runLink(l *link, to endpoint) {
 	}
 	l.out = newOutbox(c)
 	close(l.ready)
-	defer context.AfterFunc(t.ctx, c.close)()
 	t.closeWhenIdle(l, to, 0)
-	err = l.readReplies(c.r, maxMessageBytes)
-	c.close()
-	t.drop(l, to)
-	l.fail(fmt.Errorf("call %s: %w", to.addr, err))
+	go func() { // not on this stack, which the handshake has made large
+		defer context.AfterFunc(t.ctx, c.close)()
+		err := l.readReplies(c.r, maxMessageBytes)
+		c.close()
+		t.drop(l, to)
+		l.fail(fmt.Errorf("call %s: %w", to.addr, err))
+	}()
 }
 
 func (t *Transport) drop(l *link, to endpoint) {

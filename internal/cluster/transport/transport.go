@@ -115,21 +115,33 @@ func (t *Transport) accept() {
 }
 
 func (t *Transport) serve(socket net.Conn) {
-	t.open.Add(1)
-	defer t.open.Add(-1)
 	c := t.newConn(socket, tls.Server)
-	defer c.close()
-	_ = socket.SetDeadline(time.Now().Add(greetingTimeout))
+	ctx, read, err := t.welcome(c)
+	if err != nil {
+		c.close()
+		return
+	}
+	t.open.Add(1)
+	go func() { // not on this stack, which the handshake has made large
+		defer t.open.Add(-1)
+		defer c.close()
+		defer context.AfterFunc(ctx, c.close)()
+		read()
+	}()
+}
+
+// welcome answers a greeting. It returns the connection's lifetime, and the function that serves it.
+func (t *Transport) welcome(c *conn) (ctx context.Context, read func(), err error) {
+	_ = c.socket.SetDeadline(time.Now().Add(greetingTimeout))
 	r, lane, err := readGreeting(c.r)
 	if errors.Is(err, errVersion) {
 		if now, last := time.Now().Unix(), t.warnedAt.Load(); now-last >= warnSeconds && t.warnedAt.CompareAndSwap(last, now) {
-			t.log.Warn("refused a node of another release", "from", socket.RemoteAddr(), "error", err)
+			t.log.Warn("refused a node of another release", "from", c.socket.RemoteAddr(), "error", err)
 		}
-		_ = c.answerGreeting(err)
-		return
+		return nil, nil, c.answerGreeting(err)
 	} else if err != nil {
-		t.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
-		return
+		t.log.Debug("refused a connection", "from", c.socket.RemoteAddr(), "error", err)
+		return nil, nil, err
 	}
 	ctx, methods, n := t.ctx, &t.lobby, t.network.Load()
 	if r != (route{}) || lane != "" {
@@ -137,15 +149,11 @@ func (t *Transport) serve(socket net.Conn) {
 			ctx, methods = n.ctx, &n.methods
 		}
 	}
-	if c.answerGreeting(err) != nil {
-		return
-	}
-	defer context.AfterFunc(ctx, c.close)()
+	read = func() { _ = newAnswerer(c, r.from, methods).readRequests(ctx, c.r, maxMessageBytes) }
 	if lane != "" {
-		n.serveLane(c, r.from, lane)
-	} else {
-		_ = newAnswerer(c, r.from, methods).readRequests(ctx, c.r, maxMessageBytes)
+		read = func() { n.serveLane(c, r.from, lane) }
 	}
+	return ctx, read, c.answerGreeting(err)
 }
 
 // registry maps names to handlers.
