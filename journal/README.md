@@ -33,6 +33,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [placement-at-scale](placement-at-scale.md) | The width of a band and the number of groups at 1,000 nodes |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [transport](transport.md) | Our own frames, after measuring three libraries |
+| [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
 | [garbage-collection](garbage-collection.md) | Pace the collector by the rate of allocation |

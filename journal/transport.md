@@ -1,5 +1,8 @@
 # Calls between nodes: three libraries, and then none
 
+This is the first design, with a connection for each call. [shared-connections.md](shared-connections.md) says why the
+calls now share one. The frames, the reasons against the libraries and the TLS key still stand.
+
 ## The problem
 
 A dashboard makes about 6 calls with replies of up to a few megabytes. Sent as 20 panels it makes about 70 small ones.
