@@ -18,8 +18,8 @@ const (
 	encodingTime, encodingTimePerPoint = 20 * time.Millisecond, time.Microsecond
 	// While ordinary queries meet long queues, a huge query or an export leaves its place empty for restFactor
 	// times as long as it ran. One for each gateway can be too many, as it spreads over all cores.
-	restFactor, longestRest = 3, 2 * time.Second
-	restMemory              = 10 * time.Second
+	restFactor = 3
+	restMemory = 10 * time.Second
 )
 
 // newMemoryGate keeps one flow from taking all the memory.
@@ -147,21 +147,25 @@ func (q *query) leaveOnceSent(points int) func() {
 }
 
 func (e *Engine) vacate(p *place) {
-	hurt := func(w *window) bool { return w.congestedWithin(restMemory) }
-	if c := p.flow.class; c != huge && c != export || !slices.ContainsFunc(e.windows[:huge], hurt) {
-		p.leave()
+	factor, hurt := 0.0, func(w *window) bool { return w.congestedWithin(restMemory) }
+	if (p.class == huge || p.class == export) && slices.ContainsFunc(e.windows[:huge], hurt) {
+		factor = restFactor
+	}
+	rest := p.settle(factor)
+	if rest == 0 {
+		p.gate.release(p.flow, 1)
 		return
 	}
 	e.rt.Go(func() {
-		_ = sched.Sleep(context.Background(), e.rt, min(restFactor*(e.rt.Now()-p.since), longestRest))
-		p.leave()
+		_ = sched.Sleep(context.Background(), e.rt, rest)
+		p.gate.release(p.flow, 1)
 	})
 }
 
 // noteQueueing adds to the time that the query has lost in other queries' way.
 func (q *query) noteQueueing(d time.Duration) {
 	if q.place != nil {
-		q.place.queued += d
+		q.place.queue(d)
 	}
 }
 

@@ -38,12 +38,12 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 	})
 	gauge("nodes_down", "Nodes that this gateway avoids because they do not answer.", func() int64 { return int64(e.peers.countDown()) })
 	for c := range sending {
-		byClass := func(name, help string, value func(size, waiters int) int) {
+		byClass := func(name, help string, value func(size float64, waiters int) float64) {
 			with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help, ConstLabels: prometheus.Labels{"class": c.String()}},
-				func() float64 { return float64(value(e.windows[c].state())) })
+				func() float64 { return value(e.windows[c].state()) })
 		}
-		byClass("window", "Queries that this gateway would run at once.", func(size, _ int) int { return size })
-		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_, waiters int) int { return waiters })
+		byClass("window", "Queries that this gateway would run at once.", func(size float64, _ int) float64 { return size })
+		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_ float64, waiters int) float64 { return float64(waiters) })
 	}
 	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", e.copies.size)
 	m := &metrics{

@@ -273,6 +273,11 @@ func (r *round) strand(i int32) {
 // chase acts on the calls that are overdue, and retries stranded tasks.
 func (r *round) chase(now time.Duration) {
 	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
+	// While queries wait for their turn, a second copy of some work takes a turn from them.
+	stuck, saturated := leastStuck, r.windows[r.class].saturated()
+	if saturated {
+		stuck = time.Second
+	}
 	for _, c := range r.open { // hedges are appended, and wait for the next look
 		switch age := now - c.sent; {
 		case r.peers.silent(c.node, c.sent):
@@ -281,10 +286,10 @@ func (r *round) chase(now time.Duration) {
 			}
 			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
 			r.giveUp(c, shunned, "silent")
-		case age > max(leastStuck, 4*c.late) && r.peers.mayHedge(c.node, age):
+		case age > max(stuck, 4*c.late) && r.peers.mayHedge(c.node, age):
 			r.peers.shun(c.node)
 			r.giveUp(c, healthy, "stuck")
-		case age > c.late && !c.hedged && c.hedgeFor == nil && !r.windows[r.class].saturated() && r.peers.mayHedge(c.node, age):
+		case age > c.late && !c.hedged && c.hedgeFor == nil && !saturated && r.peers.mayHedge(c.node, age):
 			c.hedged = true
 			if r.send(slices.DeleteFunc(slices.Clone(c.tasks), r.isDone), healthy, c) > 0 {
 				r.countHedge("late")
@@ -294,7 +299,7 @@ func (r *round) chase(now time.Duration) {
 	if len(r.stranded) == 0 || now < r.retryAt {
 		return
 	}
-	if r.place != nil && !r.place.window.congestedWithin(calm) { // it waits for a node to come back, which costs nothing
+	if r.place != nil && !r.place.congestedWithin(calm) { // it waits for a node to come back, which costs nothing
 		r.leave()
 	}
 	again := slices.DeleteFunc(r.stranded, r.isDone)

@@ -11,10 +11,12 @@ import (
 const (
 	// calm is how long a window remembers congestion.
 	calm = 2 * time.Second
-	// overdue is the age at which a query no longer lets other clients' queries pass.
-	overdue = 700 * time.Millisecond
 	// overloadMemory is how long it remembers a refusal.
 	overloadMemory = 5 * time.Second
+	// jam is the queueing at which even one query for each gateway is too many.
+	jam = 750 * time.Millisecond
+	// overdue is the age at which a query no longer lets other clients' queries pass.
+	overdue = 700 * time.Millisecond
 )
 
 // window limits how many queries of one class a gateway runs at once, so that the others wait here,
@@ -33,7 +35,7 @@ type window struct {
 	shares float64
 
 	mu          sync.Mutex
-	size        float64
+	size        float64       // below one, it is the part of the time that a place is in use
 	interval    time.Duration // between two turns, on average, while all places are taken
 	enteredAt   time.Duration
 	congestedAt time.Duration
@@ -42,14 +44,14 @@ type window struct {
 
 func newWindow(rt sched.Runtime, c class, cores int) *window {
 	const never = math.MinInt64 / 2
-	w := &window{rt: rt, gate: newGate(rt, 0, nil), class: c, least: 1, usual: float64(cores), shares: 1, congestedAt: never, refusedAt: never}
+	w := &window{rt: rt, gate: newGate(rt, 0, nil), class: c, least: 0.125, usual: float64(cores), shares: 1, congestedAt: never, refusedAt: never}
 	switch c {
 	case planning, panel: // too light to be the cause of congestion, unless there are many
 		w.least, w.usual, w.shares = 4, 4*w.usual, 2
 	case dashboard, listing:
 		w.usual, w.shares = 2*w.usual, 2
-	case huge, export:
-		w.usual = max(1, w.usual/4)
+	case huge, export: // these may queue for long behind their own bytes
+		w.least, w.usual = 1, max(1, w.usual/4)
 	default:
 	}
 	w.gate.overdue = overdue
@@ -58,8 +60,17 @@ func newWindow(rt sched.Runtime, c class, cores int) *window {
 }
 
 func (w *window) resize(size float64) {
-	w.size = size
+	w.size, size = size, max(1, size)
 	w.gate.resize(int64(size*w.shares), func(class) int64 { return int64(size) })
+}
+
+// target returns how long a running query may wait, in all, for other queries' work. Gateways meet the same
+// queues, so their windows would drift apart if small ones were not more patient than large ones.
+func (w *window) target() time.Duration {
+	if w.size < 1 {
+		return jam
+	}
+	return 50*time.Millisecond + time.Duration(float64(200*time.Millisecond)/math.Sqrt(w.size))
 }
 
 // wait predicts how long it takes until so many queries have had their turn.
@@ -70,7 +81,7 @@ func (w *window) wait(ahead int) time.Duration {
 	switch {
 	case w.class == huge: // it may be a second before the first has finished
 		each = max(each, now-w.enteredAt)
-	case now-w.congestedAt > calm: // the window is about to grow, or a node is being replaced
+	case now-w.congestedAt > calm+4*each: // the window is about to grow, or a node is being replaced
 		return 0
 	}
 	return time.Duration(ahead) * each
@@ -116,16 +127,16 @@ func (w *window) saturated() bool {
 	return waiters > 0 && w.congestedWithin(calm)
 }
 
-func (w *window) state() (size, waiters int) {
+func (w *window) state() (size float64, waiters int) {
 	_, waiters = w.gate.state()
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return int(w.size), waiters
+	return w.size, waiters
 }
 
 // place is a running query's share of a window.
 type place struct {
-	window   *window
+	*window
 	flow     flowKey
 	since    time.Duration
 	company  int64         // the places taken then, this one included
@@ -143,40 +154,59 @@ func (w *window) newPlace(flow flowKey) *place {
 	return &place{window: w, flow: flow, since: w.enteredAt, company: held}
 }
 
-func (p *place) leave() {
-	p.window.adapt(p)
-	p.window.gate.release(p.flow, 1)
+// queue adds to the time that the query has lost. If that is far too long, the window does not wait for its end.
+func (p *place) queue(d time.Duration) {
+	held, _ := p.gate.state()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	alarm, before := 2*p.target(), p.queued
+	if p.queued += d; before <= alarm && p.queued > alarm && p.size > 1 {
+		p.shrink(0.5, held)
+		p.interval = max(p.interval, (p.rt.Now()-p.since)/time.Duration(held))
+	}
 }
 
-// queueingTarget returns how long a running query may wait, in all, for other queries' work. Gateways meet
-// the same queues, so their windows would drift apart if small ones were not more patient than large ones.
-func queueingTarget(size float64) time.Duration {
-	return 50*time.Millisecond + time.Duration(float64(200*time.Millisecond)/math.Sqrt(size))
+func (p *place) shrink(by float64, held int64) {
+	least := p.least
+	if p.queued < jam || float64(p.company) > p.shares { // it is no evidence against one at a time
+		least = max(least, min(1, p.size))
+	}
+	p.resize(max(least, min(p.size, float64(held+1))-by*min(1, p.size)))
+	p.congestedAt = p.rt.Now()
 }
 
-// adapt moves the size by at most a half for each query, which is by half for each windowful. A full window
-// that meets no queue at all doubles.
-func (w *window) adapt(p *place) {
-	held, _ := w.gate.state()
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	now, running, target := w.rt.Now(), float64(held), queueingTarget(w.size)
+// settle adapts the window to a query that has ended, and returns how long its place should stay empty: at
+// least restFactor times as long as it ran.
+//
+// The size moves by at most a half for each query, which is by half for each windowful. A full window that
+// meets no queue at all doubles.
+func (p *place) settle(restFactor float64) (rest time.Duration) {
+	const longestRest = 4 * time.Second
+	held, _ := p.gate.state()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	target, full := p.target(), p.size < float64(2*held)
 	step := float64(target-p.queued) / float64(2*max(target, p.queued))
 	if p.cramped { // one place too many, however long it waited
 		step = min(step, -0.25)
 	}
 	switch {
 	case step < 0:
-		w.resize(max(w.least, min(w.size, running+1)+step))
-		w.congestedAt = now
+		p.shrink(-step, held)
 	case !p.finished:
-		return
-	case w.size < 2*running && p.queued < target/8:
-		w.resize(w.size + 1)
-	case w.size < max(w.usual, 2*running):
-		w.resize(w.size + step)
+		return 0
+	case full && p.queued < target/8:
+		p.resize(p.size + 1)
+	case full || p.size < p.usual:
+		p.resize(p.size + step*min(1, p.size))
 	default:
-		w.resize(max(w.usual, w.size-step/8))
+		p.resize(max(p.usual, p.size-step/8))
 	}
-	w.interval += ((now-p.since)*2/time.Duration(p.company+held) - w.interval) / 4
+	if p.size < 1 {
+		p.congestedAt = p.rt.Now()
+	}
+	ran := p.rt.Now() - p.since
+	rest = min(time.Duration(max(restFactor, 1/p.size-1)*float64(ran)), longestRest)
+	p.interval += ((ran+rest)*2/time.Duration(p.company+held) - p.interval) / 4
+	return rest
 }
