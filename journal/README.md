@@ -35,6 +35,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
+| [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
 | [garbage-collection](garbage-collection.md) | Pace the collector by the rate of allocation |
 | [libraries](libraries.md) | What we took, and what we wrote |

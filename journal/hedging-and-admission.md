@@ -17,6 +17,8 @@ give up many joins. Instead such a series is cut again without the failed node, 
 
 ## Admission
 
+The pacing below was replaced: see [overload-control.md](overload-control.md).
+
 `TestFloodSparesOtherClasses` offers five times what the cores can do, for 6 s, beside ordinary charts. Those took at most 26 ms in both versions, since classes have separate queues. The flood itself fared badly at first:
 
 | | Answered | `overloaded` | Timed out half done | Hedges / requests |
