@@ -9,7 +9,7 @@ once the load came from many clients. The load generator is one client, and had 
 Pacing was by flow, which is one client and one class, and let each flow run at least four queries. So 700 users had no limit at all.
 Everything was started, shared the cores, and timed out half done.
 
-All runs below are single ones, of open-loop load with no retries, on cores that other work was kept off. The figures are from the
+All runs below are single ones, of open-loop load with no retries, on a few cores of a busy machine. The figures are from the
 10th second on. A small dashboard is 60 series of a day, and a wide one 240 series over 13 slices.
 
 | 6 nodes on 2 cores | | Answered a second | Their p50, ms | `unavailable` | Refusals' p99, ms | Write p99, ms |
@@ -66,7 +66,7 @@ its usual window on a twelfth of the cores that it believes it has. A second flo
 ## Writes waited for Go, not for cores
 
 With the windows in place we gave each of 3 nodes 2 cores of its own, expecting the easy case. Writes took **a second**. Go has no priorities, and polls the
-network only when a thread runs dry, or every 10 ms. A write has about a dozen hops, and each queued behind query work. On shared cores this had been hidden, since there each node had more threads than it could keep busy.
+network only when a thread runs dry, or every 10 ms. A write has about a dozen hops, and each queued behind query work. The runs on shared cores had not shown it.
 
 1,200 small dashboards a second from 700 clients:
 
