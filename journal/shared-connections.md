@@ -78,3 +78,11 @@ is the table above, and that one core decrypts all that one node gets from anoth
   1 s where the kernel allows it (Linux 6.15), and data unacknowledged for 4 s ends the connection, as before.
 - *Small stacks.* The handshake grows its goroutine's stack. Reading on a fresh one took the two ends of a connection from 17.5 KB of stack to 8.1,
   beside 30 KB of heap.
+
+Two checks of those, with TLS, one run each, in network namespaces on one machine:
+
+| | 0.1.0 | Shared |
+|---|---|---|
+| A ping beside four callers of 5 MiB replies, on loopback at 1.04 GB/s: p50, p99 ms | 6.2, 33.8 | 2.2, 13.2 |
+| The same on a link of 1 Gbit/s | 7.1, 12.1 | 5.5, 12.7 |
+| First answer after all packets were lost for 0.5, 1.7, 3.4, 5.2 and 9.3 s, in ms | 551, 606, 24, 52, 501 | 159, 798, 125, 80, 78 |

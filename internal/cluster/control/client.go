@@ -193,7 +193,7 @@ func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *requ
 
 // hear takes in a reply of the control leader.
 func (c *Client) hear(n *news) error {
-	if err := c.learnEncoded(n.Topology); err != nil {
+	if err := c.learnPacked(n.Topology); err != nil {
 		return err
 	}
 	c.mu.Lock()

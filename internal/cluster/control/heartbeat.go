@@ -62,7 +62,7 @@ func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
 	}
 	n := &news{Cut: c.KnownCut()}
 	if t := c.Topology(); t.Version > req.Version {
-		n.Topology = must(t.MarshalMsg(nil))
+		n.Topology = pack(must(t.MarshalMsg(nil)))
 	}
 	return n, nil
 }

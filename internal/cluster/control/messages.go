@@ -25,7 +25,7 @@ type request struct {
 // news is the committed state, as the control group's every reply and its snapshots carry it.
 type news struct {
 	Cut      cluster.Cut
-	Topology []byte      // empty if the asker has it
+	Topology []byte      // encoded in a snapshot; packed in a reply, or empty if the asker has it
 	Labeled  cluster.Cut // no group gained a label after its index here, up to Cut
 }
 

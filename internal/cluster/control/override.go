@@ -77,5 +77,5 @@ func (c *Client) Poll(ctx context.Context, node cluster.NodeID) (cluster.Cut, er
 	if err != nil {
 		return nil, err
 	}
-	return n.Cut, c.learnEncoded(n.Topology)
+	return n.Cut, c.learnPacked(n.Topology)
 }

@@ -19,6 +19,7 @@ type state struct {
 	labeled  cluster.Cut       // as in news
 	topology *cluster.Topology // nil until the first snapshot
 	encoded  []byte            // of topology
+	packed   []byte            // of encoded; nil until a reply needs it
 	changed  chan struct{}     // closed when topology is replaced
 	recovery *Recovery         // set during an override
 }
@@ -94,7 +95,7 @@ func (s *state) raise(positions []cluster.Position) {
 }
 
 func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
-	s.topology, s.encoded = t, encoded
+	s.topology, s.encoded, s.packed = t, encoded, nil
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
@@ -143,7 +144,10 @@ func (s *state) news(version uint64) *news {
 	defer s.mu.Unlock()
 	n := &news{Cut: s.cut, Labeled: s.labeled}
 	if s.topology != nil && s.topology.Version > version {
-		n.Topology = s.encoded
+		if s.packed == nil {
+			s.packed = pack(s.encoded)
+		}
+		n.Topology = s.packed
 	}
 	return n
 }

@@ -1,0 +1,33 @@
+package control
+
+import (
+	"bytes"
+	"compress/flate"
+	"fmt"
+	"io"
+)
+
+// maxTopologyBytes is room for about half a million nodes.
+const maxTopologyBytes = 64 << 20
+
+// pack compresses an encoded topology for a reply. The leader sends each new one to every node at once, and
+// cuts wait behind those bytes.
+func pack(encoded []byte) []byte {
+	var packed bytes.Buffer
+	w, _ := flate.NewWriter(&packed, flate.DefaultCompression) // the level is valid, and a Buffer cannot fail
+	_, _ = w.Write(encoded)
+	_ = w.Close()
+	return packed.Bytes()
+}
+
+// learnPacked takes the topology of a reply, if it has one.
+func (c *Client) learnPacked(packed []byte) error {
+	if len(packed) == 0 {
+		return nil
+	}
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(packed)), maxTopologyBytes))
+	if err != nil {
+		return fmt.Errorf("unpack the topology: %w", err)
+	}
+	return c.learnEncoded(encoded)
+}
