@@ -18,8 +18,6 @@ const (
 	// nothing, and shares under leastShare are not worth remembering.
 	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
 	creditedRuns          = 32 << 10
-	// A group's set of wanted heads has a bit for each remainder of a series' ID.
-	wantedBits = 2048
 )
 
 // copies is the runs that a gateway charts so often that it keeps them in memory.
@@ -35,7 +33,6 @@ type copies struct {
 	bytes  int64
 	kept   *simplelru.LRU[runKey, *runCopy]
 	credit *simplelru.LRU[runKey, float64]
-	wanted map[cluster.GroupID]seriesSet // the series whose newest run is here; replaced, never changed
 	wishes []wish
 	busy   bool // a goroutine is fetching the wishes
 }
@@ -62,25 +59,8 @@ type wish struct {
 	bytes  int64 // a guess
 }
 
-// seriesSet may hold more IDs than were put in.
-type seriesSet []byte
-
-func (s seriesSet) has(id uint32) bool {
-	at := int(id % wantedBits / 8)
-	return at < len(s) && s[at]&(1<<(id%8)) != 0
-}
-
-// flipped returns a new set that differs in one ID.
-func (s seriesSet) flipped(id uint32) seriesSet {
-	at := int(id % wantedBits / 8)
-	next := make(seriesSet, max(len(s), at+1))
-	copy(next, s)
-	next[at] ^= 1 << (id % 8)
-	return next
-}
-
 func newCopies(self cluster.NodeID, limit int64) *copies {
-	c := &copies{self: self, limit: limit, wanted: map[cluster.GroupID]seriesSet{}}
+	c := &copies{self: self, limit: limit}
 	// These fail only for a size of zero.
 	c.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *runCopy) { c.bytes -= run.bytes })
 	c.credit, _ = simplelru.NewLRU[runKey, float64](creditedRuns, nil)
@@ -97,7 +77,7 @@ func (c *copies) visit(here []bool, p *plan, answerBytes int64) []bool {
 	absent, absentBytes := buffer[:0], int64(0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	runs, newestHere := p.Runs, true
+	runs := p.Runs
 	for i := range p.Segments {
 		s, before := &p.Segments[i], len(absent)
 		for _, run := range runs[:s.Runs] {
@@ -108,12 +88,7 @@ func (c *copies) visit(here []bool, p *plan, answerBytes int64) []bool {
 				}
 			}
 		}
-		if runs, here = runs[s.Runs:], append(here, len(absent) == before); s.Runs > 0 {
-			newestHere = len(absent) == before
-		}
-	}
-	if g := p.group.at.Group; p.Segments[len(p.Segments)-1].Runs == 0 && c.wanted[g].has(p.ID) != newestHere {
-		c.wanted[g] = c.wanted[g].flipped(p.ID)
+		runs, here = runs[s.Runs:], append(here, len(absent) == before)
 	}
 	if share := float64(answerBytes) / float64(max(1, absentBytes)); share >= leastShare {
 		for _, w := range absent {
@@ -137,13 +112,6 @@ func (c *copies) earn(w wish, share float64) {
 }
 
 func (c *copies) longestRun() int64 { return min(c.limit/16, mostRunBytes) }
-
-// wantedHeads returns the series of a group whose unsealed points this node would rather sample itself.
-func (c *copies) wantedHeads(group cluster.GroupID) seriesSet {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.wanted[group]
-}
 
 // find returns the copy of a run, or nil.
 func (c *copies) find(ref *cluster.FileRef, series uint32) *runCopy {

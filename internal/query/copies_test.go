@@ -92,7 +92,7 @@ func TestCopiesGetNoQueryRefused(t *testing.T) {
 	w, gateway := farFromGateway(340, 2, 1000, 1500)
 	w.run(t, func() {
 		// The heads would add 16 MB to its bill.
-		if cost := gateway.watch(request("a", 2600), 5); cost.ReservedBytes < chart.BudgetBytes*3/4 || len(gateway.engine.copies.wantedHeads(0)) == 0 {
+		if cost := gateway.watch(request("a", 2600), 5); cost.ReservedBytes < chart.BudgetBytes*3/4 || len(gateway.engine.heads.spans(0)) == 0 {
 			w.Failf("the chart did not come near the budget with its heads wanted: %+v", cost)
 		}
 	})

@@ -108,7 +108,7 @@ type describer struct {
 }
 
 // describe returns an encoded groupPlan.
-func (d *describer) describe(reading *home.Reading, heads seriesSet, replicas []cluster.NodeID) []byte {
+func (d *describer) describe(reading *home.Reading, heads []headSpan, replicas []cluster.NodeID) []byte {
 	d.plan = groupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	d.replicas, d.files, d.segments, d.runs, d.travel = replicas, nil, d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
@@ -152,7 +152,7 @@ func (d *describer) add(view *home.View) {
 		switch n := len(times); {
 		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
 			d.travel -= n
-		case d.wanted.take(view, n, d.spec.Points):
+		case d.wanted.take(view.ID, n, d.spec.Points):
 		case len(view.T) > loneHead || !d.sealedApart(view):
 			s.AtHome = true
 		}
@@ -193,8 +193,9 @@ func (d *describer) add(view *home.View) {
 		return
 	}
 	p := seriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose}
-	d.plan.Series = append(d.plan.Series, p)
 	b := billFor(d.spec, &p)
+	d.wanted.omit(&p)
+	d.plan.Series = append(d.plan.Series, p)
 	d.plan.Bill.add(b)
 	d.bytes += b.Bytes
 }

@@ -72,6 +72,7 @@ type Engine struct {
 	peers    *peers
 	labels   directory
 	copies   *copies
+	heads    *heads
 	parsed   *lru.Cache[string, series.Selector]
 	classes  *lru.Cache[uint64, class] // by query.kind
 	handlers map[string]handler
@@ -101,7 +102,8 @@ func New(cfg Config) *Engine {
 		handlers: map[string]handler{},
 		peers:    newPeers(cfg.Runtime, cfg.Net, cfg.Log),
 		memory:   newMemoryGate(cfg.Runtime, cfg.MemoryBytes),
-		copies:   newCopies(cfg.Net.Self(), copyBytes),
+		copies:   newCopies(cfg.Net.Self(), copyBytes-copyBytes/8),
+		heads:    newHeads(copyBytes / 8),
 		cores:    newCoreGate(cfg.Runtime, cfg.Cores),
 	}
 	for c := range e.windows {

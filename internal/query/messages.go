@@ -76,7 +76,15 @@ type groupAsk struct {
 	Group cluster.GroupID
 	Index uint64
 	Exact []series.Series
-	Heads []byte // a seriesSet: those whose unsealed points the gateway would rather sample itself
+	Heads []headSpan // by ID
+}
+
+//msgp:tuple headSpan
+
+// headSpan asks for a series' unsealed points, and says which of them the gateway has.
+type headSpan struct {
+	ID          uint32
+	First, Last int64
 }
 
 // groupPlan says where the points of a group's chosen series lie.
@@ -103,6 +111,9 @@ type seriesPlan struct {
 	Segments []segment
 	Runs     []uint32 // of each segment in turn, as indexes in groupPlan.Files
 	Loose    []byte   `msg:",zerocopy"` // likewise, as stitch.Points
+	// Loose lacks so many of the last segment's first points, which the gateway has. They have this xxhash.
+	Omitted    int
+	OmittedSum uint64
 }
 
 // segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points

@@ -77,7 +77,14 @@ func (z *groupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
-	o = msgp.AppendBytes(o, z.Heads)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heads)))
+	for za0002 := range z.Heads {
+		// array header, size 3
+		o = append(o, 0x93)
+		o = msgp.AppendUint32(o, z.Heads[za0002].ID)
+		o = msgp.AppendInt64(o, z.Heads[za0002].First)
+		o = msgp.AppendInt64(o, z.Heads[za0002].Last)
+	}
 	return
 }
 
@@ -125,10 +132,43 @@ func (z *groupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			return
 		}
 	}
-	z.Heads, bts, err = msgp.ReadBytesBytes(bts, z.Heads)
+	var zb0004 uint32
+	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "Heads")
 		return
+	}
+	if cap(z.Heads) >= int(zb0004) {
+		z.Heads = (z.Heads)[:zb0004]
+	} else {
+		z.Heads = make([]headSpan, zb0004)
+	}
+	for za0002 := range z.Heads {
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heads", za0002)
+			return
+		}
+		if zb0005 != 3 {
+			err = msgp.ArrayError{Wanted: 3, Got: zb0005}
+			return
+		}
+		z.Heads[za0002].ID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heads", za0002, "ID")
+			return
+		}
+		z.Heads[za0002].First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heads", za0002, "First")
+			return
+		}
+		z.Heads[za0002].Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heads", za0002, "Last")
+			return
+		}
 	}
 	o = bts
 	return
@@ -140,7 +180,7 @@ func (z *groupAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Heads)
+	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
 	return
 }
 
@@ -298,6 +338,54 @@ func (z *groupPlan) Msgsize() (s int) {
 	for za0002 := range z.Series {
 		s += z.Series[za0002].Msgsize()
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z headSpan) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, z.ID)
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.Last)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *headSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 3 {
+		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+		return
+	}
+	z.ID, bts, err = msgp.ReadUint32Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	z.First, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "First")
+		return
+	}
+	z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Last")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z headSpan) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -749,8 +837,8 @@ func (z *segment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *seriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendUint32(o, z.ID)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
@@ -770,6 +858,8 @@ func (z *seriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Runs[za0002])
 	}
 	o = msgp.AppendBytes(o, z.Loose)
+	o = msgp.AppendInt(o, z.Omitted)
+	o = msgp.AppendUint64(o, z.OmittedSum)
 	return
 }
 
@@ -781,8 +871,8 @@ func (z *seriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
+	if zb0001 != 7 {
+		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
 		return
 	}
 	z.ID, bts, err = msgp.ReadUint32Bytes(bts)
@@ -836,6 +926,16 @@ func (z *seriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Loose")
 		return
 	}
+	z.Omitted, bts, err = msgp.ReadIntBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Omitted")
+		return
+	}
+	z.OmittedSum, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "OmittedSum")
+		return
+	}
 	o = bts
 	return
 }
@@ -846,7 +946,7 @@ func (z *seriesPlan) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose)
+	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size
 	return
 }
 

@@ -45,7 +45,7 @@ func newMetrics(reg prometheus.Registerer, e *Engine) *metrics {
 		byClass("window", "Queries that this gateway would run at once.", func(size float64, _ int) float64 { return size })
 		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_ float64, waiters int) float64 { return float64(waiters) })
 	}
-	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", e.copies.size)
+	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", func() int64 { return e.copies.size() + e.heads.size() })
 	m := &metrics{
 		waits: with.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "shardline_query_seconds", Help: "Time from a query's arrival until its answer was ready, by class.",

@@ -9,7 +9,6 @@ import (
 	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (
@@ -17,25 +16,7 @@ const (
 	leastTravelPoints = 4 << 10   // for one group
 	resolveWork       = 200       // for one group
 	listWork          = 200_000
-	// wantedTravel is how many times more may travel to a gateway that has the rest of their series.
-	wantedTravel = 4
 )
-
-// wantedHeads is a gateway's wish for unsealed points, as a replica sees it.
-type wantedHeads struct {
-	series seriesSet
-	room   int // in points
-}
-
-// take reports whether n of a series' unsealed points are to travel. Past a few times the chart's points,
-// the rounds to sample them where they lie are cheaper.
-func (w *wantedHeads) take(view *home.View, n, chartPoints int) bool {
-	if !w.series.has(view.ID) || n > w.room || n > 4*chartPoints {
-		return false
-	}
-	w.room -= n
-	return true
-}
 
 // resolution is the round that asks each home group about its series.
 type resolution struct {
@@ -75,7 +56,7 @@ func (q *query) askGroups(ctx context.Context, req resolveRequest, exact []serie
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
 			members := q.topo.Groups[g].Members()
 			if wantHeads && !slices.Contains(members, q.cfg.Net.Self()) {
-				ask.Heads = q.copies.wantedHeads(ask.Group)
+				ask.Heads = q.heads.spans(ask.Group)
 			}
 			req.Groups = append(req.Groups, ask)
 			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: work})
@@ -116,6 +97,9 @@ func (r *resolution) accept(task int32, data []byte) error {
 	g := &group{at: groupAt{Group: ask.Group, Index: ask.Index}, headsWanted: len(ask.Heads) > 0}
 	if _, err := g.UnmarshalMsg(data); err != nil {
 		return err
+	}
+	for i := range g.Series {
+		r.q.heads.restore(ask.Group, &g.Series[i])
 	}
 	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
 	if r.groups[task] = g; g.Bill.Series > 0 {

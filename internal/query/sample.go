@@ -33,8 +33,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*storage
 	defer q.fetchWishes()
 	start := func(p *plan) {
 		if here = here[:0]; p.cuts == 0 {
-			raw, _ := p.size()
-			here = q.copies.visit(here, p, stitch.PointBytes*min(raw, int64(q.spec.Points)))
+			here = q.visit(here, p)
 		}
 		q.cutPieces(p, p.cuts < mergedCuts, here)
 		shapes = p.shapes(shapes[:0])
@@ -82,6 +81,16 @@ func (s *storage) points() (n int) {
 		n += len(s.lines[i].T)
 	}
 	return n
+}
+
+// visit tells the gateway's copies and heads of a plan, and appends whether each segment's runs are here.
+func (q *query) visit(here []bool, p *plan) []bool {
+	raw, _ := p.size()
+	here = q.copies.visit(here, p, stitch.PointBytes*min(raw, int64(q.spec.Points)))
+	if !slices.Contains(p.group.replicas.nodes, q.cfg.Net.Self()) {
+		q.heads.note(p.group.at.Group, p.seriesPlan, here[max(0, len(here)-2)]) // by the runs just before the head
+	}
+	return here
 }
 
 // columns returns empty columns that hold so many points.

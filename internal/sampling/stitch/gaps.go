@@ -73,7 +73,7 @@ func (g *Gaps) Result() ([]chart.Gap, bool) {
 		if p.ends.Len() < 2 {
 			continue
 		}
-		if previous != nil && uint64(p.ends.time(0)-previous.time(1)) > uint64(g.spec.GapNanos) {
+		if previous != nil && uint64(p.ends.Time(0)-previous.Time(1)) > uint64(g.spec.GapNanos) {
 			add(previous, 1, p.ends, 0)
 		}
 		for i := 1; i < p.gaps.Len(); i += 2 {

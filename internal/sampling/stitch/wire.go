@@ -20,10 +20,11 @@ type Points []byte
 // Len returns the number of points.
 func (p Points) Len() int { return len(p) / PointBytes }
 
-func (p Points) time(i int) int64 { return int64(binary.LittleEndian.Uint64(p[i*PointBytes:])) }
+// Time returns the time of point i.
+func (p Points) Time(i int) int64 { return int64(binary.LittleEndian.Uint64(p[i*PointBytes:])) }
 
 func (p Points) at(i int) sample.Point {
-	return sample.Point{T: p.time(i), V: math.Float64frombits(binary.LittleEndian.Uint64(p[i*PointBytes+8:]))}
+	return sample.Point{T: p.Time(i), V: math.Float64frombits(binary.LittleEndian.Uint64(p[i*PointBytes+8:]))}
 }
 
 func (p Points) slice(i, j int) Points { return p[i*PointBytes : j*PointBytes] }
