@@ -107,6 +107,43 @@ func TestGivesUpOnAPausedCluster(t *testing.T) {
 	}
 }
 
+// To a client that is short of CPU, every node seems paused.
+func TestCallsDoNotMultiplyWhenAllNodesAreSilent(t *testing.T) {
+	t.Parallel()
+	nodes := make([]*fakeNode, 12)
+	for i := range nodes {
+		nodes[i] = newFakeNode(t, acknowledge)
+		nodes[i].paused.Store(true)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), probeTimeout/2)
+	defer cancel()
+	if _, err := connect(t, Config{Silence: 20 * time.Millisecond}, nodes...).Chart(ctx, &ChartRequest{}); err == nil {
+		t.Fatal("a paused cluster answered")
+	}
+	var sent int64
+	for _, n := range nodes {
+		sent += n.requests.Load()
+	}
+	if sent > quickAttempts {
+		t.Errorf("one call became %d requests", sent)
+	}
+}
+
+func TestReachesTheOnlyNodeThatIsNotPaused(t *testing.T) {
+	t.Parallel()
+	nodes := make([]*fakeNode, quickAttempts+1)
+	for i := range nodes {
+		nodes[i] = newFakeNode(t, acknowledge)
+		nodes[i].paused.Store(i > 0)
+	}
+	c := connect(t, Config{Silence: 20 * time.Millisecond}, nodes...)
+	c.turn.Store(0) // the others come first
+	c.nodes[0].open.Add(9)
+	if err := write(c); err != nil {
+		t.Fatal(err)
+	}
+}
+
 // A cluster without a majority fails its health checks, and takes the whole timeout to name what is missing.
 func TestWaitsForAnUnwellNodeToExplain(t *testing.T) {
 	t.Parallel()

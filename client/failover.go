@@ -19,6 +19,8 @@ const (
 	maxBackoff   = 2 * time.Second
 	// roundNodes is how many nodes are offered a call before it pauses.
 	roundNodes = 16
+	// quickAttempts is how many silent nodes a call may wait on, before each more must wait for those to be lost.
+	quickAttempts = 3
 	// maxErrorBytes bounds the body of a refusal.
 	maxErrorBytes = 16 << 20
 	// maxPreallocBytes bounds how far a Content-Length is trusted.
@@ -214,20 +216,14 @@ func (f *flight) advance(ctx context.Context) bool {
 		return true
 	}
 	// One node may be busy. When a second is too, asking all the others would only add to their load.
-	if f.overloaded < 2 && len(f.tried) < roundNodes {
+	if f.overloaded < 2 && len(f.tried) < roundNodes && (len(f.running) < quickAttempts || f.allLost()) {
 		if n := f.pick(f.busy); n != nil {
 			f.start(ctx, n)
 			return true
 		}
 	}
 	if time.Since(f.failingFrom) >= f.retryFor {
-		// The suspicion may prove wrong, and a node that is unwell but alive will say what is the matter.
-		for n := range f.running {
-			if !f.lost(n, f.startedAt) {
-				return true
-			}
-		}
-		return false
+		return !f.allLost() // the suspicion may prove wrong, and a node that is unwell but alive will say what is the matter
 	}
 	wait := f.backoff
 	if refusal, ok := errors.AsType[*Error](f.last.err); ok {
@@ -239,7 +235,20 @@ func (f *flight) advance(ctx context.Context) bool {
 	return true
 }
 
-func (f *flight) busy(n *node) bool { return f.running[n] != nil || slices.Contains(f.tried, n) }
+func (f *flight) allLost() bool {
+	for n := range f.running {
+		if !f.lost(n, f.startedAt) {
+			return false
+		}
+	}
+	return true
+}
+
+// busy reports whether a node is of no use to the call now. One silent node is no better than another, and when
+// all seem silent the likely cause is that this process is short of CPU, which more requests would make worse.
+func (f *flight) busy(n *node) bool {
+	return f.running[n] != nil || slices.Contains(f.tried, n) || len(f.running) > 0 && f.silent(n)
+}
 
 func (f *flight) start(ctx context.Context, n *node) {
 	ctx, f.running[n] = context.WithCancelCause(ctx)

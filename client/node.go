@@ -42,7 +42,18 @@ func (c *Client) suspect(n *node) bool {
 }
 
 func (n *node) failing(silence time.Duration) bool {
-	return n.failed || n.probing && time.Since(n.probedAt) >= silence
+	return n.failed || n.overdue(silence)
+}
+
+// silent reports only the unanswered health check.
+func (c *Client) silent(n *node) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.overdue(c.silence)
+}
+
+func (n *node) overdue(silence time.Duration) bool {
+	return n.probing && time.Since(n.probedAt) >= silence
 }
 
 // probe starts a health check, unless one is running or began less than minAge ago.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,7 @@ type run struct {
 	log     eventLog
 	checker checker
 	feed    *Feed
+	openNow atomic.Int64
 
 	// The history covers [origin, loadedUntil), and the feed goes on from there.
 	origin, loadedUntil int64

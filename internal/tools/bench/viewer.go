@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -13,6 +14,11 @@ import (
 
 // patience is how long a viewer waits before it counts a dashboard as failed.
 const patience = 20 * time.Second
+
+// mostOpen bounds the dashboards that are open at once, and so the memory of a generator that cannot keep up.
+const mostOpen = 8192
+
+var errTooManyOpen = fmt.Errorf("not sent, as the generator had %d dashboards open", mostOpen)
 
 // draw returns a dashboard that is due at the given time.
 func (r *run) draw(w *workload, class int, due time.Time) dashboard {
@@ -59,6 +65,14 @@ func (r *run) burst(ctx context.Context) {
 
 // open asks for a dashboard, all panels at once, and logs its wait from when it was due.
 func (r *run) open(ctx context.Context, d dashboard) opened {
+	result := opened{class: d.class, burst: d.burst, series: len(d.board.devices) * len(d.board.fields)}
+	result.due = d.due
+	defer r.openNow.Add(-1)
+	if r.openNow.Add(1) > mostOpen {
+		result.done, result.err = d.due.Add(patience), errTooManyOpen
+		r.log.addDashboard(result)
+		return result
+	}
 	var last arrival
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, arrivalKey{}, &last), patience)
 	defer cancel()
@@ -72,9 +86,8 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 			return err
 		})
 	}
-	result := opened{class: d.class, burst: d.burst, series: len(d.board.devices) * len(d.board.fields)}
 	result.err = group.Wait()
-	result.due, result.done = d.due, time.Now()
+	result.done = time.Now()
 	if at := last.at.Load(); at != nil && result.err == nil {
 		result.done = *at
 	}
