@@ -111,7 +111,8 @@ func (s *server) storeInTurn(ctx context.Context, b *batch.Builder, report *batc
 	if err != nil {
 		return 0, err
 	}
-	stored, err := s.store(ctx, b, report)
+	// The cluster goes on with a write whose sender has left, so that must keep its place.
+	stored, err := s.store(context.WithoutCancel(ctx), b, report)
 	gate.leave(ticket, err == nil)
 	return stored, err
 }
