@@ -37,6 +37,7 @@ type Config struct {
 	CAFile string
 	// Silence is how long a node may leave a health check unanswered before its requests also go to
 	// another node. Keep it above the round trip. A slow request to a healthy node is never repeated.
+	// If it is zero, it follows the recent round trips, from 40 ms to DefaultSilence.
 	Silence time.Duration
 	// RetryFor is how long a request is tried again after its first failure.
 	// If it is negative, each node is tried at most once.
@@ -49,7 +50,7 @@ type Config struct {
 type Client struct {
 	http     *http.Client
 	token    string
-	silence  time.Duration
+	silence  silence
 	retryFor time.Duration
 	nodes    []*node
 	turn     atomic.Uint64
@@ -74,7 +75,7 @@ func New(cfg Config) (*Client, error) {
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		},
 		token:    cfg.Token,
-		silence:  cmp.Or(max(cfg.Silence, 0), DefaultSilence),
+		silence:  silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
 		retryFor: cmp.Or(cfg.RetryFor, DefaultRetryFor),
 	}
 	for _, address := range cfg.URLs {

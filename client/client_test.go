@@ -201,6 +201,28 @@ func TestOverloadedClusterIsAskedTwiceARound(t *testing.T) {
 	}
 }
 
+func TestSilenceFollowsTheRoundTrips(t *testing.T) {
+	const ms = time.Millisecond
+	s, now := &silence{most: DefaultSilence}, time.Now()
+	for _, step := range []struct {
+		after, took time.Duration
+		check       bool
+		want        time.Duration
+	}{
+		{0, 5 * ms, false, 50 * ms},
+		{0, 3 * time.Second, false, 50 * ms}, // a long query says nothing of the network
+		{0, 60 * ms, true, 160 * ms},
+		{slowHalfLife, 1 * ms, false, 100 * ms},
+		{time.Hour, 70 * ms, false, 100 * ms},
+		{0, time.Second, true, DefaultSilence},
+	} {
+		now = now.Add(step.after)
+		if s.saw(step.took, step.check, now); s.limit() != step.want {
+			t.Fatalf("after %+v the limit is %v", step, s.limit())
+		}
+	}
+}
+
 func TestRetriedWriteKeepsItsTimestamps(t *testing.T) {
 	bodies := make(chan string, 3)
 	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {

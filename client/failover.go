@@ -80,10 +80,12 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
 	n.open.Add(1)
 	defer n.open.Add(-1)
+	began := time.Now()
 	resp, err := c.send(ctx, n, call)
 	if err != nil {
 		return &reply{node: n, err: err}
 	}
+	c.silence.saw(time.Since(began), false, time.Now())
 	r := &reply{node: n, status: resp.StatusCode, header: resp.Header}
 	if resp.StatusCode == http.StatusOK && call.streams {
 		r.stream = resp.Body
@@ -142,15 +144,17 @@ func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 			cancel(nil)
 		}
 	}()
-	tick := time.NewTicker(max(c.silence/4, time.Millisecond))
+	tick := time.NewTicker(max(c.silence.limit()/4, time.Millisecond))
 	defer tick.Stop()
 	for f.advance(ctx) {
 		select {
 		case <-ctx.Done():
 			return &reply{}, ctx.Err()
 		case <-tick.C:
-			for n := range f.running {
-				c.probe(n, c.silence/2)
+			if half := c.silence.limit() / 2; time.Since(f.startedAt) >= min(half, c.silence.most/4) {
+				for n := range f.running {
+					c.probe(n, half)
+				}
 			}
 		case r := <-f.replies:
 			r.cancel = f.running[r.node]
@@ -260,7 +264,7 @@ func (f *flight) start(ctx context.Context, n *node) {
 func (c *Client) watch(r *reply) (stop func()) {
 	done := make(chan struct{})
 	go func() {
-		tick := time.NewTicker(c.silence)
+		tick := time.NewTicker(c.silence.most)
 		defer tick.Stop()
 		for began := time.Now(); !c.lost(r.node, began); {
 			select {

@@ -38,7 +38,7 @@ func (n *node) setFailed(failed bool) {
 func (c *Client) suspect(n *node) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.failing(c.silence)
+	return n.failing(c.silence.limit())
 }
 
 func (n *node) failing(silence time.Duration) bool {
@@ -49,7 +49,7 @@ func (n *node) failing(silence time.Duration) bool {
 func (c *Client) silent(n *node) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return n.overdue(c.silence)
+	return n.overdue(c.silence.limit())
 }
 
 func (n *node) overdue(silence time.Duration) bool {
@@ -71,17 +71,18 @@ func (c *Client) probe(n *node, minAge time.Duration) {
 		n.probing, n.failed = false, status == 0 || status >= http.StatusInternalServerError
 		if status != 0 {
 			n.heardAt = time.Now()
+			c.silence.saw(n.heardAt.Sub(n.probedAt), true, n.heardAt)
 		}
 	}()
 }
 
-func (c *Client) patience() time.Duration { return max(probeTimeout, 2*c.silence) }
+func (c *Client) patience() time.Duration { return max(probeTimeout, 2*c.silence.most) }
 
 // lost reports whether a node that has been checked on since the given time has stopped answering altogether.
 func (c *Client) lost(n *node, since time.Time) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return min(time.Since(since), time.Since(n.heardAt)) >= c.patience() && n.failing(c.silence)
+	return min(time.Since(since), time.Since(n.heardAt)) >= c.patience() && n.failing(c.silence.most)
 }
 
 // healthStatus returns the status of a health check, or 0 if there was no answer.

@@ -30,6 +30,12 @@ costs a duplicate request and never an answer.
 
 We chose 3. Its blind spot is a node that passes health checks but is stuck on one request; the request's own `timeout` ends that.
 
+### How long to wait for the check
+
+With 200 ms, the requests that met a paused gateway were the whole tail of the main benchmark. We paused each of six nodes at 200 small dashboards a second.
+For the five that did not lead the control group, the slowest dashboard took 254 to 306 ms. With a limit of 40 ms plus twice the slowest recent
+round trip it took 83 to 107 ms, in two runs. A fixed 40 ms was not tried: it would repeat every request of a distant client.
+
 ## Wrong guesses
 
 - The first version treated a 503 from `/health` like silence, and gave up after `RetryFor`. A cluster without a majority fails
