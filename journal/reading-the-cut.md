@@ -30,6 +30,11 @@ The 359 is the limit of the method: if the leader stops with an entry on its fol
 committed, only its successor can settle it. Under heavy ingest that will be the usual case. Writes wait for the election
 either way, up to 385 ms here.
 
+We later thought of removing that limit. If both followers durably hold the same last entry, in its own term, it is as good as committed, and they
+could answer with it applied. **That is wrong by itself.** The leader may wake, not yet have read their acknowledgements, confirm its lead by a heartbeat, and give the
+next reader the cut before that entry. To prevent it, every read at the leader would have to wait for the end of its log, which under ingest adds an fsync to each
+chart. We did not build it.
+
 ## Wrong guesses
 
 - The first comparison, with `shardline bench --fault pause:each`, showed no gain: the slowest chart took about 300 ms whichever
