@@ -120,7 +120,8 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Query = query.New(query.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,
-		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores, Silent: n.Host.Silent,
+		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores,
+		Silent: func(id cluster.NodeID) bool { return n.Host.Silent(id) || n.Control.Absent(id) },
 	})
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)

@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,9 +102,12 @@ func (e *Engine) serveScout(ctx context.Context, data []byte) (*reply, error) {
 
 // byHealth returns the nodes with the healthiest first.
 func (e *Engine) byHealth(nodes []cluster.NodeID) []cluster.NodeID {
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b cluster.NodeID) int {
-		first, _ := e.peers.assess(a)
-		second, _ := e.peers.assess(b)
-		return int(first) - int(second)
-	})
+	rank := func(id cluster.NodeID) health {
+		h, _ := e.peers.assess(id)
+		if e.cfg.Silent != nil && e.cfg.Silent(id) {
+			return max(h, shunned)
+		}
+		return h
+	}
+	return slices.SortedStableFunc(slices.Values(nodes), func(a, b cluster.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
 }

@@ -40,6 +40,7 @@ type Client struct {
 	cfg      Config
 	router   *route.Router
 	topology atomic.Pointer[cluster.Topology]
+	absent   atomic.Pointer[[]cluster.NodeID]
 	reads    batcher[struct{}, cluster.Cut]
 	covers   batcher[[]cluster.Position, cluster.Cut]
 	edits    batcher[func(*cluster.Topology), struct{}]

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/cluster"
@@ -37,12 +38,23 @@ func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) erro
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, period+time.Second)
 	defer cancel()
 	leader := c.router.Leader(cluster.ControlGroup)
-	n, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold})
+	reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold})
 	if err != nil {
+		c.absent.Store(nil)
 		c.router.Failed(cluster.ControlGroup, leader, err)
 		return err
 	}
-	return c.hear(n)
+	c.absent.Store(&reply.Absent)
+	return c.hear(&reply.News)
+}
+
+// Absent reports whether the control leader lately said that a node's heartbeats are overdue. It is a hint,
+// which saves each of a thousand gateways from finding out by a call that hangs.
+func (c *Client) Absent(node cluster.NodeID) (absent bool) {
+	if nodes := c.absent.Load(); nodes != nil {
+		_, absent = slices.BinarySearch(*nodes, node)
+	}
+	return absent
 }
 
 // askAnyNode finds the control group after all the replicas that this node knew have been replaced.

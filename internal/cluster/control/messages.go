@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple command request heartbeat silences testimony
+//msgp:tuple command request heartbeat echo silences testimony
 //msgp:vartuple news
 //msgp:replace cluster.NodeID with:uint32
 
@@ -42,6 +42,12 @@ type heartbeat struct {
 	Hold    bool // answer when the topology changes, or after a while
 }
 
+// echo answers a heartbeat.
+type echo struct {
+	News   news
+	Absent []cluster.NodeID // sorted; their heartbeats are overdue
+}
+
 // silences says how long ago the leader last heard from each node, in the order of Topology.Nodes.
 type silences struct {
 	Nanos []int64
@@ -51,7 +57,7 @@ var (
 	methodRead      = rpc.NewMethod[request, news]("control.Read")
 	methodTestify   = rpc.NewMethod[request, testimony]("control.Testify")
 	methodPropose   = rpc.NewMethod[request, news]("control.Propose")
-	methodHeartbeat = rpc.NewMethod[heartbeat, news]("control.Heartbeat")
+	methodHeartbeat = rpc.NewMethod[heartbeat, echo]("control.Heartbeat")
 	methodSilences  = rpc.NewMethod[rpc.Empty, silences]("control.Silences")
 	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any two nodes swap what they have heard
 )

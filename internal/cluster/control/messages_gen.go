@@ -74,6 +74,114 @@ func (z *command) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *echo) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
+	o, err = z.News.Cut.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "News", "Cut")
+		return
+	}
+	o = msgp.AppendBytes(o, z.News.Topology)
+	o, err = z.News.Labeled.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "News", "Labeled")
+		return
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
+	for za0001 := range z.Absent {
+		o = msgp.AppendUint32(o, uint32(z.Absent[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *echo) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "News")
+		return
+	}
+	for zb0002 > 0 {
+		bts, err = z.News.Cut.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News", "Cut")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
+		if err != nil {
+			err = msgp.WrapError(err, "News", "Topology")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		bts, err = z.News.Labeled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News", "Labeled")
+			return
+		}
+		if zb0002--; zb0002 == 0 {
+			break
+		}
+		for ; zb0002 > 0; zb0002-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	var zb0003 uint32
+	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Absent")
+		return
+	}
+	if cap(z.Absent) >= int(zb0003) {
+		z.Absent = (z.Absent)[:zb0003]
+	} else {
+		z.Absent = make([]cluster.NodeID, zb0003)
+	}
+	for za0001 := range z.Absent {
+		{
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Absent", za0001)
+				return
+			}
+			z.Absent[za0001] = cluster.NodeID(zb0004)
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *echo) Msgsize() (s int) {
+	s = 1 + 1 + z.News.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.News.Topology) + z.News.Labeled.Msgsize() + msgp.ArrayHeaderSize + (len(z.Absent) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *heartbeat) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3

@@ -24,9 +24,10 @@ type Service struct {
 	covers batcher[[]cluster.Position, struct{}]
 	wake   sched.Signal // the warden has work
 
-	mu    sync.Mutex
-	heard map[cluster.NodeID]sighting
-	since time.Duration // silence before this moment does not count, as this node was not listening
+	mu     sync.Mutex
+	heard  map[cluster.NodeID]sighting
+	absent []cluster.NodeID // as the warden last found them; replaced, never changed
+	since  time.Duration    // silence before this moment does not count, as this node was not listening
 }
 
 // sighting is a node's last heartbeat.
@@ -105,7 +106,7 @@ func (s *Service) commit(ctx context.Context, c *command) error {
 	return err
 }
 
-func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*news, error) {
+func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	t, err := s.leading()
 	if err != nil {
 		return nil, err
@@ -122,7 +123,11 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*news, error) {
 	if _, err := s.leading(); err != nil {
 		return nil, err
 	}
-	return s.state.news(h.Version), nil
+	reply := &echo{News: *s.state.news(h.Version)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply.Absent = s.absent
+	return reply, nil
 }
 
 func (s *Service) silences(context.Context, *rpc.Empty) (*silences, error) {

@@ -20,6 +20,7 @@ type rig struct {
 	*sim.Fleet
 	topology *cluster.Topology
 	hosts    map[cluster.NodeID]*consensus.Host
+	services [6]*Service
 	// seen is the least cut that covers all that any client has been told.
 	seen cluster.Cut
 	// When each machine last finished a read and a cover, and the longest that it has waited for either.
@@ -52,7 +53,8 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	}
 	r.hosts[m.ID] = host
 	c := NewClient(Config{Runtime: m.Process, Net: m.Net, Host: host, Log: m.Log, Topology: r.topology})
-	if s, voters := NewService(c), r.topology.Control.Replicas; slices.Contains(voters, m.ID) {
+	r.services[m.ID] = NewService(c)
+	if s, voters := r.services[m.ID], r.topology.Control.Replicas; slices.Contains(voters, m.ID) {
 		if first {
 			r.Must(host.Create(cluster.ControlGroup, voters, FirstSnapshot(r.topology)))
 		}
@@ -190,6 +192,39 @@ func TestFailedLeaderIsAbandonedAsSoonAsItIsDeposed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAllLearnWhoseHeartbeatsAreOverdue(t *testing.T) {
+	sim.Seeds(t, 10, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			for _, m := range r.Machines {
+				s := r.services[m.ID]
+				m.Process.Go(func() { s.Run(context.Background()) })
+				m.Process.Go(func() { s.client.Run(context.Background()) })
+			}
+			expect := func(absent cluster.NodeID) {
+				r.Sleep(6 * time.Second)
+				for _, m := range r.Machines {
+					for _, other := range r.Machines {
+						if got := r.services[m.ID].client.Absent(other.ID); m.ID != absent && got != (other.ID == absent) {
+							r.Must(fmt.Errorf("with node %d cut off, node %d says %t of node %d", absent, m.ID, got, other.ID))
+						}
+					}
+				}
+			}
+			expect(0)
+			lost := r.Any().ID // perhaps the leader
+			for _, m := range r.Machines {
+				if m.ID != lost {
+					r.Network.Cut(lost, m.ID)
+					r.Network.Cut(m.ID, lost)
+				}
+			}
+			expect(lost)
+			r.Network.Heal()
+			expect(0)
+		})
+	})
 }
 
 // raise returns the least cut that covers both arguments.

@@ -32,14 +32,14 @@ func (s *Service) Run(ctx context.Context) {
 		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
 		if err != nil || current != term || now-last > s.deadAfter(t)/2 {
 			s.mu.Lock()
-			s.since, term = now, current
+			s.since, s.absent, term = now, nil, current
 			s.mu.Unlock()
 		}
 		if last = now; err != nil {
 			continue
 		}
 		s.client.Learn(t)
-		s.remindSilentNode(ctx, t)
+		s.remindSilentNode(ctx, t, s.noteAbsent(t))
 		next := t.Next()
 		if !s.review(next) && t.Version == balanced {
 			continue
@@ -59,18 +59,24 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// remindSilentNode sends the topology to one silent member. It may be alive on a disk so old that it knows
-// none of today's nodes.
-func (s *Service) remindSilentNode(ctx context.Context, t *cluster.Topology) {
-	rt := s.cfg.Runtime
-	var silent []cluster.NodeID
+// noteAbsent finds the members that have missed a heartbeat.
+func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
 	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.absent = nil
+	now := s.cfg.Runtime.Now()
 	for _, n := range t.Nodes {
-		if n.State != cluster.Removed && rt.Now()-max(s.heard[n.ID].at, s.since) > 2*heartbeatPeriod(t) {
-			silent = append(silent, n.ID)
+		if n.State != cluster.Removed && now-max(s.heard[n.ID].at, s.since) > 2*heartbeatPeriod(t) {
+			s.absent = append(s.absent, n.ID)
 		}
 	}
-	s.mu.Unlock()
+	return s.absent
+}
+
+// remindSilentNode sends the topology to one silent member. It may be alive on a disk so old that it knows
+// none of today's nodes.
+func (s *Service) remindSilentNode(ctx context.Context, t *cluster.Topology, silent []cluster.NodeID) {
+	rt := s.cfg.Runtime
 	if len(silent) == 0 {
 		return
 	}
