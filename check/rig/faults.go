@@ -247,7 +247,15 @@ func (s *strike) oldDisk() error {
 		return err
 	}
 	s.sleep(3 * time.Second)
-	return s.down(0, s.victim().restore)
+	return s.down(0, s.restoreDisk)
+}
+
+// restoreDisk syncs the copy, or a later power loss would turn its files into damage that nobody asked for.
+func (s *strike) restoreDisk() error {
+	if err := s.victim().restore(); err != nil || !s.opts.Tmpfs {
+		return err
+	}
+	return s.victim().sync()
 }
 
 // oldMajority leaves acknowledged writes on one node only, which is down. Of the other two, one was down
@@ -260,7 +268,7 @@ func (s *strike) oldMajority() error {
 	s.kill(absent)
 	s.sleep(2 * time.Second)
 	s.kill(forgetful, keeper)
-	if err := errors.Join(s.victim().restore(), s.start(forgetful, absent)); err != nil {
+	if err := errors.Join(s.restoreDisk(), s.start(forgetful, absent)); err != nil {
 		return err
 	}
 	s.sleep(3 * time.Second)

@@ -50,6 +50,8 @@ func (n *node) removeDisk() error {
 // trim gives the disk's free blocks back to the store.
 func (n *node) trim() error { return run(exec.Command("fstrim", n.disk)) }
 
+func (n *node) sync() error { return run(exec.Command("sync", "--file-system", n.disk)) }
+
 // freezeDisk makes every write wait.
 func (n *node) freezeDisk() error { return run(exec.Command("fsfreeze", "--freeze", n.disk)) }
 func (n *node) thawDisk() error   { return run(exec.Command("fsfreeze", "--unfreeze", n.disk)) }

@@ -29,6 +29,7 @@ func checkErrors(r *Report, ops []*history.Op) {
 }
 
 // checkService requires that a request fails only if its own node, or two others, were faulty meanwhile.
+// Even then a chart must say what it could not reach, and not blame the load.
 func checkService(r *Report, ops []*history.Op, faults []*history.Fault) {
 	for _, f := range faults {
 		r.Windows = append(r.Windows, Window{Fault: f})
@@ -36,18 +37,20 @@ func checkService(r *Report, ops []*history.Op, faults []*history.Fault) {
 	for _, op := range ops {
 		during := func(f *history.Fault) bool { return op.Return >= f.From && op.Call <= f.To }
 		own := slices.ContainsFunc(faults, func(f *history.Fault) bool { return during(f) && slices.Contains(f.Nodes, op.Node) })
-		excused := own
+		excused, flooded := own, false
 		for i, f := range faults {
 			if !during(f) {
 				continue
 			}
-			excused = excused || len(f.Nodes) > 1 || mayRefuse(f, op)
+			excused, flooded = excused || len(f.Nodes) > 1 || mayRefuse(f, op), flooded || f.Overload != nil
 			if !own && op.Call >= f.From && op.Return <= f.To+int64(time.Second) {
 				r.Windows[i].count(op)
 			}
 		}
 		if failed(op) && !excused {
 			r.fail(Service, "%s: %d %s %s", describe(op), op.Status, op.Code, op.Error)
+		} else if op.Kind == history.Chart && op.Code == "overloaded" && !flooded {
+			r.fail(Unreachable, "%s takes a fault for an overload: %s", describe(op), op.Error)
 		}
 	}
 }

@@ -274,6 +274,7 @@ func TestHistories(t *testing.T) {
 		{"a failure with no fault", Service, func(s *script) { s.missing(1, 2); s.final() }},
 		{"a failure with one other node down", Service, func(s *script) { s.fault(0, 9, 1); s.missing(1, 2); s.final() }},
 		{"a failure with two nodes down", none, func(s *script) { s.fault(0, 9, 1, 2); s.missing(1, 2); s.final() }},
+		{"a fault is called an overload", Unreachable, func(s *script) { s.fault(0, 9, 1, 2); s.missing(1, 2).Code = "overloaded"; s.final() }},
 		{"an error that lists nothing", Unreachable, func(s *script) { s.fault(0, 9, 1, 2); s.missing(1, 2).Unreachable = nil; s.final() }},
 		{"an error that lists too little", Unreachable, func(s *script) {
 			s.fault(0, 9, 1, 2)
