@@ -1,6 +1,6 @@
 # Fan-out at scale: which groups to ask, and what a connection costs
 
-All runs were on one 32-core machine that other work shared. [docs/scaling.md](../docs/scaling.md) has the set-ups.
+The runs here were on one 32-core machine that other work shared. [docs/scaling.md](../docs/scaling.md) has the set-ups.
 
 ## A selector asked every group
 
@@ -30,7 +30,7 @@ seeds, and with the freshness test removed 18 of 24 failed.
 
 ## A thousand nodes drowned in handshakes
 
-Every call has a connection to itself, and is cancelled by hanging up. That is cheap on 6 nodes. With 1,000 it is a loop: a
+In 0.1.0 every call had a connection to itself, and was cancelled by hanging up. That is cheap on 6 nodes. With 1,000 it is a loop: a
 slow call is probed, a probe needs a new connection, its timeout closes that connection, and the handshakes make more calls slow.
 
 | Build | Nodes, cores | Mutual TLS | New connections/s | Ready |
@@ -45,13 +45,65 @@ slow call is probed, a probe needs a new connection, its timeout closes that con
 spread over 40 ms for each node past 64, and a heartbeat back-off that grows with the cluster. We expected that to be enough.
 It was not: goroutine dumps then showed some 50 dials in flight on a typical node, for probes, relay pings, audits and hellos to the seeds.
 
-The same loop took a formed cluster down. With 70 dashboards/s spread over **all 1,000** nodes as gateways, nearly every
-dashboard met a gateway with no lists and no connections. Within a minute there were 1.25 million sockets, and 97% of dashboards failed over the run. Through
-**50** gateways, warmed at 8 dashboards/s, the same load had a p99 of 131 ms. One amplifier was that a stranded query pinged
-every member; it now pings only its own holders. That change has not been measured at this size.
+With [shared connections](shared-connections.md) and nothing else changed (`f65a696`), 1,000 nodes with TLS were ready in 49 s on 24 cores. Up to 37 s
+of that was the spreading of audits, which a new cluster no longer makes.
 
-## What we would do next
+## A thousand cold gateways
 
-Short calls (pings, probes, resolves, hellos) should share one connection for each pair of nodes, so that giving up on one
-costs no handshake. A limit on dials for the whole process is smaller work, but dials to a dead machine would use it up.
-Label lists could be fetched from one other gateway instead of from 256 groups. None of these was built.
+In 0.1.0, 70 dashboards/s through **50** warm gateways had a p99 of 131 ms. Through **all 1,000**, 97% failed. Each gateway then sees a
+dashboard every 14 s, so it has no lists, few connections and no memory of who is slow. It took four changes.
+
+### Shared connections were not enough
+
+We hoped that they would be. On `f65a696`, all 700 dashboards of the first 10 s failed. A gateway's first dashboard still asked 256
+groups, which is 18,000 handshakes a second before any hedge.
+
+### Scouts keep the lists
+
+| Option | Verdict |
+|---|---|
+| A gateway copies the lists from another | One call instead of 256. But 2.4 million devices make 10 MB of lists, sent to and kept by every gateway |
+| The lists ride with the cut | The same bytes, from the control leader, which is the busiest node already |
+| **A query asks one of a few nodes which groups may match** | One more round, of about 2 KB, whatever the fleet |
+
+Only the last was built. The scouts are the replicas of the first groups, 6 of 1,000 nodes, so they lie in different domains and
+are replaced like any replica. The request carries the gateway's own label indexes, so the rule that keeps answers right is unchanged. Up to 64 nodes,
+asking every group is at most 64 calls, and gateways keep their own lists as before.
+
+**The first version collapsed within a second.** A scout waited 600 ms for its lists and a gateway 2 s for its scout, and then
+every group was asked. So the fallback was the most expensive thing to do, and was taken just when cores were short. Now a scout waits
+until it lacks at most 16 lists, and a gateway waits half of the query's time.
+
+### Cold gateways took slowness for silence
+
+At 35 dashboards/s a profile put only 13% of the nodes' CPU in handshakes. We had expected most. More went to waking a thousand processes. Yet at
+70/s on about 15 free cores the cluster held for 10 s and then tipped over, with 15,000 lines of "queries avoid a node".
+
+A gateway calls a node silent when a ping takes 25 ms, or longer if its recent pings were slow. A cold one has had no pings. So when cores
+were short it gave up on most nodes and called their copies too, over new connections. The allowance for hedges did not
+help: it is for each gateway, and there were a thousand. Now the limits also grow with the median time that the gateway's last 15 calls spent on their way.
+
+1,000 nodes on 12 cores, which is about enough for 45 dashboards/s. Two alternating runs of 12 s at each rate:
+
+| Dashboards/s | | p99 ms | Failed | Nodes given up on, counted from the start |
+|---|---|---|---|---|
+| 35 | Before | 621, 550 | 0, 0 | 739, 709 |
+| | After | 591, 1,104 | 0, 0 | 262, 755 |
+| 45 | Before | 2,323, 13,841 | 0, 30 | 24,111, 113,152 |
+| | After | 457, 419 | 0, 0 | 504, 1,105 |
+
+It does not make room that is not there: at 70/s on those 12 cores, 28% failed, most visibly for want of a cut. Admission works at each gateway, and a gateway
+with one query cannot tell that the cluster is full. That remains a limit of using hundreds of gateways.
+
+### Each gateway found a lost machine by itself
+
+With 20 of 200 nodes stopped, wide dashboards met them in round after round, for the 30 s until they were declared dead. The slowest took 1.95 s, on 4 busy cores.
+The control leader knows within two heartbeats, so its replies now name the overdue nodes, and gateways try those last.
+
+The topology then changes, and goes to every node at once: 93 KB a thousand times, with the cuts behind it. It is now compressed to 13 KB. We did
+not measure either of these two changes by itself.
+
+### What the measuring did
+
+`bench` seals after loading and reads `/metrics` from all nodes at each window's edge. The seal wakes every group, and 768 replicas that pulse every 75 ms
+take about 8 cores of one machine for 10 s. Some of our early collapses began there. The runs now load first, rest, and measure with `--no-seal`.

@@ -93,8 +93,7 @@ func (r *Router) watch() {
 }
 
 // probe asks a group's members, but one, who leads. That also has idle ones look for a failure.
-// A member that still owes an answer is not asked again: each such call would need a new connection, and
-// on a busy cluster the handshakes make more calls hang.
+// A member that still owes an answer is not asked again, or on a busy cluster the probes would make more calls hang.
 func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
