@@ -114,6 +114,17 @@ func TestManySlicesGoInWaves(t *testing.T) {
 	})
 }
 
+func TestLongSeriesIsReadOnFewNodes(t *testing.T) {
+	w := newWorld(1, 300, 1)
+	w.addWalks("a", 1, 300, 50, 0)
+	w.run(t, func() {
+		// Taking any holder that has a call already, and else one at random, needs about 127.
+		if cost, _ := w.nodes[0].mustChart(request("a", 1500)); cost.Nodes > 100 {
+			w.Failf("cost %+v", cost)
+		}
+	})
+}
+
 func TestRecentRangeTakesTwoRounds(t *testing.T) {
 	w := newWorld(1, 9, 4)
 	w.addWalks("a", 30, 1, 3000, 600)

@@ -2,6 +2,7 @@ package query
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/cluster"
 )
@@ -11,6 +12,9 @@ import (
 // that was already waiting at the gateway counts half.
 const stayWork = 25 * chunkWork
 
+// offerWork is what a node is preferred by for each task that it would spare a call to another.
+const offerWork = 512
+
 // nodeUse is one query's view of a node.
 type nodeUse struct {
 	used   bool // it has had a call
@@ -19,7 +23,7 @@ type nodeUse struct {
 	assessed bool
 	health   health
 	load     int64
-	offers   int   // how many tasks it could take, of the remote ones: those that this node cannot
+	offers   int   // how many tasks it could take, of those that neither this node nor one with a call can
 	call     *call // being filled
 }
 
@@ -56,12 +60,30 @@ type sites struct {
 	last   cluster.NodeID   // where it was done last, and its pages are warm
 }
 
+// offer adds to the offers of the nodes that are near some work.
+func (q *query) offer(at *sites, n int) {
+	for _, id := range at.nodes[:at.near] {
+		q.node(id).offers += n
+	}
+}
+
+// cover returns the work that a node, which is getting a call, could not take as well.
+func (q *query) cover(uncovered []*sites, id cluster.NodeID) []*sites {
+	return slices.DeleteFunc(uncovered, func(at *sites) bool {
+		covered := slices.Contains(at.nodes[:at.near], id)
+		if covered {
+			q.offer(at, -1)
+		}
+		return covered
+	})
+}
+
 // choose returns the index of the best node for a task that it has not tried, or -1. A node that is down
 // or far is a last resort, and is chosen only if it is no worse than worst, or far is set.
 //
 // Among equally healthy nodes it is the one with least work, counting the price of one more call and of
 // moving the result. So a small query stays on few nodes, and a large one spreads over all copies.
-func (q *query) choose(t *task, remote int, worst health, far bool) int {
+func (q *query) choose(t *task, worst health, far bool) int {
 	const tier = 1 << 50
 	self, price := q.cfg.Net.Self(), int64(q.cfg.Cores)*chunkWork
 	best, least := -1, int64(math.MaxInt64)
@@ -75,7 +97,7 @@ func (q *query) choose(t *task, remote int, worst health, far bool) int {
 		}
 		score := n.load + int64((q.salt^uint64(id))*0x9e3779b97f4a7c15>>56)
 		if id != self && n.call == nil {
-			score += price - price/2*int64(n.offers)/int64(remote)
+			score += price - min(price/2, offerWork*int64(n.offers))
 		}
 		if i >= t.near {
 			score += 2 * tier

@@ -132,19 +132,17 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 // have no such node are withdrawn or left for later.
 func (r *round) send(tasks []int32, worst health, hedgeFor *call) (sent int) {
 	r.forget()
-	remote := 1
+	var uncovered []*sites
 	for _, i := range tasks {
 		if t := &r.tasks[i]; t.last == 0 && !slices.Contains(t.nodes[:t.near], r.cfg.Net.Self()) {
-			remote++
-			for _, id := range t.nodes[:t.near] {
-				r.node(id).offers++
-			}
+			uncovered = append(uncovered, t.sites)
+			r.offer(t.sites, 1)
 		}
 	}
 	var calls []*call
 	for _, i := range tasks {
 		t := &r.tasks[i]
-		k := r.choose(t, remote, worst, hedgeFor == nil)
+		k := r.choose(t, worst, hedgeFor == nil)
 		if k < 0 {
 			if hedgeFor == nil {
 				r.strand(i)
@@ -159,7 +157,7 @@ func (r *round) send(tasks []int32, worst health, hedgeFor *call) (sent int) {
 		n := r.node(t.last)
 		if n.call == nil {
 			n.call = &call{node: t.last, hedgeFor: hedgeFor}
-			calls = append(calls, n.call)
+			calls, uncovered = append(calls, n.call), r.cover(uncovered, t.last)
 		}
 		n.call.tasks, n.call.work, n.load = append(n.call.tasks, i), n.call.work+t.work, n.load+load
 	}
