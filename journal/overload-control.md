@@ -49,6 +49,10 @@ suffer, that dashboard took 0.4 to 0.9 s. The rest must outlast the symptom: wit
 **A fail-over looked like a queue.** Queries that had waited for a cut entered together, and their age counted as waiting time. An idle cluster then refused
 requests. The history check found it within minutes of the commit. `TestQueriesHeldUpByAFailOverAreNotRefused` keeps it.
 
+**So did a partition.** With four of seven machines out of reach, hedging took that for overload and stayed on the silent nodes, so the queries kept their places. The
+minority refused 217 charts as `overloaded` that should have named their unreachable ranges. The check on separate machines found it. A query now gives up its place once a
+node that it needs has been down for 200 ms, and an outage does not count as time on the way. `TestPartitionIsNotOverload` had 871 such refusals before, and has none.
+
 **Hedges took a quarter of the capacity** in the simulated flood: 99 answers with 69 hedges, and 131 with 16 once a saturated gateway stopped sending them.
 
 **One query for each gateway can be too many.** On 24 nodes with TLS and 4 cores, at 60 wide dashboards a second:

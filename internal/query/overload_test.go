@@ -145,3 +145,28 @@ func TestQueriesForLostDataHoldUpNoOthers(t *testing.T) {
 		t.Fatalf("%+v\n%+v", users, doomed)
 	}
 }
+
+func TestPartitionIsNotOverload(t *testing.T) {
+	w := newWorld(7, 7, 8)
+	for g := range w.topo.Groups {
+		w.topo.Groups[g].Replicas = []cluster.NodeID{cluster.NodeID(4 + g%2), 6, 7}
+	}
+	w.addWalks("a", 8, 0, 0, 200)
+	users := &crowd{req: request("a", 10), count: 1500, every: 8 * time.Millisecond, gateways: w.nodes[:3]}
+	w.run(t, func() {
+		w.Main().Go(func() {
+			w.Main().Sleep(time.Second)
+			for from := range cluster.NodeID(3) {
+				for to := range cluster.NodeID(4) {
+					w.net.Cut(from+1, to+4)
+				}
+			}
+			w.Main().Sleep(8 * time.Second)
+			w.net.Heal()
+		})
+		w.release(users)
+	})
+	if users.failures[cluster.Unavailable] == 0 || users.answered+users.failures[cluster.Unavailable] != users.count {
+		t.Fatalf("%+v", users)
+	}
+}

@@ -25,6 +25,7 @@ const (
 	quietBeforePing = 20 * time.Millisecond
 	leastSilence    = 25 * time.Millisecond
 	mostSilence     = 150 * time.Millisecond
+	goneAfter       = 200 * time.Millisecond
 	pingTimeout     = time.Second
 	pingSpacing     = 100 * time.Millisecond // to a node that is down
 	firstShun       = 250 * time.Millisecond // it doubles with each strike
@@ -62,16 +63,17 @@ type peers struct {
 }
 
 type peer struct {
-	heard      time.Duration
-	down       bool
-	pinging    bool
-	pingSent   time.Duration
-	strikes    int
-	struck     time.Duration
-	shunnedTil time.Duration
-	sent       int64         // the work in this gateway's open calls
-	backlog    int64         // from all gateways, as of heard
-	distance   time.Duration // about the least that a call spends on its way there and back
+	heard             time.Duration
+	down              bool
+	downFrom, downTil time.Duration // its latest outage; downTil only once that is over
+	pinging           bool
+	pingSent          time.Duration
+	strikes           int
+	struck            time.Duration
+	shunnedTil        time.Duration
+	sent              int64         // the work in this gateway's open calls
+	backlog           int64         // from all gateways, as of heard
+	distance          time.Duration // about the least that a call spends on its way there and back
 }
 
 func newPeers(rt sched.Runtime, net rpc.Network, log *slog.Logger) *peers {
@@ -172,14 +174,22 @@ func (ps *peers) ping(id cluster.NodeID, p *peer, sent time.Duration) {
 
 func (ps *peers) markDown(id cluster.NodeID, p *peer, why string) {
 	if !p.down && id != ps.net.Self() {
-		p.down = true
+		p.down, p.downFrom = true, ps.rt.Now()
 		ps.log.Info("queries avoid a node", "node", id, "cause", why)
 	}
 }
 
+// gone reports whether a node has been down for longer than a busy one would seem so.
+func (ps *peers) gone(id cluster.NodeID) bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	p := ps.peer(id)
+	return p.down && ps.rt.Now()-p.downFrom >= goneAfter
+}
+
 func (ps *peers) hear(p *peer, now time.Duration) {
 	if p.heard = now; p.down {
-		p.down = false
+		p.down, p.downTil = false, now
 		p.strike(now)
 	}
 }
@@ -230,7 +240,9 @@ func (ps *peers) returned(c *call, cancelled bool) {
 	onTheWay := max(0, now-c.sent-c.reply.took)
 	ps.transits.add(onTheWay, now)
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond)
-	c.queued = 2*(onTheWay-p.distance) + c.reply.waited
+	if c.queued = c.reply.waited; p.downTil < c.sent || p.downTil-p.downFrom < goneAfter { // an outage is no queue
+		c.queued += 2 * (onTheWay - p.distance)
+	}
 	ps.hedges = min(ps.hedges+hedgesPerCall, hedgeBurst)
 	// These steps balance when one call in twenty is slower than the pace.
 	if float64(now-c.sent) > ps.pace*float64(c.work+callWork) {

@@ -280,6 +280,9 @@ func (r *round) chase(now time.Duration) {
 		switch age := now - c.sent; {
 		case r.peers.silent(c.node, c.sent):
 			if !r.peers.mayDesert() {
+				if r.peers.gone(c.node) {
+					r.leave()
+				}
 				continue
 			}
 			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
@@ -297,7 +300,9 @@ func (r *round) chase(now time.Duration) {
 	if len(r.stranded) == 0 || now < r.retryAt {
 		return
 	}
-	if r.place != nil && !r.place.congestedWithin(calm) { // it waits for a node to come back, which costs nothing
+	// Waiting for a node to come back costs nothing. But in a jam, nodes that are only busy seem down for a moment.
+	lost := func(i int32) bool { return slices.ContainsFunc(r.tasks[i].nodes, r.peers.gone) }
+	if r.place != nil && (!r.place.congestedWithin(calm) || slices.ContainsFunc(r.stranded, lost)) {
 		r.leave()
 	}
 	again := slices.DeleteFunc(r.stranded, r.isDone)
