@@ -28,8 +28,16 @@ func (r *replica) indexLimit() int64 { return r.Host.Share(r.group) * 3 / 2 }
 // headLimit is the bytes at which a head takes no more points. A third of its memory is left for spare room.
 func (r *replica) headLimit() int64 {
 	share := r.Host.Share(r.group)
-	memory := min(max(2*share-r.state.IndexBytes(), share/4), share)
+	memory := min(max(2*share-r.state.IndexBytes(), share/2), share)
 	return max(memory*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
+}
+
+// floorBehind reports whether the index is well over its limit because of what only old snapshots need. Seals then
+// wait for the floor, and so writes wait once the head is full. Otherwise a small head would be sealed ever more
+// often, each time adding a run to every series.
+func (r *replica) floorBehind() bool {
+	share := r.Host.Share(r.group)
+	return r.state.IndexBytes() > 2*share && r.state.PassingBytes() > share/4
 }
 
 // roomQueue is the writes that wait for a seal. Once the first has given up, the others need not wait to learn the same.
@@ -55,7 +63,7 @@ func (r *replica) waitForRoom(ctx context.Context, spread state.Spread) error {
 			r.metrics.fullHeads.Inc()
 			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
 		}
-		if !r.sealer.busy() {
+		if !r.sealer.busy() && !r.floorBehind() {
 			r.wake.Notify()
 		}
 		if err := sched.Sleep(ctx, r.Runtime, 5*time.Millisecond); err != nil {

@@ -51,8 +51,13 @@ func (r *replica) sealDue() bool {
 	}
 	s.seen = stats
 	age := now - s.headSince
+	if stats.HeadPoints > 0 && age >= r.Tuning.SealAge {
+		return true
+	}
+	if r.floorBehind() {
+		return false
+	}
 	return r.headIsLarge(stats) || r.scatter.wantsSeal() ||
-		stats.HeadPoints > 0 && age >= r.Tuning.SealAge ||
 		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*int64(r.state.SeriesCount())/4 ||
 		stats.LatePoints >= latePoints ||
 		stats.LatePoints >= lateAgedPoints && age >= lateAge

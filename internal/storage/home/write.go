@@ -85,7 +85,7 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 		return nil, err
 	}
 	_, result, err := r.propose(ctx, entry, r.state.Shorten(part, lookups))
-	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) {
+	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
 		r.wake.Notify()
 	}
 	return result, err

@@ -53,7 +53,8 @@ type manifest struct {
 	files    []*file // by ID
 	byWindow map[int64][]*file
 	arrivals []*Arrivals
-	bytes    int64 // of memory
+	bytes    int64 // of memory, in live files
+	passing  int64 // in the others, and in arrivals
 
 	// The rest is not replicated: it tells a leader where there may be work.
 	version    uint64                      // counts changes
@@ -88,6 +89,16 @@ func (m *manifest) touch(f *file) {
 	}
 }
 
+// retire ends a live file's time at an index.
+func (m *manifest) retire(f *file, index uint64) {
+	bytes := f.bytes()
+	f.Until, m.bytes, m.passing = index, m.bytes-bytes, m.passing+bytes
+}
+
+func (m *manifest) addArrivals(a *Arrivals) {
+	m.arrivals, m.passing = append(m.arrivals, a), m.passing+a.bytes()
+}
+
 func (s *State) addFiles(built []holder.Built, life Lifetime) {
 	for _, b := range built {
 		s.addFile(b, life)
@@ -111,7 +122,11 @@ func (s *State) addFile(b holder.Built, life Lifetime) {
 		r.runs = slices.Insert(r.runs, at, added)
 		f.points += int64(added.Count)
 	}
-	s.manifest.bytes += f.bytes()
+	if f.live() {
+		s.manifest.bytes += f.bytes()
+	} else {
+		s.manifest.passing += f.bytes()
+	}
 	s.manifest.unplaced[f] = struct{}{}
 	at, _ := s.manifest.search(b.Ref.ID)
 	s.manifest.files = slices.Insert(s.manifest.files, at, f)
@@ -143,7 +158,7 @@ func (c *Compact) apply(s *State, _ []byte) *Result {
 		life.Added = max(life.Added, f.Added)
 	}
 	for _, id := range c.Inputs {
-		s.manifest.find(id).Until = s.Applied
+		s.manifest.retire(s.manifest.find(id), s.Applied)
 	}
 	s.addFiles(c.Files, life)
 	return &Result{}
@@ -166,14 +181,19 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.receipts.forget(s.Floor)
 	s.forgetCutoffs()
 	m := &s.manifest
-	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor })
+	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool {
+		if a.Sealed <= s.Floor {
+			m.passing -= a.bytes()
+		}
+		return a.Sealed <= s.Floor
+	})
 	dead := func(f *file) bool { return !f.live() && f.Until <= s.Floor }
 	for _, f := range m.files {
 		if !dead(f) {
 			continue
 		}
 		m.touch(f)
-		m.bytes -= f.bytes()
+		m.passing -= f.bytes()
 		delete(m.unplaced, f)
 		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
 			delete(m.byWindow, f.window)

@@ -42,11 +42,20 @@ func (f *file) bytes() int64 {
 	return bytes
 }
 
+func (a *Arrivals) bytes() int64 { return int64(cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends)) }
+
+// PassingBytes is the part of IndexBytes that goes once the floor has passed.
+func (s *State) PassingBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.passing
+}
+
 // IndexBytes estimates the memory of the series' names and of the manifest.
 func (s *State) IndexBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.index.bytes + s.manifest.bytes
+	return s.index.bytes + s.manifest.bytes + s.manifest.passing
 }
 
 // PromisedBytes is IndexBytes with the room that is set aside for the series' runs.
@@ -57,7 +66,7 @@ func (s *State) PromisedBytes() int64 {
 }
 
 func (s *State) promisedBytes() int64 {
-	return s.index.bytes + max(s.manifest.bytes, runReserve*int64(len(s.index.series)))
+	return s.index.bytes + max(s.manifest.bytes+s.manifest.passing, runReserve*int64(len(s.index.series)))
 }
 
 // MaxSeries returns the Write.MaxSeries under which a part cannot take the index past limit bytes.

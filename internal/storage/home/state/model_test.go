@@ -377,6 +377,14 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			if stats := w.s.Stats(); stats.LastSeal == 0 || stats.Floor == 0 {
 				t.Fatalf("the run never sealed or tidied: %+v", stats)
 			}
+			w.apply(&Tidy{Floor: w.index}, nil)
+			before := w.s.IndexBytes()
+			if passing := w.s.PassingBytes(); passing != 0 {
+				t.Errorf("%d bytes are counted for old snapshots, which are all gone", passing)
+			}
+			if w.restart(); w.s.IndexBytes() != before {
+				t.Errorf("the index was counted as %d bytes, and as %d once restored", before, w.s.IndexBytes())
+			}
 		})
 	}
 }

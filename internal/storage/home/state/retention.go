@@ -75,7 +75,7 @@ func (e *Expire) apply(s *State, _ []byte) *Result {
 	}
 	for _, f := range expired {
 		if s.expiredPoints(f) == f.points {
-			f.Until = s.Applied
+			m.retire(f, s.Applied)
 		}
 		m.version++
 		m.windows[f.window] = m.version

@@ -57,7 +57,7 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 		s.HeadBytes += int64(r.head.drop(e.Job))
 		s.countInHead(r, left.of(&r.head).t)
 	}
-	s.manifest.arrivals = append(s.manifest.arrivals, arrivals)
+	s.manifest.addArrivals(arrivals)
 	return &Result{}
 }
 

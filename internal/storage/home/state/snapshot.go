@@ -125,7 +125,10 @@ func (s *State) decode(data []byte) error {
 	for _, r := range header.Packed {
 		s.receipts.keep(r)
 	}
-	s.Counters, s.manifest.arrivals, s.jobs, s.rules = header.Counters, header.Arrivals, header.Jobs, parseRules(header.Rules)
+	for _, a := range header.Arrivals {
+		s.manifest.addArrivals(a)
+	}
+	s.Counters, s.jobs, s.rules = header.Counters, header.Jobs, parseRules(header.Rules)
 	return nil
 }
 
