@@ -13,6 +13,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
@@ -26,6 +27,9 @@ const (
 	DefaultSilence  = 200 * time.Millisecond
 	DefaultRetryFor = 30 * time.Second
 )
+
+// mostInOrder is the longest list of nodes that is used in the order given.
+const mostInOrder = 8
 
 // Config says how to reach a cluster. Only URLs is required.
 type Config struct {
@@ -87,6 +91,11 @@ func New(cfg Config) (*Client, error) {
 			return nil, fmt.Errorf("node URL %q is not of the form http://HOST:PORT or https://HOST:PORT", address)
 		}
 		c.nodes = append(c.nodes, &node{url: strings.TrimRight(address, "/")})
+	}
+	// A long list names each machine's nodes together, and taken in turn they would put all the load on one
+	// machine after another.
+	if len(c.nodes) > mostInOrder {
+		rand.Shuffle(len(c.nodes), func(i, j int) { c.nodes[i], c.nodes[j] = c.nodes[j], c.nodes[i] })
 	}
 	return c, nil
 }

@@ -418,3 +418,21 @@ func BenchmarkDecodeDashboard(b *testing.B) {
 		})
 	}
 }
+
+func TestNeighboursInALongListDoNotTakeTurnsTogether(t *testing.T) {
+	var urls []string
+	for i := range 1000 {
+		urls = append(urls, fmt.Sprintf("http://machine%02d:%d", i/20, 8000+i%20))
+	}
+	c, err := New(Config{URLs: urls})
+	if err != nil {
+		t.Fatal(err)
+	}
+	machines := map[string]bool{}
+	for range 100 {
+		machines[c.pick(func(*node) bool { return false }).url[:len("http://machine00")]] = true
+	}
+	if len(machines) < 15 { // in order it is 6, and shuffled about 44
+		t.Errorf("100 requests went to %d machines", len(machines))
+	}
+}
