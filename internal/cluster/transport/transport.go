@@ -24,8 +24,10 @@ const (
 	// stallTimeout ends a connection whose peer has stopped acknowledging. Otherwise TCP's back-off would
 	// keep it silent for minutes after a partition has healed.
 	stallTimeout = 4 * time.Second
-	acceptPause  = 50 * time.Millisecond
-	warnSeconds  = 10
+	// keepAlive is long because a machine may have thousands of idle connections, and any call finds a dead one.
+	keepAlive   = 15 * time.Second
+	acceptPause = 50 * time.Millisecond
+	warnSeconds = 10
 )
 
 // Transport is a process's listener and its connections. It outlives the Networks that are opened on it.
@@ -52,7 +54,7 @@ type Transport struct {
 func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
 	t = &Transport{log: log, idleTimeout: idleTimeout, links: map[endpoint]*link{}, dialer: net.Dialer{
 		Timeout:         connectTimeout,
-		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 3},
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: time.Second, Count: 3},
 		Control:         tune,
 	}}
 	if secret != "" {
@@ -60,8 +62,8 @@ func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
 			return nil, err
 		}
 	}
-	config := net.ListenConfig{Control: tune} // accepted sockets inherit the options
-	config.SetMultipathTCP(false)             // which that kind lacks
+	config := net.ListenConfig{Control: tune, KeepAlive: 2 * keepAlive} // accepted sockets inherit the options
+	config.SetMultipathTCP(false)                                       // which that kind lacks
 	if t.listener, err = config.Listen(context.Background(), "tcp", addr); err != nil {
 		return nil, err
 	}
