@@ -76,7 +76,7 @@ type round struct {
 	tasks  []task
 	left   int
 	open   []*call
-	queued time.Duration // the longest that a useful call has queued
+	queued []time.Duration // of each useful call
 
 	stranded    []int32 // tasks that have tried every node
 	retryAt     time.Duration
@@ -124,8 +124,19 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 			r.chase(now)
 		}
 	}
-	q.noteQueueing(r.queued)
+	q.noteQueueing(congestion(r.queued))
 	return nil
+}
+
+// congestion returns the queueing that tells whether a round met a busy cluster. With few calls that is the
+// longest. Among many, some always land behind another query's, however idle the other nodes are.
+func congestion(queued []time.Duration) time.Duration {
+	const few = 7
+	if len(queued) == 0 {
+		return 0
+	}
+	slices.Sort(queued)
+	return queued[len(queued)-1-max(0, len(queued)-few)/3]
 }
 
 // send starts calls for the tasks, on nodes no worse than worst. Unless it is a hedge, the tasks that
@@ -199,7 +210,7 @@ func (r *round) receive(c *call) error {
 	if c.err == nil {
 		r.replies = append(r.replies, c.reply.buffers...)
 	}
-	failure := c.err
+	failure, left := c.err, r.left
 	for k, i := range c.tasks {
 		t := &r.tasks[i]
 		t.running &^= 1 << slices.Index(t.nodes, c.node)
@@ -216,8 +227,11 @@ func (r *round) receive(c *call) error {
 		if err := r.errand.accept(i, c.reply.results[k].data); err != nil {
 			return fmt.Errorf("the answer of node %d: %w", c.node, err)
 		}
-		t.done, r.queued = true, max(r.queued, c.queued)
+		t.done = true
 		r.left--
+	}
+	if r.left < left {
+		r.queued = append(r.queued, c.queued)
 	}
 	if failure != nil {
 		r.lastFailure = fmt.Errorf("node %d: %w", c.node, failure)
