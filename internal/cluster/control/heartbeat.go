@@ -9,6 +9,13 @@ import (
 	"github.com/shardline/shardline/internal/cluster/sched"
 )
 
+const (
+	// crowdNodes is the most nodes that may all connect to a new leader at once.
+	crowdNodes = 64
+	// warmEvery is less than the time for which an idle connection stays.
+	warmEvery = 30 * time.Second
+)
+
 // heartbeatPeriod grows with the cluster, so that the leader gets at most 500 a second.
 func heartbeatPeriod(t *cluster.Topology) time.Duration {
 	return max(time.Second, time.Duration(len(t.Nodes))*2*time.Millisecond)
@@ -18,8 +25,17 @@ func heartbeatPeriod(t *cluster.Topology) time.Duration {
 // period, and answers early when the topology changes, so news is prompt and an idle cluster is quiet.
 func (c *Client) Run(ctx context.Context) {
 	rt := c.cfg.Runtime
+	var warmAt time.Duration
 	for failures := 0; ctx.Err() == nil; {
 		period := heartbeatPeriod(c.Topology())
+		if len(c.Topology().Nodes) > crowdNodes && rt.Now() >= warmAt {
+			if warmAt > 0 { // the first pause spreads out the nodes that start together
+				c.warmReplicas(ctx)
+				warmAt = rt.Now() + warmEvery
+			} else {
+				warmAt = rt.Now() + 1 + time.Duration(rt.Rand()%uint64(warmEvery))
+			}
+		}
 		if c.beat(ctx, period, failures == 0 && c.InContact()) == nil {
 			failures = 0
 			continue
@@ -31,6 +47,14 @@ func (c *Client) Run(ctx context.Context) {
 			crowd := time.Duration(len(c.Topology().Nodes)) * time.Millisecond
 			_ = sched.Sleep(ctx, rt, min(period, max(crowd, period/200*time.Duration(failures))))
 		}
+	}
+}
+
+// warmReplicas keeps a connection open to each replica. Otherwise a new leader would begin with a handshake
+// for every node, while all their reads and writes wait for it.
+func (c *Client) warmReplicas(ctx context.Context) {
+	for _, node := range c.Topology().Control.Members() {
+		c.cfg.Runtime.Go(func() { c.router.Touch(ctx, node) })
 	}
 }
 

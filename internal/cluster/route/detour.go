@@ -72,6 +72,13 @@ func (r *Router) reaches(via, to cluster.NodeID, limit time.Duration) bool {
 	return err == nil
 }
 
+// Touch makes the cheapest call to a node, for the sake of the connection.
+func (r *Router) Touch(ctx context.Context, node cluster.NodeID) {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, patientPing)
+	defer cancel()
+	_, _ = r.cfg.Net.Call(ctx, node, pingMethod, nil)
+}
+
 // doubtPath starts checking the path to a member of the group, unless that is under way.
 func (r *Router) doubtPath(group cluster.GroupID, target cluster.NodeID) {
 	r.mu.Lock()
