@@ -84,6 +84,7 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, paced bool) err
 func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, rate int64) error {
 	for offset := int64(0); offset < ref.Size; offset += chunkBytes {
 		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(chunkBytes, ref.Size-offset)}).MarshalMsg(nil)
+		began := s.cfg.Runtime.Now()
 		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, chunkTimeout)
 		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)
 		cancel()
@@ -94,7 +95,12 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 		if _, err := w.Write(chunk); err != nil {
 			return err
 		}
-		if err := s.pace(ctx, len(chunk), rate); err != nil {
+		if rate == 0 {
+			continue
+		}
+		// A whole chunk that comes slowly shows a busy link or node, so repair takes at most a third of their time.
+		rest := max(time.Duration(int64(len(chunk))*int64(time.Second)/rate), 2*(s.cfg.Runtime.Now()-began)*time.Duration(len(chunk))/chunkBytes)
+		if err := sched.Sleep(ctx, s.cfg.Runtime, rest); err != nil {
 			return err
 		}
 	}
