@@ -95,12 +95,8 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 		if _, err := w.Write(chunk); err != nil {
 			return err
 		}
-		if rate == 0 {
-			continue
-		}
 		// A whole chunk that comes slowly shows a busy link or node, so repair takes at most a third of their time.
-		rest := max(time.Duration(int64(len(chunk))*int64(time.Second)/rate), 2*(s.cfg.Runtime.Now()-began)*time.Duration(len(chunk))/chunkBytes)
-		if err := sched.Sleep(ctx, s.cfg.Runtime, rest); err != nil {
+		if err := s.pace(ctx, len(chunk), rate, 2*(s.cfg.Runtime.Now()-began)*time.Duration(len(chunk))/chunkBytes); err != nil {
 			return err
 		}
 	}

@@ -103,7 +103,7 @@ func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64
 			return hash.Sum64(), nil
 		}
 		if err == nil {
-			err = s.pace(ctx, n, bytesPerSecond)
+			err = s.pace(ctx, n, bytesPerSecond, 0)
 		}
 		if err != nil {
 			return 0, err
@@ -112,9 +112,9 @@ func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64
 }
 
 // pace waits as long as moving n bytes should take. A rate of zero is no limit.
-func (s *Store) pace(ctx context.Context, n int, bytesPerSecond int64) error {
+func (s *Store) pace(ctx context.Context, n int, bytesPerSecond int64, least time.Duration) error {
 	if bytesPerSecond == 0 {
 		return nil
 	}
-	return sched.Sleep(ctx, s.cfg.Runtime, time.Duration(int64(n)*int64(time.Second)/bytesPerSecond))
+	return sched.Sleep(ctx, s.cfg.Runtime, max(least, time.Duration(int64(n)*int64(time.Second)/bytesPerSecond)))
 }
