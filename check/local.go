@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/check/history"
@@ -26,7 +27,22 @@ type localCmd struct {
 func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zst") }
 
 func (c *localCmd) Run(ctx context.Context) error {
-	return errors.Join(c.record(ctx), (&verifyCmd{History: c.path()}).Run())
+	if c.Fault != nil {
+		c.Direct = slices.ContainsFunc(c.Fault, rig.IsOverload)
+		return errors.Join(c.record(ctx), (&verifyCmd{History: c.path()}).Run())
+	}
+	// Overloads and cuts need different clusters.
+	if err := os.Mkdir(c.Dir, 0o700); err != nil {
+		return err
+	}
+	overloads, others := *c, *c
+	others.Dir, others.Fault = filepath.Join(c.Dir, "faults"), c.Faults()
+	overloads.Dir, overloads.From, overloads.Direct = filepath.Join(c.Dir, "overloads"), "", true
+	overloads.Fault = slices.DeleteFunc(overloads.Faults(), func(name string) bool { return !rig.IsOverload(name) })
+	if len(overloads.Fault) == 0 {
+		return others.Run(ctx)
+	}
+	return errors.Join(overloads.Run(ctx), others.Run(ctx))
 }
 
 // record runs a cluster under load and faults.
@@ -60,9 +76,6 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 func (c *localCmd) harm(ctx context.Context, cluster *rig.Cluster) error {
 	const warmUp = 4 * time.Second // until there are slices to damage
 	random, names := rand.New(rand.NewPCG(c.Seed, 0)), c.Fault
-	if names == nil {
-		names = c.Faults()
-	}
 	time.Sleep(warmUp)
 	for range c.Rounds {
 		for _, name := range names {

@@ -34,7 +34,9 @@ type Options struct {
 	TLS    bool          `help:"Use a cluster secret, tokens and HTTPS."`
 	Memory int64         `default:"512" help:"Each node's --memory, in MiB."`
 	Tmpfs  bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
-	From   string        `type:"existingfile" help:"An earlier release, which the nodes run until the fault upgrade."`
+	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
+	Direct bool   `kong:"-"`
+	From   string `type:"existingfile" help:"An earlier release, which the nodes run until the fault upgrade."`
 }
 
 // Cluster is a set of node processes, whose traffic passes through a network that can be cut.
@@ -76,7 +78,7 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 		if err != nil {
 			return err
 		}
-		ports, seeds = append(ports, port), append(seeds, loopback(port+2))
+		ports, seeds = append(ports, port), append(seeds, c.advertised(port))
 	}
 	c.env = append(c.env, "SHARDLINE_SEED="+strings.Join(seeds, ","))
 	for _, port := range ports {
@@ -91,6 +93,13 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 }
 
 func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }
+
+func (c *Cluster) advertised(port int) string {
+	if c.opts.Direct {
+		return loopback(port + 1)
+	}
+	return loopback(port + 2)
+}
 
 // ports returns the first of a node's three ports: HTTP, its own for nodes, and the one that others dial.
 func (c *Cluster) ports(i int) (int, error) {
@@ -161,7 +170,7 @@ func (c *Cluster) add(port int) error {
 	n.dir = filepath.Join(n.disk, "data")
 	n.argv = []string{
 		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", fmt.Sprintf("%dMiB", c.opts.Memory), "--cores", "2",
-		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", loopback(port + 2),
+		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", c.advertised(port),
 	}
 	if err := os.MkdirAll(n.disk, 0o700); err != nil {
 		return err

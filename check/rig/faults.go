@@ -35,20 +35,20 @@ type fault struct {
 }
 
 func always(Options) bool      { return true }
-func onLinux(Options) bool     { return runtime.GOOS == "linux" }
-func withCuts(Options) bool    { return canCut() }
+func direct(o Options) bool    { return o.Direct && runtime.GOOS == "linux" }
+func withCuts(o Options) bool  { return !o.Direct && canCut() }
 func withDisks(o Options) bool { return o.Tmpfs }
 func fromOlder(o Options) bool { return o.From != "" }
 
 // faults lists what can be done to a cluster. Each ends with every node running and connected. The overloads
 // come before any node is harmed, so that every election during them is needless.
 var faults = []fault{
-	{"flood", 0, overload((*load.Flood).Ordinary), onLinux},
-	{"crowd", 0, overload((*load.Flood).Crowd), onLinux},
-	{"huge", 0, overload((*load.Flood).Huge), onLinux},
-	{"abandoned", 0, overload((*load.Flood).Abandoned), onLinux},
-	{"slow-readers", 0, overload((*load.Flood).SlowReaders), onLinux},
-	{"backfill", 0, overload((*load.Flood).Backfill), onLinux},
+	{"flood", 0, overload((*load.Flood).Ordinary), direct},
+	{"crowd", 0, overload((*load.Flood).Crowd), direct},
+	{"huge", 0, overload((*load.Flood).Huge), direct},
+	{"abandoned", 0, overload((*load.Flood).Abandoned), direct},
+	{"slow-readers", 0, overload((*load.Flood).SlowReaders), direct},
+	{"backfill", 0, overload((*load.Flood).Backfill), direct},
 	{"kill", 1, (*strike).crash, always},
 	{"pause", 1, (*strike).pause, always},
 	{"cut-off", 1, (*strike).split, withCuts},
@@ -95,6 +95,11 @@ func (o Options) Faults() []string {
 		}
 	}
 	return names
+}
+
+// IsOverload reports whether a fault is one of those that need Options.Direct.
+func IsOverload(name string) bool {
+	return slices.Contains(Options{Direct: true}.Faults(), name) && !slices.Contains(Options{}.Faults(), name)
 }
 
 // strike is one fault in progress.
