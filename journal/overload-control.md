@@ -53,6 +53,11 @@ requests. The history check found it within minutes of the commit. `TestQueriesH
 minority refused 217 charts as `overloaded` that should have named their unreachable ranges. The check on separate machines found it. A query now gives up its place once a
 node that it needs has been down for 200 ms, and an outage does not count as time on the way. `TestPartitionIsNotOverload` had 871 such refusals before, and has none.
 
+**So did lost files.** We had listed the causes of a stall one by one, and missed two: live nodes that refuse a task, and calls that hang on a node that answers pings. The rule is now the
+other way round: after 200 ms a round keeps its place only if some call has lately met a queue. That uncovered a real overload. Each of 1,250 doomed queries retried four times a second, and each
+try made a temporary file, which took a core on every node. Holders now try a lost file three times in half a second, and retries slow down as queries pile up.
+With five nodes and the checker on 4 cores, that fault still fills the cores, and 121 of 19,178 requests were refused. On 8 cores none was.
+
 **Hedges took a quarter of the capacity** in the simulated flood: 99 answers with 69 hedges, and 131 with 16 once a saturated gateway stopped sending them.
 
 **One query for each gateway can be too many.** On 24 nodes with TLS and 4 cores, at 60 wide dashboards a second:

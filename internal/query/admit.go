@@ -72,12 +72,26 @@ func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()
 		return nil
 	}
 	beforeWait()
-	ctx, cancel := q.rt.WithTimeout(ctx, max(q.timeout()-(q.rt.Now()-q.began), 0)*2/3)
+	left := max(q.timeout()-(q.rt.Now()-q.began), 0)
+	ctx, cancel := q.rt.WithTimeout(ctx, left*2/3)
 	defer cancel()
-	if g.acquire(ctx, q.flow(), q.began, size, hopeless) != nil {
-		return overloaded(q.class)
+	switch {
+	case g.acquire(ctx, q.flow(), q.began, size, hopeless) == nil:
+		return nil
+	case left < q.timeout()/3:
+		return unavailable("the snapshot or the plan came too late to read the data in time", q.wholeScope())
 	}
-	return nil
+	return overloaded(q.class)
+}
+
+// noteOutage is called when a query has to wait for a lost node or file. When that comes back, all who have waited go on at
+// once. The queues will then be long for a moment, which is no reason to refuse anybody.
+func (e *Engine) noteOutage() {
+	for _, w := range e.windows {
+		w.mu.Lock()
+		w.outageAt = e.rt.Now()
+		w.mu.Unlock()
+	}
 }
 
 // admit opens the snapshot and waits for the query's turn, or refuses it. A fail-over of the control group
@@ -88,6 +102,9 @@ func (q *query) admit(ctx context.Context) error {
 	}
 	if err := q.openSnapshot(ctx); err != nil {
 		return err
+	}
+	if q.rt.Now()-q.began > time.Second {
+		q.noteOutage()
 	}
 	return q.enter(ctx, func() {})
 }

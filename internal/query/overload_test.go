@@ -170,3 +170,18 @@ func TestPartitionIsNotOverload(t *testing.T) {
 		t.Fatalf("%+v", users)
 	}
 }
+
+func TestHangingReadsAreNotOverload(t *testing.T) {
+	w := newWorld(8, 3, 4)
+	w.addWalks("a", 1, 0, 0, 200)
+	w.addWalks("cold", 1, 2, 100, 0)
+	for _, n := range w.nodes {
+		n.diskWait = 6 * time.Second
+	}
+	users := &crowd{req: request("a", 10), count: 500, every: 20 * time.Millisecond}
+	doomed := &crowd{req: request("cold", 10), count: 500, every: 20 * time.Millisecond}
+	w.run(t, func() { w.release(users, doomed) })
+	if users.answered != users.count || users.slowest > time.Second || doomed.failures[cluster.Unavailable] != doomed.count {
+		t.Fatalf("%+v\n%+v", users, doomed)
+	}
+}

@@ -31,6 +31,8 @@ const (
 	firstShun       = 250 * time.Millisecond // it doubles with each strike
 	mostStrikes     = 6
 	strikeMemory    = 30 * time.Second
+	longQueue       = 40 * time.Millisecond
+	jamMemory       = time.Second
 	backlogMemory   = 200 * time.Millisecond
 
 	leastHedgeDelay = 20 * time.Millisecond
@@ -52,14 +54,15 @@ type peers struct {
 	net rpc.Network
 	log *slog.Logger
 
-	mu       sync.Mutex
-	byID     map[cluster.NodeID]*peer
-	slowPing time.Duration // about the slowest recent ping, as of pingedAt
-	pingedAt time.Duration
-	transits transits
-	pace     float64 // the 95th percentile of nanoseconds per unit of work
-	hedges   float64 // the allowance, as of hedgedAt
-	hedgedAt time.Duration
+	mu        sync.Mutex
+	byID      map[cluster.NodeID]*peer
+	slowPing  time.Duration // about the slowest recent ping, as of pingedAt
+	pingedAt  time.Duration
+	transits  transits
+	pace      float64 // the 95th percentile of nanoseconds per unit of work
+	hedges    float64 // the allowance, as of hedgedAt
+	hedgedAt  time.Duration
+	jammedTil time.Duration
 }
 
 type peer struct {
@@ -179,6 +182,13 @@ func (ps *peers) markDown(id cluster.NodeID, p *peer, why string) {
 	}
 }
 
+// jammed reports whether some call has lately met a long queue.
+func (ps *peers) jammed() bool {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	return ps.rt.Now() < ps.jammedTil
+}
+
 // gone reports whether a node has been down for longer than a busy one would seem so.
 func (ps *peers) gone(id cluster.NodeID) bool {
 	ps.mu.Lock()
@@ -242,6 +252,9 @@ func (ps *peers) returned(c *call, cancelled bool) {
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond)
 	if c.queued = c.reply.waited; p.downTil < c.sent || p.downTil-p.downFrom < goneAfter { // an outage is no queue
 		c.queued += 2 * (onTheWay - p.distance)
+	}
+	if c.queued > longQueue {
+		ps.jammedTil = now + jamMemory
 	}
 	ps.hedges = min(ps.hedges+hedgesPerCall, hedgeBurst)
 	// These steps balance when one call in twenty is slower than the pace.

@@ -18,6 +18,7 @@ const (
 	leastStuck = 300 * time.Millisecond
 	firstRetry = 20 * time.Millisecond
 	lastRetry  = 250 * time.Millisecond
+	retryCrowd = 32 // queries
 )
 
 // task is a part of a round that any of several nodes can do.
@@ -82,6 +83,7 @@ type round struct {
 	retryAt     time.Duration
 	retryAfter  time.Duration
 	lastFailure error
+	refused     bool // some node has said that it cannot do a task
 
 	wake     sched.Signal
 	mu       sync.Mutex
@@ -104,7 +106,7 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 		slept := q.rt.Now()
 		tick := min(max(leastTick, (slept-began)/8), mostTick)
 		if _ = q.rt.Wait(ctx, r.wake, tick); ctx.Err() != nil {
-			if r.retryAfter == firstRetry { // every task had a node, so they must have been busy
+			if r.lastFailure == nil { // so the nodes must have been busy
 				q.noteQueueing(q.rt.Now() - began)
 			}
 			return &timeoutError{r.lastFailure}
@@ -122,6 +124,7 @@ func (q *query) runRound(ctx context.Context, e errand, tasks []task) error {
 		if now := q.rt.Now(); r.left > 0 && now-looked >= tick && (now-slept < 3*tick || now-looked > mostSilence) {
 			looked = now
 			r.chase(now)
+			r.stepAside(now - began)
 		}
 	}
 	q.noteQueueing(congestion(r.queued))
@@ -236,6 +239,7 @@ func (r *round) receive(c *call) error {
 	if failure != nil {
 		r.lastFailure = fmt.Errorf("node %d: %w", c.node, failure)
 		if c.err == nil {
+			r.refused = true
 			r.peers.shun(c.node)
 		}
 		r.giveUp(c, down, "failed")
@@ -294,9 +298,6 @@ func (r *round) chase(now time.Duration) {
 		switch age := now - c.sent; {
 		case r.peers.silent(c.node, c.sent):
 			if !r.peers.mayDesert() {
-				if r.peers.gone(c.node) {
-					r.leave()
-				}
 				continue
 			}
 			r.lastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
@@ -314,13 +315,10 @@ func (r *round) chase(now time.Duration) {
 	if len(r.stranded) == 0 || now < r.retryAt {
 		return
 	}
-	// Waiting for a node to come back costs nothing. But in a jam, nodes that are only busy seem down for a moment.
-	lost := func(i int32) bool { return slices.ContainsFunc(r.tasks[i].nodes, r.peers.gone) }
-	if r.place != nil && (!r.place.congestedWithin(calm) || slices.ContainsFunc(r.stranded, lost)) {
-		r.leave()
-	}
 	again := slices.DeleteFunc(r.stranded, r.isDone)
-	r.stranded, r.retryAfter = nil, min(2*r.retryAfter, lastRetry)
+	// The longer data is out of reach, the more queries wait for it, and their retries must not fill the cores.
+	patience := lastRetry * time.Duration(min(1+r.queries.Load()/retryCrowd, 4))
+	r.stranded, r.retryAfter = nil, min(2*r.retryAfter, patience)
 	for _, i := range again {
 		t := &r.tasks[i]
 		t.tried, t.stranded = t.running, false
@@ -331,6 +329,21 @@ func (r *round) chase(now time.Duration) {
 	r.send(running, shunned, nil)
 	if r.retryAfter > 2*firstRetry { // the query may fail, and must then know all that is out of reach
 		r.pingSources(now)
+	}
+}
+
+// stepAside gives up the query's place if the round waits for something other than cores, such as a lost node,
+// a missing file or a slow disk. That costs the cluster nothing, and says nothing of its queues.
+func (r *round) stepAside(age time.Duration) {
+	fault := len(r.stranded) > 0 && r.refused ||
+		slices.ContainsFunc(r.open, func(c *call) bool { return !c.over && !c.givenUp && r.peers.gone(c.node) }) ||
+		slices.ContainsFunc(r.stranded, func(i int32) bool { return slices.ContainsFunc(r.tasks[i].nodes, r.peers.gone) })
+	if fault {
+		r.noteOutage()
+	}
+	if r.place != nil && (fault || age > goneAfter && !r.peers.jammed()) {
+		r.place.gate.release(r.place.flow, 1)
+		r.place = nil
 	}
 }
 

@@ -20,6 +20,8 @@ import (
 const (
 	chunkBytes           = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
 	stallLimit           = 200 * time.Millisecond
+	mostRefetches        = 3
+	refetchPeriod        = 500 * time.Millisecond
 	chunkTimeout         = 2 * time.Second
 	repairBytesPerSecond = 96 << 20
 )
@@ -41,6 +43,28 @@ func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, er
 	}
 	return s.serveConfirm(ctx, &req.File.ID)
 }
+
+// fetchForRead tries only so often, as thousands of queries may be waiting for a lost file.
+func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
+	s.mu.Lock()
+	if now := s.cfg.Runtime.Now(); now >= s.unfetchedTil {
+		s.unfetched, s.unfetchedTil = map[cluster.FileID]int{}, now+refetchPeriod
+	}
+	failures := s.unfetched[ref.ID]
+	s.mu.Unlock()
+	if failures >= mostRefetches {
+		return errUnfetched
+	}
+	err := s.fetch(ctx, ref, false)
+	if err != nil && ctx.Err() == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.unfetched[ref.ID]++
+	}
+	return err
+}
+
+var errUnfetched = errors.New("no holder could supply a copy a moment ago")
 
 // fetch pulls a file from the nodes that ref names, unless a sound copy is here.
 func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, paced bool) error {

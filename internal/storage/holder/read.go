@@ -84,7 +84,7 @@ func (s *Store) open(ctx context.Context, ref *cluster.FileRef) (*mapping, error
 	}
 	var err error
 	for range 2 { // the first try may discover that the copy is bad
-		fetchErr := s.fetch(ctx, ref, false)
+		fetchErr := s.fetchForRead(ctx, ref)
 		s.mu.Lock()
 		c := s.copies[ref.ID]
 		s.mu.Unlock()

@@ -51,6 +51,9 @@ type Store struct {
 	offers   map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
 	failedAt map[cluster.NodeID]time.Duration // when a node last let a call down
 	syncing  map[cluster.FileID]time.Duration // since when
+
+	unfetched    map[cluster.FileID]int // how often reads could not fetch them; forgotten at unfetchedTil
+	unfetchedTil time.Duration
 }
 
 // localCopy is a file on this node's disk.
