@@ -49,7 +49,7 @@ type Options struct {
 	StartAt    time.Time     `group:"Schedule" help:"Begin the warm-up at this RFC 3339 time, to line up several generators."`
 	WarmUp     time.Duration `group:"Schedule" default:"5s" help:"Time under load before measuring."`
 	Duration   time.Duration `group:"Schedule" default:"30s" help:"Length of a healthy window."`
-	Windows    int           `group:"Schedule" default:"1" help:"Number of healthy windows."`
+	Windows    int           `group:"Schedule" default:"1" help:"Number of healthy windows. With --step-up, more than one is the number of steps, however they go."`
 	Faults     []Fault       `group:"Schedule" name:"fault" placeholder:"ACTION:NODE" help:"After the healthy windows, pause or kill the busiest node, each node, or one by number. \"external\" is a window for a fault made by other means."`
 	FaultFor   time.Duration `group:"Schedule" default:"10s" help:"How long each fault lasts."`
 	RecoverFor time.Duration `group:"Schedule" default:"5s" help:"Least length of the window after each fault."`

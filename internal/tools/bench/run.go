@@ -228,17 +228,22 @@ func (r *run) healthyWindow(ctx context.Context, name string) error {
 }
 
 // stepUp counts each warm-up from the end of the last window, so separate generators stay in step.
+// Given several windows it takes that many steps, so that one generator's slow dashboard does not lighten the others' load.
 func (r *run) stepUp(ctx context.Context, began time.Time) error {
-	for rate := r.Rate; ; rate, began = rate*r.StepUp, r.mark {
+	slow := false
+	for rate, steps := r.Rate, 1; ; rate, began, steps = rate*r.StepUp, r.mark, steps+1 {
 		err := r.underLoad(ctx, rate, began, func() error { return r.healthyWindow(ctx, fmt.Sprintf("%.1f dashboards/s", rate)) })
 		if err != nil {
 			return err
 		}
 		step := r.log.summarize(r.windows, len(r.windows)-1, r.Classes)
-		if slices.ContainsFunc(step.Classes, func(v Views) bool { return v.Errors > 0 || v.P99 >= float64(slowP99.Milliseconds()) }) {
+		slow = slow || slices.ContainsFunc(step.Classes, func(v Views) bool { return v.Errors > 0 || v.P99 >= float64(slowP99.Milliseconds()) })
+		if !slow {
+			r.highestRate = rate
+		}
+		if r.Windows <= 1 && slow || r.Windows > 1 && steps == r.Windows {
 			return nil
 		}
-		r.highestRate = rate
 	}
 }
 
