@@ -58,6 +58,10 @@ other way round: after 200 ms a round keeps its place only if some call has late
 try made a temporary file, which took a core on every node. Holders now try a lost file three times in half a second, and retries slow down as queries pile up.
 With five nodes and the checker on 4 cores, that fault still fills the cores, and 121 of 19,178 requests were refused. On 8 cores none was.
 
+On a busy cluster, queries still each held a place for 600 ms while three replicas in turn said that they were behind. A query now leaves at the first such answer. And since a gateway cannot
+tell a backlog from an overload during an outage, it then refuses nothing early, and calls a query that gets no turn `unavailable`. The price is that a flood during an outage is refused late.
+`TestReplicasThatAreBehindAreNotOverload` went from 1,137 refusals to none.
+
 **Hedges took a quarter of the capacity** in the simulated flood: 99 answers with 69 hedges, and 131 with 16 once a saturated gateway stopped sending them.
 
 **One query for each gateway can be too many.** On 24 nodes with TLS and 4 cores, at 60 wide dashboards a second:

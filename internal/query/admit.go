@@ -56,6 +56,9 @@ func (q *query) kind() uint64 {
 // checkQueues refuses a query that would wait too long.
 func (q *query) checkQueues() error {
 	w := q.windows[q.class]
+	if w.inOutage() {
+		return nil
+	}
 	if w.refuses(w.gate.ahead(q.flow(), nil), q.timeout()) || max(w.gate.delay(q.flow()), q.memory.delay(q.flow())) > q.timeout()/2 {
 		return overloaded(q.class)
 	}
@@ -78,8 +81,8 @@ func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()
 	switch {
 	case g.acquire(ctx, q.flow(), q.began, size, hopeless) == nil:
 		return nil
-	case left < q.timeout()/3:
-		return unavailable("the snapshot or the plan came too late to read the data in time", q.wholeScope())
+	case left < q.timeout()/3 || q.windows[q.class].inOutage():
+		return unavailable("some nodes or files are out of reach, and waiting for them has left no time for this query", q.wholeScope())
 	}
 	return overloaded(q.class)
 }

@@ -185,3 +185,25 @@ func TestHangingReadsAreNotOverload(t *testing.T) {
 		t.Fatalf("%+v\n%+v", users, doomed)
 	}
 }
+
+func TestReplicasThatAreBehindAreNotOverload(t *testing.T) {
+	w := newWorld(9, 3, 4)
+	w.addWalks("a", 1, 0, 0, 200)
+	for _, n := range w.nodes {
+		n.behind = true
+		n.engine.peers.jammedTil = time.Hour // as on a busy cluster
+	}
+	users := &crowd{req: request("a", 10), count: 2000, every: 5 * time.Millisecond}
+	w.run(t, func() {
+		w.Main().Go(func() {
+			w.Main().Sleep(7 * time.Second)
+			for _, n := range w.nodes {
+				n.behind = false
+			}
+		})
+		w.release(users)
+	})
+	if users.answered < 600 || users.answered+users.failures[cluster.Unavailable] != users.count {
+		t.Fatalf("%+v", users)
+	}
+}

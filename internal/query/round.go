@@ -341,7 +341,7 @@ func (r *round) stepAside(age time.Duration) {
 	if fault {
 		r.noteOutage()
 	}
-	if r.place != nil && (fault || age > goneAfter && !r.peers.jammed()) {
+	if r.place != nil && (fault || r.refused || age > goneAfter && !r.peers.jammed()) {
 		r.place.gate.release(r.place.flow, 1)
 		r.place = nil
 	}

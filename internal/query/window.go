@@ -121,6 +121,12 @@ func (w *window) overloaded() bool {
 	return w.rt.Now()-w.refusedAt < overloadMemory
 }
 
+func (w *window) inOutage() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.rt.Now()-w.outageAt < calm
+}
+
 func (w *window) congestedWithin(d time.Duration) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
