@@ -20,6 +20,9 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
 | [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
 | [write-path](write-path.md) | Our own parser, one call for each leader, and what did not pay |
+| [full-ingest](full-ingest.md) | Log series' IDs, checkpoint after seals, and keep bursts of upkeep apart |
+| [index-memory](index-memory.md) | The leader logs a limit on series, from the smallest member's memory |
+| [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |
 
 | Cluster | Decision |

@@ -49,5 +49,11 @@ The receipts. A write's outcome is kept for 65 s, with each refused point's ordi
 when every other point conflicts: that took a node of 256 MiB to its limit. Now only the newest 512 KiB of lists are kept. A repeat of an older write
 fails, which changes no state, so replicas need not even agree on it.
 
+A spiral. With times of their own, 2.4 million series on 8 nodes of 4 GiB were sealed every 11 s. Each seal added a run and a list of arrivals to every series, which
+shrank the head's share, so that after 3 minutes it was every 6 s. The arrivals, 242 MB on one node, were not even counted. That run still held its rate, at 3,630 MiB, but nothing
+would have stopped it. Now the head keeps half a share, and seals wait for the floor when the index is a third over. The same load then stayed under 3,680 MiB,
+but got 503s from the third minute on, for 13% to all of a half minute's requests: a request fails if any one group waits. With 3 GiB, and seals waiting from a sixth over, the peak was 2,760 MiB.
+We chose the limit over the rate. The cure would be a smaller head for unshared times, which we did not build.
+
 Scattered timestamps were at first refused only after 4 s: the part waited 3 s for a seal of thousands of files, and then again when it was sent
 alone. Writes now share one deadline for each seal, and the median refusal takes 0.05 to 0.24 s.

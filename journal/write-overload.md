@@ -4,7 +4,7 @@
 
 Offered 400 requests of 12,000 points a second, three one-core nodes of 0.1.0 acknowledged 1 to 11 a second. With 16 requests in flight they had
 taken 83 to 89. Only memory limited what was let in, so writes queued until their 4 s were over, and were then stored for nobody. (Other
-work shared the cores in both runs. [ingest-performance.md](../docs/ingest-performance.md#overload) has a repeat on quiet ones.)
+work shared the cores in both runs. [ingest-performance.md](../docs/ingest-performance.md#overload) has a repeat on separate machines.)
 
 ## Options
 
@@ -28,6 +28,13 @@ TLS handshake.
 
 In the first run, 128 to 172 requests a second were stored, where 16 in flight got 143 to 182. The median refusal took 4 to 23 ms, and the
 median stored write 1.1 s.
+
+## What we missed
+
+A sender that leaves. The first start of 2.4 million series on 8 nodes stayed behind for 50 s, and 173 million points came as replays. Health checks were late, so the
+client offered each write to node after node, and cancelled the other copies when one succeeded. A cancelled write gave up its place at the gate, while the groups went
+on with its points. Now it keeps its place, and the client does not go from one silent node to the next. The next start had caught up within 15 s. The machine had been
+short of memory just before the first, so that is not a clean pair.
 
 ## What it does not do
 
