@@ -1,6 +1,6 @@
 # Fan-out at scale: which groups to ask, and what a connection costs
 
-The runs here were on one 32-core machine that other work shared. [docs/scaling.md](../docs/scaling.md) has the set-ups.
+But for the last section, the runs here were on one 32-core machine that other work shared. [docs/scaling.md](../docs/scaling.md) has the set-ups.
 
 ## A selector asked every group
 
@@ -51,7 +51,7 @@ of that was the spreading of audits, which a new cluster no longer makes.
 ## A thousand cold gateways
 
 In 0.1.0, 70 dashboards/s through **50** warm gateways had a p99 of 131 ms. Through **all 1,000**, 97% failed. Each gateway then sees a
-dashboard every 14 s, so it has no lists, few connections and no memory of who is slow. It took four changes.
+dashboard every 14 s, so it has no lists, few connections and no memory of who is slow. It took several changes.
 
 ### Shared connections were not enough
 
@@ -107,3 +107,39 @@ not measure either of these two changes by itself.
 
 `bench` seals after loading and reads `/metrics` from all nodes at each window's edge. The seal wakes every group, and 768 replicas that pulse every 75 ms
 take about 8 cores of one machine for 10 s. Some of our early collapses began there. The runs now load first, rest, and measure with `--no-seal`.
+
+## What 50 real machines added
+
+Virtual machines of 2 cores with 20 nodes each. Their processors differ, and their traffic goes through tunnels that use their cores.
+
+### The client put all the load on one machine at a time
+
+The first run had a median wait of **1,349 ms**, with the nodes using 23 of 100 cores. We suspected the tunnels. But the busy machines were
+neighbours: within the same 4 s, one had opened 1,021 connections and was 5% idle, and another 68 and was 80% idle. The client took its URLs in turn, and the list
+named each machine's 20 nodes together. So all 70 dashboards a second went through one machine after another. On one machine that cannot show.
+
+| The same cluster and build, in consecutive runs | p50 ms | p99 ms |
+|---|---|---|
+| URLs by machine, last window of five | 556 | 1,953 |
+| URLs interleaved, first window | 92 | 431 |
+
+The client now shuffles a list of more than 8.
+
+### A new control leader began with a thousand handshakes
+
+A trial that stopped two machines by mistake had a p99 of 1,008 ms, and writes waited 1.26 s just after the take-over. Every node was connecting to the new
+leader. Above 64 nodes, each node now keeps a connection to all three control replicas.
+
+| The 50 s after the leader's machine is lost | Dashboard p99 ms | 200 series | Write p99, slowest |
+|---|---|---|---|
+| Without, one run on 49 machines | 820 | 2,128 | 392, 769 |
+| With, three runs | 656, 751, 751 | 1,725, 1,639, 1,273 | 200, 374; 166, 432; 215, 382 |
+
+That halves the writes' wait, and does little that one run can show for dashboards. The price is that the two followers hold 1,000 connections each, and so
+miss the idle targets as the leader does. Two more runs without it were lost to a race in our start script.
+
+### What is left
+
+The widest dashboards take 1.3 to 1.7 s at p99 while a machine is lost. They make six or seven rounds to over 100 nodes, mostly over new connections, and
+in the first seconds each round may meet a lost node. The list of overdue nodes takes two heartbeats, 4 s, after a new leader is elected. We did not try
+having the lost nodes' Raft peers report them, which know within 260 ms, nor resuming TLS sessions.
