@@ -33,7 +33,9 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [reading-the-cut](reading-the-cut.md) | Read the cut from a majority when the control leader is slow |
 | [membership](membership.md) | Creating, finding and overriding a cluster |
 | [placement](placement.md) | Where replicas and files go |
-| [placement-at-scale](placement-at-scale.md) | The width of a band and the number of groups at 1,000 nodes |
+| [placement-at-scale](placement-at-scale.md) | Why files no longer stay in a band of 128 nodes, and the number of groups at 1,000 |
+| [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
+| [wide-dashboards](wide-dashboards.md) | 200 series of 90 days on 48 machines: judge a round by most of its calls |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |

@@ -42,6 +42,9 @@ round trip it took 83 to 107 ms, in two runs. A fixed 40 ms was not tried: it wo
   every health check, and needs 5 s to answer `unavailable`. With the command line's 2 s, the user would have read "the node stopped
   answering" instead of the missing ranges. Now any answer proves life: it is a reason to try others, never to give up.
 - Label look-ups first returned a plain list and dropped the node's `truncated`. On 600,000 series that was 10 of 60 names.
+- We took health checks to add no load. They do when the *client* is starved: a generator on 4 cores, asked for 960 dashboards/s from 48 nodes, found every
+  node silent, opened a TLS connection to one after another for each dashboard, and grew to 80 GB in four minutes. A call now waits on at most three silent nodes until those count as lost,
+  and never adds a node that is silent already.
 
 ## Retries
 

@@ -28,9 +28,44 @@ one unit of data, as in a fleet of 40,000 like turbines.
   of *all* the band's windows, not just the dead node's. Without a band only 12% more than the lost copies move. We had not
   foreseen this.
 
-We kept 128. With no band, a node that starts must compare its files with all 256 groups rather than about 33, and a
-year at 100 Hz takes more than twice the requests. The price is the extra movement above, which is throttled and comes
-after the copies that are missing.
+Release 0.1.0 kept 128. With no band, a node that starts would compare its files with all 256 groups rather than about 33, and we
+expected a year at 100 Hz to take more than twice the requests.
+
+## Dropping the band
+
+The band left 172 of 300 nodes without any of a year-long series, and made each lost machine cost double. We built both and ran them on the same
+data: a year at 100 Hz on 300 nodes, on 10 virtual machines of 2 cores. The counts in the last four rows are from the placement code, for 13 windows and 50 machines.
+
+| | Band of 128 | No band |
+|---|---|---|
+| Nodes that hold some of the year | 128 | 278 |
+| The year, warm: nodes, requests | 65, 194 | 107, 322 |
+| p50 / p99, ms | 48 / 83 | 65 / 119 |
+| The same through gateways with no connections yet | 130 / 238 | 229 / 468 |
+| 30 days, p50 / p99 | 25 / 39 | 26 / 41 |
+| A machine lost of 300 nodes: copies lost, moved | 198, 516 | 201, 246 |
+| Of 1,000 nodes | 189, 455 | 206, 238 |
+| Of 1,000 nodes with 1,024 groups | 786, 2,492 | 805, 1,282 |
+| Fullest node over the mean, in those three | 1.38, 1.90, 1.28 | 1.35, 2.10, 1.25 |
+
+So it is a real trade. The band makes one rare query a quarter quicker, and does nothing for 90 days. Dropping it halves the traffic after every lost
+machine, when the cluster is weakest, and a join moves 1.1 to 1.3 shares where it moved 2.7 to 2.8. We dropped it; the band is in the parent of commit `43815cd`. Widening it to 300 or 512 was not
+built: it keeps the doubled repairs for any cluster beyond that size, and multiplies the audits.
+
+Three things made that affordable.
+
+- **A census in place of audits.** The band's real job was to tell a starting node which groups might count on its disk. Now it asks the control
+  leader, which polls all groups once for everyone waiting and answers from their manifests. A new cluster makes no audit at all, and a node of 1,000 with
+  90 days of data makes about 9, not 33. It is also more right: the band spoke of where files should be, and a manifest says where they are.
+- **A better cover.** Each piece has three holders, and the gateway wants few nodes. It preferred a node by all the pieces that it holds, but by less than the noise
+  that breaks ties. In a model of 301 pieces on 300 nodes that rule needs 105 nodes (we measured 107), a stronger preference 98, counting only the pieces that no call covers yet 89, and the
+  full greedy cover 87. We took the third, which is one pass.
+- **Ranking only the best dozen** of a side, as sorting 500 nodes for each group and window would have cost eight times as much as sorting 64.
+
+**Old files.** Nothing finds a file by the rule, so files that the band placed are read where they lie, and the mover takes them to their new holders. On the 300 nodes, 673 of 714
+files moved in 3.6 minutes after the restart. The 1,025 charts that we asked for during its first minute all came, the year's at 91 ms with a p99 of 333. Up to 128 nodes the holders are bit for bit those of 0.1.0.
+
+We had expected an even spread over all nodes to even out the disks too. Over 13 windows it does not: that depends on the number of groups.
 
 ## The number of groups, with a band of 128
 

@@ -5,7 +5,7 @@
 Any node must work out a window's holders from the topology alone. The newest window takes most reads, so it must be even.
 No node may hold a whole series, and a change of members should move little.
 
-Each group ranks the nodes by a hash, keeps the best 128 as its band, and splits them into a side for even windows and a
+Each group ranks the nodes by a hash, keeps the best 128 as its band (since [dropped](placement-at-scale.md#dropping-the-band)), and splits them into a side for even windows and a
 side for odd ones. The open choice was how to pick 3 from a side. `TestHoldersAreEvenAndStable` prints these, over 26 windows.
 Each cell is the most files of one window on one node, then the copies that a join moves, as a multiple of the newcomer's fair share.
 
