@@ -22,6 +22,8 @@ average. A dashboard then waited at its gateway for the whole of the one before,
 | **Pass over the worst third of the calls beyond seven** | 463, 484, 467 | 826, 871, 852 | 219 | 609 |
 | That, and probe before guessing from 4 series a node on, not 10 | 613, 600, 523 | 1,191, 1,092, 986 | 321 | 592 |
 
+The first row had 2 s of warm-up where the others had 6, which weighs on its first window. The final run, with live writes, had p99s of 1,018 and 991 ms.
+
 Rounds of up to nine calls are judged as before, so small clusters, on which admission was tuned, do not change. A full cluster queues on most nodes, and
 is still noticed: [the scale-out runs](popular-series.md) refused their excess and kept their CPU in use. What this rule can miss is a wide dashboard that
 overloads only a few of its nodes. Steering by backlog has to deal with that.
