@@ -34,14 +34,18 @@ proof enough, since points are only ever added, but the hash also holds after an
 | | Dashboards/s | CPU ms each | Requests | MB moved | Busiest node: at the first step, at the last |
 |---|---|---|---|---|---|
 | No copies | 914 | 32 | 21 | 1.48 | 1.64, 1.45 |
+| Copies, and whole heads with each plan | 1,452 | 25 | 12 | 0.58 | 1.41, 1.22 |
 | **Copies, and only new unsealed points** (two runs) | 1,452 and 1,568 | 25 | 12 | 0.47 and 0.52 | 1.36, 1.18 |
 
-Most of what still moves is results: a gateway gives work to a holder that is much idler.
+**Keeping the heads gained little that this run can show**: 0.11 MB a dashboard, and at most one step. Its heads were under three minutes old, and they grow for ten. We kept it
+for that reason, which is arithmetic and not a measurement. Most of what still moves is results: a gateway gives work to a holder that is much idler.
 
 ## What the machines hid
 
 Our first figure for 48 machines was 1,330 a second, against 317 for 6: 52% of linear. The profile had no more in it than that of 6, but the sampling itself was slower, and the machines reported stolen time.
-They share hosts. Eight clusters of 6 on the same 48 machines cost 23 ms a dashboard, where one alone had cost 16. So [docs/scaling.md](../docs/scaling.md#scale-out) compares
+They share hosts. Eight clusters of 6 on the same 48 machines cost 23 ms a dashboard, where one alone had cost 16. We put all of that down to our own load, but when we ran
+one alone again, on the final code, it cost 21 ms and answered 252. So the hosts had changed in the meantime, or the code had.
+[docs/scaling.md](../docs/scaling.md#scale-out) compares
 sizes with all machines busy, and gives the other figure too.
 
 As a check we pinned 6, 12, 24 and 48 nodes to 3, 6, 12 and 24 cores of one machine, before the heads were kept. They answered 210, 392, 794 and 1,500 a second: 89% of linear, with the busiest at 1.44.
