@@ -55,10 +55,10 @@ func (q *query) kind() uint64 {
 
 // checkQueues refuses a query that would wait too long.
 func (q *query) checkQueues() error {
-	w := q.windows[q.class]
-	if w.inOutage() {
+	if q.inOutage() {
 		return nil
 	}
+	w := q.windows[q.class]
 	if w.refuses(w.gate.ahead(q.flow(), nil), q.timeout()) || max(w.gate.delay(q.flow()), q.memory.delay(q.flow())) > q.timeout()/2 {
 		return overloaded(q.class)
 	}
@@ -81,7 +81,7 @@ func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()
 	switch {
 	case g.acquire(ctx, q.flow(), q.began, size, hopeless) == nil:
 		return nil
-	case left < q.timeout()/3 || q.windows[q.class].inOutage():
+	case left < q.timeout()/3 || q.inOutage():
 		return unavailable("some nodes or files are out of reach, and waiting for them has left no time for this query", q.wholeScope())
 	}
 	return overloaded(q.class)
@@ -89,13 +89,9 @@ func (q *query) take(ctx context.Context, g *gate, size int64, beforeWait func()
 
 // noteOutage is called when a query has to wait for a lost node or file. When that comes back, all who have waited go on at
 // once. The queues will then be long for a moment, which is no reason to refuse anybody.
-func (e *Engine) noteOutage() {
-	for _, w := range e.windows {
-		w.mu.Lock()
-		w.outageAt = e.rt.Now()
-		w.mu.Unlock()
-	}
-}
+func (e *Engine) noteOutage() { e.outageTil.Store(int64(e.rt.Now() + calm)) }
+
+func (e *Engine) inOutage() bool { return int64(e.rt.Now()) < e.outageTil.Load() }
 
 // admit opens the snapshot and waits for the query's turn, or refuses it. A fail-over of the control group
 // thus takes up no places.
@@ -128,7 +124,9 @@ func (q *query) changeClass(ctx context.Context, c class, beforeWait func()) err
 // enter waits for a place in the window of the query's class. The query gives it up when it ends, if not before.
 func (q *query) enter(ctx context.Context, beforeWait func()) error {
 	w, began := q.windows[q.class], q.rt.Now()
-	err := q.take(ctx, w.gate, 1, beforeWait, func(ahead int) bool { return w.hopeless(ahead, q.rt.Now()-began, q.timeout()) })
+	err := q.take(ctx, w.gate, 1, beforeWait, func(ahead int) bool {
+		return !q.inOutage() && w.hopeless(ahead, q.rt.Now()-began, q.timeout())
+	})
 	if err == nil {
 		q.takePlace()
 	}

@@ -81,6 +81,8 @@ type Engine struct {
 	cores    *gate            // as a worker
 	queries  atomic.Int64     // open at this gateway
 	backlog  atomic.Int64     // the work that this worker has taken and not finished
+
+	outageTil atomic.Int64 // a time.Duration; see noteOutage
 }
 
 const (

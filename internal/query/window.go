@@ -40,14 +40,13 @@ type window struct {
 	enteredAt   time.Duration
 	congestedAt time.Duration
 	refusedAt   time.Duration
-	outageAt    time.Duration
 }
 
 func newWindow(rt sched.Runtime, c class, cores int) *window {
 	const never = math.MinInt64 / 2
 	w := &window{
 		rt: rt, gate: newGate(rt, 0, nil), class: c, least: 0.125, usual: float64(cores), shares: 1,
-		congestedAt: never, refusedAt: never, outageAt: never,
+		congestedAt: never, refusedAt: never,
 	}
 	switch c {
 	case planning, panel: // too light to be the cause of congestion, unless there are many
@@ -83,8 +82,6 @@ func (w *window) wait(ahead int) time.Duration {
 	defer w.mu.Unlock()
 	now, each := w.rt.Now(), w.interval
 	switch {
-	case now-w.outageAt < calm:
-		return 0
 	case w.class == huge: // it may be a second before the first has finished
 		each = max(each, now-w.enteredAt)
 	case now-w.congestedAt > calm+4*each: // the window is about to grow, or a node is being replaced
@@ -119,12 +116,6 @@ func (w *window) overloaded() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.rt.Now()-w.refusedAt < overloadMemory
-}
-
-func (w *window) inOutage() bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.rt.Now()-w.outageAt < calm
 }
 
 func (w *window) congestedWithin(d time.Duration) bool {
