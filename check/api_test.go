@@ -16,7 +16,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 const allTime = `"start":-9223372036854775808,"end":9223372036854775807`

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/reference"
-	"github.com/shardline/shardline/internal/series"
 )
 
 var interval = flag.Duration("interval", 10*time.Minute, "time between the dashboard's points; 1s makes 518 million")

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Defaults of BulkOptions.

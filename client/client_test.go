@@ -22,7 +22,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 var power = Series{Name: "power", Labels: map[string]string{"turbine": "T7"}}

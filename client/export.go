@@ -8,8 +8,8 @@ import (
 	"io"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // maxFruitlessResumes is how often in a row an export may break without having got any further.

@@ -10,30 +10,30 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
-consensus=(./internal/cluster/consensus)
+consensus=(./internal/replication/consensus)
 
 # choose NAME sets the file, the text to replace, its replacement, and the tests that must then fail.
 choose() {
   tests=("${cluster[@]}")
   case $1 in
-  fsync) set -- cluster/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
+  fsync) set -- replication/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
   cut-wait) set -- storage/home/gateway.go 'err = s.Control.Cover(ctx, positions)' \
     's.Runtime.Go(func() { _ = s.Control.Cover(context.Background(), positions) })' ;;
-  restart-rule) set -- cluster/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
-  duplicate-check) set -- storage/home/state/write.go 'r.head.find(t); ok {' 'r.head.find(t); ok && false {' ;;
-  slice-fsync) set -- storage/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
-  sealed-duplicates) set -- storage/home/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
+  restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
+  duplicate-check) set -- storage/state/write.go 'r.head.find(t); ok {' 'r.head.find(t); ok && false {' ;;
+  slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
+  sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
   *)
     tests=("${consensus[@]}")
     case $1 in
-    fence) set -- cluster/consensus/restart.go 'r.silent || last.Less(r.fence)' 'r.silent' ;;
-    second-round) set -- cluster/consensus/restart.go 'voter && missing && q.minTerm == 0' 'voter && missing && false' ;;
-    own-commit) set -- cluster/consensus/restart.go ':= q.own.Commit,' ':= raftlog.Position{},' ;;
-    empty-voter) set -- cluster/consensus/restart.go 'return heard && rep.Last.Index == 0' 'return heard && rep.Last.Index == 0 && false' ;;
-    old-checkpoint) set -- cluster/consensus/storage.go 'cp.Members.Index < s.state.Members.Index' \
+    fence) set -- replication/consensus/restart.go 'r.silent || last.Less(r.fence)' 'r.silent' ;;
+    second-round) set -- replication/consensus/restart.go 'voter && missing && q.minTerm == 0' 'voter && missing && false' ;;
+    own-commit) set -- replication/consensus/restart.go ':= q.own.Commit,' ':= raftlog.Position{},' ;;
+    empty-voter) set -- replication/consensus/restart.go 'return heard && rep.Last.Index == 0' 'return heard && rep.Last.Index == 0 && false' ;;
+    old-checkpoint) set -- replication/consensus/storage.go 'cp.Members.Index < s.state.Members.Index' \
       'len(cp.Members.Voters)+len(cp.Members.Learners) < len(s.state.Members.Voters)+len(s.state.Members.Learners)' ;;
-    leaver-ack) set -- cluster/consensus/steer.go 'return len(next.Voters) == 2' 'return len(next.Voters) == 0' ;;
-    read-barrier) set -- cluster/consensus/requests.go 'if err := h.wait(ctx, round.done); err != nil {' 'if err := error(nil); err != nil {' ;;
+    leaver-ack) set -- replication/consensus/steer.go 'return len(next.Voters) == 2' 'return len(next.Voters) == 0' ;;
+    read-barrier) set -- replication/consensus/requests.go 'if err := h.wait(ctx, round.done); err != nil {' 'if err := error(nil); err != nil {' ;;
     *) echo "no mutant is named $1; there are: ${names[*]}" >&2 && exit 2 ;;
     esac
     ;;

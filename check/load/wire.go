@@ -14,7 +14,7 @@ import (
 
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // AgingSelector selects the series for which a retention rule of some years may be set.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/check/history"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
 

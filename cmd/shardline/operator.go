@@ -11,7 +11,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
 )
 
 // operatorFlags say which cluster to administer.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/compare/rig"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/bench"
 )
 

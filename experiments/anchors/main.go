@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 

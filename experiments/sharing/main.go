@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 

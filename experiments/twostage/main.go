@@ -14,7 +14,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/experiments/internal/signals"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/sample"
 	"github.com/shardline/shardline/internal/sampling/stitch"

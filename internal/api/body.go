@@ -15,7 +15,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // body reads a request's bytes as they were sent, and gives up on a sender that is too slow.

@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/api/chartjson"
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // dashboard is like 200 charts of a day of two-decimal readings at 1 Hz.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // exports counts the exports in progress. The last few places are for clients that have few.

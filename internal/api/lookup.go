@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/chartjson"
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // everySeries is the selector of a look-up that gives none.

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // allowance is the memory for requests in progress. A request takes it as its bytes arrive, never on the

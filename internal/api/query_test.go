@@ -15,8 +15,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 func TestChartRequests(t *testing.T) {

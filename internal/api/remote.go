@@ -9,7 +9,7 @@ import (
 	"github.com/klauspost/compress/snappy"
 
 	"github.com/shardline/shardline/internal/api/remotewrite"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
 )
 
 // writeRemote takes Prometheus remote write.

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // scopeJSON is the body of an export.

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // response is a ResponseWriter that gives up on a client that has gone silent.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // source encodes an answer a piece at a time. It writes only to memory, so it cannot fail.

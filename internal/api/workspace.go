@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/lineproto"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/lineproto"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.

@@ -18,8 +18,8 @@ import (
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 func zipped(text string) string {

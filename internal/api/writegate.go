@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 var errWritesOverloaded = cluster.Errorf(cluster.Overloaded, "points are coming faster than the cluster can store them: try again")

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node/local"
-	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
 

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/control"
-	"github.com/shardline/shardline/internal/cluster/route"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/route"
 )
 
 // maxRetentionRules bounds the work for each new series.

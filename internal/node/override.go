@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/control"
-	"github.com/shardline/shardline/internal/cluster/route"
-	"github.com/shardline/shardline/internal/cluster/rpc"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/route"
 )
 
 //go:generate go tool msgp -file override.go -o override_gen.go -io=false -tests=false -unexported

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/route"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/route"
 )
 
 // followTopology starts and removes replicas as the topology changes, until ctx ends.

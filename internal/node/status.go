@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/route"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // BenchmarkBudget compares a dashboard's reservation with the bytes that it moves, and with the most

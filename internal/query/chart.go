@@ -4,8 +4,8 @@ import (
 	"context"
 	"sync"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // Chart returns the whole answer or an error.

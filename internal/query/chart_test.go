@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
-	"github.com/shardline/shardline/internal/series"
 )
 
 // addAwkward stores a series in windows of random lengths, with late runs, late unsealed points and a head.

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // stayWork is how much more work a gateway takes on for each of its cores than it gives to another node: about

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/rpc"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 //go:generate go tool msgp -file copies_fetch.go -o copies_gen.go -io=false -tests=false -unexported

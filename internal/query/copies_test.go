@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
-	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 // watch asks for a chart again and again, and returns the cost of the last.

@@ -18,14 +18,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/rpc"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/sampling/stitch"
-	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/storage/home"
-	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 // Control is what an Engine needs of a control.Client.

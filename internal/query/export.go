@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/stitch"
-	"github.com/shardline/shardline/internal/series"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
 )
 
 const hopePeriod = 100 * time.Millisecond

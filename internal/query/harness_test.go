@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
-	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
-	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 // world is real Engines on a simulated network, over a fixed data set.

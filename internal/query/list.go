@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 

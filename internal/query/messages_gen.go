@@ -3,8 +3,8 @@
 package query
 
 import (
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/tinylib/msgp/msgp"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/rpc"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 //go:generate go tool msgp -file missing.go -o missing_gen.go -io=false -tests=false -unexported

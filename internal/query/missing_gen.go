@@ -3,7 +3,7 @@
 package query
 
 import (
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/tinylib/msgp/msgp"
 )
 

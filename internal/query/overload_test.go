@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // crowd sends the same request at a steady rate, through all nodes in turn, whatever the answers.

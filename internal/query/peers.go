@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/rpc"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 // health ranks nodes as places to send work.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/buffers"
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // reply answers both kinds of request, with a result for each group or task.

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/stitch"
-	"github.com/shardline/shardline/internal/series"
 )
 
 const (

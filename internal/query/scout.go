@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 //go:generate go tool msgp -file scout.go -o scout_gen.go -io=false -tests=false -unexported

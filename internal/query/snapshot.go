@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // A token is URL-safe base64 of: a version byte, the cluster's ID in 8 bytes, a uvarint log index for

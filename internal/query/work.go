@@ -8,12 +8,12 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/buffers"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
-	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 const (

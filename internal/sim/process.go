@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
 )
 
 // Epoch is the wall time at which every World begins.

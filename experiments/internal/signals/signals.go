@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/sampling/stitch"
-	"github.com/shardline/shardline/internal/storage/slice"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 

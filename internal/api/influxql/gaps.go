@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // Unless the query gives a length, a gap is a silence that is both wide on the chart and long for its sensor.

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/reference"
-	"github.com/shardline/shardline/internal/series"
 )
 
 // fakeStore answers from the reference. Each of its series has the same points.

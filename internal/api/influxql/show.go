@@ -9,8 +9,8 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // maxListed bounds the rows that a SHOW statement finds, before its OFFSET and LIMIT.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/influxdata/influxdb1-client/models"
 
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // byInflux returns what parse should, according to InfluxDB's own parser, or false if that refuses the line.

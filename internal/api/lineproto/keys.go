@@ -6,8 +6,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 var (

@@ -11,8 +11,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // MaxLineBytes is the length of the longest line, with its line break.

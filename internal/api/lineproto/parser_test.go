@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
 )
 
 // parse feeds the body in pieces, and returns "line series t v" for each point and then "line reason" for each refusal.

@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/prometheus/prompb"
 	writev2 "github.com/prometheus/prometheus/prompb/io/prometheus/write/v2"
 
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
 )
 
 // messages returns the same series in each version, as Prometheus' own types encode them.

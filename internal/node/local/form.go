@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/replication/control"
 )
 
 // form creates the cluster if told to, and waits until it takes writes through every node.

@@ -19,8 +19,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/node/machine"
-	"github.com/shardline/shardline/internal/storage/durable"
 )
 
 // Options says what to start.

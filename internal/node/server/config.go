@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api"
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node/machine"
 )
 

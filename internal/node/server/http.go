@@ -15,8 +15,8 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/api/influxql"
 	"github.com/shardline/shardline/internal/api/web"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 )
 

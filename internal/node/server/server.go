@@ -18,12 +18,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/cluster/transport"
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
-	"github.com/shardline/shardline/internal/storage/durable"
 )
 
 type server struct {

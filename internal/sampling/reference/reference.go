@@ -7,7 +7,7 @@ import (
 	"math/big"
 	"slices"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // Chart returns the chart of the points in [start, end). The times must ascend and the values be finite.

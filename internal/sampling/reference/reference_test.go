@@ -15,7 +15,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 func vector(t *testing.T, name string) []byte {

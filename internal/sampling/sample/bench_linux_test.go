@@ -13,10 +13,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/slicetest"
 	"github.com/shardline/shardline/internal/sampling/sample"
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
-	"github.com/shardline/shardline/internal/storage/slice/slicetest"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 

@@ -1,6 +1,6 @@
 package sample
 
-import "github.com/shardline/shardline/internal/storage/slice"
+import "github.com/shardline/shardline/internal/format/slice"
 
 // AppendGaps appends the two points around each gap longer than nanos, for at most limit gaps. It skips
 // what the pyramids show to have no gap, and scans the rest.

@@ -8,11 +8,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/slicetest"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/sample"
-	"github.com/shardline/shardline/internal/storage/slice"
-	"github.com/shardline/shardline/internal/storage/slice/slicetest"
 )
 
 // TestTallPyramids reaches level 3, and buckets of every size that the search treats differently.

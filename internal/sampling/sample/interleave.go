@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 // mergeLen is how many points of interleaved sources are merged at a time.

@@ -3,9 +3,9 @@ package sample
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/sampling/exact"
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/sampling/vector"
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // minGlimpsed is the smallest bucket whose edge leaves seldom hold its lowest or highest point.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"github.com/shardline/shardline/internal/sampling/exact"
+	"github.com/shardline/shardline/internal/base/exact"
 )
 
 // Rounded is a Sum whose values' total is known to within a slack. Values that span all of float64's

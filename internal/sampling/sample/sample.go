@@ -10,8 +10,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 // Point is a stored point.

@@ -9,12 +9,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/slicetest"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/sample"
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
-	"github.com/shardline/shardline/internal/storage/slice/slicetest"
 )
 
 var seeds = flag.Int("seeds", 6, "random cases for each pair of time and value shapes")

@@ -6,8 +6,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 const (

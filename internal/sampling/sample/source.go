@@ -1,7 +1,7 @@
 package sample
 
 import (
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 // maxReaders bounds a Part's memory. Past it, interleaved runs take turns with a reader and decode more.

@@ -3,8 +3,8 @@ package sample
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/sampling/exact"
-	"github.com/shardline/shardline/internal/sampling/vector"
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // straightener settles ramps and flat lines, on which every point ties or nearly does.

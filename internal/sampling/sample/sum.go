@@ -3,9 +3,9 @@ package sample
 import (
 	"encoding/binary"
 
-	"github.com/shardline/shardline/internal/sampling/exact"
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 // Sum is the count and the exact sums of the times and values of some points. Its zero value is empty,

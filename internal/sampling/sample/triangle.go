@@ -4,8 +4,8 @@ import (
 	"math"
 	"math/big"
 
-	"github.com/shardline/shardline/internal/sampling/exact"
-	"github.com/shardline/shardline/internal/sampling/vector"
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // Larger reports whether p makes a strictly larger triangle than q with anchor and the mean of next.

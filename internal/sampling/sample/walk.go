@@ -3,7 +3,7 @@ package sample
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/sampling/vector"
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first

@@ -1,8 +1,8 @@
 package sample
 
 import (
-	"github.com/shardline/shardline/internal/sampling/vector"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 const (

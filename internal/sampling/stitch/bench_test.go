@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 

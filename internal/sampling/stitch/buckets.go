@@ -3,7 +3,7 @@ package stitch
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 

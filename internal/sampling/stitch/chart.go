@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 

@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster/buffers"
+	"github.com/shardline/shardline/internal/base/buffers"
 )
 
 // A final answer is the piece's count, some times and then their values, all in 8 little-endian bytes.

@@ -1,6 +1,6 @@
 package stitch
 
-import "github.com/shardline/shardline/internal/query/chart"
+import "github.com/shardline/shardline/internal/model/chart"
 
 // stepBytes is about what it takes to name a step's piece, and to frame its answer.
 const stepBytes = 20

@@ -1,6 +1,6 @@
 package stitch
 
-import "github.com/shardline/shardline/internal/query/chart"
+import "github.com/shardline/shardline/internal/model/chart"
 
 // Gaps is the Job of finding the long gaps between a series' raw points.
 //

@@ -3,7 +3,7 @@ package stitch
 import (
 	"math/bits"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // grid divides the time from origin on into cells that are length/cells wide, on average.

@@ -7,7 +7,7 @@
 // docs/exactness.md argues why the result equals sampling the raw points in one place.
 package stitch
 
-import "github.com/shardline/shardline/internal/query/chart"
+import "github.com/shardline/shardline/internal/model/chart"
 
 // Spec is what all series of a request share.
 type Spec struct {

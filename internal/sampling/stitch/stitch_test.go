@@ -6,10 +6,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
-	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 // shard is a piece as a node would hold it.

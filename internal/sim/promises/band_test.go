@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )

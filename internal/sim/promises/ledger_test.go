@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sim"
 )
 

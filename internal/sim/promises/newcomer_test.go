@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/sim"
-	"github.com/shardline/shardline/internal/storage/batch"
 )
 
 // newcomers adds devices all through a run, and looks for each by its own label. A gateway asks only the

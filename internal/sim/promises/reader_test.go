@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/query/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
-	"github.com/shardline/shardline/internal/series"
 	"github.com/shardline/shardline/internal/sim"
 )
 

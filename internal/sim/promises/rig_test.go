@@ -12,10 +12,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/consensus"
-	"github.com/shardline/shardline/internal/cluster/placement"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
 )

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/control"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/sim"
 )
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"math"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/sample"
-	"github.com/shardline/shardline/internal/storage/slice"
 )
 
 // mergeStepPoints is how many points a merge holds decoded.

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/storage/slice"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 const (

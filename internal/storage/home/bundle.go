@@ -6,11 +6,11 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/route"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/storage/batch"
-	"github.com/shardline/shardline/internal/storage/home/state"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // parcel is a part on its way to its group's leader.

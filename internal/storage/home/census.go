@@ -6,9 +6,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/rpc"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 //go:generate go tool msgp -file census.go -o census_gen.go -io=false -tests=false -unexported

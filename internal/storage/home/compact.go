@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
-	"github.com/shardline/shardline/internal/storage/home/state"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
-	"github.com/shardline/shardline/internal/storage/home/state"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // runJob logs the start of a job, lets work make its files, and logs the entry that work returns.

@@ -1,8 +1,8 @@
 package home
 
 import (
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/placement"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
 )
 
 // layout is where files belong under one topology.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // notifier tells holders to compare their disks with the manifest.

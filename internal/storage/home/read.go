@@ -3,8 +3,8 @@ package home
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/storage/home/state"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // The question and the answer of a Read.

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/cluster/sched"
-	"github.com/shardline/shardline/internal/storage/home/state"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const (

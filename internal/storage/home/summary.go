@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/shardline/shardline/internal/cluster"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, error) {

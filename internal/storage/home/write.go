@@ -3,11 +3,11 @@ package home
 import (
 	"context"
 
-	"github.com/shardline/shardline/internal/cluster"
-	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/holder"
-	"github.com/shardline/shardline/internal/storage/home/state"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 const (

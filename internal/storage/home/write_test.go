@@ -4,8 +4,8 @@ import (
 	"math"
 	"testing"
 
-	"github.com/shardline/shardline/internal/series"
-	"github.com/shardline/shardline/internal/storage/batch"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 func TestAPartInTooManyWindowsIsNotBulk(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )

@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/query/chart"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 

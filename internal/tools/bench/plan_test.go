@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 func TestClassForms(t *testing.T) {

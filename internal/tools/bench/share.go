@@ -5,7 +5,7 @@ import (
 	"maps"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 

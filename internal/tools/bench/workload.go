@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 

@@ -16,7 +16,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/importer"
 )
 

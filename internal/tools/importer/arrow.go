@@ -9,8 +9,8 @@ import (
 	"maps"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/query/chart"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // importArrow restores an export.

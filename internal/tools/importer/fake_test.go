@@ -18,7 +18,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // fakeCluster keeps the first value at each timestamp, and reports the others as a node does.

@@ -8,7 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // batchPoints is the size of a request. Tests lower it.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/shardline/shardline/internal/series"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // row is one record of a table. Its slices are valid until the next.

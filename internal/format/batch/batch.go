@@ -1,0 +1,40 @@
+// Package batch carries the points of a write request from a parser to the home groups' logs.
+package batch
+
+import "github.com/shardline/shardline/internal/model/cluster"
+
+// Part is the points of one request for one home group, encoded. It is stored in the group's log as it is.
+//
+// It holds each of its series once, as a column sorted by time. Equal times stay, in request order.
+// A point's ordinal is its place among all the part's points, counting from zero, column after column.
+type Part struct {
+	Group  cluster.GroupID
+	Points int
+	Data   []byte // drawn in docs/write-batch-format.md
+}
+
+// Outcome is what became of a Part. Every point that it does not mention was stored.
+type Outcome struct {
+	Replays   int
+	Conflicts []uint32 // ordinals, ascending
+	TooOld    []uint32 // ordinals, ascending
+	NoRoom    []uint32 // ordinals, ascending
+}
+
+// The first bytes of a Part's Data.
+const (
+	magic           = "SLB"
+	version         = 1
+	numberedVersion = 2 // see Numbered
+)
+
+// sharedStart, which UTF-8 never holds, begins a device that goes on from the start of the previous one.
+const sharedStart = 0xfe
+
+// A column begins with the index of its name, or if numbered with the step from the previous column's number,
+// shifted left over these flags.
+const (
+	flagDevice = 1 << iota // a device follows; else the column has the previous one
+	flagTimes              // times follow; else the column has the previous ones
+	flagBits   = iota
+)

@@ -1,0 +1,143 @@
+package batch
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// DeviceID and NameID stand for a device and a series name in one Builder, until its Reset.
+type (
+	DeviceID uint32
+	NameID   uint32
+)
+
+// Builder collects the points of one request. Its zero value is ready, and reuse avoids allocation.
+//
+// It only appends while points arrive. Split does the grouping, once.
+type Builder struct {
+	devices, names dictionary
+	rows           []row
+	pieces         []piece
+	t              []int64
+	v              []float64
+
+	splitter splitter
+}
+
+// row is a run of pieces on one device. It ends where the next row begins.
+type row struct {
+	device     DeviceID
+	firstPiece uint32
+	line       int
+}
+
+// piece is a run of points of one series. Its k-th point is k lines after its row's.
+type piece struct {
+	name       NameID
+	start, end uint32
+}
+
+// Reset empties the Builder. Parts that it returned stay valid.
+func (b *Builder) Reset() {
+	b.devices.reset()
+	b.names.reset()
+	b.rows, b.pieces, b.t, b.v = b.rows[:0], b.pieces[:0], b.t[:0], b.v[:0]
+}
+
+// Points returns the number of points added.
+func (b *Builder) Points() int { return len(b.t) }
+
+// BytesPerPoint is the memory that a point of a long column needs, in a Builder and then in its Part.
+const BytesPerPoint = 32
+
+// Bytes estimates the memory that the Builder and its Parts will need for what was added.
+func (b *Builder) Bytes() int64 {
+	const perPiece, perRow, perText = 24, 24, 48
+	return int64(BytesPerPoint*len(b.t) + perPiece*len(b.pieces) + perRow*len(b.rows) +
+		perText*(b.devices.len()+b.names.len()) + 2*(len(b.devices.text)+len(b.names.text)))
+}
+
+// Device returns the ID of a series.Device.
+func (b *Builder) Device(device []byte) DeviceID { return DeviceID(b.devices.id(device)) }
+
+// Name returns the ID of a series name.
+func (b *Builder) Name(name []byte) NameID { return NameID(b.names.id(name)) }
+
+// Series returns the series that the IDs stand for.
+func (b *Builder) Series(device DeviceID, name NameID) series.Series {
+	return series.Series{Name: string(b.names.at(uint32(name))), Device: string(b.devices.at(uint32(device)))}
+}
+
+// BeginLine sets the device and the line of the points that are added next.
+func (b *Builder) BeginLine(device DeviceID, line int) {
+	b.rows = append(b.rows, row{device, uint32(len(b.pieces)), line})
+}
+
+// Add adds a point to the current line.
+func (b *Builder) Add(name NameID, t int64, v float64) {
+	at := uint32(len(b.t))
+	b.pieces = append(b.pieces, piece{name, at, at + 1})
+	b.t, b.v = append(b.t, t), append(b.v, v)
+}
+
+// AddFields adds a point of each name to the current line, all at one time.
+func (b *Builder) AddFields(names []NameID, t int64, v []float64) {
+	at, pieces, times, values := uint32(len(b.t)), b.pieces, b.t, b.v
+	for i, name := range names {
+		pieces, times, values = append(pieces, piece{name, at, at + 1}), append(times, t), append(values, v[i])
+		at++
+	}
+	b.pieces, b.t, b.v = pieces, times, values
+}
+
+// AddPoints adds points of one series, in any order. The first is on the current line, and the others follow.
+func (b *Builder) AddPoints(name NameID, t []int64, v []float64) {
+	if len(t) == 0 {
+		return
+	}
+	at := uint32(len(b.t))
+	b.pieces = append(b.pieces, piece{name, at, at + uint32(len(t))})
+	b.t, b.v = append(roomFor(b.t, len(t)), t...), append(roomFor(b.v, len(t)), v[:len(t)]...)
+}
+
+// roomFor grows a slice by doubling. append grows a large one by a quarter, and so copies it five times over.
+func roomFor[T any](s []T, more int) []T {
+	if len(s)+more <= cap(s) {
+		return s
+	}
+	return slices.Grow(s, max(more, len(s)))
+}
+
+// AddColumn adds points of one series, in any order. The first is on the given line, and the others follow.
+func (b *Builder) AddColumn(device, name string, t []int64, v []float64, line int) {
+	b.BeginLine(b.Device([]byte(device)), line)
+	b.AddPoints(b.Name([]byte(name)), t, v)
+}
+
+// Origin says where a point was in its request.
+type Origin struct {
+	Line   int
+	Series series.Series
+	T      int64
+}
+
+// Origin describes the point that was added after index others.
+func (b *Builder) Origin(index uint32) Origin {
+	p := sort.Search(len(b.pieces), func(i int) bool { return b.pieces[i].end > index })
+	r := sort.Search(len(b.rows), func(i int) bool { return int(b.rows[i].firstPiece) > p }) - 1
+	return Origin{
+		Line:   b.rows[r].line + int(index-b.pieces[p].start),
+		Series: b.Series(b.rows[r].device, b.pieces[p].name),
+		T:      b.t[index],
+	}
+}
+
+// piecesOf returns the bounds of a row in b.pieces.
+func (b *Builder) piecesOf(r uint32) (from, to uint32) {
+	if int(r)+1 < len(b.rows) {
+		return b.rows[r].firstPiece, b.rows[r+1].firstPiece
+	}
+	return b.rows[r].firstPiece, uint32(len(b.pieces))
+}

@@ -1,0 +1,201 @@
+package batch
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// none ends a linked list.
+const none = math.MaxUint32
+
+// maxNameSlots bounds the name tables of all encoders together.
+const maxNameSlots = 64 << 10
+
+// splitter is the scratch space of Split. It regroups by threading linked lists through the rows and the
+// pieces, which takes linear time and moves no point.
+type splitter struct {
+	encoderOf, deviceEncoder []uint32 // the number of each group's encoder, and of each device's
+	firstRow, nextRow        []uint32 // the rows of each device
+	lastPiece, nextPiece     []uint32 // the pieces of each name, on the device at hand
+	heads                    []uint32 // the first piece of each column of that device
+
+	order []timedIndex // the column at hand
+	t     []int64
+	v     []float64
+
+	encoders []encoder
+}
+
+type timedIndex struct {
+	t     int64
+	index uint32
+}
+
+// filled returns s resized to n copies of none.
+func filled(s []uint32, n int) []uint32 {
+	s = slices.Grow(s[:0], n)[:n]
+	for i := range s {
+		s[i] = none
+	}
+	return s
+}
+
+// Split returns a Part for each home group that has points.
+func (b *Builder) Split(groups int) []Part {
+	s := &b.splitter
+	s.firstRow, s.nextRow = filled(s.firstRow, b.devices.len()), filled(s.nextRow, len(b.rows))
+	for r := len(b.rows) - 1; r >= 0; r-- {
+		d := b.rows[r].device
+		s.nextRow[r], s.firstRow[d] = s.firstRow[d], uint32(r)
+	}
+	s.lastPiece, s.nextPiece = filled(s.lastPiece, b.names.len()), filled(s.nextPiece, len(b.pieces))
+	s.encoderOf, s.deviceEncoder = filled(s.encoderOf, groups), s.deviceEncoder[:0]
+	var parts []Part
+	for d := range uint32(b.devices.len()) {
+		text := b.devices.at(d)
+		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) // only hashed
+		if s.encoderOf[g] == none {
+			s.encoderOf[g], parts = uint32(len(parts)), append(parts, Part{Group: g})
+		}
+		s.deviceEncoder = append(s.deviceEncoder, s.encoderOf[g])
+	}
+	// The parts grow side by side, so that the request is read once, in order. Each encoder has a table of all
+	// names, so a request with very many takes several passes.
+	width := min(len(parts), max(1, maxNameSlots/max(1, b.names.len())))
+	s.encoders = append(s.encoders, make([]encoder, max(0, width-len(s.encoders)))...)
+	for from := 0; from < len(parts); from += width {
+		b.encode(parts[from:min(from+width, len(parts))], uint32(from), len(parts))
+	}
+	parts = slices.DeleteFunc(parts, func(p Part) bool { return p.Points == 0 })
+	slices.SortFunc(parts, func(x, y Part) int { return cmp.Compare(x.Group, y.Group) })
+	return parts
+}
+
+// encode fills in the parts whose encoders are numbered from first on.
+func (b *Builder) encode(parts []Part, first uint32, partCount int) {
+	s := &b.splitter
+	encoders := s.encoders[:len(parts)]
+	for i := range encoders {
+		encoders[i].reset(&b.names, b.Points()/partCount)
+	}
+	for d, number := range s.deviceEncoder {
+		if number-first >= uint32(len(encoders)) {
+			continue
+		}
+		e, device := &encoders[number-first], b.devices.at(uint32(d))
+		for i, head := range b.linkColumns(uint32(d)) {
+			p := b.pieces[head]
+			t, v, scratch := b.t[p.start:p.end], b.v[p.start:p.end], false
+			if len(t) > 1 || s.nextPiece[head] != none {
+				t, v, scratch = b.column(head)
+			}
+			if e.column(device, i == 0, p.name, t, v); scratch {
+				e.copyTimes()
+			}
+		}
+	}
+	for i := range encoders {
+		parts[i].Points, parts[i].Data = encoders[i].points, encoders[i].finish(&b.names)
+	}
+}
+
+// Indexes maps each ordinal of a Part from the last Split to the index that Origin takes.
+// Lower indexes came earlier in the request.
+func (b *Builder) Indexes(part Part) []uint32 {
+	s := &b.splitter
+	indexes := make([]uint32, 0, part.Points)
+	for d, number := range s.deviceEncoder {
+		if number != s.encoderOf[part.Group] {
+			continue
+		}
+		for _, head := range b.linkColumns(uint32(d)) {
+			for _, point := range b.sortColumn(head) {
+				indexes = append(indexes, point.index)
+			}
+		}
+	}
+	return indexes
+}
+
+// linkColumns chains a device's pieces by name, and returns the first of each chain.
+func (b *Builder) linkColumns(device uint32) []uint32 {
+	s := &b.splitter
+	heads := s.heads[:0]
+	for r := s.firstRow[device]; r != none; r = s.nextRow[r] {
+		for p, end := b.piecesOf(r); p < end; p++ {
+			last := &s.lastPiece[b.pieces[p].name]
+			if *last == none {
+				heads = append(heads, p)
+			} else {
+				s.nextPiece[*last] = p
+			}
+			*last = p
+		}
+	}
+	for _, p := range heads {
+		s.lastPiece[b.pieces[p].name] = none
+	}
+	s.heads = heads
+	return heads
+}
+
+// sortColumn returns the points of a chain by time, and then in request order.
+func (b *Builder) sortColumn(head uint32) []timedIndex {
+	s := &b.splitter
+	s.order = s.order[:0]
+	for p := head; p != none; p = s.nextPiece[p] {
+		for i := b.pieces[p].start; i < b.pieces[p].end; i++ {
+			s.order = append(s.order, timedIndex{b.t[i], i})
+		}
+	}
+	slices.SortFunc(s.order, func(x, y timedIndex) int {
+		if x.t != y.t {
+			return cmp.Compare(x.t, y.t)
+		}
+		return cmp.Compare(x.index, y.index)
+	})
+	return s.order
+}
+
+// column returns the times and values of a chain, in the order of sortColumn. If they are in the splitter's
+// scratch space, the next call overwrites them.
+func (b *Builder) column(head uint32) (t []int64, v []float64, scratch bool) {
+	s := &b.splitter
+	start, end, p := b.pieces[head].start, b.pieces[head].end, s.nextPiece[head]
+	for ; p != none && b.pieces[p].start == end; p = s.nextPiece[p] {
+		end = b.pieces[p].end
+	}
+	t, v, scratch = b.t[start:end], b.v[start:end], p != none
+	if scratch {
+		t, v = append(s.t[:0], t...), append(s.v[:0], v...)
+		for ; p != none; p = s.nextPiece[p] {
+			if at := b.pieces[p]; at.end-at.start == 1 {
+				t, v = append(t, b.t[at.start]), append(v, b.v[at.start])
+			} else {
+				t, v = append(t, b.t[at.start:at.end]...), append(v, b.v[at.start:at.end]...)
+			}
+		}
+		s.t, s.v = t, v
+	}
+	if ascending(t) {
+		return t, v, scratch
+	}
+	s.t, s.v = s.t[:0], s.v[:0]
+	for _, point := range b.sortColumn(head) {
+		s.t, s.v = append(s.t, point.t), append(s.v, b.v[point.index])
+	}
+	return s.t, s.v, true
+}
+
+func ascending(t []int64) bool {
+	for i := 1; i < len(t); i++ {
+		if t[i] < t[i-1] {
+			return false
+		}
+	}
+	return true
+}

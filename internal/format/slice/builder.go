@@ -1,0 +1,175 @@
+package slice
+
+import (
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// Builder writes a file. Its zero value is ready, and the same points always give the same bytes. It
+// encodes as it goes, so it holds little more than the file.
+type Builder struct {
+	data         []byte
+	ids, entries []byte
+
+	run    Run
+	step   int64 // between the run's first two points
+	t      []int64
+	v      []float64            // with t, the points of the unfinished leaf
+	starts []int                // of the units in data
+	levels [maxLevels + 1]level // from 1
+
+	encoder encoder
+	huller  huller
+}
+
+// level is one level of the pyramid being built. Its units wait here until the run's leaves are written.
+type level struct {
+	draft
+	pages, sums shelf
+}
+
+type shelf struct {
+	data   []byte
+	starts []int
+}
+
+// Add appends points to a series' run. IDs never fall from call to call, and times rise within an ID.
+// Anything else is a bug in the caller, and panics before it can spoil a file.
+func (b *Builder) Add(id uint32, t []int64, v []float64) {
+	if len(t) == 0 {
+		return
+	}
+	if id < b.run.id {
+		panic("slice: series IDs out of order")
+	}
+	if b.run.n == 0 || id != b.run.id {
+		b.endRun()
+		b.run = Run{id: id, first: t[0], even: true}
+	}
+	for len(t) > 0 {
+		n := min(len(t), LeafLen-len(b.t))
+		b.t, b.v, b.run.n = append(b.t, t[:n]...), append(b.v, v[:n]...), b.run.n+n
+		if t, v = t[n:], v[n:]; len(b.t) == LeafLen {
+			b.endLeaf(true)
+		}
+	}
+}
+
+// Finish returns the file, which the caller then owns, and empties the Builder.
+func (b *Builder) Finish() []byte {
+	b.endRun()
+	header := le.AppendUint16([]byte(magic), version)
+	header = appendUint40(appendUint40(header, len(b.ids)/idSize), len(b.data))
+	copy(b.data, seal(header, 0, 0))
+	data := append(append(append(b.data, b.ids...), b.entries...), make([]byte, vector.Overread)...)
+	b.data, b.ids, b.entries, b.run = nil, b.ids[:0], b.entries[:0], Run{}
+	return data
+}
+
+func (b *Builder) endLeaf(withNode bool) {
+	index, start := len(b.starts), len(b.data)
+	b.starts = append(b.starts, start)
+	b.data = seal(b.encoder.appendPoints(b.data, b.t, b.v), start, unitID{index: index}.seed(b.run.id))
+
+	if index > 0 && b.t[0] <= b.run.last {
+		panic("slice: times out of order")
+	}
+	b.run.last = b.t[len(b.t)-1]
+	s := summary{count: len(b.t)}
+	shortest, wrapped := ^uint64(0), b.t[0]
+	for i := 1; i < len(b.t); i++ {
+		if b.t[i] <= b.t[i-1] {
+			panic("slice: times out of order")
+		}
+		gap := uint64(b.t[i] - b.t[i-1])
+		s.gap, shortest, wrapped = max(s.gap, gap), min(shortest, gap), wrapped+b.t[i]
+	}
+	if s.even = shortest >= s.gap; index == 0 {
+		b.step = int64(s.gap)
+	}
+	b.run.even = b.run.even && s.even && b.t[0] == b.run.first+b.step*int64(index*LeafLen) &&
+		(s.count == 1 || int64(s.gap) == b.step)
+	if withNode {
+		s.sumT = exact.SumRising(b.t, wrapped)
+		s.sumV.AddAll(b.v)
+		b.addNode(1, &s, b.t, b.v, func(i int) int { return index*LeafLen + i })
+	}
+	b.t, b.v = b.t[:0], b.v[:0]
+}
+
+func (b *Builder) addNode(level int, s *summary, t []int64, v []float64, indexOf func(int) int) {
+	l := &b.levels[level]
+	if l.add(&b.huller, s, t, v, indexOf); len(l.nodes) == PageLen {
+		b.endPage(level, level < maxLevels)
+	}
+}
+
+func (b *Builder) endPage(level int, withNode bool) {
+	l := &b.levels[level]
+	unit := unitID{level: level, index: len(l.pages.starts)}
+	l.pages.add(l.appendPage(l.pages.data, &b.encoder, level), unit.seed(b.run.id))
+	unit.sums = true
+	l.sums.add(l.appendSums(l.sums.data, &b.encoder), unit.seed(b.run.id))
+	if withNode {
+		s := l.merged()
+		b.addNode(level+1, &s, l.t, l.v, func(i int) int { return l.indexes[i] })
+	}
+	l.clear()
+}
+
+// add takes the shelf's data with one more unit after it.
+func (s *shelf) add(data []byte, seed uint32) {
+	s.starts, s.data = append(s.starts, len(s.data)), seal(data, len(s.data), seed)
+}
+
+func (b *Builder) endRun() {
+	if b.data == nil {
+		b.data = make([]byte, headerSize)
+	}
+	if b.run.n == 0 {
+		return
+	}
+	top := LevelsFor(b.run.n)
+	if len(b.t) > 0 {
+		b.endLeaf(top > 0)
+	}
+	for level := 1; level <= top; level++ {
+		if len(b.levels[level].nodes) > 0 {
+			b.endPage(level, level < top)
+		}
+	}
+	for level := 1; level <= top; level++ {
+		b.unshelve(&b.levels[level].pages)
+	}
+	for level := 1; level <= top; level++ {
+		b.unshelve(&b.levels[level].sums)
+	}
+	table := len(b.data)
+	for _, start := range append(b.starts, table) {
+		b.data = appendUint40(b.data, start)
+	}
+	b.addEntry(table)
+	b.starts = b.starts[:0]
+	for k := range min(top+2, len(b.levels)) {
+		b.levels[k].clear()
+	}
+}
+
+// unshelve moves a shelf's units into the file.
+func (b *Builder) unshelve(s *shelf) {
+	for _, start := range s.starts {
+		b.starts = append(b.starts, len(b.data)+start)
+	}
+	b.data = append(b.data, s.data...)
+	s.data, s.starts = s.data[:0], s.starts[:0]
+}
+
+func (b *Builder) addEntry(table int) {
+	var flags byte
+	if b.run.even {
+		flags = flagEven
+	}
+	entry := appendUint40(appendUint40(b.entries, table), b.run.n)
+	entry = append(le.AppendUint64(le.AppendUint64(entry, uint64(b.run.first)), uint64(b.run.last)), flags)
+	b.ids, b.entries = le.AppendUint32(b.ids, b.run.id), seal(entry, len(b.entries), b.run.id)
+}

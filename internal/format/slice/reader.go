@@ -1,0 +1,296 @@
+package slice
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// A Reader keeps enough decoded units for two neighbouring buckets, which is as far as LTTB looks ahead.
+const (
+	leafSlots = 4
+	pageSlots = 4
+	sumsSlots = 4
+)
+
+// Reader decodes the units of one run and keeps the last few. What it returns is valid until the next
+// call. It is for one goroutine, and reuse avoids allocation.
+type Reader struct {
+	run    Run
+	step   uint64 // between points, if they are evenly spaced
+	top    int
+	firsts [maxLevels + 2]int // the place in the table of each level's first unit
+
+	leaves     [leafSlots]*leaf
+	leafKeys   [leafSlots]int // one more than the index held
+	leafClock  int
+	lastLeaf   int // the slot last used
+	pages      [maxLevels + 1]*pageCache
+	lastRanked int // the level 1 page in which Rank last ended
+	glimpse    glimpse
+	later      []byte          // to prefetch while the next leaf is decoded
+	times      *[LeafLen]int64 // for Ranks
+}
+
+// glimpse is the run's points [from, to).
+type glimpse struct {
+	from, to int
+	t        [2 * vector.Lanes]int64
+	v        [2 * vector.Lanes]float64
+}
+
+type leaf struct {
+	t [LeafLen]int64
+	v [LeafLen]float64
+}
+
+type pageCache struct {
+	pageKeys [pageSlots]int // one more than the index held
+	sumsKeys [sumsSlots]int
+	pages    [pageSlots]Page
+	sums     [sumsSlots]Sums
+}
+
+// Reset points the Reader at a run, and forgets all that it decoded.
+func (r *Reader) Reset(run *Run) {
+	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
+	r.leafKeys, r.lastRanked, r.glimpse.to, r.later = [leafSlots]int{}, -1, 0, nil
+	for level := 0; level <= r.top; level++ {
+		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
+		if c := r.pages[level]; c != nil {
+			c.pageKeys, c.sumsKeys = [pageSlots]int{}, [sumsSlots]int{}
+		}
+	}
+}
+
+// Levels returns the height of the run's pyramid, which is zero for a short run.
+func (r *Reader) Levels() int { return r.top }
+
+// entry returns the offset of a unit's place in the table.
+func (r *Reader) entry(u unitID) int {
+	place := r.firsts[u.level] + u.index
+	if u.sums {
+		place += r.firsts[r.top+1] - r.firsts[1]
+	}
+	return r.run.table + place*offsetSize
+}
+
+// locate returns the offsets of count units from u on. Nothing vouches for them yet.
+func (r *Reader) locate(u unitID, count int) (from, to int) {
+	data, at := r.run.file.data, r.entry(u)
+	return uint40(data[at : at+offsetSize]), uint40(data[at+count*offsetSize:][:offsetSize])
+}
+
+// open sets c to a unit, or to nothing if the unit is out of bounds.
+func (r *Reader) open(c *cursor, u unitID) {
+	c.b = r.run.file.data
+	if from, to := r.locate(u, 1); from+crcSize < to && to <= r.run.table {
+		c.b, c.end = c.b[from:], to-from-crcSize
+	}
+}
+
+// check verifies a unit after it was decoded, and not before, so that damage in between is caught too.
+func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
+	if decoded && sealed(c.b[:c.end+crcSize], u.seed(r.run.id)) {
+		return nil
+	}
+	return damaged("unit", len(r.run.file.data)-len(c.b))
+}
+
+// Prefetch starts loading page index of a level, or that leaf for level 0, if there is one.
+func (r *Reader) Prefetch(level, index int) {
+	if level <= r.top && r.firsts[level]+index < r.firsts[level+1] {
+		vector.Prefetch(r.toPrefetch(unitID{level: level, index: index}))
+	}
+}
+
+// PrefetchSums starts loading the exact sums of a page.
+func (r *Reader) PrefetchSums(level, index int) {
+	vector.Prefetch(r.toPrefetch(unitID{level, index, true}))
+}
+
+// PrefetchLater has a leaf, if there is one, loaded while the next leaf is decoded, which stalls less.
+func (r *Reader) PrefetchLater(index int) {
+	if len(r.later) > 0 {
+		vector.Prefetch(r.later)
+	}
+	if r.later = nil; index < r.firsts[1] {
+		r.later = r.toPrefetch(unitID{index: index})
+	}
+}
+
+// toPrefetch returns some bytes of the file, which are the unit's unless it is damaged.
+func (r *Reader) toPrefetch(u unitID) []byte {
+	data := r.run.file.data
+	if ahead := r.entry(u) + 192; u.level == 0 && ahead < len(data) {
+		vector.Prefetch(data[ahead : ahead+1])
+	}
+	if from, to := r.locate(u, 1); from < to && to <= r.run.table {
+		return data[from:min(to, from+4096)]
+	}
+	return data[:1]
+}
+
+// ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
+// their leaves. Without it a mapped file comes in one fault at a time.
+func (r *Reader) ReadAhead(level, i, j int) {
+	const least = 16 << 10 // fewer pages might as well fault
+	if first := i >> NodeBits(level+1); level <= r.top {
+		from, to := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
+		if from+least <= to && to <= r.run.table {
+			readAhead(r.run.file.data, from, to)
+		}
+	}
+}
+
+func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*LeafLen) }
+
+// decodeLeaf also starts loading as many bytes from a little further on, if leaves are being read in turn.
+func (r *Reader) decodeLeaf(index int, t []int64, v []float64, inTurn bool) error {
+	u := unitID{index: index}
+	var c cursor
+	c.ahead, r.later = r.later, nil
+	if r.open(&c, u); inTurn && 4*c.end < len(c.b) {
+		c.ahead = c.b[3*c.end : 4*c.end]
+	}
+	return r.check(u, &c, c.points(t, v))
+}
+
+// Leaf returns the points of a leaf.
+func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
+	n, slot := r.leafLen(index), slices.Index(r.leafKeys[:], index+1)
+	if slot < 0 {
+		slot = r.leafClock % leafSlots
+		if r.leafClock++; r.leaves[slot] == nil {
+			r.leaves[slot] = new(leaf)
+		}
+		r.leafKeys[slot] = 0
+		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n], false); err != nil {
+			return nil, nil, err
+		}
+		r.leafKeys[slot] = index + 1
+	}
+	r.lastLeaf = slot
+	return r.leaves[slot].t[:n], r.leaves[slot].v[:n], nil
+}
+
+// Point returns point i. It decodes only a few of the leaf's points, among them the next one.
+func (r *Reader) Point(i int) (t int64, v float64, err error) {
+	g := &r.glimpse
+	if i < g.from || i >= g.to {
+		u := unitID{index: i / LeafLen}
+		if slot := slices.Index(r.leafKeys[:], u.index+1); slot >= 0 {
+			return r.leaves[slot].t[i%LeafLen], r.leaves[slot].v[i%LeafLen], nil
+		}
+		g.from, g.to = i&^(vector.Lanes-1), 0
+		skip, all := g.from%LeafLen, r.leafLen(u.index)
+		n := min(len(g.t), all-skip)
+		var c cursor
+		r.open(&c, u)
+		if err := r.check(u, &c, c.somePoints(g.t[:n], g.v[:n], skip, all)); err != nil {
+			return 0, 0, err
+		}
+		g.to = g.from + n
+	}
+	return g.t[i-g.from], g.v[i-g.from], nil
+}
+
+// leafTimes decodes the times of a leaf, and not its values.
+func (r *Reader) leafTimes(index int) ([]int64, error) {
+	if r.times == nil {
+		r.times = new([LeafLen]int64)
+	}
+	u, times := unitID{index: index}, r.times[:r.leafLen(index)]
+	var c cursor
+	r.open(&c, u)
+	return times, r.check(u, &c, c.column(times, 0))
+}
+
+// AppendPoints decodes points [i, j).
+func (r *Reader) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []float64, error) {
+	t, v = slices.Grow(t, j-i), slices.Grow(v, j-i)
+	if err := r.Read(t[len(t):len(t)+j-i], v[len(v):len(v)+j-i], i); err != nil {
+		return t, v, err
+	}
+	return t[:len(t)+j-i], v[:len(v)+j-i], nil
+}
+
+// Read fills v with the values from point i on, and t with their times unless it is nil.
+func (r *Reader) Read(t []int64, v []float64, i int) error {
+	for at := 0; at < len(v); {
+		index, skip := (i+at)/LeafLen, (i+at)%LeafLen
+		end := min(len(v), at+LeafLen-skip)
+		var times []int64
+		if t != nil {
+			times = t[at:end]
+		}
+		if end-at == LeafLen {
+			if err := r.decodeLeaf(index, times, v[at:end], true); err != nil {
+				return err
+			}
+		} else {
+			leafT, leafV, err := r.Leaf(index)
+			if err != nil {
+				return err
+			}
+			copy(times, leafT[skip:])
+			copy(v[at:end], leafV[skip:])
+		}
+		at = end
+	}
+	return nil
+}
+
+func (r *Reader) cache(level int) *pageCache {
+	if r.pages[level] == nil {
+		r.pages[level] = new(pageCache)
+	}
+	return r.pages[level]
+}
+
+// Page returns a page of a level from 1 to Levels.
+func (r *Reader) Page(level, index int) (*Page, error) {
+	if cache, slot := r.pages[level], uint(index)%pageSlots; cache != nil && cache.pageKeys[slot] == index+1 {
+		return &cache.pages[slot], nil
+	}
+	return r.decodePage(level, index)
+}
+
+func (r *Reader) decodePage(level, index int) (*Page, error) {
+	cache, slot := r.cache(level), uint(index)%pageSlots
+	p := &cache.pages[slot]
+	p.bits, cache.pageKeys[slot] = uint8(NodeBits(level)), 0
+	p.first = index << (p.bits + pageBits)
+	p.end = min(p.first+PageLen<<p.bits, r.run.n)
+	u := unitID{level: level, index: index}
+	var c cursor
+	if r.open(&c, u); 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
+		c.ahead = c.b[c.end : 2*c.end+256]
+	}
+	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && at+PageLen*offsetSize < len(r.run.file.data) {
+		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are
+	}
+	if err := r.check(u, &c, p.decode(&c)); err != nil {
+		return nil, err
+	}
+	cache.pageKeys[slot] = index + 1
+	return p, nil
+}
+
+// Sums returns the exact sums of the nodes of a page.
+func (r *Reader) Sums(level, index int) (*Sums, error) {
+	cache, slot := r.cache(level), uint(index)%sumsSlots
+	s := &cache.sums[slot]
+	if cache.sumsKeys[slot] == index+1 {
+		return s, nil
+	}
+	cache.sumsKeys[slot] = 0
+	u := unitID{level: level, index: index, sums: true}
+	var c cursor
+	r.open(&c, u)
+	if err := r.check(u, &c, s.decode(&c, min(PageLen, unitsAt(level-1, r.run.n)-index*PageLen))); err != nil {
+		return nil, err
+	}
+	cache.sumsKeys[slot] = index + 1
+	return s, nil
+}

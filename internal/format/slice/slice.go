@@ -1,0 +1,108 @@
+// Package slice is the immutable file that holds a home group's points for one window of time.
+//
+// A file has a run for each series. A run is made of small units, each with its own checksum: leaves
+// hold the points, pages hold a pyramid of summaries over the leaves, and each page has a unit of exact
+// sums. docs/slice-format.md draws the bytes.
+package slice
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// ErrDamaged is wrapped by every error that comes from bad bytes in a file.
+var ErrDamaged = errors.New("damaged slice file")
+
+const (
+	magic   = "SHSL"
+	version = 1
+
+	headerSize = 20 // magic, version, run count, directory offset, checksum
+	idSize     = 4
+	entrySize  = 31 // table offset, point count, first time, last time, flags, checksum
+	offsetSize = 5
+	crcSize    = 4
+
+	flagEven = 1 // the run's times are evenly spaced
+)
+
+var le = binary.LittleEndian
+
+// seal appends the checksum of b[from:]. The seed names the bytes, so that whole bytes in the wrong place
+// fail too, and the offsets that lead to them need no checksum of their own.
+func seal(b []byte, from int, seed uint32) []byte {
+	return le.AppendUint32(b, vector.Checksum(b[from:])^seed)
+}
+
+// sealed reports whether b ends with the checksum of the rest.
+func sealed(b []byte, seed uint32) bool {
+	body := len(b) - crcSize
+	return vector.Checksum(b[:body])^seed == le.Uint32(b[body:])
+}
+
+func appendUint40(b []byte, x int) []byte { return append(le.AppendUint32(b, uint32(x)), byte(x>>32)) }
+func uint40(b []byte) int                 { return int(b[4])<<32 | int(le.Uint32(b)) }
+
+func damaged(what string, offset int) error {
+	return fmt.Errorf("%w: bad %s at offset %d", ErrDamaged, what, offset)
+}
+
+// File reads a file in place. It is safe for concurrent use.
+type File struct {
+	data      []byte
+	runs      int
+	directory int // the offset of the runs' IDs, which their entries follow
+}
+
+// Open checks a file's header in constant time. Other bytes are checked when they are read.
+func Open(data []byte) (*File, error) {
+	if len(data) < headerSize || string(data[:len(magic)]) != magic || !sealed(data[:headerSize], 0) {
+		return nil, damaged("header", 0)
+	}
+	if v := le.Uint16(data[4:]); v != version {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads version %d", v, version)
+	}
+	f := &File{data: data, runs: uint40(data[6:]), directory: uint40(data[11:])}
+	if want := f.directory + f.runs*(idSize+entrySize) + vector.Overread; len(data) != want {
+		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, len(data), want)
+	}
+	return f, nil
+}
+
+// Run returns the points of a series. A series that the file lacks is an error.
+func (f *File) Run(id uint32) (Run, error) {
+	ids := f.data[f.directory:]
+	k := sort.Search(f.runs, func(k int) bool { return le.Uint32(ids[k*idSize:]) >= id })
+	// The search read unchecked IDs. It is right if the two that it ended between are sound.
+	for _, near := range [2]int{k, k - 1} {
+		if near >= 0 && near < f.runs {
+			if run, err := f.entry(near); err != nil || run.id == id {
+				return run, err
+			}
+		}
+	}
+	return Run{}, fmt.Errorf("slice file has no series %d", id)
+}
+
+func (f *File) entry(k int) (Run, error) {
+	at := f.directory + f.runs*idSize + k*entrySize
+	b := f.data[at : at+entrySize]
+	r := Run{
+		file:  f,
+		id:    le.Uint32(f.data[f.directory+k*idSize:]),
+		table: uint40(b),
+		n:     uint40(b[5:]),
+		first: int64(le.Uint64(b[10:])),
+		last:  int64(le.Uint64(b[18:])),
+		even:  b[26]&flagEven != 0,
+	}
+	if !sealed(b, r.id) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
+		r.table+(r.units()+1)*offsetSize > f.directory {
+		return Run{}, damaged("directory entry", at)
+	}
+	return r, nil
+}

@@ -1,0 +1,156 @@
+package slice
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// mode says how a column's integers stand for values. Zero means that they are the values' bits.
+type mode byte
+
+const (
+	modeDigits  mode = 0x0f // the decimal places
+	modeDecimal mode = 0x10 // k stands for the float64 nearest k/10^digits
+	modeNarrow  mode = 0x20 // and that is then rounded to float32
+	modePatched mode = 0x40 // some values follow the column as they are
+
+	patchSize = 10 // an index and a value
+)
+
+// integer returns the k that stands for exactly v, if there is a short one. power is 10^digits. The limits
+// keep out values that are decimals only by chance.
+func (m mode) integer(v, power float64) (k int64, ok bool) {
+	rounded := float64(v*power) + 0x1.8p52 - 0x1.8p52
+	back, limit := rounded/power, 0x1p92
+	if m&modeNarrow != 0 {
+		back, limit = float64(float32(back)), 0x1p42
+	}
+	return int64(rounded), rounded*rounded < limit && math.Float64bits(back) == math.Float64bits(v)
+}
+
+func (m mode) power() float64 { return math.Pow10(int(m & modeDigits)) }
+
+// widen returns m with enough decimal places for v, if there can be enough.
+func (m mode) widen(v float64) (mode, bool) {
+	for wider := m; ; wider++ {
+		if _, ok := wider.integer(v, wider.power()); ok {
+			return wider, true
+		}
+		if wider&modeDigits == vector.MaxDigits {
+			return m, false
+		}
+	}
+}
+
+// guessMode looks at a few values.
+func guessMode(v []float64) mode {
+	for _, m := range [2]mode{modeDecimal, modeDecimal | modeNarrow} {
+		hits, misses := 0, 0
+		for i := 0; i < len(v) && misses < 3; i += len(v)/8 + 1 {
+			var ok bool
+			if m, ok = m.widen(v[i]); ok {
+				hits++
+			} else {
+				misses++
+			}
+		}
+		if hits > misses && misses < 3 {
+			return m
+		}
+	}
+	return 0
+}
+
+// encoder writes columns of points. It holds only scratch space.
+type encoder struct {
+	column, other column
+	integers      []int64
+	patches       []byte
+}
+
+func (e *encoder) appendIntegers(b []byte, x []int64) []byte {
+	e.column.fit(x)
+	return e.column.append(b)
+}
+
+func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
+	b = e.appendIntegers(b, t)
+	m := guessMode(v)
+	if m == 0 {
+		return e.appendIntegers(append(b, 0), vector.Bits(v))
+	}
+	m = e.toIntegers(v, m)
+	e.column.fit(e.integers)
+	if len(e.patches) == 0 {
+		return e.column.append(append(b, byte(m)))
+	}
+	if e.other.fit(vector.Bits(v)); e.other.Size(len(v)) <= e.column.Size(len(v))+len(e.patches) {
+		return e.other.append(append(b, 0))
+	}
+	b = e.column.append(append(b, byte(m|modePatched)))
+	return append(le.AppendUint16(b, uint16(len(e.patches)/patchSize)), e.patches...)
+}
+
+// toIntegers fills e.integers and e.patches, and returns the mode that it used.
+func (e *encoder) toIntegers(v []float64, m mode) mode {
+	e.integers, e.patches = slices.Grow(e.integers[:0], len(v))[:len(v)], e.patches[:0]
+	firstGood, power := -1, m.power()
+	for i, x := range v {
+		k, ok := m.integer(x, power)
+		if ok {
+			if e.integers[i] = k; firstGood < 0 {
+				firstGood = i
+			}
+			continue
+		}
+		if len(e.patches) == 3*patchSize { // the guess may have seen only round values
+			if wider, ok := m.widen(x); ok {
+				return e.toIntegers(v, wider)
+			}
+		}
+		e.patches = le.AppendUint64(le.AppendUint16(e.patches, uint16(i)), math.Float64bits(x))
+		e.integers[i] = e.integers[max(i-1, 0)] // any neighbour keeps the column narrow
+	}
+	for i := range firstGood {
+		e.integers[i] = e.integers[firstGood]
+	}
+	if firstGood < 0 {
+		clear(e.integers)
+	}
+	return m
+}
+
+// points decodes len(v) points that end the unit, less their times if t is nil. t and v need capacity as for vector.Unpack.
+func (c *cursor) points(t []int64, v []float64) bool { return c.somePoints(t, v, 0, len(v)) }
+
+// somePoints is like points for a unit that ends with n of them. from is a multiple of eight.
+func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
+	if c.share = len(c.ahead) / 2; t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
+		return false
+	}
+	m := mode(c.b[c.at])
+	if c.at, c.share = c.at+1, len(c.ahead); !c.columnPart(vector.Bits(v), m, from, n) {
+		return false
+	}
+	if m&modeNarrow != 0 {
+		for i, x := range v {
+			v[i] = float64(float32(x))
+		}
+	}
+	if m&modePatched != 0 {
+		count := int(le.Uint16(c.b[c.at:]))
+		c.at += 2
+		for patches := c.take(count * patchSize); len(patches) > 0; patches = patches[patchSize:] {
+			i := int(le.Uint16(patches))
+			if i >= n {
+				return false
+			}
+			if i -= from; i >= 0 && i < len(v) {
+				v[i] = math.Float64frombits(le.Uint64(patches[2:]))
+			}
+		}
+	}
+	return c.at == c.end
+}

@@ -1,0 +1,91 @@
+// Package chart holds the questions that a gateway answers, and the answers.
+package chart
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Method is a way to choose the points of a chart.
+type Method string
+
+// The sampling methods.
+const (
+	LTTB     Method = "lttb"
+	LTTBTime Method = "lttb-time"
+	M4       Method = "m4"
+)
+
+// MinPoints returns the fewest points that the method can be asked for, or zero if there is no such method.
+func (m Method) MinPoints() int {
+	switch m {
+	case LTTB:
+		return 3
+	case LTTBTime:
+		return 4
+	case M4:
+		return 1
+	}
+	return 0
+}
+
+// Limits and defaults of a request.
+const (
+	DefaultPoints  = 1500
+	DefaultTimeout = 5 * time.Second
+	MaxTimeout     = 30 * time.Second
+	SnapshotLife   = 30 * time.Second // how long after its answer a token is sure to work
+	BudgetBytes    = 64 << 20
+)
+
+// Scope says which points a request is about.
+type Scope struct {
+	Selectors  []string        // bring the matches that have points in the range
+	Exact      []series.Series // always come, empty if need be
+	Start, End int64           // half-open, in Unix nanoseconds
+	Snapshot   string          // a token, or "" for a fresh snapshot
+	Timeout    time.Duration
+	Reduce     Reduction // of the selectors' matches, in a listing only
+	Client     string    // groups requests for fair queueing
+}
+
+// Request asks for a chart of each series in a Scope.
+type Request struct {
+	Scope
+	Method Method
+	Points int
+	// GapNanos, if positive, asks for the gaps between neighbouring raw points that are longer than this.
+	GapNanos int64
+}
+
+// Gap is two neighbouring raw points that lie far apart.
+type Gap struct {
+	BeforeT, AfterT int64
+	BeforeV, AfterV float64
+}
+
+// Line is the chart of one series.
+type Line struct {
+	Series    series.Series
+	RawPoints int64
+	T         []int64
+	V         []float64
+	Gaps      []Gap
+}
+
+// Cost is what an answer took. It may differ between equal answers.
+type Cost struct {
+	Rounds, Requests, Nodes, Hedges int
+	MovedBytes, ReservedBytes       int64
+}
+
+// Answer is a whole dashboard, sorted by series.Compare.
+type Answer struct {
+	Snapshot   string
+	Start, End int64
+	Lines      []Line
+	Cost       Cost
+	// Release must be called once the answer is sent. It frees its budget and its buffers.
+	Release func()
+}

@@ -1,0 +1,94 @@
+// Package rpc is how nodes call each other. Package transport implements it on sockets.
+package rpc
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Handler answers one call. It owns request, and gives up its reply, whose memory is used again. ctx ends when the caller leaves.
+type Handler func(ctx context.Context, from cluster.NodeID, request []byte) ([]byte, error)
+
+// Caller makes calls.
+type Caller interface {
+	// Call runs the method on a node, at most once, and returns as soon as ctx ends. The caller must not
+	// change request afterwards, and owns the reply. A handler's error arrives as a *cluster.Error.
+	Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error)
+}
+
+// Registry answers calls.
+type Registry interface {
+	// Handle registers a method. Each call runs in a goroutine of its own.
+	Handle(method string, h Handler)
+}
+
+// Network connects one node to all nodes, itself included.
+type Network interface {
+	Caller
+	Registry
+	Self() cluster.NodeID
+	// Send queues a one-way message and never blocks. Messages may be lost, repeated or reordered.
+	// Each lane has its own queue and connection, so a busy lane delays no other.
+	Send(to cluster.NodeID, lane string, message []byte)
+	// Receive registers a lane. f owns message and must not block.
+	Receive(lane string, f func(from cluster.NodeID, message []byte))
+}
+
+// Message is a pointer to a type with generated msgp code.
+type Message[T any] interface {
+	*T
+	msgp.Marshaler
+	msgp.Unmarshaler
+}
+
+// Method is a typed name of a call.
+type Method[Req, Reply any, PReq Message[Req], PReply Message[Reply]] struct{ name string }
+
+// NewMethod declares a call: NewMethod[Request, Reply]("package.Name").
+func NewMethod[Req, Reply any, PReq Message[Req], PReply Message[Reply]](name string) Method[Req, Reply, PReq, PReply] {
+	return Method[Req, Reply, PReq, PReply]{name}
+}
+
+// Call runs the method on a node.
+func (m Method[Req, Reply, PReq, PReply]) Call(ctx context.Context, net Caller, to cluster.NodeID, req *Req) (*Reply, error) {
+	data, err := PReq(req).MarshalMsg(nil)
+	if err != nil {
+		return nil, fmt.Errorf("encode %s: %w", m.name, err)
+	}
+	if data, err = net.Call(ctx, to, m.name, data); err != nil {
+		return nil, err
+	}
+	reply := new(Reply)
+	if _, err := PReply(reply).UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("decode the reply to %s: %w", m.name, err)
+	}
+	return reply, nil
+}
+
+// Handle makes f answer the method on this node.
+func (m Method[Req, Reply, PReq, PReply]) Handle(net Registry, f func(context.Context, *Req) (*Reply, error)) {
+	net.Handle(m.name, func(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+		req := new(Req)
+		if _, err := PReq(req).UnmarshalMsg(data); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", m.name, err)
+		}
+		reply, err := f(ctx, req)
+		if err != nil {
+			return nil, err
+		}
+		return PReply(reply).MarshalMsg(nil)
+	})
+}
+
+// Empty is a request or reply that says nothing.
+type Empty struct{}
+
+// MarshalMsg implements msgp.Marshaler.
+func (*Empty) MarshalMsg(b []byte) ([]byte, error) { return b, nil }
+
+// UnmarshalMsg implements msgp.Unmarshaler.
+func (*Empty) UnmarshalMsg(b []byte) ([]byte, error) { return b, nil }

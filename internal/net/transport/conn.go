@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"bufio"
+	"crypto/tls"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/shardline/shardline/internal/base/buffers"
+)
+
+// conn is a socket, with or without TLS. One goroutine may read while another writes.
+type conn struct {
+	socket net.Conn
+	r      *bufio.Reader
+	secure *tls.Conn // nil with no secret
+	spool  spool
+	sent   *atomic.Int64
+}
+
+// spool lies under TLS and collects its records. A write that TLS has begun cannot be interrupted, so it must
+// not be the one to wait for the socket. This also makes one system call of many records.
+type spool struct {
+	net.Conn
+	mu      sync.Mutex // a read may write an alert
+	records []byte     // nil unless it is collecting
+}
+
+func (s *spool) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	if s.records == nil {
+		s.mu.Unlock()
+		return s.Conn.Write(p)
+	}
+	defer s.mu.Unlock()
+	s.records = append(s.records, p...)
+	return len(p), nil
+}
+
+func (s *spool) swap(room []byte) (records []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	records, s.records = s.records, room
+	return records
+}
+
+func (t *Transport) newConn(socket net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *conn {
+	c := &conn{socket: socket, spool: spool{Conn: socket}, sent: &t.sent}
+	if t.tls == nil {
+		c.r = bufio.NewReader(socket)
+	} else {
+		c.secure = secure(&c.spool, t.tls)
+		c.r = bufio.NewReader(c.secure)
+	}
+	return c
+}
+
+// close skips TLS's farewell, which could block. Frames show by their size whether they are whole.
+func (c *conn) close() { _ = c.socket.Close() }
+
+// burst is the bytes of one write to the socket.
+type burst struct {
+	head    []byte // from package buffers, and given back once it is written
+	tail    []byte // borrowed
+	written int    // of head
+}
+
+// seal turns frames into what the socket carries. It does not block.
+func (c *conn) seal(b burst) (burst, error) {
+	if c.secure == nil {
+		return b, nil
+	}
+	size := len(b.head) + len(b.tail)
+	c.spool.swap(buffers.Get(size + size/512 + 64)[:0]) // a record of 16 KiB grows by 22 bytes
+	_, err := c.secure.Write(b.head)
+	if err == nil && len(b.tail) > 0 {
+		_, err = c.secure.Write(b.tail)
+	}
+	buffers.Put(b.head)
+	return burst{head: c.spool.swap(nil)}, err
+}
+
+// offer writes as much of a sealed burst's head as the socket takes at once, and reports whether that was
+// the whole burst. It leaves errors for finish to find.
+func (c *conn) offer(b *burst) (done bool) {
+	socket, ok := c.socket.(syscall.Conn)
+	if !ok {
+		return false
+	}
+	if raw, err := socket.SyscallConn(); err == nil {
+		_ = raw.Write(func(fd uintptr) bool {
+			n, _ := syscall.Write(int(fd), b.head)
+			b.written = max(n, 0)
+			return true
+		})
+	}
+	if done = b.written == len(b.head) && len(b.tail) == 0; done {
+		buffers.Put(b.head)
+	}
+	return done
+}
+
+// finish writes the rest of a sealed burst.
+func (c *conn) finish(b burst) error {
+	rest := net.Buffers{b.head[b.written:], b.tail}
+	_, err := rest.WriteTo(c.socket)
+	buffers.Put(b.head)
+	return err
+}
+
+func (c *conn) write(b burst) error {
+	b, err := c.seal(b)
+	if err != nil {
+		return err
+	}
+	return c.finish(b)
+}

@@ -1,0 +1,170 @@
+// Package transport carries rpc.Network over TCP.
+//
+// All calls from one node to another share a connection, and each lane has one more. Giving up on a call costs
+// a small frame, and never a handshake: a cluster that is short of cores would spend them on those. Large
+// messages go in pieces, so that small ones can pass, and are read straight into their buffers.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+const (
+	idleTimeout = 45 * time.Second
+	// stallTimeout ends a connection whose peer has stopped acknowledging. Otherwise TCP's back-off would
+	// keep it silent for minutes after a partition has healed.
+	stallTimeout = 4 * time.Second
+	// keepAlive is long because a machine may have thousands of idle connections, and any call finds a dead one.
+	keepAlive   = 15 * time.Second
+	acceptPause = 50 * time.Millisecond
+	warnSeconds = 10
+)
+
+// Transport is a process's listener and its connections. It outlives the Networks that are opened on it.
+type Transport struct {
+	listener net.Listener
+	dialer   net.Dialer
+	tls      *tls.Config // nil with no secret
+	log      *slog.Logger
+	ctx      context.Context // ends with Close
+	cancel   context.CancelFunc
+	lobby    registry[rpc.Handler]
+	network  atomic.Pointer[Network]
+	open     atomic.Int64
+	sent     atomic.Int64
+	warnedAt atomic.Int64 // of another version, in Unix seconds
+
+	idleTimeout time.Duration
+
+	mu    sync.Mutex // before a link's
+	links map[endpoint]*link
+}
+
+// Listen starts answering on addr. With a secret, it talks only to those that have the same, over TLS.
+func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
+	t = &Transport{log: log, idleTimeout: idleTimeout, links: map[endpoint]*link{}, dialer: net.Dialer{
+		Timeout:         connectTimeout,
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: time.Second, Count: 3},
+		Control:         tune,
+	}}
+	if secret != "" {
+		if t.tls, err = mutualTLS(secret); err != nil {
+			return nil, err
+		}
+	}
+	config := net.ListenConfig{Control: tune, KeepAlive: 2 * keepAlive} // accepted sockets inherit the options
+	config.SetMultipathTCP(false)                                       // which that kind lacks
+	if t.listener, err = config.Listen(context.Background(), "tcp", addr); err != nil {
+		return nil, err
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	go t.accept()
+	return t, nil
+}
+
+// Addr is the address that the Transport listens on.
+func (t *Transport) Addr() string { return t.listener.Addr().String() }
+
+// Connections counts the connections that other nodes hold to this one.
+func (t *Transport) Connections() int64 { return t.open.Load() }
+
+// SentBytes counts the requests, replies and messages sent to other nodes.
+func (t *Transport) SentBytes() int64 { return t.sent.Load() }
+
+// Close stops listening and ends all calls.
+func (t *Transport) Close() error {
+	t.cancel()
+	return t.listener.Close()
+}
+
+// Handle registers a method of the lobby, which answers by address, whatever the cluster of either side.
+func (t *Transport) Handle(method string, h rpc.Handler) { t.lobby.set(method, h) }
+
+// At returns a caller of the lobby at addr. It ignores the node ID of a call.
+func (t *Transport) At(addr string) rpc.Caller { return lobbyCaller{t, addr} }
+
+type lobbyCaller struct {
+	t    *Transport
+	addr string
+}
+
+func (c lobbyCaller) Call(ctx context.Context, _ cluster.NodeID, method string, request []byte) ([]byte, error) {
+	return c.t.call(ctx, endpoint{addr: c.addr}, method, request)
+}
+
+func (t *Transport) accept() {
+	for {
+		socket, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil { // such as too many open files
+			t.log.Warn("cannot accept a node's connection", "error", err)
+			time.Sleep(acceptPause)
+			continue
+		}
+		go t.serve(socket)
+	}
+}
+
+func (t *Transport) serve(socket net.Conn) {
+	c := t.newConn(socket, tls.Server)
+	ctx, read, err := t.welcome(c)
+	if err != nil {
+		c.close()
+		return
+	}
+	t.open.Add(1)
+	go func() { // not on this stack, which the handshake has made large
+		defer t.open.Add(-1)
+		defer c.close()
+		defer context.AfterFunc(ctx, c.close)()
+		read()
+	}()
+}
+
+// welcome answers a greeting. It returns the connection's lifetime, and the function that serves it.
+func (t *Transport) welcome(c *conn) (ctx context.Context, read func(), err error) {
+	_ = c.socket.SetDeadline(time.Now().Add(greetingTimeout))
+	r, lane, err := readGreeting(c.r)
+	if errors.Is(err, errVersion) {
+		if now, last := time.Now().Unix(), t.warnedAt.Load(); now-last >= warnSeconds && t.warnedAt.CompareAndSwap(last, now) {
+			t.log.Warn("refused a node of another release", "from", c.socket.RemoteAddr(), "error", err)
+		}
+		return nil, nil, c.answerGreeting(err)
+	} else if err != nil {
+		t.log.Debug("refused a connection", "from", c.socket.RemoteAddr(), "error", err)
+		return nil, nil, err
+	}
+	ctx, methods, n := t.ctx, &t.lobby, t.network.Load()
+	if r != (route{}) || lane != "" {
+		if err = n.admit(r); err == nil {
+			ctx, methods = n.ctx, &n.methods
+		}
+	}
+	read = func() { _ = newAnswerer(c, r.from, methods).readRequests(ctx, c.r, maxMessageBytes) }
+	if lane != "" {
+		read = func() { n.serveLane(c, r.from, lane) }
+	}
+	return ctx, read, c.answerGreeting(err)
+}
+
+// registry maps names to handlers.
+type registry[T any] struct{ m sync.Map }
+
+func (r *registry[T]) set(name string, value T) { r.m.Store(name, value) }
+
+func (r *registry[T]) get(name string) (T, bool) {
+	stored, _ := r.m.Load(name)
+	value, ok := stored.(T)
+	return value, ok
+}

@@ -1,0 +1,152 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+const (
+	maxCheckpointJobs = 2  // of one node at once, as each holds a copy of a state machine
+	maxPinnedSegments = 64 // a slow group may keep this much of the others' log on disk
+	// tailLife is how long the entries before a checkpoint stay, for followers that are just behind.
+	tailLife = 5 * time.Second
+)
+
+// checkpoints is a replica's state of taking checkpoints and dropping the log before them.
+type checkpoints struct {
+	sinceBytes, sinceEntries int64 // applied since the last one
+	lastingBytes             int64 // of the last one, without what was buffered
+	buffered                 int64 // now
+	checkpointAt             time.Duration
+	checkpointing            bool
+	durable, previous        uint64   // the indexes of the last two that the disk counts on
+	installed                uint64   // of the last one from a leader
+	sending                  []uint64 // of those that are on their way to followers
+	arriving                 *arrival
+	received                 *received
+}
+
+func errRestore(group cluster.GroupID, err error) error {
+	return fmt.Errorf("restore group %d from its checkpoint: %w", group, err)
+}
+
+// bufferedBytes calls the state machine, so it belongs on the applier.
+func (r *replica) bufferedBytes() int64 {
+	if b, ok := r.sm.(Buffering); ok {
+		return b.BufferedBytes()
+	}
+	return 0
+}
+
+func (r *replica) restartCount(checkpointBytes int, buffered int64) {
+	r.sinceBytes, r.sinceEntries, r.buffered = 0, 0, buffered
+	r.lastingBytes, r.checkpointAt = max(int64(checkpointBytes)-buffered, 0), r.host.rt.Now()
+}
+
+// checkpointDue holds checkpoints to half the log's bytes under load, and still frees an idle group's log.
+// While the state machine buffers much, a checkpoint would only write the log's points a second time.
+func (r *replica) checkpointDue(now time.Duration) bool {
+	tuning, age := r.host.tuning, now-r.checkpointAt
+	size, swollen := r.lastingBytes+r.buffered, r.buffered > max(tuning.CheckpointBytes, r.lastingBytes)
+	switch {
+	case r.applied.Index <= r.store.state.Checkpoint.Position.Index:
+		return false
+	case r.store.wantCheckpoint:
+		return true
+	case r.sinceBytes >= max(tuning.CheckpointBytes, 2*size), age > 5*time.Minute:
+		return true
+	case !swollen && (r.sinceEntries >= tuning.CheckpointEntries || age > time.Minute && r.sinceBytes >= size/8):
+		return true
+	}
+	segment := r.store.at(r.store.state.Checkpoint.Position.Index + 1).Segment
+	return segment > 0 && r.host.segment.Load() > segment+maxPinnedSegments
+}
+
+func (r *replica) tickCheckpoints(now time.Duration) {
+	if !r.checkpointing && r.checkpointDue(now) && r.host.checkpointJobs.Load() < maxCheckpointJobs {
+		r.host.checkpointJobs.Add(1)
+		r.checkpointing = true
+		r.queueTask(task{checkpoint: true})
+	}
+	if r.arriving != nil && now > r.arriving.heard+chunkLimit {
+		r.arriving = nil
+	}
+	if r.store.base.Index < r.durable {
+		if index := r.unneededIndex(now); r.store.has(index) {
+			r.store.compact(index)
+			r.host.requestTrim()
+		}
+	}
+}
+
+// unneededIndex returns how much of the log can go.
+func (r *replica) unneededIndex(now time.Duration) uint64 {
+	index := r.durable
+	if now < r.checkpointAt+tailLife {
+		index = r.previous
+	} else if r.role == raft.StateLeader {
+		r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, pr tracker.Progress) {
+			if pr.State == tracker.StateReplicate && pr.Match < index {
+				index = r.previous
+			}
+		})
+	}
+	return slices.Min(append([]uint64{index}, r.sending...))
+}
+
+// takeCheckpoint runs on the applier, and leaves the writing to another goroutine.
+func (r *replica) takeCheckpoint() {
+	data := r.sm.Snapshot()
+	r.do(func() {
+		cp := raftlog.Checkpoint{Position: r.applied, Members: r.members}
+		r.restartCount(len(data), r.buffered)
+		r.spawn(func() {
+			if err := r.host.disk.WriteCheckpoint(r.group, cp, data); err != nil {
+				r.host.stop(err)
+			}
+			r.do(func() { r.adoptCheckpoint(cp) })
+		})
+	})
+}
+
+func (r *replica) adoptCheckpoint(cp raftlog.Checkpoint) {
+	r.endCheckpoint()
+	r.host.metrics.checkpoints.Inc()
+	s := r.store
+	if current := s.state.Checkpoint.Position.Index; cp.Position.Index <= current {
+		r.discardCheckpoint(cp.Position.Index)
+		return
+	}
+	s.state.Checkpoint, s.wantCheckpoint = cp, false
+	r.write(raftlog.Update{Group: r.group, State: new(s.state)}, func() {})
+}
+
+func (r *replica) endCheckpoint() {
+	if r.checkpointing {
+		r.checkpointing = false
+		r.host.checkpointJobs.Add(-1)
+	}
+}
+
+// checkpointStored follows the write of a state that names a checkpoint.
+func (r *replica) checkpointStored(index uint64) {
+	if index > r.durable {
+		r.previous, r.durable = r.durable, index
+		r.discardCheckpoint(r.previous)
+		r.host.requestTrim()
+	}
+}
+
+// discardCheckpoint deletes a checkpoint file that can never count again.
+func (r *replica) discardCheckpoint(index uint64) {
+	if index > 0 && index < r.durable && !slices.Contains(r.sending, index) {
+		r.spawn(func() { r.host.disk.RemoveCheckpoint(r.group, index) })
+	}
+}

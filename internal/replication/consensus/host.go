@@ -1,0 +1,226 @@
+// Package consensus runs all the Raft replicas of one node over one log. docs/replication.md
+// describes take-over, the restart rule and membership changes.
+package consensus
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+// StateMachine is the replicated state of one group. Its methods are called one at a time, off the
+// path of heartbeats and of other groups.
+type StateMachine interface {
+	// Apply is called for every committed entry, in order. data is empty for Raft's own entries, and never
+	// changes afterwards. The result goes to the proposer.
+	Apply(index, term uint64, data []byte) any
+	// Snapshot encodes the state after the last Apply.
+	Snapshot() []byte
+	// Restore replaces the state with a snapshot that was taken at index. Empty data is the initial state.
+	Restore(index uint64, data []byte) error
+}
+
+// Buffering is a StateMachine that gathers data and then lets it go. Its checkpoints are taken when it holds little.
+type Buffering interface {
+	// BufferedBytes says how much of a Snapshot would be such data.
+	BufferedBytes() int64
+}
+
+// Config is what a Host runs on.
+type Config struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	FS      vfs.FS
+	Dir     string // for the Host alone
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	Tuning  Tuning
+}
+
+// Tuning holds the sizes that a simulation makes small. Zero is the default.
+type Tuning struct {
+	SegmentBytes      int64
+	CheckpointBytes   int64 // of log between checkpoints, at least
+	CheckpointEntries int64 // between checkpoints, at most
+	ChunkBytes        int64 // of a checkpoint in one call
+}
+
+// Host is the replicas of one node.
+type Host struct {
+	rt      sched.Runtime
+	net     rpc.Network
+	self    cluster.NodeID
+	log     *slog.Logger
+	tuning  Tuning
+	metrics *metrics
+	disk    *raftlog.Log
+
+	ctx  context.Context // ends when the host stops, with the reason
+	stop context.CancelCauseFunc
+
+	writer         writer
+	peers          peers
+	wake           sched.Signal
+	eagerTill      atomic.Int64  // a time.Duration
+	regroup        atomic.Bool   // the set of peers may have changed
+	segment        atomic.Uint64 // the log's newest
+	share          atomic.Int64
+	checkpointJobs atomic.Int32
+	trimming       atomic.Bool
+	transfers      sched.Semaphore
+
+	jobsMu sync.Mutex
+	jobs   int
+	idle   sched.Signal
+
+	mu       sync.RWMutex // never held while taking a replica's lock
+	replicas map[cluster.GroupID]*replica
+	ordered  []*replica     // replaced, never changed
+	stored   raftlog.Groups // the groups that do not run
+	created  map[cluster.GroupID]bool
+}
+
+// Open reads the node's log; Run must follow, to close it. A damaged log is set aside, so that the replicas
+// are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other voter.
+func Open(cfg Config) (*Host, error) {
+	h := &Host{
+		rt: cfg.Runtime, net: cfg.Net, self: cfg.Net.Self(), log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		tuning: Tuning{
+			SegmentBytes:      cmp.Or(cfg.Tuning.SegmentBytes, 16<<20),
+			CheckpointBytes:   cmp.Or(cfg.Tuning.CheckpointBytes, 8<<20),
+			CheckpointEntries: cmp.Or(cfg.Tuning.CheckpointEntries, 20_000),
+			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
+		},
+		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
+		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
+	}
+	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand}
+	var err error
+	h.disk, h.stored, err = raftlog.Open(diskCfg)
+	damaged := errors.Is(err, raftlog.ErrDamaged)
+	if damaged {
+		err = h.replaceLog(diskCfg, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if h.metrics = newMetrics(h, cfg.Metrics); damaged {
+		h.metrics.damage.Inc()
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	h.ctx, h.stop = ctx, func(reason error) {
+		cancel(reason)
+		h.wake.Notify()
+	}
+	h.writer.queued, h.writer.queuedAt = sched.NewSignal(), never
+	h.spawn(h.drain)
+	h.net.Receive(quickLane, h.receive)
+	h.net.Receive(bulkLane, h.receive)
+	chunkMethod.Handle(h.net, h.receiveChunk)
+	return h, nil
+}
+
+func (h *Host) replaceLog(cfg raftlog.Config, damage error) error {
+	for _, g := range h.stored {
+		if h.onlyCopy(g) {
+			return errOnlyCopy(damage)
+		}
+	}
+	aside, err := raftlog.SetAside(cfg)
+	if err != nil {
+		return fmt.Errorf("set a damaged log aside: %w", err)
+	}
+	h.log.Error("the log is damaged; its replicas will be rebuilt from their peers", "error", damage, "moved_to", aside)
+	h.disk, h.stored, err = raftlog.Open(cfg)
+	return err
+}
+
+func (h *Host) onlyCopy(g *raftlog.Group) bool {
+	return slices.Equal(g.State.Members.Voters, []cluster.NodeID{h.self})
+}
+
+func errOnlyCopy(damage error) error {
+	return fmt.Errorf("%w; no other node has a copy, so restore this node's directory from a backup", damage)
+}
+
+var errClosed = errors.New("the node is stopping")
+
+func (h *Host) close() error {
+	h.stop(errClosed)
+	for _, r := range h.all() {
+		r.halt()
+	}
+	for {
+		h.jobsMu.Lock()
+		jobs := h.jobs
+		h.jobsMu.Unlock()
+		if jobs == 0 {
+			break
+		}
+		_ = h.rt.Wait(context.Background(), h.idle, sched.Forever)
+	}
+	closeErr := h.disk.Close()
+	if err := context.Cause(h.ctx); !errors.Is(err, errClosed) {
+		return err
+	}
+	return closeErr
+}
+
+// spawn runs a job that Run waits for, unless the host has stopped.
+func (h *Host) spawn(job func()) bool {
+	h.jobsMu.Lock()
+	defer h.jobsMu.Unlock()
+	if h.ctx.Err() != nil {
+		return false
+	}
+	h.jobs++
+	h.rt.Go(func() {
+		job()
+		h.jobsMu.Lock()
+		defer h.jobsMu.Unlock()
+		h.jobs--
+		h.idle.Notify()
+	})
+	return true
+}
+
+func (h *Host) all() []*replica {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	return h.ordered
+}
+
+func (h *Host) replica(group cluster.GroupID) (*replica, error) {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if r := h.replicas[group]; r != nil {
+		return r, nil
+	}
+	return nil, errNoReplica(h.self, group)
+}
+
+// with runs f under a running replica's lock.
+func (h *Host) with(group cluster.GroupID, f func(*replica)) error {
+	r, err := h.replica(group)
+	if err == nil && !r.do(func() { f(r) }) {
+		return errNoReplica(h.self, group)
+	}
+	return err
+}
+
+func (h *Host) wait(ctx context.Context, done <-chan struct{}) error {
+	return h.rt.Wait(ctx, done, sched.Forever)
+}

@@ -1,0 +1,226 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const (
+	transferLimit = 300 * time.Millisecond // proposals wait this long for a hand-over at most
+	batchBytes    = 1 << 20                // of proposals, which then wait no longer for the entries before them
+	readRetry     = 500 * time.Millisecond
+)
+
+// leadership is the state of a replica that leads.
+type leadership struct {
+	proposals   []*proposal // by index
+	queued      []*proposal // not yet in the log
+	queuedBytes int
+
+	beats    int              // heartbeats still to send before going quiet
+	quiet    time.Duration    // since the last one
+	mark     uint64           // the commit index at the last tick; a follower that has it keeps up
+	laggards []cluster.NodeID // followers whose state machines are behind
+
+	changing      uint64         // the index of a membership change that is not yet applied
+	transferee    cluster.NodeID // who is being handed the lead
+	transferUntil time.Duration  // when that is given up; the next may start some time later
+
+	// A read may only join a round whose heartbeats have not yet been sent.
+	reading, nextRead *readRound
+	readSerial        uint64
+}
+
+type proposal struct {
+	data        []byte
+	index, term uint64
+	result      any
+	err         error
+	done        chan struct{}
+}
+
+type readRound struct {
+	sent  time.Duration
+	index uint64
+	err   error
+	done  chan struct{}
+}
+
+func (r *replica) takeLead() {
+	r.host.metrics.elections.Inc()
+	r.host.log.Debug("took the lead", "group", r.group, "term", r.term)
+	r.beats, r.mark, r.transferUntil = 2, r.store.last().Index+1, 0
+}
+
+// resign fails all that waits for this leader, except proposals that are already committed.
+func (r *replica) resign() {
+	err := r.errNotLeader(r.leader)
+	r.failQueued(err)
+	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
+		if p.index <= r.commit && !r.stopped {
+			return false
+		}
+		p.err = err
+		close(p.done)
+		return true
+	})
+	for _, round := range []*readRound{r.reading, r.nextRead} {
+		if round != nil {
+			round.err = err
+			close(round.done)
+		}
+	}
+	r.reading, r.nextRead, r.changing, r.transferee, r.laggards = nil, nil, 0, 0, nil
+}
+
+// takesProposals is false during a membership change, so that every entry with data is committed by
+// the membership that precedes it in the log. The restart rule relies on that.
+func (r *replica) takesProposals() bool {
+	return r.leading() && r.transferee == 0 && r.changing <= r.applied.Index
+}
+
+func (r *replica) propose(data []byte) *proposal {
+	p := &proposal{data: data, done: make(chan struct{})}
+	r.queued, r.queuedBytes = append(r.queued, p), r.queuedBytes+len(data)
+	r.host.Rouse()
+	return p
+}
+
+// flushProposals appends the queued proposals together, once the entries before them are committed. They
+// then share their messages and fsyncs, which cost more than their bytes. Raft must have nothing ready.
+func (r *replica) flushProposals() {
+	last := r.store.last().Index
+	if len(r.queued) == 0 || !r.takesProposals() || last > r.commit && r.queuedBytes < batchBytes {
+		return
+	}
+	entries := make([]*pb.Entry, len(r.queued))
+	for i, p := range r.queued {
+		entries[i] = &pb.Entry{Data: p.data}
+		p.data, p.index, p.term = nil, last+1+uint64(i), r.term
+	}
+	if r.raft.Step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(uint64(r.host.self)), Entries: entries}) != nil {
+		r.failQueued(cluster.Errorf(cluster.Overloaded, "group %d has too many uncommitted entries", r.group))
+	}
+	r.proposals, r.queued, r.queuedBytes = append(r.proposals, r.queued...), nil, 0
+}
+
+func (r *replica) failQueued(err error) {
+	for _, p := range r.queued {
+		p.err = err
+		close(p.done)
+	}
+	r.queued, r.queuedBytes = nil, 0
+}
+
+func (r *replica) joinRead() *readRound {
+	if r.nextRead == nil {
+		r.nextRead = &readRound{done: make(chan struct{})}
+	}
+	round := r.nextRead
+	r.startRead()
+	return round
+}
+
+func (r *replica) startRead() {
+	if r.reading == nil && r.nextRead != nil {
+		r.reading, r.nextRead = r.nextRead, nil
+		r.sendRead()
+	}
+}
+
+func (r *replica) sendRead() {
+	r.host.Rouse()
+	r.readSerial++
+	r.reading.sent = r.host.rt.Now()
+	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.readSerial))
+}
+
+func (r *replica) readConfirmed(state raft.ReadState) {
+	if r.reading != nil && binary.LittleEndian.Uint64(state.RequestCtx) == r.readSerial {
+		r.reading.index = state.Index
+		close(r.reading.done)
+		r.reading = nil
+		r.startRead()
+	}
+}
+
+func (r *replica) noteFollower(node cluster.NodeID, behind bool) {
+	if i := slices.Index(r.laggards, node); i >= 0 && !behind {
+		r.laggards = slices.Delete(r.laggards, i, i+1)
+	} else if i < 0 && behind {
+		r.laggards = append(r.laggards, node)
+	}
+}
+
+// tickLeader sends heartbeats while anything is unsettled. They recover lost messages, and depose a
+// leader that has lost its majority.
+func (r *replica) tickLeader(now, elapsed time.Duration) {
+	if r.transferee != 0 && now >= r.transferUntil {
+		r.raft.TransferLeader(uint64(r.host.self)) // cancels it
+		r.transferee = 0
+	}
+	if elapsed == 0 {
+		return
+	}
+	followers := r.survey(now)
+	live, unsettled := 1, r.reading != nil || r.commit != r.mark
+	for _, f := range followers {
+		if f.silent {
+			r.raft.ReportUnreachable(uint64(f.id))
+			continue
+		}
+		if r.members.IsVoter(f.id) {
+			live++
+		}
+		unsettled = unsettled || f.match < r.store.last().Index || f.behind
+	}
+	if live <= len(r.members.Voters)/2 {
+		r.host.Rouse() // Raft deposes it after some ticks
+		unsettled = true
+	}
+	if unsettled {
+		r.beats = max(r.beats, 1)
+	}
+	if r.reading != nil && now-r.reading.sent > readRetry {
+		r.sendRead()
+	}
+	r.steer(now, followers)
+	r.mark = r.commit
+	if r.quiet += elapsed; r.beats > 0 || r.quiet >= quietInterval {
+		r.beats, r.quiet = max(r.beats-1, 0), 0
+		r.raft.Tick()
+	}
+}
+
+// follower is what a leader knows of another member.
+type follower struct {
+	id      cluster.NodeID
+	match   uint64
+	disk    time.Duration
+	silent  bool
+	keepsUp bool // its log does
+	behind  bool // its state machine is
+	steady  bool // it has not failed lately
+}
+
+func (r *replica) survey(now time.Duration) []follower {
+	followers := make([]follower, 0, len(r.members.Voters))
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if node := cluster.NodeID(id); node != r.host.self {
+			p := r.host.peers.get(node)
+			followers = append(followers, follower{
+				id: node, match: pr.Match, disk: p.disk, silent: p.silent(), steady: now >= p.steadyAt,
+				keepsUp: !p.silent() && pr.State == tracker.StateReplicate && pr.Match >= r.mark,
+				behind:  slices.Contains(r.laggards, node),
+			})
+		}
+	})
+	return followers
+}

@@ -1,0 +1,143 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+// Small messages never queue behind the entries of home groups.
+const (
+	quickLane = "consensus.quick"
+	bulkLane  = "consensus.bulk"
+)
+
+// A message is a kind byte, a little-endian group number of 4 bytes, and a body.
+const (
+	kindPulse    = iota
+	kindRaft     // a Raft message
+	kindRaftSlow // one from a replica that is too far behind to lead well
+	kindQuestion
+	kindReport
+
+	envelopeBytes = 5
+)
+
+func envelope(kind byte, group cluster.GroupID, bodyBytes int) []byte {
+	return binary.LittleEndian.AppendUint32(append(make([]byte, 0, envelopeBytes+bodyBytes), kind), uint32(group))
+}
+
+func (h *Host) send(to cluster.NodeID, kind byte, group cluster.GroupID, body msgp.MarshalSizer) {
+	message, _ := body.MarshalMsg(envelope(kind, group, body.Msgsize()))
+	h.net.Send(to, quickLane, message)
+}
+
+// economy is what a replica remembers in order to leave out messages that say nothing new. Raft
+// tolerates any loss, and the leader's next heartbeat makes up for one that mattered.
+type economy struct {
+	notices []*pb.Message // appends that carry only a commit index, held until advance ends
+	acked   raftlog.Position
+	ackedAt time.Duration
+}
+
+func (r *replica) sendRaft(m *pb.Message) {
+	switch {
+	case m.GetType() == pb.MsgApp:
+		r.notices = slices.DeleteFunc(r.notices, func(n *pb.Message) bool { return n.GetTo() == m.GetTo() })
+		if len(m.Entries) == 0 {
+			r.notices = append(r.notices, m)
+			return
+		}
+	case m.GetType() == pb.MsgAppResp && !m.GetReject():
+		acked, now := raftlog.Position{Term: m.GetTerm(), Index: m.GetIndex()}, r.host.rt.Now()
+		if acked == r.acked && now < r.ackedAt+pulseInterval/2 {
+			return
+		}
+		r.acked, r.ackedAt = acked, now
+	}
+	r.transmit(m)
+}
+
+func (r *replica) sendNotices() {
+	for _, m := range r.notices {
+		r.transmit(m)
+	}
+	r.notices = r.notices[:0]
+}
+
+func (r *replica) transmit(m *pb.Message) {
+	to, lane, kind := cluster.NodeID(m.GetTo()), quickLane, byte(kindRaft)
+	if r.behind() {
+		kind = kindRaftSlow
+	}
+	switch m.GetType() {
+	case pb.MsgSnap:
+		r.sendCheckpoint(m)
+		return
+	case pb.MsgApp, pb.MsgHeartbeat:
+		// A leader that cannot hear a follower must not keep it from electing another.
+		if r.host.peers.silent(to) {
+			return
+		}
+		if m.GetType() == pb.MsgApp && r.group != cluster.ControlGroup {
+			lane = bulkLane
+		}
+	}
+	message, _ := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend(envelope(kind, r.group, proto.Size(m)), m)
+	r.host.net.Send(to, lane, message)
+}
+
+// receive handles one message. It drops what it cannot read, as the network might have.
+func (h *Host) receive(from cluster.NodeID, message []byte) {
+	if len(message) < envelopeBytes || h.ctx.Err() != nil {
+		return
+	}
+	group, body := cluster.GroupID(binary.LittleEndian.Uint32(message[1:])), message[envelopeBytes:]
+	switch message[0] {
+	case kindPulse:
+		var p pulse
+		if _, err := p.UnmarshalMsg(body); err == nil && h.peers.hear(from, p, h.rt.Now()) {
+			h.wake.Notify()
+		}
+	case kindRaft, kindRaftSlow:
+		m := new(pb.Message)
+		if proto.Unmarshal(body, m) == nil && m.GetType() != pb.MsgSnap {
+			_ = h.with(group, func(r *replica) { r.step(m, message[0] == kindRaftSlow) })
+		}
+	case kindQuestion:
+		var q question
+		if _, err := q.UnmarshalMsg(body); err == nil {
+			h.answer(from, group, q)
+		}
+	case kindReport:
+		var rep report
+		if _, err := rep.UnmarshalMsg(body); err == nil {
+			_ = h.with(group, func(r *replica) { r.hearReport(from, rep) })
+		}
+	}
+}
+
+// answer tells a restarted replica what this node knows of its group, whether or not it runs here.
+func (h *Host) answer(to cluster.NodeID, group cluster.GroupID, q question) {
+	rep := report{Absent: true, Silent: true}
+	if err := h.with(group, func(r *replica) { rep = r.answer(to, q) }); err != nil {
+		h.mu.Lock()
+		stored, changing := h.stored[group], h.replicas[group] != nil
+		h.mu.Unlock()
+		if changing || h.ctx.Err() != nil {
+			return
+		}
+		if stored != nil {
+			rep = newStorage(h, group, stored).report()
+		}
+	}
+	rep.Nonce = q.Nonce
+	h.send(to, kindReport, group, &rep)
+}

@@ -1,0 +1,100 @@
+package consensus
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Propose commits and applies data, and returns its index and Apply's result. On a follower it fails
+// with cluster.NotLeader. After any error the entry may or may not commit.
+func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) (uint64, any, error) {
+	r, err := h.replica(group)
+	var p *proposal
+	for p == nil && err == nil {
+		if err = r.awaitLead(ctx, func(v *view) bool { return v.open }); err != nil {
+			break
+		}
+		running := r.do(func() {
+			if r.takesProposals() {
+				p = r.propose(data)
+			}
+		})
+		if !running {
+			err = errNoReplica(h.self, group)
+		}
+	}
+	if err == nil {
+		err = h.wait(ctx, p.done)
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	return p.index, p.result, p.err
+}
+
+// ReadBarrier returns, on the leader, once the state machine holds all that was committed before the call.
+// Concurrent calls share a round of heartbeats.
+func (h *Host) ReadBarrier(ctx context.Context, group cluster.GroupID) error {
+	r, err := h.replica(group)
+	if err != nil {
+		return err
+	}
+	// Until an entry of its own term is committed, a leader's commit index may be an old one.
+	if err := r.awaitLead(ctx, func(v *view) bool { return v.Leading }); err != nil {
+		return err
+	}
+	var round *readRound
+	r.do(func() {
+		if r.leading() {
+			round = r.joinRead()
+		}
+	})
+	if round == nil {
+		return r.errNotLeader(0)
+	}
+	if err := h.wait(ctx, round.done); err != nil {
+		return err
+	}
+	if round.err != nil {
+		return round.err
+	}
+	return h.WaitApplied(ctx, group, round.index)
+}
+
+// WaitApplied returns once this replica has applied the committed entry at index. It fails early if this
+// node's disk has stalled and the leader's has not, so that the caller turns to another replica.
+func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uint64) error {
+	r, err := h.replica(group)
+	for err == nil {
+		switch v := r.view.Load(); {
+		case !v.Running:
+			return errNoReplica(h.self, group)
+		case v.Applied >= index:
+			return nil
+		case v.Leader != 0 && v.Leader != h.self && stalled(h.writer.waiting(h.rt.Now()), h.peers.get(v.Leader).disk):
+			return cluster.Errorf(cluster.Unavailable, "the disk of node %d has stalled", h.self)
+		default:
+			_ = h.rt.Wait(ctx, v.replaced, pulseInterval)
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// LogEnd returns the position of a running replica's last entry, committed or not.
+func (h *Host) LogEnd(group cluster.GroupID) (term, index uint64) {
+	_ = h.with(group, func(r *replica) { term, index = r.store.last().Term, r.store.last().Index })
+	return term, index
+}
+
+// Status is cheap, and never waits for the disk.
+func (h *Host) Status(group cluster.GroupID) Status {
+	h.mu.RLock()
+	r := h.replicas[group]
+	h.mu.RUnlock()
+	if r == nil {
+		return Status{}
+	}
+	return r.view.Load().Status
+}

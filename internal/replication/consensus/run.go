@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Run drives the replicas until ctx ends or the disk fails, and then closes the log. Only a failure is an error.
+func (h *Host) Run(ctx context.Context) error {
+	var (
+		wakeAt   = h.rt.Now()
+		pulsedAt = wakeAt - idleInterval
+		due      []peer
+	)
+	h.requestTrim()
+	for ctx.Err() == nil && h.ctx.Err() == nil {
+		now := h.rt.Now()
+		if h.regroup.Swap(false) {
+			h.watchPeers()
+		}
+		disk, eager := h.writer.lag(now), now < time.Duration(h.eagerTill.Load())
+		verdictAt := h.peers.judge(now, max(now-wakeAt, 0), disk, eager)
+		interval, elapsed := h.peers.interval(), time.Duration(0)
+		if now >= pulsedAt+interval {
+			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now)
+			for _, p := range due {
+				h.send(p.id, kindPulse, 0, &pulse{Watching: p.watched, Eager: eager, Deaf: p.unheard, DiskNanos: int64(disk), Share: h.share.Load()})
+			}
+		}
+		wakeAt = min(verdictAt, pulsedAt+interval, h.tickReplicas(elapsed))
+		_ = h.rt.Wait(ctx, h.wake, max(wakeAt-h.rt.Now(), 0))
+	}
+	return h.close()
+}
+
+// Rouse says that somebody is waiting for a group, so that a failed leader should be noticed quickly.
+// Proposals and reads do so themselves, on all replicas.
+func (h *Host) Rouse() {
+	now, till := h.rt.Now(), time.Duration(h.eagerTill.Load())
+	if till < now+eagerFor-time.Second {
+		h.eagerTill.Store(int64(now + eagerFor))
+		h.wake.Notify()
+	}
+}
+
+// tickReplicas passes over a replica that is busy, perhaps reading the disk, so that pulses never wait for it.
+func (h *Host) tickReplicas(elapsed time.Duration) time.Duration {
+	next, now := never, h.rt.Now()
+	for _, r := range h.all() {
+		r.owed = max(r.owed, elapsed)
+		if !r.mu.TryLock() {
+			next = min(next, now+campaignStagger/5)
+			continue
+		}
+		if !r.stopped && h.ctx.Err() == nil {
+			next = min(next, r.tick(now, r.owed))
+		}
+		r.owed = 0
+		r.mu.Unlock()
+	}
+	return next
+}
+
+func (h *Host) watchPeers() {
+	var nodes []cluster.NodeID
+	for _, r := range h.all() {
+		v := r.view.Load()
+		nodes = append(append(append(nodes, v.Voters...), v.Learners...), v.Leader)
+	}
+	slices.Sort(nodes)
+	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), h.rt.Now())
+}
+
+// SetShare says how many bytes of memory this node has for each state machine. Pulses carry that to its peers.
+func (h *Host) SetShare(bytes int64) { h.share.Store(bytes) }
+
+// Share returns the least share of this node and of the group's members that it has heard from.
+func (h *Host) Share(group cluster.GroupID) int64 {
+	least, status := h.share.Load(), h.Status(group)
+	for _, nodes := range [][]cluster.NodeID{status.Voters, status.Learners} {
+		for _, node := range nodes {
+			if share := h.peers.get(node).share; share > 0 {
+				least = min(least, share)
+			}
+		}
+	}
+	return least
+}
+
+// Silent reports whether a node that shares a group with this one has stopped answering, or its disk has.
+func (h *Host) Silent(node cluster.NodeID) bool {
+	p := h.peers.get(node)
+	return p.silent() || p.watched && stalled(p.disk, h.writer.lag(h.rt.Now()))
+}

@@ -1,0 +1,156 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+// transferPause separates a hand-over that failed from the next attempt.
+const transferPause = 2 * time.Second
+
+// steer takes the next step towards the wanted members and leader, or away from a stalled disk.
+func (r *replica) steer(now time.Duration, followers []follower) {
+	if r.transferee != 0 {
+		return
+	}
+	s := situation{self: r.host.self, members: r.members, want: r.want, followers: followers}
+	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.leniency())
+	stalled := heir != 0
+	if !stalled && r.takesProposals() && len(r.want) > 0 {
+		if kind, node := s.change(); node != 0 {
+			r.proposeChange(kind, node)
+			return
+		}
+		heir = s.heir()
+	}
+	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
+		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "disk_stalled", stalled)
+		r.transferee, r.transferUntil = heir, now+transferLimit
+		r.raft.TransferLeader(uint64(heir))
+		r.host.Rouse()
+	}
+}
+
+func (r *replica) proposeChange(kind pb.ConfChangeType, node cluster.NodeID) {
+	without := func(nodes []cluster.NodeID) []cluster.NodeID {
+		return slices.DeleteFunc(slices.Clone(nodes), func(n cluster.NodeID) bool { return n == node })
+	}
+	next := raftlog.Members{Voters: without(r.members.Voters), Learners: without(r.members.Learners)}
+	switch kind {
+	case pb.ConfChangeAddNode:
+		next.Voters = append(next.Voters, node)
+	case pb.ConfChangeAddLearnerNode:
+		next.Learners = append(next.Learners, node)
+	}
+	result, _ := next.MarshalMsg(nil)
+	r.advance()
+	if r.role != raft.StateLeader {
+		return
+	}
+	if r.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(uint64(node)), Context: result}) == nil {
+		r.host.Rouse()
+		r.changing = r.store.last().Index + 1
+		r.host.log.Info("changing members", "group", r.group, "voters", next.Voters, "learners", next.Learners)
+	}
+}
+
+// acksOwnRemovalFromThree spots an acknowledgement that must not count. With it, a change to two voters
+// could commit on one of them alone, and the loss of that disk would leave no voter able to lead.
+func (r *replica) acksOwnRemovalFromThree(m *pb.Message) bool {
+	from := cluster.NodeID(m.GetFrom())
+	return m.GetType() == pb.MsgAppResp && !m.GetReject() && r.store.state.Members.IsVoter(from) &&
+		slices.ContainsFunc(r.store.pending, func(next raftlog.Members) bool {
+			return len(next.Voters) == 2 && !next.IsVoter(from) && m.GetIndex() >= next.Index
+		})
+}
+
+// situation is all that a leader's choice of the next step depends on.
+type situation struct {
+	self      cluster.NodeID
+	members   raftlog.Members
+	want      []cluster.NodeID
+	followers []follower
+}
+
+func (s situation) follower(id cluster.NodeID) (follower, bool) {
+	if i := slices.IndexFunc(s.followers, func(f follower) bool { return f.id == id }); i >= 0 {
+		return s.followers[i], true
+	}
+	return follower{}, false
+}
+
+// change returns the next membership change, or node zero. A new member is a learner until it keeps up,
+// and an old one leaves only when there are more voters than wanted.
+func (s situation) change() (pb.ConfChangeType, cluster.NodeID) {
+	for _, node := range s.members.Learners {
+		if !slices.Contains(s.want, node) {
+			return pb.ConfChangeRemoveNode, node
+		}
+	}
+	if len(s.members.Voters) > len(s.want) {
+		for _, healthy := range []bool{false, true} {
+			for _, f := range s.followers {
+				if f.keepsUp == healthy && s.members.IsVoter(f.id) && !slices.Contains(s.want, f.id) && s.worksWithout(f.id) {
+					return pb.ConfChangeRemoveNode, f.id
+				}
+			}
+		}
+	}
+	for _, node := range s.want {
+		f, member := s.follower(node)
+		if !member && node != s.self {
+			return pb.ConfChangeAddLearnerNode, node
+		}
+		if f.keepsUp && !f.behind && !s.members.IsVoter(node) && len(s.members.Voters) <= len(s.want) {
+			return pb.ConfChangeAddNode, node
+		}
+	}
+	return 0, 0
+}
+
+// worksWithout reports whether a majority of the other voters keeps up.
+func (s situation) worksWithout(node cluster.NodeID) bool {
+	healthy := 1
+	for _, f := range s.followers {
+		if f.id != node && f.keepsUp && s.members.IsVoter(f.id) {
+			healthy++
+		}
+	}
+	return healthy > (len(s.members.Voters)-1)/2
+}
+
+// heir returns the voter that should lead instead of this one, or zero.
+func (s situation) heir() cluster.NodeID {
+	leaving := !slices.Contains(s.want, s.self)
+	for _, node := range s.want {
+		if f, _ := s.follower(node); f.keepsUp && !f.behind && f.steady && s.members.IsVoter(node) {
+			return node
+		}
+		if !leaving {
+			break // only the first is preferred
+		}
+	}
+	return 0
+}
+
+// relief returns who should lead if this node's disk has stalled and a majority's disks have not.
+func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
+	sound, best := 0, uint64(0)
+	for _, f := range s.followers {
+		if !f.silent && s.members.IsVoter(f.id) && stalled(disk, f.disk) {
+			if sound++; f.match > best && !f.behind {
+				heir, best = f.id, f.match
+			}
+		}
+	}
+	if sound <= len(s.members.Voters)/2 {
+		return 0
+	}
+	return heir
+}

@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Status is a replica's view of its group.
+type Status struct {
+	Running          bool
+	Leader           cluster.NodeID // zero if unknown
+	Leading          bool           // this replica leads, and has applied an entry of its own term
+	Term             uint64
+	Commit, Applied  uint64
+	Voters, Learners []cluster.NodeID // shared: do not change them
+	CaughtUp         bool             // it has applied all that was committed before it started
+}
+
+// view is a published Status, which others read without the replica's lock.
+type view struct {
+	Status
+	open     bool          // it takes proposals
+	replaced chan struct{} // closed when there is a newer view
+}
+
+func (r *replica) publish() {
+	next := view{
+		Status: Status{
+			Running: !r.stopped, Leader: r.leader, Leading: !r.stopped && r.leading(), Term: r.term, Commit: r.commit,
+			Applied: r.applied.Index, Voters: r.members.Voters, Learners: r.members.Learners, CaughtUp: r.caughtUp(),
+		},
+		open: r.takesProposals(),
+	}
+	old := r.view.Load()
+	if old != nil && old.equal(&next) {
+		return
+	}
+	next.replaced = make(chan struct{})
+	r.view.Store(new(next))
+	if old != nil {
+		close(old.replaced)
+	}
+	if old == nil || old.Leader != next.Leader || !old.sameMembers(&next) {
+		r.host.regroup.Store(true)
+	}
+}
+
+func (v *view) equal(w *view) bool {
+	return v.Commit == w.Commit && v.Applied == w.Applied && v.Term == w.Term && v.Leader == w.Leader &&
+		v.Running == w.Running && v.Leading == w.Leading && v.CaughtUp == w.CaughtUp && v.open == w.open && v.sameMembers(w)
+}
+
+func (v *view) sameMembers(w *view) bool {
+	return slices.Equal(v.Voters, w.Voters) && slices.Equal(v.Learners, w.Learners)
+}
+
+// await returns the first view that satisfies ok.
+func (r *replica) await(ctx context.Context, ok func(*view) bool) (*view, error) {
+	for {
+		v := r.view.Load()
+		if !v.Running {
+			return nil, errNoReplica(r.host.self, r.group)
+		}
+		if ok(v) {
+			return v, nil
+		}
+		if err := r.host.wait(ctx, v.replaced); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// awaitLead returns once this replica leads and satisfies ok, and fails at once if it does not lead.
+func (r *replica) awaitLead(ctx context.Context, ok func(*view) bool) error {
+	v, err := r.await(ctx, func(v *view) bool { return v.Leader != r.host.self || ok(v) })
+	if err == nil && v.Leader != r.host.self {
+		return r.errNotLeader(v.Leader)
+	}
+	return err
+}
+
+func (r *replica) errNotLeader(leader cluster.NodeID) error {
+	err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", r.host.self, r.group)
+	err.Leader = leader
+	return err
+}
+
+func errNoReplica(node cluster.NodeID, group cluster.GroupID) error {
+	return cluster.Errorf(cluster.Unavailable, "node %d runs no replica of group %d", node, group)
+}

@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+//go:generate go tool msgp -file wire.go -o wire_gen.go -io=false -tests=false -unexported
+//msgp:tuple pulse question report chunk
+//msgp:replace cluster.GroupID with:uint32
+
+// pulse is the heartbeat between two nodes, for all the groups they share.
+type pulse struct {
+	Watching  bool  // the sender wants pulses back
+	Eager     bool  // and wants them often
+	Deaf      bool  // the sender has stopped hearing the receiver
+	DiskNanos int64 // how long the sender's log writes take
+	Share     int64 // see Host.SetShare
+}
+
+// question asks a peer for its report.
+type question struct {
+	Nonce   uint64 // names one start of the replica that asks
+	MinTerm uint64 // the peer must first leave all earlier terms
+	Silent  bool   // the asker has just started, so it does not lead
+}
+
+// report is what a node knows of a group.
+type report struct {
+	Nonce        uint64
+	Absent       bool // the node has no trace of the group
+	Silent       bool // its replica takes no part in Raft at present
+	Term         uint64
+	Last, Commit raftlog.Position
+	Members      raftlog.Members   // as of Commit
+	Pending      []raftlog.Members // the changes after Commit
+}
+
+// chunk is a piece of a checkpoint on its way to a follower.
+type chunk struct {
+	Group        cluster.GroupID
+	Transfer     uint64
+	Offset, Size int64
+	Data         []byte
+	Sum          uint64 // with the last piece: XXH64 of them all
+	Message      []byte // with the last piece: Raft's snapshot message
+}

@@ -1,0 +1,230 @@
+// Package control is the one Raft group that keeps the topology and commits cuts, and each node's link to it.
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+// Config is what a Client and a Service run on.
+type Config struct {
+	Runtime  sched.Runtime
+	Net      rpc.Network
+	Host     *consensus.Host
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	Topology *cluster.Topology // the one to start from, which may be old
+	// Self is how this node can be reached now. If it has no Addr, the topology's entry stays as it is.
+	Self cluster.Node
+	// DeadAfter is the silence after which a node's copies are rebuilt elsewhere.
+	DeadAfter time.Duration
+}
+
+// Client is a node's link to the control group. Its calls retry until ctx ends.
+type Client struct {
+	cfg      Config
+	router   *route.Router
+	topology atomic.Pointer[cluster.Topology]
+	absent   atomic.Pointer[[]cluster.NodeID]
+	reads    batcher[struct{}, cluster.Cut]
+	covers   batcher[[]cluster.Position, cluster.Cut]
+	edits    batcher[func(*cluster.Topology), struct{}]
+
+	majorityReads prometheus.Counter
+
+	mu        sync.Mutex
+	cut       cluster.Cut
+	labeled   cluster.Cut
+	changed   chan struct{} // closed when the topology is replaced
+	contacted bool
+	contact   time.Duration // when the control leader last answered
+}
+
+// NewClient returns a Client, which learns of changes while Run runs.
+func NewClient(cfg Config) *Client {
+	c := &Client{cfg: cfg, changed: make(chan struct{})}
+	c.cfg.Self.ID = cfg.Net.Self()
+	c.topology.Store(cfg.Topology)
+	c.router = route.New(route.Config{Runtime: cfg.Runtime, Net: cfg.Net, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse})
+	c.cfg.Net = c.router.Network()
+	c.reads.rt, c.reads.run = cfg.Runtime, c.read
+	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
+	c.edits.rt, c.edits.run = cfg.Runtime, c.edit
+	c.majorityReads = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "shardline_control_majority_reads_total", Help: "Cuts read from a majority because the control leader was slow.",
+	})
+	methodGossip.Handle(cfg.Net, c.gossip)
+	return c
+}
+
+// Router finds leaders under this Client's topology.
+func (c *Client) Router() *route.Router { return c.router }
+
+// Topology returns the newest layout that this node knows. It is cheap, and never nil once the node has joined.
+func (c *Client) Topology() *cluster.Topology { return c.topology.Load() }
+
+// Watch returns the topology, and a channel that is closed when there is a newer one.
+func (c *Client) Watch() (*cluster.Topology, <-chan struct{}) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.Topology(), c.changed
+}
+
+// Learn adopts a committed topology of this cluster, if it is newer.
+func (c *Client) Learn(t *cluster.Topology) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if old := c.Topology(); t.ClusterID == old.ClusterID && t.Version > old.Version {
+		c.topology.Store(t)
+		close(c.changed)
+		c.changed = make(chan struct{})
+	}
+}
+
+// ReadCut returns a cut at least as new as any that was committed before the call. Do not change it.
+// Topology is then at least as new too.
+func (c *Client) ReadCut(ctx context.Context) (cluster.Cut, error) {
+	cut, err := c.reads.do(ctx, struct{}{})
+	return cut, explain(err)
+}
+
+// KnownCut returns the newest cut that this node has seen, or nil.
+func (c *Client) KnownCut() cluster.Cut {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.cut
+}
+
+// Labeled returns an index for each group, after which it gained no label in any cut that this node has seen.
+func (c *Client) Labeled() cluster.Cut {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.labeled
+}
+
+// Cover returns once a committed cut covers all the positions. Concurrent calls share one entry.
+func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error {
+	if c.KnownCut().Covers(positions) {
+		return nil
+	}
+	_, err := c.covers.do(ctx, slices.Clone(positions))
+	return explain(err)
+}
+
+// Edit commits the change that f makes to a copy of the latest topology. f may run more than once, also on
+// a topology that has its change already, and must change nothing when it fails.
+func (c *Client) Edit(ctx context.Context, f func(*cluster.Topology) error) error {
+	var refusal error
+	if _, err := c.edits.do(ctx, func(t *cluster.Topology) { refusal = f(t) }); err != nil {
+		return explain(err)
+	}
+	return refusal
+}
+
+// explain names the control group in the bare error of a context that ended.
+func explain(err error) error {
+	if err == nil {
+		return nil
+	}
+	return cluster.Errorf(cluster.Unavailable, "the control group did not answer: %v", err)
+}
+
+func (c *Client) cover(ctx context.Context, lists [][]cluster.Position) (cluster.Cut, error) {
+	cut := c.KnownCut()
+	if positions := uncovered(cut, lists); len(positions) > 0 {
+		return c.ask(ctx, methodPropose, command{Cover: positions})
+	}
+	return cut, nil
+}
+
+// uncovered returns each group's highest position, where the cut lacks it.
+func uncovered(cut cluster.Cut, lists [][]cluster.Position) []cluster.Position {
+	all := slices.DeleteFunc(slices.Concat(lists...), func(p cluster.Position) bool {
+		return cut.Covers([]cluster.Position{p})
+	})
+	slices.SortFunc(all, func(a, b cluster.Position) int {
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(b.Index, a.Index))
+	})
+	return slices.CompactFunc(all, func(a, b cluster.Position) bool { return a.Group == b.Group })
+}
+
+// edit repeats until its proposal is the latest topology, or the edits find nothing left to change.
+func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (none struct{}, err error) {
+	for _, err = c.read(ctx, nil); err == nil; {
+		next := c.Topology().Next()
+		before := must(next.MarshalMsg(nil))
+		for _, f := range edits {
+			f(next)
+		}
+		after := must(next.MarshalMsg(nil))
+		if bytes.Equal(before, after) {
+			break
+		}
+		if _, err = c.ask(ctx, methodPropose, command{Topology: after}); bytes.Equal(after, must(c.Topology().MarshalMsg(nil))) {
+			break
+		}
+	}
+	return none, err
+}
+
+func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *request, *news], cmd command) (cluster.Cut, error) {
+	n, err := route.ToLeader(ctx, c.router, cluster.ControlGroup, func(ctx context.Context, leader cluster.NodeID) (*news, error) {
+		return method.Call(ctx, c.cfg.Net, leader, &request{Version: c.Topology().Version, Command: cmd})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return n.Cut, c.hear(n)
+}
+
+// hear takes in a reply of the control leader.
+func (c *Client) hear(n *news) error {
+	if err := c.learnPacked(n.Topology); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.contacted, c.contact = true, c.cfg.Runtime.Now()
+	// Committed cuts form a chain, so the later of two is also the greater in dictionary order.
+	if slices.Compare(n.Cut, c.cut) > 0 {
+		c.cut, c.labeled = n.Cut, n.Labeled
+	}
+	return nil
+}
+
+func (c *Client) learnEncoded(data []byte) error {
+	if len(data) == 0 {
+		return nil
+	}
+	t, err := decodeTopology(data)
+	if err == nil {
+		c.Learn(t)
+	}
+	return err
+}
+
+// Silences returns how long ago the control leader last heard from each node, in the order of Topology.Nodes.
+func (c *Client) Silences(ctx context.Context) ([]int64, error) {
+	s, err := route.ToLeader(ctx, c.router, cluster.ControlGroup, func(ctx context.Context, leader cluster.NodeID) (*silences, error) {
+		return methodSilences.Call(ctx, c.cfg.Net, leader, &rpc.Empty{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.Nanos, nil
+}

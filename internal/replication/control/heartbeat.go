@@ -1,0 +1,112 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const (
+	// crowdNodes is the most nodes that may all connect to a new leader at once.
+	crowdNodes = 64
+	// warmEvery is less than the time for which an idle connection stays.
+	warmEvery = 30 * time.Second
+)
+
+// heartbeatPeriod grows with the cluster, so that the leader gets at most 500 a second.
+func heartbeatPeriod(t *cluster.Topology) time.Duration {
+	return max(time.Second, time.Duration(len(t.Nodes))*2*time.Millisecond)
+}
+
+// Run tells the control leader that this node lives, until ctx ends. The leader holds each heartbeat for a
+// period, and answers early when the topology changes, so news is prompt and an idle cluster is quiet.
+func (c *Client) Run(ctx context.Context) {
+	rt := c.cfg.Runtime
+	var warmAt time.Duration
+	for failures := 0; ctx.Err() == nil; {
+		period := heartbeatPeriod(c.Topology())
+		if len(c.Topology().Nodes) > crowdNodes && rt.Now() >= warmAt {
+			if warmAt > 0 { // the first pause spreads out the nodes that start together
+				c.warmReplicas(ctx)
+				warmAt = rt.Now() + warmEvery
+			} else {
+				warmAt = rt.Now() + 1 + time.Duration(rt.Rand()%uint64(warmEvery))
+			}
+		}
+		if c.beat(ctx, period, failures == 0 && c.InContact()) == nil {
+			failures = 0
+			continue
+		}
+		failures++
+		if failures%cluster.Copies == 0 {
+			c.askAnyNode(ctx, period)
+			// All nodes lose the leader together, so the more there are, the longer each waits.
+			crowd := time.Duration(len(c.Topology().Nodes)) * time.Millisecond
+			_ = sched.Sleep(ctx, rt, min(period, max(crowd, period/200*time.Duration(failures))))
+		}
+	}
+}
+
+// warmReplicas keeps a connection open to each replica. Otherwise a new leader would begin with a handshake
+// for every node, while all their reads and writes wait for it.
+func (c *Client) warmReplicas(ctx context.Context) {
+	for _, node := range c.Topology().Control.Members() {
+		c.cfg.Runtime.Go(func() { c.router.Touch(ctx, node) })
+	}
+}
+
+func (c *Client) beat(ctx context.Context, period time.Duration, hold bool) error {
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, period+time.Second)
+	defer cancel()
+	leader := c.router.Leader(cluster.ControlGroup)
+	reply, err := methodHeartbeat.Call(ctx, c.cfg.Net, leader, &heartbeat{c.Topology().Version, c.cfg.Self, hold})
+	if err != nil {
+		c.absent.Store(nil)
+		c.router.Failed(cluster.ControlGroup, leader, err)
+		return err
+	}
+	c.absent.Store(&reply.Absent)
+	return c.hear(&reply.News)
+}
+
+// Absent reports whether the control leader lately said that a node's heartbeats are overdue. It is a hint,
+// which saves each of a thousand gateways from finding out by a call that hangs.
+func (c *Client) Absent(node cluster.NodeID) (absent bool) {
+	if nodes := c.absent.Load(); nodes != nil {
+		_, absent = slices.BinarySearch(*nodes, node)
+	}
+	return absent
+}
+
+// askAnyNode finds the control group after all the replicas that this node knew have been replaced.
+func (c *Client) askAnyNode(ctx context.Context, limit time.Duration) {
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, limit/4)
+	defer cancel()
+	t := c.Topology()
+	peer := t.Nodes[c.cfg.Runtime.Rand()%uint64(len(t.Nodes))]
+	if peer.State != cluster.Removed {
+		_, _ = c.Poll(ctx, peer.ID) // next time, another may answer
+	}
+}
+
+func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
+	if err := c.learnEncoded(req.Command.Topology); err != nil {
+		return nil, err
+	}
+	n := &news{Cut: c.KnownCut()}
+	if t := c.Topology(); t.Version > req.Version {
+		n.Topology = pack(must(t.MarshalMsg(nil)))
+	}
+	return n, nil
+}
+
+// InContact reports whether the control leader has answered lately. The limit outlasts a change of leader
+// that costs two heartbeats.
+func (c *Client) InContact() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.contacted && c.cfg.Runtime.Now()-c.contact < 2*heartbeatPeriod(c.Topology())+3*time.Second
+}

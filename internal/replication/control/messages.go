@@ -1,0 +1,71 @@
+package control
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:tuple command request heartbeat echo silences testimony
+//msgp:vartuple news
+//msgp:replace cluster.NodeID with:uint32
+
+// command is an entry of the control group's log.
+type command struct {
+	Cover    []cluster.Position
+	Topology []byte // takes effect only if its version is the next one
+}
+
+// request is a command or a read, from a node that has the given version of the topology.
+type request struct {
+	Version uint64
+	Command command
+}
+
+// news is the committed state, as the control group's every reply and its snapshots carry it.
+type news struct {
+	Cut      cluster.Cut
+	Topology []byte      // encoded in a snapshot; packed in a reply, or empty if the asker has it
+	Labeled  cluster.Cut // no group gained a label after its index here, up to Cut
+}
+
+// testimony is a replica's answer to a read that does without the leader.
+type testimony struct {
+	Applied uint64
+	Voters  []cluster.NodeID // as of Applied
+	News    news             // as of Applied, or later
+}
+
+type heartbeat struct {
+	Version uint64
+	Node    cluster.Node
+	Hold    bool // answer when the topology changes, or after a while
+}
+
+// echo answers a heartbeat.
+type echo struct {
+	News   news
+	Absent []cluster.NodeID // sorted; their heartbeats are overdue
+}
+
+// silences says how long ago the leader last heard from each node, in the order of Topology.Nodes.
+type silences struct {
+	Nanos []int64
+}
+
+var (
+	methodRead      = rpc.NewMethod[request, news]("control.Read")
+	methodTestify   = rpc.NewMethod[request, testimony]("control.Testify")
+	methodPropose   = rpc.NewMethod[request, news]("control.Propose")
+	methodHeartbeat = rpc.NewMethod[heartbeat, echo]("control.Heartbeat")
+	methodSilences  = rpc.NewMethod[rpc.Empty, silences]("control.Silences")
+	methodGossip    = rpc.NewMethod[request, news]("control.Gossip") // any two nodes swap what they have heard
+)
+
+// must drops the error of generated code that only appends to a buffer.
+func must(data []byte, err error) []byte {
+	if err != nil {
+		panic(err)
+	}
+	return data
+}

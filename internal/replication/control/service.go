@@ -1,0 +1,145 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
+)
+
+// roundLimit frees a batcher from a round that cannot end, such as one whose messages were lost.
+const roundLimit = 2 * time.Second
+
+// Service is a node's replica of the control group, if it has one. While that leads, it answers the Clients.
+type Service struct {
+	cfg    Config
+	client *Client
+	state  *state
+	reads  batcher[struct{}, struct{}]
+	covers batcher[[]cluster.Position, struct{}]
+	wake   sched.Signal // the warden has work
+
+	mu     sync.Mutex
+	heard  map[cluster.NodeID]sighting
+	absent []cluster.NodeID // as the warden last found them; replaced, never changed
+	since  time.Duration    // silence before this moment does not count, as this node was not listening
+}
+
+// sighting is a node's last heartbeat.
+type sighting struct {
+	node cluster.Node
+	at   time.Duration
+}
+
+// NewService returns a Service that answers other nodes.
+func NewService(c *Client) *Service {
+	s := &Service{cfg: c.cfg, client: c, state: newState(), wake: sched.NewSignal(), heard: map[cluster.NodeID]sighting{}}
+	s.reads.rt, s.reads.run = s.cfg.Runtime, s.barrier
+	s.covers.rt, s.covers.run = s.cfg.Runtime, s.cover
+	methodRead.Handle(s.cfg.Net, s.read)
+	methodTestify.Handle(s.cfg.Net, s.testify)
+	methodPropose.Handle(s.cfg.Net, s.propose)
+	methodHeartbeat.Handle(s.cfg.Net, s.heartbeat)
+	methodSilences.Handle(s.cfg.Net, s.silences)
+	return s
+}
+
+// StateMachine is the replica's state, to be started on the consensus.Host.
+func (s *Service) StateMachine() consensus.StateMachine { return s.state }
+
+// leading returns the committed topology, or NotLeader.
+func (s *Service) leading() (*cluster.Topology, error) {
+	status := s.cfg.Host.Status(cluster.ControlGroup)
+	if t, _ := s.state.layout(); status.Leading && t != nil {
+		return t, nil
+	}
+	return nil, &cluster.Error{Code: cluster.NotLeader, Message: "it does not lead the control group", Leader: status.Leader}
+}
+
+func (s *Service) read(ctx context.Context, req *request) (*news, error) {
+	if _, err := s.reads.do(ctx, struct{}{}); err != nil {
+		return nil, err
+	}
+	return s.state.news(req.Version), nil
+}
+
+func (s *Service) barrier(ctx context.Context, _ []struct{}) (struct{}, error) {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, roundLimit)
+	defer cancel()
+	return struct{}{}, s.cfg.Host.ReadBarrier(ctx, cluster.ControlGroup)
+}
+
+// propose answers a stale edit like any other: the reply's topology tells the Client who won.
+func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
+	var err error
+	if len(req.Command.Topology) > 0 {
+		err = s.commit(ctx, &req.Command)
+		s.wake.Notify()
+	} else {
+		_, err = s.covers.do(ctx, req.Command.Cover)
+	}
+	if err != nil && !errors.Is(err, errStaleEdit) {
+		return nil, err
+	}
+	return s.state.news(req.Version), nil
+}
+
+func (s *Service) cover(ctx context.Context, lists [][]cluster.Position) (struct{}, error) {
+	if positions := uncovered(s.state.news(^uint64(0)).Cut, lists); len(positions) > 0 {
+		return struct{}{}, s.commit(ctx, &command{Cover: positions})
+	}
+	return struct{}{}, nil
+}
+
+func (s *Service) commit(ctx context.Context, c *command) error {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, roundLimit)
+	defer cancel()
+	_, result, err := s.cfg.Host.Propose(ctx, cluster.ControlGroup, must(c.MarshalMsg(nil)))
+	if refusal, ok := result.(error); ok {
+		return refusal
+	}
+	return err
+}
+
+func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
+	t, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.heard[h.Node.ID] = sighting{h.Node, s.cfg.Runtime.Now()}
+	s.mu.Unlock()
+	if known := t.Node(h.Node.ID); revised(known, h.Node) != known {
+		s.wake.Notify()
+	}
+	if t, changed := s.state.layout(); h.Hold && t != nil && t.Version <= h.Version {
+		_ = s.cfg.Runtime.Wait(ctx, changed, heartbeatPeriod(t))
+	}
+	if _, err := s.leading(); err != nil {
+		return nil, err
+	}
+	reply := &echo{News: *s.state.news(h.Version)}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply.Absent = s.absent
+	return reply, nil
+}
+
+func (s *Service) silences(context.Context, *rpc.Empty) (*silences, error) {
+	t, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	reply, now := new(silences), s.cfg.Runtime.Now()
+	for _, n := range t.Nodes {
+		reply.Nanos = append(reply.Nanos, int64(now-max(s.heard[n.ID].at, s.since)))
+	}
+	return reply, nil
+}

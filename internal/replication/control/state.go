@@ -1,0 +1,160 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// state is the control group's replicated state. Its cut never decreases, and neither its cut nor its
+// topology is changed in place, so readers keep them without a copy.
+type state struct {
+	mu       sync.Mutex
+	cut      cluster.Cut
+	labeled  cluster.Cut       // as in news
+	topology *cluster.Topology // nil until the first snapshot
+	encoded  []byte            // of topology
+	packed   []byte            // of encoded; nil until a reply needs it
+	changed  chan struct{}     // closed when topology is replaced
+	recovery *Recovery         // set during an override
+}
+
+var errStaleEdit = errors.New("the topology has changed meanwhile")
+
+func newState() *state { return &state{changed: make(chan struct{})} }
+
+// FirstSnapshot is the control group's state in a new cluster.
+func FirstSnapshot(t *cluster.Topology) []byte {
+	first := news{Cut: make(cluster.Cut, len(t.Groups)), Topology: must(t.MarshalMsg(nil))}
+	return must(first.MarshalMsg(nil))
+}
+
+// decode first walks the data, since generated code allocates whatever the length of a list asks for.
+func decode(data []byte, into msgp.Unmarshaler) error {
+	_, err := msgp.Skip(data)
+	if err == nil {
+		_, err = into.UnmarshalMsg(data)
+	}
+	return err
+}
+
+func decodeTopology(data []byte) (*cluster.Topology, error) {
+	t := new(cluster.Topology)
+	if err := decode(data, t); err != nil {
+		return nil, fmt.Errorf("decode the topology: %w", err)
+	}
+	return t, nil
+}
+
+// Apply implements consensus.StateMachine. Its result is an error or nil.
+func (s *state) Apply(_, _ uint64, data []byte) any {
+	if len(data) == 0 {
+		return nil
+	}
+	var c command
+	if _, err := c.UnmarshalMsg(data); err != nil {
+		return fmt.Errorf("decode a command: %w", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.raise(c.Cover)
+	if len(c.Topology) == 0 {
+		return nil
+	}
+	t, err := decodeTopology(c.Topology)
+	if err != nil {
+		return err
+	}
+	if s.topology == nil || t.Version != s.topology.Version+1 {
+		return errStaleEdit
+	}
+	s.setTopology(t, c.Topology)
+	return nil
+}
+
+// raise makes the cut the least one that covers the positions too.
+func (s *state) raise(positions []cluster.Position) {
+	if s.cut.Covers(positions) {
+		return
+	}
+	s.cut, s.labeled = slices.Clone(s.cut), slices.Clone(s.labeled)
+	for _, p := range positions {
+		if int(p.Group) >= len(s.cut) || p.Index <= s.cut[p.Group] {
+			continue
+		}
+		if quietAfter := p.Index - p.Quiet; quietAfter > s.cut[p.Group] {
+			s.labeled[p.Group] = quietAfter
+		}
+		s.cut[p.Group] = p.Index
+	}
+}
+
+func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
+	s.topology, s.encoded, s.packed = t, encoded, nil
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// Snapshot implements consensus.StateMachine.
+func (s *state) Snapshot() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := &news{Cut: s.cut, Topology: s.encoded, Labeled: s.labeled}
+	if s.recovery != nil {
+		n = s.recovered()
+	}
+	return must(n.MarshalMsg(nil))
+}
+
+// Restore implements consensus.StateMachine.
+func (s *state) Restore(_ uint64, data []byte) error {
+	var (
+		n   news
+		t   *cluster.Topology
+		err error
+	)
+	if len(data) > 0 {
+		if err = decode(data, &n); err == nil && len(n.Topology) > 0 {
+			t, err = decodeTopology(n.Topology)
+		}
+		if err != nil {
+			return fmt.Errorf("restore the control group: %w", err)
+		}
+		if len(n.Labeled) > 0 && len(n.Labeled) != len(n.Cut) {
+			return fmt.Errorf("restore the control group: a cut of %d groups has label indexes for %d", len(n.Cut), len(n.Labeled))
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.cut, s.labeled = n.Cut, n.Labeled; len(s.labeled) == 0 {
+		s.labeled = s.cut // in a new or overridden cluster, any entry may have brought a label
+	}
+	s.setTopology(t, n.Topology)
+	return nil
+}
+
+// news returns the state for a node that has the given version of the topology.
+func (s *state) news(version uint64) *news {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	n := &news{Cut: s.cut, Labeled: s.labeled}
+	if s.topology != nil && s.topology.Version > version {
+		if s.packed == nil {
+			s.packed = pack(s.encoded)
+		}
+		n.Topology = s.packed
+	}
+	return n
+}
+
+// layout returns the topology, and a channel that is closed when it changes.
+func (s *state) layout() (*cluster.Topology, <-chan struct{}) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.topology, s.changed
+}

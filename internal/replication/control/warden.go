@@ -1,0 +1,206 @@
+package control
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+// DefaultDeadAfter outlasts a restart of the process, so that one moves no data.
+const DefaultDeadAfter = 30 * time.Second
+
+const (
+	wardenPeriod = 500 * time.Millisecond
+	wardenPause  = 50 * time.Millisecond // lets a burst of changes share one topology
+	surveyWidth  = 32
+)
+
+// Run is the warden: while this node leads the control group, it keeps the topology true to the
+// heartbeats, and moves replicas to where they belong. It returns when ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	rt := s.cfg.Runtime
+	var balanced, term uint64 // the version that needed no move; the term that was last led
+	for last := rt.Now(); ctx.Err() == nil; {
+		_ = rt.Wait(ctx, s.wake, wardenPeriod)
+		t, err := s.leading()
+		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
+		if err != nil || current != term || now-last > s.deadAfter(t)/2 {
+			s.mu.Lock()
+			s.since, s.absent, term = now, nil, current
+			s.mu.Unlock()
+		}
+		if last = now; err != nil {
+			continue
+		}
+		s.client.Learn(t)
+		s.remindSilentNode(ctx, t, s.noteAbsent(t))
+		next := t.Next()
+		if !s.review(next) && t.Version == balanced {
+			continue
+		}
+		changed, done := s.moveReplicas(ctx, next)
+		if changed || !slices.Equal(t.Nodes, next.Nodes) {
+			if err := s.commit(ctx, &command{Topology: must(next.MarshalMsg(nil))}); err != nil {
+				s.cfg.Log.Info("the topology was not changed", "error", err)
+			} else {
+				s.logChanges(t, next)
+				s.wake.Notify()
+			}
+		} else if done {
+			balanced = t.Version
+		}
+		_ = sched.Sleep(ctx, rt, max(wardenPause, time.Duration(len(t.Nodes))*time.Millisecond))
+	}
+}
+
+// noteAbsent finds the members that have missed a heartbeat.
+func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.absent = nil
+	now := s.cfg.Runtime.Now()
+	for _, n := range t.Nodes {
+		if n.State != cluster.Removed && now-max(s.heard[n.ID].at, s.since) > 2*heartbeatPeriod(t) {
+			s.absent = append(s.absent, n.ID)
+		}
+	}
+	return s.absent
+}
+
+// remindSilentNode sends the topology to one silent member. It may be alive on a disk so old that it knows
+// none of today's nodes.
+func (s *Service) remindSilentNode(ctx context.Context, t *cluster.Topology, silent []cluster.NodeID) {
+	rt := s.cfg.Runtime
+	if len(silent) == 0 {
+		return
+	}
+	rt.Go(func() {
+		ctx, cancel := rt.WithTimeout(ctx, wardenPeriod)
+		defer cancel()
+		reminder := &request{Version: t.Version, Command: command{Topology: must(t.MarshalMsg(nil))}}
+		_, _ = methodGossip.Call(ctx, s.cfg.Net, silent[rt.Rand()%uint64(len(silent))], reminder) // it is probably down
+	})
+}
+
+func (s *Service) deadAfter(t *cluster.Topology) time.Duration {
+	limit := s.cfg.DeadAfter
+	if limit == 0 {
+		limit = DefaultDeadAfter
+	}
+	return max(limit, 3*heartbeatPeriod(t)+time.Second)
+}
+
+// revised returns a member's entry after a heartbeat in which it described itself as told.
+func revised(known, told cluster.Node) cluster.Node {
+	if known.State == cluster.Removed {
+		return known
+	}
+	if told.Addr != "" {
+		known.Addr, known.HTTP, known.Domain = told.Addr, told.HTTP, told.Domain
+	}
+	if known.State == cluster.Dead {
+		known.State = cluster.Active
+	}
+	return known
+}
+
+// review updates the nodes from their heartbeats, and reports whether any changed.
+func (s *Service) review(t *cluster.Topology) (changed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now, limit := s.cfg.Runtime.Now(), s.deadAfter(t)
+	for i, n := range t.Nodes {
+		seen, ok := s.heard[n.ID]
+		if ok && now-seen.at < limit/2 {
+			t.Nodes[i] = revised(n, seen.node)
+		} else if n.State == cluster.Active && now-max(seen.at, s.since) > limit {
+			t.Nodes[i].State = cluster.Dead
+		}
+		changed = changed || t.Nodes[i] != n
+	}
+	return changed
+}
+
+// moveReplicas ends the moves that are complete and starts more. done means that none is wanted or under way.
+func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (changed, done bool) {
+	wish := t.Next()
+	placement.Rebalance(wish, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
+	ids := slices.DeleteFunc(t.GroupIDs(), func(id cluster.GroupID) bool {
+		return len(t.Group(id).Leaving) == 0 && reflect.DeepEqual(t.Group(id), wish.Group(id))
+	})
+	if len(ids) == 0 {
+		return false, true
+	}
+	states := make([]progress, len(ids))
+	_ = sched.Each(s.cfg.Runtime, len(ids), surveyWidth, func(i int) error {
+		g := t.Group(ids[i])
+		live := slices.DeleteFunc(slices.Clone(g.Members()), func(n cluster.NodeID) bool { return t.Node(n).State == cluster.Dead })
+		states[i] = judge(g, t.Version-1, live, s.client.router.Survey(ctx, live, ids[i]))
+		return nil
+	})
+	// A move sends a group's head over the network, so only a few run at once.
+	limit, movable := max(2, len(t.Nodes)/4), map[cluster.GroupID]bool{}
+	for i, id := range ids {
+		g := t.Group(id)
+		if states[i] == settled && len(g.Leaving) > 0 {
+			t.SetGroup(id, cluster.Group{Replicas: g.Replicas})
+			changed = true
+			continue
+		}
+		broken := slices.ContainsFunc(g.Replicas, func(n cluster.NodeID) bool { return t.Node(n).State != cluster.Active })
+		movable[id] = states[i] == settled || states[i] == moving && broken
+		if states[i] == moving && !broken {
+			limit--
+		}
+	}
+	return placement.Rebalance(t, limit, func(id cluster.GroupID) bool { return movable[id] }) || changed, false
+}
+
+// progress is how far a group is from its layout.
+type progress int
+
+const (
+	leaderless progress = iota // it can change nothing
+	moving
+	settled // the voters are the wanted ones, have caught up, and would not undo that if they led
+)
+
+// judge reads the views of a group's live members. version is that of the topology with this layout.
+func judge(g cluster.Group, version uint64, nodes []cluster.NodeID, views []route.Replica) progress {
+	if !slices.ContainsFunc(views, func(v route.Replica) bool { return v.Leading }) {
+		return leaderless
+	}
+	want := slices.Sorted(slices.Values(g.Replicas))
+	for i, v := range views {
+		if !slices.Contains(want, nodes[i]) {
+			if v.Leading {
+				return moving
+			}
+			continue
+		}
+		if !v.CaughtUp || v.TopologyVersion < version || len(v.Learners) > 0 ||
+			!slices.Equal(want, slices.Sorted(slices.Values(v.Voters))) {
+			return moving
+		}
+	}
+	return settled
+}
+
+func (s *Service) logChanges(old, t *cluster.Topology) {
+	for i, n := range t.Nodes {
+		if n != old.Nodes[i] {
+			s.cfg.Log.Info("node changed", "name", n.Name, "state", n.State.String(), "addr", n.Addr, "version", t.Version)
+		}
+	}
+	for _, id := range t.GroupIDs() {
+		if g := t.Group(id); !reflect.DeepEqual(g, old.Group(id)) {
+			s.cfg.Log.Info("group changed", "group", id, "replicas", g.Replicas, "leaving", g.Leaving, "version", t.Version)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+// Package placement decides which nodes hold which replicas and files. It does no I/O.
+package placement
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const (
+	// cycle is how many windows pass before the holders repeat. It is even, so that the sides keep alternating.
+	cycle = 256
+	// shortList is how many of a side's best nodes nearly always have a file's holders among them.
+	shortList = 12
+)
+
+// Holders answers where files belong under one topology. It is safe for concurrent use.
+//
+// Each group splits the nodes into two sides: one for even windows and one for odd. Within a side, a hash with
+// the window ranks the nodes, and those that already have their share of that window are passed over. The hashes
+// depend on node IDs alone, so a change of members moves few files.
+//
+// Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
+type Holders struct {
+	groups  int
+	nodes   []cluster.NodeID // the active ones
+	domain  domains
+	copies  int
+	spread  int // how many domains the copies must span
+	split   sync.Once
+	sides   [][2][]cluster.NodeID
+	windows [cycle]struct {
+		once    sync.Once
+		holders []cluster.NodeID // copies of them for each group
+	}
+}
+
+// NewHolders prepares the answers for a topology.
+func NewHolders(t *cluster.Topology) *Holders {
+	h := &Holders{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t)}
+	h.copies = min(cluster.Copies, len(h.nodes))
+	h.spread = h.domain.span(h.nodes)
+	return h
+}
+
+// Of returns the active nodes, in different domains, that should hold a group's files for a window.
+// With too few domains, the copies span all that there are.
+func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
+	h.split.Do(h.drawSides)
+	phase := uint64(window) % cycle
+	w := &h.windows[phase]
+	w.once.Do(func() { w.holders = h.place(phase) })
+	return slices.Clone(w.holders[int(group)*h.copies:][:h.copies])
+}
+
+func (h *Holders) drawSides() {
+	for g := range h.groups {
+		h.sides = append(h.sides, h.sidesOf(uint64(g)))
+	}
+}
+
+func (h *Holders) sidesOf(group uint64) (sides [2][]cluster.NodeID) {
+	for _, n := range rank(h.nodes, hash(group, 0), len(h.nodes)) {
+		// Nodes come in pairs that take opposite sides, and so do groups. That evens out small clusters exactly.
+		side := (hash(group/2, uint64(n+1)/2) ^ group ^ uint64(n)) & 1
+		sides[side] = append(sides[side], n)
+	}
+	for side := range sides {
+		mine, other := &sides[side], &sides[1-side]
+		for i := len(*other) - 1; i >= 0 && !h.enough(*mine); i-- {
+			n := (*other)[i]
+			rest := slices.Delete(slices.Clone(*other), i, i+1)
+			if h.fits(*mine, n) && h.enough(rest) || h.domain.has(rest, n) && !h.domain.has(*mine, n) {
+				*mine, *other = append(*mine, n), rest
+			}
+		}
+	}
+	return sides
+}
+
+// enough reports whether the nodes can take all the copies of a file.
+func (h *Holders) enough(nodes []cluster.NodeID) bool {
+	return len(nodes) >= h.copies && h.domain.span(nodes) >= h.spread
+}
+
+// fits reports whether n may take a copy beside chosen.
+func (h *Holders) fits(chosen []cluster.NodeID, n cluster.NodeID) bool {
+	return !slices.Contains(chosen, n) && (!h.domain.has(chosen, n) || h.domain.span(chosen) >= h.spread)
+}
+
+// place chooses the holders of every group for one window.
+func (h *Holders) place(phase uint64) []cluster.NodeID {
+	all := make([]cluster.NodeID, 0, h.groups*h.copies)
+	load := make([]int, len(h.domain))
+	// One more than the rounded mean. With no slack, one change of members would ripple through all groups.
+	share := (h.groups*h.copies+len(h.nodes)/2)/max(1, len(h.nodes)) + 1
+	for g, sides := range h.sides {
+		side, seed, other := sides[phase&1], hash(uint64(g), phase+1), sides[1-phase&1]
+		// A side that is too small borrows, from another node each time.
+		turn := int(phase/2) % max(1, len(other))
+		chosen := all[len(all):]
+		take := func(nodes []cluster.NodeID, limit int) {
+			for _, n := range nodes {
+				if len(chosen) == h.copies {
+					return
+				}
+				if load[n] < limit && h.fits(chosen, n) {
+					chosen = append(chosen, n)
+					load[n]++
+				}
+			}
+		}
+		own := rank(side, seed, shortList)
+		if take(own, share); len(chosen) < h.copies {
+			tried := len(own)
+			own = rank(side, seed, len(side))
+			take(own[tried:], share)
+		}
+		// The second round takes nodes that fit only once every domain has a copy.
+		for range 2 {
+			take(own, cap(all))
+			take(other[turn:], cap(all))
+			take(other[:turn], cap(all))
+		}
+		all = append(all, chosen...)
+	}
+	return all
+}
+
+// rank orders the nodes by their hash with seed, and returns about the first count of them, or all.
+func rank(nodes []cluster.NodeID, seed uint64, count int) []cluster.NodeID {
+	// Hashes are uniform, so about count of them fall under this. Only those need sorting.
+	limit := uint64(count) << 32 / uint64(max(1, len(nodes)))
+	keys := make([]uint64, 0, min(len(nodes), 2*count))
+	for _, n := range nodes {
+		if key := hash(seed, uint64(n)) << 32; key>>32 < limit {
+			keys = append(keys, key|uint64(n))
+		}
+	}
+	slices.Sort(keys)
+	ranked := make([]cluster.NodeID, len(keys))
+	for i, key := range keys {
+		ranked[i] = cluster.NodeID(key)
+	}
+	return ranked
+}
+
+// hash mixes two numbers with SplitMix64's finalizer. Changing it would move every file.
+func hash(a, b uint64) uint64 {
+	x := (a+1)*0x9e3779b97f4a7c15 ^ (b+1)*0xd1b54a32d192ed03
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}

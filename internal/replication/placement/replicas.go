@@ -1,0 +1,242 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Defaults and limits of a new cluster.
+const (
+	DefaultSlice = 7 * 24 * time.Hour
+	MaxGroups    = 1024
+)
+
+// DefaultGroups is the number of home groups for a new cluster of so many nodes.
+func DefaultGroups(nodes int) int { return min(max(16, 2*nodes), 256) }
+
+// NewTopology lays out a new cluster. It numbers the nodes in the order given.
+func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.Duration) *cluster.Topology {
+	t := &cluster.Topology{
+		ClusterID: clusterID, Version: 1, SliceNanos: int64(slice),
+		Nodes: slices.Clone(nodes), Groups: make([]cluster.Group, groups),
+	}
+	for i := range t.Nodes {
+		t.Nodes[i].ID = cluster.NodeID(i + 1)
+	}
+	p := newPlanner(t)
+	for _, g := range t.GroupIDs() {
+		for range min(cluster.Copies, len(nodes)) {
+			p.replace(g, 0, p.best(g, t.Group(g).Replicas))
+		}
+	}
+	for moved := true; moved; {
+		moved = false
+		for g := range cluster.GroupID(groups) {
+			moved = p.even(g, 0) || moved
+			t.Groups[g].Leaving = nil
+		}
+	}
+	p.evenLeaders()
+	return t
+}
+
+// Rebalance changes an unpublished topology by one step towards copies on active nodes, in different
+// domains, evenly spread. It moves one replica of a group at a time, and only if movable allows.
+// Urgent moves come first. It starts at most limit, and reports whether it changed anything.
+func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
+	p := newPlanner(t)
+	moved := map[cluster.GroupID]bool{}
+	steps := []func(cluster.GroupID) bool{p.repair, p.separate}
+	// The heaviest nodes give first, or a node that gave would have to be filled again.
+	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
+		steps = append(steps, func(g cluster.GroupID) bool { return p.even(g, level) })
+	}
+	for _, step := range steps {
+		for _, g := range t.GroupIDs() {
+			if len(moved) < limit && !moved[g] && movable(g) && step(g) {
+				moved[g] = true
+			}
+		}
+	}
+	return len(moved) > 0 || p.evenLeaders()
+}
+
+type planner struct {
+	t        *cluster.Topology
+	active   []cluster.NodeID
+	domain   domains
+	load     []int // replicas, by NodeID
+	inDomain []int // replicas, by domain
+	size     []int // active nodes, by domain
+}
+
+func newPlanner(t *cluster.Topology) *planner {
+	n := len(t.Nodes) + 1
+	p := &planner{t, activeNodes(t), domainsOf(t), make([]int, n), make([]int, n), make([]int, n)}
+	for _, g := range t.GroupIDs() {
+		for _, id := range t.Group(g).Replicas {
+			p.count(id, 1)
+		}
+	}
+	for _, id := range p.active {
+		p.size[p.domain[id]]++
+	}
+	return p
+}
+
+func (p *planner) count(n cluster.NodeID, change int) {
+	p.load[n] += change
+	p.inDomain[p.domain[n]] += change
+}
+
+func (p *planner) isActive(n cluster.NodeID) bool { return p.t.Node(n).State == cluster.Active }
+
+// best returns the node to put beside keep, or zero: in a new domain, then lightly loaded, then sharing
+// the most groups with keep already, then in a lightly loaded domain. Nodes that share a group exchange pulses,
+// so few partners make an idle node cheap. They also make it unlikely that two failures hit one group.
+func (p *planner) best(g cluster.GroupID, keep []cluster.NodeID) cluster.NodeID {
+	var best cluster.NodeID
+	var bestCost [5]int
+	members, shared := p.t.Group(g).Members(), make([]int, len(p.load))
+	for _, other := range p.t.Groups {
+		for _, k := range keep {
+			if slices.Contains(other.Replicas, k) {
+				for _, n := range other.Replicas {
+					shared[n]++
+				}
+			}
+		}
+	}
+	for _, n := range p.active {
+		if slices.Contains(members, n) {
+			continue
+		}
+		d := p.domain[n]
+		cost := [5]int{0, p.load[n], -shared[n], p.inDomain[d] * 16 / p.size[d], int(hash(uint64(g), uint64(n)) >> 33)}
+		if p.domain.has(keep, n) {
+			cost[0] = 1
+		}
+		if best == 0 || slices.Compare(cost[:], bestCost[:]) < 0 {
+			best, bestCost = n, cost
+		}
+	}
+	return best
+}
+
+// replace moves a replica from old to n, or adds one if old is zero. The newcomer comes last, since it
+// cannot lead until it has caught up.
+func (p *planner) replace(id cluster.GroupID, old, n cluster.NodeID) bool {
+	if n == 0 {
+		return false
+	}
+	g := p.t.Group(id)
+	g.Replicas = append(without(g.Replicas, old), n)
+	p.count(n, 1)
+	if old != 0 {
+		g.Leaving = append(slices.Clone(g.Leaving), old)
+		p.count(old, -1)
+	}
+	p.t.SetGroup(id, g)
+	return true
+}
+
+func without(nodes []cluster.NodeID, n cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(m cluster.NodeID) bool { return m == n })
+}
+
+// repair adds a missing replica, or replaces one on a node that is not active.
+func (p *planner) repair(id cluster.GroupID) bool {
+	g := p.t.Group(id)
+	if len(g.Replicas) < cluster.Copies && len(g.Leaving) == 0 && p.replace(id, 0, p.best(id, g.Replicas)) {
+		return true
+	}
+	for _, old := range g.Replicas {
+		// The last move may never end if its newcomer has died, so a dead node does not wait for it.
+		if state := p.t.Node(old).State; state == cluster.Active || state == cluster.Draining && len(g.Leaving) > 0 {
+			continue
+		}
+		if p.replace(id, old, p.best(id, without(g.Replicas, old))) {
+			return true
+		}
+	}
+	return false
+}
+
+// separate moves a replica out of a domain that has two.
+func (p *planner) separate(id cluster.GroupID) bool {
+	g := p.t.Group(id)
+	if len(g.Leaving) > 0 {
+		return false
+	}
+	for _, old := range slices.Backward(g.Replicas) {
+		if keep := without(g.Replicas, old); p.domain.has(keep, old) {
+			if n := p.best(id, keep); n != 0 && !p.domain.has(keep, n) {
+				return p.replace(id, old, n)
+			}
+		}
+	}
+	return false
+}
+
+// lightest returns the fewest replicas that an active node has.
+func (p *planner) lightest() int {
+	least := len(p.t.Groups)
+	for _, n := range p.active {
+		least = min(least, p.load[n])
+	}
+	return least
+}
+
+// even moves a replica from a node that has at least level, to one that has at least two fewer.
+func (p *planner) even(id cluster.GroupID, level int) bool {
+	g := p.t.Group(id)
+	if len(g.Leaving) > 0 || id == cluster.ControlGroup { // every chart would feel its move
+		return false
+	}
+	heaviest := slices.Clone(g.Replicas)
+	slices.Reverse(heaviest) // on a tie, spare the leader
+	slices.SortStableFunc(heaviest, func(a, b cluster.NodeID) int { return p.load[b] - p.load[a] })
+	for _, old := range heaviest {
+		if p.load[old] < level {
+			break
+		}
+		keep := without(g.Replicas, old)
+		n := p.best(id, keep)
+		if n != 0 && p.load[old] >= p.load[n]+2 && p.domain.span(append(keep, n)) >= p.domain.span(g.Replicas) {
+			return p.replace(id, old, n)
+		}
+	}
+	return false
+}
+
+// evenLeaders reorders replicas until no preferred leader is inactive, or leads two more groups than
+// another replica of its group.
+func (p *planner) evenLeaders() (changed bool) {
+	leads := make([]int, len(p.load))
+	for _, g := range p.t.GroupIDs() {
+		leads[p.t.Group(g).Replicas[0]]++
+	}
+	for again := true; again; {
+		again = false
+		for _, id := range p.t.GroupIDs() {
+			g := p.t.Group(id)
+			old := g.Replicas[0]
+			if len(g.Leaving) > 0 || id == cluster.ControlGroup && p.isActive(old) {
+				continue
+			}
+			for _, n := range g.Replicas[1:] {
+				if p.isActive(n) && (!p.isActive(old) || leads[old] >= leads[n]+2) {
+					g.Replicas = append([]cluster.NodeID{n}, without(g.Replicas, n)...)
+					p.t.SetGroup(id, g)
+					leads[old]--
+					leads[n]++
+					changed, again = true, true
+					break
+				}
+			}
+		}
+	}
+	return changed
+}

@@ -1,0 +1,132 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const (
+	checkpointMagic   = "shardline checkpoint"
+	checkpointPattern = "group-%d-%d.checkpoint"
+	// syncStepBytes bounds the dirty pages that a checkpoint puts in front of the log's next fsync.
+	syncStepBytes = 8 << 20
+)
+
+func (l *Log) checkpointPath(group cluster.GroupID, index uint64) string {
+	return l.cfg.FS.PathJoin(l.cfg.Dir, fmt.Sprintf(checkpointPattern, group, index))
+}
+
+func parseCheckpointName(name string) (group cluster.GroupID, index uint64, ok bool) {
+	_, err := fmt.Sscanf(name, checkpointPattern, &group, &index)
+	return group, index, err == nil && strings.HasSuffix(name, ".checkpoint")
+}
+
+// WriteCheckpoint durably stores a state machine. It counts once a State that names it is written.
+func (l *Log) WriteCheckpoint(group cluster.GroupID, cp Checkpoint, data []byte) error {
+	header := checkpointHeader{checkpointMagic, formatVersion, group, cp, int64(len(data)), xxhash.Sum64(data)}
+	head, _ := header.MarshalMsg(nil)
+	head = binary.LittleEndian.AppendUint64(head, xxhash.Sum64(head))
+
+	path := l.checkpointPath(group, cp.Position.Index)
+	temp := fmt.Sprintf("%s.%x%s", path, l.cfg.Rand(), tempSuffix)
+	file, err := l.cfg.FS.Create(temp, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("write a checkpoint: %w", err)
+	}
+	_, err = file.Write(head)
+	for first := true; err == nil && (first || len(data) > 0); first = false {
+		n := min(len(data), syncStepBytes)
+		if _, err = file.Write(data[:n]); err == nil {
+			err = file.SyncData()
+		}
+		data = data[n:]
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = l.publish(temp, path)
+	}
+	if err != nil {
+		_ = l.cfg.FS.Remove(temp)
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return nil
+}
+
+// ReadCheckpoint returns a stored state machine, checked. A missing one is damage.
+func (l *Log) ReadCheckpoint(group cluster.GroupID, index uint64) ([]byte, error) {
+	path := l.checkpointPath(group, index)
+	header, data, err := l.readCheckpoint(path)
+	if err != nil {
+		return nil, err
+	}
+	if header.Group != group || header.Checkpoint.Position.Index != index {
+		return nil, damaged(path, "it holds index %d of group %d", header.Checkpoint.Position.Index, header.Group)
+	}
+	if sum := xxhash.Sum64(data); int64(len(data)) != header.Size || sum != header.Sum {
+		return nil, damaged(path, "%d bytes with checksum %x, want %d with %x", len(data), sum, header.Size, header.Sum)
+	}
+	return data, nil
+}
+
+func (l *Log) readCheckpoint(path string) (header checkpointHeader, data []byte, err error) {
+	all, err := readFile(l.cfg.FS, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return header, nil, damaged(path, "the file is missing")
+	} else if err != nil {
+		return header, nil, fmt.Errorf("read a checkpoint: %w", err)
+	}
+	// Check the header before decoding it: a damaged length could ask for any amount of memory.
+	rest, err := msgp.Skip(all)
+	if err != nil || len(rest) < 8 || binary.LittleEndian.Uint64(rest) != xxhash.Sum64(all[:len(all)-len(rest)]) {
+		return header, nil, damaged(path, "its header cannot be read")
+	}
+	if _, err := header.UnmarshalMsg(all); err != nil || header.Magic != checkpointMagic || header.Version != formatVersion {
+		return header, nil, fmt.Errorf("%s is %q, version %d; want %q, version %d", path, header.Magic, header.Version, checkpointMagic, formatVersion)
+	}
+	return header, rest[8:], nil
+}
+
+// SetCheckpointAside renames a damaged checkpoint, if it exists, so that an operator can look at it.
+func (l *Log) SetCheckpointAside(group cluster.GroupID, index uint64) {
+	aside := l.cfg.FS.PathJoin(l.cfg.Dir, fmt.Sprintf("group-%d%s", group, damagedSuffix))
+	_ = l.cfg.FS.Rename(l.checkpointPath(group, index), aside)
+}
+
+// RemoveCheckpoint deletes a checkpoint that no durable State names. Open deletes any that is left.
+func (l *Log) RemoveCheckpoint(group cluster.GroupID, index uint64) {
+	_ = l.cfg.FS.Remove(l.checkpointPath(group, index))
+}
+
+func (l *Log) removeLeftovers(names []string) error {
+	for _, name := range names {
+		group, index, isCheckpoint := parseCheckpointName(name)
+		state := l.states[group]
+		unused := isCheckpoint && (state == nil || state.Checkpoint.Position.Index != index)
+		if unused || strings.HasSuffix(name, tempSuffix) {
+			if err := l.cfg.FS.Remove(l.cfg.FS.PathJoin(l.cfg.Dir, name)); err != nil {
+				return fmt.Errorf("clean the log's directory: %w", err)
+			}
+		}
+	}
+	return nil
+}
+
+// addCheckpointMembers completes what a damaged log says about membership.
+func (l *Log) addCheckpointMembers(names []string, groups Groups) {
+	for _, name := range names {
+		if group, index, ok := parseCheckpointName(name); ok {
+			header, _, err := l.readCheckpoint(l.checkpointPath(group, index))
+			if members := header.Checkpoint.Members; err == nil && (groups[group] == nil || groups[group].State.Members.Index < members.Index) {
+				groups[group] = &Group{State: State{Members: members}}
+			}
+		}
+	}
+}

@@ -1,0 +1,209 @@
+// Package raftlog stores the Raft logs of all of a node's groups in one sequence of segment files, so
+// that one fsync serves them all, and their state machines in checkpoint files.
+// docs/replication.md draws the formats.
+//
+// Segments use Pebble's record framing. The package starts no goroutines, and keeps no entries in memory.
+package raftlog
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// ErrDamaged marks stored bytes that were once durable and are now wrong or missing.
+var ErrDamaged = errors.New("stored data is damaged")
+
+const (
+	segmentMagic  = "shardline log"
+	formatVersion = 1
+	blockBytes    = 32 << 10 // of the record framing
+)
+
+// The first byte of a record is its kind.
+const (
+	kindHeader = iota + 1
+	kindEntry
+	kindState
+	kindReset  // forget the group's earlier entries
+	kindEnd    // the records since the last kindEnd count, all together
+	kindSynced // written after an fsync returned: whatever is wrong before it is not a torn write
+)
+
+const entryHeaderBytes = 1 + 4 + 8 + 8 + 1 + 4
+
+// Entry is one log entry, and where it is stored.
+type Entry struct {
+	Position
+	Type uint8
+	Size uint32
+	Data []byte // nil if it is only on disk
+
+	Segment uint64 // zero until written
+	block   uint32
+}
+
+// Update changes one group.
+type Update struct {
+	Group   cluster.GroupID
+	Reset   bool    // forget all earlier entries
+	Entries []Entry // each replaces the entries from its index on
+	State   *State
+}
+
+// Config says where a log is kept.
+type Config struct {
+	FS           vfs.FS
+	Dir          string
+	SegmentBytes int64
+	Rand         func() uint64
+}
+
+// Log is an open log. Write, LastSegment and Close must be called one at a time, and so must Trim.
+// The rest is safe at any time.
+type Log struct {
+	cfg         Config
+	states      map[cluster.GroupID]*State
+	first, last uint64 // segment numbers
+	valid       int64  // bytes of the last segment, up to the end of its last batch
+
+	file    vfs.File
+	buffer  *bufio.Writer
+	records *record.Writer
+	salt    uint64
+	count   uint32 // records in the open batch
+	scratch []byte
+}
+
+// Write makes all the updates durable, or none, and notes in each entry where it lies.
+// After an error the log must be closed.
+func (l *Log) Write(updates []Update) error {
+	if l.valid >= l.cfg.SegmentBytes {
+		if err := l.startSegment(); err != nil {
+			return err
+		}
+	}
+	for _, u := range updates {
+		if u.Reset {
+			l.put(l.begin(kindReset, u.Group), nil)
+		}
+		for i := range u.Entries {
+			l.putEntry(u.Group, &u.Entries[i])
+		}
+		if u.State != nil {
+			l.states[u.Group] = u.State
+			l.putState(u.Group)
+		}
+	}
+	if err := l.commit(); err != nil {
+		return fmt.Errorf("write %s: %w", l.segmentPath(l.last), err)
+	}
+	return nil
+}
+
+func (l *Log) begin(kind byte, group cluster.GroupID) []byte {
+	return binary.LittleEndian.AppendUint32(append(l.scratch[:0], kind), uint32(group))
+}
+
+// put adds a record. The record writer keeps the first error, and commit reports it.
+func (l *Log) put(head, body []byte) {
+	l.scratch = head
+	l.count++
+	if w, err := l.records.Next(); err == nil {
+		_, _ = w.Write(head)
+		_, _ = w.Write(body)
+	}
+}
+
+func (l *Log) putEntry(group cluster.GroupID, e *Entry) {
+	head := l.begin(kindEntry, group)
+	head = binary.LittleEndian.AppendUint64(head, e.Term)
+	head = binary.LittleEndian.AppendUint64(head, e.Index)
+	head = binary.LittleEndian.AppendUint32(append(head, e.Type), uint32(len(e.Data)))
+	l.put(head, e.Data)
+	offset, _ := l.records.LastRecordOffset()
+	e.Segment, e.block = l.last, uint32(offset/blockBytes)
+}
+
+func (l *Log) putState(group cluster.GroupID) {
+	head, _ := l.states[group].MarshalMsg(l.begin(kindState, group))
+	l.put(head, nil)
+}
+
+// commit ends the batch and makes it durable.
+func (l *Log) commit() error {
+	l.put(binary.LittleEndian.AppendUint32(append(l.scratch[:0], kindEnd), l.count), nil)
+	if err := l.records.Flush(); err != nil {
+		return err
+	}
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	l.valid = l.records.Size()
+	l.put(binary.LittleEndian.AppendUint64(append(l.scratch[:0], kindSynced), l.salt), nil)
+	l.count = 0
+	return l.records.Flush()
+}
+
+// startSegment begins a segment with every group's state, so that older segments matter only for their
+// entries. It gets its name once that much is durable.
+func (l *Log) startSegment() error {
+	path := l.segmentPath(l.last + 1)
+	file, err := l.cfg.FS.Create(path+tempSuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("start a log segment: %w", err)
+	}
+	_ = l.Close() // all that counts in it is durable
+	l.buffer.Reset(file)
+	l.file, l.records, l.salt = file, record.NewWriter(l.buffer), l.cfg.Rand()|1<<63|1
+	header := segmentHeader{Magic: segmentMagic, Version: formatVersion, Salt: l.salt, Previous: l.valid}
+	head, _ := header.MarshalMsg([]byte{kindHeader})
+	l.put(head, nil)
+	for _, group := range slices.Sorted(maps.Keys(l.states)) {
+		l.putState(group)
+	}
+	if err = l.commit(); err == nil {
+		err = l.publish(path+tempSuffix, path)
+	}
+	if err != nil {
+		return fmt.Errorf("start %s: %w", path, err)
+	}
+	l.last++
+	return nil
+}
+
+// LastSegment returns the number of the newest segment.
+func (l *Log) LastSegment() uint64 { return l.last }
+
+// Trim deletes the segments before the given one, which is at most LastSegment. The caller must know that
+// durable checkpoints cover their entries.
+func (l *Log) Trim(before uint64) error {
+	for ; l.first < before; l.first++ {
+		if err := l.cfg.FS.Remove(l.segmentPath(l.first)); err != nil {
+			return fmt.Errorf("trim the log: %w", err)
+		}
+		// A crash must not leave a hole in the numbers.
+		if err := durable.SyncDir(l.cfg.FS, l.cfg.Dir); err != nil {
+			return fmt.Errorf("trim the log: %w", err)
+		}
+	}
+	return nil
+}
+
+// Close releases the open segment.
+func (l *Log) Close() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}

@@ -1,0 +1,134 @@
+package route
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file detour.go -o detour_gen.go -io=false -tests=false -unexported
+//msgp:tuple relayed
+//msgp:ignore detouring
+//msgp:replace cluster.NodeID with:uint32
+
+// When only the link to a leader is cut, nobody deposes it. Calls then go through one of its replicas.
+const (
+	relayMethod = "route.Relay"
+	pingMethod  = "route.Ping"
+
+	quickPing   = 100 * time.Millisecond
+	patientPing = 300 * time.Millisecond
+	pathPause   = 500 * time.Millisecond
+)
+
+// relayed is a call to pass on.
+type relayed struct {
+	To      cluster.NodeID
+	Method  string
+	Request []byte
+}
+
+type detouring struct {
+	rpc.Network
+	router *Router
+}
+
+// Network is the node's network, with the detours that the Router has found. A handler sees a relayed call
+// as coming from the relay.
+func (r *Router) Network() rpc.Network { return detouring{r.cfg.Net, r} }
+
+func (d detouring) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
+	d.router.mu.Lock()
+	via := d.router.paths[to]
+	d.router.mu.Unlock()
+	return d.router.callVia(ctx, via, to, method, request)
+}
+
+// callVia calls directly if via is zero.
+func (r *Router) callVia(ctx context.Context, via, to cluster.NodeID, method string, request []byte) ([]byte, error) {
+	if via == 0 {
+		return r.cfg.Net.Call(ctx, to, method, request)
+	}
+	data, _ := (&relayed{to, method, request}).MarshalMsg(nil) // the generated code cannot fail
+	return r.cfg.Net.Call(ctx, via, relayMethod, data)
+}
+
+func (r *Router) relay(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+	var call relayed
+	if _, err := call.UnmarshalMsg(data); err != nil {
+		return nil, err
+	}
+	return r.cfg.Net.Call(ctx, call.To, call.Method, call.Request)
+}
+
+func (r *Router) reaches(via, to cluster.NodeID, limit time.Duration) bool {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(context.Background(), limit)
+	defer cancel()
+	_, err := r.callVia(ctx, via, to, pingMethod, nil)
+	return err == nil
+}
+
+// Touch makes the cheapest call to a node, for the sake of the connection.
+func (r *Router) Touch(ctx context.Context, node cluster.NodeID) {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, patientPing)
+	defer cancel()
+	_, _ = r.cfg.Net.Call(ctx, node, pingMethod, nil)
+}
+
+// doubtPath starts checking the path to a member of the group, unless that is under way.
+func (r *Router) doubtPath(group cluster.GroupID, target cluster.NodeID) {
+	r.mu.Lock()
+	_, checking := r.paths[target]
+	if checking || target == r.cfg.Net.Self() {
+		r.mu.Unlock()
+		return
+	}
+	r.paths[target] = 0
+	r.mu.Unlock()
+	r.cfg.Runtime.Go(func() {
+		for detoured := true; detoured; {
+			via := r.findRelay(group, target)
+			r.setPath(target, via)
+			detoured = via != 0
+			_ = sched.Sleep(context.Background(), r.cfg.Runtime, pathPause)
+		}
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.paths, target)
+	})
+}
+
+// findRelay returns a member that reaches the target while this node does not, or zero. The paths are tried
+// at the same time, so that a target which is merely slow, or paused for a moment, fails them alike.
+func (r *Router) findRelay(group cluster.GroupID, target cluster.NodeID) cluster.NodeID {
+	if r.reaches(0, target, quickPing) {
+		return 0
+	}
+	paths := slices.DeleteFunc(slices.Concat([]cluster.NodeID{0}, r.cfg.Topology().Group(group).Members()),
+		func(n cluster.NodeID) bool { return n == target || n == r.cfg.Net.Self() })
+	works := make([]bool, len(paths))
+	_ = sched.Each(r.cfg.Runtime, len(paths), len(paths), func(i int) error {
+		works[i] = r.reaches(paths[i], target, patientPing)
+		return nil
+	})
+	return paths[max(0, slices.Index(works, true))]
+}
+
+// setPath abandons the calls that went by a path which has failed.
+func (r *Router) setPath(target, via cluster.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	old := r.paths[target]
+	if r.paths[target] = via; old == via {
+		return
+	}
+	for _, a := range r.attempts {
+		if a.target == target {
+			a.abandon()
+		}
+	}
+}

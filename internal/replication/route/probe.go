@@ -1,0 +1,149 @@
+package route
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file probe.go -o probe_gen.go -io=false -tests=false
+//msgp:tuple Question Replica
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+const (
+	// hanging is how long a call runs before the other replicas are asked whether its target still leads.
+	hanging      = 80 * time.Millisecond
+	watchPeriod  = 25 * time.Millisecond
+	probeTimeout = 500 * time.Millisecond
+)
+
+// Question names a group.
+type Question struct{ Group cluster.GroupID }
+
+// Replica is a node's view of one group.
+type Replica struct {
+	Running, Leading, CaughtUp bool
+	Leader                     cluster.NodeID
+	Term, Commit, Applied      uint64
+	Voters, Learners           []cluster.NodeID
+	TopologyVersion            uint64
+}
+
+var methodReplica = rpc.NewMethod[Question, Replica]("route.Replica")
+
+// Name is what messages call a group.
+func Name(group cluster.GroupID) string {
+	if group == cluster.ControlGroup {
+		return "the control group"
+	}
+	return fmt.Sprintf("group %d", group)
+}
+
+func (r *Router) describe(_ context.Context, q *Question) (*Replica, error) {
+	if r.cfg.Rouse != nil {
+		r.cfg.Rouse()
+	}
+	s := r.cfg.Status(q.Group)
+	return &Replica{
+		Running: s.Running, Leading: s.Leading, CaughtUp: s.CaughtUp, Leader: s.Leader,
+		Term: s.Term, Commit: s.Commit, Applied: s.Applied, Voters: s.Voters, Learners: s.Learners,
+		TopologyVersion: r.cfg.Topology().Version,
+	}, nil
+}
+
+// Ask returns a node's view of a group. A node that does not answer promptly has the zero view.
+func (r *Router) Ask(ctx context.Context, node cluster.NodeID, group cluster.GroupID) Replica {
+	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	view, err := methodReplica.Call(ctx, r.Network(), node, &Question{group})
+	if err != nil {
+		return Replica{}
+	}
+	return *view
+}
+
+// Survey returns the views of the given nodes, in their order.
+func (r *Router) Survey(ctx context.Context, nodes []cluster.NodeID, group cluster.GroupID) []Replica {
+	views := make([]Replica, len(nodes))
+	_ = sched.Each(r.cfg.Runtime, len(nodes), len(nodes), func(i int) error {
+		views[i] = r.Ask(ctx, nodes[i], group)
+		return nil
+	})
+	return views
+}
+
+// watch probes the groups of hanging calls, until no call is in flight. A paused leader says nothing, so
+// only its replicas can tell that it was deposed. All calls to a group share the probes.
+func (r *Router) watch() {
+	rt := r.cfg.Runtime
+	for more := true; more; {
+		_ = sched.Sleep(context.Background(), rt, watchPeriod)
+		var due []*attempt
+		due, more = r.due()
+		for _, a := range due {
+			r.doubtPath(a.group, a.target)
+			r.probe(a.group, a.target)
+		}
+	}
+}
+
+// probe asks a group's members, but one, who leads. That also has idle ones look for a failure.
+// A member that still owes an answer is not asked again, or on a busy cluster the probes would make more calls hang.
+func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, node := range r.cfg.Topology().Group(group).Members() {
+		p := probe{group, node}
+		if node == except || r.probing[p] {
+			continue
+		}
+		r.probing[p] = true
+		r.cfg.Runtime.Go(func() {
+			r.learn(group, r.Ask(context.Background(), node, group))
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			delete(r.probing, p)
+		})
+	}
+}
+
+// due returns a hanging call of each group that needs a probe, and whether to go on watching.
+func (r *Router) due() (due []*attempt, more bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.cfg.Runtime.Now()
+	for _, a := range r.attempts {
+		age := now - a.start
+		if age < hanging {
+			break
+		}
+		if b := r.belief(a.group); now >= b.nextProbe {
+			// A call that outlasts a take-over is most likely just long.
+			b.nextProbe = now + min(age/16, 200*time.Millisecond)
+			due = append(due, a)
+		}
+	}
+	r.watching = len(r.attempts) > 0
+	return due, r.watching
+}
+
+// learn believes a view unless it is from an old term, and abandons the calls to other nodes.
+func (r *Router) learn(group cluster.GroupID, view Replica) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.belief(group)
+	if view.Leader == 0 || view.Term < b.term {
+		return
+	}
+	b.leader, b.term = view.Leader, view.Term
+	for _, a := range r.attempts {
+		if a.group == group && a.target != b.leader {
+			a.abandon()
+		}
+	}
+}

@@ -1,0 +1,190 @@
+// Package route finds the leader of a group.
+package route
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
+)
+
+const (
+	// A call pauses for an eighth of the time that it has been failing, within these limits.
+	minRetryPause = 2 * time.Millisecond
+	maxRetryPause = 250 * time.Millisecond
+	// searchPause separates the retries of all calls to a group that does not answer.
+	searchPause = 10 * time.Millisecond
+)
+
+// Config is what a Router runs on.
+type Config struct {
+	Runtime  sched.Runtime
+	Net      rpc.Network
+	Topology func() *cluster.Topology
+	Status   func(cluster.GroupID) consensus.Status // of this node's replicas
+	Rouse    func()                                 // if set, is told that somebody is looking for a leader
+}
+
+// Router remembers who leads each group.
+type Router struct {
+	cfg Config
+
+	mu       sync.Mutex
+	groups   map[cluster.GroupID]*belief
+	attempts []*attempt // in flight, oldest first
+	watching bool
+	probing  map[probe]bool                    // in flight
+	paths    map[cluster.NodeID]cluster.NodeID // the nodes whose path is in doubt, each with its relay or zero
+}
+
+// belief is who seems to lead a group. It may be wrong, which costs only time.
+type belief struct {
+	leader     cluster.NodeID
+	term       uint64 // the highest that a replica has reported
+	nextProbe  time.Duration
+	nextSearch time.Duration
+	answeredAt time.Duration // when a call last succeeded
+}
+
+// probe is a question to one member of a group.
+type probe struct {
+	group cluster.GroupID
+	node  cluster.NodeID
+}
+
+// attempt is one call to a supposed leader.
+type attempt struct {
+	group   cluster.GroupID
+	target  cluster.NodeID
+	start   time.Duration
+	abandon context.CancelFunc
+}
+
+// New returns a Router that tells other nodes about this node's replicas.
+func New(cfg Config) *Router {
+	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}, probing: map[probe]bool{}, paths: map[cluster.NodeID]cluster.NodeID{}}
+	cfg.Net.Handle(relayMethod, r.relay)
+	cfg.Net.Handle(pingMethod, func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, nil })
+	methodReplica.Handle(cfg.Net, r.describe)
+	return r
+}
+
+// ToLeader runs call against the group's leader until it succeeds, fails with a code other than
+// cluster.NotLeader or cluster.Unavailable, or ctx ends. It abandons a call whose target is deposed,
+// so call must be safe to repeat, also while an abandoned one still runs. It should use r.Network().
+func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
+	call func(ctx context.Context, leader cluster.NodeID) (T, error),
+) (T, error) {
+	rt := r.cfg.Runtime
+	start := rt.Now()
+	for tries := 1; ; tries++ {
+		callCtx, abandon := context.WithCancel(ctx)
+		a := r.begin(group, abandon)
+		result, err := call(callCtx, a.target)
+		abandoned := callCtx.Err() != nil
+		r.end(a, err == nil)
+		if err == nil || !abandoned && !cluster.Is(err, cluster.NotLeader) && !cluster.Is(err, cluster.Unavailable) {
+			return result, err
+		}
+		if !abandoned {
+			r.Failed(group, a.target, err)
+			if tries == cluster.Copies {
+				r.probe(group, 0)
+			}
+			// Go once round the replicas without a pause, as the next one usually knows.
+			if tries >= cluster.Copies {
+				r.awaitTurn(ctx, group, start)
+			}
+		}
+		if ctx.Err() != nil {
+			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: node %d: %v", Name(group), a.target, err)
+		}
+	}
+}
+
+// awaitTurn pauses a call that has been failing since start. While a group has no leader, calls pile up by
+// the thousand, so they take turns to look for one, and all go on once one has succeeded.
+func (r *Router) awaitTurn(ctx context.Context, group cluster.GroupID, start time.Duration) {
+	rt := r.cfg.Runtime
+	for failedAt, turn := rt.Now(), false; !turn; {
+		if sched.Sleep(ctx, rt, min(max((rt.Now()-start)/8, minRetryPause), maxRetryPause)) != nil {
+			return
+		}
+		r.mu.Lock()
+		b := r.belief(group)
+		if turn = b.answeredAt > failedAt || rt.Now() >= b.nextSearch; turn {
+			b.nextSearch = rt.Now() + searchPause
+		}
+		r.mu.Unlock()
+	}
+}
+
+// Leader returns the node that most likely leads the group.
+func (r *Router) Leader(group cluster.GroupID) cluster.NodeID {
+	local := r.cfg.Status(group)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.belief(group)
+	if local.Leader != 0 && local.Term > b.term {
+		b.leader, b.term = local.Leader, local.Term
+	}
+	return b.leader
+}
+
+// belief needs r.mu.
+func (r *Router) belief(group cluster.GroupID) *belief {
+	b := r.groups[group]
+	if b == nil {
+		b = &belief{leader: r.cfg.Topology().Group(group).Replicas[0]}
+		r.groups[group] = b
+	}
+	return b
+}
+
+// Failed notes that target did not answer as the group's leader, and moves on to its hint or to the next replica.
+func (r *Router) Failed(group cluster.GroupID, target cluster.NodeID, err error) {
+	if !cluster.Is(err, cluster.NotLeader) {
+		r.doubtPath(group, target)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := r.belief(group)
+	if b.leader != target {
+		return // another call knows better
+	}
+	if hint := cluster.AsError(err).Leader; hint != 0 {
+		b.leader = hint
+		return
+	}
+	members := r.cfg.Topology().Group(group).Members()
+	b.leader = members[(slices.Index(members, target)+1)%len(members)]
+}
+
+func (r *Router) begin(group cluster.GroupID, abandon context.CancelFunc) *attempt {
+	a := &attempt{group, r.Leader(group), r.cfg.Runtime.Now(), abandon}
+	r.mu.Lock()
+	r.attempts = append(r.attempts, a)
+	watched := r.watching
+	r.watching = true
+	r.mu.Unlock()
+	if !watched {
+		r.cfg.Runtime.Go(r.watch)
+	}
+	return a
+}
+
+func (r *Router) end(a *attempt, answered bool) {
+	a.abandon()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if answered {
+		r.belief(a.group).answeredAt = r.cfg.Runtime.Now()
+	}
+	i := slices.Index(r.attempts, a)
+	r.attempts = slices.Delete(r.attempts, i, i+1)
+}

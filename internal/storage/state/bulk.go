@@ -1,0 +1,81 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/batch"
+)
+
+func (b *Begin) apply(s *State, _ []byte) *Result {
+	s.jobs = append(s.jobs, s.Applied)
+	result := &Result{Series: make([]uint32, len(b.Define))}
+	for i, name := range b.Define {
+		result.Series[i] = s.define(name).id
+	}
+	return result
+}
+
+// Column is new points of one series.
+type Column struct {
+	Series uint32
+	T      []int64
+	V      []float64
+}
+
+// Sift does for a bulk job what applying w would do, but returns the new points, sorted by series, and
+// stores nothing. ids are the series of the part's columns. The result is nil if w's check is stale.
+func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
+	columns := make([]Column, 0, len(ids))
+	commit := &Bulk{Checked: w.Checked, Receipt: Receipt{ID: w.ID}}
+	sv := sieve{w.Replays, w.Conflicts, &commit.Receipt}
+	var (
+		reader batch.Reader
+		fresh  []point
+	)
+	for reader.Reset(part); reader.Next(); ids = ids[1:] {
+		col, kept := &reader.Column, Column{Series: ids[0]}
+		s.mu.RLock()
+		if s.LastAdded > w.Checked && s.index.series[ids[0]].overlapsAdded(col.T[0], col.T[len(col.T)-1], w.Checked) {
+			s.mu.RUnlock()
+			return nil, nil
+		}
+		if r := s.index.series[ids[0]]; sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
+			kept.T, kept.V = reader.Keep()
+		} else {
+			fresh = sv.sift(fresh[:0], r, col)
+			kept.T, kept.V = appendColumns(nil, nil, fresh)
+		}
+		s.mu.RUnlock()
+		if len(kept.T) > 0 {
+			columns = append(columns, kept)
+		}
+	}
+	slices.SortFunc(columns, func(a, b Column) int { return cmp.Compare(a.Series, b.Series) })
+	return columns, commit
+}
+
+func (b *Bulk) apply(s *State, _ []byte) *Result {
+	open := s.closeJob(b.Job)
+	if first := s.receipts.find(b.Receipt.ID); first != nil {
+		return &Result{Receipt: first}
+	}
+	if !open {
+		return &Result{Stale: true}
+	}
+	for _, built := range b.Files {
+		for _, run := range built.Runs {
+			for _, r := range s.index.series[run.Series:][:run.More+1] {
+				if r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
+					return &Result{Stale: true}
+				}
+			}
+		}
+	}
+	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
+	receipt := b.Receipt
+	receipt.Index = s.Applied
+	s.receipts.add(&receipt)
+	return &Result{Receipt: &receipt}
+}

@@ -1,0 +1,145 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+//go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
+//msgp:vartuple Receipt Write
+//msgp:tuple WriteID Begin Seal Bulk Compact Tidy Rule Expire Move
+//msgp:ignore Entry
+
+// Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
+type Entry interface {
+	msgp.Marshaler
+	msgp.Unmarshaler
+	kind() byte
+	apply(s *State, rest []byte) *Result
+}
+
+// WriteID is drawn at random for each request, so that a part that is sent twice gets its first outcome.
+type WriteID struct{ High, Low uint64 }
+
+// Receipt is the outcome of a write. Points go by their ordinals in the part, in ascending order.
+type Receipt struct {
+	ID        WriteID
+	Index     uint64
+	Replays   int
+	Conflicts []uint32
+	TooOld    []uint32
+	NoRoom    []uint32 // of series that the group had no room to add
+}
+
+// Write adds points to the head. The encoded batch.Part follows it.
+type Write struct {
+	ID WriteID
+	// The leader looked up the points in the files as of index Checked, and found these there.
+	Checked   uint64
+	Replays   []uint32
+	Conflicts []uint32
+	// MaxSeries is the count at which the group adds no more series. Zero is no limit. The leader chooses it
+	// from the members' memory, and it is logged so that all replicas refuse the same points.
+	MaxSeries int
+}
+
+// Begin opens a job, whose files are named by this entry's index. A Seal, Bulk or Compact closes it.
+type Begin struct {
+	Define []series.Series // series that the job needs IDs for
+}
+
+// Seal replaces the points that were in the head when the job began with files.
+type Seal struct {
+	Job   uint64
+	Files []holder.Built
+}
+
+// Bulk adds files whose points were new as of index Checked.
+type Bulk struct {
+	Job     uint64
+	Checked uint64
+	Files   []holder.Built
+	Receipt Receipt
+}
+
+// Compact replaces files with others that hold the same unexpired points.
+type Compact struct {
+	Job    uint64
+	Inputs []cluster.FileID
+	Files  []holder.Built
+}
+
+// Tidy forgets the states before Floor, and closes jobs that were given up.
+type Tidy struct {
+	Floor     uint64
+	Abandoned []uint64
+}
+
+// Rule keeps the points from KeepFrom on, of the series that Selector matches. An empty Selector matches all.
+type Rule struct {
+	Selector string
+	KeepFrom int64
+}
+
+// Expire sets the retention rules. The first that matches a series decides. Expired points never return.
+type Expire struct{ Rules []Rule }
+
+// Move records new holders of files. They all have their copies already.
+type Move struct{ Files []cluster.FileRef }
+
+// The kinds are stored. A field may be added at the end if its zero value means what it did without.
+const (
+	kindWrite byte = iota + 1
+	kindBegin
+	kindSeal
+	kindBulk
+	kindCompact
+	kindTidy
+	kindExpire
+	kindMove
+)
+
+func (*Write) kind() byte   { return kindWrite }
+func (*Begin) kind() byte   { return kindBegin }
+func (*Seal) kind() byte    { return kindSeal }
+func (*Bulk) kind() byte    { return kindBulk }
+func (*Compact) kind() byte { return kindCompact }
+func (*Tidy) kind() byte    { return kindTidy }
+func (*Expire) kind() byte  { return kindExpire }
+func (*Move) kind() byte    { return kindMove }
+
+// Encode returns the log entry for e. Only a Write has a rest.
+func Encode(e Entry, rest []byte) []byte {
+	data, _ := e.MarshalMsg([]byte{e.kind()}) // no field can fail to encode
+	return append(data, rest...)
+}
+
+func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
+	switch data[0] {
+	case kindWrite:
+		e = new(Write)
+	case kindBegin:
+		e = new(Begin)
+	case kindSeal:
+		e = new(Seal)
+	case kindBulk:
+		e = new(Bulk)
+	case kindCompact:
+		e = new(Compact)
+	case kindTidy:
+		e = new(Tidy)
+	case kindExpire:
+		e = new(Expire)
+	case kindMove:
+		e = new(Move)
+	default:
+		return nil, nil, fmt.Errorf("kind %d is from a newer version", data[0])
+	}
+	rest, err = e.UnmarshalMsg(data[1:])
+	return e, rest, err
+}

@@ -1,0 +1,158 @@
+package state
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+// Lookups is what must be read from files before a part can be logged: its points that lie inside sealed runs.
+type Lookups struct {
+	Files  []cluster.FileRef
+	Probes []holder.Probe
+	Costs  []FileCost // for each of Files
+
+	// These describe the whole part.
+	Columns       int
+	First, Last   int64
+	maxSeriesCost int64
+	labelBytes    int
+
+	index  uint64
+	places map[*file]int
+	points []lookedUp // for each probe
+
+	known  func(cluster.FileID) *holder.TimeSet
+	absent []*file // by the place of a run in its series: its file, if that lacks all times of the column at hand
+}
+
+// FileCost says what it takes to read all of a file, and how many probes that might have saved.
+type FileCost struct {
+	Runs   func() []holder.RunInfo
+	Points int64
+	Probes int
+}
+
+type lookedUp struct {
+	ordinal uint32
+	values  []float64
+}
+
+// Lookups returns what must be read for a part. known returns the times of a file, or nil.
+// It fails if the part cannot be decoded.
+func (s *State) Lookups(part []byte, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.lateLookups(part, 0, known)
+}
+
+// lateLookups considers only the files with points that were sealed or imported after index since.
+func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
+	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
+	reader, at := batch.Reader{SkipValues: true}, cursor{}
+	longestName, dearestDevice := 0, int64(0)
+	for reader.Reset(part); reader.Next(); l.Columns++ {
+		col := &reader.Column
+		if col.NewTimes {
+			clear(l.absent)
+			l.First, l.Last = min(l.First, col.T[0]), max(l.Last, col.T[len(col.T)-1])
+		}
+		if longestName = max(longestName, len(col.Name)); col.NewDevice {
+			l.labelBytes += len(col.Device)
+			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
+		}
+		if col.T[0] > s.SealedLast {
+			continue
+		}
+		if r := at.find(&s.index, col); r != nil {
+			l.addColumn(r, &reader, since)
+		}
+	}
+	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(longestName)
+	return l, reader.Err()
+}
+
+func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
+	var (
+		t []int64
+		v []float64
+	)
+	for k, run := range r.runs {
+		if run.First > col.T[len(col.T)-1] {
+			break
+		}
+		if run.Last < col.T[0] || !run.file.live() || run.file.Added <= since || l.rulesOut(k, run.file, col.T) {
+			continue
+		}
+		i, _ := slices.BinarySearch(col.T, run.First)
+		j, _ := slices.BinarySearchFunc(col.T, run.Last, func(t, last int64) int {
+			if t <= last {
+				return -1
+			}
+			return 1
+		})
+		if i == j {
+			continue
+		}
+		if t == nil {
+			t, v = slices.Clone(col.T), col.AppendValues(nil)
+		}
+		place := l.place(run.file)
+		l.Costs[place].Probes++
+		l.Probes = append(l.Probes, holder.Probe{File: place, Series: r.id, Times: t[i:j]})
+		l.points = append(l.points, lookedUp{col.Ordinal + uint32(i), v[i:j]})
+	}
+}
+
+// rulesOut reports whether the file of a series' k-th run is known to lack all the times. Neighbouring
+// series have the same times and files, so it remembers.
+func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
+	if k < len(l.absent) && l.absent[k] == f {
+		return true
+	}
+	if l.known == nil || !l.known(f.ref.ID).Lacks(times) {
+		return false
+	}
+	l.absent = append(l.absent, make([]*file, max(0, k+1-len(l.absent)))...)
+	l.absent[k] = f
+	return true
+}
+
+func (l *Lookups) place(f *file) int {
+	i, ok := l.places[f]
+	if !ok {
+		if l.places == nil {
+			l.places = map[*file]int{}
+		}
+		i, l.places[f] = len(l.Files), len(l.Files)
+		l.Files, l.Costs = append(l.Files, *f.ref), append(l.Costs, FileCost{Runs: f.runInfos, Points: f.points})
+	}
+	return i
+}
+
+// Write returns the entry for the part, given what the files held.
+func (l *Lookups) Write(id WriteID, hits []holder.Hit) *Write {
+	w := &Write{ID: id, Checked: l.index}
+	for _, hit := range hits {
+		p := l.points[hit.Probe]
+		if ordinal := p.ordinal + uint32(hit.Time); sameBits(p.values[hit.Time], hit.Value) {
+			w.Replays = append(w.Replays, ordinal)
+		} else {
+			w.Conflicts = append(w.Conflicts, ordinal)
+		}
+	}
+	slices.Sort(w.Replays)
+	slices.Sort(w.Conflicts)
+	return w
+}
+
+// overlapsAdded reports whether points in [first, last] may have entered files after index since.
+func (r *record) overlapsAdded(first, last int64, since uint64) bool {
+	return slices.ContainsFunc(r.runs, func(run *run) bool {
+		return run.First <= last && run.Last >= first && run.file.live() && run.file.Added > since
+	})
+}

@@ -1,0 +1,284 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+// run is the points of a series in one file. Series that report together share one.
+type run struct {
+	holder.RunInfo
+	file *file
+}
+
+// file is a slice file that some readable index needs.
+type file struct {
+	ref    *cluster.FileRef // replaced, never changed, since readers share it
+	window int64
+	runs   []run
+	points int64
+	Lifetime
+}
+
+func (f *file) live() bool { return f.Until == 0 }
+
+// runInfos needs no lock, as runs never change.
+func (f *file) runInfos() []holder.RunInfo {
+	infos := make([]holder.RunInfo, len(f.runs))
+	for i := range f.runs {
+		infos[i] = f.runs[i].RunInfo
+	}
+	return infos
+}
+
+// eachRun yields every series of the file, with its run.
+func (f *file) eachRun(yield func(uint32, *run) bool) {
+	for i := range f.runs {
+		for id := range f.runs[i].EachSeries {
+			if !yield(id, &f.runs[i]) {
+				return
+			}
+		}
+	}
+}
+
+func (f *file) info() FileInfo { return FileInfo{f.ref, f.window, f.points, f.live()} }
+
+// manifest is the group's files.
+type manifest struct {
+	files    []*file // by ID
+	byWindow map[int64][]*file
+	arrivals []*Arrivals
+	bytes    int64 // of memory, in live files
+	passing  int64 // in the others, and in arrivals
+
+	// The rest is not replicated: it tells a leader where there may be work.
+	version    uint64                      // counts changes
+	unplaced   map[*file]struct{}          // files with new holders, which may not be the right ones
+	windows    map[int64]uint64            // the windows that may need compaction, and the version of their last change
+	unnotified map[cluster.NodeID]struct{} // holders whose files have changed
+}
+
+func newManifest() manifest {
+	return manifest{
+		byWindow: map[int64][]*file{}, windows: map[int64]uint64{},
+		unplaced: map[*file]struct{}{}, unnotified: map[cluster.NodeID]struct{}{},
+	}
+}
+
+func (m *manifest) search(id cluster.FileID) (int, bool) {
+	return slices.BinarySearchFunc(m.files, id, func(f *file, id cluster.FileID) int { return holder.CompareIDs(f.ref.ID, id) })
+}
+
+func (m *manifest) find(id cluster.FileID) *file {
+	if i, ok := m.search(id); ok {
+		return m.files[i]
+	}
+	return nil
+}
+
+// touch notes that a file has come, gone or moved.
+func (m *manifest) touch(f *file) {
+	m.version++
+	for _, node := range f.ref.Holders {
+		m.unnotified[node] = struct{}{}
+	}
+}
+
+// retire ends a live file's time at an index.
+func (m *manifest) retire(f *file, index uint64) {
+	bytes := f.bytes()
+	f.Until, m.bytes, m.passing = index, m.bytes-bytes, m.passing+bytes
+}
+
+func (m *manifest) addArrivals(a *Arrivals) {
+	m.arrivals, m.passing = append(m.arrivals, a), m.passing+a.bytes()
+}
+
+func (s *State) addFiles(built []holder.Built, life Lifetime) {
+	for _, b := range built {
+		s.addFile(b, life)
+	}
+}
+
+func (s *State) addFile(b holder.Built, life Lifetime) {
+	f := &file{ref: new(b.Ref), window: b.Window, runs: make([]run, len(b.Runs)), Lifetime: life}
+	for i, info := range b.Runs {
+		f.runs[i] = run{info, f}
+		s.SealedLast = max(s.SealedLast, info.Last)
+	}
+	for id, added := range f.eachRun {
+		r := s.index.series[id]
+		at, _ := slices.BinarySearchFunc(r.runs, added, func(a, b *run) int {
+			if a.First != b.First {
+				return cmp.Compare(a.First, b.First)
+			}
+			return holder.CompareIDs(a.file.ref.ID, b.file.ref.ID)
+		})
+		r.runs = slices.Insert(r.runs, at, added)
+		f.points += int64(added.Count)
+	}
+	if f.live() {
+		s.manifest.bytes += f.bytes()
+	} else {
+		s.manifest.passing += f.bytes()
+	}
+	s.manifest.unplaced[f] = struct{}{}
+	at, _ := s.manifest.search(b.Ref.ID)
+	s.manifest.files = slices.Insert(s.manifest.files, at, f)
+	s.manifest.byWindow[f.window] = append(s.manifest.byWindow[f.window], f)
+	s.manifest.touch(f)
+	s.manifest.windows[f.window] = s.manifest.version
+	s.LastAdded = max(s.LastAdded, life.Added)
+}
+
+// closeJob reports whether the job was open.
+func (s *State) closeJob(job uint64) bool {
+	open := slices.Contains(s.jobs, job)
+	s.closeJobs(func(j uint64) bool { return j == job })
+	return open
+}
+
+func (s *State) closeJobs(closed func(job uint64) bool) { s.jobs = slices.DeleteFunc(s.jobs, closed) }
+
+func (c *Compact) apply(s *State, _ []byte) *Result {
+	if !s.closeJob(c.Job) {
+		return &Result{Stale: true}
+	}
+	life := Lifetime{From: s.Applied}
+	for _, id := range c.Inputs {
+		f := s.manifest.find(id)
+		if f == nil || !f.live() {
+			return &Result{Stale: true}
+		}
+		life.Added = max(life.Added, f.Added)
+	}
+	for _, id := range c.Inputs {
+		s.manifest.retire(s.manifest.find(id), s.Applied)
+	}
+	s.addFiles(c.Files, life)
+	return &Result{}
+}
+
+func (m *Move) apply(s *State, _ []byte) *Result {
+	for _, ref := range m.Files {
+		if f := s.manifest.find(ref.ID); f != nil {
+			s.manifest.touch(f)
+			f.ref, s.manifest.unplaced[f] = &ref, struct{}{}
+			s.manifest.touch(f)
+		}
+	}
+	return &Result{}
+}
+
+func (t *Tidy) apply(s *State, _ []byte) *Result {
+	s.closeJobs(func(job uint64) bool { return slices.Contains(t.Abandoned, job) })
+	s.Floor = max(s.Floor, t.Floor)
+	s.receipts.forget(s.Floor)
+	s.forgetCutoffs()
+	m := &s.manifest
+	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool {
+		if a.Sealed <= s.Floor {
+			m.passing -= a.bytes()
+		}
+		return a.Sealed <= s.Floor
+	})
+	dead := func(f *file) bool { return !f.live() && f.Until <= s.Floor }
+	for _, f := range m.files {
+		if !dead(f) {
+			continue
+		}
+		m.touch(f)
+		m.passing -= f.bytes()
+		delete(m.unplaced, f)
+		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
+			delete(m.byWindow, f.window)
+		}
+		for id, gone := range f.eachRun {
+			r := s.index.series[id]
+			at := slices.Index(r.runs, gone)
+			r.runs = slices.Delete(r.runs, at, at+1)
+		}
+	}
+	m.files = slices.DeleteFunc(m.files, dead)
+	return &Result{}
+}
+
+// OpenJobs returns the jobs that have begun and not ended.
+func (s *State) OpenJobs() []uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.jobs)
+}
+
+// FileInfo describes a file of the manifest.
+type FileInfo struct {
+	Ref    *cluster.FileRef
+	Window int64
+	Points int64
+	Live   bool // else only old snapshots need it
+}
+
+// Files returns the manifest.
+func (s *State) Files() []FileInfo {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	infos := make([]FileInfo, len(s.manifest.files))
+	for i, f := range s.manifest.files {
+		infos[i] = f.info()
+	}
+	return infos
+}
+
+// HasUnplaced reports whether TakeUnplaced would return any file.
+func (s *State) HasUnplaced() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.manifest.unplaced) > 0
+}
+
+// TakeUnplaced returns the files that have come or moved since the last call.
+func (s *State) TakeUnplaced() (infos []FileInfo) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for f := range s.manifest.unplaced {
+		infos = append(infos, f.info())
+	}
+	s.manifest.unplaced = map[*file]struct{}{}
+	slices.SortFunc(infos, func(a, b FileInfo) int { return holder.CompareIDs(a.Ref.ID, b.Ref.ID) })
+	return infos
+}
+
+// TakeUnnotified returns the holders whose files have changed since the last call.
+func (s *State) TakeUnnotified() []cluster.NodeID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	nodes := slices.Sorted(maps.Keys(s.manifest.unnotified))
+	clear(s.manifest.unnotified)
+	return nodes
+}
+
+// Inventory compares what a node has with the manifest. It returns the files that the node should
+// fetch, its files that belong elsewhere, and its files that no index will ever need again.
+func (s *State) Inventory(node cluster.NodeID, has holder.Listing) (missing, surplus []cluster.FileRef, dead []cluster.FileID) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, f := range s.manifest.files {
+		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, holder.CompareIDs); !ok && slices.Contains(f.ref.Holders, node) {
+			missing = append(missing, *f.ref)
+		}
+	}
+	for _, id := range slices.Concat(has.Sound, has.Damaged) {
+		switch f := s.manifest.find(id); {
+		case f == nil && id.Job <= s.Applied && !slices.Contains(s.jobs, id.Job):
+			dead = append(dead, id)
+		case f != nil && f.live() && !slices.Contains(f.ref.Holders, node):
+			surplus = append(surplus, *f.ref)
+		}
+	}
+	return missing, surplus, dead
+}

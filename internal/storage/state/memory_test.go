@@ -1,0 +1,128 @@
+package state
+
+import (
+	"fmt"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+func liveHeap() int64 {
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	return int64(memory.HeapAlloc)
+}
+
+func TestIndexBytesIsCloseToTheHeap(t *testing.T) {
+	const count = 30_000
+	on := func(name string, labels ...any) series.Series {
+		device := map[string]string{"_measurement": "scada"}
+		for i, value := range labels {
+			device[fmt.Sprint("label", i)] = fmt.Sprint(value)
+		}
+		return series.Series{Name: name, Device: series.NewDevice(device)}
+	}
+	for name, shape := range map[string]func(i int) series.Series{
+		"one field":   func(i int) series.Series { return on("value", i/50, i) },
+		"60 fields":   func(i int) series.Series { return on(fmt.Sprint("s", i%60), i/60) },
+		"new names":   func(i int) series.Series { return on(fmt.Sprint("s", i)) },
+		"many labels": func(i int) series.Series { return on("value", slices.Repeat([]any{i}, 30)...) },
+		"long labels": func(i int) series.Series { return on("value", fmt.Sprint(i, strings.Repeat("x", 1100))) },
+	} {
+		s, before := New(0), liveHeap()
+		for i := range count {
+			s.define(shape(i))
+		}
+		// Ten files in which the series share their runs, and ten in which they don't.
+		for job := range int64(20) {
+			built := holder.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: uint64(job)}}}
+			for id := range int64(count) {
+				built.Runs = append(built.Runs, holder.RunInfo{Series: uint32(id), Count: 1, First: job, Last: job + job%2*id})
+			}
+			if built.Runs = holder.JoinRuns(built.Runs); job == 0 {
+				checkEstimate(t, name, s, before)
+			}
+			s.addFile(built, Lifetime{})
+		}
+		checkEstimate(t, name+", with runs", s, before)
+	}
+}
+
+func checkEstimate(t *testing.T, name string, s *State, before int64) {
+	used, estimate := liveHeap()-before, s.IndexBytes()
+	t.Logf("%s: %d bytes a series, estimated as %d", name, used/int64(s.SeriesCount()), estimate/int64(s.SeriesCount()))
+	if used > estimate*5/4 || used < estimate*2/3 {
+		t.Errorf("%s: the heap grew by %d bytes, but the estimate is %d", name, used, estimate)
+	}
+}
+
+func TestAFullIndexRefusesOnlyNewSeries(t *testing.T) {
+	const limit = 64 << 10
+	s, index := New(0), uint64(0)
+	write := func(id uint64, part batch.Part) *Receipt {
+		l, err := s.Lookups(part.Data, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		entry := l.Write(WriteID{Low: id}, nil)
+		entry.MaxSeries = s.MaxSeries(l, limit)
+		index++
+		return s.Apply(index, 1, Encode(entry, s.Shorten(part.Data, l))).(*Result).Receipt
+	}
+	var receipt *Receipt
+	for round := range uint64(20) {
+		before := s.Stats().HeadPoints
+		receipt = write(round, fleetPart(100, 3, int64(round)))
+		if stored := int(s.Stats().HeadPoints - before); stored != s.SeriesCount() || stored+len(receipt.NoRoom) != 300 {
+			t.Fatalf("%d series took %d points of 300, and %d were refused", s.SeriesCount(), stored, len(receipt.NoRoom))
+		}
+	}
+	if bytes := s.PromisedBytes(); bytes > limit || bytes < limit*9/10 || int(receipt.NoRoom[0]) != s.SeriesCount() {
+		t.Errorf("%d series take %d bytes of %d, and the first refusal is %d", s.SeriesCount(), bytes, limit, receipt.NoRoom[0])
+	}
+	if err := s.Restore(index, s.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	if again := write(19, fleetPart(100, 3, 19)); !reflect.DeepEqual(again, receipt) {
+		t.Errorf("a repeated write got %+v, want %+v", again, receipt)
+	}
+}
+
+func TestShortenLeavesOutLabelsOnlyOfKnownSeries(t *testing.T) {
+	s, part := New(0), fleetPart(100, 1, 5).Data
+	l, _ := s.Lookups(part, nil)
+	if got := s.Shorten(part, l); !slices.Equal(got, part) {
+		t.Error("a part of new series was changed")
+	}
+	s.Apply(1, 1, Encode(&Write{}, part))
+	if got := len(s.Shorten(part, l)); got > 100*10 {
+		t.Errorf("100 points of known series take %d bytes", got)
+	}
+}
+
+func TestAFloodOfRefusalsForgetsTheOldestLists(t *testing.T) {
+	var rs receipts
+	everyOther := make([]uint32, 10_000)
+	for i := range everyOther {
+		everyOther[i] = uint32(2 * i)
+	}
+	rs.add(&Receipt{Replays: 3})
+	for i := range uint64(100) {
+		rs.add(&Receipt{ID: WriteID{Low: i + 1}, Index: i + 1, Conflicts: everyOther})
+	}
+	plain, oldest, newest := rs.find(WriteID{}), rs.find(WriteID{Low: 1}), rs.find(WriteID{Low: 100})
+	if rs.listBytes > maxListBytes || plain.Replays != 3 || oldest.Replays != Forgotten || !slices.Equal(newest.Conflicts, everyOther) {
+		t.Errorf("%d bytes of lists, %+v, %+v and %d conflicts", rs.listBytes, plain, oldest, len(newest.Conflicts))
+	}
+	if rs.forget(100); rs.listBytes != 0 || len(rs.listed)+len(rs.byID) != 0 {
+		t.Errorf("%d bytes of lists are left", rs.listBytes)
+	}
+}

@@ -1,0 +1,390 @@
+package state
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+const (
+	testWindow = 100
+	testSpan   = 400
+)
+
+var testSeries = func() (all []series.Series) {
+	for _, turbine := range []string{"T1", "T2"} {
+		for _, name := range []string{"power", "wind"} {
+			all = append(all, series.Series{Name: name, Device: series.NewDevice(map[string]string{"turbine": turbine})})
+		}
+	}
+	return all
+}()
+
+type stored struct {
+	v     float64
+	index uint64
+}
+
+type expiry struct {
+	index    uint64
+	keepFrom int64
+}
+
+// world drives a State as a leader would, with the steps of several jobs interleaved, beside a plain model.
+type world struct {
+	t     *testing.T
+	rng   *rand.Rand
+	s     *State
+	index uint64
+	term  uint64
+	now   int64
+	files map[cluster.FileID]map[uint32]holder.Points
+	steps []func() // the unfinished halves of jobs
+
+	points  map[series.Series]map[int64]stored
+	expires []expiry
+	layouts map[uint64]uint64 // an index, and the layout of some read of it
+}
+
+func (w *world) apply(e Entry, rest []byte) *Result {
+	w.index++
+	return w.s.Apply(w.index, w.term, Encode(e, rest)).(*Result)
+}
+
+func (w *world) keepFrom(s series.Series, index uint64) int64 {
+	from := int64(math.MinInt64)
+	for _, e := range w.expires {
+		if e.index <= index && s.Name == "wind" {
+			from = max(from, e.keepFrom)
+		}
+	}
+	return from
+}
+
+// strays returns how many unrelated columns a part has. Calm spells let the series keep sharing their times.
+func (w *world) strays() int {
+	if w.index/100%2 == 0 {
+		return 0
+	}
+	return 1 + w.rng.IntN(3)
+}
+
+func (w *world) newPart() batch.Part {
+	var b batch.Builder
+	for range w.strays() {
+		s := testSeries[w.rng.IntN(len(testSeries))]
+		at := w.rng.Int64N(testSpan) - testSpan/4
+		var r holder.Points
+		for range 1 + w.rng.IntN(8) {
+			at += w.rng.Int64N(9) - 2
+			r.T, r.V = append(r.T, at), append(r.V, []float64{0, math.Copysign(0, -1), 1}[w.rng.IntN(3)])
+		}
+		b.AddColumn(s.Device, s.Name, r.T, r.V, 1)
+	}
+	// Live rows, in which series share their times, with a field left out now and then. Some rows come late.
+	for range 1 + w.rng.IntN(3) {
+		w.now += 2
+		at := w.now - w.rng.Int64N(2)*w.rng.Int64N(12)
+		for _, s := range testSeries {
+			if b.Points() == 0 || w.rng.IntN(12) > 0 {
+				b.AddColumn(s.Device, s.Name, []int64{at}, []float64{w.rng.Float64()}, 1)
+			}
+		}
+	}
+	return b.Split(1)[0]
+}
+
+// check does the leader's look-up in files.
+func (w *world) check(part batch.Part) *Write {
+	l, err := w.s.Lookups(part.Data, func(id cluster.FileID) *holder.TimeSet {
+		var times []int64
+		for _, run := range w.files[id] {
+			times = append(times, run.T...)
+		}
+		slices.Sort(times)
+		return holder.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)])) // unknown half of the time
+	})
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	var hits []holder.Hit
+	for p, probe := range l.Probes {
+		run := w.files[l.Files[probe.File].ID][probe.Series]
+		for i, t := range probe.Times {
+			if at, ok := slices.BinarySearch(run.T, t); ok {
+				hits = append(hits, holder.Hit{Probe: p, Time: i, Value: run.V[at]})
+			}
+		}
+	}
+	return l.Write(WriteID{Low: w.rng.Uint64()}, hits)
+}
+
+// settle applies a write to the model, and compares the outcomes. Expiry is judged as of index judged.
+func (w *world) settle(part batch.Part, result *Result, judged uint64) {
+	if result.Stale {
+		return
+	}
+	want := Receipt{ID: result.Receipt.ID, Index: w.index}
+	var r batch.Reader
+	for r.Reset(part.Data); r.Next(); {
+		s := series.Series{Name: string(r.Name), Device: string(r.Device)}
+		for i, t := range r.T {
+			old, exists := w.points[s][t]
+			switch ordinal := r.Ordinal + uint32(i); {
+			case t < w.keepFrom(s, judged):
+				want.TooOld = append(want.TooOld, ordinal)
+			case !exists:
+				w.points[s][t] = stored{r.V[i], w.index}
+			case math.Float64bits(old.v) == math.Float64bits(r.V[i]):
+				want.Replays++
+			default:
+				want.Conflicts = append(want.Conflicts, ordinal)
+			}
+		}
+	}
+	if got, want := fmt.Sprint(*result.Receipt), fmt.Sprint(want); got != want {
+		w.t.Fatalf("receipt %s, want %s", got, want)
+	}
+}
+
+func (w *world) build(job uint64, columns []Column) []holder.Built {
+	var built []holder.Built
+	for _, col := range columns {
+		for i, t := range col.T {
+			window := cluster.WindowOf(t, testWindow)
+			k := slices.IndexFunc(built, func(b holder.Built) bool { return b.Window == window })
+			if k < 0 {
+				id := cluster.FileID{Job: job, Seq: uint32(len(built))}
+				w.files[id] = map[uint32]holder.Points{}
+				k, built = len(built), append(built, holder.Built{Ref: cluster.FileRef{ID: id, Holders: []cluster.NodeID{1}}, Window: window})
+			}
+			b := &built[k]
+			run := w.files[b.Ref.ID][col.Series]
+			if len(run.T) == 0 {
+				b.Runs = append(b.Runs, holder.RunInfo{Series: col.Series, First: t})
+			}
+			b.Runs[len(b.Runs)-1].Count++
+			b.Runs[len(b.Runs)-1].Last = t
+			w.files[b.Ref.ID][col.Series] = holder.Points{T: append(run.T, t), V: append(run.V, col.V[i])}
+		}
+	}
+	for i := range built {
+		built[i].Runs = holder.JoinRuns(built[i].Runs)
+	}
+	return built
+}
+
+func (w *world) later(f func()) { w.steps = append(w.steps, f) }
+
+func (w *world) write() {
+	part := w.newPart()
+	entry, logged := w.check(part), part.Data
+	if w.rng.IntN(2) == 0 {
+		logged = w.s.Shorten(logged, &Lookups{labelBytes: len(logged)})
+	}
+	w.later(func() {
+		result := w.apply(entry, logged)
+		w.settle(part, result, w.index)
+		if !result.Stale && w.rng.IntN(4) == 0 {
+			if again := w.apply(entry, part.Data); !reflect.DeepEqual(again.Receipt, result.Receipt) {
+				w.t.Fatalf("a repeated entry got %v, want its first receipt %v", again.Receipt, result.Receipt)
+			}
+		}
+	})
+}
+
+func (w *world) bulk() {
+	part := w.newPart()
+	entry := w.check(part)
+	var (
+		begin Begin
+		r     batch.Reader
+	)
+	for r.Reset(part.Data); r.Next(); {
+		begin.Define = append(begin.Define, series.Series{Name: string(r.Name), Device: string(r.Device)})
+	}
+	ids, job := w.apply(&begin, nil).Series, w.index
+	w.later(func() {
+		columns, commit := w.s.Sift(entry, part.Data, ids)
+		if commit == nil {
+			return
+		}
+		judged := w.index
+		commit.Job, commit.Files = job, w.build(job, columns)
+		w.later(func() { w.settle(part, w.apply(commit, nil), judged) })
+	})
+}
+
+func (w *world) seal() {
+	w.apply(&Begin{}, nil)
+	job := w.index
+	w.later(func() {
+		var columns []Column
+		_ = w.s.EachUnsealed(job, func(c Column) error {
+			columns = append(columns, Column{c.Series, slices.Clone(c.T), slices.Clone(c.V)})
+			return nil
+		})
+		files := w.build(job, columns)
+		w.later(func() { w.apply(&Seal{Job: job, Files: files}, nil) })
+	})
+}
+
+func (w *world) compact() {
+	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0, 40)
+	if merge == nil {
+		return
+	}
+	w.apply(&Begin{}, nil)
+	entry := &Compact{Job: w.index}
+	var columns []Column
+	for _, s := range merge.Series {
+		var all []point
+		for _, i := range s.Files {
+			run := w.files[merge.Inputs[i].ID][s.Series]
+			all = mergeInto(all, toPoints(run.T, run.V, nil))
+		}
+		t, v := appendColumns(nil, nil, within(all, s.KeepFrom, math.MaxInt64))
+		columns = append(columns, Column{s.Series, t, v})
+	}
+	for _, input := range merge.Inputs {
+		entry.Inputs = append(entry.Inputs, input.ID)
+	}
+	entry.Files = w.build(entry.Job, columns)
+	w.later(func() { w.apply(entry, nil) })
+}
+
+func (w *world) expire() {
+	keepFrom := w.rng.Int64N(testSpan/2) - testSpan/4
+	w.apply(&Expire{Rules: []Rule{{`power`, math.MinInt64}, {"", keepFrom}}}, nil)
+	w.expires = append(w.expires, expiry{w.index, keepFrom})
+}
+
+// tidy raises the floor, and deletes what the state then calls dead.
+func (w *world) tidy() {
+	w.apply(&Tidy{Floor: w.index - min(w.index, w.rng.Uint64N(30))}, nil)
+	_, _, dead := w.s.Inventory(1, holder.Listing{Sound: slices.SortedFunc(maps.Keys(w.files), holder.CompareIDs)})
+	for _, id := range dead {
+		// A running job may still read or name a dead file, and then fails; keep the bytes for it, but not for reads.
+		w.files[id][math.MaxUint32] = holder.Points{}
+	}
+}
+
+func (w *world) run(id cluster.FileID, series uint32) holder.Points {
+	if _, dead := w.files[id][math.MaxUint32]; dead {
+		w.t.Fatalf("a read needs file %v, which was declared dead", id)
+	}
+	return w.files[id][series]
+}
+
+func (w *world) read() {
+	floor := w.s.Stats().Floor
+	index := floor + w.rng.Uint64N(w.index-floor+1)
+	first := w.rng.Int64N(testSpan) - testSpan/2
+	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan), Layout: w.layouts[index]}
+	reading, unsealing, err := w.s.Read(index, sel)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	w.layouts[index] = reading.Layout
+	var runs []holder.Points
+	for _, p := range unsealing.Probes {
+		runs = append(runs, w.run(unsealing.Files[p.File].ID, p.Series))
+	}
+	unsealing.Finish(reading, runs, sel.Last)
+	for _, s := range testSeries {
+		var got, want []point
+		for _, view := range reading.Views {
+			if view.Series != s {
+				continue
+			}
+			got = toPoints(view.T, view.V, nil)
+			for _, r := range view.Runs {
+				run := w.run(r.File.ID, view.ID)
+				got = mergeInto(got, toPoints(run.T, run.V, nil))
+			}
+			got = within(got, view.First, sel.Last)
+		}
+		for _, t := range slices.Sorted(maps.Keys(w.points[s])) {
+			if p := w.points[s][t]; p.index <= index && t >= max(first, w.keepFrom(s, index)) && t <= sel.Last {
+				want = append(want, point{t: t, v: p.v})
+			}
+		}
+		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) {
+			w.t.Fatalf("%v at index %d of %d:\n got %v\nwant %v", s, index, w.index, got, want)
+		}
+	}
+	if _, _, err := w.s.Read(floor-1, sel); floor > 0 && !cluster.Is(err, cluster.SnapshotExpired) {
+		w.t.Fatalf("a read below the floor gave %v", err)
+	}
+}
+
+func (w *world) restart() {
+	data := w.s.Snapshot()
+	w.s = New(0)
+	if err := w.s.Restore(w.index, data); err != nil {
+		w.t.Fatal(err)
+	}
+	if again := w.s.Snapshot(); !slices.Equal(again, data) {
+		w.t.Fatal("a restored state encodes differently")
+	}
+}
+
+func (w *world) step() {
+	if len(w.steps) > 0 {
+		i := w.rng.IntN(len(w.steps))
+		f := w.steps[i]
+		w.steps = slices.Delete(w.steps, i, i+1)
+		f()
+	}
+}
+
+func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := &world{
+				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1, now: testSpan * 3 / 4,
+				files:  map[cluster.FileID]map[uint32]holder.Points{},
+				points: map[series.Series]map[int64]stored{}, layouts: map[uint64]uint64{},
+			}
+			var begin Begin
+			for _, s := range testSeries {
+				w.points[s] = map[int64]stored{}
+				if s.Name == "wind" { // the model's expiry assumes that these exist from the start
+					begin.Define = append(begin.Define, s)
+				}
+			}
+			w.apply(&begin, nil)
+			actions := []func(){w.write, w.write, w.write, w.bulk, w.seal, w.compact, w.tidy, w.read, w.read, w.read}
+			for range 8 {
+				actions = append(actions, w.step)
+			}
+			rare := []func(){w.restart, w.expire, func() { w.term++ }}
+			for range 1000 {
+				if w.rng.IntN(40) == 0 {
+					rare[w.rng.IntN(len(rare))]()
+				}
+				actions[w.rng.IntN(len(actions))]()
+			}
+			if stats := w.s.Stats(); stats.LastSeal == 0 || stats.Floor == 0 {
+				t.Fatalf("the run never sealed or tidied: %+v", stats)
+			}
+			w.apply(&Tidy{Floor: w.index}, nil)
+			before := w.s.IndexBytes()
+			if passing := w.s.PassingBytes(); passing != 0 {
+				t.Errorf("%d bytes are counted for old snapshots, which are all gone", passing)
+			}
+			if w.restart(); w.s.IndexBytes() != before {
+				t.Errorf("the index was counted as %d bytes, and as %d once restored", before, w.s.IndexBytes())
+			}
+		})
+	}
+}

@@ -1,0 +1,230 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+// Selection picks series of one group, and a span of time.
+type Selection struct {
+	Selectors   []series.Selector // bring the series that may have points in the span
+	Exact       []series.Series   // those that exist come as if a selector matched them
+	IDs         []uint32          // series that an earlier Read returned
+	First, Last int64             // inclusive
+	MaxSeries   int               // more matches fail with cluster.OverBudget; zero is no limit
+	NamesOnly   bool              // leave Runs, T and V empty
+	Layout      uint64            // from an earlier Read of this index, on any replica, to get the same Runs, T and V
+}
+
+// Run is a series' points in one file.
+type Run struct {
+	File        *cluster.FileRef // shared: do not change it
+	First, Last int64            // the times of its first and last point, which may lie outside the span
+	Count       int64
+}
+
+// View is one series at one log index.
+//
+// Its points are those of Runs and of T and V that lie in [First, Selection.Last]. They share no time, but may
+// interleave. Every Read of an index gives the same points, but a seal moves them from T to Runs
+// unless Selection.Layout is set.
+type View struct {
+	ID     uint32
+	Series series.Series
+	First  int64   // Selection.First, or later if retention has cut the series
+	Runs   []Run   // sorted by First
+	T      []int64 // shared, like V: do not change them
+	V      []float64
+}
+
+// Reading is the result of a Read.
+type Reading struct {
+	Views []View // sorted by ID
+	// Layout says how the points were divided between Runs and T. It is one more than the index of the
+	// last seal whose files may be in Runs.
+	Layout uint64
+}
+
+// Unsealing is the points that belong in a Reading's T and V, but that this replica has since sealed.
+type Unsealing struct {
+	Files  []cluster.FileRef
+	Probes []holder.Probe
+	masks  []mask // for each probe
+}
+
+type mask struct {
+	view    int
+	visible []bool
+}
+
+// Read returns series as of an index. It fails unless the replica has applied that index, and sel.Layout-1.
+// The Reading is whole once the Unsealing's runs have been given to Finish.
+func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if index < s.Floor {
+		return nil, nil, cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+	}
+	rd := reading{s: s, index: index, sel: sel, lastSeal: s.LastSeal}
+	if sel.Layout != 0 {
+		rd.lastSeal = sel.Layout - 1
+	}
+	if s.Applied < max(index, rd.lastSeal) {
+		return nil, nil, cluster.Errorf(cluster.Unavailable, "this replica of group %d is behind", s.group)
+	}
+	records, err := rd.choose()
+	if err != nil {
+		return nil, nil, err
+	}
+	out := &Reading{Views: make([]View, len(records)), Layout: rd.lastSeal + 1}
+	for i, r := range records {
+		out.Views[i] = View{ID: r.id, Series: r.series(), First: rd.first(r)}
+	}
+	if !sel.NamesOnly {
+		rd.fill(out.Views, records)
+	}
+	return out, &rd.unsealing, nil
+}
+
+// reading is one Read in progress.
+type reading struct {
+	s         *State
+	index     uint64
+	lastSeal  uint64
+	sel       *Selection
+	unsealing Unsealing
+}
+
+func (rd *reading) first(r *record) int64 { return max(rd.sel.First, r.keepFromAt(rd.index)) }
+
+// inHead reports whether the file's points were still unsealed, at the index or in the layout.
+func (rd *reading) inHead(f *file) bool {
+	return f.Sealed > rd.s.Floor && (f.From > rd.index || f.Sealed > rd.lastSeal)
+}
+
+func (rd *reading) inManifest(f *file) bool {
+	return f.From <= rd.index && (f.live() || rd.index < f.Until) && !rd.inHead(f)
+}
+
+func (rd *reading) choose() ([]*record, error) {
+	x, sel := &rd.s.index, rd.sel
+	var records []*record
+	dedupe := func() {
+		slices.SortFunc(records, compareRecords)
+		records = slices.Compact(records)
+	}
+	tooMany := func() bool { return sel.MaxSeries > 0 && len(records) > sel.MaxSeries }
+	add := func(r *record) bool {
+		if r != nil && rd.mayHavePoints(r) {
+			records = append(records, r)
+		}
+		if sel.MaxSeries > 0 && len(records) > 2*sel.MaxSeries {
+			dedupe()
+			return !tooMany()
+		}
+		return true
+	}
+	for _, selector := range sel.Selectors {
+		x.match(selector, add)
+	}
+	for _, name := range sel.Exact {
+		add(x.find(name))
+	}
+	for _, id := range sel.IDs {
+		if int(id) >= len(x.series) {
+			return nil, cluster.Errorf(cluster.Unavailable, "group %d has no series %d yet", rd.s.group, id)
+		}
+		records = append(records, x.series[id])
+	}
+	if dedupe(); tooMany() {
+		return nil, cluster.Errorf(cluster.OverBudget, "more than %d series match", sel.MaxSeries)
+	}
+	return records, nil
+}
+
+// mayHavePoints errs only where the span lies inside a run, between two of its visible points.
+func (rd *reading) mayHavePoints(r *record) bool {
+	first, last := rd.first(r), rd.sel.Last
+	if first > last {
+		return false
+	}
+	if r.head.holds(first, last, 0, rd.index) {
+		return true
+	}
+	return slices.ContainsFunc(r.runs, func(run *run) bool {
+		return run.First <= last && run.Last >= first &&
+			(rd.inManifest(run.file) || rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true))
+	})
+}
+
+// visible says which points of a sealed run had arrived by the index.
+func (rd *reading) visible(r *record, of *run) []bool {
+	m := &rd.s.manifest
+	arrivals := m.arrivals[slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })]
+	var earlier uint32
+	for _, run := range r.runs {
+		if run.file.Sealed == of.file.Sealed && run.First < of.First {
+			earlier += run.Count
+		}
+	}
+	return arrivals.visible(r.id, rd.index)[earlier:][:of.Count]
+}
+
+func (rd *reading) fill(views []View, records []*record) {
+	last := rd.sel.Last
+	runCount := 0
+	for i, r := range records {
+		for _, run := range r.runs {
+			if run.First <= last && run.Last >= views[i].First {
+				runCount++
+			}
+		}
+	}
+	runs := make([]Run, 0, runCount)
+	for i, r := range records {
+		view := &views[i]
+		if view.First > last {
+			continue
+		}
+		for _, run := range r.runs {
+			switch {
+			case run.First > last || run.Last < view.First:
+			case rd.inManifest(run.file):
+				runs = append(runs, Run{run.file.ref, run.First, run.Last, int64(run.Count)})
+			case rd.inHead(run.file):
+				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))
+			}
+		}
+		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
+		unsealed := selection{first: view.First, last: last, upTo: rd.index}
+		view.T, view.V = unsealed.of(&r.head).t, unsealed.values(&r.head)
+	}
+}
+
+func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
+	if !slices.Contains(visible, true) {
+		return
+	}
+	at := slices.IndexFunc(u.Files, func(ref cluster.FileRef) bool { return ref.ID == f.ref.ID })
+	if at < 0 {
+		at, u.Files = len(u.Files), append(u.Files, *f.ref)
+	}
+	u.Probes = append(u.Probes, holder.Probe{File: at, Series: series})
+	u.masks = append(u.masks, mask{view, visible})
+}
+
+// Finish puts the visible points of the probes' runs into the reading. last is Selection.Last.
+func (u *Unsealing) Finish(reading *Reading, runs []holder.Points, last int64) {
+	for k := 0; k < len(runs); {
+		at := u.masks[k].view
+		view := &reading.Views[at]
+		all := toPoints(view.T, view.V, nil)
+		for ; k < len(runs) && u.masks[k].view == at; k++ {
+			all = mergeInto(all, within(toPoints(runs[k].T, runs[k].V, u.masks[k].visible), view.First, last))
+		}
+		view.T, view.V = appendColumns(nil, nil, all)
+	}
+}

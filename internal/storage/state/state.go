@@ -1,0 +1,100 @@
+// Package state is the replicated state of one home group, and the decisions made from it. It does no I/O.
+//
+// The state can be read as of any log index from its floor on. Unsealed points carry the index that wrote
+// them; files carry the indexes between which they count; and a seal remembers when each of its points
+// arrived, until the floor has passed it.
+package state
+
+import (
+	"fmt"
+	"math"
+	"sync"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// State is one replica. It is safe for concurrent use, and implements consensus.StateMachine.
+type State struct {
+	group cluster.GroupID
+
+	mu sync.RWMutex
+	Counters
+	index    index
+	manifest manifest
+	jobs     []uint64 // the indexes of the open jobs, ascending
+	receipts receipts
+	rules    []rule
+	labeled  uint64 // no later entry brought a new label; a restored replica may know less than the others
+
+	scratch
+}
+
+// New returns the empty state.
+func New(group cluster.GroupID) *State {
+	s := &State{group: group}
+	s.reset()
+	return s
+}
+
+func (s *State) reset() {
+	s.Counters = Counters{SealedLast: math.MinInt64}
+	s.index = newIndex()
+	s.manifest = newManifest()
+	s.jobs, s.receipts, s.rules = nil, receipts{}, nil
+}
+
+// Stats returns the current counters.
+func (s *State) Stats() Counters {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.Counters
+}
+
+// BufferedBytes implements consensus.Buffering.
+func (s *State) BufferedBytes() int64 { return s.Stats().HeadBytes }
+
+// SeriesCount returns how many series the group has.
+func (s *State) SeriesCount() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.index.series)
+}
+
+// Apply applies one committed entry. The result is a *Result.
+func (s *State) Apply(index, term uint64, data []byte) any {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.Applied = index
+	if term > s.Term {
+		// The leader that ran the open jobs is gone, so what they wrote is dead.
+		s.Term = term
+		s.closeJobs(func(uint64) bool { return true })
+	}
+	if len(data) == 0 {
+		return &Result{}
+	}
+	entry, rest, err := decodeEntry(data)
+	if err != nil {
+		// The log's checksums held, so going on would make this replica differ from the others.
+		panic(fmt.Sprintf("group %d cannot read entry %d: %v", s.group, index, err))
+	}
+	if _, tidy := entry.(*Tidy); !tidy {
+		s.LastChange = index
+	}
+	labels := len(s.index.byLabel)
+	result := entry.apply(s, rest)
+	if len(s.index.byLabel) > labels {
+		s.labeled = index
+	}
+	return result
+}
+
+// Result is what came of an entry.
+type Result struct {
+	// Stale means that the entry was prepared against a state that has since changed, and did nothing.
+	Stale bool
+	// Receipt is the outcome of a write.
+	Receipt *Receipt
+	// Series are the IDs of the series that a Begin defined.
+	Series []uint32
+}

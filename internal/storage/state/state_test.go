@@ -1,0 +1,125 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// fleetPart has one point for each sensor of each turbine.
+func fleetPart(turbines, sensors int, t int64) batch.Part {
+	var b batch.Builder
+	for turbine := range turbines {
+		device := series.NewDevice(map[string]string{"turbine": fmt.Sprint("T", turbine), "site": fmt.Sprint("S", turbine%3)})
+		for sensor := range sensors {
+			b.AddColumn(device, fmt.Sprint("s", sensor), []int64{t}, []float64{1}, 1)
+		}
+	}
+	return b.Split(1)[0]
+}
+
+func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(12, 20, 5).Data))
+	for _, text := range []string{
+		`s3`, `nothing`, `s3{turbine="T4"}`, `{turbine="T4"}`, `{turbine=~"T1|T2|T1",site="S1"}`, `{__name__=~"s1|s2",site="S0"}`,
+		`{__name__=~"s1.*"}`, `s1{turbine!="T1"}`, `s1{absent=""}`, `s1{absent=~"|x"}`, `s1{turbine="none"}`, `{site!~"S0",turbine=~".+"}`,
+	} {
+		selector, err := series.ParseSelector(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got, want []series.Series
+		for _, r := range s.index.series {
+			if selector.Matches(r.series()) {
+				want = append(want, r.series())
+			}
+		}
+		reading, _, err := s.Read(1, &Selection{Selectors: []series.Selector{selector, selector}, Last: math.MaxInt64, MaxSeries: max(1, len(want))})
+		if err != nil {
+			t.Fatalf("%s: %v", text, err)
+		}
+		for _, view := range reading.Views {
+			got = append(got, view.Series)
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("%s: got %v, want %v", text, got, want)
+		}
+		if len(want) > 1 {
+			_, _, err := s.Read(1, &Selection{Selectors: []series.Selector{selector}, Last: math.MaxInt64, MaxSeries: len(want) - 1})
+			if !cluster.Is(err, cluster.OverBudget) {
+				t.Errorf("%s: one match too many gave %v", text, err)
+			}
+		}
+	}
+}
+
+// A week of seals must keep few layers without rewriting each point often.
+func TestCompactionBoundsLayersAndRewrites(t *testing.T) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	var (
+		stack              []*layer
+		written, rewritten int64
+	)
+	for range 1008 {
+		l := &layer{points: 900 + rng.Int64N(200)}
+		stack, written = append(stack, l), written+l.points
+		for chosen := chooseLayers(stack, false); chosen != nil; chosen = chooseLayers(stack, false) {
+			merged, at := new(layer), slices.Index(stack, chosen[0])
+			for _, l := range chosen {
+				merged.points += l.points
+			}
+			stack, rewritten = slices.Replace(stack, at, at+len(chosen), merged), rewritten+merged.points
+		}
+		if len(stack) > MaxRuns {
+			t.Fatalf("%d layers", len(stack))
+		}
+	}
+	ratio := float64(rewritten) / float64(written)
+	t.Logf("each point was rewritten %.1f times", ratio)
+	if ratio > 6 {
+		t.Errorf("each point was rewritten %.1f times, want at most 6", ratio)
+	}
+}
+
+func FuzzRestore(f *testing.F) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(2, 2, 5).Data))
+	f.Add(s.Snapshot())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		s := New(0)
+		if s.Restore(1, data) == nil && New(0).Restore(1, s.Snapshot()) != nil {
+			t.Fatal("a state that was restored cannot be restored again")
+		}
+	})
+}
+
+func TestAPositionIsQuietBackToTheLastNewLabel(t *testing.T) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(3, 1, 5).Data))
+	s.Apply(2, 1, Encode(&Write{ID: WriteID{Low: 2}}, fleetPart(3, 2, 6).Data)) // new series of known devices
+	if got := s.Position(2).Quiet; got != 1 {
+		t.Errorf("got %d quiet entries, want 1", got)
+	}
+	newcomer := series.Label{Name: "turbine", Value: "new"}
+	s.Apply(3, 1, Encode(&Begin{Define: []series.Series{{Name: "s0", Device: series.NewDevice(map[string]string{newcomer.Name: newcomer.Value})}}}, nil))
+	restored := New(0)
+	if err := restored.Restore(3, s.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	for _, replica := range []*State{s, restored} {
+		hashes, err := replica.Labels(7)
+		if replica.Position(3).Quiet != 0 || err != nil || !slices.IsSorted(hashes) || !slices.Contains(hashes, newcomer.Hash()) {
+			t.Errorf("got %+v, %v and %v", replica.Position(3), hashes, err)
+		}
+		if _, err := replica.Labels(6); !cluster.Is(err, cluster.OverBudget) {
+			t.Errorf("one label too many gave %v", err)
+		}
+	}
+}
