@@ -1,6 +1,9 @@
 package cluster
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
 //msgp:tuple FileID FileRef
 
@@ -13,6 +16,11 @@ type FileID struct {
 }
 
 func (id FileID) String() string { return fmt.Sprintf("%d-%d-%d", id.Group, id.Job, id.Seq) }
+
+// CompareFileIDs orders files by group and then by age.
+func CompareFileIDs(a, b FileID) int {
+	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Job, b.Job), cmp.Compare(a.Seq, b.Seq))
+}
 
 // FileRef is all that a node needs to fetch and verify a slice file.
 type FileRef struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -13,7 +14,7 @@ import (
 const mergeStepPoints = 32 << 10
 
 // Merge has one of the window's holders rewrite the files, and returns the new ones once they are durable.
-func (s *Store) Merge(ctx context.Context, m *Merge) ([]Built, error) {
+func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built, error) {
 	// Start from a different holder for each job, so that merges spread over them.
 	turn := int(m.Job % uint64(len(m.Holders)))
 	s.mu.Lock()
@@ -27,7 +28,7 @@ func (s *Store) Merge(ctx context.Context, m *Merge) ([]Built, error) {
 	return reply.Files, nil
 }
 
-func (s *Store) serveMerge(ctx context.Context, m *Merge) (*mergeReply, error) {
+func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply, error) {
 	if err := s.merging.Acquire(ctx, s.cfg.Runtime); err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -21,10 +22,10 @@ const (
 )
 
 // Find looks up times in runs, where the files lie. The hits come in no particular order.
-func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []Probe) ([]Hit, error) {
+func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Hit, error) {
 	var (
 		mu   sync.Mutex
-		hits []Hit
+		hits []manifest.Hit
 	)
 	err := s.probe(ctx, files, probes, func(ctx context.Context, node cluster.NodeID, req *findRequest, origin []int) error {
 		reply, err := findMethod.Call(ctx, s.cfg.Net, node, req)
@@ -46,14 +47,14 @@ func (s *Store) serveFind(ctx context.Context, req *findRequest) (*findReply, er
 	reply := new(findReply)
 	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) error {
 		return run.Find(req.Probes[i].Times, func(time int, v float64) {
-			reply.Hits = append(reply.Hits, Hit{Probe: i, Time: time, Value: v})
+			reply.Hits = append(reply.Hits, manifest.Hit{Probe: i, Time: time, Value: v})
 		})
 	})
 }
 
 // Points returns the whole run of each probe.
-func (s *Store) Points(ctx context.Context, files []cluster.FileRef, probes []Probe) ([]Points, error) {
-	runs := make([]Points, len(probes))
+func (s *Store) Points(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Points, error) {
+	runs := make([]manifest.Points, len(probes))
 	return runs, s.probe(ctx, files, probes, func(ctx context.Context, node cluster.NodeID, req *findRequest, origin []int) error {
 		reply, err := pointsMethod.Call(ctx, s.cfg.Net, node, req)
 		if err != nil {
@@ -67,7 +68,7 @@ func (s *Store) Points(ctx context.Context, files []cluster.FileRef, probes []Pr
 }
 
 func (s *Store) servePoints(ctx context.Context, req *findRequest) (*pointsReply, error) {
-	reply := &pointsReply{Runs: make([]Points, len(req.Probes))}
+	reply := &pointsReply{Runs: make([]manifest.Points, len(req.Probes))}
 	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) (err error) {
 		reply.Runs[i].T, reply.Runs[i].V, err = run.AppendPoints(nil, nil, 0, run.Len())
 		return err
@@ -97,7 +98,7 @@ type errand struct {
 }
 
 // probe sends each probe to one holder of its file, one call to a node, and to others if that fails.
-func (s *Store) probe(ctx context.Context, files []cluster.FileRef, probes []Probe,
+func (s *Store) probe(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe,
 	call func(ctx context.Context, node cluster.NodeID, req *findRequest, origin []int) error,
 ) error {
 	rt := s.cfg.Runtime
@@ -125,7 +126,7 @@ func (s *Store) probe(ctx context.Context, files []cluster.FileRef, probes []Pro
 	return cmp.Or(err, ctx.Err())
 }
 
-func (s *Store) assign(files []cluster.FileRef, probes []Probe, done []bool) []*errand {
+func (s *Store) assign(files []cluster.FileRef, probes []manifest.Probe, done []bool) []*errand {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	type place struct {

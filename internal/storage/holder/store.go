@@ -5,7 +5,6 @@
 package holder
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
@@ -166,16 +166,11 @@ func (s *Store) Has(id cluster.FileID) bool {
 	return c != nil && !c.damaged
 }
 
-// Listing is the files of one group on one node, in ID order.
-type Listing struct {
-	Sound, Damaged []cluster.FileID
-}
-
 // List returns what is here, by group.
-func (s *Store) List() map[cluster.GroupID]Listing {
+func (s *Store) List() map[cluster.GroupID]manifest.Listing {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	groups := map[cluster.GroupID]Listing{}
+	groups := map[cluster.GroupID]manifest.Listing{}
 	for _, c := range s.sortedCopies() {
 		l := groups[c.id.Group]
 		if c.damaged {
@@ -196,11 +191,6 @@ func (s *Store) sortedCopies() []*localCopy {
 	for _, c := range s.copies {
 		all = append(all, c)
 	}
-	slices.SortFunc(all, func(a, b *localCopy) int { return CompareIDs(a.id, b.id) })
+	slices.SortFunc(all, func(a, b *localCopy) int { return cluster.CompareFileIDs(a.id, b.id) })
 	return all
-}
-
-// CompareIDs orders files by group and then by age.
-func CompareIDs(a, b cluster.FileID) int {
-	return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Job, b.Job), cmp.Compare(a.Seq, b.Seq))
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -82,7 +83,7 @@ func ramp(first, step int64, n int) (t []int64, v []float64) {
 }
 
 // build has node 4 write series 7 to the holders.
-func (c *testCluster) build(job uint64, first, step int64, holders ...cluster.NodeID) ([]Built, error) {
+func (c *testCluster) build(job uint64, first, step int64, holders ...cluster.NodeID) ([]manifest.Built, error) {
 	w := c.stores[4].NewWriter(Job{Index: job, Copies: 2, MaxPoints: 1 << 20, Holders: func(int64) []cluster.NodeID { return holders }})
 	t, v := ramp(first, step, 20_000)
 	if err := w.Add(context.Background(), 0, 7, t, v); err != nil {
@@ -179,21 +180,21 @@ func TestADamagedCopyDoesNotSpread(t *testing.T) {
 func TestMergeInterleavesAndFindFailsOver(t *testing.T) {
 	c := newTestCluster(t)
 	inputs := []cluster.FileRef{c.mustBuild(t, 1, 0, 2), c.mustBuild(t, 2, 1, 2)}
-	built, err := c.stores[4].Merge(t.Context(), &Merge{
+	built, err := c.stores[4].Merge(t.Context(), &manifest.Merge{
 		Job: 3, Holders: []cluster.NodeID{2, 3}, Copies: 2, MaxPoints: 1 << 20,
-		Inputs: inputs, Series: []MergeSeries{{Series: 7, KeepFrom: 100, Files: []int{0, 1}}},
+		Inputs: inputs, Series: []manifest.MergeSeries{{Series: 7, KeepFrom: 100, Files: []int{0, 1}}},
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	wantT, wantV := ramp(100, 1, 39_900)
 	gotT, gotV, err := readAll(c.stores[3], built[0].Ref)
-	if err != nil || !slices.Equal(gotT, wantT) || !slices.Equal(gotV, wantV) || built[0].Runs[0] != (RunInfo{7, 39_900, 100, 39_999, 0}) {
+	if err != nil || !slices.Equal(gotT, wantT) || !slices.Equal(gotV, wantV) || built[0].Runs[0] != (manifest.RunInfo{Series: 7, Count: 39_900, First: 100, Last: 39_999}) {
 		t.Fatalf("merged %d points as %+v: %v", len(gotT), built[0].Runs, err)
 	}
 	c.down.Store(cluster.NodeID(1), true)
-	hits, err := c.stores[4].Find(t.Context(), inputs, []Probe{{File: 1, Series: 7, Times: []int64{8, 9}}})
-	if err != nil || !slices.Equal(hits, []Hit{{Probe: 0, Time: 1, Value: 3}}) {
+	hits, err := c.stores[4].Find(t.Context(), inputs, []manifest.Probe{{File: 1, Series: 7, Times: []int64{8, 9}}})
+	if err != nil || !slices.Equal(hits, []manifest.Hit{{Probe: 0, Time: 1, Value: 3}}) {
 		t.Fatalf("found %v: %v", hits, err)
 	}
 }

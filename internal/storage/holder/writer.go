@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -39,7 +40,7 @@ type Writer struct {
 	job   Job
 	open  map[int64]*draft
 	seq   uint32
-	built []Built
+	built []manifest.Built
 }
 
 // draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
@@ -49,7 +50,7 @@ type draft struct {
 	t       []int64
 	v       []float64
 	points  int
-	Built
+	manifest.Built
 }
 
 const waitingPoints = 256
@@ -61,7 +62,7 @@ func (d *draft) add(series uint32, t []int64, v []float64) {
 		d.build().Add(series, t, v)
 	}
 	if n := len(d.Runs); n == 0 || d.Runs[n-1].Series != series {
-		d.Runs = append(d.Runs, RunInfo{Series: series, First: t[0]})
+		d.Runs = append(d.Runs, manifest.RunInfo{Series: series, First: t[0]})
 	}
 	run := &d.Runs[len(d.Runs)-1]
 	run.Count += uint32(len(t))
@@ -84,24 +85,9 @@ func (d *draft) build() *slice.Builder {
 // finish returns the file's bytes, and completes d.Built.
 func (d *draft) finish() []byte {
 	data := d.build().Finish()
-	d.builder, d.t, d.v, d.Runs = nil, nil, nil, JoinRuns(d.Runs)
+	d.builder, d.t, d.v, d.Runs = nil, nil, nil, manifest.JoinRuns(d.Runs)
 	d.Ref.Size, d.Ref.Checksum = int64(len(data)), xxhash.Sum64(data)
 	return data
-}
-
-// JoinRuns turns the runs of single series into as few as describe them all.
-func JoinRuns(runs []RunInfo) (joined []RunInfo) {
-	for _, run := range runs {
-		if n := len(joined); n > 0 {
-			last := &joined[n-1]
-			if last.Series+last.More+1 == run.Series && last.Count == run.Count && last.First == run.First && last.Last == run.Last {
-				last.More++
-				continue
-			}
-		}
-		joined = append(joined, run)
-	}
-	return joined
 }
 
 // NewWriter starts a job's files.
@@ -126,7 +112,7 @@ func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64
 	if d == nil {
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
-		d = &draft{Built: Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
+		d = &draft{Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
 		w.open[window] = d
 	}
 	d.add(series, t, v)
@@ -135,7 +121,7 @@ func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64
 
 // Close returns all the job's files, once each is durable. After an error, what was stored is garbage
 // that the end of the job declares dead.
-func (w *Writer) Close(ctx context.Context) ([]Built, error) {
+func (w *Writer) Close(ctx context.Context) ([]manifest.Built, error) {
 	err := w.flush(ctx, slices.Sorted(maps.Keys(w.open)))
 	return w.built, err
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 const (
@@ -149,7 +149,7 @@ func (a *auditor) auditDue(ctx context.Context) {
 	a.restored.Store(len(a.unrestored) == 0)
 }
 
-func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has holder.Listing) error {
+func (a *auditor) audit(ctx context.Context, group cluster.GroupID, has manifest.Listing) error {
 	s := a.s
 	a.mu.Lock()
 	since, restoring := a.unrestored[group]
@@ -245,7 +245,7 @@ func (s *Service) serveInventory(ctx context.Context, req *inventoryRequest) (*i
 		reply.OldestJob = slices.Min(r.running)
 	}
 	r.jobsMu.Unlock()
-	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, holder.Listing{Sound: req.Sound, Damaged: req.Damaged})
+	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, manifest.Listing{Sound: req.Sound, Damaged: req.Damaged})
 	r.lacking.report(req.Node, reply.Missing, s.Runtime.Now())
 	return &reply, nil
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -32,14 +32,14 @@ type windowWatch struct {
 }
 
 func (r *replica) compactionDue() bool {
-	c, now := &r.compactor, r.Runtime.Now()
+	c, now := &r.compactor, r.svc.Runtime.Now()
 	windows, versions := r.state.Unsettled()
 	if len(windows) == 0 {
 		c.windows = nil
 		return false
 	}
 	watches := make(map[int64]*windowWatch, len(windows))
-	newest := cluster.WindowOf(r.state.Stats().SealedLast, r.currentLayout().SliceNanos)
+	newest := cluster.WindowOf(r.state.Stats().SealedLast, r.svc.currentLayout().SliceNanos)
 	c.due = c.due[:0]
 	for _, window := range windows {
 		w := c.windows[window]
@@ -47,9 +47,9 @@ func (r *replica) compactionDue() bool {
 			w = &windowWatch{version: versions[window], changedAt: now}
 		}
 		// The newest window is quiet only once it has missed its regular seals.
-		quietAfter := r.Tuning.QuietAfter
+		quietAfter := r.svc.Tuning.QuietAfter
 		if window == newest {
-			quietAfter += 2 * r.Tuning.SealAge
+			quietAfter += 2 * r.svc.Tuning.SealAge
 		}
 		if w.quiet = now-w.changedAt >= quietAfter; w.quiet || !w.checked {
 			c.due = append(c.due, window)
@@ -64,7 +64,7 @@ func (r *replica) compact(ctx context.Context) error {
 	merged := 0
 	for _, window := range r.compactor.due {
 		w := r.compactor.windows[window]
-		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.Tuning.FilePoints))
+		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.svc.Tuning.FilePoints))
 		if merge == nil {
 			if w.checked = true; w.quiet {
 				r.state.Settle(window, w.version)
@@ -81,18 +81,18 @@ func (r *replica) compact(ctx context.Context) error {
 	if merged == 0 {
 		return nil
 	}
-	defer r.wake.Notify()
+	defer r.svc.wake.Notify()
 	return r.cover(ctx, r.state.Stats().Applied)
 }
 
-func (r *replica) merge(ctx context.Context, merge *holder.Merge, points int64) error {
-	l := r.currentLayout()
-	merge.Holders, merge.Copies, merge.MaxPoints = l.holders.Of(r.group, merge.Window), l.durableCopies(), r.Tuning.FilePoints
+func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64) error {
+	l := r.svc.currentLayout()
+	merge.Holders, merge.Copies, merge.MaxPoints = l.holders.Of(r.group, merge.Window), l.durableCopies(), r.svc.Tuning.FilePoints
 	if len(merge.Holders) < merge.Copies {
 		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}
 	_, err := r.runJob(ctx, "compact", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
-		ctx, cancel := r.Runtime.WithTimeout(ctx, mergeTimeout+time.Duration(points)*mergeTimePerPoint)
+		ctx, cancel := r.svc.Runtime.WithTimeout(ctx, mergeTimeout+time.Duration(points)*mergeTimePerPoint)
 		defer cancel()
 		merge.Job = job
 		entry := &state.Compact{Job: job}
@@ -100,7 +100,7 @@ func (r *replica) merge(ctx context.Context, merge *holder.Merge, points int64) 
 			entry.Inputs = append(entry.Inputs, input.ID)
 		}
 		var err error
-		entry.Files, err = r.Store.Merge(ctx, merge)
+		entry.Files, err = r.svc.Store.Merge(ctx, merge)
 		return entry, err
 	})
 	return err

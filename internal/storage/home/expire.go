@@ -21,7 +21,7 @@ type expirer struct {
 }
 
 func (r *replica) expiryDue() bool {
-	e, rules := &r.expirer, r.Control.Topology().Retention
+	e, rules := &r.expirer, r.svc.Control.Topology().Retention
 	if len(rules) == 0 {
 		return len(r.state.Rules()) > 0
 	}
@@ -31,21 +31,21 @@ func (r *replica) expiryDue() bool {
 			every = min(every, max(time.Duration(rule.KeepNanos/20), time.Second))
 		}
 	}
-	return !slices.Equal(rules, e.logged) || e.term != r.state.Stats().Term || r.Runtime.Now()-e.at >= every
+	return !slices.Equal(rules, e.logged) || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
 }
 
 func (r *replica) expire(ctx context.Context) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	now, err := r.agreedTime(ctx)
 	if err != nil {
 		return err
 	}
 	// Expiry cannot be undone, so it must not rest on rules that an operator has since relaxed.
-	if _, err := r.Control.ReadCut(ctx); err != nil {
+	if _, err := r.svc.Control.ReadCut(ctx); err != nil {
 		return err
 	}
-	topology := r.Control.Topology()
+	topology := r.svc.Control.Topology()
 	var entry state.Expire
 	for _, rule := range topology.Retention {
 		keepFrom := int64(math.MinInt64)
@@ -58,20 +58,20 @@ func (r *replica) expire(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.expirer.logged, r.expirer.at, r.expirer.term = topology.Retention, r.Runtime.Now(), r.state.Stats().Term
+	r.expirer.logged, r.expirer.at, r.expirer.term = topology.Retention, r.svc.Runtime.Now(), r.state.Stats().Term
 	return r.cover(ctx, index)
 }
 
 // agreedTime returns the latest time that a majority of the group's clocks have reached, so that one
 // clock that jumps ahead deletes nothing.
 func (r *replica) agreedTime(ctx context.Context) (int64, error) {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, time.Second)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	voters := r.Host.Status(r.group).Voters
+	voters := r.svc.Host.Status(r.group).Voters
 	times := make([]int64, len(voters))
-	err := sched.Each(r.Runtime, len(voters), len(voters), func(i int) error {
+	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
 		times[i] = math.MinInt64
-		reply, err := clockMethod.Call(ctx, r.Net, voters[i], &rpc.Empty{})
+		reply, err := clockMethod.Call(ctx, r.svc.Net, voters[i], &rpc.Empty{})
 		if err == nil {
 			times[i] = reply.UnixNanos
 		}

@@ -6,6 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -29,7 +30,7 @@ type fileTimes struct {
 type probedFile struct {
 	probes   atomic.Int64
 	fetching atomic.Bool
-	times    atomic.Pointer[holder.TimeSet]
+	times    atomic.Pointer[manifest.TimeSet]
 }
 
 func newFileTimes() fileTimes {
@@ -38,7 +39,7 @@ func newFileTimes() fileTimes {
 }
 
 // known returns a file's times, or nil.
-func (ft fileTimes) known(id cluster.FileID) *holder.TimeSet {
+func (ft fileTimes) known(id cluster.FileID) *manifest.TimeSet {
 	if f, ok := ft.files.Get(id); ok {
 		return f.times.Load()
 	}

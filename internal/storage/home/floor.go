@@ -45,12 +45,12 @@ func (r *replica) markDue(stats state.Counters) bool {
 		return stats.LastChange > stats.Floor
 	}
 	last := r.keeper.marks[len(r.keeper.marks)-1]
-	return stats.LastChange > last.index && r.Runtime.Now()-last.at >= r.Tuning.FloorDelay/marksPerDelay
+	return stats.LastChange > last.index && r.svc.Runtime.Now()-last.at >= r.svc.Tuning.FloorDelay/marksPerDelay
 }
 
 func (r *replica) nextFloor() (floor uint64) {
 	k := &r.keeper
-	old := func(m mark) bool { return r.Runtime.Now()-m.at >= r.Tuning.FloorDelay }
+	old := func(m mark) bool { return r.svc.Runtime.Now()-m.at >= r.svc.Tuning.FloorDelay }
 	for len(k.marks) > 1 && old(k.marks[1]) {
 		k.marks = k.marks[1:]
 	}
@@ -72,7 +72,7 @@ func (r *replica) tidy(ctx context.Context) error {
 		if err := r.cover(ctx, stats.LastChange); err != nil {
 			return err
 		}
-		r.keeper.marks = append(r.keeper.marks, mark{stats.LastChange, r.Runtime.Now()})
+		r.keeper.marks = append(r.keeper.marks, mark{stats.LastChange, r.svc.Runtime.Now()})
 	}
 	floor := max(r.nextFloor(), stats.Floor)
 	abandoned := r.abandonedJobs(floor)

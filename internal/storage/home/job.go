@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -27,7 +28,7 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 		defer r.jobsMu.Unlock()
 		r.running = slices.DeleteFunc(r.running, func(j uint64) bool { return j == job })
 	}()
-	began := r.Runtime.Now()
+	began := r.svc.Runtime.Now()
 	entry, err := work(job, begun.Series)
 	if err != nil {
 		return nil, err
@@ -37,16 +38,16 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	}
 	_, result, err := r.propose(ctx, entry, nil)
 	if err == nil && !result.Stale {
-		r.metrics.jobSeconds.WithLabelValues(kind).Observe((r.Runtime.Now() - began).Seconds())
+		r.svc.metrics.jobSeconds.WithLabelValues(kind).Observe((r.svc.Runtime.Now() - began).Seconds())
 	}
 	return result, err
 }
 
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
-func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Column) error, finish func() ([]holder.Built, error)) {
-	l := r.currentLayout()
-	w := r.Store.NewWriter(holder.Job{
-		Group: r.group, Index: job, Copies: l.durableCopies(), MaxPoints: r.Tuning.FilePoints,
+func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
+	l := r.svc.currentLayout()
+	w := r.svc.Store.NewWriter(holder.Job{
+		Group: r.group, Index: job, Copies: l.durableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
 		Holders: func(window int64) []cluster.NodeID { return l.holders.Of(r.group, window) },
 	})
 	add = func(col state.Column) error {
@@ -59,7 +60,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Colu
 		}
 		return nil
 	}
-	return add, func() ([]holder.Built, error) { return w.Close(ctx) }
+	return add, func() ([]manifest.Built, error) { return w.Close(ctx) }
 }
 
 // abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.

@@ -28,7 +28,7 @@ type mover struct {
 }
 
 func (r *replica) moveDue() bool {
-	return r.mover.settled != r.Control.Topology().Version || r.state.HasUnplaced()
+	return r.mover.settled != r.svc.Control.Topology().Version || r.state.HasUnplaced()
 }
 
 func sameNodes(a, b []cluster.NodeID) bool {
@@ -36,7 +36,7 @@ func sameNodes(a, b []cluster.NodeID) bool {
 }
 
 func (r *replica) move(ctx context.Context) error {
-	l, files := r.currentLayout(), r.state.TakeUnplaced()
+	l, files := r.svc.currentLayout(), r.state.TakeUnplaced()
 	if r.mover.settled != l.Version {
 		files = r.state.Files()
 	}
@@ -55,7 +55,7 @@ func (r *replica) move(ctx context.Context) error {
 		lastErr error
 	)
 	for i, f := range misplaced {
-		if r.Control.Topology() != l.Topology || !r.Host.Status(r.group).Leading {
+		if r.svc.Control.Topology() != l.Topology || !r.svc.Host.Status(r.group).Leading {
 			return nil // the next patrol starts again; the copies made so far are not wasted
 		}
 		moved := *f.Ref
@@ -69,7 +69,7 @@ func (r *replica) move(ctx context.Context) error {
 			if _, _, err := r.propose(ctx, &entry, nil); err != nil {
 				return err
 			}
-			r.metrics.movedBytes.Add(float64(bytes))
+			r.svc.metrics.movedBytes.Add(float64(bytes))
 			entry.Files, bytes = nil, 0
 		}
 	}
@@ -91,8 +91,8 @@ func (r *replica) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cl
 		}
 	}
 	for _, node := range nodes {
-		ctx, cancel := r.Runtime.WithTimeout(ctx, copyTimeout)
-		err := r.Store.CopyTo(ctx, node, ref)
+		ctx, cancel := r.svc.Runtime.WithTimeout(ctx, copyTimeout)
+		err := r.svc.Store.CopyTo(ctx, node, ref)
 		if cancel(); err != nil {
 			delete(answers, node)
 			return err
@@ -102,8 +102,8 @@ func (r *replica) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cl
 }
 
 func (r *replica) ping(ctx context.Context, node cluster.NodeID) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, time.Second)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := clockMethod.Call(ctx, r.Net, node, &rpc.Empty{})
+	_, err := clockMethod.Call(ctx, r.svc.Net, node, &rpc.Empty{})
 	return err
 }

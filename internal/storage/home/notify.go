@@ -16,7 +16,7 @@ type notifier struct {
 }
 
 func (r *replica) notifyDue() bool {
-	n, topology := &r.notifier, r.Control.Topology()
+	n, topology := &r.notifier, r.svc.Control.Topology()
 	n.pending = slices.Compact(slices.Sorted(slices.Values(append(n.pending, r.state.TakeUnnotified()...))))
 	n.pending = slices.DeleteFunc(n.pending, func(node cluster.NodeID) bool {
 		// A dead node's files move away, and it hears of that in its next regular audit.
@@ -26,16 +26,16 @@ func (r *replica) notifyDue() bool {
 }
 
 func (r *replica) notify(ctx context.Context) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, time.Second)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
 	pending := r.notifier.pending
-	_ = sched.Each(r.Runtime, len(pending), len(pending), func(i int) error {
-		if _, err := auditMethod.Call(ctx, r.Net, pending[i], &position{Group: r.group}); err == nil {
+	_ = sched.Each(r.svc.Runtime, len(pending), len(pending), func(i int) error {
+		if _, err := auditMethod.Call(ctx, r.svc.Net, pending[i], &position{Group: r.group}); err == nil {
 			pending[i] = 0
 		}
 		return nil // a holder that is down is asked again, without complaint
 	})
 	r.notifier.pending = slices.DeleteFunc(pending, func(node cluster.NodeID) bool { return node == 0 })
-	r.notifier.retryAt = r.Runtime.Now() + patrolEvery
+	r.notifier.retryAt = r.svc.Runtime.Now() + patrolEvery
 	return nil
 }

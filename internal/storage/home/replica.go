@@ -13,7 +13,7 @@ import (
 
 // replica is one group on this node. While it leads, it does the group's upkeep as chores that run side by side.
 type replica struct {
-	*Service
+	svc   *Service
 	group cluster.GroupID
 	state *state.State
 
@@ -32,14 +32,14 @@ type replica struct {
 }
 
 func newReplica(s *Service, group cluster.GroupID) *replica {
-	r := &replica{Service: s, group: group, state: state.New(group)}
+	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
 	return r
 }
 
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
-	status := r.Host.Status(r.group)
+	status := r.svc.Host.Status(r.group)
 	if !status.Leading {
 		return
 	}
@@ -62,11 +62,11 @@ type chore struct {
 func (c *chore) busy() bool { return c.active.Load() }
 
 func (r *replica) start(ctx context.Context, c *chore, name string, due func() bool, do func(context.Context) error) {
-	if c.busy() || r.Runtime.Now() < c.retryAt || !due() {
+	if c.busy() || r.svc.Runtime.Now() < c.retryAt || !due() {
 		return
 	}
 	c.active.Store(true)
-	r.Runtime.Go(func() {
+	r.svc.Runtime.Go(func() {
 		defer c.active.Store(false)
 		err := do(ctx)
 		if err == nil || ctx.Err() != nil || cluster.Is(err, cluster.NotLeader) {
@@ -74,8 +74,8 @@ func (r *replica) start(ctx context.Context, c *chore, name string, due func() b
 			return
 		}
 		c.backoff = min(max(2*c.backoff, 250*time.Millisecond), 5*time.Second)
-		c.retryAt = r.Runtime.Now() + c.backoff
-		r.Log.Warn("upkeep failed and will be tried again", "group", r.group, "step", name, "error", err)
+		c.retryAt = r.svc.Runtime.Now() + c.backoff
+		r.svc.Log.Warn("upkeep failed and will be tried again", "group", r.group, "step", name, "error", err)
 	})
 }
 
@@ -83,9 +83,9 @@ func (r *replica) start(ctx context.Context, c *chore, name string, due func() b
 const stepTimeout = 10 * time.Second
 
 func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, 3*stepTimeout)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
-	index, result, err := r.Host.Propose(ctx, r.group, state.Encode(entry, rest))
+	index, result, err := r.svc.Host.Propose(ctx, r.group, state.Encode(entry, rest))
 	if err != nil {
 		return 0, nil, err
 	}
@@ -94,7 +94,7 @@ func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (
 
 // cover makes fresh snapshots include the entry at index.
 func (r *replica) cover(ctx context.Context, index uint64) error {
-	ctx, cancel := r.Runtime.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return r.Control.Cover(ctx, []cluster.Position{r.state.Position(index)})
+	return r.svc.Control.Cover(ctx, []cluster.Position{r.state.Position(index)})
 }

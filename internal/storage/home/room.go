@@ -23,20 +23,20 @@ func (s *Service) announceShare() { s.Host.SetShare(s.HeadBytes / int64(len(s.re
 
 // indexLimit is one and a half shares of the member that has least memory. The head may take one share, and
 // both together two.
-func (r *replica) indexLimit() int64 { return r.Host.Share(r.group) * 3 / 2 }
+func (r *replica) indexLimit() int64 { return r.svc.Host.Share(r.group) * 3 / 2 }
 
 // headLimit is the bytes at which a head takes no more points. A third of its memory is left for spare room.
 func (r *replica) headLimit() int64 {
-	share := r.Host.Share(r.group)
+	share := r.svc.Host.Share(r.group)
 	memory := min(max(2*share-r.state.IndexBytes(), share/2), share)
-	return max(memory*2/3, min(2*r.Tuning.SealPoints, minHeadBytes))
+	return max(memory*2/3, min(2*r.svc.Tuning.SealPoints, minHeadBytes))
 }
 
 // floorBehind reports whether the index is well over its limit because of what only old snapshots need. Seals then
 // wait for the floor, and so writes wait once the head is full. Otherwise a small head would be sealed ever more
 // often, each time adding a run to every series.
 func (r *replica) floorBehind() bool {
-	share := r.Host.Share(r.group)
+	share := r.svc.Host.Share(r.group)
 	return r.state.IndexBytes() > 2*share && r.state.PassingBytes() > share/4
 }
 
@@ -58,15 +58,15 @@ func (q *roomQueue) waited(lastSeal uint64, now time.Duration) time.Duration {
 
 // waitForRoom returns once the head can take a part.
 func (r *replica) waitForRoom(ctx context.Context, spread state.Spread) error {
-	for began := r.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit() || !r.reserve(spread); {
-		if now := r.Runtime.Now(); max(now-began, r.queue.waited(r.state.Stats().LastSeal, now)) > roomTimeout {
-			r.metrics.fullHeads.Inc()
+	for began := r.svc.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit() || !r.reserve(spread); {
+		if now := r.svc.Runtime.Now(); max(now-began, r.queue.waited(r.state.Stats().LastSeal, now)) > roomTimeout {
+			r.svc.metrics.fullHeads.Inc()
 			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
 		}
 		if !r.sealer.busy() && !r.floorBehind() {
-			r.wake.Notify()
+			r.svc.wake.Notify()
 		}
-		if err := sched.Sleep(ctx, r.Runtime, 5*time.Millisecond); err != nil {
+		if err := sched.Sleep(ctx, r.svc.Runtime, 5*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -77,7 +77,7 @@ func (r *replica) waitForRoom(ctx context.Context, spread state.Spread) error {
 // manifest has no room for them. Points of the present are never refused, so live series go on in a full group.
 func (r *replica) checkSpread(part []byte, lookups *state.Lookups) (state.Spread, error) {
 	const century = int64(100 * 365 * 24 * time.Hour)
-	slice, now := r.currentLayout().SliceNanos, r.Runtime.Wall().UnixNano()
+	slice, now := r.svc.currentLayout().SliceNanos, r.svc.Runtime.Wall().UnixNano()
 	first, last := now-min(slice, century), now+min(slice, century)
 	if lookups.First >= first && lookups.Last <= last {
 		return state.Spread{}, nil
@@ -86,7 +86,7 @@ func (r *replica) checkSpread(part []byte, lookups *state.Lookups) (state.Spread
 	if spread.Runs == 0 || sealBytes(len(spread.Windows), spread.Runs) <= r.manifestRoom(spread) {
 		return spread, nil
 	}
-	r.metrics.fullIndexes.Inc()
+	r.svc.metrics.fullIndexes.Inc()
 	return spread, cluster.Errorf(cluster.Overloaded,
 		"the nodes' --memory has no room to list points of group %d in %d more windows of time: check the timestamps, "+
 			"send a shorter span at once, raise --memory or add nodes", r.group, len(spread.Windows))

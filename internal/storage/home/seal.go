@@ -36,13 +36,13 @@ type sealer struct {
 // All groups fill at one rate, so each seals up to a quarter early, by a measure of its own. Otherwise they
 // would all seal, and later all compact, in the same few seconds.
 func (r *replica) headIsLarge(stats state.Counters) bool {
-	wanted := max(r.Tuning.SealPoints, min(runPoints, r.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
+	wanted := max(r.svc.Tuning.SealPoints, min(runPoints, r.svc.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
 	sooner := func(size int64) int64 { return size - size*int64(bits.Reverse8(uint8(r.group)))/1024 }
 	return stats.HeadPoints >= sooner(wanted) || stats.HeadBytes >= sooner(r.headLimit()*2/3)
 }
 
 func (r *replica) sealDue() bool {
-	s, now, stats := &r.sealer, r.Runtime.Now(), r.state.Stats()
+	s, now, stats := &r.sealer, r.svc.Runtime.Now(), r.state.Stats()
 	if s.seen.HeadPoints == 0 || stats.LastSeal != s.seen.LastSeal {
 		s.headSince = now
 	}
@@ -51,7 +51,7 @@ func (r *replica) sealDue() bool {
 	}
 	s.seen = stats
 	age := now - s.headSince
-	if stats.HeadPoints > 0 && age >= r.Tuning.SealAge {
+	if stats.HeadPoints > 0 && age >= r.svc.Tuning.SealAge {
 		return true
 	}
 	if r.floorBehind() {
@@ -67,13 +67,13 @@ func (r *replica) sealAll(ctx context.Context) error {
 	if err := r.seal(ctx, r.state.Stats().Applied); err != nil {
 		return err
 	}
-	r.wake.Notify() // the head may be full again, and there may be files to compact
+	r.svc.wake.Notify() // the head may be full again, and there may be files to compact
 	return nil
 }
 
 // seal returns once the points written up to an applied index are in files.
 func (r *replica) seal(ctx context.Context, index uint64) error {
-	if err := r.sealer.turn.Acquire(ctx, r.Runtime); err != nil {
+	if err := r.sealer.turn.Acquire(ctx, r.svc.Runtime); err != nil {
 		return err
 	}
 	defer r.sealer.turn.Release()
@@ -88,11 +88,11 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	result, err := r.runJob(ctx, "seal", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
 		add, finish := r.newFiles(ctx, job)
 		// A node's heads fill together. Sealed together, they would leave no core for the writes.
-		if err := r.sealing.Acquire(ctx, r.Runtime); err != nil {
+		if err := r.svc.sealing.Acquire(ctx, r.svc.Runtime); err != nil {
 			return nil, err
 		}
 		err := r.state.EachUnsealed(job, add)
-		if r.sealing.Release(); err != nil {
+		if r.svc.sealing.Release(); err != nil {
 			return nil, err
 		}
 		files, err := finish()

@@ -59,7 +59,7 @@ func (l *lacking) copies(now time.Duration) map[copyOf]bool {
 }
 
 func (r *replica) summary() *Summary {
-	l, lacking := r.currentLayout(), r.lacking.copies(r.Runtime.Now())
+	l, lacking := r.svc.currentLayout(), r.lacking.copies(r.svc.Runtime.Now())
 	sum := &Summary{
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints,
 		BytesByNode: make([]int64, len(l.Nodes)+1),

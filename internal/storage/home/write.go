@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -56,9 +56,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part [
 
 // write checks a part against the sealed points, and logs it.
 func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, mayBulk bool) (*state.Result, error) {
-	lookups, err := r.state.Lookups(part, r.times.known)
-	if err == nil && r.times.learn(ctx, r.Store, lookups) {
-		lookups, err = r.state.Lookups(part, r.times.known)
+	lookups, err := r.state.Lookups(part, r.svc.times.known)
+	if err == nil && r.svc.times.learn(ctx, r.svc.Store, lookups) {
+		lookups, err = r.state.Lookups(part, r.svc.times.known)
 	}
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
@@ -67,16 +67,16 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	if err != nil {
 		return nil, err
 	}
-	var hits []holder.Hit
+	var hits []manifest.Hit
 	if len(lookups.Probes) > 0 {
-		if hits, err = r.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
+		if hits, err = r.svc.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
 			return nil, err
 		}
 	}
 	entry := lookups.Write(header.ID, hits)
 	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit())
-	if mayBulk && header.Points >= r.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.Tuning.BulkPoints/4) {
-		begin := beginBulk(part, r.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
+	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
+		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry.MaxSeries) {
 			return r.writeFiles(ctx, begin, entry, part)
 		}
@@ -86,7 +86,7 @@ func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, m
 	}
 	_, result, err := r.propose(ctx, entry, r.state.Shorten(part, lookups))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
-		r.wake.Notify()
+		r.svc.wake.Notify()
 	}
 	return result, err
 }
@@ -108,10 +108,10 @@ func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 
 // writeFiles stores a part as files, which one log entry then brings into effect.
 func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
-	if err := r.building.Acquire(ctx, r.Runtime); err != nil {
+	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
 		return nil, err
 	}
-	defer r.building.Release()
+	defer r.svc.building.Release()
 	return r.runJob(ctx, "bulk", begin, func(job uint64, ids []uint32) (state.Entry, error) {
 		columns, commit := r.state.Sift(entry, part, ids)
 		if commit == nil {

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/format/manifest"
 )
 
 // MaxRuns is how many runs a series may have in a window that is still being written.
@@ -38,7 +38,7 @@ func (s *State) Settle(window int64, version uint64) {
 // PlanCompaction returns the merge that a window needs next, with its Inputs and Series filled in and the
 // number of its points, or nil. A quiet window is worth more work than one that is still being written:
 // its small files are joined, up to filePoints, even if they share no series.
-func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*holder.Merge, int64) {
+func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*manifest.Merge, int64) {
 	chosen := s.chooseMerge(window, quiet, filePoints)
 	if chosen == nil {
 		return nil, 0
@@ -160,7 +160,7 @@ func chooseLayers(stack []*layer, quiet bool) []*layer {
 }
 
 // planMerge lists each series' inputs without the lock, as that takes long in a large group.
-func (s *State) planMerge(layers []*layer) (*holder.Merge, int64) {
+func (s *State) planMerge(layers []*layer) (*manifest.Merge, int64) {
 	var (
 		files  []*file
 		runs   []uint64 // a series, and below it a place in files
@@ -176,12 +176,12 @@ func (s *State) planMerge(layers []*layer) (*holder.Merge, int64) {
 		}
 	}
 	slices.Sort(runs)
-	merge, places := &holder.Merge{Group: s.group, Window: files[0].window}, make([]int, len(runs))
+	merge, places := &manifest.Merge{Group: s.group, Window: files[0].window}, make([]int, len(runs))
 	for from, to := 0, 0; from < len(runs); from = to {
 		for ; to < len(runs) && runs[to]>>32 == runs[from]>>32; to++ {
 			places[to] = int(uint32(runs[to]))
 		}
-		merge.Series = append(merge.Series, holder.MergeSeries{Series: uint32(runs[from] >> 32), Files: places[from:to:to]})
+		merge.Series = append(merge.Series, manifest.MergeSeries{Series: uint32(runs[from] >> 32), Files: places[from:to:to]})
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()

@@ -5,9 +5,9 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
@@ -56,14 +56,14 @@ type Begin struct {
 // Seal replaces the points that were in the head when the job began with files.
 type Seal struct {
 	Job   uint64
-	Files []holder.Built
+	Files []manifest.Built
 }
 
 // Bulk adds files whose points were new as of index Checked.
 type Bulk struct {
 	Job     uint64
 	Checked uint64
-	Files   []holder.Built
+	Files   []manifest.Built
 	Receipt Receipt
 }
 
@@ -71,7 +71,7 @@ type Bulk struct {
 type Compact struct {
 	Job    uint64
 	Inputs []cluster.FileID
-	Files  []holder.Built
+	Files  []manifest.Built
 }
 
 // Tidy forgets the states before Floor, and closes jobs that were given up.

@@ -3,9 +3,9 @@
 package state
 
 import (
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -122,7 +122,7 @@ func (z *Bulk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Files) >= int(zb0002) {
 		z.Files = (z.Files)[:zb0002]
 	} else {
-		z.Files = make([]holder.Built, zb0002)
+		z.Files = make([]manifest.Built, zb0002)
 	}
 	for za0001 := range z.Files {
 		bts, err = z.Files[za0001].UnmarshalMsg(bts)
@@ -219,7 +219,7 @@ func (z *Compact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Files) >= int(zb0003) {
 		z.Files = (z.Files)[:zb0003]
 	} else {
-		z.Files = make([]holder.Built, zb0003)
+		z.Files = make([]manifest.Built, zb0003)
 	}
 	for za0002 := range z.Files {
 		bts, err = z.Files[za0002].UnmarshalMsg(bts)
@@ -617,7 +617,7 @@ func (z *Seal) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	if cap(z.Files) >= int(zb0002) {
 		z.Files = (z.Files)[:zb0002]
 	} else {
-		z.Files = make([]holder.Built, zb0002)
+		z.Files = make([]manifest.Built, zb0002)
 	}
 	for za0001 := range z.Files {
 		bts, err = z.Files[za0001].UnmarshalMsg(bts)

@@ -7,19 +7,19 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 // history has a write, a seal, a write with a conflict and a replay, and a bulk job. Its entries start at index 1.
 func history() [][]byte {
-	file := func(job uint64, t int64) []holder.Built {
-		built := holder.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: job}, Holders: []cluster.NodeID{1}}}
+	file := func(job uint64, t int64) []manifest.Built {
+		built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: job}, Holders: []cluster.NodeID{1}}}
 		for id := range uint32(4) {
-			built.Runs = append(built.Runs, holder.RunInfo{Series: id, Count: 1, First: t, Last: t})
+			built.Runs = append(built.Runs, manifest.RunInfo{Series: id, Count: 1, First: t, Last: t})
 		}
-		return []holder.Built{built}
+		return []manifest.Built{built}
 	}
 	return [][]byte{
 		Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(2, 2, 5).Data),

@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 // Lookups is what must be read from files before a part can be logged: its points that lie inside sealed runs.
 type Lookups struct {
 	Files  []cluster.FileRef
-	Probes []holder.Probe
+	Probes []manifest.Probe
 	Costs  []FileCost // for each of Files
 
 	// These describe the whole part.
@@ -26,13 +26,13 @@ type Lookups struct {
 	places map[*file]int
 	points []lookedUp // for each probe
 
-	known  func(cluster.FileID) *holder.TimeSet
+	known  func(cluster.FileID) *manifest.TimeSet
 	absent []*file // by the place of a run in its series: its file, if that lacks all times of the column at hand
 }
 
 // FileCost says what it takes to read all of a file, and how many probes that might have saved.
 type FileCost struct {
-	Runs   func() []holder.RunInfo
+	Runs   func() []manifest.RunInfo
 	Points int64
 	Probes int
 }
@@ -44,14 +44,14 @@ type lookedUp struct {
 
 // Lookups returns what must be read for a part. known returns the times of a file, or nil.
 // It fails if the part cannot be decoded.
-func (s *State) Lookups(part []byte, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
+func (s *State) Lookups(part []byte, known func(cluster.FileID) *manifest.TimeSet) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.lateLookups(part, 0, known)
 }
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
-func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *holder.TimeSet) (*Lookups, error) {
+func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *manifest.TimeSet) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	reader, at := batch.Reader{SkipValues: true}, cursor{}
 	longestName, dearestDevice := 0, int64(0)
@@ -103,7 +103,7 @@ func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 		}
 		place := l.place(run.file)
 		l.Costs[place].Probes++
-		l.Probes = append(l.Probes, holder.Probe{File: place, Series: r.id, Times: t[i:j]})
+		l.Probes = append(l.Probes, manifest.Probe{File: place, Series: r.id, Times: t[i:j]})
 		l.points = append(l.points, lookedUp{col.Ordinal + uint32(i), v[i:j]})
 	}
 }
@@ -135,7 +135,7 @@ func (l *Lookups) place(f *file) int {
 }
 
 // Write returns the entry for the part, given what the files held.
-func (l *Lookups) Write(id WriteID, hits []holder.Hit) *Write {
+func (l *Lookups) Write(id WriteID, hits []manifest.Hit) *Write {
 	w := &Write{ID: id, Checked: l.index}
 	for _, hit := range hits {
 		p := l.points[hit.Probe]

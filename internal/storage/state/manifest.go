@@ -5,13 +5,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 // run is the points of a series in one file. Series that report together share one.
 type run struct {
-	holder.RunInfo
+	manifest.RunInfo
 	file *file
 }
 
@@ -27,8 +27,8 @@ type file struct {
 func (f *file) live() bool { return f.Until == 0 }
 
 // runInfos needs no lock, as runs never change.
-func (f *file) runInfos() []holder.RunInfo {
-	infos := make([]holder.RunInfo, len(f.runs))
+func (f *file) runInfos() []manifest.RunInfo {
+	infos := make([]manifest.RunInfo, len(f.runs))
 	for i := range f.runs {
 		infos[i] = f.runs[i].RunInfo
 	}
@@ -48,8 +48,8 @@ func (f *file) eachRun(yield func(uint32, *run) bool) {
 
 func (f *file) info() FileInfo { return FileInfo{f.ref, f.window, f.points, f.live()} }
 
-// manifest is the group's files.
-type manifest struct {
+// fileList is the group's files.
+type fileList struct {
 	files    []*file // by ID
 	byWindow map[int64][]*file
 	arrivals []*Arrivals
@@ -63,18 +63,18 @@ type manifest struct {
 	unnotified map[cluster.NodeID]struct{} // holders whose files have changed
 }
 
-func newManifest() manifest {
-	return manifest{
+func newFileList() fileList {
+	return fileList{
 		byWindow: map[int64][]*file{}, windows: map[int64]uint64{},
 		unplaced: map[*file]struct{}{}, unnotified: map[cluster.NodeID]struct{}{},
 	}
 }
 
-func (m *manifest) search(id cluster.FileID) (int, bool) {
-	return slices.BinarySearchFunc(m.files, id, func(f *file, id cluster.FileID) int { return holder.CompareIDs(f.ref.ID, id) })
+func (m *fileList) search(id cluster.FileID) (int, bool) {
+	return slices.BinarySearchFunc(m.files, id, func(f *file, id cluster.FileID) int { return cluster.CompareFileIDs(f.ref.ID, id) })
 }
 
-func (m *manifest) find(id cluster.FileID) *file {
+func (m *fileList) find(id cluster.FileID) *file {
 	if i, ok := m.search(id); ok {
 		return m.files[i]
 	}
@@ -82,7 +82,7 @@ func (m *manifest) find(id cluster.FileID) *file {
 }
 
 // touch notes that a file has come, gone or moved.
-func (m *manifest) touch(f *file) {
+func (m *fileList) touch(f *file) {
 	m.version++
 	for _, node := range f.ref.Holders {
 		m.unnotified[node] = struct{}{}
@@ -90,22 +90,22 @@ func (m *manifest) touch(f *file) {
 }
 
 // retire ends a live file's time at an index.
-func (m *manifest) retire(f *file, index uint64) {
+func (m *fileList) retire(f *file, index uint64) {
 	bytes := f.bytes()
 	f.Until, m.bytes, m.passing = index, m.bytes-bytes, m.passing+bytes
 }
 
-func (m *manifest) addArrivals(a *Arrivals) {
+func (m *fileList) addArrivals(a *Arrivals) {
 	m.arrivals, m.passing = append(m.arrivals, a), m.passing+a.bytes()
 }
 
-func (s *State) addFiles(built []holder.Built, life Lifetime) {
+func (s *State) addFiles(built []manifest.Built, life Lifetime) {
 	for _, b := range built {
 		s.addFile(b, life)
 	}
 }
 
-func (s *State) addFile(b holder.Built, life Lifetime) {
+func (s *State) addFile(b manifest.Built, life Lifetime) {
 	f := &file{ref: new(b.Ref), window: b.Window, runs: make([]run, len(b.Runs)), Lifetime: life}
 	for i, info := range b.Runs {
 		f.runs[i] = run{info, f}
@@ -117,7 +117,7 @@ func (s *State) addFile(b holder.Built, life Lifetime) {
 			if a.First != b.First {
 				return cmp.Compare(a.First, b.First)
 			}
-			return holder.CompareIDs(a.file.ref.ID, b.file.ref.ID)
+			return cluster.CompareFileIDs(a.file.ref.ID, b.file.ref.ID)
 		})
 		r.runs = slices.Insert(r.runs, at, added)
 		f.points += int64(added.Count)
@@ -249,7 +249,7 @@ func (s *State) TakeUnplaced() (infos []FileInfo) {
 		infos = append(infos, f.info())
 	}
 	s.manifest.unplaced = map[*file]struct{}{}
-	slices.SortFunc(infos, func(a, b FileInfo) int { return holder.CompareIDs(a.Ref.ID, b.Ref.ID) })
+	slices.SortFunc(infos, func(a, b FileInfo) int { return cluster.CompareFileIDs(a.Ref.ID, b.Ref.ID) })
 	return infos
 }
 
@@ -264,11 +264,11 @@ func (s *State) TakeUnnotified() []cluster.NodeID {
 
 // Inventory compares what a node has with the manifest. It returns the files that the node should
 // fetch, its files that belong elsewhere, and its files that no index will ever need again.
-func (s *State) Inventory(node cluster.NodeID, has holder.Listing) (missing, surplus []cluster.FileRef, dead []cluster.FileID) {
+func (s *State) Inventory(node cluster.NodeID, has manifest.Listing) (missing, surplus []cluster.FileRef, dead []cluster.FileID) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
-		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, holder.CompareIDs); !ok && slices.Contains(f.ref.Holders, node) {
+		if _, ok := slices.BinarySearchFunc(has.Sound, f.ref.ID, cluster.CompareFileIDs); !ok && slices.Contains(f.ref.Holders, node) {
 			missing = append(missing, *f.ref)
 		}
 	}

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 func liveHeap() int64 {
@@ -43,11 +43,11 @@ func TestIndexBytesIsCloseToTheHeap(t *testing.T) {
 		}
 		// Ten files in which the series share their runs, and ten in which they don't.
 		for job := range int64(20) {
-			built := holder.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: uint64(job)}}}
+			built := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: uint64(job)}}}
 			for id := range int64(count) {
-				built.Runs = append(built.Runs, holder.RunInfo{Series: uint32(id), Count: 1, First: job, Last: job + job%2*id})
+				built.Runs = append(built.Runs, manifest.RunInfo{Series: uint32(id), Count: 1, First: job, Last: job + job%2*id})
 			}
-			if built.Runs = holder.JoinRuns(built.Runs); job == 0 {
+			if built.Runs = manifest.JoinRuns(built.Runs); job == 0 {
 				checkEstimate(t, name, s, before)
 			}
 			s.addFile(built, Lifetime{})

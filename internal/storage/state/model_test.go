@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 const (
@@ -47,7 +47,7 @@ type world struct {
 	index uint64
 	term  uint64
 	now   int64
-	files map[cluster.FileID]map[uint32]holder.Points
+	files map[cluster.FileID]map[uint32]manifest.Points
 	steps []func() // the unfinished halves of jobs
 
 	points  map[series.Series]map[int64]stored
@@ -83,7 +83,7 @@ func (w *world) newPart() batch.Part {
 	for range w.strays() {
 		s := testSeries[w.rng.IntN(len(testSeries))]
 		at := w.rng.Int64N(testSpan) - testSpan/4
-		var r holder.Points
+		var r manifest.Points
 		for range 1 + w.rng.IntN(8) {
 			at += w.rng.Int64N(9) - 2
 			r.T, r.V = append(r.T, at), append(r.V, []float64{0, math.Copysign(0, -1), 1}[w.rng.IntN(3)])
@@ -105,23 +105,23 @@ func (w *world) newPart() batch.Part {
 
 // check does the leader's look-up in files.
 func (w *world) check(part batch.Part) *Write {
-	l, err := w.s.Lookups(part.Data, func(id cluster.FileID) *holder.TimeSet {
+	l, err := w.s.Lookups(part.Data, func(id cluster.FileID) *manifest.TimeSet {
 		var times []int64
 		for _, run := range w.files[id] {
 			times = append(times, run.T...)
 		}
 		slices.Sort(times)
-		return holder.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)])) // unknown half of the time
+		return manifest.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)])) // unknown half of the time
 	})
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	var hits []holder.Hit
+	var hits []manifest.Hit
 	for p, probe := range l.Probes {
 		run := w.files[l.Files[probe.File].ID][probe.Series]
 		for i, t := range probe.Times {
 			if at, ok := slices.BinarySearch(run.T, t); ok {
-				hits = append(hits, holder.Hit{Probe: p, Time: i, Value: run.V[at]})
+				hits = append(hits, manifest.Hit{Probe: p, Time: i, Value: run.V[at]})
 			}
 		}
 	}
@@ -156,29 +156,29 @@ func (w *world) settle(part batch.Part, result *Result, judged uint64) {
 	}
 }
 
-func (w *world) build(job uint64, columns []Column) []holder.Built {
-	var built []holder.Built
+func (w *world) build(job uint64, columns []Column) []manifest.Built {
+	var built []manifest.Built
 	for _, col := range columns {
 		for i, t := range col.T {
 			window := cluster.WindowOf(t, testWindow)
-			k := slices.IndexFunc(built, func(b holder.Built) bool { return b.Window == window })
+			k := slices.IndexFunc(built, func(b manifest.Built) bool { return b.Window == window })
 			if k < 0 {
 				id := cluster.FileID{Job: job, Seq: uint32(len(built))}
-				w.files[id] = map[uint32]holder.Points{}
-				k, built = len(built), append(built, holder.Built{Ref: cluster.FileRef{ID: id, Holders: []cluster.NodeID{1}}, Window: window})
+				w.files[id] = map[uint32]manifest.Points{}
+				k, built = len(built), append(built, manifest.Built{Ref: cluster.FileRef{ID: id, Holders: []cluster.NodeID{1}}, Window: window})
 			}
 			b := &built[k]
 			run := w.files[b.Ref.ID][col.Series]
 			if len(run.T) == 0 {
-				b.Runs = append(b.Runs, holder.RunInfo{Series: col.Series, First: t})
+				b.Runs = append(b.Runs, manifest.RunInfo{Series: col.Series, First: t})
 			}
 			b.Runs[len(b.Runs)-1].Count++
 			b.Runs[len(b.Runs)-1].Last = t
-			w.files[b.Ref.ID][col.Series] = holder.Points{T: append(run.T, t), V: append(run.V, col.V[i])}
+			w.files[b.Ref.ID][col.Series] = manifest.Points{T: append(run.T, t), V: append(run.V, col.V[i])}
 		}
 	}
 	for i := range built {
-		built[i].Runs = holder.JoinRuns(built[i].Runs)
+		built[i].Runs = manifest.JoinRuns(built[i].Runs)
 	}
 	return built
 }
@@ -271,14 +271,14 @@ func (w *world) expire() {
 // tidy raises the floor, and deletes what the state then calls dead.
 func (w *world) tidy() {
 	w.apply(&Tidy{Floor: w.index - min(w.index, w.rng.Uint64N(30))}, nil)
-	_, _, dead := w.s.Inventory(1, holder.Listing{Sound: slices.SortedFunc(maps.Keys(w.files), holder.CompareIDs)})
+	_, _, dead := w.s.Inventory(1, manifest.Listing{Sound: slices.SortedFunc(maps.Keys(w.files), cluster.CompareFileIDs)})
 	for _, id := range dead {
 		// A running job may still read or name a dead file, and then fails; keep the bytes for it, but not for reads.
-		w.files[id][math.MaxUint32] = holder.Points{}
+		w.files[id][math.MaxUint32] = manifest.Points{}
 	}
 }
 
-func (w *world) run(id cluster.FileID, series uint32) holder.Points {
+func (w *world) run(id cluster.FileID, series uint32) manifest.Points {
 	if _, dead := w.files[id][math.MaxUint32]; dead {
 		w.t.Fatalf("a read needs file %v, which was declared dead", id)
 	}
@@ -295,7 +295,7 @@ func (w *world) read() {
 		w.t.Fatal(err)
 	}
 	w.layouts[index] = reading.Layout
-	var runs []holder.Points
+	var runs []manifest.Points
 	for _, p := range unsealing.Probes {
 		runs = append(runs, w.run(unsealing.Files[p.File].ID, p.Series))
 	}
@@ -352,7 +352,7 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := &world{
 				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1, now: testSpan * 3 / 4,
-				files:  map[cluster.FileID]map[uint32]holder.Points{},
+				files:  map[cluster.FileID]map[uint32]manifest.Points{},
 				points: map[series.Series]map[int64]stored{}, layouts: map[uint64]uint64{},
 			}
 			var begin Begin

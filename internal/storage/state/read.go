@@ -3,9 +3,9 @@ package state
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 // Selection picks series of one group, and a span of time.
@@ -51,7 +51,7 @@ type Reading struct {
 // Unsealing is the points that belong in a Reading's T and V, but that this replica has since sealed.
 type Unsealing struct {
 	Files  []cluster.FileRef
-	Probes []holder.Probe
+	Probes []manifest.Probe
 	masks  []mask // for each probe
 }
 
@@ -212,12 +212,12 @@ func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
 	if at < 0 {
 		at, u.Files = len(u.Files), append(u.Files, *f.ref)
 	}
-	u.Probes = append(u.Probes, holder.Probe{File: at, Series: series})
+	u.Probes = append(u.Probes, manifest.Probe{File: at, Series: series})
 	u.masks = append(u.masks, mask{view, visible})
 }
 
 // Finish puts the visible points of the probes' runs into the reading. last is Selection.Last.
-func (u *Unsealing) Finish(reading *Reading, runs []holder.Points, last int64) {
+func (u *Unsealing) Finish(reading *Reading, runs []manifest.Points, last int64) {
 	for k := 0; k < len(runs); {
 		at := u.masks[k].view
 		view := &reading.Views[at]

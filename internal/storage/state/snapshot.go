@@ -8,8 +8,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/shardline/shardline/internal/storage/holder"
 )
 
 const (
@@ -28,7 +28,7 @@ func (s *State) Snapshot() []byte {
 		Jobs: s.jobs, Packed: s.receipts.order, Rules: s.plainRules(),
 	}
 	for _, f := range s.manifest.files {
-		header.Files = append(header.Files, storedFile{holder.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
+		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
 	}
 	data, _ := header.MarshalMsg(append([]byte(snapshotMagic), snapshotVersion))
 	data = slices.Grow(data, int(s.HeadBytes)+header.Series*64)
@@ -114,7 +114,7 @@ func (s *State) decode(data []byte) error {
 		return errors.New("a receipt or an arrival list is nil")
 	}
 	for _, f := range header.Files {
-		if slices.ContainsFunc(f.Built.Runs, func(run holder.RunInfo) bool { return int(run.Series)+int(run.More) >= header.Series }) {
+		if slices.ContainsFunc(f.Built.Runs, func(run manifest.RunInfo) bool { return int(run.Series)+int(run.More) >= header.Series }) {
 			return fmt.Errorf("file %v has an unknown series", f.Built.Ref.ID)
 		}
 		s.addFile(f.Built, f.Lifetime)

@@ -20,7 +20,7 @@ type State struct {
 	mu sync.RWMutex
 	Counters
 	index    index
-	manifest manifest
+	manifest fileList
 	jobs     []uint64 // the indexes of the open jobs, ascending
 	receipts receipts
 	rules    []rule
@@ -39,7 +39,7 @@ func New(group cluster.GroupID) *State {
 func (s *State) reset() {
 	s.Counters = Counters{SealedLast: math.MinInt64}
 	s.index = newIndex()
-	s.manifest = newManifest()
+	s.manifest = newFileList()
 	s.jobs, s.receipts, s.rules = nil, receipts{}, nil
 }
 

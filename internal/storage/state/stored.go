@@ -1,6 +1,6 @@
 package state
 
-import "github.com/shardline/shardline/internal/storage/holder"
+import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
 //msgp:tuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile
@@ -74,6 +74,6 @@ type storedSeries struct {
 }
 
 type storedFile struct {
-	Built    holder.Built
+	Built    manifest.Built
 	Lifetime Lifetime
 }

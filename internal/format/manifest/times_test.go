@@ -1,4 +1,4 @@
-package holder
+package manifest
 
 import (
 	"math"
@@ -24,8 +24,8 @@ func TestTimeSetLacksExactlyTheAbsentTimes(t *testing.T) {
 				}
 			}
 		}
-		if !includes(all, times) || includes(times, all) != (len(times) == len(all)) {
-			t.Fatalf("seed %d: includes is wrong on %v", seed, times)
+		if !Includes(all, times) || Includes(times, all) != (len(times) == len(all)) {
+			t.Fatalf("seed %d: Includes is wrong on %v", seed, times)
 		}
 	}
 }

@@ -1,0 +1,100 @@
+// Package manifest has the types with which home groups and holders describe slice files to each other.
+package manifest
+
+import "github.com/shardline/shardline/internal/model/cluster"
+
+//go:generate go tool msgp -file manifest.go -o manifest_gen.go -io=false -tests=false
+//msgp:vartuple RunInfo
+//msgp:tuple Built Probe Hit Points MergeSeries Merge Grid TimeSet
+//msgp:ignore Listing
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+// RunInfo describes the points of a series in one file. Series that report together share one.
+type RunInfo struct {
+	Series      uint32
+	Count       uint32
+	First, Last int64
+	More        uint32 // how many of the following series have such a run too
+}
+
+// EachSeries yields the series that have this run.
+func (r *RunInfo) EachSeries(yield func(uint32) bool) {
+	for i := uint32(0); i <= r.More && yield(r.Series+i); {
+		i++
+	}
+}
+
+// JoinRuns turns the runs of single series into as few as describe them all.
+func JoinRuns(runs []RunInfo) (joined []RunInfo) {
+	for _, run := range runs {
+		if n := len(joined); n > 0 {
+			last := &joined[n-1]
+			if last.Series+last.More+1 == run.Series && last.Count == run.Count && last.First == run.First && last.Last == run.Last {
+				last.More++
+				continue
+			}
+		}
+		joined = append(joined, run)
+	}
+	return joined
+}
+
+// Built is a file that is durable on enough of its holders. It is stored in the home groups' logs.
+type Built struct {
+	Ref    cluster.FileRef
+	Window int64
+	Runs   []RunInfo // by Series
+}
+
+// Probe names one run, and for Find the ascending times to look up in it.
+type Probe struct {
+	File   int // an index into the files that go with the probes
+	Series uint32
+	Times  []int64
+}
+
+// Hit is a time of a Probe that has a stored point.
+type Hit struct {
+	Probe, Time int
+	Value       float64
+}
+
+// Points is a whole run.
+type Points struct {
+	T []int64
+	V []float64
+}
+
+// Grid is evenly spaced times, from First to Last.
+type Grid struct {
+	First, Last int64
+	Step        uint64 // never zero
+}
+
+// TimeSet is the times at which any series of a file has a point. With no grids it is unknown.
+type TimeSet struct{ Grids []Grid }
+
+// MergeSeries is one series of a Merge.
+type MergeSeries struct {
+	Series   uint32
+	KeepFrom int64 // earlier points are dropped
+	Files    []int // indexes into Merge.Inputs
+}
+
+// Merge asks for files of one window to be rewritten with one run for each series.
+type Merge struct {
+	Group     cluster.GroupID
+	Job       uint64
+	Window    int64
+	Holders   []cluster.NodeID
+	Copies    int
+	MaxPoints int
+	Inputs    []cluster.FileRef
+	Series    []MergeSeries // by Series
+}
+
+// Listing is the files of one group on one node, in ID order.
+type Listing struct {
+	Sound, Damaged []cluster.FileID
+}
