@@ -67,12 +67,18 @@ func Turbine(device int) string { return "T" + strconv.Itoa(device) }
 // Index returns the number of s, if it is in the fleet.
 func (f *Fleet) Index(s series.Series) (int, bool) {
 	device, err := strconv.Atoi(strings.TrimPrefix(series.Value(s.Device, "turbine"), "T"))
-	field := slices.IndexFunc(f.sensors, func(c sensor) bool { return c.name == s.Name })
-	if err != nil || device < 0 || device >= f.devices || field < 0 {
+	field, found := f.Find(s.Name)
+	if err != nil || device < 0 || device >= f.devices || !found {
 		return 0, false
 	}
 	i := device*f.Fields() + field
 	return i, f.Series(i) == s
+}
+
+// Find returns the number of the first device's series with a name.
+func (f *Fleet) Find(name string) (int, bool) {
+	i := slices.IndexFunc(f.sensors, func(c sensor) bool { return c.name == name })
+	return i, i >= 0
 }
 
 // Rate returns about how many points series i has in a second.

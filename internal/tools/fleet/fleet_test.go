@@ -49,18 +49,23 @@ func TestPiecesEqualTheWhole(t *testing.T) {
 
 // Stored data is checked against the generator, possibly on another machine, so its bits must not drift.
 func TestBitsAreFixed(t *testing.T) {
-	var sum uint64
-	for _, name := range Kinds() {
-		f := mustNew(t, name)
-		for i := range f.Fields() {
-			times, values := f.Append(nil, nil, i, someTime, someTime+day/8)
-			for k, v := range values {
-				sum = hash(sum^math.Float64bits(v), times[k])
+	for want, names := range map[uint64][]string{
+		0x58d52f08d803f7d2: slices.DeleteFunc(Kinds(), func(name string) bool { return name == "mixed" }),
+		0xb1a90b23696adf08: {"mixed"},
+	} {
+		var sum uint64
+		for _, name := range names {
+			f := mustNew(t, name)
+			for i := range f.Fields() {
+				times, values := f.Append(nil, nil, i, someTime, someTime+day/8)
+				for k, v := range values {
+					sum = hash(sum^math.Float64bits(v), times[k])
+				}
 			}
 		}
-	}
-	if want := uint64(0x58d52f08d803f7d2); sum != want {
-		t.Fatalf("checksum = %#x, want %#x", sum, want)
+		if sum != want {
+			t.Errorf("checksum of %v = %#x, want %#x", names, sum, want)
+		}
 	}
 }
 
@@ -96,6 +101,31 @@ func TestTurbines(t *testing.T) {
 	}
 	if lost := 1 - float64(len(v))/(60*86400); lost <= 0 || lost > 0.02 {
 		t.Errorf("outages take %g of the time, want a little", lost)
+	}
+}
+
+func TestMixedTurbines(t *testing.T) {
+	f := mustNew(t, "mixed")
+	points, singles, counts := 0, 0, map[int]bool{}
+	for i := range f.Fields() {
+		times, values := f.Append(nil, nil, i, someTime, someTime+day)
+		points, counts[len(times)] = points+len(times), true
+		if f.sensor(i).format == single {
+			singles += len(times)
+		}
+		if name := f.sensor(i).name; (name == "energy" || name == "run_seconds") && !slices.IsSorted(values) {
+			t.Errorf("the counter %s falls", name)
+		}
+	}
+	if rate := float64(points) / 86400; f.Fields() != 60 || math.Abs(rate-75) > 2 || math.Abs(f.DeviceRate()-75) > 0.2 {
+		t.Errorf("%d sensors give %g points/s and promise %g, want 60 at 75", f.Fields(), rate, f.DeviceRate())
+	}
+	if len(counts) < 58 || singles < points*6/10 {
+		t.Errorf("%d different rates, and %d float32 of %d points; want a rate each, and mostly float32", len(counts), singles, points)
+	}
+	text, n := f.NewLineWriter().Append(nil, 0, someTime, someTime+10*minute)
+	if lines := strings.Count(string(text), "\n"); lines < n*9/10 {
+		t.Errorf("%d points take %d lines, want mostly one point a line", n, lines)
 	}
 }
 
@@ -141,7 +171,7 @@ func BenchmarkAppend(b *testing.B) {
 }
 
 func BenchmarkLines(b *testing.B) {
-	for _, name := range []string{"wide", "thin"} {
+	for _, name := range []string{"wide", "thin", "mixed"} {
 		b.Run(name, func(b *testing.B) {
 			w, points := mustNew(b, name).NewLineWriter(), 0
 			var text []byte

@@ -16,6 +16,7 @@ type kind struct {
 // Kinds lists the names that New takes:
 //
 //	scada     40 turbines of 60 mixed sensors, 1.25 Hz on average, with outages
+//	mixed     40 turbines like those, but each sensor has its own clock, and most give float32
 //	wide      40,000 devices of 60 fields, all at 1.25 Hz
 //	thin      2.4 million devices of one field, at 1.25 Hz
 //	fast      one series at 100 Hz
@@ -35,6 +36,7 @@ func Shapes() []string { return Kinds()[len(kinds)-len(shapes):] }
 
 var kinds = slices.Concat([]kind{
 	{name: "scada", usualDevices: 40, sensors: turbineSensors(), outages: true},
+	{name: "mixed", usualDevices: 40, sensors: mixedSensors(), outages: true},
 	{name: "wide", usualDevices: 40_000, sensors: numbered(60, plainSensor)},
 	{name: "thin", usualDevices: 2_400_000, sensors: []sensor{plainSensor}},
 	{name: "fast", usualDevices: 1, sensors: []sensor{
@@ -51,7 +53,7 @@ var shapes = []kind{
 	shape("flat", sensor{signal: flat}),
 	shape("arc", sensor{signal: arc}),
 	shape("bits", sensor{signal: randomBits}),
-	shape("sentinel", sensor{signal: failing(walk, 1000), format: twoDecimals}),
+	shape("sentinel", sensor{signal: failing(walk, 1000, 3e38), format: twoDecimals}),
 	shape("jitter", sensor{signal: walk, format: twoDecimals, jitter: 20 * millisecond}),
 	shape("sparse", sensor{signal: walk, format: twoDecimals, keepOneIn: 60}),
 }
@@ -91,7 +93,7 @@ func turbineSensors() []sensor {
 			{name: "power_limit", signal: steps(3), format: integer, period: second},
 			{name: "yaw_angle", signal: steps(360), format: integer, period: second},
 			{name: "oil_pressure", signal: sticking(weather(3, 0.3, 0.01)), format: twoDecimals, period: second},
-			{name: "brake_pressure", signal: failing(weather(120, 4, 0.2), 50_000), format: single, period: second},
+			{name: "brake_pressure", signal: failing(weather(120, 4, 0.2), 50_000, 3e38), format: single, period: second},
 		},
 		numbered(3, sensor{name: "vibration", signal: weather(0, 0.1, 0.15), format: twoDecimals, period: 100 * millisecond}),
 		numbered(3, sensor{name: "pitch", signal: clipped(weather(3, 4, 0.05), 0, 90), format: oneDecimal, period: 500 * millisecond}),

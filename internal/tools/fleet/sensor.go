@@ -32,6 +32,8 @@ type sensor struct {
 	period    int64
 	jitter    int64  // a reading is late by whole microseconds, up to this, which is less than period
 	keepOneIn uint64 // if above 1, a deadband drops the other readings
+	// resolution, if set, gives each series a clock of its own, which counts in this unit. See ownClock.
+	resolution int64
 }
 
 // chunkTicks keeps the passes over a long range in the processor's cache.
@@ -41,15 +43,21 @@ func (s *sensor) appendPoints(t []int64, v []float64, key uint64, start, end int
 	if start >= end {
 		return t, v
 	}
-	tick, stop := (start-s.jitter+s.period-1)/s.period, (end-1)/s.period+1
 	timeKey := hash(key, -1)
+	tick, stop := (start-s.jitter+s.period-1)/s.period, (end-1)/s.period+1
+	stamp := s.stamp
+	if s.resolution > 0 {
+		c := newOwnClock(s, timeKey)
+		tick, stop = c.ticks(start, end)
+		stamp = c.stamp
+	}
 	for tick < stop {
 		n := int(min(stop-tick, chunkTicks-tick%chunkTicks))
 		t, v = slices.Grow(t, n), slices.Grow(v, n)
 		times, values := t[len(t):len(t)+n], v[len(v):len(v)+n]
 		s.signal(key, tick, values)
 		s.format.round(values)
-		kept := s.stamp(timeKey, tick, times, values, start, end)
+		kept := stamp(timeKey, tick, times, values, start, end)
 		t, v = t[:len(t)+kept], v[:len(v)+kept]
 		tick += int64(n)
 	}

@@ -108,6 +108,26 @@ func clipped(s signal, low, high float64) signal {
 	}
 }
 
+// quantized rounds a signal to whole steps, as a converter of few bits does.
+func quantized(s signal, step float64) signal {
+	return func(key uint64, first int64, out []float64) {
+		s(key, first, out)
+		for i, v := range out {
+			out[i] = math.Floor(v/step+0.5) * step
+		}
+	}
+}
+
+// wrapped takes a signal modulo a full turn, as a compass does.
+func wrapped(s signal, turn float64) signal {
+	return func(key uint64, first int64, out []float64) {
+		s(key, first, out)
+		for i, v := range out {
+			out[i] = v - float64(turn*math.Floor(v/turn))
+		}
+	}
+}
+
 // sticking freezes a signal for one stretch of 4,096 ticks in sixteen.
 func sticking(s signal) signal {
 	const shift = 12
@@ -128,14 +148,14 @@ func sticking(s signal) signal {
 	}
 }
 
-// failing replaces one reading in oneIn by 3e38, as a broken sensor does.
-func failing(s signal, oneIn uint64) signal {
+// failing replaces one reading in oneIn by a sentinel, as a broken sensor does.
+func failing(s signal, oneIn uint64, sentinel float64) signal {
 	return func(key uint64, first int64, out []float64) {
 		s(key, first, out)
 		limit := math.MaxUint64 / oneIn
 		for i := range out {
 			if hash(^key, first+int64(i)) < limit {
-				out[i] = 3e38
+				out[i] = sentinel
 			}
 		}
 	}
@@ -194,5 +214,14 @@ func randomBits(key uint64, first int64, out []float64) {
 			h ^= 1 << 62
 		}
 		out[i] = math.Float64frombits(h)
+	}
+}
+
+// meter counts at an even pace, as a running-time meter does.
+func meter(perTick float64) signal {
+	return func(key uint64, first int64, out []float64) {
+		for i := range out {
+			out[i] = perTick * float64(first+int64(i)+int64(key>>44))
+		}
 	}
 }
