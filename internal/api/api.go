@@ -18,7 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// Querier reads points. *query.Engine is one.
+// Querier reads points. *gateway.Gateway is one.
 type Querier interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)

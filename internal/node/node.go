@@ -17,9 +17,12 @@ import (
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/gateway"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
-	"github.com/shardline/shardline/internal/query"
+	"github.com/shardline/shardline/internal/query/cache"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/query/worker"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/storage/holder"
@@ -69,7 +72,7 @@ type Node struct {
 	Control *control.Client
 	Store   *holder.Store
 	Home    *home.Service
-	Query   *query.Engine
+	Query   *gateway.Gateway
 
 	cfg      Config
 	service  *control.Service
@@ -118,9 +121,15 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
 	})
-	n.Query = query.New(query.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, Control: n.Control, Home: n.Home, Store: n.Store,
-		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.QueryBytes, Cores: cfg.Cores,
+	queryBytes, cacheBytes := gateway.SplitMemory(cfg.QueryBytes)
+	endpoint, caches := wire.NewEndpoint(cfg.Runtime, cfg.Net), cache.New(cfg.Runtime, cfg.Net, cacheBytes)
+	worker.New(worker.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
+		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores,
+	})
+	n.Query = gateway.New(gateway.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
+		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: queryBytes, Cores: cfg.Cores,
 		Silent: func(id cluster.NodeID) bool { return n.Host.Silent(id) || n.Control.Absent(id) },
 	})
 	methodLogEnd.Handle(cfg.Net, n.logEnd)

@@ -25,7 +25,7 @@ const (
 	sendTimeout   = 30 * time.Second // an answer holds its memory until it is sent
 )
 
-// Store is what queries read. *query.Engine is one.
+// Store is what queries read. *gateway.Gateway is one.
 type Store interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)

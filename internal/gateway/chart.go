@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+// Chart returns the whole answer or an error.
+func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error) {
+	if err := check(req); err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	q, err := gw.begin(&req.Scope)
+	if err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	defer q.end()
+	q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
+	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
+	defer cancel()
+	answer, err := q.chart(limited)
+	if err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	gw.metrics.answered(q)
+	return answer, nil
+}
+
+func check(req *chart.Request) error {
+	switch least := req.Method.MinPoints(); {
+	case least == 0:
+		return cluster.Errorf(cluster.BadRequest, "method: must be lttb, lttb-time or m4")
+	case req.Points < least:
+		return cluster.Errorf(cluster.BadRequest, "points: %s needs at least %d", req.Method, least)
+	case req.GapNanos < 0:
+		return cluster.Errorf(cluster.BadRequest, "gaps: must be positive")
+	case len(req.Selectors)+len(req.Exact) == 0:
+		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
+	case len(req.Exact) > wire.MaxSeries:
+		return wire.TooManySeries()
+	}
+	return nil
+}
+
+func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
+	// Planning takes rounds, and a flood would spend the cluster on planning queries only to refuse them.
+	// So a query queues before it is planned, in the class that requests like it have had.
+	kind := q.kind()
+	q.class, _ = q.gw.classes.Get(kind)
+	if err := q.admit(ctx); err != nil {
+		return nil, err
+	}
+	groups, bill, err := q.plan(ctx)
+	if err != nil {
+		if cluster.Is(err, cluster.OverBudget) {
+			q.gw.classes.Add(kind, admission.Huge) // even its plan may be costly
+		}
+		return nil, err
+	}
+	spare, class := spareBytes(bill, q.spec.Method), classOf(bill, q.spec.Points)
+	q.cost.ReservedBytes = max(bill.Bytes+spare, wire.SeriesBytes)
+	q.gw.classes.Add(kind, class)
+	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
+	waited := false
+	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
+	if err := q.changeClass(ctx, class, dropPlan); err != nil {
+		return nil, err
+	}
+	if err := q.reserve(ctx, q.cost.ReservedBytes, dropPlan); err != nil {
+		return nil, err
+	}
+	var kept int64
+	defer func() {
+		q.gw.memory.Exchange(q.flow(), q.cost.ReservedBytes, admission.Flow{Client: q.client, Class: admission.Sending}, kept)
+	}()
+	if waited {
+		if groups, _, err = q.plan(ctx); err != nil {
+			return nil, err
+		}
+	}
+
+	held, err := q.sample(ctx, plansOf(groups), spare)
+	if err != nil {
+		return nil, err
+	}
+	kept = min(held.bytes, q.cost.ReservedBytes)
+	memory, sender, sent := q.gw.memory, admission.Flow{Client: q.client, Class: admission.Sending}, q.leaveOnceSent(held.points())
+	release := sync.OnceFunc(func() {
+		wire.Recycle(held.buffers)
+		memory.Release(sender, kept)
+		sent()
+	})
+	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.cost, Release: release}, nil
+}
+
+func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
+	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
+	if err != nil {
+		return nil, wire.Bill{}, err
+	}
+	total, err := q.price(groups)
+	return groups, total, err
+}

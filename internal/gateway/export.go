@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+const (
+	exportNames  = 64 << 10  // series listed at a time
+	exportSeries = 512       // series planned at a time
+	pagePoints   = 64 << 10  // points in one step, and one call of emit
+	batchPoints  = 512 << 10 // points in one round
+	batchPages   = 4 << 10
+)
+
+// Export calls begin with the snapshot's token, and then emit with all raw points of the scope, in pieces,
+// series by series and in time order. It keeps its snapshot alive; scope.Timeout limits each step.
+// A scope that names no series has all. The columns are valid only during emit, and errors from begin and
+// emit are returned as they are.
+func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
+	emit func(s series.Series, t []int64, v []float64) error,
+) error {
+	q, err := gw.begin(scope)
+	if err != nil {
+		return gw.metrics.failed(ctx, err)
+	}
+	defer q.end()
+	q.class = admission.Export
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	x := &exporter{q: q, emit: emit}
+	if err := x.step(ctx, q.openSnapshot); err != nil {
+		return err
+	}
+	gw.rt.Go(func() { gw.hold(ctx, q) })
+	for after := (series.Series{}); ; {
+		var names []series.Series
+		err := x.step(ctx, func(ctx context.Context) (err error) {
+			names, err = q.list(ctx, after, exportNames)
+			return err
+		})
+		if err == nil && after == (series.Series{}) {
+			err = begin(q.token())
+		}
+		if err != nil {
+			return err
+		}
+		for some := range slices.Chunk(names, exportSeries) {
+			if err := x.exportSeries(ctx, some); err != nil {
+				return err
+			}
+		}
+		if len(names) < exportNames {
+			return nil
+		}
+		after = names[len(names)-1]
+	}
+}
+
+// hold keeps a query's cut readable until ctx ends. If it cannot, a later step finds the cut expired.
+func (gw *Gateway) hold(ctx context.Context, q *query) {
+	const every = chart.SnapshotLife / 6
+	// A fresh cut needs no help for a while, but a token may be about to expire.
+	for first := q.scope.Snapshot != ""; first || sched.Sleep(ctx, gw.rt, every) == nil; first = false {
+		limited, cancel := gw.rt.WithTimeout(ctx, every)
+		if err := gw.cfg.Home.Hold(limited, q.cut); err != nil && ctx.Err() == nil {
+			gw.peers.log.Warn("an export could not renew its snapshot", "error", err)
+		}
+		cancel()
+	}
+}
+
+type exporter struct {
+	q      *query
+	emit   func(s series.Series, t []int64, v []float64) error
+	pages  []*stitch.Page // of the next round
+	owners []*plan        // of each page
+	points int64
+}
+
+// step runs f under the timeout, as if the query had just begun.
+func (x *exporter) step(ctx context.Context, f func(context.Context) error) error {
+	limited, cancel := x.q.gw.rt.WithTimeout(ctx, x.q.timeout())
+	defer cancel()
+	x.q.began, x.q.topo, x.q.nodes = x.q.gw.rt.Now(), x.q.gw.cfg.Control.Topology(), nil
+	if err := f(limited); err != nil {
+		return x.q.gw.metrics.failed(ctx, err)
+	}
+	return nil
+}
+
+func (x *exporter) exportSeries(ctx context.Context, names []series.Series) error {
+	var groups []*groupPlan
+	err := x.step(ctx, func(ctx context.Context) (err error) {
+		groups, err = x.q.resolve(ctx, wire.ResolveRequest{}, names)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	x.q.replies = nil // the plans refer to them for longer than one round
+	plans := plansOf(groups)
+	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
+	for i := range plans {
+		p := &plans[i]
+		x.q.splitPieces(p, false, nil)
+		for k := range p.pieces {
+			if err := x.exportPiece(ctx, p, k); err != nil {
+				return err
+			}
+		}
+	}
+	return x.flush(ctx)
+}
+
+func (x *exporter) exportPiece(ctx context.Context, p *plan, piece int) error {
+	count := p.Segments[piece].Count
+	for from := int64(0); from < count; from += pagePoints {
+		page := &stitch.Page{Piece: piece, From: from, Count: min(pagePoints, count-from)}
+		x.pages, x.owners, x.points = append(x.pages, page), append(x.owners, p), x.points+page.Count
+		if x.points < batchPoints && len(x.pages) < batchPages {
+			continue
+		}
+		if err := x.flush(ctx); err != nil {
+			return err
+		}
+		if int64(len(page.T)) < page.Count { // the range cuts the piece, and it has ended
+			break
+		}
+	}
+	return nil
+}
+
+// flush fetches the waiting pages in one round, and emits them.
+func (x *exporter) flush(ctx context.Context) error {
+	var plans []plan
+	for i, p := range x.owners {
+		if i == 0 || p != x.owners[i-1] {
+			plans = append(plans, *p)
+		}
+		last := &plans[len(plans)-1]
+		last.active = append(last.active, x.pages[i])
+	}
+	// An export that has begun cannot be refused, so it waits for its turn as long as that takes.
+	if err := x.q.gw.windows[admission.Export].gate.Acquire(ctx, x.q.flow(), x.q.gw.rt.Now(), 1, nil); err != nil {
+		return x.q.gw.metrics.failed(ctx, err)
+	}
+	x.q.takePlace()
+	bytes := 2*stitch.PointBytes*x.points + wire.SeriesBytes
+	if err := x.step(ctx, func(ctx context.Context) error { return x.q.reserve(ctx, bytes, func() {}) }); err != nil {
+		return err
+	}
+	err := x.step(ctx, func(ctx context.Context) error { return x.q.runJobs(ctx, plans, nil) })
+	sender := admission.Flow{Client: x.q.client, Class: admission.Sending}
+	x.q.gw.memory.Exchange(x.q.flow(), bytes, sender, bytes/2)
+	defer x.q.gw.memory.Release(sender, bytes/2)
+	if err == nil {
+		defer x.q.leaveOnceSent(int(x.points) / 8)() // Arrow is that much cheaper than JSON
+	}
+	for i := 0; i < len(x.pages) && err == nil; i++ {
+		if page := x.pages[i]; len(page.T) > 0 {
+			err = x.emit(x.owners[i].Series, page.T, page.V)
+		}
+	}
+	wire.Recycle(x.q.replies)
+	x.q.replies = nil
+	clear(x.pages)
+	x.pages, x.owners, x.points = x.pages[:0], x.owners[:0], 0
+	return err
+}

@@ -1,0 +1,166 @@
+// Package gateway answers charts, listings and exports: it plans them, and has each step done where the points lie.
+//
+// A query reads a cut (snapshot.go), waits for its turn (admit.go), asks a replica of each home group where its
+// series' points are (resolve.go), reserves memory (budget.go), splits each series into pieces (plan.go) and runs
+// package stitch's jobs on them (jobs.go). Package worker is the other side of those calls.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/query/cache"
+	"github.com/shardline/shardline/internal/query/labels"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// Control is what a Gateway needs of a control.Client.
+type Control interface {
+	Topology() *cluster.Topology
+	ReadCut(ctx context.Context) (cluster.Cut, error)
+	KnownCut() cluster.Cut
+	Labeled() cluster.Cut
+}
+
+// Home is what a Gateway needs of a home.Service.
+type Home interface {
+	Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
+	Hold(ctx context.Context, cut cluster.Cut) error
+}
+
+// Config is what a Gateway runs on.
+type Config struct {
+	Runtime     sched.Runtime
+	Net         rpc.Network
+	Control     Control
+	Home        Home
+	Endpoint    *wire.Endpoint
+	Caches      cache.Caches
+	Log         *slog.Logger
+	Metrics     prometheus.Registerer
+	MemoryBytes int64 // what all queries together may hold on this node
+	Cores       int
+	// Silent, if set, reports nodes that have stopped sending heartbeats, before any query has to find out.
+	Silent func(cluster.NodeID) bool
+}
+
+// Gateway answers charts, listings and exports. Its errors are *cluster.Error.
+type Gateway struct {
+	cfg     Config
+	rt      sched.Runtime
+	metrics *metrics
+	peers   *peers
+	labels  *labels.Directory
+	classes *lru.Cache[uint64, admission.Class] // by query.kind
+	windows [admission.Sending]*window          // by class
+	memory  *admission.Gate                     // in bytes
+	queries atomic.Int64                        // open at this gateway
+
+	outageTil atomic.Int64 // a time.Duration; see noteOutage
+}
+
+const (
+	// maxQueries bounds the requests that are open at one gateway, and so every queue.
+	maxQueries = 8192
+)
+
+// SplitMemory divides a node's memory for queries between open queries and the caches.
+func SplitMemory(bytes int64) (queries, caches int64) {
+	bytes = max(bytes, 2*chart.BudgetBytes)
+	caches = min(bytes*3/8, bytes-2*chart.BudgetBytes)
+	return bytes - caches, caches
+}
+
+// New returns a Gateway.
+func New(cfg Config) *Gateway {
+	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
+	gw := &Gateway{
+		cfg:    cfg,
+		rt:     cfg.Runtime,
+		peers:  newPeers(cfg.Runtime, cfg.Net, cfg.Log),
+		memory: newMemoryGate(cfg.Runtime, cfg.MemoryBytes),
+	}
+	for c := range gw.windows {
+		gw.windows[c] = newWindow(gw.rt, admission.Class(c), cfg.Cores)
+	}
+	gw.classes, _ = lru.New[uint64, admission.Class](maxQueries)
+	gw.metrics = newMetrics(cfg.Metrics, gw)
+	gw.labels = labels.New(labels.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,
+		Selectors: cfg.Caches.Selectors, Local: cfg.Home.Labels, Rank: gw.byHealth,
+	})
+	return gw
+}
+
+// query is one request at its gateway. It is for one goroutine.
+type query struct {
+	gw     *Gateway
+	scope  *chart.Scope
+	spec   stitch.Spec
+	topo   *cluster.Topology
+	cut    cluster.Cut
+	client string
+	class  admission.Class
+	place  *place // in its class's window
+	began  time.Duration
+	salt   uint64
+	nodes  []nodeUse // by NodeID
+	cost   chart.Cost
+
+	resolved []*groupPlan  // those with series, in the latest resolve
+	report   *holderReport // of their files; nil until the query is in trouble
+	replies  [][]byte      // which its jobs refer to
+	mentions int           // counts the work requests that it has encoded
+}
+
+// begin checks a scope and counts the query as open. The caller must call end.
+func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
+	if scope.Start >= scope.End {
+		return nil, cluster.Errorf(cluster.BadRequest, "start: must be before end")
+	}
+	if scope.Timeout < 0 || scope.Timeout > chart.MaxTimeout {
+		return nil, cluster.Errorf(cluster.BadRequest, "timeout: must be positive and at most %v", chart.MaxTimeout)
+	}
+	for _, text := range scope.Selectors {
+		if _, err := gw.cfg.Caches.Selectors.Parse(text); err != nil {
+			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+		}
+	}
+	q := &query{
+		gw: gw, scope: scope, spec: stitch.Spec{Start: scope.Start, End: scope.End},
+		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), salt: gw.rt.Rand(),
+	}
+	if q.topo == nil {
+		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())
+	}
+	if gw.queries.Add(1) > maxQueries {
+		q.end()
+		return nil, cluster.Errorf(cluster.Overloaded, "this node has %d queries open; try again shortly", maxQueries)
+	}
+	return q, nil
+}
+
+func (q *query) end() {
+	q.leave()
+	wire.Recycle(q.replies)
+	q.gw.queries.Add(-1)
+}
+
+func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
+
+func (q *query) ticket() wire.Ticket {
+	return wire.Ticket{Client: q.client, Class: uint8(q.class), Age: q.gw.rt.Now() - q.began}
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// mergedSplits is how often a series may be split into long pieces, before each segment goes by itself.
+const mergedSplits = 2
+
+// steps is a round of the jobs' steps.
+type steps struct {
+	q      *query
+	ctx    context.Context
+	round  stitch.Round
+	owners []owner          // of each step
+	req    wire.WorkRequest // reused
+}
+
+type owner struct {
+	plan *plan
+	job  stitch.Job
+}
+
+// runJobs runs the plans' jobs to their end, all in the same rounds. When a plan must be split again it
+// calls restart, which replaces the plan's pieces and jobs.
+func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) error {
+	s := &steps{q: q, ctx: ctx}
+	var tasks []task
+	for {
+		s.round.Steps, s.owners, tasks = s.round.Steps[:0], s.owners[:0], tasks[:0]
+		q.forget()
+		for i := range plans {
+			p := &plans[i]
+			if p.resplit {
+				restart(p)
+			}
+			still := p.active[:0]
+			for _, job := range p.active {
+				job.Ask(&s.round)
+				if len(s.round.Steps) > len(tasks) {
+					still = append(still, job)
+				}
+				for _, step := range s.round.Steps[len(tasks):] {
+					s.owners = append(s.owners, owner{p, job})
+					tasks = append(tasks, task{sites: &p.pieces[step.Piece].sites, work: int64(step.Work)})
+				}
+			}
+			p.active = still
+		}
+		if len(tasks) == 0 {
+			return nil
+		}
+		err := q.runRound(ctx, s, tasks)
+		if _, ok := errors.AsType[*timeoutError](err); ok {
+			return unavailable(err.Error(), append(s.unanswered(tasks), q.outOfReach(plans)...))
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *steps) request(tasks []int32) (string, []byte) {
+	s.q.mentions++
+	req := &s.req
+	*req = wire.WorkRequest{
+		Ticket: s.q.ticket(), Spec: wire.SpecOf(&s.q.spec),
+		Groups: req.Groups[:0], Files: req.Files[:0], Runs: req.Runs[:0], Tasks: req.Tasks[:0],
+	}
+	for _, i := range tasks {
+		step, p := &s.round.Steps[i], s.owners[i].plan
+		g, pc := p.group, &p.pieces[step.Piece]
+		if g.request != s.q.mentions {
+			g.mention = mention{s.q.mentions, len(req.Groups)}
+			req.Groups = append(req.Groups, g.at)
+		}
+		for _, run := range pc.runs {
+			if g.sent[run].request != s.q.mentions {
+				g.sent[run] = mention{s.q.mentions, len(req.Files)}
+				req.Files = append(req.Files, g.Files[run])
+			}
+			req.Runs = append(req.Runs, uint32(g.sent[run].index))
+		}
+		t := wire.WorkTask{
+			Group: g.index, ID: p.ID, First: pc.first, Last: pc.last, Runs: len(pc.runs), AtHome: pc.atHome,
+			Work: step.Work, Bytes: step.Bytes, Question: step.Question,
+		}
+		if !pc.atHome {
+			if t.Loose = pc.loose; pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {
+				t.First, t.Last = 1, 0
+			}
+		}
+		req.Tasks = append(req.Tasks, t)
+	}
+	body, _ := req.MarshalMsg(nil) // cannot fail
+	return wire.WorkMethod, body
+}
+
+func (s *steps) accept(task int32, data []byte) error {
+	return s.owners[task].job.Accept(s.round.Steps[task].Piece, data)
+}
+
+func (s *steps) withdraw(task int32) bool {
+	p := s.owners[task].plan
+	p.resplit = p.resplit || len(p.pieces[s.round.Steps[task].Piece].segments) > 1
+	if !p.resplit {
+		s.q.askHolders(s.ctx)
+	}
+	return p.resplit
+}

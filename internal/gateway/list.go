@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+// Series returns the snapshot's token, and the first limit series of the scope in series.Compare order.
+// A scope that names no series has all. It reads no slice, so a series whose points in one slice lie on
+// both sides of the range is listed too.
+func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
+	if limit <= 0 {
+		return "", nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")
+	}
+	q, err := gw.begin(scope)
+	if err != nil {
+		return "", nil, gw.metrics.failed(ctx, err)
+	}
+	defer q.end()
+	q.class = admission.Listing
+	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
+	defer cancel()
+	if err := q.admit(limited); err != nil {
+		return "", nil, gw.metrics.failed(ctx, err)
+	}
+	found, err := q.list(limited, series.Series{}, limit)
+	if err != nil {
+		return "", nil, gw.metrics.failed(ctx, err)
+	}
+	q.finish()
+	gw.metrics.answered(q)
+	return q.token(), found, nil
+}
+
+// list returns the first limit series of the scope that come after the given one, if it is not zero.
+func (q *query) list(ctx context.Context, after series.Series, limit int) ([]series.Series, error) {
+	found := slices.DeleteFunc(slices.Clone(q.scope.Exact), func(s series.Series) bool { return !wire.IsAfter(s, after) })
+	if all := len(q.scope.Selectors)+len(q.scope.Exact) == 0; all || len(q.scope.Selectors) > 0 {
+		const nameBytes = 256
+		bytes := min(chart.BudgetBytes, int64(min(limit, wire.MaxSeries*4))*nameBytes)
+		if err := q.reserve(ctx, bytes, func() {}); err != nil {
+			return nil, err
+		}
+		defer q.gw.memory.Release(q.flow(), bytes)
+		reduce := wire.Reduction{DropName: q.scope.Reduce.DropName, Keep: q.scope.Reduce.Keep, Others: uint8(q.scope.Reduce.Others)}
+		matches, err := q.listMatches(ctx, wire.ResolveRequest{All: all, Selectors: q.scope.Selectors, After: after, Reduce: reduce}, limit)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, matches...)
+	}
+	found = wire.SortedSet(found)
+	return found[:min(limit, len(found))], nil
+}
+
+// listMatches returns at least the first limit matches, or all. Devices spread evenly, so each group is
+// asked for little more than its share, and all are asked again if one had too many.
+func (q *query) listMatches(ctx context.Context, req wire.ResolveRequest, limit int) ([]series.Series, error) {
+	var found []series.Series
+	for share := max(1024, limit/len(q.topo.Groups)/4*5); len(found) < limit; share *= 4 {
+		req.Names = min(share, limit-len(found))
+		groups, err := q.resolve(ctx, req, nil)
+		if err != nil {
+			return nil, err
+		}
+		var some []series.Series
+		var end series.Series // if cut, some group may have more past this than it sent
+		cut := false
+		for _, g := range groups {
+			for i := range g.Series {
+				some = append(some, g.Series[i].Series)
+			}
+			if last := some[len(some)-1]; len(g.Series) == req.Names && (!cut || series.Compare(last, end) < 0) {
+				end, cut = last, true
+			}
+		}
+		if !cut {
+			return append(found, some...), nil
+		}
+		found = append(found, wire.SortedSet(slices.DeleteFunc(some, func(s series.Series) bool { return series.Compare(s, end) > 0 }))...)
+		req.After = end
+	}
+	return found, nil
+}

@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+type metrics struct {
+	waits            *prometheus.HistogramVec
+	failures, hedges *prometheus.CounterVec
+	requests, moved  prometheus.Counter
+}
+
+func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
+	with := promauto.With(reg)
+	counter := func(name, help string) prometheus.CounterOpts {
+		return prometheus.CounterOpts{Name: "shardline_query_" + name + "_total", Help: help}
+	}
+	gauge := func(name, help string, value func() int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("reserved_bytes", "Memory that queries have reserved at this gateway.", func() int64 {
+		held, _ := gw.memory.State()
+		return held
+	})
+	gauge("waiting_for_memory", "Queries that wait for memory at this gateway.", func() int64 {
+		_, waiters := gw.memory.State()
+		return int64(waiters)
+	})
+	gauge("nodes_down", "Nodes that this gateway avoids because they do not answer.", func() int64 { return int64(gw.peers.countDown()) })
+	for c := range admission.Sending {
+		byClass := func(name, help string, value func(size float64, waiters int) float64) {
+			with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help, ConstLabels: prometheus.Labels{"class": c.String()}},
+				func() float64 { return value(gw.windows[c].status()) })
+		}
+		byClass("window", "Queries that this gateway would run at once.", func(size float64, _ int) float64 { return size })
+		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_ float64, waiters int) float64 { return float64(waiters) })
+	}
+	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", func() int64 { return gw.cfg.Caches.Runs.Size() + gw.cfg.Caches.Heads.Size() })
+	with.NewCounterFunc(counter("copied_bytes", "Bytes of popular runs that this gateway has fetched."), func() float64 { return float64(gw.cfg.Caches.Runs.Fetched()) })
+	m := &metrics{
+		waits: with.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "shardline_query_seconds", Help: "Time from a query's arrival until its answer was ready, by class.",
+			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 10},
+		}, []string{"class"}),
+		failures: with.NewCounterVec(counter("failures", "Queries that were refused, failed or were abandoned, by code."), []string{"code"}),
+		hedges:   with.NewCounterVec(counter("hedges", "Requests whose work was sent to other copies, by cause."), []string{"cause"}),
+		requests: with.NewCounter(counter("node_requests", "Requests to nodes, for the queries that were answered.")),
+		moved:    with.NewCounter(counter("moved_bytes", "Bytes moved between nodes, for the queries that were answered.")),
+	}
+	for _, code := range []cluster.Code{cluster.OverBudget, cluster.Overloaded, cluster.Unavailable} {
+		m.failures.WithLabelValues(string(code))
+	}
+	for _, cause := range []string{"late", "stuck", "silent", "failed"} {
+		m.hedges.WithLabelValues(cause)
+	}
+	return m
+}
+
+func (m *metrics) answered(q *query) {
+	m.waits.WithLabelValues(q.class.String()).Observe((q.gw.rt.Now() - q.began).Seconds())
+	m.requests.Add(float64(q.cost.Requests))
+	m.moved.Add(float64(q.cost.MovedBytes))
+}
+
+// failed counts a failure, and returns it as a *cluster.Error. ctx is the client's.
+func (m *metrics) failed(ctx context.Context, err error) error {
+	e := cluster.AsError(err)
+	code := string(e.Code)
+	if ctx.Err() != nil {
+		code = "abandoned"
+	}
+	m.failures.WithLabelValues(code).Inc()
+	return e
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+// holderReport is what holders have said of the files of a query that may fail. Such a query stops at the first
+// round that needs a lost file, but must name them all, and a holder that is up may still lack its copy.
+type holderReport struct {
+	mu    sync.Mutex
+	sound map[cluster.FileID][]cluster.NodeID
+}
+
+// askHolders is called whenever some work has nowhere to go. Unless that may be a passing fault, it asks every
+// holder about the query's files, once, and without waiting for the answers.
+func (q *query) askHolders(ctx context.Context) {
+	if q.report != nil || q.gw.rt.Now()-q.began < q.timeout()/8 {
+		return
+	}
+	report, e := &holderReport{sound: map[cluster.FileID][]cluster.NodeID{}}, q.gw
+	q.report = report
+	var nodes []cluster.NodeID
+	requests := map[cluster.NodeID]*wire.HasRequest{}
+	for _, g := range q.resolved {
+		for _, file := range g.Files {
+			for _, id := range file.Holders {
+				if requests[id] == nil {
+					requests[id], nodes = new(wire.HasRequest), append(nodes, id)
+				}
+				requests[id].Files = append(requests[id].Files, file.ID)
+			}
+		}
+	}
+	for _, id := range nodes {
+		e.rt.Go(func() {
+			reply, err := wire.HasMethod.Call(ctx, e.cfg.Net, id, requests[id])
+			if err != nil {
+				return
+			}
+			report.mu.Lock()
+			defer report.mu.Unlock()
+			for _, file := range reply.Files {
+				report.sound[file] = append(report.sound[file], id)
+			}
+		})
+	}
+}
+
+// holders returns the nodes that may have a file: those that said so, or all of its holders if none was asked.
+func (r *holderReport) holders(file *cluster.FileRef) []cluster.NodeID {
+	if r == nil {
+		return file.Holders
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.sound[file.ID])
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+const (
+	travelPoints      = 128 << 10 // unsealed points that a query's plans may carry
+	leastTravelPoints = 4 << 10   // for one group
+	resolveWork       = 200       // for one group
+	listWork          = 200_000
+)
+
+// resolution is the round that asks each home group about its series.
+type resolution struct {
+	q      *query
+	ctx    context.Context
+	req    wire.ResolveRequest // without a ticket, and with all groups
+	groups []*groupPlan        // nil until answered
+}
+
+// resolve asks the groups that may have the selected series, and returns the plans of those that have some.
+func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []series.Series) ([]*groupPlan, error) {
+	groups, err := q.askGroups(ctx, req, exact, q.spec.Method != "")
+	if err != nil || !slices.ContainsFunc(groups, func(g *groupPlan) bool { return g.headsWanted }) {
+		return groups, err
+	}
+	// Points that travel are billed, and what a gateway happens to have must not get a query refused.
+	if _, err := q.price(groups); err != nil {
+		return q.askGroups(ctx, req, exact, false)
+	}
+	return groups, nil
+}
+
+func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []series.Series, wantHeads bool) ([]*groupPlan, error) {
+	asks := make([]wire.GroupAsk, len(q.topo.Groups))
+	for _, s := range exact {
+		ask := &asks[cluster.HomeOf(s.Device, len(asks))]
+		ask.Exact = append(ask.Exact, s)
+	}
+	var tasks []task
+	work := int64(resolveWork)
+	if req.Names > 0 {
+		work = listWork
+	}
+	selected, stale := q.selectGroups(ctx, req.Selectors)
+	for g, ask := range asks {
+		if req.All || selected[g] || len(ask.Exact) > 0 {
+			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
+			members := q.topo.Groups[g].Members()
+			if wantHeads && !slices.Contains(members, q.gw.cfg.Net.Self()) {
+				ask.Heads = q.gw.cfg.Caches.Heads.Spans(ask.Group)
+			}
+			req.Groups = append(req.Groups, ask)
+			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: work})
+		}
+	}
+	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
+	q.resolved, q.report = nil, nil
+	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks))}
+	err := q.runRound(ctx, r, tasks)
+	if err == nil && stale {
+		q.refreshFrom(req.Groups, tasks)
+	}
+	var found []*groupPlan
+	for i, g := range r.groups {
+		if g != nil && g.Bill.Series > 0 {
+			g.replicas = tasks[i].sites
+			found = append(found, g)
+		}
+	}
+	if _, ok := errors.AsType[*timeoutError](err); ok {
+		return nil, unavailable(err.Error(), append(r.unanswered(), q.outOfReach(plansOf(found))...))
+	}
+	return found, err
+}
+
+func (r *resolution) request(tasks []int32) (string, []byte) {
+	req := r.req
+	req.Ticket, req.Groups = r.q.ticket(), make([]wire.GroupAsk, len(tasks))
+	for k, i := range tasks {
+		req.Groups[k] = r.req.Groups[i]
+	}
+	body, _ := req.MarshalMsg(nil) // generated code fails only on types that these messages lack
+	return wire.ResolveMethod, body
+}
+
+func (r *resolution) accept(task int32, data []byte) error {
+	ask := &r.req.Groups[task]
+	g := &groupPlan{at: wire.GroupAt{Group: ask.Group, Index: ask.Index}, headsWanted: len(ask.Heads) > 0}
+	if _, err := g.UnmarshalMsg(data); err != nil {
+		return err
+	}
+	for i := range g.Series {
+		r.q.gw.cfg.Caches.Heads.Restore(ask.Group, &g.Series[i])
+	}
+	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
+	if r.groups[task] = g; g.Bill.Series > 0 {
+		r.q.resolved = append(r.q.resolved, g)
+	}
+	return nil
+}
+
+func (r *resolution) withdraw(int32) bool {
+	r.q.askHolders(r.ctx)
+	return false
+}
+
+// unanswered names what the groups that did not answer might have had.
+func (r *resolution) unanswered() []cluster.Gap {
+	missing := chart.Scope{Start: r.q.scope.Start, End: r.q.scope.End, Selectors: r.req.Selectors}
+	for i, g := range r.groups {
+		if g == nil {
+			missing.Exact = append(missing.Exact, r.req.Groups[i].Exact...)
+		}
+	}
+	return gapsOf(&missing)
+}

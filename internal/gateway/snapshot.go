@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"hash/crc32"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// A token is URL-safe base64 of: a version byte, the cluster's ID in 8 bytes, a uvarint log index for
+// each home group, and a CRC-32 of all that.
+const (
+	tokenVersion = 1
+	tokenHeader  = 9
+)
+
+var tokenEncoding = base64.RawURLEncoding.Strict()
+
+func encodeToken(clusterID uint64, cut cluster.Cut) string {
+	b := binary.LittleEndian.AppendUint64(append(make([]byte, 0, 128), tokenVersion), clusterID)
+	for _, index := range cut {
+		b = binary.AppendUvarint(b, index)
+	}
+	return tokenEncoding.EncodeToString(binary.LittleEndian.AppendUint32(b, crc32.ChecksumIEEE(b)))
+}
+
+func decodeToken(token string, topo *cluster.Topology) (cluster.Cut, error) {
+	damaged := cluster.Errorf(cluster.BadRequest, "snapshot: not a token from an earlier answer, or damaged")
+	b, err := tokenEncoding.DecodeString(token)
+	end := len(b) - crc32.Size
+	if err != nil || end < tokenHeader || b[0] != tokenVersion || crc32.ChecksumIEEE(b[:end]) != binary.LittleEndian.Uint32(b[end:]) {
+		return nil, damaged
+	}
+	if binary.LittleEndian.Uint64(b[1:]) != topo.ClusterID {
+		return nil, cluster.Errorf(cluster.BadRequest, "snapshot: the token is from another cluster")
+	}
+	var cut cluster.Cut
+	for b = b[tokenHeader:end]; len(b) > 0; {
+		index, size := binary.Uvarint(b)
+		if size <= 0 {
+			return nil, damaged
+		}
+		cut, b = append(cut, index), b[size:]
+	}
+	if len(cut) != len(topo.Groups) {
+		return nil, damaged
+	}
+	return cut, nil
+}
+
+// openSnapshot sets q.cut to a fresh cut, or to the one that the scope's token names.
+func (q *query) openSnapshot(ctx context.Context) (err error) {
+	if q.scope.Snapshot != "" {
+		if q.cut, err = decodeToken(q.scope.Snapshot, q.topo); err != nil || covers(q.gw.cfg.Control.KnownCut(), q.cut) {
+			return err
+		}
+	}
+	latest, err := q.gw.cfg.Control.ReadCut(ctx)
+	switch {
+	case err != nil:
+		return unavailable("no snapshot could be read from the control group: "+err.Error(), q.wholeScope())
+	case q.cut == nil:
+		q.cut = latest
+	case !covers(latest, q.cut):
+		return cluster.Errorf(cluster.BadRequest, "snapshot: the token names a snapshot that this cluster has not taken")
+	}
+	return nil
+}
+
+func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.cut) }
+
+func covers(later, earlier cluster.Cut) bool {
+	if len(later) != len(earlier) {
+		return false
+	}
+	for g, index := range earlier {
+		if later[g] < index {
+			return false
+		}
+	}
+	return true
+}

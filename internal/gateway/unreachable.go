@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// everySeries stands for the selector of a scope that has none.
+const everySeries = `{__name__=~".+"}`
+
+// unavailable returns the error for some unreachable ranges, which it sorts and joins.
+func unavailable(message string, gaps []cluster.Gap) error {
+	slices.SortFunc(gaps, func(a, b cluster.Gap) int {
+		return cmp.Or(cmp.Compare(a.Series, b.Series), cmp.Compare(a.Start, b.Start))
+	})
+	err := &cluster.Error{Code: cluster.Unavailable, Message: message}
+	for _, gap := range gaps {
+		if n := len(err.Unreachable) - 1; n >= 0 && err.Unreachable[n].Series == gap.Series && gap.Start <= err.Unreachable[n].End {
+			err.Unreachable[n].End = max(err.Unreachable[n].End, gap.End)
+		} else {
+			err.Unreachable = append(err.Unreachable, gap)
+		}
+	}
+	return err
+}
+
+func (q *query) wholeScope() []cluster.Gap { return gapsOf(q.scope) }
+
+func gapsOf(scope *chart.Scope) []cluster.Gap {
+	names := slices.Clone(scope.Selectors)
+	for _, s := range scope.Exact {
+		names = append(names, s.String())
+	}
+	if len(names) == 0 {
+		names = []string{everySeries}
+	}
+	gaps := make([]cluster.Gap, len(names))
+	for i, name := range names {
+		gaps[i] = cluster.Gap{Series: name, Start: scope.Start, End: scope.End}
+	}
+	return gaps
+}
+
+// unanswered names the pieces whose steps did not come back.
+func (s *steps) unanswered(tasks []task) (gaps []cluster.Gap) {
+	for i := range tasks {
+		if p := s.owners[i].plan; !tasks[i].done {
+			pc := &p.pieces[s.round.Steps[i].Piece]
+			gaps = append(gaps, cluster.Gap{Series: p.Series.String(), Start: pc.first, End: pc.last + 1})
+		}
+	}
+	return gaps
+}
+
+// outOfReach names the segments that need nodes which are all down or lack the file. A query that stops at one
+// round has not asked for all of them. Neighbours are joined, since the series has no points between them.
+func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
+	q.forget()
+	allDown := func(nodes []cluster.NodeID) bool { return q.bestHealth(&sites{nodes: nodes, near: len(nodes)}) == down }
+	for i := range plans {
+		p, joined := &plans[i], false
+		runs := p.Runs
+		for _, s := range p.Segments {
+			lost := s.AtHome && allDown(p.group.replicas.nodes) ||
+				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.report.holders(&p.group.Files[run])) })
+			switch runs = runs[s.Runs:]; {
+			case lost && joined:
+				gaps[len(gaps)-1].End = s.Last + 1
+			case lost:
+				gaps = append(gaps, cluster.Gap{Series: p.Series.String(), Start: s.First, End: s.Last + 1})
+			}
+			joined = lost
+		}
+	}
+	return gaps
+}

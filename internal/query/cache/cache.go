@@ -1,0 +1,19 @@
+// Package cache keeps what a gateway would otherwise fetch or parse again and again.
+package cache
+
+import (
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+// Caches is a node's caches, which its gateway and its worker share.
+type Caches struct {
+	Selectors *Selectors
+	Runs      *Runs
+	Heads     *Heads
+}
+
+// New returns empty caches that keep to so many bytes.
+func New(rt sched.Runtime, net rpc.Network, bytes int64) Caches {
+	return Caches{NewSelectors(), newRuns(rt, net, bytes-bytes/8), newHeads(bytes / 8)}
+}

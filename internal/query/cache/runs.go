@@ -1,0 +1,172 @@
+package cache
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+const (
+	// runBytes guesses a run's size from its points, before it is fetched.
+	runBytesPerPoint, leastRunBytes = 2, 512
+	// A run is copied once its shares add up to one. A chart earns at most mostShare, so that one look copies
+	// nothing, and shares under leastShare are not worth remembering.
+	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
+	creditedRuns          = 32 << 10
+)
+
+// Runs is the runs that a gateway charts so often that it keeps them in memory.
+//
+// A popular series would otherwise be sampled by its three holders, however large the cluster is, and each of
+// its charts would cross the network. Runs never change, and only a plan says which of them a snapshot has.
+// So a copy is never out of date, and one that no plan names any more is pushed out in time.
+type Runs struct {
+	rt      sched.Runtime
+	net     rpc.Network
+	self    cluster.NodeID
+	fetched atomic.Int64
+	// Limit is the most bytes that the copies may take. It must not change while queries run.
+	Limit int64
+
+	mu     sync.Mutex
+	bytes  int64
+	kept   *simplelru.LRU[runKey, *Copy]
+	credit *simplelru.LRU[runKey, float64]
+	wishes []wish
+	busy   bool // a goroutine is fetching the wishes
+}
+
+// runKey has the checksum too, as a group that lost its log by an override may use a file's ID again.
+type runKey struct {
+	file     cluster.FileID
+	checksum uint64
+	series   uint32
+}
+
+func keyOf(ref *cluster.FileRef, series uint32) runKey { return runKey{ref.ID, ref.Checksum, series} }
+
+// Copy is a run in memory.
+type Copy struct {
+	slice.Run
+	key   runKey
+	bytes int64
+}
+
+// wish is a run that is worth fetching.
+type wish struct {
+	file   cluster.FileRef
+	series uint32
+	bytes  int64 // a guess
+}
+
+func newRuns(rt sched.Runtime, net rpc.Network, limit int64) *Runs {
+	c := &Runs{rt: rt, net: net, self: net.Self(), Limit: limit}
+	// These fail only for a size of zero.
+	c.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *Copy) { c.bytes -= run.bytes })
+	c.credit, _ = simplelru.NewLRU[runKey, float64](creditedRuns, nil)
+	return c
+}
+
+// Visit notes a chart of a series, whose answer takes so many bytes. It appends to here whether each
+// segment's runs are all on this node.
+//
+// The runs that are not share the answer's bytes by their sizes, and each is wished for once its credit would
+// have paid for it. So copying costs the network at most as much again as not copying.
+func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, answerBytes int64) []bool {
+	var buffer [32]wish
+	absent, absentBytes := buffer[:0], int64(0)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	runs := p.Runs
+	for i := range p.Segments {
+		s, before := &p.Segments[i], len(absent)
+		for _, run := range runs[:s.Runs] {
+			if ref := &files[run]; !slices.Contains(ref.Holders, c.self) {
+				if _, ok := c.kept.Get(keyOf(ref, p.ID)); !ok {
+					bytes := leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs)
+					absent, absentBytes = append(absent, wish{*ref, p.ID, bytes}), absentBytes+bytes
+				}
+			}
+		}
+		runs, here = runs[s.Runs:], append(here, len(absent) == before)
+	}
+	if share := float64(answerBytes) / float64(max(1, absentBytes)); share >= leastShare {
+		for _, w := range absent {
+			c.earn(w, min(share, mostShare))
+		}
+	}
+	return here
+}
+
+func (c *Runs) earn(w wish, share float64) {
+	const mostWishes = 8 << 10
+	key := keyOf(&w.file, w.series)
+	credit, _ := c.credit.Peek(key)
+	if credit < 1 && credit+share >= 1 { // a credit of one or more marks a wish
+		if len(c.wishes) == mostWishes || w.bytes > c.longestRun() {
+			return
+		}
+		c.wishes = append(c.wishes, w)
+	}
+	c.credit.Add(key, credit+share)
+}
+
+func (c *Runs) longestRun() int64 { return min(c.Limit/16, mostRunBytes) }
+
+// Find returns the copy of a run, or nil.
+func (c *Runs) Find(ref *cluster.FileRef, series uint32) *Copy {
+	if slices.Contains(ref.Holders, c.self) {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	run, _ := c.kept.Peek(keyOf(ref, series))
+	return run
+}
+
+// Keep ends a wish. data is a slice file with the run, or nil if it could not be fetched.
+func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) {
+	const overhead = 384 // for the key, the Run and the lists that hold them
+	run := &Copy{key: keyOf(ref, series), bytes: int64(cap(data)) + overhead}
+	file, err := slice.Open(data)
+	if err == nil {
+		run.Run, err = file.Run(series)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.credit.Remove(run.key)
+	if err != nil || c.kept.Contains(run.key) {
+		return
+	}
+	c.kept.Add(run.key, run)
+	for c.bytes += run.bytes; c.bytes > c.Limit; {
+		c.kept.RemoveOldest()
+	}
+}
+
+// Drop forgets copies, one of which is damaged. Some may be nil.
+func (c *Runs) Drop(runs []*Copy) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, run := range runs {
+		if run != nil {
+			c.kept.Remove(run.key)
+		}
+	}
+}
+
+// Size returns the bytes that the copies take.
+func (c *Runs) Size() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.bytes
+}

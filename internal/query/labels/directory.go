@@ -1,0 +1,189 @@
+// Package labels knows which home groups have which labels, so that a selector need not ask them all.
+package labels
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/query/cache"
+	"github.com/shardline/shardline/internal/query/wire"
+)
+
+const (
+	directoryLabels = 4 << 20 // of all groups together, at four bytes each
+	// The pause after a refresh grows with what it fetched. That bounds the work that is wasted on groups that
+	// gain labels all the time.
+	leastRefreshSpacing = time.Second
+	RefreshSpacing      = 10 * time.Second
+	spacingPerLabel     = 100 * time.Microsecond
+	fetchTimeout        = 2 * time.Second
+	refreshWidth        = 4
+)
+
+// Directory is what a node knows of each group's labels, so that a selector need not ask every group.
+//
+// The control group says, with each cut, when each group last gained a label. A list that is older than
+// that rules nothing out, so the directory never changes an answer.
+type Directory struct {
+	cfg Config
+
+	mu         sync.Mutex
+	lists      []*labelList  // by group; replaced, never changed
+	refreshing chan struct{} // closed when the refresh ends; nil if none runs
+	refreshAt  time.Duration // when the running one began, or the next one may
+}
+
+// Config is what a Directory runs on.
+type Config struct {
+	Runtime   sched.Runtime
+	Net       rpc.Network
+	Endpoint  *wire.Endpoint
+	Topology  func() *cluster.Topology
+	Selectors *cache.Selectors
+	// Local lists the labels that a replica on this node had at an index, unless they are more than limit.
+	Local func(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
+	// Rank returns nodes with the healthiest first.
+	Rank func([]cluster.NodeID) []cluster.NodeID
+}
+
+// New returns an empty Directory, which answers other nodes.
+func New(cfg Config) *Directory {
+	d := &Directory{cfg: cfg}
+	cfg.Endpoint.Handle(wire.ScoutMethod, d.serveScout)
+	wire.LabelsMethod.Handle(cfg.Net, d.serveLabels)
+	return d
+}
+
+// labelList holds every label that a group had at an index.
+type labelList struct {
+	index   uint64
+	hashes  []uint32 // sorted
+	tooMany bool
+}
+
+// current returns a group's list, if the group has gained no label since.
+func current(lists []*labelList, labeled cluster.Cut, g int) *labelList {
+	if g < len(lists) && lists[g] != nil && lists[g].index >= labeled[g] {
+		return lists[g]
+	}
+	return nil
+}
+
+// Need is the labels without which a selector matches nothing: one from each of these sets.
+type Need [][]uint32
+
+func needsOf(selector series.Selector) (n Need) {
+	for _, m := range selector {
+		if m.Label == series.NameLabel || m.OneOf == nil || slices.Contains(m.OneOf, "") {
+			continue
+		}
+		hashes := make([]uint32, len(m.OneOf))
+		for i, value := range m.OneOf {
+			hashes[i] = series.Label{Name: m.Label, Value: value}.Hash()
+		}
+		n = append(n, hashes)
+	}
+	return n
+}
+
+func (l *labelList) has(hash uint32) bool {
+	_, found := slices.BinarySearch(l.hashes, hash)
+	return found
+}
+
+func (l *labelList) meets(n Need) bool {
+	return l.tooMany || !slices.ContainsFunc(n, func(oneOf []uint32) bool { return !slices.ContainsFunc(oneOf, l.has) })
+}
+
+// Needs returns what each selector needs, or nil if a selector may match any group.
+func (d *Directory) Needs(selectors []string) []Need {
+	wanted := make([]Need, len(selectors))
+	for i, text := range selectors {
+		selector, _ := d.cfg.Selectors.Parse(text) // the gateway has checked it
+		if wanted[i] = needsOf(selector); wanted[i] == nil {
+			return nil
+		}
+	}
+	return wanted
+}
+
+// Match says which groups may meet one of the needs, and how many do so for lack of a fresh list.
+func (d *Directory) Match(wanted []Need, labeled cluster.Cut) (selected []bool, stale int) {
+	d.mu.Lock()
+	lists := d.lists
+	d.mu.Unlock()
+	selected = make([]bool, len(labeled))
+	for g := range selected {
+		list := current(lists, labeled, g)
+		if selected[g] = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets); list == nil {
+			stale++
+		}
+	}
+	return selected, stale
+}
+
+// Refresh fetches the lists that are out of date in the background, unless it is too soon for that.
+func (d *Directory) Refresh(labeled cluster.Cut, sources func(group int) []cluster.NodeID) {
+	d.refreshLabels(labeled, refreshWidth, sources)
+}
+
+// refreshLabels fetches, in the background, the lists that are out of date, each from the first of its sources
+// that answers. It returns the end and the start of the refresh that is running, or nil if it is too soon for one.
+func (d *Directory) refreshLabels(labeled cluster.Cut, width int, sources func(group int) []cluster.NodeID) (done <-chan struct{}, began time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := d.cfg.Runtime.Now()
+	if d.refreshing != nil || now < d.refreshAt {
+		return d.refreshing, d.refreshAt
+	}
+	d.refreshing, d.refreshAt = make(chan struct{}), now
+	old, spacing := d.lists, leastRefreshSpacing
+	d.cfg.Runtime.Go(func() {
+		_ = sched.Each(d.cfg.Runtime, len(labeled), width, func(g int) error {
+			if current(old, labeled, g) != nil {
+				return nil
+			}
+			if list := d.fetchLabels(sources(g), &wire.LabelsRequest{Group: cluster.GroupID(g), Index: labeled[g], Limit: directoryLabels / len(labeled)}); list != nil {
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				lists := make([]*labelList, len(labeled))
+				copy(lists, d.lists)
+				lists[g], d.lists = list, lists
+				spacing += time.Duration(len(list.hashes)) * spacingPerLabel
+			}
+			return nil
+		})
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		close(d.refreshing)
+		d.refreshing, d.refreshAt = nil, d.cfg.Runtime.Now()+min(spacing, RefreshSpacing)
+	})
+	return d.refreshing, now
+}
+
+// fetchLabels returns nil if it fails. The group is then asked like any other, until the next refresh.
+func (d *Directory) fetchLabels(sources []cluster.NodeID, req *wire.LabelsRequest) *labelList {
+	for _, node := range sources {
+		ctx, cancel := d.cfg.Runtime.WithTimeout(context.Background(), fetchTimeout)
+		reply, err := wire.LabelsMethod.Call(ctx, d.cfg.Net, node, req)
+		cancel()
+		switch {
+		case cluster.Is(err, cluster.OverBudget):
+			return &labelList{index: req.Index, tooMany: true}
+		case err == nil:
+			return &labelList{index: req.Index, hashes: reply.Hashes}
+		}
+	}
+	return nil
+}
+
+func (d *Directory) serveLabels(_ context.Context, req *wire.LabelsRequest) (*wire.LabelsReply, error) {
+	hashes, err := d.cfg.Local(req.Group, req.Index, req.Limit)
+	return &wire.LabelsReply{Hashes: hashes}, err
+}

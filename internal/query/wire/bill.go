@@ -1,0 +1,49 @@
+package wire
+
+import (
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+const (
+	SeriesBytes = 1 << 10 // what a series costs with no points, beyond its name
+	MaxSeries   = chart.BudgetBytes / SeriesBytes
+)
+
+// Add adds another bill.
+func (b *Bill) Add(o Bill) {
+	*b = Bill{b.Series + o.Series, b.RawPoints + o.RawPoints, b.Bytes + o.Bytes, b.FixedBytes + o.FixedBytes}
+}
+
+// Size counts the series' points and slices.
+func (p *SeriesPlan) Size() (rawPoints int64, slices int) {
+	for _, s := range p.Segments {
+		rawPoints, slices = rawPoints+s.Count, slices+max(1, int(s.Runs))
+	}
+	return rawPoints, slices
+}
+
+// BillFor charges a series by its slices, so that a refusal does not depend on which nodes are up.
+func BillFor(spec *stitch.Spec, p *SeriesPlan) Bill {
+	raw, slices := p.Size()
+	if spec.Method == "" {
+		return Bill{Series: 1, RawPoints: raw}
+	}
+	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)))
+	least := *spec
+	least.Points = 0
+	return Bill{Series: 1, RawPoints: raw, Bytes: fixed + spec.Bytes(raw, slices), FixedBytes: fixed + least.Bytes(raw, slices)}
+}
+
+// OverBudget refuses a request that needs too much memory.
+func OverBudget(needed int64, format string, args ...any) *cluster.Error {
+	err := cluster.Errorf(cluster.OverBudget, format, args...)
+	err.NeededBytes, err.LimitBytes = needed, chart.BudgetBytes
+	return err
+}
+
+// TooManySeries refuses a request for more than MaxSeries.
+func TooManySeries() error {
+	return OverBudget((MaxSeries+1)*SeriesBytes, "the request names more than %d series; a few hundred at a time would fit", MaxSeries)
+}

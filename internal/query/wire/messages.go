@@ -1,0 +1,178 @@
+// Package wire is what gateways and workers say to each other.
+package wire
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:tuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
+//msgp:tuple HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
+//msgp:replace cluster.GroupID with:uint32
+
+const (
+	ResolveMethod = "query.Resolve" // ResolveRequest; each result is a GroupPlan
+	WorkMethod    = "query.Work"    // WorkRequest; each result is a stitch.Worker's answer
+	ScoutMethod   = "query.Scout"   // ScoutRequest; the one result has a byte for each group, 1 if it may match
+)
+
+var LabelsMethod = rpc.NewMethod[LabelsRequest, LabelsReply]("query.Labels")
+
+type LabelsRequest struct {
+	Group cluster.GroupID
+	Index uint64
+	Limit int
+}
+
+type LabelsReply struct{ Hashes []uint32 }
+
+// Ticket is a query's place in a worker's queue.
+type Ticket struct {
+	Client string
+	Class  uint8
+	Age    time.Duration
+}
+
+// Spec is a stitch.Spec.
+type Spec struct {
+	Method     string
+	Start, End int64
+	Points     int
+	GapNanos   int64
+	MaxGaps    int
+}
+
+type replyHeader struct {
+	Backlog int64
+	Took    time.Duration // from the request's arrival
+	Waited  time.Duration // the part of that spent waiting for a core
+	Sizes   []int         // of each result's data, or -1 for the next of Errors
+	Errors  []cluster.Error
+}
+
+type ResolveRequest struct {
+	Ticket    Ticket
+	Spec      Spec // without a method, nothing is charged to the budget
+	All       bool
+	Selectors []string
+	Groups    []GroupAsk
+	Travel    int // how many unsealed points each group may send along
+	// If Names is positive, each group lists only the names of its first Names series after After.
+	Names  int
+	After  series.Series
+	Reduce Reduction // applied first
+}
+
+type Reduction struct {
+	DropName bool
+	Keep     []string
+	Others   uint8
+}
+
+type GroupAsk struct {
+	Group cluster.GroupID
+	Index uint64
+	Exact []series.Series
+	Heads []HeadSpan // by ID
+}
+
+// HeadSpan asks for a series' unsealed points, and says which of them the gateway has.
+type HeadSpan struct {
+	ID          uint32
+	First, Last int64
+}
+
+// GroupPlan says where the points of a group's chosen series lie.
+type GroupPlan struct {
+	Layout uint64
+	Bill   Bill
+	Files  []cluster.FileRef
+	Series []SeriesPlan // left out when the bill alone is over budget
+}
+
+// Bill is what some series are charged.
+type Bill struct {
+	Series     int64
+	RawPoints  int64 // at most
+	Bytes      int64
+	FixedBytes int64 // the part of Bytes that fewer points would not save
+}
+
+type SeriesPlan struct {
+	ID       uint32
+	Series   series.Series
+	Segments []Segment
+	Runs     []uint32 // of each segment in turn, as indexes in GroupPlan.Files
+	Loose    []byte   `msg:",zerocopy"` // likewise, as stitch.Points
+	// Loose lacks so many of the last segment's first points, which the gateway has. They have this xxhash.
+	Omitted    int
+	OmittedSum uint64
+}
+
+// Segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points
+// among them, or the unsealed points between two such. Segments are in time order and clipped to the range.
+type Segment struct {
+	First, Last int64
+	Count       int64
+	Excess      int64 // how many of Count probably lie outside the range
+	Runs        int32
+	Loose       int32 // unsealed points that travel with the plan
+	Exact       bool  // if not, the range cuts a run and Count is an upper bound
+	AtHome      bool  // it has unsealed points that do not travel
+}
+
+type WorkRequest struct {
+	Ticket Ticket
+	Spec   Spec
+	Groups []GroupAt
+	Files  []cluster.FileRef
+	Runs   []uint32 // of each task in turn, as indexes in Files
+	Tasks  []WorkTask
+}
+
+type GroupAt struct {
+	Group         cluster.GroupID
+	Index, Layout uint64
+}
+
+// WorkTask is a stitch.Step and its piece.
+type WorkTask struct {
+	Group       int // an index in Groups
+	ID          uint32
+	First, Last int64 // 1 and 0 if the piece is all of its runs and loose points, which takes fewer bytes
+	Runs        int
+	AtHome      bool
+	Work, Bytes int
+	Loose       []byte `msg:",zerocopy"`
+	Question    []byte `msg:",zerocopy"`
+}
+
+var CopyMethod = rpc.NewMethod[CopyRequest, CopyReply]("query.Copy")
+
+type CopyRequest struct {
+	File     cluster.FileRef
+	Series   []uint32
+	MaxBytes int // for all the runs
+}
+
+// CopyReply has a slice file for each run, or nothing for a run that did not fit.
+type CopyReply struct{ Runs [][]byte }
+
+var HasMethod = rpc.NewMethod[HasRequest, HasReply]("query.Has")
+
+type HasRequest struct{ Files []cluster.FileID }
+
+// HasReply lists those of which the node has a copy with no known damage.
+type HasReply struct{ Files []cluster.FileID }
+
+type ScoutRequest struct {
+	Selectors []string
+	Labeled   cluster.Cut // the gateway's, as the scout may not have seen the query's cut
+}
+
+// ChunkWork is how much of WorkTask.Work a core does in one turn: about half a millisecond.
+const ChunkWork = 10_000

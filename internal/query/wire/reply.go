@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Reply answers both kinds of request, with a result for each group or task.
+//
+// Between nodes it is a replyHeader and then the results' data, each at its aligned offset.
+type Reply struct {
+	Backlog      int64
+	Took, Waited time.Duration
+	Results      []Result
+	Buffers      [][]byte // hold the results' data, and belong to the reply
+}
+
+// Result is the outcome of one group or task.
+type Result struct {
+	Err  *cluster.Error
+	Data []byte
+}
+
+// Aligned returns the first offset from which data of the given size may begin. Long data begins at a
+// multiple of 8, so that package stitch can use it in place.
+func Aligned(offset, size int) int {
+	if size < 128 {
+		return offset
+	}
+	return (offset + 7) &^ 7
+}
+
+func (r *Reply) encode() []byte {
+	header, size := replyHeader{Backlog: r.Backlog, Took: r.Took, Waited: r.Waited, Sizes: make([]int, len(r.Results))}, 0
+	for i, one := range r.Results {
+		if one.Err != nil {
+			header.Sizes[i], header.Errors = -1, append(header.Errors, *one.Err)
+		} else {
+			header.Sizes[i], size = len(one.Data), Aligned(size, len(one.Data))+len(one.Data)
+		}
+	}
+	var padding [8]byte
+	out, _ := header.MarshalMsg(buffers.Get(header.Msgsize() + len(padding) + size)[:0]) // cannot fail
+	for _, one := range r.Results {
+		if one.Err == nil {
+			out = append(append(out, padding[:Aligned(len(out), len(one.Data))-len(out)]...), one.Data...)
+		}
+	}
+	return out
+}
+
+var errShortReply = errors.New("the reply is cut short")
+
+func decodeReply(data []byte) (*Reply, error) {
+	var header replyHeader
+	rest, err := header.UnmarshalMsg(data)
+	if err != nil {
+		return nil, fmt.Errorf("decode a reply: %w", err)
+	}
+	r := &Reply{
+		Backlog: header.Backlog, Took: header.Took, Waited: header.Waited,
+		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
+	}
+	at := len(data) - len(rest)
+	for i, size := range header.Sizes {
+		switch at = Aligned(at, size); {
+		case size < 0 && len(header.Errors) > 0:
+			r.Results[i].Err, header.Errors = &header.Errors[0], header.Errors[1:]
+		case size >= 0 && size <= len(data)-at:
+			r.Results[i].Data, at = data[at:at+size:at+size], at+size
+		default:
+			return nil, errShortReply
+		}
+	}
+	return r, nil
+}
+
+// Recycle gives buffers back to their pool.
+func Recycle(all [][]byte) {
+	for _, b := range all {
+		buffers.Put(b)
+	}
+}

@@ -1,0 +1,224 @@
+package worker
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+const (
+	// catchUpTime is how long a replica may take to apply a query's index before another is asked.
+	catchUpTime = 200 * time.Millisecond
+	// Unsealed points that lie in no run's span travel if they are at most shortHead, to save a second
+	// read, or at most loneHead, if that makes their series one piece and so saves three rounds.
+	shortHead, loneHead = 128, 1024
+)
+
+// serveResolve describes the selected series of groups that have a replica here.
+func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, error) {
+	var req wire.ResolveRequest
+	if _, err := req.UnmarshalMsg(data); err != nil {
+		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
+	}
+	d := describer{spec: req.Spec.Stitch(), req: &req}
+	sel := home.Selection{First: d.spec.Start, Last: d.spec.End - 1, NamesOnly: req.Names > 0}
+	if d.spec.Method != "" {
+		sel.MaxSeries = wire.MaxSeries
+	}
+	if req.All {
+		sel.Selectors = []series.Selector{{}}
+	}
+	for _, text := range req.Selectors {
+		selector, err := w.cfg.Caches.Selectors.Parse(text)
+		if err != nil {
+			return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
+		}
+		sel.Selectors = append(sel.Selectors, selector)
+	}
+	turn := w.turnOf(req.Ticket)
+	patience, cancel := w.rt.WithTimeout(ctx, catchUpTime)
+	defer cancel()
+	results := make([]wire.Result, len(req.Groups))
+	for i, ask := range req.Groups {
+		if err := w.awaitIndex(patience, wire.GroupAt{Group: ask.Group, Index: ask.Index}); err != nil {
+			results[i].Err = cluster.AsError(err)
+		}
+	}
+	width := 1 // plans share a describer; a listing may go through millions of series
+	if req.Names > 0 {
+		width = w.cfg.Cores
+	}
+	err := sched.Each(w.rt, len(req.Groups), width, func(i int) error {
+		if results[i].Err != nil {
+			return nil
+		}
+		return turn.run(ctx, func() error {
+			ask, sel := &req.Groups[i], sel
+			sel.Exact = ask.Exact
+			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
+			switch {
+			case cluster.Is(err, cluster.OverBudget):
+				results[i].Err = cluster.AsError(wire.TooManySeries())
+			case err != nil:
+				results[i].Err = cluster.AsError(err)
+			case req.Names > 0:
+				results[i].Data = listNames(&req, reading.Views)
+			default:
+				results[i].Data = d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
+			}
+			return nil
+		})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return turn.reply(results, min(width, len(results))), nil
+}
+
+// awaitIndex waits until the local replica has applied an index, so that no core is held meanwhile.
+func (w *Worker) awaitIndex(ctx context.Context, at wire.GroupAt) error {
+	if _, err := w.cfg.Home.Read(ctx, at.Group, at.Index, &home.Selection{NamesOnly: true, Layout: at.Layout}); err != nil {
+		return fmt.Errorf("read group %d at index %d: %w", at.Group, at.Index, err)
+	}
+	return nil
+}
+
+// describer turns readings into plans.
+type describer struct {
+	spec  *stitch.Spec
+	req   *wire.ResolveRequest
+	bytes int64 // billed for all groups so far
+
+	// These are reused from group to group.
+	replicas []cluster.NodeID
+	plan     wire.GroupPlan
+	files    map[cluster.FileID]uint32
+	segments []wire.Segment
+	runs     []uint32
+	travel   int
+	wanted   wantedHeads
+}
+
+// describe returns an encoded groupPlan.
+func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, replicas []cluster.NodeID) []byte {
+	d.plan = wire.GroupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
+	d.replicas, d.files, d.segments, d.runs, d.travel = replicas, nil, d.segments[:0], d.runs[:0], d.req.Travel
+	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
+	for i := range reading.Views {
+		d.add(&reading.Views[i])
+	}
+	if d.bytes > chart.BudgetBytes {
+		d.plan.Files, d.plan.Series = nil, nil
+	}
+	data, _ := d.plan.MarshalMsg(nil) // cannot fail
+	return data
+}
+
+// add splits a series into segments, and bills it.
+func (d *describer) add(view *home.View) {
+	first, last := view.First, d.spec.End-1
+	if first > last {
+		return
+	}
+	firstSegment, firstRun := len(d.segments), len(d.runs)
+	var loose []byte
+	t, v := view.T, view.V
+	// take removes the unsealed points before limit, or up to it, and returns them.
+	take := func(limit int64, inclusive bool) ([]int64, []float64) {
+		n, found := slices.BinarySearch(t, limit)
+		if found && inclusive {
+			n++
+		}
+		times, values := t[:n], v[:n]
+		t, v = t[n:], v[n:]
+		return times, values
+	}
+	finish := func(s wire.Segment, times []int64, values []float64) {
+		if s.Runs == 0 {
+			if len(times) == 0 {
+				return
+			}
+			s = wire.Segment{First: times[0], Last: times[len(times)-1], Exact: true}
+		}
+		s.Count += int64(len(times))
+		switch n := len(times); {
+		case n <= d.travel && (s.Runs > 0 || n <= shortHead):
+			d.travel -= n
+		case d.wanted.take(view.ID, n, d.spec.Points):
+		case len(view.T) > loneHead || !d.sealedApart(view):
+			s.AtHome = true
+		}
+		if !s.AtHome {
+			s.Loose, loose = int32(len(times)), stitch.AppendColumns(loose, times, values)
+		}
+		d.segments = append(d.segments, s)
+	}
+
+	take(first, false)
+	for runs := view.Runs; len(runs) > 0; {
+		s := wire.Segment{Exact: true}
+		for ; len(runs) > 0 && (s.Runs == 0 || runs[0].First <= s.Last); runs = runs[1:] {
+			run := &runs[0]
+			if run.Last < first || run.First > last {
+				continue
+			}
+			if s.Runs == 0 {
+				s.First, s.Last = max(run.First, first), first
+			}
+			s.Last = max(s.Last, min(run.Last, last))
+			s.Count, s.Runs, s.Exact = s.Count+run.Count, s.Runs+1, s.Exact && run.First >= first && run.Last <= last
+			inside := (float64(uint64(min(run.Last, last)-max(run.First, first))) + 1) / (float64(uint64(run.Last-run.First)) + 1)
+			s.Excess += int64(float64(run.Count) * (1 - inside))
+			d.runs = append(d.runs, d.file(run.File))
+		}
+		if s.Runs > 0 {
+			times, values := take(s.First, false)
+			finish(wire.Segment{}, times, values)
+			times, values = take(s.Last, true)
+			finish(s, times, values)
+		}
+	}
+	times, values := take(last, true)
+	finish(wire.Segment{}, times, values)
+
+	if len(d.segments) == firstSegment {
+		return
+	}
+	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose}
+	b := wire.BillFor(d.spec, &p)
+	d.wanted.omit(&p)
+	d.plan.Series = append(d.plan.Series, p)
+	d.plan.Bill.Add(b)
+	d.bytes += b.Bytes
+}
+
+// sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.
+func (d *describer) sealedApart(view *home.View) bool {
+	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 {
+		return false
+	}
+	holders := view.Runs[0].File.Holders
+	return !slices.ContainsFunc(view.Runs, func(r home.Run) bool { return !slices.Equal(r.File.Holders, holders) }) &&
+		!slices.ContainsFunc(holders, func(id cluster.NodeID) bool { return slices.Contains(d.replicas, id) })
+}
+
+func (d *describer) file(ref *cluster.FileRef) uint32 {
+	i, ok := d.files[ref.ID]
+	if !ok {
+		if d.files == nil {
+			d.files = map[cluster.FileID]uint32{}
+		}
+		i = uint32(len(d.plan.Files))
+		d.files[ref.ID], d.plan.Files = i, append(d.plan.Files, *ref)
+	}
+	return i
+}

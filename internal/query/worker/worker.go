@@ -1,0 +1,83 @@
+// Package worker does the steps of queries on the node that has their points.
+package worker
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/query/cache"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+// Home is what a Worker needs of a home.Service.
+type Home interface {
+	Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error)
+}
+
+// Store is what a Worker needs of a holder.Store.
+type Store interface {
+	Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error
+	Has(id cluster.FileID) bool
+}
+
+// Config is what a Worker runs on.
+type Config struct {
+	Runtime  sched.Runtime
+	Net      rpc.Network
+	Endpoint *wire.Endpoint
+	Topology func() *cluster.Topology
+	Home     Home
+	Store    Store
+	Caches   cache.Caches
+	Metrics  prometheus.Registerer
+	Cores    int
+}
+
+// Worker answers gateways from the replicas and files on its node.
+type Worker struct {
+	cfg   Config
+	rt    sched.Runtime
+	cores *admission.Gate
+}
+
+// New returns a Worker that answers all nodes.
+func New(cfg Config) *Worker {
+	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
+	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: newCoreGate(cfg.Runtime, cfg.Cores)}
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
+	}, func() float64 {
+		_, waiters := w.cores.State()
+		return float64(waiters)
+	})
+	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
+	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
+	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)
+	wire.HasMethod.Handle(cfg.Net, w.serveHas)
+	return w
+}
+
+// Idle reports whether the worker holds nothing for any query.
+func (w *Worker) Idle() bool { return w.cores.Idle() && w.cfg.Endpoint.Backlog.Load() == 0 }
+
+// newCoreGate runs no more steps than there are cores, so that the process's spare threads are free for
+// writes and heartbeats. Only huge queries have steps that take long, so they must leave a place for the others.
+func newCoreGate(rt sched.Runtime, cores int) *admission.Gate {
+	places := int64(max(2, cores))
+	return admission.NewGate(rt, places, func(c admission.Class) int64 {
+		if c == admission.Huge {
+			return places - max(1, places/4)
+		}
+		return places
+	})
+}
