@@ -11,8 +11,8 @@ import (
 )
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
-//msgp:vartuple Receipt Write
-//msgp:tuple WriteID Begin Seal Bulk Compact Tidy Rule Expire Move
+//msgp:vartuple Receipt Write Tidy
+//msgp:tuple WriteID Begin Seal Bulk Compact Rule Expire Move
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -74,10 +74,11 @@ type Compact struct {
 	Files  []manifest.Built
 }
 
-// Tidy forgets the states before Floor, and closes jobs that were given up.
+// Tidy forgets the states before Floor that are not pinned, and closes jobs that were given up.
 type Tidy struct {
-	Floor     uint64
-	Abandoned []uint64
+	Floor      uint64
+	Abandoned  []uint64
+	Pin, Unpin []uint64 // indexes
 }
 
 // Rule keeps the points from KeepFrom on, of the series that Selector matches. An empty Selector matches all.

@@ -642,12 +642,20 @@ func (z *Seal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tidy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Floor)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Abandoned)))
 	for za0001 := range z.Abandoned {
 		o = msgp.AppendUint64(o, z.Abandoned[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pin)))
+	for za0002 := range z.Pin {
+		o = msgp.AppendUint64(o, z.Pin[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Unpin)))
+	for za0003 := range z.Unpin {
+		o = msgp.AppendUint64(o, z.Unpin[za0003])
 	}
 	return
 }
@@ -660,31 +668,84 @@ func (z *Tidy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Floor, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Floor")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Abandoned")
-		return
-	}
-	if cap(z.Abandoned) >= int(zb0002) {
-		z.Abandoned = (z.Abandoned)[:zb0002]
-	} else {
-		z.Abandoned = make([]uint64, zb0002)
-	}
-	for za0001 := range z.Abandoned {
-		z.Abandoned[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+	for zb0001 > 0 {
+		z.Floor, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Abandoned", za0001)
+			err = msgp.WrapError(err, "Floor")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Abandoned")
+			return
+		}
+		if cap(z.Abandoned) >= int(zb0002) {
+			z.Abandoned = (z.Abandoned)[:zb0002]
+		} else {
+			z.Abandoned = make([]uint64, zb0002)
+		}
+		for za0001 := range z.Abandoned {
+			z.Abandoned[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Abandoned", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Pin")
+			return
+		}
+		if cap(z.Pin) >= int(zb0003) {
+			z.Pin = (z.Pin)[:zb0003]
+		} else {
+			z.Pin = make([]uint64, zb0003)
+		}
+		for za0002 := range z.Pin {
+			z.Pin[za0002], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pin", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unpin")
+			return
+		}
+		if cap(z.Unpin) >= int(zb0004) {
+			z.Unpin = (z.Unpin)[:zb0004]
+		} else {
+			z.Unpin = make([]uint64, zb0004)
+		}
+		for za0003 := range z.Unpin {
+			z.Unpin[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unpin", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -693,7 +754,7 @@ func (z *Tidy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tidy) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pin) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unpin) * (msgp.Uint64Size))
 	return
 }
 

@@ -54,7 +54,8 @@ type fileList struct {
 	byWindow map[int64][]*file
 	arrivals []*Arrivals
 	bytes    int64 // of memory, in live files
-	passing  int64 // in the others, and in arrivals
+	passing  int64 // in the others, and in arrivals, until the floor has passed them
+	pinned   int64 // in those that are left then
 
 	// The rest is not replicated: it tells a leader where there may be work.
 	version    uint64                      // counts changes
@@ -177,23 +178,19 @@ func (m *Move) apply(s *State, _ []byte) *Result {
 
 func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.closeJobs(func(job uint64) bool { return slices.Contains(t.Abandoned, job) })
-	s.Floor = max(s.Floor, t.Floor)
+	s.raiseFloor(t)
 	s.receipts.forget(s.Floor)
 	s.forgetCutoffs()
-	m := &s.manifest
-	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool {
-		if a.Sealed <= s.Floor {
-			m.passing -= a.bytes()
-		}
-		return a.Sealed <= s.Floor
-	})
-	dead := func(f *file) bool { return !f.live() && f.Until <= s.Floor }
+	m, seals := &s.manifest, s.pinnedSeals()
+	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })
+	dead := func(f *file) bool {
+		return !f.live() && !s.readable(f.From, f.Until) && !slices.Contains(seals, f.Sealed)
+	}
 	for _, f := range m.files {
 		if !dead(f) {
 			continue
 		}
 		m.touch(f)
-		m.passing -= f.bytes()
 		delete(m.unplaced, f)
 		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
 			delete(m.byWindow, f.window)
@@ -205,6 +202,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 		}
 	}
 	m.files = slices.DeleteFunc(m.files, dead)
+	s.countRetired()
 	return &Result{}
 }
 

@@ -52,6 +52,7 @@ type world struct {
 
 	points  map[series.Series]map[int64]stored
 	expires []expiry
+	pins    []uint64
 	layouts map[uint64]uint64 // an index, and the layout of some read of it
 }
 
@@ -270,7 +271,17 @@ func (w *world) expire() {
 
 // tidy raises the floor, and deletes what the state then calls dead.
 func (w *world) tidy() {
-	w.apply(&Tidy{Floor: w.index - min(w.index, w.rng.Uint64N(30))}, nil)
+	entry, floor := &Tidy{Floor: w.index - min(w.index, w.rng.Uint64N(30))}, w.s.Stats().Floor
+	if len(w.pins) > 0 && w.rng.IntN(15) == 0 {
+		i := w.rng.IntN(len(w.pins))
+		entry.Unpin = []uint64{w.pins[i]}
+		w.pins = slices.Delete(w.pins, i, i+1)
+	}
+	if entry.Floor > floor && len(w.pins) < 3 && w.rng.IntN(4) == 0 {
+		entry.Pin = []uint64{floor + w.rng.Uint64N(entry.Floor-floor)}
+		w.pins = append(w.pins, entry.Pin...)
+	}
+	w.apply(entry, nil)
 	_, _, dead := w.s.Inventory(1, manifest.Listing{Sound: slices.SortedFunc(maps.Keys(w.files), cluster.CompareFileIDs)})
 	for _, id := range dead {
 		// A running job may still read or name a dead file, and then fails; keep the bytes for it, but not for reads.
@@ -288,6 +299,9 @@ func (w *world) run(id cluster.FileID, series uint32) manifest.Points {
 func (w *world) read() {
 	floor := w.s.Stats().Floor
 	index := floor + w.rng.Uint64N(w.index-floor+1)
+	if len(w.pins) > 0 && w.rng.IntN(3) == 0 {
+		index = w.pins[w.rng.IntN(len(w.pins))]
+	}
 	first := w.rng.Int64N(testSpan) - testSpan/2
 	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan), Layout: w.layouts[index]}
 	reading, unsealing, err := w.s.Read(index, sel)
@@ -322,7 +336,7 @@ func (w *world) read() {
 			w.t.Fatalf("%v at index %d of %d:\n got %v\nwant %v", s, index, w.index, got, want)
 		}
 	}
-	if _, _, err := w.s.Read(floor-1, sel); floor > 0 && !cluster.Is(err, cluster.SnapshotExpired) {
+	if _, _, err := w.s.Read(floor-1, sel); floor > 0 && !slices.Contains(w.pins, floor-1) && !cluster.Is(err, cluster.SnapshotExpired) {
 		w.t.Fatalf("a read below the floor gave %v", err)
 	}
 }
@@ -377,9 +391,10 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			if stats := w.s.Stats(); stats.LastSeal == 0 || stats.Floor == 0 {
 				t.Fatalf("the run never sealed or tidied: %+v", stats)
 			}
-			w.apply(&Tidy{Floor: w.index}, nil)
+			w.apply(&Tidy{Floor: w.index, Unpin: w.pins}, nil)
 			before := w.s.IndexBytes()
-			if passing := w.s.PassingBytes(); passing != 0 {
+			_, pinned := w.s.Pins()
+			if passing := w.s.PassingBytes() + pinned; passing != 0 {
 				t.Errorf("%d bytes are counted for old snapshots, which are all gone", passing)
 			}
 			if w.restart(); w.s.IndexBytes() != before {

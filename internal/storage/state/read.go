@@ -65,7 +65,7 @@ type mask struct {
 func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	if index < s.Floor {
+	if !s.readable(index, index+1) {
 		return nil, nil, cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
 	}
 	rd := reading{s: s, index: index, sel: sel, lastSeal: s.LastSeal}
@@ -102,7 +102,7 @@ func (rd *reading) first(r *record) int64 { return max(rd.sel.First, r.keepFromA
 
 // inHead reports whether the file's points were still unsealed, at the index or in the layout.
 func (rd *reading) inHead(f *file) bool {
-	return f.Sealed > rd.s.Floor && (f.From > rd.index || f.Sealed > rd.lastSeal)
+	return f.Sealed > rd.index && (f.From > rd.index || f.Sealed > rd.lastSeal)
 }
 
 func (rd *reading) inManifest(f *file) bool {
@@ -163,14 +163,17 @@ func (rd *reading) mayHavePoints(r *record) bool {
 // visible says which points of a sealed run had arrived by the index.
 func (rd *reading) visible(r *record, of *run) []bool {
 	m := &rd.s.manifest
-	arrivals := m.arrivals[slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })]
+	at := slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })
+	if at < 0 { // the index is pinned, and this seal took only later points
+		return nil
+	}
 	var earlier uint32
 	for _, run := range r.runs {
 		if run.file.Sealed == of.file.Sealed && run.First < of.First {
 			earlier += run.Count
 		}
 	}
-	return arrivals.visible(r.id, rd.index)[earlier:][:of.Count]
+	return m.arrivals[at].visible(r.id, rd.index)[earlier:][:of.Count]
 }
 
 func (rd *reading) fill(views []View, records []*record) {

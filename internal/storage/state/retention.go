@@ -108,6 +108,14 @@ func (s *State) forgetCutoffs() {
 		return
 	}
 	for _, r := range s.index.series {
-		r.cutoffs = slices.DeleteFunc(r.cutoffs, func(c Cutoff) bool { return c.Until <= s.Floor })
+		var from uint64
+		kept := r.cutoffs[:0]
+		for _, c := range r.cutoffs {
+			if s.readable(from, c.Until) {
+				kept = append(kept, c)
+			}
+			from = c.Until
+		}
+		r.cutoffs = kept
 	}
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	snapshotMagic   = "SLHM"
-	snapshotVersion = 2 // version 1 differs only in fields that it lacks
+	snapshotVersion = 3 // earlier versions differ only in fields that they lack
 )
 
 var le = binary.LittleEndian
@@ -25,7 +25,7 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
-		Jobs: s.jobs, Packed: s.receipts.order, Rules: s.plainRules(),
+		Jobs: s.jobs, Pins: s.pins, Packed: s.receipts.order, Rules: s.plainRules(),
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
@@ -129,6 +129,8 @@ func (s *State) decode(data []byte) error {
 		s.manifest.addArrivals(a)
 	}
 	s.Counters, s.jobs, s.rules = header.Counters, header.Jobs, parseRules(header.Rules)
+	s.pins = header.Pins
+	s.countRetired()
 	return nil
 }
 

@@ -22,6 +22,7 @@ type State struct {
 	index    index
 	manifest fileList
 	jobs     []uint64 // the indexes of the open jobs, ascending
+	pins     []uint64 // ascending, and below the floor
 	receipts receipts
 	rules    []rule
 	labeled  uint64 // no later entry brought a new label; a restored replica may know less than the others
@@ -40,7 +41,7 @@ func (s *State) reset() {
 	s.Counters = Counters{SealedLast: math.MinInt64}
 	s.index = newIndex()
 	s.manifest = newFileList()
-	s.jobs, s.receipts, s.rules = nil, receipts{}, nil
+	s.jobs, s.pins, s.receipts, s.rules = nil, nil, receipts{}, nil
 }
 
 // Stats returns the current counters.

@@ -8,7 +8,7 @@ import "github.com/shardline/shardline/internal/format/manifest"
 // Counters are the state's plain numbers.
 type Counters struct {
 	Applied, Term uint64
-	Floor         uint64 // the oldest index that can be read
+	Floor         uint64 // every index from here on can be read, and below it the pins
 	LastChange    uint64 // the last entry that a later Tidy has anything to forget about
 	LastAdded     uint64 // the last entry that put new points in files
 	LastSeal      uint64 // the last Seal
@@ -51,6 +51,7 @@ type storedState struct {
 	Receipts []*Receipt // only in version 1
 	Packed   []*packedReceipt
 	Rules    []Rule
+	Pins     []uint64
 }
 
 // packedReceipt is a Receipt whose lists of ordinals take little room.

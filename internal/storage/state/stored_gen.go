@@ -574,9 +574,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 8
+	// map header, size 9
 	// string "Counters"
-	o = append(o, 0x88, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0x89, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -659,6 +659,12 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Rules", za0006)
 			return
 		}
+	}
+	// string "Pins"
+	o = append(o, 0xa4, 0x50, 0x69, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
+	for za0007 := range z.Pins {
+		o = msgp.AppendUint64(o, z.Pins[za0007])
 	}
 	return
 }
@@ -855,6 +861,25 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Pins":
+			var zb0009 uint32
+			zb0009, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Pins")
+				return
+			}
+			if cap(z.Pins) >= int(zb0009) {
+				z.Pins = (z.Pins)[:zb0009]
+			} else {
+				z.Pins = make([]uint64, zb0009)
+			}
+			for za0007 := range z.Pins {
+				z.Pins[za0007], bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Pins", za0007)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -901,5 +926,6 @@ func (z *storedState) Msgsize() (s int) {
 	for za0006 := range z.Rules {
 		s += z.Rules[za0006].Msgsize()
 	}
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Pins) * (msgp.Uint64Size))
 	return
 }
