@@ -17,7 +17,7 @@ choose() {
   tests=("${cluster[@]}")
   case $1 in
   fsync) set -- replication/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
-  cut-wait) set -- storage/home/gateway.go 'err = s.Control.Cover(ctx, positions)' \
+  cut-wait) set -- gateway/write/client.go 'err = c.cfg.Control.Cover(ctx, positions)' \
     's.Runtime.Go(func() { _ = s.Control.Cover(context.Background(), positions) })' ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
   duplicate-check) set -- storage/state/write.go 'r.head.find(t); ok {' 'r.head.find(t); ok && false {' ;;

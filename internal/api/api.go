@@ -26,16 +26,17 @@ type Querier interface {
 		emit func(s series.Series, t []int64, v []float64) error) error
 }
 
-// Writer stores points. *home.Service is one.
+// Writer stores points. *write.Client is one.
 type Writer interface {
 	Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error)
-	Seal(ctx context.Context) error
 }
 
 // Backend is the node behind the API.
 type Backend struct {
 	Querier Querier
 	Writer  Writer
+	// Seal returns once every point acknowledged before the call is in slice files.
+	Seal func(ctx context.Context) error
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
 	// Until then neither Querier nor Writer is called.
 	Groups func() int
@@ -196,7 +197,7 @@ func (s *server) ping(w *response, _ *http.Request) error {
 func (s *server) seal(w *response, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), sealTimeout)
 	defer cancel()
-	if err := s.Writer.Seal(ctx); err != nil {
+	if err := s.Seal(ctx); err != nil {
 		return err
 	}
 	w.WriteHeader(http.StatusNoContent)

@@ -132,7 +132,7 @@ func start(t *testing.T, cfg Config) *harness {
 	s := &store{points: map[series.Series]map[int64]float64{}}
 	s.groups.Store(4)
 	check := func(context.Context) error { return s.err }
-	cfg.Backend = Backend{Querier: s, Writer: s, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
+	cfg.Backend = Backend{Querier: s, Writer: s, Seal: s.Seal, Groups: func() int { return int(s.groups.Load()) }, Health: check, Ready: check}
 	server := httptest.NewServer(New(cfg))
 	t.Cleanup(server.Close)
 	return &harness{s, t, server.URL}

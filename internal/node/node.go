@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/gateway"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/query/cache"
@@ -72,6 +73,7 @@ type Node struct {
 	Control *control.Client
 	Store   *holder.Store
 	Home    *home.Service
+	Writer  *write.Client
 	Query   *gateway.Gateway
 
 	cfg      Config
@@ -120,6 +122,9 @@ func Open(cfg Config) (*Node, error) {
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
+	})
+	n.Writer = write.New(write.Config{
+		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, BulkPoints: n.Home.Tuning.BulkPoints,
 	})
 	queryBytes, cacheBytes := gateway.SplitMemory(cfg.QueryBytes)
 	endpoint, caches := wire.NewEndpoint(cfg.Runtime, cfg.Net), cache.New(cfg.Runtime, cfg.Net, cacheBytes)

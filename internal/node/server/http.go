@@ -60,7 +60,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: n.Query, Writer: n.Home, Groups: func() int { return groups },
+			Querier: n.Query, Writer: n.Writer, Seal: n.Home.Seal, Groups: func() int { return groups },
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 		},

@@ -49,7 +49,7 @@ func (c *newcomers) add(mast int) error {
 	builder.AddColumn(series.NewDevice(map[string]string{"mast": fmt.Sprint(mast)}), "wind", times, make([]float64, len(times)), 0)
 	parts := builder.Split(len(c.topologies[0].Groups))
 	err := c.on(c.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
-		_, err := n.Home.Write(ctx, parts)
+		_, err := n.Writer.Write(ctx, parts)
 		return err
 	})
 	c.tally("new devices", err)

@@ -75,7 +75,7 @@ func (r *rig) write(m *sim.Machine, points []point) error {
 	parts := builder.Split(len(r.topologies[0].Groups))
 	var outcomes []batch.Outcome
 	err := r.on(m, requestLimit, func(ctx context.Context, n *node.Node) (err error) {
-		outcomes, err = n.Home.Write(ctx, parts)
+		outcomes, err = n.Writer.Write(ctx, parts)
 		return err
 	})
 	if r.tally("writes", err); err != nil {

@@ -7,16 +7,16 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple Summary writeHeader writeReceipt position inventoryRequest inventoryReply clockReply
+//msgp:tuple Summary WriteHeader WriteReceipt position inventoryRequest inventoryReply clockReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
-// writeMethod takes a writeHeader followed by a part's bytes, and returns a writeReceipt.
-const writeMethod = "home.Write"
+// WriteMethod takes a WriteHeader followed by a part's bytes, and returns a WriteReceipt.
+const WriteMethod = "home.Write"
 
-// bundleMethod takes several parts as MessagePack bytes, each after its writeHeader. It returns a
-// writeReceipt for each, or nil where the write failed.
-const bundleMethod = "home.WriteBundle"
+// BundleMethod takes several parts as MessagePack bytes, each after its WriteHeader. It returns a
+// WriteReceipt for each, or nil where the write failed.
+const BundleMethod = "home.WriteBundle"
 
 var (
 	sealMethod      = rpc.NewMethod[position, cluster.Position]("home.Seal")
@@ -36,13 +36,15 @@ type Summary struct {
 	BytesByNode                      []int64 // indexed by NodeID
 }
 
-type writeHeader struct {
+// WriteHeader says where a part goes.
+type WriteHeader struct {
 	Group  cluster.GroupID
 	ID     state.WriteID
 	Points int
 }
 
-type writeReceipt struct {
+// WriteReceipt is a leader's answer about a part.
+type WriteReceipt struct {
 	Outcome  state.Receipt
 	Position cluster.Position // for a cut to cover
 }

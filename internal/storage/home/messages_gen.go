@@ -432,7 +432,7 @@ func (z position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *writeHeader) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
 	o = append(o, 0x93)
@@ -447,7 +447,7 @@ func (z *writeHeader) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *writeHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -482,13 +482,13 @@ func (z *writeHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *writeHeader) Msgsize() (s int) {
+func (z *WriteHeader) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *writeReceipt) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
@@ -506,7 +506,7 @@ func (z *writeReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 }
 
 // UnmarshalMsg implements msgp.Unmarshaler
-func (z *writeReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
+func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	var zb0001 uint32
 	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
 	if err != nil {
@@ -532,7 +532,7 @@ func (z *writeReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *writeReceipt) Msgsize() (s int) {
+func (z *WriteReceipt) Msgsize() (s int) {
 	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize()
 	return
 }

@@ -65,7 +65,7 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 	}
 }
 
-// Service is a node's replicas of home groups, and its way to write to any group.
+// Service is a node's replicas of home groups.
 type Service struct {
 	Config
 	metrics  metrics
@@ -93,8 +93,8 @@ func New(cfg Config) *Service {
 	}
 	s.auditor.init(s)
 	s.metrics.init(s)
-	cfg.Net.Handle(writeMethod, s.serveWrite)
-	cfg.Net.Handle(bundleMethod, s.serveBundle)
+	cfg.Net.Handle(WriteMethod, s.serveWrite)
+	cfg.Net.Handle(BundleMethod, s.serveBundle)
 	sealMethod.Handle(cfg.Net, s.serveSeal)
 	holdMethod.Handle(cfg.Net, s.serveHold)
 	summaryMethod.Handle(cfg.Net, s.serveSummary)

@@ -3,6 +3,9 @@ package home
 import (
 	"context"
 
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -22,7 +25,7 @@ const (
 )
 
 func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
-	var header writeHeader
+	var header WriteHeader
 	part, err := header.UnmarshalMsg(request)
 	if err != nil {
 		return nil, err
@@ -34,7 +37,38 @@ func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []by
 	return receipt.MarshalMsg(nil)
 }
 
-func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part []byte) (*writeReceipt, error) {
+func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []byte) (reply []byte, err error) {
+	type parcel struct {
+		header  WriteHeader
+		part    []byte
+		receipt *WriteReceipt
+	}
+	var parcels []parcel
+	for len(request) > 0 {
+		var p parcel
+		if request, err = p.header.UnmarshalMsg(request); err == nil {
+			p.part, request, err = msgp.ReadBytesZC(request)
+		}
+		if err != nil {
+			return nil, err
+		}
+		parcels = append(parcels, p)
+	}
+	_ = sched.Each(s.Runtime, len(parcels), len(parcels), func(i int) (err error) {
+		parcels[i].receipt, err = s.writeAsLeader(ctx, &parcels[i].header, parcels[i].part)
+		return err
+	})
+	for _, p := range parcels {
+		if p.receipt == nil {
+			reply = msgp.AppendNil(reply)
+		} else {
+			reply, _ = p.receipt.MarshalMsg(reply)
+		}
+	}
+	return reply, nil
+}
+
+func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part []byte) (*WriteReceipt, error) {
 	r, err := s.leader(header.Group)
 	if err != nil {
 		return nil, err
@@ -48,14 +82,14 @@ func (s *Service) writeAsLeader(ctx context.Context, header *writeHeader, part [
 			return nil, cluster.Errorf(cluster.Overloaded, "group %d has refused too many points to remember which", r.group)
 		}
 		if !result.Stale {
-			return &writeReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
+			return &WriteReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
 		}
 		s.metrics.staleWrites.Inc()
 	}
 }
 
 // write checks a part against the sealed points, and logs it.
-func (r *replica) write(ctx context.Context, header *writeHeader, part []byte, mayBulk bool) (*state.Result, error) {
+func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, mayBulk bool) (*state.Result, error) {
 	lookups, err := r.state.Lookups(part, r.svc.times.known)
 	if err == nil && r.svc.times.learn(ctx, r.svc.Store, lookups) {
 		lookups, err = r.state.Lookups(part, r.svc.times.known)

@@ -1,4 +1,4 @@
-package home
+package write
 
 import (
 	"context"
@@ -10,15 +10,16 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // parcel is a part on its way to its group's leader.
 type parcel struct {
-	header  writeHeader
+	header  home.WriteHeader
 	part    []byte
-	bundle  *bundle       // nil if it travels alone
-	receipt *writeReceipt // from the bundle, once that is done
+	bundle  *bundle            // nil if it travels alone
+	receipt *home.WriteReceipt // from the bundle, once that is done
 }
 
 // bundle is one call that carries the small parts of all the groups that a node seems to lead. It is only a
@@ -31,16 +32,16 @@ type bundle struct {
 }
 
 // post wraps the parts, and sends off those that can travel together.
-func (s *Service) post(ctx context.Context, parts []batch.Part) []parcel {
+func (c *Client) post(ctx context.Context, parts []batch.Part) []parcel {
 	parcels := make([]parcel, len(parts))
 	var bundles []*bundle
 	for i, part := range parts {
-		id := state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}
-		parcels[i] = parcel{header: writeHeader{Group: part.Group, ID: id, Points: part.Points}, part: part.Data}
-		if part.Points >= s.Tuning.BulkPoints {
+		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
+		parcels[i] = parcel{header: home.WriteHeader{Group: part.Group, ID: id, Points: part.Points}, part: part.Data}
+		if part.Points >= c.cfg.BulkPoints {
 			continue
 		}
-		to := s.Router.Leader(part.Group)
+		to := c.cfg.Router.Leader(part.Group)
 		k := slices.IndexFunc(bundles, func(b *bundle) bool { return b.to == to })
 		if k < 0 {
 			k, bundles = len(bundles), append(bundles, &bundle{to: to, done: make(chan struct{})})
@@ -55,7 +56,7 @@ func (s *Service) post(ctx context.Context, parts []batch.Part) []parcel {
 				p.bundle = b
 			}
 			request := b.encode() // now, since the caller may reuse the parts before the call begins
-			s.Runtime.Go(func() { s.sendBundle(ctx, b, request) })
+			c.cfg.Runtime.Go(func() { c.sendBundle(ctx, b, request) })
 		}
 	}
 	return parcels
@@ -74,12 +75,12 @@ func (b *bundle) encode() []byte {
 	return request
 }
 
-func (s *Service) sendBundle(ctx context.Context, b *bundle, request []byte) {
+func (c *Client) sendBundle(ctx context.Context, b *bundle, request []byte) {
 	defer close(b.done)
 	defer b.cancel()
-	reply, err := s.Net.Call(ctx, b.to, bundleMethod, request)
+	reply, err := c.cfg.Net.Call(ctx, b.to, home.BundleMethod, request)
 	for i := 0; i < len(b.parcels) && err == nil; i++ {
-		receipt := new(writeReceipt)
+		receipt := new(home.WriteReceipt)
 		if msgp.IsNil(reply) {
 			reply, err = msgp.ReadNilBytes(reply)
 		} else if reply, err = receipt.UnmarshalMsg(reply); err == nil {
@@ -89,47 +90,21 @@ func (s *Service) sendBundle(ctx context.Context, b *bundle, request []byte) {
 }
 
 // deliver returns a parcel's receipt, following its group's leader through any change.
-func (s *Service) deliver(ctx context.Context, p *parcel) (*writeReceipt, error) {
-	return route.ToLeader(ctx, s.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*writeReceipt, error) {
+func (c *Client) deliver(ctx context.Context, p *parcel) (*home.WriteReceipt, error) {
+	return route.ToLeader(ctx, c.cfg.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*home.WriteReceipt, error) {
 		if b := p.bundle; b != nil {
-			if p.bundle = nil; b.to == leader && s.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
+			if p.bundle = nil; b.to == leader && c.cfg.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
 				return p.receipt, nil
 			}
 			b.cancel() // it may be stuck on this part, which must not hold up the others
 		}
 		request, _ := p.header.MarshalMsg(nil)
-		reply, err := s.Net.Call(ctx, leader, writeMethod, append(request, p.part...))
+		reply, err := c.cfg.Net.Call(ctx, leader, home.WriteMethod, append(request, p.part...))
 		if err != nil {
 			return nil, err
 		}
-		receipt := new(writeReceipt)
+		receipt := new(home.WriteReceipt)
 		_, err = receipt.UnmarshalMsg(reply)
 		return receipt, err
 	})
-}
-
-func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []byte) (reply []byte, err error) {
-	var parcels []parcel
-	for len(request) > 0 {
-		var p parcel
-		if request, err = p.header.UnmarshalMsg(request); err == nil {
-			p.part, request, err = msgp.ReadBytesZC(request)
-		}
-		if err != nil {
-			return nil, err
-		}
-		parcels = append(parcels, p)
-	}
-	_ = sched.Each(s.Runtime, len(parcels), len(parcels), func(i int) (err error) {
-		parcels[i].receipt, err = s.writeAsLeader(ctx, &parcels[i].header, parcels[i].part)
-		return err
-	})
-	for _, p := range parcels {
-		if p.receipt == nil {
-			reply = msgp.AppendNil(reply)
-		} else {
-			reply, _ = p.receipt.MarshalMsg(reply)
-		}
-	}
-	return reply, nil
 }

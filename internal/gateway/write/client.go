@@ -1,0 +1,57 @@
+// Package write takes the parts of a write request to their groups' leaders.
+package write
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+// Config is what a Client runs on.
+type Config struct {
+	Runtime    sched.Runtime
+	Net        rpc.Network
+	Router     *route.Router
+	Control    *control.Client
+	BulkPoints int // a part this large may take long to store, and so travels alone
+}
+
+// Client is a node's way to write to any group.
+type Client struct{ cfg Config }
+
+// New returns a Client.
+func New(cfg Config) *Client { return &Client{cfg: cfg} }
+
+// Write stores the parts and returns their outcomes once a cut covers them. After an error any part
+// may have been stored. Large parts go straight into slice files.
+func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error) {
+	// A group keeps receipts for longer than this, so a part that is sent again never counts as its own replay.
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
+	defer cancel()
+	outcomes := make([]batch.Outcome, len(parts))
+	positions := make([]cluster.Position, len(parts))
+	parcels := c.post(ctx, parts)
+	err := sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
+		receipt, err := c.deliver(ctx, &parcels[i])
+		if err != nil {
+			return err
+		}
+		o := &receipt.Outcome
+		outcomes[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
+		positions[i] = receipt.Position
+		return nil
+	})
+	if err == nil && len(parts) > 0 {
+		err = c.cfg.Control.Cover(ctx, positions)
+	}
+	if err != nil {
+		return nil, cluster.AsError(err)
+	}
+	return outcomes, nil
+}
