@@ -1,0 +1,74 @@
+# CONTRIBUTING.md explains the targets. Only `install-tools` installs anything.
+SHELL := bash
+.SHELLFLAGS := -euo pipefail -c
+
+tools := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shardline-ci
+page := internal/api/web/ui
+export PATH := $(tools)/bin:$(PATH)
+export PYTHON ?= $(wildcard $(tools)/python/bin/python)
+
+FUZZTIME ?= 10s
+SEEDS ?= 1-10000
+
+.PHONY: build install-tools lint lint-go lint-scripts lint-page test test-go test-page race \
+	generate current cross fuzz simulate mutants bench
+
+build:
+	go build ./cmd/shardline
+
+install-tools:
+	scripts/install-tools.sh
+
+lint: lint-go lint-scripts lint-page
+
+lint-go:
+	golangci-lint run ./...
+	cd experiments/rpc && golangci-lint run ./...
+
+lint-scripts:
+	git ls-files -z '*.sh' | xargs -0 shellcheck .ci/run
+	git ls-files -z '*.py' | xargs -0r pyflakes3
+	git ls-files -z '*.mjs' | xargs -0r $(page)/node_modules/.bin/biome lint --error-on-warnings
+
+lint-page:
+	npm --prefix $(page) run --silent check
+
+test: test-go test-page
+
+test-go:
+	go test ./...
+
+test-page:
+	npm --prefix $(page) test --silent
+
+race:
+	scripts/race.sh
+
+generate:
+	go generate ./...
+	go mod tidy
+	npm --prefix $(page) run --silent build
+
+current:
+	go mod tidy -diff
+	before=$$(git diff | cksum); go generate ./... >/dev/null; \
+	[[ $$(git diff | cksum) == "$$before" ]] || { git diff --stat; echo "generated code was out of date"; exit 1; }
+
+cross:
+	for target in linux/arm64 darwin/amd64 darwin/arm64; do \
+		CGO_ENABLED=0 GOOS=$${target%/*} GOARCH=$${target#*/} go build -o /dev/null ./cmd/shardline; \
+	done
+
+fuzz:
+	git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=: read -r file name; do \
+		go test -run '^$$' -fuzz "^$${name#func }\$$" -fuzztime $(FUZZTIME) "./$${file%/*}" </dev/null; \
+	done
+
+simulate:
+	SHARDLINE_SEEDS=$(SEEDS) go test -timeout 0 -run 'TestSimulation$$' ./internal/sim/promises ./internal/replication/consensus
+
+mutants:
+	scripts/mutants.sh
+
+bench:
+	go run ./cmd/shardline bench --fleet mixed --devices 4 --history 1d

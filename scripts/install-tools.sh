@@ -1,0 +1,42 @@
+#!/usr/bin/env bash
+# Installs what `make lint` and `make test` use. It needs Go, and Node.js 20 or later with npm.
+#
+# The linters and the page's libraries come at pinned versions. Missing programs come from Debian, through sudo
+# unless this runs as root. With micromamba, those that Debian lacks come from conda-forge; the tests that
+# need them are otherwise skipped.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+golangci_version=2.15.0
+tools=${XDG_CACHE_HOME:-$HOME/.cache}/shardline-ci
+
+# need PROGRAM PACKAGE notes a Debian package to install.
+packages=()
+need() { command -v "$1" >/dev/null || packages+=("$2"); }
+
+need make make
+need gcc gcc
+need "${CHROMIUM:-chromium}" chromium
+need influx influxdb-client
+need shellcheck shellcheck
+need pyflakes3 pyflakes3
+if ((${#packages[@]})); then
+  apt=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=120)
+  ((EUID == 0)) || apt=(sudo "${apt[@]}")
+  "${apt[@]}" update
+  "${apt[@]}" install -y --no-install-recommends "${packages[@]}" >/dev/null
+fi
+
+# The Makefile puts $tools/bin on the PATH.
+mkdir -p "$tools/bin"
+golangci=$tools/golangci-lint-$golangci_version/golangci-lint
+[[ -x $golangci ]] ||
+  GOBIN=$(dirname "$golangci") go install "github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v$golangci_version"
+ln -sf "$golangci" "$tools/bin/"
+
+if command -v micromamba >/dev/null; then
+  "$tools/python/bin/python" -c 'import pyarrow' 2>/dev/null ||
+    micromamba create -q -y -p "$tools/python" -c conda-forge pyarrow
+fi
+
+npm --prefix internal/api/web/ui ci --ignore-scripts

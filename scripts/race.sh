@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Runs a cluster that was built with the race detector under load and faults.
+#
+# Such nodes are several times slower, so waits and failed requests are not judged. Races and wrong answers are.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+go build -race -o "$work/shardline" ./cmd/shardline
+go build -o "$work/check" ./check
+
+GORACE="log_path=$work/race" "$work/check" local --binary "$work/shardline" --dir "$work/run" \
+  --nodes 4 --rounds 1 --rate 20 --fault kill,pause,cut-off,old-disk,damaged-slices,retention >"$work/log" 2>&1 ||
+  tail -n 5 "$work/log"
+
+if compgen -G "$work/race.*" >/dev/null; then
+  cat "$work"/race.*
+  exit 1
+fi
+"$work/check" verify --faults-unknown "$work/run/history.jsonl.zst"
