@@ -28,6 +28,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 // The directories inside a node's own.
@@ -59,12 +60,13 @@ type Config struct {
 	// Self is how the node can be reached now. If it has no Addr, the topology's entry stays as it is.
 	Self cluster.Node
 
-	HeadBytes  int64 // for unsealed points
-	QueryBytes int64 // for all queries together
-	Cores      int
-	DeadAfter  time.Duration // zero is control.DefaultDeadAfter
-	LogTuning  consensus.Tuning
-	HomeTuning home.Tuning
+	HeadBytes    int64 // for unsealed points
+	QueryBytes   int64 // for all queries together
+	Cores        int
+	DeadAfter    time.Duration // zero is control.DefaultDeadAfter
+	LogTuning    consensus.Tuning
+	HomeTuning   home.Tuning
+	SurplusDelay time.Duration // see repair.Config
 }
 
 // Node is the parts of one node, which work while Run runs.
@@ -74,6 +76,7 @@ type Node struct {
 	Store   *holder.Store
 	Home    *home.Service
 	Writer  *write.Client
+	Repair  *repair.Auditor
 	Query   *gateway.Gateway
 
 	cfg      Config
@@ -125,6 +128,10 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Writer = write.New(write.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, BulkPoints: n.Home.Tuning.BulkPoints,
+	})
+	n.Repair = repair.New(repair.Config{
+		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Store: n.Store,
+		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
 	queryBytes, cacheBytes := gateway.SplitMemory(cfg.QueryBytes)
 	endpoint, caches := wire.NewEndpoint(cfg.Runtime, cfg.Net), cache.New(cfg.Runtime, cfg.Net, cacheBytes)
@@ -198,6 +205,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
+		endless(n.Repair.Run),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

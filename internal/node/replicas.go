@@ -104,7 +104,7 @@ func (n *Node) Ready() error {
 	n.mu.Lock()
 	ready := n.ready
 	n.mu.Unlock()
-	if !n.Home.Restored() {
+	if !n.Repair.Restored() {
 		return errors.New("the slices are being restored")
 	}
 	if ready {

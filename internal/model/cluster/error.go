@@ -41,6 +41,13 @@ func Errorf(code Code, format string, args ...any) *Error {
 	return &Error{Code: code, Message: fmt.Sprintf(format, args...)}
 }
 
+// NotLeading is the answer of a node that was taken for a group's leader. leader is zero if it knows of none.
+func NotLeading(self NodeID, group GroupID, leader NodeID) error {
+	err := Errorf(NotLeader, "node %d does not lead group %d", self, group)
+	err.Leader = leader
+	return err
+}
+
 // AsError returns the Error inside err. Any other failure counts as Unavailable.
 func AsError(err error) *Error {
 	if e, ok := errors.AsType[*Error](err); ok {

@@ -188,3 +188,12 @@ func (r *Router) end(a *attempt, answered bool) {
 	i := slices.Index(r.attempts, a)
 	r.attempts = slices.Delete(r.attempts, i, i+1)
 }
+
+// Call runs a method on a group's leader, as ToLeader does.
+func Call[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, r *Router,
+	group cluster.GroupID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
+) (*Reply, error) {
+	return ToLeader(ctx, r, group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
+		return method.Call(ctx, r.Network(), leader, req)
+	})
+}

@@ -54,7 +54,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		r.homeTuning = home.Tuning{
 			SealPoints: 32 << rand.IntN(5), SealAge: w.Between(time.Second, 20*time.Second), BulkPoints: bulkPoints,
 			FilePoints: 128 << rand.IntN(6), QuietAfter: w.Between(time.Second, 5*time.Second),
-			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), SurplusDelay: requestLimit, BulkJobs: 2,
+			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), BulkJobs: 2,
 		}
 		size := draw(w)
 		members := make([]cluster.Node, size.nodes)
@@ -84,7 +84,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID],
 		HeadBytes: 64 << 20, QueryBytes: 256 << 20, Cores: 2, DeadAfter: r.deadAfter,
-		LogTuning: r.logTuning, HomeTuning: r.homeTuning,
+		LogTuning: r.logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,
 	})
 	if err != nil {
 		return err

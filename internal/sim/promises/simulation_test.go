@@ -29,7 +29,7 @@ func TestSeedsRepeat(t *testing.T) { sim.Repeats(t, 3, torment) }
 
 // moments are the middles of a seal or import, a compaction, a log truncation and a membership change.
 var moments = []string{
-	"home.Write", "holder.Find", "holder.Pull", ".slice", "holder.Merge", "home.Inventory",
+	"home.Write", "holder.Find", "holder.Pull", ".slice", "holder.Merge", "repair.Inventory",
 	".checkpoint", ".log.tmp", "consensus.Chunk", "topology", "control.Propose", "query.Work",
 }
 

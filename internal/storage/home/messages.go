@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple Summary WriteHeader WriteReceipt position inventoryRequest inventoryReply clockReply
+//msgp:tuple Summary WriteHeader WriteReceipt position clockReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -19,12 +19,10 @@ const WriteMethod = "home.Write"
 const BundleMethod = "home.WriteBundle"
 
 var (
-	sealMethod      = rpc.NewMethod[position, cluster.Position]("home.Seal")
-	holdMethod      = rpc.NewMethod[position, rpc.Empty]("home.Hold")
-	summaryMethod   = rpc.NewMethod[position, Summary]("home.Summary")
-	inventoryMethod = rpc.NewMethod[inventoryRequest, inventoryReply]("home.Inventory")
-	auditMethod     = rpc.NewMethod[position, rpc.Empty]("home.Audit")
-	clockMethod     = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
+	sealMethod    = rpc.NewMethod[position, cluster.Position]("home.Seal")
+	holdMethod    = rpc.NewMethod[position, rpc.Empty]("home.Hold")
+	summaryMethod = rpc.NewMethod[position, Summary]("home.Summary")
+	clockMethod   = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 )
 
 // Summary is the size and health of one group.
@@ -53,20 +51,6 @@ type WriteReceipt struct {
 type position struct {
 	Group cluster.GroupID
 	Index uint64
-}
-
-type inventoryRequest struct {
-	Group          cluster.GroupID
-	Node           cluster.NodeID
-	Sound, Damaged []cluster.FileID
-	Restoring      bool // the node becomes ready by the answer, so that must not come from a deposed leader
-}
-
-type inventoryReply struct {
-	Missing, Surplus []cluster.FileRef
-	Dead             []cluster.FileID
-	Applied          uint64
-	OldestJob        uint64 // of those that the leader is working on, or zero
 }
 
 type clockReply struct{ UnixNanos int64 }

@@ -102,336 +102,6 @@ func (z *Summary) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z clockReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
-	o = msgp.AppendInt64(o, z.UnixNanos)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *clockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	z.UnixNanos, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "UnixNanos")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z clockReply) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *inventoryReply) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
-	for za0001 := range z.Missing {
-		o, err = z.Missing[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Surplus)))
-	for za0002 := range z.Surplus {
-		o, err = z.Surplus[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Surplus", za0002)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Dead)))
-	for za0003 := range z.Dead {
-		o, err = z.Dead[za0003].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Dead", za0003)
-			return
-		}
-	}
-	o = msgp.AppendUint64(o, z.Applied)
-	o = msgp.AppendUint64(o, z.OldestJob)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *inventoryReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Missing")
-		return
-	}
-	if cap(z.Missing) >= int(zb0002) {
-		z.Missing = (z.Missing)[:zb0002]
-	} else {
-		z.Missing = make([]cluster.FileRef, zb0002)
-	}
-	for za0001 := range z.Missing {
-		bts, err = z.Missing[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0001)
-			return
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Surplus")
-		return
-	}
-	if cap(z.Surplus) >= int(zb0003) {
-		z.Surplus = (z.Surplus)[:zb0003]
-	} else {
-		z.Surplus = make([]cluster.FileRef, zb0003)
-	}
-	for za0002 := range z.Surplus {
-		bts, err = z.Surplus[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Surplus", za0002)
-			return
-		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dead")
-		return
-	}
-	if cap(z.Dead) >= int(zb0004) {
-		z.Dead = (z.Dead)[:zb0004]
-	} else {
-		z.Dead = make([]cluster.FileID, zb0004)
-	}
-	for za0003 := range z.Dead {
-		bts, err = z.Dead[za0003].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Dead", za0003)
-			return
-		}
-	}
-	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	z.OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestJob")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *inventoryReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Missing {
-		s += z.Missing[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Surplus {
-		s += z.Surplus[za0002].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0003 := range z.Dead {
-		s += z.Dead[za0003].Msgsize()
-	}
-	s += msgp.Uint64Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *inventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendUint32(o, uint32(z.Node))
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Sound)))
-	for za0001 := range z.Sound {
-		o, err = z.Sound[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Sound", za0001)
-			return
-		}
-	}
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Damaged)))
-	for za0002 := range z.Damaged {
-		o, err = z.Damaged[za0002].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Damaged", za0002)
-			return
-		}
-	}
-	o = msgp.AppendBool(o, z.Restoring)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *inventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group")
-			return
-		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Node")
-			return
-		}
-		z.Node = cluster.NodeID(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sound")
-		return
-	}
-	if cap(z.Sound) >= int(zb0004) {
-		z.Sound = (z.Sound)[:zb0004]
-	} else {
-		z.Sound = make([]cluster.FileID, zb0004)
-	}
-	for za0001 := range z.Sound {
-		bts, err = z.Sound[za0001].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Sound", za0001)
-			return
-		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Damaged")
-		return
-	}
-	if cap(z.Damaged) >= int(zb0005) {
-		z.Damaged = (z.Damaged)[:zb0005]
-	} else {
-		z.Damaged = make([]cluster.FileID, zb0005)
-	}
-	for za0002 := range z.Damaged {
-		bts, err = z.Damaged[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Damaged", za0002)
-			return
-		}
-	}
-	z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Restoring")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *inventoryRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
-	for za0001 := range z.Sound {
-		s += z.Sound[za0001].Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
-	for za0002 := range z.Damaged {
-		s += z.Damaged[za0002].Msgsize()
-	}
-	s += msgp.BoolSize
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z position) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	o = msgp.AppendUint64(o, z.Index)
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group")
-			return
-		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z position) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -534,5 +204,87 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReceipt) Msgsize() (s int) {
 	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z clockReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendInt64(o, z.UnixNanos)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *clockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	z.UnixNanos, bts, err = msgp.ReadInt64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "UnixNanos")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z clockReply) Msgsize() (s int) {
+	s = 1 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z position) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *position) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 2 {
+		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
+		return
+	}
+	{
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		z.Group = cluster.GroupID(zb0002)
+	}
+	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Index")
+		return
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z position) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size
 	return
 }

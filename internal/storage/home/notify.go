@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 // notifier tells holders to compare their disks with the manifest.
@@ -30,7 +31,7 @@ func (r *replica) notify(ctx context.Context) error {
 	defer cancel()
 	pending := r.notifier.pending
 	_ = sched.Each(r.svc.Runtime, len(pending), len(pending), func(i int) error {
-		if _, err := auditMethod.Call(ctx, r.svc.Net, pending[i], &position{Group: r.group}); err == nil {
+		if _, err := repair.AuditMethod.Call(ctx, r.svc.Net, pending[i], &repair.Group{ID: r.group}); err == nil {
 			pending[i] = 0
 		}
 		return nil // a holder that is down is asked again, without complaint

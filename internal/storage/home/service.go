@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 // Config is what a Service runs on.
@@ -41,27 +42,25 @@ type Config struct {
 
 // Tuning lets a simulation reach every path with little data and time. Zero fields take the defaults.
 type Tuning struct {
-	SealPoints   int64         // a head this large is sealed, unless its series have few points each
-	SealAge      time.Duration // so is a head this old
-	BulkPoints   int           // a part this large, in long columns, goes straight into files
-	FilePoints   int           // a file ends after this many points
-	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
-	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
-	SurplusDelay time.Duration // how long a copy stays after its file has moved away
-	BulkJobs     int           // how many bulk parts a node builds at once
+	SealPoints int64         // a head this large is sealed, unless its series have few points each
+	SealAge    time.Duration // so is a head this old
+	BulkPoints int           // a part this large, in long columns, goes straight into files
+	FilePoints int           // a file ends after this many points
+	QuietAfter time.Duration // an old window that has not changed for this long is compacted in full
+	FloorDelay time.Duration // how long an index stays readable after a cut has passed it
+	BulkJobs   int           // how many bulk parts a node builds at once
 }
 
 // Files are built in memory, so a small node makes smaller ones, and fewer at once.
 func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 	return Tuning{
-		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
-		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
-		BulkPoints:   cmp.Or(t.BulkPoints, 32<<10),
-		FilePoints:   cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
-		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
-		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
-		SurplusDelay: cmp.Or(t.SurplusDelay, chart.MaxTimeout),
-		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
+		SealPoints: cmp.Or(t.SealPoints, 512<<10),
+		SealAge:    cmp.Or(t.SealAge, 10*time.Minute),
+		BulkPoints: cmp.Or(t.BulkPoints, 32<<10),
+		FilePoints: cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
+		QuietAfter: cmp.Or(t.QuietAfter, 5*time.Second),
+		FloorDelay: cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
+		BulkJobs:   cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
 	}
 }
 
@@ -69,7 +68,6 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 type Service struct {
 	Config
 	metrics  metrics
-	auditor  auditor
 	building sched.Semaphore
 	sealing  sched.Semaphore
 	times    fileTimes
@@ -91,14 +89,14 @@ func New(cfg Config) *Service {
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},
 	}
-	s.auditor.init(s)
 	s.metrics.init(s)
 	cfg.Net.Handle(WriteMethod, s.serveWrite)
 	cfg.Net.Handle(BundleMethod, s.serveBundle)
 	sealMethod.Handle(cfg.Net, s.serveSeal)
 	holdMethod.Handle(cfg.Net, s.serveHold)
 	summaryMethod.Handle(cfg.Net, s.serveSummary)
-	inventoryMethod.Handle(cfg.Net, s.serveInventory)
+	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
+	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	return s
 }
@@ -106,20 +104,14 @@ func New(cfg Config) *Service {
 // patrolEvery is how often a node looks at its replicas for work that time alone brings about.
 const patrolEvery = 500 * time.Millisecond
 
-// Run seals, compacts, expires and repairs until ctx ends. The node must know its topology.
+// Run seals, compacts, expires and moves files until ctx ends. The node must know its topology.
 func (s *Service) Run(ctx context.Context) {
-	audited := make(chan struct{})
-	s.Runtime.Go(func() {
-		defer close(audited)
-		s.auditor.run(ctx)
-	})
 	for ctx.Err() == nil {
 		for _, r := range s.allReplicas() {
 			r.patrol(ctx)
 		}
 		_ = s.Runtime.Wait(ctx, s.wake, patrolEvery)
 	}
-	_ = s.Runtime.Wait(context.Background(), audited, sched.Forever)
 }
 
 // AddReplica returns the empty state of a new local replica, to be started on the consensus.Host.
@@ -140,10 +132,6 @@ func (s *Service) RemoveReplica(group cluster.GroupID) {
 	s.announceShare()
 }
 
-// Restored reports whether this node has fetched every file that it should have held when it started,
-// and has replaced each that it has since found damaged.
-func (s *Service) Restored() bool { return s.auditor.restored.Load() }
-
 func (s *Service) allReplicas() []*replica {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -160,22 +148,14 @@ func (s *Service) replica(group cluster.GroupID) *replica {
 func (s *Service) leader(group cluster.GroupID) (*replica, error) {
 	r, status := s.replica(group), s.Host.Status(group)
 	if r == nil || !status.Leading {
-		return nil, s.notLeader(group, status.Leader)
+		return nil, cluster.NotLeading(s.Net.Self(), group, status.Leader)
 	}
 	return r, nil
-}
-
-func (s *Service) notLeader(group cluster.GroupID, leader cluster.NodeID) error {
-	err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", s.Net.Self(), group)
-	err.Leader = leader
-	return err
 }
 
 // callLeader runs a method on a group's leader.
 func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
 	group cluster.GroupID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
 ) (*Reply, error) {
-	return route.ToLeader(ctx, s.Router, group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
-		return method.Call(ctx, s.Net, leader, req)
-	})
+	return route.Call(ctx, s.Router, group, method, req)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, error) {
@@ -52,7 +53,7 @@ func (l *lacking) copies(now time.Duration) map[copyOf]bool {
 	copies := map[copyOf]bool{}
 	for node, lack := range l.byNode {
 		for _, ref := range lack.files {
-			copies[copyOf{ref.ID, node}] = now-lack.at < auditEvery
+			copies[copyOf{ref.ID, node}] = now-lack.at < repair.AuditEvery
 		}
 	}
 	return copies
@@ -132,7 +133,4 @@ func (m *metrics) init(s *Service) {
 		}
 		return most
 	})
-	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardline_files_missing", Help: "Files that this node should hold and has yet to fetch.",
-	}, func() float64 { return float64(s.auditor.missing.Load()) })
 }

@@ -1,0 +1,49 @@
+package home
+
+import (
+	"context"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/storage/repair"
+)
+
+// serveInventory compares a node's files with the manifest.
+func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryRequest) (*repair.Inventory, error) {
+	r, err := s.leader(req.Group)
+	if err == nil && req.Restoring {
+		err = s.Host.ReadBarrier(ctx, req.Group)
+	}
+	if err != nil {
+		return nil, err
+	}
+	reply := repair.Inventory{Applied: r.state.Stats().Applied}
+	r.jobsMu.Lock()
+	if len(r.running) > 0 {
+		reply.OldestJob = slices.Min(r.running)
+	}
+	r.jobsMu.Unlock()
+	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, manifest.Listing{Sound: req.Sound, Damaged: req.Damaged})
+	r.lacking.report(req.Node, reply.Missing, s.Runtime.Now())
+	return &reply, nil
+}
+
+func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.Holders, error) {
+	r, err := s.leader(req.ID)
+	if err == nil { // a node becomes ready by the answer, so that must not come from a deposed leader
+		err = s.Host.ReadBarrier(ctx, req.ID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// In this order, a job that ends meanwhile is seen in one or the other.
+	r.jobsMu.Lock()
+	holders := &repair.Holders{Working: len(r.running) > 0}
+	r.jobsMu.Unlock()
+	for _, f := range r.state.Files() {
+		holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
+	}
+	slices.Sort(holders.Nodes)
+	holders.Nodes = slices.Compact(holders.Nodes)
+	return holders, nil
+}

@@ -1,0 +1,267 @@
+// Package repair makes a node's slice files agree with the manifests of the groups that count on it.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/holder"
+)
+
+const (
+	// AuditEvery is how often a group's files are audited when its leader has not asked for it.
+	AuditEvery   = 2 * time.Minute
+	lookEvery    = 500 * time.Millisecond
+	auditRetry   = time.Second
+	auditTimeout = 2 * time.Second
+	auditWidth   = 4
+)
+
+// Config is what an Auditor runs on.
+type Config struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	Host    *consensus.Host
+	Control *control.Client
+	Store   *holder.Store
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+	// SurplusDelay is how long a copy stays after its file has moved away. Zero is the longest time of a query.
+	SurplusDelay time.Duration
+}
+
+// Auditor fetches the files that are missing or damaged, and deletes those that are dead or have moved away.
+type Auditor struct {
+	cfg      Config
+	census   census
+	wake     sched.Signal
+	restored atomic.Bool
+	missing  atomic.Int64
+
+	mu         sync.Mutex
+	due        map[cluster.GroupID]time.Duration
+	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
+	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
+}
+
+// New returns an Auditor, which works while Run runs.
+func New(cfg Config) *Auditor {
+	cfg.SurplusDelay = cmp.Or(cfg.SurplusDelay, chart.MaxTimeout)
+	a := &Auditor{
+		cfg: cfg, census: census{cfg: cfg, turn: sched.NewSemaphore(1)}, wake: sched.NewSignal(),
+		due:        map[cluster.GroupID]time.Duration{},
+		unrestored: map[cluster.GroupID]uint64{},
+		surplus:    map[cluster.GroupID]map[cluster.FileID]time.Duration{},
+	}
+	censusMethod.Handle(cfg.Net, a.census.serve)
+	AuditMethod.Handle(cfg.Net, func(_ context.Context, group *Group) (*rpc.Empty, error) {
+		a.schedule(group.ID, 0)
+		a.wake.Notify()
+		return &rpc.Empty{}, nil
+	})
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_files_missing", Help: "Files that this node should hold and has yet to fetch.",
+	}, func() float64 { return float64(a.missing.Load()) })
+	return a
+}
+
+// Restored reports whether this node has fetched every file that it should have held when it started,
+// and has replaced each that it has since found damaged.
+func (a *Auditor) Restored() bool { return a.restored.Load() }
+
+// schedule has a group audited after the delay at the latest.
+func (a *Auditor) schedule(group cluster.GroupID, delay time.Duration) {
+	at := a.cfg.Runtime.Now() + delay
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if before, ok := a.due[group]; !ok || at < before {
+		a.due[group] = at
+	}
+}
+
+// stagger returns a random delay for an audit that all nodes may want at once. Each may need a new
+// connection, and a thousand nodes that start together have some ten thousand to make.
+func (a *Auditor) stagger() time.Duration {
+	const calmNodes, perNode = 64, 40 * time.Millisecond
+	crowd := len(a.cfg.Control.Topology().Nodes) - calmNodes
+	if crowd <= 0 {
+		return 0
+	}
+	return time.Duration(a.cfg.Runtime.Rand() % uint64(time.Duration(crowd)*perNode))
+}
+
+// Run audits until ctx ends. The node must know its topology.
+func (a *Auditor) Run(ctx context.Context) {
+	listing := a.cfg.Store.List()
+	var unsure []cluster.GroupID
+	for g := range a.cfg.Control.Topology().Groups {
+		group := cluster.GroupID(g)
+		a.setRestored(group, false)
+		if _, ok := listing[group]; ok {
+			a.schedule(group, a.stagger())
+		} else {
+			unsure = append(unsure, group)
+		}
+	}
+	for sweepAt := a.cfg.Runtime.Now() + AuditEvery; ctx.Err() == nil; {
+		// Files also arrive unannounced: for a query, or from a job that was never finished.
+		sweep, delay := a.cfg.Runtime.Now() >= sweepAt, a.stagger
+		select {
+		case <-a.cfg.Store.Damage():
+			sweep, delay = true, func() time.Duration { return 0 }
+		default:
+		}
+		if sweep {
+			sweepAt = a.cfg.Runtime.Now() + AuditEvery
+			for group := range a.cfg.Store.List() {
+				a.schedule(group, delay())
+			}
+		}
+		unsure = a.sortOut(ctx, unsure)
+		a.auditDue(ctx)
+		_ = a.cfg.Runtime.Wait(ctx, a.wake, lookEvery)
+	}
+}
+
+// sortOut finds out whether groups of which this node had no file at its start need an audit. It returns
+// those that are still in doubt.
+func (a *Auditor) sortOut(ctx context.Context, unsure []cluster.GroupID) []cluster.GroupID {
+	if len(unsure) == 0 {
+		return nil
+	}
+	reply, err := a.census.ask(ctx, unsure)
+	if err != nil {
+		return unsure
+	}
+	for _, group := range reply.Involved {
+		a.schedule(group, a.stagger())
+	}
+	for _, group := range reply.Clear {
+		a.setRestored(group, true)
+	}
+	return slices.DeleteFunc(unsure, func(g cluster.GroupID) bool {
+		return slices.Contains(reply.Involved, g) || slices.Contains(reply.Clear, g)
+	})
+}
+
+func (a *Auditor) auditDue(ctx context.Context) {
+	now := a.cfg.Runtime.Now()
+	a.mu.Lock()
+	groups := slices.DeleteFunc(slices.Sorted(maps.Keys(a.due)), func(g cluster.GroupID) bool { return a.due[g] > now })
+	for _, group := range groups {
+		delete(a.due, group)
+	}
+	a.mu.Unlock()
+	if len(groups) > 0 {
+		listing := a.cfg.Store.List()
+		_ = sched.Each(a.cfg.Runtime, len(groups), auditWidth, func(i int) error {
+			if err := a.audit(ctx, groups[i], listing[groups[i]]); err != nil && ctx.Err() == nil {
+				a.cfg.Log.Debug("audit failed and will be tried again", "group", groups[i], "error", err)
+				a.schedule(groups[i], auditRetry+a.stagger())
+			}
+			return nil
+		})
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.restored.Store(len(a.unrestored) == 0)
+}
+
+func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest.Listing) error {
+	a.mu.Lock()
+	since, restoring := a.unrestored[group]
+	a.mu.Unlock()
+	askCtx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
+	defer cancel()
+	request := &InventoryRequest{group, a.cfg.Net.Self(), has.Sound, has.Damaged, restoring}
+	inventory, err := route.Call(askCtx, a.cfg.Control.Router(), group, InventoryMethod, request)
+	if err != nil {
+		return err
+	}
+	for _, id := range inventory.Dead {
+		err = cmp.Or(err, a.cfg.Store.Delete(ctx, id))
+	}
+	if len(has.Damaged) > 0 && len(inventory.Missing) > 0 {
+		a.setRestored(group, false)
+	}
+	a.missing.Add(int64(len(inventory.Missing)))
+	var restoreErr error
+	for i := range inventory.Missing {
+		restoreErr = cmp.Or(a.cfg.Store.Restore(ctx, &inventory.Missing[i]), restoreErr)
+		a.missing.Add(-1)
+	}
+	if restoreErr != nil {
+		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
+		return restoreErr
+	}
+	// A job that began before this start may still count on a copy that the disk has lost.
+	if since = cmp.Or(since, inventory.Applied); restoring && inventory.OldestJob != 0 && inventory.OldestJob <= since {
+		a.mu.Lock()
+		a.unrestored[group] = since
+		a.mu.Unlock()
+		a.schedule(group, 0)
+	} else {
+		a.setRestored(group, true)
+	}
+	if len(inventory.Missing) > 0 {
+		a.schedule(group, 0) // so that the leader hears that the copies are made
+	}
+	return cmp.Or(err, a.dropSurplus(ctx, group, inventory.Surplus))
+}
+
+func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if restored {
+		delete(a.unrestored, group)
+	} else {
+		a.unrestored[group] = 0
+	}
+	a.restored.Store(len(a.unrestored) == 0)
+}
+
+// dropSurplus waits for SurplusDelay first, since queries in progress may still name the old holders.
+func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, files []cluster.FileRef) error {
+	now := a.cfg.Runtime.Now()
+	since := map[cluster.FileID]time.Duration{}
+	a.mu.Lock()
+	for _, ref := range files {
+		if at, ok := a.surplus[group][ref.ID]; ok {
+			since[ref.ID] = at
+		} else {
+			since[ref.ID] = now
+		}
+	}
+	a.surplus[group] = since
+	a.mu.Unlock()
+	for i, ref := range files {
+		if wait := since[ref.ID] + a.cfg.SurplusDelay - now; wait > 0 {
+			a.schedule(group, wait)
+			continue
+		}
+		ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
+		err := a.cfg.Store.DropSurplus(ctx, &files[i])
+		cancel()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

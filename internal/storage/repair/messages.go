@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:tuple Group InventoryRequest Inventory Holders censusRequest censusReply
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+// A group's leader answers InventoryMethod and HoldersMethod, and calls AuditMethod when a holder's files have changed.
+var (
+	InventoryMethod = rpc.NewMethod[InventoryRequest, Inventory]("repair.Inventory")
+	HoldersMethod   = rpc.NewMethod[Group, Holders]("repair.Holders")
+	AuditMethod     = rpc.NewMethod[Group, rpc.Empty]("repair.Audit")
+	censusMethod    = rpc.NewMethod[censusRequest, censusReply]("repair.Census")
+)
+
+// Group names the group that a call is about.
+type Group struct{ ID cluster.GroupID }
+
+// InventoryRequest is the files of one group that a node has.
+type InventoryRequest struct {
+	Group          cluster.GroupID
+	Node           cluster.NodeID
+	Sound, Damaged []cluster.FileID
+	Restoring      bool // the node becomes ready by the answer, so that must not come from a deposed leader
+}
+
+// Inventory is how those files differ from the manifest.
+type Inventory struct {
+	Missing, Surplus []cluster.FileRef
+	Dead             []cluster.FileID
+	Applied          uint64
+	OldestJob        uint64 // of those that the leader is working on, or zero
+}
+
+// Holders is the nodes that a group counts on.
+type Holders struct {
+	Nodes   []cluster.NodeID // that the manifest names, sorted
+	Working bool             // a job is making files, and may count on any node
+}
+
+type censusRequest struct {
+	Node   cluster.NodeID
+	Groups []cluster.GroupID
+}
+
+// censusReply leaves out the groups that did not answer.
+type censusReply struct{ Involved, Clear []cluster.GroupID }
