@@ -116,21 +116,26 @@ func newHistory(b *testing.B, shape string, bytes int) *history {
 
 // charter draws charts of random ranges.
 type charter struct {
-	part  sample.Part
-	r     *rand.Rand
-	edges []int
-	times []int64
-	picks []sample.Point
+	part   sample.Part
+	r      *rand.Rand
+	edges  []int
+	times  []int64
+	values []float64
+	picks  []sample.Point
 }
 
 func (c *charter) draw(b *testing.B, runs []slice.Run, method string, length time.Duration) {
 	start := origin + c.r.Int64N(int64(weeks*7*day-length))
 	c.part.Reset(runs, nil, nil, start, start+int64(length))
 	n := c.part.Len()
+	if n <= chartPoints && method != "m4" { // as in an outage: the chart is the points
+		c.times, c.values = c.part.AppendPoints(c.times[:0], c.values[:0], 0, n)
+		noError(b, c.part.Err())
+		return
+	}
 	if c.edges, c.times = c.edges[:0], c.times[:0]; method == "lttb" {
-		m := min(chartPoints, n)
-		step := math.Nextafter(float64(n-2)/float64(m-2), math.Inf(1))
-		for i := range m - 1 {
+		step := math.Nextafter(float64(n-2)/float64(chartPoints-2), math.Inf(1))
+		for i := range chartPoints - 1 {
 			c.edges = append(c.edges, 1+int(float64(i)*step))
 		}
 	} else {
