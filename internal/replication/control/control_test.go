@@ -191,3 +191,16 @@ func TestTopologyFileNoticesEveryDamagedByte(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUnreadableCommandStopsTheReplica(t *testing.T) {
+	for _, entry := range [][]byte{[]byte("junk"), must((&command{Topology: []byte("junk")}).MarshalMsg(nil))} {
+		func() {
+			defer func() {
+				if recover() == nil {
+					t.Errorf("%q was skipped", entry)
+				}
+			}()
+			newState().Apply(1, 1, entry)
+		}()
+	}
+}

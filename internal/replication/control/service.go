@@ -99,7 +99,11 @@ func (s *Service) cover(ctx context.Context, lists [][]cluster.Position) (struct
 func (s *Service) commit(ctx context.Context, c *command) error {
 	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, roundLimit)
 	defer cancel()
-	_, result, err := s.cfg.Host.Propose(ctx, cluster.ControlGroup, must(c.MarshalMsg(nil)))
+	entry := must(c.MarshalMsg(nil))
+	if _, _, err := decodeCommand(entry); err != nil { // once committed, it would stop every replica
+		return cluster.Errorf(cluster.BadRequest, "%v", err)
+	}
+	_, result, err := s.cfg.Host.Propose(ctx, cluster.ControlGroup, entry)
 	if refusal, ok := result.(error); ok {
 		return refusal
 	}

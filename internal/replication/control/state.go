@@ -51,24 +51,29 @@ func decodeTopology(data []byte) (*cluster.Topology, error) {
 	return t, nil
 }
 
-// Apply implements consensus.StateMachine. Its result is an error or nil.
-func (s *state) Apply(_, _ uint64, data []byte) any {
+// decodeCommand also returns the command's topology, if it has one.
+func decodeCommand(data []byte) (c command, t *cluster.Topology, err error) {
+	if err = decode(data, &c); err == nil && len(c.Topology) > 0 {
+		t, err = decodeTopology(c.Topology)
+	}
+	return c, t, err
+}
+
+// Apply implements consensus.StateMachine. Its result is an error or nil. A command that it cannot read stops the
+// node, since a replica that skipped it would differ from those that could.
+func (s *state) Apply(index, _ uint64, data []byte) any {
 	if len(data) == 0 {
 		return nil
 	}
-	var c command
-	if _, err := c.UnmarshalMsg(data); err != nil {
-		return fmt.Errorf("decode a command: %w", err)
+	c, t, err := decodeCommand(data)
+	if err != nil {
+		panic(fmt.Sprintf("entry %d of the control group cannot be read: %v", index, err))
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.raise(c.Cover)
-	if len(c.Topology) == 0 {
+	if t == nil {
 		return nil
-	}
-	t, err := decodeTopology(c.Topology)
-	if err != nil {
-		return err
 	}
 	if s.topology == nil || t.Version != s.topology.Version+1 {
 		return errStaleEdit
