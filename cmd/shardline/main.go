@@ -32,13 +32,16 @@ type commands struct {
 	Bench benchCommand `cmd:"" help:"Measure dashboards and writes on a made-up fleet, and check the answers."`
 }
 
+// environment lets SHARDLINE_SOME_FLAG stand for --some-flag, so a flag that commands share must mean the same to all.
+var environment = kong.DefaultEnvars("SHARDLINE")
+
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	cli := kong.Parse(&commands{},
 		kong.Name("shardline"),
 		kong.Description("A distributed time-series store that returns exact chart samples."),
-		kong.DefaultEnvars("SHARDLINE"),
+		environment,
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	cli.FatalIfErrorf(cli.Run())
 }

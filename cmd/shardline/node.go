@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/api"
@@ -21,12 +22,7 @@ type nodeCommand struct {
 	Name          string   `help:"Name by which the node is known again after losing its disk (default: its advertised address)."`
 	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
 
-	Secret     string `group:"Security" help:"Cluster secret, from which nodes derive mutual TLS. Needed off loopback."`
-	ReadToken  string `group:"Security" help:"Token for queries and /metrics."`
-	WriteToken string `group:"Security" help:"Token for those and for writes. Needed off loopback."`
-	AdminToken string `group:"Security" help:"Token for those and for administration (default: the write token)."`
-	TLSCert    string `group:"Security" name:"tls-cert" type:"path" help:"Certificate for HTTPS, in PEM."`
-	TLSKey     string `group:"Security" name:"tls-key" type:"path" help:"Its private key."`
+	securityFlags
 
 	Memory    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine)."`
 	Cores     uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
@@ -34,6 +30,25 @@ type nodeCommand struct {
 	SlowQuery time.Duration `group:"Tuning" default:"1s" help:"Log queries that take longer."`
 	LogLevel  slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
 	LogFormat string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
+}
+
+type securityFlags struct {
+	Secret     string   `group:"Security" help:"Cluster secret, from which nodes derive mutual TLS. Needed off loopback."`
+	ReadToken  []string `group:"Security" sep:"none" help:"Token for queries and /metrics. Each token flag may be repeated."`
+	WriteToken []string `group:"Security" sep:"none" help:"Token for those and for writes. Needed off loopback."`
+	AdminToken []string `group:"Security" sep:"none" help:"Token for those and for administration (default: the write tokens)."`
+	TokenFile  string   `group:"Security" type:"path" help:"Take the tokens from this file instead, and follow its changes. It has lines like SHARDLINE_WRITE_TOKEN=..."`
+	TLSCert    string   `group:"Security" name:"tls-cert" type:"path" help:"Certificate for HTTPS, in PEM. The node follows its changes."`
+	TLSKey     string   `group:"Security" name:"tls-key" type:"path" help:"Its private key."`
+	AllowHost  []string `group:"Security" placeholder:"NAME" help:"With no tokens, answer to these names as well as to localhost."`
+}
+
+// tokens leaves out empty ones, which an unset variable in a script gives.
+func (f *securityFlags) tokens() api.Tokens {
+	given := func(tokens []string) []string {
+		return slices.DeleteFunc(slices.Clone(tokens), func(token string) bool { return token == "" })
+	}
+	return api.Tokens{Read: given(f.ReadToken), Write: given(f.WriteToken), Admin: given(f.AdminToken)}
 }
 
 func (*nodeCommand) Help() string {
@@ -53,7 +68,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 	}
 	err := server.Run(ctx, server.Config{
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
-		Secret: c.Secret, Tokens: api.Tokens{Read: c.ReadToken, Write: c.WriteToken, Admin: c.AdminToken},
+		Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
 		Memory: int64(c.Memory), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Version: buildVersion(), Log: slog.New(handler),

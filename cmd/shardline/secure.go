@@ -1,66 +1,178 @@
 package main
 
 import (
+	"bytes"
 	"context"
-	"crypto/ecdsa"
-	"crypto/elliptic"
+	"crypto"
 	"crypto/rand"
+	"crypto/tls"
 	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 	"time"
+
+	"github.com/shardline/shardline/internal/node/server"
 )
 
-// certificateLife is the longest that macOS accepts.
-const certificateLife = 825 * 24 * time.Hour
+const envFile, certFile, keyFile = "shardline.env", "cert.pem", "key.pem"
 
 type secureCommand struct {
 	Out  string   `required:"" type:"path" help:"Directory for the files. Copy it to the same path on every machine."`
-	Host []string `env:"-" help:"Names and IP addresses by which clients reach the nodes. Without any, no certificate is made."`
+	Host []string `env:"-" help:"Names and IP addresses by which clients reach the nodes. Without any, no certificate is made, and a renewal keeps the names."`
+
+	Renew         bool `env:"-" help:"Make a new certificate for the same key. cert.pem then starts with it, and keeps the older ones that are valid."`
+	AddTokens     bool `env:"-" xor:"tokens" help:"Give each role one more token."`
+	DropOldTokens bool `env:"-" xor:"tokens" help:"Leave each role only its newest token."`
 }
 
 func (*secureCommand) Help() string {
 	return `Writes shardline.env, with a cluster secret and read, write and admin tokens, and a self-signed certificate.
+Running nodes follow later changes to the tokens and the certificate.
 
-Example:
+Examples:
 
   shardline secure --out /etc/shardline --host a,b,c
-  set -a; . /etc/shardline/shardline.env; set +a`
+  set -a; . /etc/shardline/shardline.env; set +a
+
+  shardline secure --out /etc/shardline --renew`
 }
 
+func (c *secureCommand) path(name string) string { return filepath.Join(c.Out, name) }
+
 func (c *secureCommand) Run(context.Context) error {
-	path := func(name string) string { return filepath.Join(c.Out, name) }
-	if _, err := os.Stat(path("shardline.env")); err == nil {
-		return fmt.Errorf("%s exists, and a cluster may depend on it", path("shardline.env"))
+	if !c.Renew && !c.AddTokens && !c.DropOldTokens {
+		return c.create()
+	}
+	var renewal, rotation error
+	if c.Renew {
+		renewal = c.renew()
+	}
+	if c.AddTokens || c.DropOldTokens {
+		rotation = c.rotate()
+	}
+	return errors.Join(renewal, rotation)
+}
+
+func (c *secureCommand) create() error {
+	if _, err := os.Stat(c.path(envFile)); err == nil {
+		return fmt.Errorf("%s exists, and a cluster may depend on it: see --renew and --add-tokens", c.path(envFile))
 	}
 	if err := os.MkdirAll(c.Out, 0o755); err != nil {
 		return err
 	}
-	env := fmt.Sprintf("SHARDLINE_SECRET=%s\nSHARDLINE_READ_TOKEN=%s\nSHARDLINE_WRITE_TOKEN=%s\nSHARDLINE_ADMIN_TOKEN=%s\n",
-		rand.Text()+rand.Text(), rand.Text(), rand.Text(), rand.Text())
+	env := fmt.Sprintf("SHARDLINE_SECRET=%s\n%sSHARDLINE_TOKEN_FILE=%q\n", rand.Text()+rand.Text(), newTokens(), c.path(envFile))
 	if len(c.Host) > 0 {
-		cert, key, err := selfSigned(c.Host)
+		key, keyPEM, err := newKey()
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(writeNew(path("cert.pem"), cert, 0o644), writeNew(path("key.pem"), key, 0o600)); err != nil {
+		cert, err := selfSigned(c.Host, key)
+		if err != nil {
 			return err
 		}
-		env += fmt.Sprintf("SHARDLINE_TLS_CERT=%q\nSHARDLINE_TLS_KEY=%q\nSHARDLINE_CA_CERT=%[1]q\n", path("cert.pem"), path("key.pem"))
+		if err := errors.Join(writeNew(c.path(certFile), cert, 0o644), writeNew(c.path(keyFile), keyPEM, 0o600)); err != nil {
+			return err
+		}
+		env += fmt.Sprintf("SHARDLINE_TLS_CERT=%q\nSHARDLINE_TLS_KEY=%q\nSHARDLINE_CA_CERT=%[1]q\n", c.path(certFile), c.path(keyFile))
 	}
-	if err := writeNew(path("shardline.env"), []byte(env), 0o600); err != nil {
+	if err := writeNew(c.path(envFile), []byte(env), 0o600); err != nil {
 		return err
 	}
-	fmt.Println("wrote", path("shardline.env"))
+	fmt.Println("wrote", c.path(envFile))
 	if len(c.Host) > 0 {
-		fmt.Println("clients must trust", path("cert.pem"), "which expires on", time.Now().Add(certificateLife).Format(time.DateOnly))
+		c.announceCertificate()
 	}
 	return nil
+}
+
+func (c *secureCommand) announceCertificate() {
+	fmt.Println("clients must trust", c.path(certFile), "which expires on", time.Now().Add(certificateLife).Format(time.DateOnly))
+}
+
+func newTokens() (lines string) {
+	for _, name := range server.TokenVariables {
+		lines += name + "=" + rand.Text() + "\n"
+	}
+	return lines
+}
+
+func (c *secureCommand) rotate() error {
+	file, err := os.ReadFile(c.path(envFile))
+	if err != nil {
+		return err
+	}
+	lines := strings.Split(strings.TrimRight(string(file), "\n"), "\n")
+	var kept string
+	for i, line := range lines {
+		role := server.TokenVariable(line)
+		replaced := role != "" && slices.ContainsFunc(lines[i+1:], func(later string) bool { return server.TokenVariable(later) == role })
+		if !c.DropOldTokens || !replaced {
+			kept += line + "\n"
+		}
+	}
+	if c.AddTokens {
+		kept += newTokens()
+	}
+	if err := replaceFile(c.path(envFile), []byte(kept)); err != nil {
+		return err
+	}
+	fmt.Println("changed the tokens in", c.path(envFile)+": copy it to every machine")
+	return nil
+}
+
+// renew keeps the key, so that one file changes, and the valid certificates, so that a client that trusts the new
+// file also reaches nodes that have the old one.
+func (c *secureCommand) renew() error {
+	old, err := tls.LoadX509KeyPair(c.path(certFile), c.path(keyFile))
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(old.Leaf.RawIssuer, old.Leaf.RawSubject) {
+		return fmt.Errorf("%s was issued by %s, which must renew it", c.path(certFile), old.Leaf.Issuer)
+	}
+	hosts := c.Host
+	if len(hosts) == 0 {
+		hosts = old.Leaf.DNSNames
+		for _, ip := range old.Leaf.IPAddresses {
+			hosts = append(hosts, ip.String())
+		}
+	}
+	file, err := selfSigned(hosts, old.PrivateKey.(crypto.Signer))
+	if err != nil {
+		return err
+	}
+	for _, der := range old.Certificate {
+		if cert, err := x509.ParseCertificate(der); err == nil && time.Now().Before(cert.NotAfter) {
+			file = append(file, certificatePEM(der)...)
+		}
+	}
+	if err := replaceFile(c.path(certFile), file); err != nil {
+		return err
+	}
+	c.announceCertificate()
+	return nil
+}
+
+// replaceFile changes a file all at once. It keeps the mode and the owner, which let a node read it.
+func replaceFile(path string, data []byte) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	aside, owner := path+"."+rand.Text(), info.Sys().(*syscall.Stat_t)
+	defer os.Remove(aside)
+	if err := writeNew(aside, data, 0o600); err != nil {
+		return err
+	}
+	if err := errors.Join(os.Chown(aside, int(owner.Uid), int(owner.Gid)), os.Chmod(aside, info.Mode())); err != nil {
+		return err
+	}
+	return os.Rename(aside, path)
 }
 
 // writeNew never replaces a file.
@@ -71,33 +183,4 @@ func writeNew(path string, data []byte, mode os.FileMode) error {
 	}
 	_, err = f.Write(data)
 	return errors.Join(err, f.Sync(), f.Close())
-}
-
-// selfSigned is no authority, so that trusting it vouches for no other host.
-func selfSigned(hosts []string) (certPEM, keyPEM []byte, err error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return nil, nil, err
-	}
-	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Shardline"},
-		NotBefore:             time.Now().Add(-time.Hour),
-		NotAfter:              time.Now().Add(certificateLife - time.Hour),
-		KeyUsage:              x509.KeyUsageDigitalSignature,
-		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
-		BasicConstraintsValid: true,
-	}
-	for _, host := range hosts {
-		if ip := net.ParseIP(host); ip != nil {
-			template.IPAddresses = append(template.IPAddresses, ip)
-		} else {
-			template.DNSNames = append(template.DNSNames, host)
-		}
-	}
-	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return nil, nil, err
-	}
-	der, err := x509.MarshalPKCS8PrivateKey(key)
-	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), err
 }

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/dustin/go-humanize"
 
@@ -76,6 +77,9 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 		}
 	}
 	fmt.Fprintln(w)
+	if !s.CertificateExpires.IsZero() {
+		fmt.Fprintln(w, "This node's certificate expires on", s.CertificateExpires.Format(time.DateOnly)+".")
+	}
 	if s.Moving > 0 {
 		fmt.Fprintf(w, "Replicas and files on the move: %d\n", s.Moving)
 	}

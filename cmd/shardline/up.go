@@ -3,11 +3,17 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/node/server"
 )
 
 // layoutFlags are fixed when a cluster is created.
@@ -36,10 +42,14 @@ Examples:
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
+	token, err := c.adminToken()
+	if err != nil {
+		return err
+	}
 	cluster, err := local.Start(ctx, local.Options{
 		Nodes: c.Nodes, Dir: c.Dir, Port: c.Port, Slice: time.Duration(c.Slice), Groups: int(c.Groups),
 		Memory: int64(c.Memory), Args: c.NodeArgs, Outlive: true,
-		Token: cmp.Or(os.Getenv("SHARDLINE_ADMIN_TOKEN"), os.Getenv("SHARDLINE_WRITE_TOKEN")),
+		Token: token,
 	})
 	if err != nil {
 		if ctx.Err() != nil {
@@ -51,4 +61,26 @@ func (c *upCommand) Run(ctx context.Context) error {
 	fmt.Printf("ready: %d nodes in %s, the first at %s\n", c.Nodes, c.Dir, cluster.URLs()[0])
 	<-ctx.Done()
 	return nil
+}
+
+// adminToken reads the nodes' settings as they will, and returns a token that lets up create their cluster.
+func (c *upCommand) adminToken() (string, error) {
+	var node nodeCommand
+	if _, err := kong.Must(&node, kong.Name("shardline node"), environment).Parse(append([]string{"--dir", c.Dir}, c.NodeArgs...)); err != nil {
+		return "", fmt.Errorf("the flags for the nodes: %s", err.Error()) // unwrapped, or up's own usage would follow
+	}
+	if slices.ContainsFunc(c.NodeArgs, func(arg string) bool { return strings.HasPrefix(arg, "--tls-") }) {
+		return "", errors.New("up's nodes serve plain HTTP on loopback: for HTTPS, start them with `shardline node`")
+	}
+	tokens := node.tokens()
+	if node.TokenFile != "" {
+		file, err := os.ReadFile(node.TokenFile)
+		if err == nil {
+			tokens, err = server.ParseTokens(file)
+		}
+		if err != nil {
+			return "", fmt.Errorf("--token-file: %w", err)
+		}
+	}
+	return cmp.Or(slices.Concat(tokens.Admin, tokens.Write)...), nil
 }

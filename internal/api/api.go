@@ -44,17 +44,11 @@ type Backend struct {
 	Health, Ready func(ctx context.Context) error
 }
 
-// Tokens are the secrets that clients present. With none set, every request is allowed.
-type Tokens struct {
-	Read  string // queries and /metrics
-	Write string // all that, and writes
-	Admin string // all that, and /api/v1/admin/; if empty, Write serves
-}
-
 // Config is what the API runs on. Only Backend is required.
 type Config struct {
 	Backend
-	Tokens Tokens
+	// Guard decides who may make a request. The default has no tokens.
+	Guard *Guard
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
 	// SlowQuery is the wait above which a query is logged. The default is one second.
@@ -80,17 +74,19 @@ func New(cfg Config) http.Handler {
 	cfg.Version = cmp.Or(cfg.Version, "dev")
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
-	s := &server{Config: cfg, mux: http.NewServeMux(), guard: newGuard(cfg.Tokens), memory: newAllowance(cfg.MemoryBytes)}
+	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
+	s := &server{Config: cfg, mux: http.NewServeMux(), memory: newAllowance(cfg.MemoryBytes)}
 	s.metrics, s.gates = newMetrics(s), newWriteGates()
 	s.workspaces.most = int(cfg.MemoryBytes / 8)
 
-	s.route("/health", "GET", anyone, s.status(cfg.Health, "pass"))
-	s.route("/ready", "GET", anyone, s.status(cfg.Ready, "ready"))
-	s.route("/ping", "GET", anyone, s.ping)
+	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
+	s.route("/ready", "GET", probe, s.status(cfg.Ready, "ready"))
+	s.route("/ping", "GET", probe, s.ping)
 	s.route("/metrics", "GET", reader, mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
 
-	s.route("/write", "POST", writer, s.joined(s.writeLines))
-	s.route("/api/v2/write", "POST", writer, s.joined(s.writeLines))
+	s.route("/write", "POST", writer, s.joined(forInflux(s.writeLines)))
+	s.route("/api/v2/write", "POST", writer, s.joined(forInflux(s.writeLines)))
+	s.route(writePathV3, "POST", writer, s.joined(forInflux(s.writeLines)))
 	s.route("/api/v1/write", "POST", writer, s.joined(s.writeRemote))
 	s.route("/api/v1/bulk", "POST", writer, s.joined(s.writeBulk))
 
@@ -112,7 +108,6 @@ type server struct {
 	Config
 
 	mux        *http.ServeMux
-	guard      *guard
 	memory     *allowance
 	metrics    *metrics
 	workspaces workspaces
@@ -132,7 +127,7 @@ func (s *server) route(path, method string, needs role, serve handler) {
 	s.mux.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {
 		start, w := time.Now(), newResponse(out, r)
 		defer func() { observe(w.status, time.Since(start)) }()
-		err := s.guard.check(r, needs)
+		err := s.Guard.check(r, needs)
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
 			w.Header().Set("Allow", method)
 			err = failf(http.StatusMethodNotAllowed, "%.100s takes %s", r.URL.Path, method)

@@ -35,7 +35,7 @@ type loader struct {
 	server   *server
 	ctx      context.Context
 	lease    *lease
-	database string
+	database series.Database
 
 	waiting  []*load // by group; nil if it has no points
 	flying   []bool  // by group
@@ -121,18 +121,20 @@ func (l *loader) refuseRow(row *chart.Line, why error) error {
 
 func (l *loader) addRow(row *chart.Line) (err error) {
 	s := row.Series
-	if l.database != "" {
-		if s.Device, err = series.WithLabel(s.Device, series.DatabaseLabel, l.database); err != nil {
-			return l.refuseRow(row, err)
-		}
+	if s.Device, err = l.database.Label(s.Device); err != nil {
+		return l.refuseRow(row, err)
 	}
 	group := cluster.HomeOf(s.Device, len(l.waiting))
 	for t, v := row.T, row.V; len(t) > 0; {
-		n := finitePrefix(v[:min(len(v), 64<<10)])
+		n := storablePrefix(t, v[:min(len(v), 64<<10)])
 		if n == 0 {
 			n = 1
 			l.refuse(n, func() batch.Refusal {
-				return batch.Refusal{Line: l.points + 1, Reason: batch.NonFinite, Series: s.String(), T: new(t[0])}
+				refusal := batch.Refusal{Line: l.points + 1, Reason: batch.NonFinite, Series: s.String(), T: new(t[0])}
+				if t[0] > batch.MaxTime {
+					refusal.Reason, refusal.Message = batch.Syntax, "the time is past the last that can be stored"
+				}
+				return refusal
 			})
 		} else if err := l.add(group, s, t[:n], v[:n]); err != nil {
 			return err
@@ -142,10 +144,10 @@ func (l *loader) addRow(row *chart.Line) (err error) {
 	return nil
 }
 
-func finitePrefix(values []float64) int {
+func storablePrefix(times []int64, values []float64) int {
 	const exponent = 0x7ff << 52
 	for i, v := range values {
-		if math.Float64bits(v)&exponent == exponent {
+		if math.Float64bits(v)&exponent == exponent || times[i] > batch.MaxTime {
 			return i
 		}
 	}

@@ -6,24 +6,35 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
+	"sync/atomic"
 )
 
 // role is what a request may do. Each includes those before it.
 type role int
 
 const (
-	anyone role = iota
+	probe  role = iota // health checks, which tell nothing of the data
+	anyone             // the page's own files
 	reader
 	writer
 	admin
 )
 
-func (r role) String() string { return [...]string{"no", "read", "write", "admin"}[r] }
+func (r role) String() string { return [...]string{"no", "no", "read", "write", "admin"}[r] }
 
-// guard decides who may make a request.
-type guard struct {
-	keys    []key // in rising order of role
+// Tokens are the secrets that clients present. A role has several while one replaces another.
+type Tokens struct {
+	Read  []string // queries and /metrics
+	Write []string // all that, and writes
+	Admin []string // all that, and /api/v1/admin/; if there is none, Write serves
+}
+
+// Guard decides who may make a request. With no tokens, that is every program on this machine, but no foreign web page.
+type Guard struct {
+	keys    atomic.Pointer[[]key] // in rising order of role
+	hosts   []string
 	origins *http.CrossOriginProtection
 }
 
@@ -33,36 +44,49 @@ type key struct {
 	role role
 }
 
-func newGuard(tokens Tokens) *guard {
-	g := &guard{origins: http.NewCrossOriginProtection()}
-	if tokens.Admin == "" {
-		tokens.Admin = tokens.Write
-	}
-	for r, token := range []string{reader: tokens.Read, writer: tokens.Write, admin: tokens.Admin} {
-		if token != "" {
-			g.keys = append(g.keys, key{sha256.Sum256([]byte(token)), role(r)})
-		}
-	}
+// NewGuard returns a Guard that, while it has no tokens, takes requests for the given hosts and for loopback only.
+func NewGuard(tokens Tokens, hosts []string) *Guard {
+	g := &Guard{hosts: hosts, origins: http.NewCrossOriginProtection()}
+	g.SetTokens(tokens)
 	return g
 }
 
-func (g *guard) check(r *http.Request, needs role) error {
-	if needs == anyone {
-		return nil
+// SetTokens replaces the tokens. Requests in progress go on.
+func (g *Guard) SetTokens(tokens Tokens) {
+	if len(tokens.Admin) == 0 {
+		tokens.Admin = tokens.Write
 	}
-	if g.origins.Check(r) != nil {
-		return failf(http.StatusForbidden, "a page from another origin may not make this request")
-	}
-	if len(g.keys) == 0 {
-		// A page can point its own name at this node, and so share its origin.
-		if needs > reader && r.Header.Get("Origin") != "" && !isOwnName(r.Host) {
-			return failf(http.StatusForbidden, "a browser may change a node that has no tokens only through localhost or its address")
+	var keys []key
+	for r, list := range [][]string{reader: tokens.Read, writer: tokens.Write, admin: tokens.Admin} {
+		for _, token := range list {
+			keys = append(keys, key{sha256.Sum256([]byte(token)), role(r)})
 		}
+	}
+	g.keys.Store(&keys)
+}
+
+func (g *Guard) check(r *http.Request, needs role) error {
+	keys := *g.keys.Load()
+	switch {
+	case needs == probe:
+		return nil
+	case len(keys) == 0 && !g.answersTo(r.Host):
+		// A page can point its own name at this node, and so share its origin.
+		return failf(http.StatusForbidden,
+			"this node has no tokens, so it answers only to localhost, a loopback address or an --allow-host, and not to %.100q", r.Host)
+	case needs == anyone:
+		return nil
+	case g.origins.Check(r) != nil:
+		return failf(http.StatusForbidden, "a page from another origin may not make this request")
+	case len(keys) == 0:
 		return nil
 	}
-	hash, has := sha256.Sum256([]byte(tokenOf(r))), anyone
-	for _, k := range g.keys {
-		has = role(subtle.ConstantTimeSelect(subtle.ConstantTimeCompare(hash[:], k.hash[:]), int(k.role), int(has)))
+	has := anyone
+	for _, token := range tokensOf(r) {
+		hash := sha256.Sum256([]byte(token))
+		for _, k := range keys {
+			has = role(subtle.ConstantTimeSelect(subtle.ConstantTimeCompare(hash[:], k.hash[:]), int(k.role), int(has)))
+		}
 	}
 	switch {
 	case has == anyone:
@@ -74,21 +98,27 @@ func (g *guard) check(r *http.Request, needs role) error {
 	}
 }
 
-// tokenOf finds the token in any of the places where Influx's and Prometheus' clients put it.
-func tokenOf(r *http.Request) string {
+// tokensOf finds what may be the token, in any of the places where Influx's and Prometheus' clients put it.
+func tokensOf(r *http.Request) []string {
 	if _, password, ok := r.BasicAuth(); ok {
-		return password
+		return []string{password}
 	}
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if strings.EqualFold(scheme, "Token") || strings.EqualFold(scheme, "Bearer") {
-		return strings.TrimSpace(token)
+	if !strings.EqualFold(scheme, "Token") && !strings.EqualFold(scheme, "Bearer") {
+		return []string{r.URL.Query().Get("p")}
 	}
-	return r.URL.Query().Get("p")
+	token = strings.TrimSpace(token)
+	if _, password, ok := strings.Cut(token, ":"); ok { // InfluxDB 1.8's USER:PASSWORD, or a token with a colon
+		return []string{password, token}
+	}
+	return []string{token}
 }
 
-// isOwnName reports whether a Host header is one that no outside name server controls.
-func isOwnName(host string) bool {
-	name := (&url.URL{Host: host}).Hostname()
-	_, err := netip.ParseAddr(name)
-	return err == nil || strings.EqualFold(name, "localhost")
+// answersTo reports whether a Host header is one that no outside name server controls. A browser always sends one.
+func (g *Guard) answersTo(host string) bool {
+	same := func(other string) bool { return strings.EqualFold(nameOf(host), nameOf(other)) }
+	ip, _ := netip.ParseAddr(nameOf(host))
+	return host == "" || ip.IsLoopback() || same("localhost") || slices.ContainsFunc(g.hosts, same)
 }
+
+func nameOf(host string) string { return (&url.URL{Host: host}).Hostname() }

@@ -10,9 +10,9 @@ import (
 )
 
 type metrics struct {
-	requests                   *prometheus.CounterVec
-	requestWait, chartWait     *prometheus.HistogramVec
-	written, replayed, refused prometheus.Counter
+	requests                            *prometheus.CounterVec
+	requestWait, chartWait              *prometheus.HistogramVec
+	written, replayed, refused, skipped prometheus.Counter
 }
 
 var waitBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .25, .5, 1, 2.5, 5, 30}
@@ -45,6 +45,7 @@ func newMetrics(s *server) *metrics {
 		written:  points.WithLabelValues("stored"),
 		replayed: points.WithLabelValues("replayed"),
 		refused:  points.WithLabelValues("refused"),
+		skipped:  points.WithLabelValues("skipped"),
 	}
 }
 

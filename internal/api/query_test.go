@@ -180,16 +180,17 @@ func TestLookups(t *testing.T) {
 
 func TestTokens(t *testing.T) {
 	ok := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusNoContent) })
-	h := start(t, Config{Tokens: Tokens{Read: "r", Write: "w"}, Admin: ok, InfluxQL: ok, Page: ok})
+	h := start(t, Config{Guard: NewGuard(Tokens{Read: []string{"r"}, Write: []string{"w", "w:2"}}, nil), Admin: ok, InfluxQL: ok, Page: ok})
 	for request, needs := range map[string]role{
 		"GET /": anyone, "GET /ping": anyone, "GET /health": anyone, "POST /query": reader, "GET /metrics": reader,
 		"GET /api/v1/labels": reader, "POST /write": writer, "POST /api/v2/write": writer,
 		"POST /api/v1/admin/seal": writer, "GET /api/v1/admin/status": writer,
 	} {
-		for token, has := range map[string]role{"": anyone, "x": anyone, "r": reader, "w": writer} {
+		for token, has := range map[string]role{"": anyone, "x": anyone, "r": reader, "w": writer, "w:2": writer} {
 			basic := "Basic " + base64.StdEncoding.EncodeToString([]byte("user:"+token))
 			for _, r := range []reply{
 				h.do(request, "", "Authorization", "Token "+token), h.do(request, "", "Authorization", "bearer "+token),
+				h.do(request, "", "Authorization", "Token user:"+token),
 				h.do(request, "", "Authorization", basic), h.do(request+"?u=user&p="+token, ""),
 			} {
 				if (r.status < 300) != (has >= needs) || (r.status == 401) != (has == anyone && needs > anyone) {
@@ -198,6 +199,26 @@ func TestTokens(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A page whose name was pointed at the node sends no Origin with its GETs, but cannot hide that name.
+func TestANodeWithoutTokensAnswersOnlyToItsOwnNames(t *testing.T) {
+	ok := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusOK) })
+	guard := NewGuard(Tokens{}, []string{"Charts.example"})
+	h := start(t, Config{Guard: guard, Admin: ok, InfluxQL: ok, Page: ok})
+	for host, status := range map[string]int{
+		"localhost": 200, "LOCALHOST:1": 200, "127.0.0.2:1": 200, "[::1]:1": 200, "[::1]": 200, "charts.example:1": 200,
+		"other.example": 403, "localhost.example": 403, "127.0.0.1.example:1": 403, "0.0.0.0:1": 403, "192.0.2.1": 403,
+	} {
+		for _, path := range []string{"/", "/metrics", "/query", "/api/v1/series", "/api/v1/admin/debug/pprof/heap"} {
+			h.want(h.do("GET "+path, "", "Host", host), status)
+		}
+		for path, status := range map[string]int{"/health": 200, "/ready": 200, "/ping": 204} {
+			h.want(h.do("GET "+path, "", "Host", host), status)
+		}
+	}
+	guard.SetTokens(Tokens{Write: []string{"w"}})
+	h.want(h.do("GET /metrics", "", "Host", "other.example", "Authorization", "Bearer w"), 200)
 }
 
 func TestOtherOriginsCannotWrite(t *testing.T) {

@@ -71,8 +71,8 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	// A sender takes a count that falls short for lost data, so stale markers count as written.
-	setWritten(w, version, stored+decoder.Stale)
+	// A sender takes a count that falls short for lost data, so NaNs count as written.
+	setWritten(w, version, stored+report.Skipped)
 	return s.answerWrite(w, &report)
 }
 

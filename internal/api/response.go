@@ -7,7 +7,6 @@ import (
 	"io"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -127,17 +126,12 @@ func orBadRequest(err error, field string) error {
 	return badField(field, "%v", err)
 }
 
-// Telegraf drops a batch, where it should retry, if a 5xx holds one of these phrases.
-var telegrafTraps = strings.NewReplacer(
-	"partial write", "incomplete write", "unable to parse", "cannot parse", "retention policy not found", "no such retention",
-	"points beyond retention policy", "points past retention", "hinted handoff queue not empty", "queue not empty")
-
 func asFailure(err error) *failure {
 	if f, ok := errors.AsType[*failure](err); ok {
 		return f
 	}
 	e := cluster.AsError(err)
-	f := &failure{status: http.StatusServiceUnavailable, Code: string(e.Code), Message: telegrafTraps.Replace(e.Message)}
+	f := &failure{status: http.StatusServiceUnavailable, Code: string(e.Code), Message: influxPhrases.Replace(e.Message)}
 	switch e.Code {
 	case cluster.BadRequest:
 		f.status = http.StatusBadRequest

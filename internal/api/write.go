@@ -7,42 +7,20 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/internal/api/lineproto"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
 )
-
-// writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
-func writeParams(r *http.Request) (params url.Values, database string, err error) {
-	if params, err = url.ParseQuery(r.URL.RawQuery); err != nil {
-		return nil, "", badField("query string", "%v", err)
-	}
-	db, bucket := params.Get("db"), params.Get("bucket")
-	if db != "" && bucket != "" && db != bucket {
-		return nil, "", badField("bucket", "it differs from db: give one of them")
-	}
-	if database = cmp.Or(db, bucket); database != "" && series.CheckName([]byte(database)) != nil {
-		return nil, "", badField("db", "it must be UTF-8 of at most %d bytes", series.MaxNameBytes)
-	}
-	return params, database, nil
-}
 
 // writeLines takes line protocol. It parses the body as it arrives, but stores nothing until it has all of it,
 // because a device's points become visible together.
 func (s *server) writeLines(w *response, r *http.Request) error {
-	params, database, err := writeParams(r)
+	opts, err := lineOptionsOf(r)
 	if err != nil {
 		return err
-	}
-	precision, err := lineproto.ParsePrecision(params.Get("precision"))
-	if err != nil {
-		return badField("precision", "%v", err)
 	}
 	if err := s.shed(w, r); err != nil {
 		return err
@@ -56,9 +34,12 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	defer s.workspaces.put(ws)
 
 	var report batch.Report
-	ws.parser.Reset(&ws.builder, &report, lineproto.Options{Database: database, Precision: precision, Now: time.Now().UnixNano()})
+	ws.parser.Reset(&ws.builder, &report, opts.Options)
 	if err := ws.parseLines(r.Context(), in); err != nil {
 		return orBadRequest(err, "body")
+	}
+	if opts.allOrNone && report.Refused > 0 {
+		return badField("body", "line %d is refused (%s), so with accept_partial=false nothing is stored", report.First[0].Line, report.First[0].Reason)
 	}
 	if _, err := s.storeInTurn(r.Context(), &ws.builder, &report); err != nil {
 		return err
@@ -141,11 +122,13 @@ func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Repo
 func (s *server) answerWrite(w *response, report *batch.Report) error {
 	s.metrics.replayed.Add(float64(report.Replays))
 	s.metrics.refused.Add(float64(report.Refused))
+	s.metrics.skipped.Add(float64(report.Skipped))
 	if report.NoRoom > 0 {
 		return cluster.Errorf(cluster.Overloaded, "the nodes' --memory has no room for new series, such as %.200s, "+
 			"so %d points are not stored: raise it or add nodes, and send the request again", report.NoRoomFor, report.NoRoom)
 	}
 	w.Header().Set("X-Shardline-Replays", strconv.Itoa(report.Replays))
+	w.Header().Set("X-Shardline-Skipped", strconv.Itoa(report.Skipped))
 	if report.Refused == 0 {
 		w.WriteHeader(http.StatusNoContent)
 		return nil

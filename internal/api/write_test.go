@@ -73,7 +73,7 @@ func TestFailureOutranksRefusals(t *testing.T) {
 }
 
 func TestInfluxClient(t *testing.T) {
-	h := start(t, Config{Tokens: Tokens{Write: "w"}})
+	h := start(t, Config{Guard: NewGuard(Tokens{Write: []string{"w"}}, nil)})
 	client := influx.NewClientWithOptions(h.url, "w", influx.DefaultOptions().SetUseGZip(true).SetPrecision(time.Microsecond))
 	defer client.Close()
 	_, pingErr := client.Ping(t.Context())
@@ -99,7 +99,7 @@ func TestStalledSendersGiveWay(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		fmt.Fprint(conn, "POST /write HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\nstalled v=1 1\n")
+		fmt.Fprint(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\nstalled v=1 1\n")
 	}
 	eventually(t, "memory fills", func() bool {
 		return strings.Contains(h.do("GET /metrics", "").body, "shardline_http_request_memory_bytes 2.0")

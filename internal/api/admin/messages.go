@@ -27,6 +27,8 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// Moving counts the replicas and files that are on their way to other nodes.
 	Moving int64 `json:"moving"`
+	// CertificateExpires is of the node that answers, if it serves HTTPS.
+	CertificateExpires time.Time `json:"certificate_expires,omitzero"`
 }
 
 // NodeStatus is one member. Removed nodes are left out.

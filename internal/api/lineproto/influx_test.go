@@ -64,7 +64,7 @@ func randomLine(rng *rand.Rand) string {
 		}
 		return text
 	}
-	line := word("=")
+	line := word(pick("=", `\=`, `\"`, `"`))
 	for range rng.IntN(4) {
 		line += "," + word(`\=`) + "=" + word(pick(`\=`, `"`, "=", ","))
 	}

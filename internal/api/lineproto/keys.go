@@ -21,8 +21,8 @@ const (
 	keyStops         = ",= "
 )
 
-// fieldKeyEscapes has the quote too. The reference omits it, but Influx 1's client escapes it and its parser undoes that.
-const fieldKeyEscapes = keyStops + `"`
+// nameEscapes are those of measurements and field keys. The reference lists fewer, but Influx 1's parser undoes all these.
+const nameEscapes = keyStops + `"`
 
 // token appends the unescaped text before the first stop to dst, and returns the place of that stop.
 func token(dst, text []byte, at int, stops, escapes string) ([]byte, int) {
@@ -49,8 +49,9 @@ var special = func() (table [256]bool) {
 
 // deviceCache turns the measurement and tags of a line into a device. It remembers the last.
 type deviceCache struct {
-	database []byte
-	prefix   []byte // what every device of the request starts with, if its tags sort after _measurement
+	database []series.RawLabel
+	// A device whose tags all sort after lastFixed is prefix, its measurement, suffix and its tags.
+	prefix, suffix, lastFixed []byte
 
 	lastKey []byte // with the space after it
 	lastID  batch.DeviceID
@@ -59,17 +60,18 @@ type deviceCache struct {
 	labels       []series.RawLabel
 }
 
-var (
-	measurementLabel = []byte(series.MeasurementLabel)
-	databaseLabel    = []byte(series.DatabaseLabel)
-)
+var measurementLabel = []byte(series.MeasurementLabel)
 
-func (c *deviceCache) reset(database string) {
-	c.database, c.lastKey, c.prefix = append(c.database[:0], database...), c.lastKey[:0], c.prefix[:0]
-	if database != "" {
-		c.prefix = append(c.prefix, series.DatabaseLabel+"\xff"+database+"\xff"...)
+func (c *deviceCache) reset(database series.Database) {
+	c.database, c.lastKey = database.AppendLabels(c.database[:0]), c.lastKey[:0]
+	c.prefix, c.suffix, c.lastFixed = c.prefix[:0], c.suffix[:0], measurementLabel
+	if database.Name != "" {
+		c.prefix = append(c.prefix, series.DatabaseLabel+"\xff"+database.Name+"\xff"...)
 	}
 	c.prefix = append(c.prefix, series.MeasurementLabel+"\xff"...)
+	if database.Policy != "" {
+		c.suffix, c.lastFixed = append(c.suffix, series.PolicyLabel+"\xff"+database.Policy+"\xff"...), []byte(series.PolicyLabel)
+	}
 }
 
 // read returns the device at the start of line, and the length of its text, also after an error.
@@ -95,15 +97,16 @@ func (c *deviceCache) read(b *batch.Builder, line []byte) (batch.DeviceID, int, 
 // It returns the length of the key, or zero to leave the line to build.
 func (c *deviceCache) translate(line []byte) int {
 	n := bytes.IndexByte(line, ' ')
-	if n <= 0 || len(c.prefix)+n >= series.MaxDeviceBytes {
+	if n <= 0 || len(c.prefix)+len(c.suffix)+n >= series.MaxDeviceBytes {
 		return 0
 	}
 	key := line[:n+1]
 	c.device = append(append(c.device[:0], c.prefix...), key...)
 	out := c.device[len(c.prefix):]
-	previous := measurementLabel
+	previous := c.lastFixed
 	at := plainEnd(key, 0)
-	for labels := 2; at > 0 && key[at] == ',' && labels < series.MaxLabels; labels++ {
+	firstTag := len(c.prefix) + at + 1
+	for labels := 1 + len(c.database); at > 0 && key[at] == ',' && labels < series.MaxLabels; labels++ {
 		equals := plainEnd(key, at+1)
 		name := key[at+1 : equals]
 		if key[equals] != '=' || len(name) == 0 ||
@@ -119,6 +122,7 @@ func (c *deviceCache) translate(line []byte) int {
 		return 0
 	}
 	out[n] = 0xff
+	c.device = slices.Insert(c.device, firstTag, c.suffix...)
 	return n
 }
 
@@ -144,22 +148,19 @@ func keyLength(line []byte) int {
 func (c *deviceCache) build(key []byte) (err error) {
 	c.text = slices.Grow(c.text[:0], len(key)) // so that the labels' slices stay in place
 	at := 0
-	next := func(stops string) []byte {
+	next := func(stops, escapes string) []byte {
 		start := len(c.text)
-		c.text, at = token(c.text, key, at, stops, stops)
+		c.text, at = token(c.text, key, at, stops, escapes)
 		return c.text[start:]
 	}
-	c.labels = c.labels[:0]
-	if len(c.database) > 0 {
-		c.labels = append(c.labels, series.RawLabel{Name: databaseLabel, Value: c.database})
-	}
-	c.labels = append(c.labels, series.RawLabel{Name: measurementLabel, Value: next(measurementStops)})
+	c.labels = append(c.labels[:0], c.database...)
+	c.labels = append(c.labels, series.RawLabel{Name: measurementLabel, Value: next(measurementStops, nameEscapes)})
 	if at == 0 {
 		return errNoMeasurement
 	}
 	for at < len(key) && len(c.labels) <= series.MaxLabels {
 		at++
-		name := next(keyStops)
+		name := next(keyStops, keyStops)
 		if len(name) == 0 || at == len(key) || key[at] != '=' {
 			return errTag
 		}
@@ -167,7 +168,7 @@ func (c *deviceCache) build(key []byte) (err error) {
 		if at++; at < len(key) && key[at] == '=' { // Influx lets a value begin with one
 			c.text, at = append(c.text, '='), at+1
 		}
-		next(keyStops)
+		next(keyStops, keyStops)
 		value := c.text[start:]
 		if len(value) == 0 || at < len(key) && key[at] != ',' {
 			return errTag
@@ -206,7 +207,7 @@ func (c *nameCache) read(b *batch.Builder, text []byte) (batch.NameID, int, erro
 		return guess, len(key), nil
 	}
 	var n int
-	if c.text, n = token(c.text[:0], text, 0, keyStops, fieldKeyEscapes); n == 0 || n == len(text) || text[n] != '=' {
+	if c.text, n = token(c.text[:0], text, 0, keyStops, nameEscapes); n == 0 || n == len(text) || text[n] != '=' {
 		return 0, 0, errField
 	}
 	n++

@@ -100,6 +100,7 @@ func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len
 // clock reads timestamps. It remembers the last, which the next line often repeats.
 type clock struct {
 	now, unit, lowest, highest int64
+	auto                       bool
 
 	lastText []byte
 	last     int64
@@ -107,8 +108,21 @@ type clock struct {
 
 func (c *clock) reset(precision time.Duration, now int64) {
 	c.now, c.lastText, c.last = now, c.lastText[:0], now
-	c.unit = max(int64(precision), 1)
-	c.lowest, c.highest = math.MinInt64/c.unit, math.MaxInt64/c.unit
+	c.auto = precision == AutoPrecision
+	c.setUnit(max(int64(precision), 1))
+}
+
+func (c *clock) setUnit(unit int64) {
+	c.unit, c.lowest, c.highest = unit, math.MinInt64/unit, batch.MaxTime/unit
+}
+
+// unitOf returns the coarsest of s, ms, µs and ns in which t is within five billion seconds of the epoch.
+func unitOf(t int64) int64 {
+	unit := int64(time.Second)
+	for limit := int64(5e9); unit > 1 && (t >= limit || t <= -limit); limit *= 1000 {
+		unit /= 1000
+	}
+	return unit
 }
 
 // read returns the time in the text that follows the fields.
@@ -139,6 +153,9 @@ func (c *clock) parse(text []byte) (int64, error) {
 		} else if err != nil || text[0] == '+' {
 			return 0, errTimestamp
 		}
+	}
+	if c.auto {
+		c.setUnit(unitOf(t))
 	}
 	if t < c.lowest || t > c.highest {
 		return 0, errTimeOverflow

@@ -20,30 +20,42 @@ const MaxLineBytes = 1 << 20
 
 // Options are the settings of one request.
 type Options struct {
-	Database  string        // the value of the label _db, or ""
-	Precision time.Duration // the unit of timestamps; zero is nanoseconds
-	Now       int64         // the time of lines that have none
+	Database    series.Database
+	Precision   time.Duration // the unit of timestamps, or AutoPrecision; zero is nanoseconds
+	Now         int64         // the time of lines that have none
+	SkipStrings bool          // count string fields as skipped, and not as refused
 }
 
-// ParsePrecision reads the precision parameter of either version of Influx's API.
+// AutoPrecision takes each timestamp's unit from its size, as InfluxDB 3 does by default.
+const AutoPrecision time.Duration = -1
+
+// ParsePrecision reads the precision parameter of any version of Influx's API.
 func ParsePrecision(text string) (time.Duration, error) {
 	switch text {
-	case "", "n", "ns":
+	case "auto":
+		return AutoPrecision, nil
+	case "", "n", "ns", "nanosecond":
 		return time.Nanosecond, nil
-	case "u", "us", "µ", "µs", "ms", "s", "m", "h":
-		if text == "u" || text == "µ" {
-			text = "us"
-		}
-		return time.ParseDuration("1" + text)
+	case "u", "us", "µ", "µs", "microsecond":
+		return time.Microsecond, nil
+	case "ms", "millisecond":
+		return time.Millisecond, nil
+	case "s", "second":
+		return time.Second, nil
+	case "m":
+		return time.Minute, nil
+	case "h":
+		return time.Hour, nil
 	default:
-		return 0, fmt.Errorf("%.32q is not one of ns, us, ms, s, m and h", text)
+		return 0, fmt.Errorf("%.32q is not one of ns, us, ms, s, m, h and auto", text)
 	}
 }
 
 // Parser reads one body, in any number of pieces. Its zero value is ready for Reset, and reuse avoids allocation.
 type Parser struct {
-	builder *batch.Builder
-	report  *batch.Report
+	builder     *batch.Builder
+	report      *batch.Report
+	skipStrings bool
 
 	line     int  // the number of the line at hand
 	skipping bool // inside a line that was refused as too long
@@ -73,7 +85,7 @@ var (
 	errField        = errors.New("a field is not of the form key=value")
 	errOpenString   = errors.New("a string has no closing quote")
 	errTimestamp    = errors.New("the timestamp is not an integer")
-	errTimeOverflow = errors.New("the timestamp does not fit in 64 bits of nanoseconds: check the precision")
+	errTimeOverflow = errors.New("the timestamp is outside the times that can be stored, from 1677 to 2262: check the precision")
 )
 
 // badSeries marks a line that is well formed, but names a series that cannot be stored.
@@ -81,7 +93,7 @@ type badSeries struct{ error }
 
 // Reset starts a body whose points go to b, and whose refusals go to report.
 func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
-	p.builder, p.report = b, report
+	p.builder, p.report, p.skipStrings = b, report, opts.SkipStrings
 	p.line, p.skipping = 1, false
 	p.devices.reset(opts.Database)
 	p.names.reset()
@@ -229,6 +241,10 @@ func (p *Parser) commit(device batch.DeviceID, t int64) {
 	p.builder.BeginLine(device, p.line)
 	done := 0
 	for _, field := range p.bad {
+		if p.skipStrings && field.reason == batch.String {
+			p.report.Skipped++
+			continue
+		}
 		p.builder.AddFields(p.ids[done:field.before], t, p.values[done:field.before])
 		done = field.before
 		p.report.Refuse(p.builder, func() batch.Refusal {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // parse feeds the body in pieces, and returns "line series t v" for each point and then "line reason" for each refusal.
@@ -61,8 +62,8 @@ var cases = []struct{ name, body, want string }{
 		`1 syntax|2 syntax|3 syntax|4 syntax|5 syntax|6 syntax|7 syntax|8 syntax|9 syntax|10 syntax`},
 	{"bad series", "m,k=1,k=2 v=1\nm,_measurement=x v=1\nm,__name__=x v=1\nm,k=\xff v=1\nm \xfe=1,v=1 1",
 		`5 v{@} 1 1|1 bad_series|2 bad_series|3 bad_series|4 bad_series|5 bad_series`},
-	{"ends of time", "m v=1 -9223372036854775808\nm v=1 9223372036854775807\nm v=1 9223372036854775808",
-		`1 v{@} -9223372036854775808 1|2 v{@} 9223372036854775807 1|3 syntax`},
+	{"ends of time", "m v=1 -9223372036854775808\nm v=1 9223372036854775806\nm v=1 9223372036854775807\nm v=1 9223372036854775808",
+		`1 v{@} -9223372036854775808 1|2 v{@} 9223372036854775806 1|3 syntax|4 syntax`},
 }
 
 func TestCases(t *testing.T) {
@@ -87,7 +88,7 @@ func TestOptionsAndLimits(t *testing.T) {
 		"2 syntax", "3 bad_series", "4 bad_series", "5 syntax",
 	}
 	for _, pieceBytes := range []int{100_000, len(body)} {
-		if got := parse(body, Options{Database: "x", Precision: time.Hour, Now: 5}, pieceBytes); !slices.Equal(got, want) {
+		if got := parse(body, Options{Database: series.Database{Name: "x"}, Precision: time.Hour, Now: 5}, pieceBytes); !slices.Equal(got, want) {
 			t.Errorf("got %q", got)
 		}
 	}

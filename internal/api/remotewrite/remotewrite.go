@@ -9,7 +9,6 @@ import (
 	"math"
 	"mime"
 
-	"github.com/prometheus/prometheus/model/value"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -66,15 +65,14 @@ var (
 // Decoder reads one message. A refusal's line is the number of its time series, counting from one.
 type Decoder struct {
 	Version  Version
-	Database string // the value of the label _db, or ""
+	Database series.Database
 	Builder  *batch.Builder
 	Report   *batch.Report
 	// Grown is called now and then as the Builder fills. Its error ends the decoding.
 	Grown func() error
-	// Stale counts the stale markers that were skipped.
-	Stale int
 
 	message    []byte
+	database   []series.RawLabel
 	symbols    []uint32 // where the length of each starts in message
 	line       int
 	labelBytes int
@@ -85,7 +83,7 @@ type Decoder struct {
 
 // Decode reads a decompressed message. After an error nothing in the Builder may be stored.
 func (d *Decoder) Decode(message []byte) error {
-	d.message = message
+	d.message, d.database = message, d.Database.AppendLabels(nil)
 	seriesField, otherField := protowire.Number(requestSeriesV1), protowire.Number(requestSeriesV2)
 	if d.Version == V2 {
 		seriesField, otherField = otherField, seriesField
@@ -135,11 +133,11 @@ func (d *Decoder) timeSeries(message []byte) error {
 			switch {
 			case err != nil:
 				return err
-			case value.IsStaleNaN(v):
-				d.Stale++
-			case mistake != nil || ms < math.MinInt64/1_000_000 || ms > math.MaxInt64/1_000_000:
+			case math.IsNaN(v): // a stale marker, or a summary with no observations
+				d.Report.Skipped++
+			case mistake != nil || ms < math.MinInt64/1_000_000 || ms > batch.MaxTime/1_000_000:
 				refuse(batch.Syntax, nil, "the timestamp does not fit in 64 bits of nanoseconds")
-			case math.IsNaN(v) || math.IsInf(v, 0):
+			case math.IsInf(v, 0):
 				refuse(batch.NonFinite, new(ms*1e6), "")
 			default:
 				if d.Builder.Add(name, ms*1e6, v); d.Builder.Points()%4096 == 0 {
@@ -209,9 +207,7 @@ func (d *Decoder) beginSeries() (batch.DeviceID, batch.NameID, error) {
 			labels = append(labels, l)
 		}
 	}
-	if d.Database != "" {
-		labels = append(labels, series.RawLabel{Name: []byte(series.DatabaseLabel), Value: []byte(d.Database)})
-	}
+	labels = append(labels, d.database...)
 	err := series.CheckName(name)
 	if err == nil {
 		d.device, err = series.AppendDevice(d.device[:0], labels)

@@ -32,7 +32,8 @@ func messages(t testing.TB) map[Version][]byte {
 		v1.Timeseries, v2.Timeseries = append(v1.Timeseries, a), append(v2.Timeseries, b)
 	}
 	add("A=é __name__=up job=x empty=", 0, prompb.Sample{}, prompb.Sample{Value: 1.5, Timestamp: -2},
-		prompb.Sample{Value: math.Float64frombits(value.StaleNaN), Timestamp: 3}, prompb.Sample{Value: math.NaN(), Timestamp: 4})
+		prompb.Sample{Value: math.Float64frombits(value.StaleNaN), Timestamp: 3}, prompb.Sample{Value: math.NaN(), Timestamp: 4},
+		prompb.Sample{Value: math.Inf(1), Timestamp: 5})
 	add("job=nameless", 0, prompb.Sample{Value: 1})
 	add("__name__=h", 1, prompb.Sample{Timestamp: math.MaxInt64})
 	add("__name__=a __name__=b", 0, prompb.Sample{Value: 1})
@@ -51,7 +52,7 @@ func decode(version Version, message []byte) (*Decoder, error) {
 }
 
 func TestBothVersions(t *testing.T) {
-	const want = `up{A="é",job="x"} [-2000000 0] [1.5 0]; 1 non_finite; 2 bad_series; 3 syntax; 3 unsupported; 4 bad_series; 1 stale`
+	const want = `up{A="é",job="x"} [-2000000 0] [1.5 0]; 1 non_finite; 2 bad_series; 3 syntax; 3 unsupported; 4 bad_series; 2 skipped`
 	for version, message := range messages(t) {
 		d, err := decode(version, message)
 		if err != nil {
@@ -65,7 +66,7 @@ func TestBothVersions(t *testing.T) {
 		for _, refusal := range d.Report.First {
 			got += fmt.Sprint(refusal.Line, " ", refusal.Reason, "; ")
 		}
-		if got += fmt.Sprint(d.Stale, " stale"); got != want {
+		if got += fmt.Sprint(d.Report.Skipped, " skipped"); got != want {
 			t.Errorf("version %d: got %s", version, got)
 		}
 		if _, err := decode(version, message[:len(message)-1]); err == nil {

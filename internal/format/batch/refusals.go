@@ -2,6 +2,7 @@ package batch
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -19,6 +20,9 @@ const (
 	BadSeries      Reason = "bad_series"
 	Unsupported    Reason = "unsupported"
 )
+
+// MaxTime is the latest time that can be written. A range excludes its end, so none could hold a later one.
+const MaxTime = math.MaxInt64 - 1
 
 // ListedRefusals is how many refusals an answer lists.
 const ListedRefusals = 100
@@ -38,6 +42,7 @@ type Refusal struct {
 // Report is what became of a request's points. Every point that it does not count was stored.
 type Report struct {
 	Replays int
+	Skipped int // NaNs in remote write, and strings if the sender asks
 	Refused int
 	First   []Refusal // in line order
 
@@ -101,6 +106,7 @@ func (r *Report) list(b *Builder, reason Reason, indexes []uint32) {
 // Merge adds the report of another stretch of the same request.
 func (r *Report) Merge(other *Report) {
 	r.Replays += other.Replays
+	r.Skipped += other.Skipped
 	r.Refused += other.Refused
 	r.NoRoom, r.NoRoomFor = r.NoRoom+other.NoRoom, cmp.Or(r.NoRoomFor, other.NoRoomFor)
 	r.First = append(r.First, other.First...)

@@ -20,6 +20,7 @@ const (
 const (
 	MeasurementLabel = "_measurement"
 	DatabaseLabel    = "_db"
+	PolicyLabel      = "_rp"
 )
 
 // CheckName says why a series cannot have this name.
@@ -64,16 +65,6 @@ func AppendDevice(dst []byte, labels []RawLabel) ([]byte, error) {
 		}
 	}
 	return dst, nil
-}
-
-// WithLabel returns a device with one more label, which it must not have yet.
-func WithLabel(d Device, name, value string) (Device, error) {
-	labels := []RawLabel{{[]byte(name), []byte(value)}}
-	for n, v := range Labels(d) {
-		labels = append(labels, RawLabel{[]byte(n), []byte(v)})
-	}
-	device, err := AppendDevice(nil, labels)
-	return string(device), err
 }
 
 // New checks a name and labels, and returns their series.

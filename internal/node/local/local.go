@@ -33,7 +33,7 @@ type Options struct {
 	Groups int           // likewise
 	Memory int64         // bytes for each node; zero divides the machine
 	Args   []string      // more flags for every node
-	Token  string        // the write token, if Args or the environment give the nodes one
+	Token  string        // the admin token that Args or the environment give the nodes; without it they take none from the environment
 	// Outlive lets the nodes run on if this process is killed. The next Start in Dir replaces them.
 	Outlive bool
 }

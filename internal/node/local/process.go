@@ -57,7 +57,9 @@ func (c *Cluster) StartNode(i int) error {
 	cmd.Stdout, cmd.Stderr = log, log
 	// The environment may describe a real machine's node. These nodes speak plain HTTP on loopback.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
-		return strings.HasPrefix(setting, "SHARDLINE_TLS_") || strings.HasPrefix(setting, "SHARDLINE_ADVERTISE=")
+		name, _, _ := strings.Cut(setting, "=")
+		name, ours := strings.CutPrefix(name, "SHARDLINE_")
+		return ours && (strings.HasPrefix(name, "TLS_") || name == "ADVERTISE" || c.opts.Token == "" && strings.Contains(name, "TOKEN"))
 	})
 	if !c.opts.Outlive {
 		cmd.SysProcAttr = dieWithParent()

@@ -15,8 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/node/machine"
 )
 
-// minTokenLength refuses tokens that could be guessed over the network.
-const minTokenLength = 16
+const secureHelp = "; `shardline secure` makes the secret and the tokens"
 
 // Config is the settings of a node's process.
 type Config struct {
@@ -30,6 +29,8 @@ type Config struct {
 
 	Secret            string
 	Tokens            api.Tokens
+	TokenFile         string   // replaces Tokens, and is followed as it changes
+	AllowedHosts      []string // names by which clients may reach a node that has no tokens
 	CertFile, KeyFile string
 
 	Memory    int64
@@ -68,7 +69,6 @@ func (c *Config) complete() (cluster.Node, error) {
 }
 
 func (c *Config) checkExposure() error {
-	const help = "; `shardline secure` makes the secret and the tokens"
 	for _, flag := range [][2]string{{"--listen", c.Listen}, {"--http", c.HTTP}} {
 		host, port, err := net.SplitHostPort(flag[1])
 		if err != nil {
@@ -81,26 +81,16 @@ func (c *Config) checkExposure() error {
 			continue
 		}
 		if c.Secret == "" {
-			return fmt.Errorf("%s %s is off loopback, which needs --secret"+help, flag[0], flag[1])
+			return fmt.Errorf("%s %s is off loopback, which needs --secret"+secureHelp, flag[0], flag[1])
 		}
-		if flag[0] == "--http" && c.Tokens.Write == "" {
-			return fmt.Errorf("--http %s is off loopback, which needs --write-token"+help, flag[1])
-		}
-	}
-	for _, token := range []string{c.Tokens.Read, c.Tokens.Write, c.Tokens.Admin} {
-		if token != "" && len(token) < minTokenLength {
-			return fmt.Errorf("a token has %d characters, want at least %d"+help, len(token), minTokenLength)
+		if flag[0] == "--http" && len(c.Tokens.Write) == 0 && c.TokenFile == "" {
+			return fmt.Errorf("--http %s is off loopback, which needs --write-token"+secureHelp, flag[1])
 		}
 	}
-	switch t := c.Tokens; {
-	case t.Write == "" && (t.Read != "" || t.Admin != ""):
-		return errors.New("--read-token and --admin-token need --write-token")
-	case t.Read != "" && (t.Read == t.Write || t.Read == t.Admin):
-		return errors.New("--read-token must differ from the other tokens")
-	case (c.CertFile == "") != (c.KeyFile == ""):
+	if (c.CertFile == "") != (c.KeyFile == "") {
 		return errors.New("--tls-cert and --tls-key go together")
 	}
-	return nil
+	return checkTokens(c.Tokens)
 }
 
 // reachable puts host in an address that names none, such as 0.0.0.0:8400.

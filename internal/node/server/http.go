@@ -50,7 +50,11 @@ func (s *server) refuse(reason string) {
 // serve answers as a running node.
 func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	mux := s.adminMux()
-	mux.Handle("GET "+admin.StatusPath, answer(func(ctx context.Context, _ struct{}) (*admin.Status, error) { return n.Status(ctx), nil }))
+	mux.Handle("GET "+admin.StatusPath, answer(func(ctx context.Context, _ struct{}) (*admin.Status, error) {
+		status := n.Status(ctx)
+		s.credentials.report(status)
+		return status, nil
+	}))
 	mux.Handle("GET "+admin.WritablePath, answer(func(ctx context.Context, _ struct{}) (admin.Layout, error) { return n.Writable(ctx) }))
 	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
@@ -69,7 +73,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 }
 
 func (s *server) install(cfg api.Config) {
-	cfg.Tokens, cfg.MemoryBytes, cfg.SlowQuery = s.cfg.Tokens, s.cfg.Memory/5, s.cfg.SlowQuery
+	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, s.cfg.Memory/5, s.cfg.SlowQuery
 	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
 	inner := api.New(cfg)

@@ -11,6 +11,7 @@ import (
 func (s *server) newMetrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	with := promauto.With(registry)
+	s.credentials.measure(with)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_peer_connections", Help: "Connections that other nodes hold to this one.",
 	}, func() float64 { return float64(s.transport.Connections()) })

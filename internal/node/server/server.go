@@ -27,15 +27,16 @@ import (
 )
 
 type server struct {
-	cfg       Config
-	self      cluster.Node // without its ID
-	transport *transport.Transport
-	lobby     *lobby
-	web       *http.Server
-	node      atomic.Pointer[node.Node] // nil while none runs
-	handler   atomic.Pointer[http.Handler]
-	starting  context.Context // ends when the node first opens, or after startHold
-	started   context.CancelFunc
+	cfg         Config
+	self        cluster.Node // without its ID
+	transport   *transport.Transport
+	lobby       *lobby
+	credentials *credentials
+	web         *http.Server
+	node        atomic.Pointer[node.Node] // nil while none runs
+	handler     atomic.Pointer[http.Handler]
+	starting    context.Context // ends when the node first opens, or after startHold
+	started     context.CancelFunc
 }
 
 // Run serves until ctx ends, or until the node is removed or cannot be opened.
@@ -56,6 +57,9 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 
 	s := &server{cfg: cfg, self: self}
+	if s.credentials, err = loadCredentials(&cfg); err != nil {
+		return err
+	}
 	s.starting, s.started = context.WithTimeout(ctx, startHold)
 	defer s.started()
 	if s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log); err != nil {
@@ -74,6 +78,7 @@ func Run(ctx context.Context, cfg Config) error {
 	// The node outlives ctx, to finish the requests in progress.
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
+	go s.credentials.follow(running)
 	defer context.AfterFunc(ctx, func() { s.shutDown(); stop() })()
 	if err = s.keepRunning(running); running.Err() != nil {
 		cfg.Log.Info("stopped")
@@ -91,11 +96,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 		ErrorLog:          slog.NewLogLogger(s.cfg.Log.Handler(), slog.LevelWarn),
 	}
 	if s.cfg.CertFile != "" {
-		cert, err := tls.LoadX509KeyPair(s.cfg.CertFile, s.cfg.KeyFile)
-		if err != nil {
-			return nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
-		}
-		web.TLSConfig = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}
+		web.TLSConfig = &tls.Config{GetCertificate: s.credentials.present, MinVersion: tls.VersionTLS12}
 	}
 	l, err := net.Listen("tcp", s.cfg.HTTP)
 	if err != nil {

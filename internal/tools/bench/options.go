@@ -20,7 +20,7 @@ type Options struct {
 	// Announce, if set, is told each stage as it begins.
 	Announce func(stage string) `kong:"-"`
 
-	Seed     uint64        `group:"Data" default:"1" help:"Seed of the fleet. Keep one seed for each cluster."`
+	Seed     uint64        `group:"Data" default:"1" env:"-" help:"Seed of the fleet. Keep one seed for each cluster."`
 	History  Length        `group:"Data" default:"1d" help:"How much history to load and to chart, such as 90d. With 0 the fleet starts empty."`
 	End      time.Time     `group:"Data" help:"End the history at this RFC 3339 time instead of now, with no live writes."`
 	Slice    time.Duration `group:"Data" default:"168h" help:"The cluster's slice length."`

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/lineproto"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const writePathV3 = "/api/v3/write_lp"
+
+// writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
+func writeParams(r *http.Request) (params url.Values, database series.Database, err error) {
+	if params, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return nil, database, badField("query string", "%v", err)
+	}
+	db, bucket := params.Get("db"), params.Get("bucket")
+	if db != "" && bucket != "" && db != bucket {
+		return nil, database, badField("bucket", "it differs from db: give one of them")
+	}
+	database, err = series.ParseDatabase(cmp.Or(db, bucket), params.Get("rp"))
+	return params, database, orBadRequest(err, "db or bucket")
+}
+
+// lineOptions are the settings of a write in line protocol.
+type lineOptions struct {
+	lineproto.Options
+
+	allOrNone bool // store nothing if the parser refuses anything
+}
+
+func lineOptionsOf(r *http.Request) (lineOptions, error) {
+	params, database, err := writeParams(r)
+	if err != nil {
+		return lineOptions{}, err
+	}
+	opts := lineOptions{Options: lineproto.Options{Database: database, Now: time.Now().UnixNano()}}
+	precision := params.Get("precision")
+	if r.URL.Path == writePathV3 {
+		precision, opts.allOrNone = cmp.Or(precision, "auto"), params.Get("accept_partial") == "false"
+	}
+	if opts.Precision, err = lineproto.ParsePrecision(precision); err != nil {
+		return opts, badField("precision", "%v", err)
+	}
+	// Telegraf's v1 output can add only a header, and its v3 output only a parameter.
+	switch choice := cmp.Or(params.Get("strings"), r.Header.Get("X-Shardline-Strings"), "refuse"); choice {
+	case "skip", "refuse":
+		opts.SkipStrings = choice == "skip"
+		return opts, nil
+	default:
+		return opts, badField("strings", "%.32q is neither skip nor refuse", choice)
+	}
+}
+
+// Telegraf's v1 output and influxdb-java decide whether to send a batch again by phrases in the error's text.
+// An error may quote a user's text, so it loses every such phrase, and a final one then gains finalPhrase.
+const finalPhrase = "unable to parse"
+
+var influxPhrases = strings.NewReplacer(
+	finalPhrase, "cannot parse", "partial write", "incomplete write", "retention policy not found", "no such retention",
+	"points beyond retention policy", "points past retention", "hinted handoff queue not empty", "queue not empty",
+	"database not found", "no such database", "field type conflict", "conflict of types", "authorization failed", "not authorized",
+	"username required", "no username", "to write to database", "to write to the database")
+
+// forInflux words the errors of a write so that Influx's clients repeat it only if that can help.
+func forInflux(serve handler) handler {
+	return func(w *response, r *http.Request) error {
+		err := serve(w, r)
+		if f, ok := errors.AsType[*failure](err); ok && f.status < http.StatusInternalServerError {
+			final := *f
+			final.Message = finalPhrase + " or store: " + influxPhrases.Replace(f.Message)
+			return &final
+		}
+		return err
+	}
+}
