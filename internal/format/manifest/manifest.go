@@ -47,7 +47,7 @@ type Built struct {
 	Runs   []RunInfo // by Series
 }
 
-// Probe names one run, and for Find the ascending times to look up in it.
+// Probe names one run, and for Find and Ranks the ascending times to look up in it.
 type Probe struct {
 	File   int // an index into the files that go with the probes
 	Series uint32
@@ -79,6 +79,7 @@ type TimeSet struct{ Grids []Grid }
 type MergeSeries struct {
 	Series   uint32
 	KeepFrom int64 // earlier points are dropped
+	Hidden   Holes // so are these
 	Files    []int // indexes into Merge.Inputs
 }
 

@@ -330,10 +330,15 @@ func (z *Merge) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *MergeSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Series)
 	o = msgp.AppendInt64(o, z.KeepFrom)
+	o, err = z.Hidden.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Hidden")
+		return
+	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
 		o = msgp.AppendInt(o, z.Files[za0001])
@@ -349,8 +354,8 @@ func (z *MergeSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
+	if zb0001 != 4 {
+		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
 		return
 	}
 	z.Series, bts, err = msgp.ReadUint32Bytes(bts)
@@ -361,6 +366,11 @@ func (z *MergeSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 	z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
 	if err != nil {
 		err = msgp.WrapError(err, "KeepFrom")
+		return
+	}
+	bts, err = z.Hidden.UnmarshalMsg(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Hidden")
 		return
 	}
 	var zb0002 uint32
@@ -387,7 +397,7 @@ func (z *MergeSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *MergeSeries) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Files) * (msgp.IntSize))
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + z.Hidden.Msgsize() + msgp.ArrayHeaderSize + (len(z.Files) * (msgp.IntSize))
 	return
 }
 

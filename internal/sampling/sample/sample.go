@@ -11,6 +11,7 @@ import (
 	"sort"
 
 	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -72,6 +73,11 @@ type span struct {
 
 // Reset points the Part at what runs and the sorted loose points t, v hold in [first, last].
 func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64) {
+	p.ResetCut(runs, nil, t, v, first, last)
+}
+
+// ResetCut is Reset for runs with spans of time cut out. holes is empty, or has the holes of each run.
+func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v []float64, first, last int64) {
 	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
 	p.splits.forget()
 	p.search.patience, p.search.setback, p.window.start, p.window.end = 0, 0, 0, 0
@@ -82,7 +88,13 @@ func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64
 	for k := range runs {
 		s := source{run: runs[k], size: runs[k].Len(), tall: slice.LevelsFor(runs[k].Len()) > 0}
 		s.first, s.last = s.run.Span()
-		p.addSource(s, first, last)
+		if len(holes) == 0 {
+			p.addSource(s, first, last)
+			continue
+		}
+		for from, to := range holes[k].Around(first, last) {
+			p.addSource(s, from, to)
+		}
 	}
 	if len(t) > 0 {
 		p.addSource(source{loose: columns{t, v}, size: len(t), first: t[0], last: t[len(t)-1]}, first, last)

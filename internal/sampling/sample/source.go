@@ -7,7 +7,7 @@ import (
 // maxReaders bounds a Part's memory. Past it, interleaved runs take turns with a reader and decode more.
 const maxReaders = 24
 
-// source is a run, or the loose points. Its indexes count from its own first point.
+// source is a run, a stretch of one between holes, or the loose points. Its indexes count from its own first point.
 type source struct {
 	run         slice.Run
 	reader      *reader

@@ -22,7 +22,8 @@ const (
 // Chart is the Job of sampling one series.
 type Chart struct {
 	spec    *Spec
-	pieces  []piece
+	pieces  []piece // without those that were counted and found empty
+	lone    bool    // the series was given as one piece
 	phase   phase
 	way     Way
 	zigzag  bool  // so one guess is not enough
@@ -34,16 +35,17 @@ type Chart struct {
 
 type piece struct {
 	Piece
-	t []int64 // a final answer
-	v []float64
+	number int     // among the pieces given
+	t      []int64 // a final answer
+	v      []float64
 	*walked
 }
 
 // NewChart returns the Job of sampling a series.
 func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
-	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), way: how.Way, spare: how.SpareBytes}
+	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), lone: len(pieces) == 1, way: how.Way, spare: how.SpareBytes}
 	for i, p := range pieces {
-		c.pieces[i].Piece = p
+		c.pieces[i].Piece, c.pieces[i].number = p, i
 	}
 	return c
 }
@@ -63,6 +65,9 @@ func (c *Chart) Ask(r *Round) {
 		c.askWalks(r)
 	}
 	for len(r.Steps) == asked && (c.phase < walking || c.inDoubt()) {
+		if c.phase == counting {
+			c.pieces = slices.DeleteFunc(c.pieces, func(p piece) bool { return p.Count == 0 })
+		}
 		switch {
 		case c.phase == walking:
 			c.inFull, c.settled = true, 0
@@ -80,6 +85,18 @@ func (c *Chart) Ask(r *Round) {
 			c.askWalks(r)
 		}
 	}
+	for i := asked; i < len(r.Steps); i++ {
+		r.Steps[i].Piece = c.pieces[r.Steps[i].Piece].number
+	}
+}
+
+// placeOf returns where the piece of a number is in c.pieces.
+func (c *Chart) placeOf(number int) int {
+	at := min(number, len(c.pieces)-1)
+	for c.pieces[at].number > number {
+		at--
+	}
+	return at
 }
 
 func (c *Chart) inDoubt() bool {
@@ -87,7 +104,8 @@ func (c *Chart) inDoubt() bool {
 }
 
 // Accept implements Job.
-func (c *Chart) Accept(piece int, answer []byte) error {
+func (c *Chart) Accept(number int, answer []byte) error {
+	piece := c.placeOf(number)
 	p, r := &c.pieces[piece], &reader{rest: answer}
 	switch c.phase {
 	case gathering:
@@ -155,7 +173,8 @@ func (c *Chart) Work(piece int) int {
 func (c *Chart) askCounts(r *Round) {
 	c.phase = counting
 	for i := range c.pieces {
-		if !c.pieces[i].Exact && c.spec.Method == chart.LTTB { // lttb-time counts as it surveys
+		// lttb-time counts as it surveys, but an empty piece cannot be surveyed.
+		if p := &c.pieces[i]; p.Holes || !p.Exact && c.spec.Method == chart.LTTB {
 			r.add(i, 0, 0, r.begin(opCount))
 		}
 	}
@@ -221,7 +240,7 @@ func (c *Chart) lookAhead() {
 
 // Len returns at least the number of points that Result appends.
 func (c *Chart) Len() (n int) {
-	for i := 0; i < len(c.pieces) && len(c.pieces) > 1; i++ {
+	for i := 0; i < len(c.pieces) && !c.lone; i++ {
 		if p := &c.pieces[i]; c.phase == gathering {
 			n += len(p.t)
 		} else {
@@ -234,7 +253,7 @@ func (c *Chart) Len() (n int) {
 // Result returns the chart, once the Job is done. The chart of a single piece lies in its accepted answer.
 // Any other is appended to t and v, which must be empty.
 func (c *Chart) Result(t []int64, v []float64) ([]int64, []float64) {
-	if len(c.pieces) == 1 {
+	if c.lone {
 		return c.pieces[0].t, c.pieces[0].v
 	}
 	for i := range c.pieces {

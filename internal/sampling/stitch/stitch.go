@@ -19,12 +19,13 @@ type Spec struct {
 }
 
 // Piece is all points of a series in a span of time. A series' pieces are in time order and do not
-// overlap. A piece may be empty only if it is the only one.
+// overlap. A piece may be empty only if it is the only one, or has holes.
 type Piece struct {
 	First, Last int64 // inclusive
 	Count       int64
 	Exact       bool  // if not, Count is an upper bound
 	Excess      int64 // how many of Count probably lie outside the span; only a hint
+	Holes       bool  // some of its points may have been deleted; it is then not Exact
 }
 
 // Job is the gateway's side of some work on one series.

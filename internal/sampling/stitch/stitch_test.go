@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -15,9 +16,10 @@ import (
 // shard is a piece as a node would hold it.
 type shard struct {
 	Piece
-	runs []slice.Run
-	t    []int64
-	v    []float64
+	runs  []slice.Run
+	holes []manifest.Holes
+	t     []int64
+	v     []float64
 }
 
 // newShard spreads points over the given number of interleaved runs, and loose points if mix is not nil.
@@ -51,11 +53,43 @@ func newShard(tb testing.TB, t []int64, v []float64, runs int, mix *rand.Rand) s
 	return s
 }
 
+// punch cuts random holes in the shards' runs, and returns the points that are left.
+func punch(tb testing.TB, rng *rand.Rand, shards []shard, times []int64, values []float64) (t []int64, v []float64) {
+	gone := map[int64]bool{}
+	for i := range shards {
+		s := &shards[i]
+		if s.Holes = rng.IntN(2) == 0; !s.Holes {
+			continue
+		}
+		s.holes = make([]manifest.Holes, len(s.runs))
+		for k := range s.runs {
+			run, _, err := s.runs[k].AppendPoints(nil, nil, 0, s.runs[k].Len())
+			if err != nil {
+				tb.Fatal(err)
+			}
+			for from := rng.IntN(2) * rng.IntN(len(run)); from < len(run); {
+				hole := run[from:min(len(run), from+1+rng.IntN(2*len(run)))]
+				s.holes[k] = append(s.holes[k], manifest.Hole{First: hole[0], Last: hole[len(hole)-1]})
+				for _, t := range hole {
+					gone[t] = true
+				}
+				from += len(hole) + rng.IntN(len(run))
+			}
+		}
+	}
+	for i := range times {
+		if !gone[times[i]] {
+			t, v = append(t, times[i]), append(v, values[i])
+		}
+	}
+	return t, v
+}
+
 // clip drops the shards outside the range and trims the others, as a plan does.
 func clip(shards []shard, spec *Spec) (kept []shard, pieces []Piece) {
 	for _, s := range shards {
 		if s.Last >= spec.Start && s.First < spec.End {
-			s.Exact = s.First >= spec.Start && s.Last < spec.End
+			s.Exact = !s.Holes && s.First >= spec.Start && s.Last < spec.End
 			s.First, s.Last = max(s.First, spec.Start), min(s.Last, spec.End-1)
 			kept, pieces = append(kept, s), append(pieces, s.Piece)
 		}
@@ -75,7 +109,7 @@ func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost 
 		cost.rounds++
 		for _, step := range slices.Backward(r.Steps) {
 			s := &shards[step.Piece]
-			w.Part.Reset(s.runs, s.t, s.v, s.First, s.Last)
+			w.Part.ResetCut(s.runs, s.holes, s.t, s.v, s.First, s.Last)
 			offset := step.Piece % 2 // answers are read in place only where they are aligned
 			answer, err := w.Answer(make([]byte, offset), spec, step.Question)
 			if err == nil {
@@ -92,7 +126,7 @@ func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost 
 
 func TestAnyCutEqualsReference(t *testing.T) {
 	var w Worker
-	for seed := range uint64(6000) {
+	for seed := range uint64(9000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		times, values := awkward.Series(rng, 1+rng.IntN(1<<(2+rng.IntN(9))))
 		var all []shard
@@ -103,6 +137,10 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		}
 		req := awkward.Request(rng, times)
 		spec := &Spec{Method: req.Method, Start: req.Start, End: req.End, Points: req.Points, GapNanos: req.GapNanos, MaxGaps: rng.IntN(40)}
+		holed := seed >= 6000
+		if holed {
+			times, values = punch(t, rng, all, times, values)
+		}
 		shards, pieces := clip(all, spec)
 		wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
@@ -118,6 +156,9 @@ func TestAnyCutEqualsReference(t *testing.T) {
 			limit := 2 + len(pieces)
 			if job.inFull { // it surveyed and walked a second time
 				limit += 1 + len(pieces)
+			}
+			if holed && spec.Method == chart.LTTBTime { // it had to count
+				limit++
 			}
 			if cost.rounds > limit {
 				t.Fatalf("seed %d, way %d: %d rounds for %d pieces", seed, way, cost.rounds, len(pieces))

@@ -39,21 +39,22 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {
 		var (
-			part sample.Part
-			runs []slice.Run
-			t    []int64
-			v    []float64
+			part  sample.Part
+			runs  []slice.Run
+			holes []manifest.Holes
+			t     []int64
+			v     []float64
 		)
 		for _, series := range m.Series {
-			runs = runs[:0]
+			runs, holes = runs[:0], holes[:0]
 			for _, i := range series.Files {
 				run, err := files[i].Run(series.Series)
 				if err != nil {
 					return err
 				}
-				runs = append(runs, run)
+				runs, holes = append(runs, run), append(holes, series.Hidden.In(m.Inputs[i].ID))
 			}
-			part.Reset(runs, nil, nil, series.KeepFrom, math.MaxInt64)
+			part.ResetCut(runs, holes, nil, nil, series.KeepFrom, math.MaxInt64)
 			for i := 0; i < part.Len() && ctx.Err() == nil; i += mergeStepPoints {
 				if t, v = part.AppendPoints(t[:0], v[:0], i, min(i+mergeStepPoints, part.Len())); part.Err() != nil {
 					break

@@ -8,7 +8,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:tuple chunkRequest pullRequest
-//msgp:tuple findRequest findReply pointsReply mergeReply
+//msgp:tuple findRequest findReply pointsReply ranksReply mergeReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -20,6 +20,7 @@ var (
 	confirmMethod = rpc.NewMethod[cluster.FileID, rpc.Empty]("holder.Confirm")
 	findMethod    = rpc.NewMethod[findRequest, findReply]("holder.Find")
 	pointsMethod  = rpc.NewMethod[findRequest, pointsReply]("holder.Points")
+	ranksMethod   = rpc.NewMethod[findRequest, ranksReply]("holder.Ranks")
 	timesMethod   = rpc.NewMethod[findRequest, manifest.TimeSet]("holder.Times")
 	mergeMethod   = rpc.NewMethod[manifest.Merge, mergeReply]("holder.Merge")
 )
@@ -42,5 +43,7 @@ type findRequest struct {
 type findReply struct{ Hits []manifest.Hit }
 
 type pointsReply struct{ Runs []manifest.Points }
+
+type ranksReply struct{ Ranks [][]int }
 
 type mergeReply struct{ Files []manifest.Built }

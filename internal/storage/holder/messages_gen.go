@@ -371,3 +371,74 @@ func (z *pullRequest) Msgsize() (s int) {
 	s = 1 + z.File.Msgsize() + msgp.BoolSize
 	return
 }
+
+// MarshalMsg implements msgp.Marshaler
+func (z *ranksReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ranks)))
+	for za0001 := range z.Ranks {
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Ranks[za0001])))
+		for za0002 := range z.Ranks[za0001] {
+			o = msgp.AppendInt(o, z.Ranks[za0001][za0002])
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ranksReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	if zb0001 != 1 {
+		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
+		return
+	}
+	var zb0002 uint32
+	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err, "Ranks")
+		return
+	}
+	if cap(z.Ranks) >= int(zb0002) {
+		z.Ranks = (z.Ranks)[:zb0002]
+	} else {
+		z.Ranks = make([][]int, zb0002)
+	}
+	for za0001 := range z.Ranks {
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ranks", za0001)
+			return
+		}
+		if cap(z.Ranks[za0001]) >= int(zb0003) {
+			z.Ranks[za0001] = (z.Ranks[za0001])[:zb0003]
+		} else {
+			z.Ranks[za0001] = make([]int, zb0003)
+		}
+		for za0002 := range z.Ranks[za0001] {
+			z.Ranks[za0001][za0002], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ranks", za0001, za0002)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ranksReply) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize
+	for za0001 := range z.Ranks {
+		s += msgp.ArrayHeaderSize + (len(z.Ranks[za0001]) * (msgp.IntSize))
+	}
+	return
+}

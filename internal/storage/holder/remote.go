@@ -75,6 +75,35 @@ func (s *Store) servePoints(ctx context.Context, req *findRequest) (*pointsReply
 	})
 }
 
+// Ranks returns, for each time of each probe, how many of the run's points are earlier.
+func (s *Store) Ranks(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([][]int, error) {
+	ranks := make([][]int, len(probes))
+	return ranks, s.probe(ctx, files, probes, func(ctx context.Context, node cluster.NodeID, req *findRequest, origin []int) error {
+		reply, err := ranksMethod.Call(ctx, s.cfg.Net, node, req)
+		if err != nil {
+			return err
+		}
+		for i, found := range reply.Ranks {
+			ranks[origin[i]] = found
+		}
+		return nil
+	})
+}
+
+func (s *Store) serveRanks(ctx context.Context, req *findRequest) (*ranksReply, error) {
+	reply := &ranksReply{Ranks: make([][]int, len(req.Probes))}
+	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) error {
+		for _, t := range req.Probes[i].Times {
+			rank, err := run.Rank(t)
+			if err != nil {
+				return err
+			}
+			reply.Ranks[i] = append(reply.Ranks[i], rank)
+		}
+		return nil
+	})
+}
+
 func (s *Store) eachRun(ctx context.Context, req *findRequest, f func(probe int, run *slice.Run) error) error {
 	return s.Read(ctx, req.Files, func(files []*slice.File) error {
 		for i, p := range req.Probes {

@@ -89,6 +89,7 @@ func Open(cfg Config) (*Store, error) {
 	pullMethod.Handle(cfg.Net, s.servePull)
 	confirmMethod.Handle(cfg.Net, s.serveConfirm)
 	findMethod.Handle(cfg.Net, s.serveFind)
+	ranksMethod.Handle(cfg.Net, s.serveRanks)
 	pointsMethod.Handle(cfg.Net, s.servePoints)
 	timesMethod.Handle(cfg.Net, s.serveTimes)
 	mergeMethod.Handle(cfg.Net, s.serveMerge)
