@@ -58,3 +58,16 @@ upper quartile. The first screenshot showed it breaking a healthy deadband tempe
 It is now the 95th percentile. Where that is shorter than the gaps asked for, it has to be estimated: the mean interval
 broke the same sensors again over 3 hours, so a series with many gaps gets up to 3 means. No rule on times alone can tell a stuck deadband sensor from a dead one, so the user can
 name a length.
+
+Two cases beat that rule. A range that holds only an outage's two edges has one interval, which is then the usual one. No
+rule inside the range can help, so for a series with under 8 points the page looks at 17 times the range, up to three
+times over, once for each view. And 3 hours is 1/720 of 90 days, so it was never asked for, and is under a pixel when it
+is. The share is now 1/1,000 (1/1,500 would take 200 series of `m4` to the edge of the budget), and a narrow outage gets a
+wedge on the axis. Widening the break itself was rejected: with a short gap length chosen it would erase every point.
+
+## What the mouse points at
+
+The first version took each trace's point nearest in time and then the nearest of those. At 1,500 points to 600 pixels a
+spike is rarely its trace's nearest in time. All points within 16 pixels now compete. In other panels the nearest pick
+may be hours from the time pointed at. Asking the cluster for the raw value at every move of the mouse would show a point
+that is not on the line, so the legend shows the pick with its time.

@@ -1,5 +1,6 @@
 // The node's HTTP API. Charts come as Arrow, whose columns hold nanoseconds exactly and need no parsing.
 import { tableFromIPC } from "@uwdata/flechette";
+import { setClock } from "./clock";
 import type { Line, Series } from "./series";
 import type { Range } from "./time";
 import { currentToken, replaceToken } from "./token";
@@ -8,7 +9,8 @@ import { currentToken, replaceToken } from "./token";
 const PATIENCE_MS = 20_000;
 
 export interface Question {
-  series: string[];
+  /** Selectors, or exact series. */
+  series: (string | { name: string; labels: Record<string, string> })[];
   /** Nanoseconds, or a time that the node works out, such as now-1h. */
   start: bigint | string;
   end: bigint | string;
@@ -67,12 +69,18 @@ export async function fetchSeries(selectors: string[], limit: number, signal: Ab
   return { series, truncated: listing.truncated };
 }
 
-export async function fetchLabels(signal: AbortSignal): Promise<string[]> {
-  return (await lookUp<{ labels: string[] }>("labels", [], signal)).labels;
+export async function fetchLabels(selectors: string[], signal: AbortSignal): Promise<string[]> {
+  return (await lookUp<{ labels: string[] }>("labels", selectors, signal)).labels;
 }
 
 export async function fetchValues(label: string, selectors: string[], signal: AbortSignal): Promise<string[]> {
   return (await lookUp<{ values: string[] }>(`labels/${encodeURIComponent(label)}/values`, selectors, signal)).values;
+}
+
+/** Sets the clock before any answer has. If the node does not answer, the next request says so. */
+export async function fetchClock(): Promise<void> {
+  const response = await fetch("ping", { signal: AbortSignal.timeout(PATIENCE_MS) }).catch(() => undefined);
+  if (response) setClock(response.headers);
 }
 
 async function lookUp<T>(path: string, selectors: string[], signal: AbortSignal, more: string[][] = []): Promise<T> {
@@ -98,6 +106,7 @@ async function send(path: string, signal: AbortSignal, chart?: string) {
         headers,
         signal: AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]),
       });
+      setClock(response.headers);
       body = await response.arrayBuffer();
     } catch {
       signal.throwIfAborted();

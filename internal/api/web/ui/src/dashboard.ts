@@ -1,19 +1,19 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
-import { fetchChart, type Question } from "./api";
-import { extentOf, suggestPanels } from "./discover";
+import { fetchChart, fetchClock, type Question } from "./api";
+import { dateOf, now } from "./clock";
+import { exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId, messageOf } from "./dom";
 import { gapThreshold } from "./gaps";
 import { Panel, type PanelActions } from "./panel";
 import { askTogether } from "./refresh";
 import { Search } from "./search";
-import { splitSelectors } from "./series";
-import { clamp, floorTo, formatTime, HOUR, MILLISECOND, parseRelative, type Range, SECOND } from "./time";
+import { type Series, splitSelectors } from "./series";
+import { type Progress, statusLine } from "./status";
+import { clamp, HOUR, parseRelative, type Range } from "./time";
 import { Toolbar } from "./toolbar";
 import { formatView, parseView, pinned, resolve, type View } from "./view";
 
 const POINTS = 1500;
-
-const now = () => BigInt(Date.now()) * MILLISECOND;
 
 export class Dashboard {
   private view = parseView("");
@@ -28,25 +28,22 @@ export class Dashboard {
       change: (settings) => this.change(settings),
       move: (start, end) => this.move(start, end),
       fit: () => this.fit(this.view.panels),
-      refresh: () => {
+      refresh: (settings) => {
         this.search.run();
-        this.load("loading");
+        this.change(settings);
       },
     },
     () => this.view,
   );
 
   private readonly search = new Search({
-    open: (text) => this.open(text),
-    addToLast: (text) => {
-      const { panels } = this.view;
-      this.change({ panels: [...panels.slice(0, -1), [...panels.slice(-1), text].join("; ")] });
-    },
+    open: (what) => withSelector(what, (text) => this.open(text)),
+    addToLast: (what) => withSelector(what, (text) => this.addToLast(text)),
   });
 
   private readonly panelActions: PanelActions = {
     edit: (panel, text) => this.change({ panels: this.panels.map((other) => (other === panel ? text : other.text)) }),
-    open: (text) => this.open(text),
+    open: (series) => withSelector(series, (text) => this.open(text)),
     fit: (panel) => this.fit([panel.text]),
     zoom: (range) => this.change(pinned(range)),
     zoomOut: () => this.move(-1n, 1n),
@@ -58,6 +55,7 @@ export class Dashboard {
       if (this.view.live && !document.hidden) this.load("loading");
     });
     this.search.run();
+    await fetchClock();
     if (location.hash.length > 1) return this.follow();
     this.toolbar.show(this.view);
     const { signal } = this.loading;
@@ -81,6 +79,11 @@ export class Dashboard {
   private open(text: string): void {
     this.change({ panels: [...this.view.panels, text] });
     this.panels.at(-1)?.root.scrollIntoView({ block: "nearest" });
+  }
+
+  private addToLast(text: string): void {
+    const { panels } = this.view;
+    this.change({ panels: [...panels.slice(0, -1), [...panels.slice(-1), text].join("; ")] });
   }
 
   private move(start: bigint, end: bigint): void {
@@ -141,17 +144,22 @@ export class Dashboard {
     for (const panel of panels) panel.wait(state);
     const questions = panels.map((panel) => questionFor(panel.text, view, range));
     const answers = askTogether(questions, (question) => fetchChart(question, signal));
+    const progress: Progress = { shown: 0, failed: 0 };
     const shown = panels.map(async (panel, i) => {
       try {
         const answer = await answers[i]!;
+        if (view.gaps === "auto") await panel.paces.learn(answer, signal);
         if (signal.aborted) return;
         this.range = { start: answer.start, end: answer.end };
         panel.show(answer, view, questions[i]!.method);
-        const at = formatTime(floorTo(now(), SECOND), view.tz);
-        byId("status").textContent = `One snapshot, read at ${at}. Drag to zoom in, double-click to zoom out.`;
+        progress.shown++;
+        progress.readAt ??= dateOf(answer.headers);
       } catch (error) {
-        if (!signal.aborted) panel.fail(error, view, range);
+        if (signal.aborted) return;
+        panel.fail(error, view, range);
+        progress.failed++;
       }
+      byId("status").textContent = statusLine(progress, view);
     });
     await Promise.all(shown);
     if (signal.aborted || !view.live) return;
@@ -174,6 +182,12 @@ function questionFor(text: string, view: View, range: Range): Question {
     points: POINTS,
     gaps: clamp(gapThreshold(view.gaps, range.end - range.start)) || undefined,
   };
+}
+
+/** Passes on selectors as they are, and a series as the selector of it alone. */
+function withSelector(what: string | Series, use: (text: string) => void): void {
+  if (typeof what === "string") use(what);
+  else exactSelector(what, new AbortController().signal).then(use, (error) => notify(messageOf(error)));
 }
 
 function notify(text: string): void {

@@ -1,6 +1,6 @@
 // Finds something to show when the user has not said what, or when.
-import { fetchChart, fetchSeries } from "./api";
-import { labelMatchers, selector, selectorOf, splitSelectors } from "./series";
+import { fetchChart, fetchLabels, fetchSeries } from "./api";
+import { labelMatchers, matcher, type Series, selector, selectorOf, splitSelectors } from "./series";
 import { ALL_TIME, type Range } from "./time";
 
 const SUGGESTED_PANELS = 6;
@@ -17,6 +17,13 @@ export async function suggestPanels(signal: AbortSignal): Promise<string[]> {
   const all = [...new Set(device.series.map((s) => (peers.truncated ? selectorOf(s) : selector(s.name, []))))];
   const count = Math.min(all.length, SUGGESTED_PANELS);
   return Array.from({ length: count }, (_, i) => all[Math.floor((i * all.length) / count)]!);
+}
+
+/** A selector of this series alone: it rules out the labels that other series have besides these. */
+export async function exactSelector(series: Series, signal: AbortSignal): Promise<string> {
+  const labels = await fetchLabels([selectorOf(series)], signal);
+  const absent = labels.filter((label) => !series.labels.has(label)).map((label) => matcher(label, "=", ""));
+  return selector(series.name, [...labelMatchers(series), ...absent]);
 }
 
 /** The range that holds every point of the panels, if they have any. */

@@ -2,8 +2,8 @@
 import type { Line, Points } from "./series";
 import { parseDuration } from "./time";
 
-/** An automatic gap is wider than this share of the chart, which is about two pixels... */
-const NARROWEST_SHARE = 400n;
+/** An automatic gap is wider than this share of the chart, which is about a pixel... */
+const NARROWEST_SHARE = 1000n;
 /** ...and this many times the series' usual interval, so that a slow sensor stays a line. */
 const USUAL_INTERVALS = 4;
 
@@ -17,13 +17,13 @@ export function gapThreshold(setting: string, length: bigint): bigint {
 export function outageLength(line: Line): number {
   const { t } = line.gaps;
   const lengths = Float64Array.from({ length: t.length / 2 }, (_, i) => Number(t[2 * i + 1]! - t[2 * i]!)).sort();
-  if (lengths.length === 0) return 0;
+  if (line.rawPoints < 2) return 0;
   // The usual interval is the 95th percentile, or less in a series so short that one outage would be that.
   const intervals = line.rawPoints - 1;
   const longer = Math.max(Math.floor(intervals / 20), Math.min(3, Math.floor(intervals / 2)));
   if (longer < lengths.length) return USUAL_INTERVALS * lengths.at(-1 - longer)!;
   // It is not among the gaps, so estimate it. Readings at random times have it at 3 means, and leave many gaps.
-  const inGaps = lengths.reduce((sum, length) => sum + length);
+  const inGaps = lengths.reduce((sum, length) => sum + length, 0);
   const mean = (Number(line.t.at(-1)! - line.t[0]!) - inGaps) / (intervals - lengths.length);
   const irregular = lengths.length >= Math.max(5, intervals / 1000);
   return USUAL_INTERVALS * (irregular ? Math.min(lengths[0]!, 3 * mean) : mean);

@@ -8,6 +8,8 @@ const PALETTE = ["#3b82f6", "#f97316", "#10b981", "#e5486d", "#8b5cf6", "#d4a106
 const MARK_SPACING = 8;
 /** A line is noisy if it climbs and falls this many times the chart's width in all. */
 const NOISY_TRAVEL = 20;
+/** An outage narrower than this many pixels is hard to see as a break, so it gets a wedge of this size on the axis. */
+const WEDGE = 7;
 
 export function colorOf(index: number): string {
   return PALETTE[index] ?? `hsl(${(index * 137.508) % 360} 62% ${46 + (index % 3) * 6}%)`;
@@ -28,8 +30,9 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, col
   const marks = new Path2D();
   const markAll = trace.t.length * MARK_SPACING * devicePixelRatio < width;
   const radius = 2 * devicePixelRatio;
+  const wedge = WEDGE * devicePixelRatio;
   let travel = 0;
-  let lastY = 0;
+  let [lastX, lastY] = [0, 0];
   context.beginPath();
   for (let i = 0; i < trace.t.length; i++) {
     const x = timePosition(trace.t[i]!, frame.range) * width;
@@ -37,6 +40,13 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, col
     const starts = i === 0 || trace.breaks.has(i - 1);
     if (starts) context.moveTo(x, y);
     else context.lineTo(x, y);
+    if (i > 0 && starts && x - lastX < wedge) {
+      const middle = (lastX + x) / 2;
+      marks.moveTo(middle - wedge / 2, height);
+      marks.lineTo(middle, height - wedge);
+      marks.lineTo(middle + wedge / 2, height);
+    }
+    lastX = x;
     travel += Math.abs(y - lastY);
     lastY = y;
     // A run with no width would otherwise be invisible.
@@ -58,19 +68,4 @@ function runWidth(trace: Trace, first: number, range: Range): number {
   let last = first;
   while (last < trace.t.length - 1 && !trace.breaks.has(last)) last++;
   return timePosition(trace.t[last]!, range) - timePosition(trace.t[first]!, range);
-}
-
-/** The point nearest in time to t. There is none if t is more than reach inside an outage, or outside the trace. */
-export function pointNear(trace: Trace, t: bigint, reach: bigint): number | undefined {
-  let after = 0;
-  for (let end = trace.t.length; after < end; ) {
-    const middle = (after + end) >> 1;
-    if (trace.t[middle]! < t) after = middle + 1;
-    else end = middle;
-  }
-  const distance = (i: number) => (trace.t[i]! < t ? t - trace.t[i]! : trace.t[i]! - t);
-  const sides = [after - 1, after].filter((i) => i >= 0 && i < trace.t.length);
-  const nearest = sides.length === 2 && distance(after) < distance(after - 1) ? after : sides[0];
-  const joined = sides.length === 2 && !trace.breaks.has(after - 1);
-  return nearest !== undefined && (joined || distance(nearest) <= reach) ? nearest : undefined;
 }

@@ -2,10 +2,12 @@
 import { type Answer, Refusal, type Unreachable } from "./api";
 import { formatValue, toCSV } from "./csv";
 import { button, download, element, messageOf } from "./dom";
-import { outageLength, type Trace, traceOf } from "./gaps";
+import { type Trace, traceOf } from "./gaps";
+import { briefTime, briefValue } from "./hover";
+import { Paces } from "./pace";
 import { colorOf } from "./paint";
 import { Plot, type Pointing } from "./plot";
-import { type Line, selectorOf, shortNames } from "./series";
+import { type Line, type Series, selectorOf, shortNames } from "./series";
 import { timePosition } from "./ticks";
 import { formatTime, type Range } from "./time";
 import type { View } from "./view";
@@ -16,7 +18,7 @@ const MAX_LEGEND_VALUES = 24;
 
 export interface PanelActions {
   edit(panel: Panel, text: string): void;
-  open(text: string): void;
+  open(series: Series): void;
   fit(panel: Panel): void;
   zoom(range: Range): void;
   zoomOut(): void;
@@ -24,6 +26,7 @@ export interface PanelActions {
 
 export class Panel {
   readonly root = element("section", { className: "panel" });
+  paces = new Paces();
   private readonly cost = element("span", { className: "cost" });
   private readonly legend = element("div", { className: "legend" });
   private readonly message = element("div", { className: "message" });
@@ -57,6 +60,7 @@ export class Panel {
   /** Marks the chart as out of date: at once for a new view, and for a live refresh only if that is slow. */
   wait(state: "loading" | "refreshing"): void {
     this.root.dataset.state = state;
+    if (state === "loading") this.paces = new Paces();
     this.csv.disabled = state === "loading" || this.lines.length === 0;
   }
 
@@ -101,19 +105,24 @@ export class Panel {
     this.root.dataset.state = state;
     this.lines = lines;
     this.zone = view.tz;
-    this.traces = lines.map((line) => traceOf(line, view.gaps === "auto" ? outageLength(line) : 0));
+    this.traces = lines.map((line) => traceOf(line, view.gaps === "auto" ? this.paces.outageLength(line) : 0));
     this.plot.show(range, this.traces, view.tz);
     this.csv.disabled = lines.length === 0;
     for (const part of [this.message, this.missing, this.cost]) part.replaceChildren();
+    const { frame } = this.plot;
+    if (frame && lines.length > 0) {
+      this.legend.style.setProperty("--value", `${frame.scale.digits + 3}ch`);
+      this.legend.style.setProperty("--time", `${briefTime(frame.range.start, frame.range, "UTC").length - 1}ch`);
+    }
     if (sameSeries) return;
     this.names = shortNames(lines);
     this.legend.classList.toggle("valued", lines.length <= MAX_LEGEND_VALUES);
-    this.legend.replaceChildren(...lines.map((line, i) => this.legendEntry(selectorOf(line), i)));
+    this.legend.replaceChildren(...lines.map((line, i) => this.legendEntry(line, i)));
   }
 
-  private legendEntry(selector: string, index: number): HTMLElement {
-    const entry = button("", `Open ${selector}`, () => this.actions.open(selector));
-    entry.append(element("span", {}, this.names[index]!), element("b"));
+  private legendEntry({ name, labels }: Series, index: number): HTMLElement {
+    const entry = button("", `Open ${selectorOf({ name, labels })}`, () => this.actions.open({ name, labels }));
+    entry.append(element("span", {}, this.names[index]!), element("b"), element("time"));
     entry.style.setProperty("--series", colorOf(index));
     entry.onmouseenter = entry.onfocus = () => this.plot.highlight(index);
     entry.onmouseleave = entry.onblur = () => this.plot.highlight(undefined);
@@ -136,14 +145,18 @@ export class Panel {
   }
 
   private point({ points, nearest }: Pointing): void {
-    for (const [trace, cell] of this.root.querySelectorAll(".valued b").entries()) {
-      const value = this.traces[trace]?.v[points[trace] ?? -1];
-      cell.textContent = value === undefined ? "" : String(Number(value.toPrecision(5)));
+    const { frame } = this.plot;
+    // Each series has its own picks, which may lie far from the time pointed at, so each value comes with its time.
+    for (const [trace, entry] of this.root.querySelectorAll(".valued button").entries()) {
+      const [{ t, v }, i] = [this.traces[trace]!, points[trace]];
+      const shown = frame && i !== undefined;
+      entry.querySelector("b")!.textContent = shown ? briefValue(v[i]!, frame.scale) : "";
+      entry.querySelector("time")!.textContent = shown ? briefTime(t[i]!, frame.range, this.zone) : "";
     }
     this.tip.hidden = !nearest;
     if (!nearest) return;
-    const { trace, left, top } = nearest;
-    const [{ t, v }, i] = [this.traces[trace]!, points[trace]!];
+    const { trace, index: i, left, top } = nearest;
+    const { t, v } = this.traces[trace]!;
     const parts = [
       this.names[trace]!,
       element("b", {}, formatValue(v[i]!)),

@@ -2,7 +2,8 @@
 import uPlot from "uplot";
 import { element } from "./dom";
 import type { Trace } from "./gaps";
-import { colorOf, type Frame, paint, pointNear } from "./paint";
+import { pointNear, type Spot, spotNear } from "./hover";
+import { colorOf, type Frame, paint } from "./paint";
 import { type Tick, timeAt, timePosition, timeTicks, ValueScale } from "./ticks";
 import { floorTo, type Range } from "./time";
 
@@ -12,11 +13,14 @@ const SLICE_MS = 8;
 /** More traces than this are drawn with the thinnest pen. */
 const CROWD = 16;
 
+/** All plots on the page. They share a cursor. */
+const plots = new Set<Plot>();
+
 export interface Pointing {
-  /** For each trace, its point at the cursor. */
+  /** For each trace, its point nearest in time to the one pointed at, in this chart or another. */
   points: (number | undefined)[];
-  /** The trace nearest the mouse and that point's place, if the mouse is over this chart. */
-  nearest?: { trace: number; left: number; top: number };
+  /** The point nearest the mouse, if the mouse is over this chart. */
+  nearest?: Spot;
 }
 
 export interface PlotEvents {
@@ -30,10 +34,12 @@ export class Plot {
   private readonly resizing: ResizeObserver;
   private layer = element("canvas", { className: "traces" });
   private readonly spotlight = element("canvas");
-  private frame?: Frame;
+  frame?: Frame;
   private traces: Trace[] = [];
   private zone = "UTC";
   private lit?: number;
+  /** The time pointed at. */
+  private time?: bigint;
   private paintings = 0;
 
   constructor(
@@ -77,6 +83,7 @@ export class Plot {
       if (host.clientWidth > 0) this.plot.setSize({ width: host.clientWidth, height: host.clientHeight });
     });
     this.resizing.observe(host);
+    plots.add(this);
   }
 
   /** Replaces the chart. With no range, it is left blank. */
@@ -116,6 +123,7 @@ export class Plot {
 
   destroy(): void {
     this.paintings++;
+    plots.delete(this);
     this.resizing.disconnect();
     this.plot.destroy();
   }
@@ -183,25 +191,27 @@ export class Plot {
     this.plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
   }
 
+  /** Finds the point under the mouse, if that is over this chart, and has every chart show its time. */
   private pointed(): void {
     const { left = -1, top = -1 } = this.plot.cursor;
     const { frame, traces } = this;
-    const pointing: Pointing = { points: [] };
-    if (frame && left >= 0) {
-      const t = timeAt(this.plot.posToVal(left, "x"), frame.range);
-      pointing.points = traces.map((trace) => pointNear(trace, t, (frame.range.end - frame.range.start) / 100n));
+    if (!frame || left < 0) {
+      this.showTime(undefined);
+    } else if (this.area.matches(":hover")) {
+      const size = { width: this.area.clientWidth, height: this.area.clientHeight };
+      const spot = spotNear(traces, frame, { left, top }, size);
+      const t = spot ? traces[spot.trace]!.t[spot.index]! : timeAt(left / size.width, frame.range);
+      for (const plot of plots) plot.showTime(t, plot === this ? spot : undefined);
+    } else {
+      this.showTime(this.time);
     }
-    if (frame && this.area.matches(":hover")) {
-      let least = Infinity;
-      for (const [trace, i] of pointing.points.entries()) {
-        if (i === undefined) continue;
-        const x = this.plot.valToPos(timePosition(traces[trace]!.t[i]!, frame.range), "x");
-        const y = this.plot.valToPos(frame.scale.position(traces[trace]!.v[i]!), "y");
-        const distance = Math.hypot(x - left, y - top);
-        if (distance < least) [least, pointing.nearest] = [distance, { trace, left: x, top: y }];
-      }
-    }
-    this.highlight(pointing.nearest?.trace);
-    this.events.point(pointing);
+  }
+
+  private showTime(t: bigint | undefined, nearest?: Spot): void {
+    const { frame, traces } = this;
+    this.time = t;
+    this.highlight(nearest?.trace);
+    const points = frame && t !== undefined ? traces.map((trace) => pointNear(trace, t, frame.range)) : [];
+    this.events.point({ points, nearest });
   }
 }

@@ -6,11 +6,11 @@ import { readingsOf, selectorFor } from "./words";
 
 const MAX_ROWS = 300;
 const TYPING_PAUSE_MS = 150;
-const LABELS_LIFE_MS = 15_000;
 
 export interface SearchActions {
-  open(panel: string): void;
-  addToLast(selector: string): void;
+  /** Each takes selectors, or one series. */
+  open(what: string | Series): void;
+  addToLast(what: string | Series): void;
 }
 
 export class Search {
@@ -18,7 +18,6 @@ export class Search {
   private readonly results = byId("results");
   private running = new AbortController();
   private typing = 0;
-  private labels = { values: new Map<string, string[]>(), expires: 0 };
 
   constructor(private readonly actions: SearchActions) {
     this.input.oninput = () => {
@@ -53,7 +52,7 @@ export class Search {
     if (this.holdsSelector()) {
       return [note("Press Enter to chart them all."), ...(await this.seriesRows(splitSelectors(text), signal))];
     }
-    const readings = readingsOf(text, text ? await this.labelValues(signal) : new Map());
+    const readings = readingsOf(text, text ? await labelValues(signal) : new Map());
     const namesOf = await Promise.all(
       readings.map(({ matchers }) => fetchValues("__name__", matchers.length ? [`{${matchers}}`] : [], signal)),
     );
@@ -67,16 +66,6 @@ export class Search {
     const names = [...selectors.keys()].sort();
     const rows = names.slice(0, MAX_ROWS).map((name) => this.nameRow(name, selectors.get(name)!));
     return withEnding(rows, names.length > MAX_ROWS);
-  }
-
-  private async labelValues(signal: AbortSignal): Promise<Map<string, string[]>> {
-    if (Date.now() > this.labels.expires) {
-      const labels = [...new Set(["__name__", ...(await fetchLabels(signal))])];
-      const values = await Promise.all(labels.map((label) => fetchValues(label, [], signal)));
-      const expires = Date.now() + LABELS_LIFE_MS;
-      this.labels = { values: new Map(labels.map((label, i) => [label, values[i]!])), expires };
-    }
-    return this.labels.values;
   }
 
   private nameRow(name: string, selectors: string[]): HTMLElement {
@@ -97,18 +86,26 @@ export class Search {
     const { series, truncated } = await fetchSeries(selectors, MAX_ROWS, signal);
     const names = shortNames(series);
     return withEnding(
-      series.map((s: Series, i) => this.row(names[i]!, selectorOf(s))),
+      series.map((s: Series, i) => this.row(names[i]!, s)),
       truncated,
     );
   }
 
-  private row(text: string, selector: string): HTMLElement {
-    const open = button(text, `Open ${selector}`, () => this.actions.open(selector));
-    const add = button("+", "Add to the last panel", () => this.actions.addToLast(selector));
+  private row(text: string, what: string | Series): HTMLElement {
+    const title = `Open ${typeof what === "string" ? what : selectorOf(what)}`;
+    const open = button(text, title, () => this.actions.open(what));
+    const add = button("+", "Add to the last panel", () => this.actions.addToLast(what));
     open.className = "open";
     add.className = "add";
     return element("div", { className: "row" }, open, add);
   }
+}
+
+/** The values of every label. Each search asks anew, so that it finds what was written a moment ago. */
+async function labelValues(signal: AbortSignal): Promise<Map<string, string[]>> {
+  const labels = [...new Set(["__name__", ...(await fetchLabels([], signal))])];
+  const values = await Promise.all(labels.map((label) => fetchValues(label, [], signal)));
+  return new Map(labels.map((label, i) => [label, values[i]!]));
 }
 
 function note(text: string): HTMLElement {

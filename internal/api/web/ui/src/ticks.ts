@@ -98,6 +98,13 @@ export class ValueScale {
     this.span = high * this.shrink - low * this.shrink;
   }
 
+  /** The significant digits that tell apart values a 10,000th of the scale apart, and keep every whole unit below 1e15. */
+  get digits(): number {
+    const places = (value: number) => Math.floor(Math.log10(value)) + 1;
+    const whole = places(Math.max(Math.abs(this.low), Math.abs(this.high)));
+    return this.span > 0 ? Math.min(17, Math.max(5 + whole - places(this.span), 5, whole <= 15 ? whole : 0)) : 17;
+  }
+
   position(value: number): number {
     return this.span === 0 ? 0.5 : 0.05 + 0.9 * ((value * this.shrink - this.low * this.shrink) / this.span);
   }

@@ -1,7 +1,8 @@
 // The controls above the panels. They show a view and ask for changes to it.
+import { now } from "./clock";
 import { button, byId, element } from "./dom";
 import { formatTime, formatUTC, parseRelative, parseTime } from "./time";
-import type { View } from "./view";
+import { following, type View } from "./view";
 
 const PRESETS = ["5m", "1h", "6h", "1d", "7d", "30d", "90d"];
 const LIVE_SECONDS = 5;
@@ -11,7 +12,7 @@ export interface ToolbarActions {
   /** Moves each end of the range by this many halves of its length. */
   move(start: bigint, end: bigint): void;
   fit(): void;
-  refresh(): void;
+  refresh(settings: Partial<View>): void;
 }
 
 export class Toolbar {
@@ -41,18 +42,27 @@ export class Toolbar {
       ...this.presets,
       button("All", "The range that holds every point of these panels", actions.fit),
     );
+    // What the boxes hold, if it was edited. Typing a fixed end holds the view still, as a zoom does.
+    const typed = (): Partial<View> => {
+      const view = current();
+      if (this.from.value === shownAs(view.from, view.tz) && this.to.value === shownAs(view.to, view.tz)) return {};
+      const [from, to] = [rewrite(this.from.value, view.tz, formatUTC), rewrite(this.to.value, view.tz, formatUTC)];
+      return { from, to, live: to.startsWith("now") ? view.live : 0 };
+    };
     byId("range").onsubmit = (event) => {
       event.preventDefault();
-      const { tz } = current();
-      change({ from: rewrite(this.from.value, tz, formatUTC), to: rewrite(this.to.value, tz, formatUTC) });
+      change(typed());
     };
     byId("earlier").onclick = () => actions.move(-1n, -1n);
     byId("wider").onclick = () => actions.move(-1n, 1n);
     byId("later").onclick = () => actions.move(1n, 1n);
     byId("lttb").onclick = () => change({ method: "lttb" });
     byId("m4").onclick = () => change({ method: "m4" });
-    byId("refresh").onclick = actions.refresh;
-    byId("live").onclick = () => change({ live: current().live ? 0 : LIVE_SECONDS });
+    byId("refresh").onclick = () => actions.refresh(typed());
+    byId("live").onclick = () => {
+      const view = { ...current(), ...typed() };
+      change(current().live ? { ...view, live: 0 } : { ...view, ...following(view, now()), live: LIVE_SECONDS });
+    };
     this.zone.onchange = () => change({ tz: this.zone.value });
     this.gaps.onchange = () => change({ gaps: this.gaps.value });
     this.columns.onchange = () => change({ cols: Number(this.columns.value) });
@@ -60,7 +70,7 @@ export class Toolbar {
 
   show(view: View): void {
     for (const end of ["from", "to"] as const) {
-      this[end].value = rewrite(view[end], view.tz, (t) => formatTime(t, view.tz));
+      this[end].value = shownAs(view[end], view.tz);
       this[end].style.width = `${Math.min(36, Math.max(8, this[end].value.length)) + 2}ch`;
     }
     for (const [i, preset] of this.presets.entries()) {
@@ -86,6 +96,10 @@ function choice(id: string, options: Option[]): HTMLSelectElement {
 function select(list: HTMLSelectElement, value: string): void {
   if (![...list.options].some((option) => option.value === value)) list.append(element("option", { value }, value));
   list.value = value;
+}
+
+function shownAs(text: string, zone: string): string {
+  return rewrite(text, zone, (t) => formatTime(t, zone));
 }
 
 /** Writes a fixed time in another form. Other text is kept: if it is invalid, loading the view says why. */

@@ -1,6 +1,6 @@
 // A view is everything that the page shows. It lives in the URL's fragment.
 import { gapThreshold } from "./gaps";
-import { clamp, formatUTC, parseTime, type Range, zoneOffset } from "./time";
+import { clamp, DAY, formatUTC, HOUR, MINUTE, parseRelative, parseTime, type Range, SECOND, zoneOffset } from "./time";
 
 export interface View {
   /** Each is a selector, or several joined by ";". */
@@ -62,4 +62,21 @@ export function pinned(range: Range): Partial<View> {
   const start = clamp(range.start + 1n) - 1n;
   const end = clamp(range.end > start ? range.end : start + 1n);
   return { from: formatUTC(clamp(start)), to: formatUTC(end), live: 0 };
+}
+
+/** The settings that make a view end now, with a round length no shorter than it has. An invalid view is left alone. */
+export function following(view: View, now: bigint): Partial<View> {
+  try {
+    if (parseRelative(view.to) !== undefined) return {};
+    const { start, end } = resolve(view, now);
+    const units = Object.entries({ d: DAY, h: HOUR, m: MINUTE });
+    const [name, unit] = units.find(([, unit]) => end - start >= 10n * unit || (end - start) % unit === 0n) ?? [
+      "s",
+      SECOND,
+    ];
+    const length = end - start > 10n * SECOND ? end - start : 10n * SECOND;
+    return { from: `now-${(length + unit - 1n) / unit}${name}`, to: "now" };
+  } catch {
+    return {};
+  }
 }

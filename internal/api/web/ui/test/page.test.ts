@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import type { Browser, Page, Request } from "playwright-core";
+import { formatTime, HOUR, parseTime } from "../src/time";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 const SECOND = 1_000_000_000n;
@@ -55,7 +56,8 @@ function pageTest(name: string, body: (page: Page, charts: Request[]) => Promise
       if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest()) {
         problems.push(`request to ${request.url()}`);
       }
-      if (request.url().endsWith("/chart")) charts.push(request);
+      // The page also asks for single columns, to learn an extent or a pace.
+      if (request.url().endsWith("/chart") && request.postDataJSON().points > 1) charts.push(request);
     });
     try {
       await body(page, charts);
@@ -84,19 +86,19 @@ async function drag(page: Page, from: number, to: number): Promise<void> {
   await page.mouse.up();
 }
 
-/** Whether anything is painted in this share of the first chart's width. */
-function inked(page: Page, from: number, to: number): Promise<boolean> {
+/** Whether anything is painted in this share of the first chart's width, in so many rows of pixels from the bottom. */
+function inked(page: Page, from: number, to: number, rows = 10_000): Promise<boolean> {
   return page
     .locator(".traces")
     .first()
     .evaluate(
-      (canvas: HTMLCanvasElement, { from, to }) => {
+      (canvas: HTMLCanvasElement, { from, to, rows }) => {
         const { data } = canvas
           .getContext("2d")!
-          .getImageData(from * canvas.width, 0, (to - from) * canvas.width, canvas.height);
+          .getImageData(from * canvas.width, canvas.height - rows, (to - from) * canvas.width, rows);
         return data.some((byte) => byte > 0);
       },
-      { from, to },
+      { from, to, rows },
     );
 }
 
@@ -270,6 +272,168 @@ pageTest("an empty cluster asks for its token, and says how to load data", async
   } finally {
     await guarded.stop();
   }
+});
+
+/** Moves the mouse to a share of a chart's width and height. */
+async function hover(page: Page, x: number, y: number, chart = 0): Promise<void> {
+  const box = (await page.locator(".u-over").nth(chart).boundingBox())!;
+  await page.mouse.move(box.x + x * box.width, box.y + y * box.height, { steps: 2 });
+}
+
+pageTest("the tip names the spike under the mouse, among 200 series", async (page) => {
+  const spikes = new Map([
+    [17, { at: 1800, height: 1000 }],
+    [90, { at: 1804, height: 500 }],
+    [151, { at: 1796, height: 750 }],
+  ]);
+  for (let id = 0; id < 200; id += 20) {
+    const value = (id: number, i: number) => (spikes.get(id)?.at === i ? spikes.get(id)!.height : (i * i + id) % 31);
+    const turbine = (id: number) =>
+      repeat(1800, (i) => `spiky,turbine=S${id} torque=${value(id, 2 * i)} ${second(2 * i)}`);
+    await write(cluster, repeat(20, (i) => turbine(id + i)).flat());
+  }
+  await page.goto(`/#panel=torque&${HOUR_2010}`);
+  await settled(page);
+  for (const [id, { at, height }] of spikes) {
+    await hover(page, at / 3600 + 0.003, 0.95 - (0.9 * height) / 1000);
+    const time = formatTime(second(at), "UTC");
+    assert.deepEqual((await page.locator(".tip > div").innerText()).split("\n"), [`S${id}`, String(height), time]);
+  }
+});
+
+pageTest("a value in another panel comes with its own time", async (page) => {
+  const speed = (i: number) => (i * i) % 23;
+  await write(
+    cluster,
+    repeat(52_560, (i) => `year output=${(i * 7) % 2000},speed=${speed(i)} ${second(600 * i)}`),
+  );
+  await page.goto("/#panel=output&panel=speed&from=2010-01-01&to=2011-01-01");
+  await settled(page, 2);
+  const other = page.locator(".panel").nth(1);
+  for (const x of [0.2, 0.5, 0.77]) {
+    await hover(page, x, 0.3);
+    const t = parseTime(await other.locator(".legend time").innerText(), "UTC", 0n);
+    assert.equal(await other.locator(".legend b").innerText(), String(speed(Number((t - Y2010) / (600n * SECOND)))));
+    const pointed = parseTime(await page.locator(".tip:not([hidden]) time").innerText(), "UTC", 0n);
+    assert.ok(Math.abs(Number(t - pointed)) < Number(12n * HOUR));
+  }
+});
+
+pageTest("large values that differ read differently, and rounding shows", async (page) => {
+  const levels = [719_670_001, 719_670_002.5, 719_670_003, 719_670_004 + 1 / 3];
+  await write(
+    cluster,
+    levels.flatMap((v, id) => repeat(60, (i) => `meter,id=M${id} energy=${v} ${second(60 * i)}`)),
+  );
+  await page.goto(`/#panel=energy&${HOUR_2010}`);
+  await settled(page);
+  await hover(page, 0.5, 0.5);
+  const want = ["719670001", "719670002.5", "719670003", "≈719670004.3333"];
+  assert.deepEqual(await page.locator(".legend b").allInnerTexts(), want);
+});
+
+/** 90 days of a 10-minute sensor that is out on 15 February from 00:00 to 03:00. */
+function writeLogger(): Promise<void> {
+  const out = (i: number) => i > 45 * 144 && i < 45 * 144 + 18;
+  return write(
+    cluster,
+    repeat(90 * 144, (i) => (out(i) ? "" : `logger level=${(i * i) % 17} ${second(600 * i)}`)),
+  );
+}
+
+pageTest("an outage is a break when the range holds little else", async (page) => {
+  await writeLogger();
+  const cases: [from: string, to: string, joined: boolean][] = [
+    ["15T05:55", "15T06:15", true],
+    ["14T23:45", "15T03:15", false],
+    ["14T23:55", "15T03:05", false],
+  ];
+  for (const [from, to, joined] of cases) {
+    await page.goto(`/#panel=level&from=2010-02-${from}&to=2010-02-${to}`);
+    await page.reload();
+    await settled(page);
+    assert.equal(await inked(page, 0.3, 0.7), joined, `from ${from}`);
+  }
+});
+
+pageTest("an outage narrower than a pixel is marked", async (page) => {
+  await writeLogger();
+  for (const gaps of ["off", "1h", "auto"]) {
+    await page.goto(`/#panel=level&from=2010-01-01&to=2010-04-01&gaps=${gaps}`);
+    await page.reload();
+    await settled(page);
+    const marked = [await inked(page, 0, 0.49, 5), await inked(page, 0.497, 0.504, 5), await inked(page, 0.51, 1, 5)];
+    assert.deepEqual(marked, [false, gaps !== "off", false], gaps);
+  }
+});
+
+for (const [name, pin] of Object.entries({
+  All: (page: Page) => page.getByRole("button", { name: "All", exact: true }).click(),
+  zooming: (page: Page) => drag(page, 0.2, 0.9),
+})) {
+  pageTest(`Live after ${name} shows new points`, async (page) => {
+    const reading = (age: number, v: number) => `live after_${name}=${v} ${Date.now() - age}000000`;
+    await write(cluster, [reading(200_000, 1), reading(100_000, 2)]);
+    await page.goto(`/#panel=after_${name}&from=now-5m`);
+    await settled(page);
+    await pin(page);
+    await page.waitForURL(/to=2/);
+    await write(cluster, [reading(0, 777)]);
+    await page.getByRole("button", { name: "Live" }).click();
+    await settled(page);
+    assert.match((await downloadCSV(page)).at(-1)!, /,777$/);
+    assert.equal(await page.getByLabel("To", { exact: true }).inputValue(), "now");
+  });
+}
+
+pageTest("refresh takes a range that was typed", async (page) => {
+  await page.goto(`/#${panel('wind{site="north"}')}&${HOUR_2010}`);
+  await settled(page);
+  await page.getByLabel("From").fill("2010-01-01 00:50");
+  await page.getByLabel("Refresh").click();
+  await settled(page);
+  assert.match(await cost(page), /^1 series · 600 raw points/);
+});
+
+pageTest("the status line has the node's time, and tells of failures", async (page) => {
+  await page.clock.setSystemTime("2001-01-01");
+  const began = BigInt(Date.now() - 1000) * 1_000_000n;
+  await page.goto(`/#panel=wind&panel=voltage&from=2010-01-01&live=1`);
+  await settled(page, 2);
+  const status = page.locator("#status");
+  const [, at] = /^One snapshot, read at (.*?)\./.exec(await status.filter({ hasText: "One snapshot" }).innerText())!;
+  assert.ok(parseTime(at!, "UTC", 0n) >= began, at);
+  await page.route("**/chart", (route) =>
+    route.request().postData()!.includes("wind") ? route.abort() : route.continue(),
+  );
+  await status.getByText(/^1 of 2 panels read at .* 1 of 2 failed/).waitFor();
+  await page.route("**/chart", (route) => route.abort());
+  await status.getByText(/^No chart could be read. Trying again every 1 s.$/).waitFor();
+  await page.unrouteAll();
+  await status.getByText("One snapshot").waitFor();
+});
+
+pageTest("search finds a series that was written a moment ago", async (page) => {
+  await page.goto(`/#${HOUR_2010}`);
+  await page.getByRole("searchbox").fill("humidity");
+  await page.getByText("No series found").waitFor();
+  await write(cluster, [`imported,room=cellar humidity=1 ${second(0)}`]);
+  await page.getByRole("searchbox").fill("humidity cellar");
+  await page.getByTitle('Open humidity{room="cellar"}').waitFor({ timeout: 10_000 });
+});
+
+pageTest("a legend or a search opens one series, though another has all its labels", async (page) => {
+  await write(cluster, [`gear,turbine=A1 oil=1 ${second(1)}`, `gear,turbine=A1,probe=spare oil=2 ${second(2)}`]);
+  await page.goto(`/#panel=oil&${HOUR_2010}`);
+  await settled(page);
+  const title = 'Open oil{_measurement="gear",turbine="A1"}';
+  await page.locator(".legend").getByTitle(title).click();
+  await settled(page, 2);
+  await page.getByTitle("List the series of oil").click();
+  await page.locator(".unfolded").getByTitle(title).click();
+  await settled(page, 3);
+  const counts = (await page.locator(".cost").allInnerTexts()).map((text) => text.split(" ")[0]);
+  assert.deepEqual(counts, ["2", "1", "1"]);
 });
 
 // This one is last, because it breaks the cluster.

@@ -12,6 +12,8 @@ import { type Browser, chromium } from "playwright-core";
 const scratch = mkdtempSync(join(tmpdir(), "shardline-page-"));
 process.on("exit", () => rmSync(scratch, { recursive: true, force: true }));
 
+const FIRST_PORT = Number(process.env.FIRST_PORT ?? 23_000);
+
 const binary = join(scratch, "shardline");
 execFileSync("go", ["build", "-o", binary, "../../../../cmd/shardline"], { stdio: "inherit" });
 
@@ -48,7 +50,7 @@ export async function startCluster(nodes: number, env: Record<string, string> = 
 /** The first of count free ports in a row, below those that the system gives to outgoing connections. */
 async function freePorts(count: number): Promise<number> {
   for (;;) {
-    const first = 23_000 + Math.floor(Math.random() * 900);
+    const first = FIRST_PORT + Math.floor(Math.random() * 900);
     const servers = Array.from({ length: count }, (_, i) => createServer().listen(first + i, "127.0.0.1"));
     const outcomes = await Promise.allSettled(servers.map((server) => once(server, "listening")));
     await Promise.all(servers.map((server) => new Promise((resolve) => server.close(resolve))));

@@ -1,0 +1,79 @@
+// What the mouse points at, and how a legend words it.
+import { formatValue } from "./csv";
+import type { Trace } from "./gaps";
+import type { Frame } from "./paint";
+import { timeAt, timePosition, type ValueScale } from "./ticks";
+import { DAY, formatTime, MINUTE, type Range, SECOND } from "./time";
+
+/** Points this many pixels to either side of the mouse compete by their height too. */
+const REACH_PIXELS = 16;
+
+/** A point of one of a chart's traces, and its place in pixels. */
+export interface Spot {
+  trace: number;
+  index: number;
+  left: number;
+  top: number;
+}
+
+/** The number of points before t. */
+function rank(trace: Trace, t: bigint): number {
+  let before = 0;
+  for (let end = trace.t.length; before < end; ) {
+    const middle = (before + end) >> 1;
+    if (trace.t[middle]! < t) before = middle + 1;
+    else end = middle;
+  }
+  return before;
+}
+
+/** The point nearest in time to t. There is none if t lies well inside an outage, or well outside the trace. */
+export function pointNear(trace: Trace, t: bigint, range: Range): number | undefined {
+  const after = rank(trace, t);
+  const distance = (i: number) => (trace.t[i]! < t ? t - trace.t[i]! : trace.t[i]! - t);
+  const sides = [after - 1, after].filter((i) => i >= 0 && i < trace.t.length);
+  const nearest = sides.length === 2 && distance(after) < distance(after - 1) ? after : sides[0];
+  const joined = sides.length === 2 && !trace.breaks.has(after - 1);
+  const reach = (range.end - range.start) / 100n;
+  return nearest !== undefined && (joined || distance(nearest) <= reach) ? nearest : undefined;
+}
+
+/** The drawn point that is nearest on screen to the mouse, in a chart of this size. */
+export function spotNear(
+  traces: Trace[],
+  { range, scale }: Frame,
+  mouse: { left: number; top: number },
+  size: { width: number; height: number },
+): Spot | undefined {
+  const at = (offset: number) => timeAt((mouse.left + offset) / size.width, range);
+  const [from, t, to] = [at(-REACH_PIXELS), at(0), at(REACH_PIXELS)];
+  let spot: Spot | undefined;
+  let least = Infinity;
+  for (const [number, trace] of traces.entries()) {
+    const consider = (index: number) => {
+      const left = timePosition(trace.t[index]!, range) * size.width;
+      const top = (1 - scale.position(trace.v[index]!)) * size.height;
+      const distance = Math.hypot(left - mouse.left, top - mouse.top);
+      if (distance < least) [least, spot] = [distance, { trace: number, index, left, top }];
+    };
+    const near = pointNear(trace, t, range);
+    if (near !== undefined) consider(near);
+    for (let i = rank(trace, from); i < trace.t.length && trace.t[i]! <= to; i++) consider(i);
+  }
+  return spot;
+}
+
+/** A value for a legend, to the digits that the chart can tell apart. "≈" says that it has more. */
+export function briefValue(value: number, scale: ValueScale): string {
+  const rounded = Number(value.toPrecision(scale.digits));
+  return rounded === value ? formatValue(value) : `≈${rounded}`;
+}
+
+/** A time for a legend, without the parts that the whole range shares or that it cannot tell apart. */
+export function briefTime(t: bigint, range: Range, zone: string): string {
+  const length = range.end - range.start;
+  const from = length > 300n * DAY ? 0 : length >= DAY ? 5 : 11;
+  const to = length >= 7n * DAY ? 16 : length >= 5n * MINUTE ? 19 : length >= SECOND ? 23 : 29;
+  const [clock, fraction = ""] = /^(.{19})(?:\.(\d+))?/.exec(formatTime(t, zone))!.slice(1);
+  return `${clock}.${fraction.padEnd(9, "0")}`.slice(from, to);
+}
