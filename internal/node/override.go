@@ -16,7 +16,7 @@ import (
 )
 
 //go:generate go tool msgp -file override.go -o override_gen.go -io=false -tests=false -unexported
-//msgp:tuple revival logEnd
+//msgp:vartuple revival logEnd
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-//msgp:tuple FileID FileRef
+//msgp:vartuple FileID FileRef
 
 // FileID names a slice file. Job is the log index of the entry that began the job which wrote the
 // file, so no ID is ever used twice.

@@ -12,7 +12,7 @@ import (
 )
 
 //go:generate go tool msgp -file series.go -o series_gen.go -io=false -tests=false
-//msgp:tuple Series
+//msgp:vartuple Series
 
 // Device is a set of labels in canonical form: name, 0xff, value, 0xff, for each label in name order.
 // Names and values are non-empty UTF-8, which never holds 0xff.

@@ -38,7 +38,8 @@ type Network interface {
 	Receive(lane string, f func(from cluster.NodeID, message []byte))
 }
 
-// Message is a pointer to a type with generated msgp code.
+// Message is a pointer to a type with generated msgp code, which is declared a vartuple so that it can gain fields at
+// its end. An older node skips those, and a newer one finds them zero in an older one's message.
 type Message[T any] interface {
 	*T
 	msgp.Marshaler
@@ -84,11 +85,11 @@ func (m Method[Req, Reply, PReq, PReply]) Handle(net Registry, f func(context.Co
 	})
 }
 
-// Empty is a request or reply that says nothing.
+// Empty is a request or reply that says nothing. It is a message of no fields, so a later release may replace it.
 type Empty struct{}
 
 // MarshalMsg implements msgp.Marshaler.
-func (*Empty) MarshalMsg(b []byte) ([]byte, error) { return b, nil }
+func (*Empty) MarshalMsg(b []byte) ([]byte, error) { return msgp.AppendArrayHeader(b, 0), nil }
 
 // UnmarshalMsg implements msgp.Unmarshaler.
-func (*Empty) UnmarshalMsg(b []byte) ([]byte, error) { return b, nil }
+func (*Empty) UnmarshalMsg(b []byte) ([]byte, error) { return msgp.Skip(b) }

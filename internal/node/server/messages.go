@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple hello welcome plan
+//msgp:vartuple hello welcome plan
 
 // hello introduces a process to a seed.
 type hello struct {

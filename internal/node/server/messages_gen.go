@@ -31,29 +31,46 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.Node.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	z.ClusterID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClusterID")
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	z.Roll, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Roll")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ClusterID, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClusterID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Roll, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Roll")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -87,19 +104,30 @@ func (z *plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Creator, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Creator")
-		return
-	}
-	bts, err = z.Topology.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Topology")
-		return
+	for zb0001 > 0 {
+		z.Creator, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Creator")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Topology.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Topology")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -154,70 +182,90 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	z.ClusterID, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ClusterID")
-		return
-	}
-	if msgp.IsNil(bts) {
-		bts, err = msgp.ReadNilBytes(bts)
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
+			err = msgp.WrapError(err, "Name")
 			return
 		}
-		z.Topology = nil
-	} else {
-		if z.Topology == nil {
-			z.Topology = new(cluster.Topology)
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		bts, err = z.Topology.UnmarshalMsg(bts)
+		z.ClusterID, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Topology")
+			err = msgp.WrapError(err, "ClusterID")
 			return
 		}
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Moved")
-		return
-	}
-	if cap(z.Moved) >= int(zb0002) {
-		z.Moved = (z.Moved)[:zb0002]
-	} else {
-		z.Moved = make([]cluster.Node, zb0002)
-	}
-	for za0001 := range z.Moved {
-		bts, err = z.Moved[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Topology = nil
+		} else {
+			if z.Topology == nil {
+				z.Topology = new(cluster.Topology)
+			}
+			bts, err = z.Topology.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Topology")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Moved", za0001)
+			err = msgp.WrapError(err, "Moved")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Waiting")
-		return
-	}
-	if cap(z.Waiting) >= int(zb0003) {
-		z.Waiting = (z.Waiting)[:zb0003]
-	} else {
-		z.Waiting = make([]cluster.Node, zb0003)
-	}
-	for za0002 := range z.Waiting {
-		bts, err = z.Waiting[za0002].UnmarshalMsg(bts)
+		if cap(z.Moved) >= int(zb0002) {
+			z.Moved = (z.Moved)[:zb0002]
+		} else {
+			z.Moved = make([]cluster.Node, zb0002)
+		}
+		for za0001 := range z.Moved {
+			bts, err = z.Moved[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Moved", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Waiting", za0002)
+			err = msgp.WrapError(err, "Waiting")
 			return
+		}
+		if cap(z.Waiting) >= int(zb0003) {
+			z.Waiting = (z.Waiting)[:zb0003]
+		} else {
+			z.Waiting = make([]cluster.Node, zb0003)
+		}
+		for za0002 := range z.Waiting {
+			bts, err = z.Waiting[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Waiting", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

@@ -10,8 +10,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
-//msgp:tuple HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
+//msgp:vartuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
+//msgp:vartuple HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
 //msgp:replace cluster.GroupID with:uint32
 
 const (

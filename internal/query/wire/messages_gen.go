@@ -28,29 +28,46 @@ func (z *Bill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Series, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	z.RawPoints, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "RawPoints")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.FixedBytes, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "FixedBytes")
-		return
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RawPoints, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RawPoints")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.FixedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FixedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -82,26 +99,34 @@ func (z *CopyReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	if cap(z.Runs) >= int(zb0002) {
-		z.Runs = (z.Runs)[:zb0002]
-	} else {
-		z.Runs = make([][]byte, zb0002)
-	}
-	for za0001 := range z.Runs {
-		z.Runs[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Runs[za0001])
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001)
+			err = msgp.WrapError(err, "Runs")
 			return
+		}
+		if cap(z.Runs) >= int(zb0002) {
+			z.Runs = (z.Runs)[:zb0002]
+		} else {
+			z.Runs = make([][]byte, zb0002)
+		}
+		for za0001 := range z.Runs {
+			z.Runs[za0001], bts, err = msgp.ReadBytesBytes(bts, z.Runs[za0001])
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -143,37 +168,51 @@ func (z *CopyRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.File.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "File")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	if cap(z.Series) >= int(zb0002) {
-		z.Series = (z.Series)[:zb0002]
-	} else {
-		z.Series = make([]uint32, zb0002)
-	}
-	for za0001 := range z.Series {
-		z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		bts, err = z.File.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Series", za0001)
+			err = msgp.WrapError(err, "File")
 			return
 		}
-	}
-	z.MaxBytes, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MaxBytes")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0002) {
+			z.Series = (z.Series)[:zb0002]
+		} else {
+			z.Series = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Series {
+			z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxBytes, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -219,78 +258,109 @@ func (z *GroupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Group")
+			err = msgp.WrapError(err, "Index")
 			return
 		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Exact")
-		return
-	}
-	if cap(z.Exact) >= int(zb0003) {
-		z.Exact = (z.Exact)[:zb0003]
-	} else {
-		z.Exact = make([]series.Series, zb0003)
-	}
-	for za0001 := range z.Exact {
-		bts, err = z.Exact[za0001].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Exact", za0001)
+			err = msgp.WrapError(err, "Exact")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Heads")
-		return
-	}
-	if cap(z.Heads) >= int(zb0004) {
-		z.Heads = (z.Heads)[:zb0004]
-	} else {
-		z.Heads = make([]HeadSpan, zb0004)
-	}
-	for za0002 := range z.Heads {
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if cap(z.Exact) >= int(zb0003) {
+			z.Exact = (z.Exact)[:zb0003]
+		} else {
+			z.Exact = make([]series.Series, zb0003)
+		}
+		for za0001 := range z.Exact {
+			bts, err = z.Exact[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exact", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Heads", za0002)
+			err = msgp.WrapError(err, "Heads")
 			return
 		}
-		if zb0005 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0005}
-			return
+		if cap(z.Heads) >= int(zb0004) {
+			z.Heads = (z.Heads)[:zb0004]
+		} else {
+			z.Heads = make([]HeadSpan, zb0004)
 		}
-		z.Heads[za0002].ID, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Heads", za0002, "ID")
-			return
+		for za0002 := range z.Heads {
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heads", za0002)
+				return
+			}
+			for zb0005 > 0 {
+				z.Heads[za0002].ID, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heads", za0002, "ID")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Heads[za0002].First, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heads", za0002, "First")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				z.Heads[za0002].Last, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Heads", za0002, "Last")
+					return
+				}
+				if zb0005--; zb0005 == 0 {
+					break
+				}
+				for ; zb0005 > 0; zb0005-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		z.Heads[za0002].First, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Heads", za0002, "First")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Heads[za0002].Last, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Heads", za0002, "Last")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -326,28 +396,42 @@ func (z *GroupAt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Group")
+			err = msgp.WrapError(err, "Index")
 			return
 		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.Layout, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Layout")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Layout, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Layout")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -397,54 +481,71 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Layout, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Layout")
-		return
-	}
-	bts, err = z.Bill.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bill")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	if cap(z.Files) >= int(zb0002) {
-		z.Files = (z.Files)[:zb0002]
-	} else {
-		z.Files = make([]cluster.FileRef, zb0002)
-	}
-	for za0001 := range z.Files {
-		bts, err = z.Files[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Layout, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001)
+			err = msgp.WrapError(err, "Layout")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	if cap(z.Series) >= int(zb0003) {
-		z.Series = (z.Series)[:zb0003]
-	} else {
-		z.Series = make([]SeriesPlan, zb0003)
-	}
-	for za0002 := range z.Series {
-		bts, err = z.Series[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Bill.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Series", za0002)
+			err = msgp.WrapError(err, "Bill")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if cap(z.Files) >= int(zb0002) {
+			z.Files = (z.Files)[:zb0002]
+		} else {
+			z.Files = make([]cluster.FileRef, zb0002)
+		}
+		for za0001 := range z.Files {
+			bts, err = z.Files[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0003) {
+			z.Series = (z.Series)[:zb0003]
+		} else {
+			z.Series = make([]SeriesPlan, zb0003)
+		}
+		for za0002 := range z.Series {
+			bts, err = z.Series[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -488,26 +589,34 @@ func (z *HasReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	if cap(z.Files) >= int(zb0002) {
-		z.Files = (z.Files)[:zb0002]
-	} else {
-		z.Files = make([]cluster.FileID, zb0002)
-	}
-	for za0001 := range z.Files {
-		bts, err = z.Files[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001)
+			err = msgp.WrapError(err, "Files")
 			return
+		}
+		if cap(z.Files) >= int(zb0002) {
+			z.Files = (z.Files)[:zb0002]
+		} else {
+			z.Files = make([]cluster.FileID, zb0002)
+		}
+		for za0001 := range z.Files {
+			bts, err = z.Files[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -547,26 +656,34 @@ func (z *HasRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	if cap(z.Files) >= int(zb0002) {
-		z.Files = (z.Files)[:zb0002]
-	} else {
-		z.Files = make([]cluster.FileID, zb0002)
-	}
-	for za0001 := range z.Files {
-		bts, err = z.Files[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001)
+			err = msgp.WrapError(err, "Files")
 			return
+		}
+		if cap(z.Files) >= int(zb0002) {
+			z.Files = (z.Files)[:zb0002]
+		} else {
+			z.Files = make([]cluster.FileID, zb0002)
+		}
+		for za0001 := range z.Files {
+			bts, err = z.Files[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -601,24 +718,38 @@ func (z *HeadSpan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.First, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	z.Last, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -650,26 +781,34 @@ func (z *LabelsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hashes")
-		return
-	}
-	if cap(z.Hashes) >= int(zb0002) {
-		z.Hashes = (z.Hashes)[:zb0002]
-	} else {
-		z.Hashes = make([]uint32, zb0002)
-	}
-	for za0001 := range z.Hashes {
-		z.Hashes[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Hashes", za0001)
+			err = msgp.WrapError(err, "Hashes")
 			return
+		}
+		if cap(z.Hashes) >= int(zb0002) {
+			z.Hashes = (z.Hashes)[:zb0002]
+		} else {
+			z.Hashes = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Hashes {
+			z.Hashes[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Hashes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -701,28 +840,42 @@ func (z *LabelsRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Group")
+			err = msgp.WrapError(err, "Index")
 			return
 		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.Limit, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Limit")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Limit, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Limit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -756,37 +909,51 @@ func (z *Reduction) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.DropName, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "DropName")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Keep")
-		return
-	}
-	if cap(z.Keep) >= int(zb0002) {
-		z.Keep = (z.Keep)[:zb0002]
-	} else {
-		z.Keep = make([]string, zb0002)
-	}
-	for za0001 := range z.Keep {
-		z.Keep[za0001], bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		z.DropName, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Keep", za0001)
+			err = msgp.WrapError(err, "DropName")
 			return
 		}
-	}
-	z.Others, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Others")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Keep")
+			return
+		}
+		if cap(z.Keep) >= int(zb0002) {
+			z.Keep = (z.Keep)[:zb0002]
+		} else {
+			z.Keep = make([]string, zb0002)
+		}
+		for za0001 := range z.Keep {
+			z.Keep[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Keep", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Others, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Others")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -853,100 +1020,146 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket", "Client")
-		return
-	}
-	z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket", "Class")
-		return
-	}
-	z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket", "Age")
-		return
-	}
-	bts, err = z.Spec.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spec")
-		return
-	}
-	z.All, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "All")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Selectors")
-		return
-	}
-	if cap(z.Selectors) >= int(zb0003) {
-		z.Selectors = (z.Selectors)[:zb0003]
-	} else {
-		z.Selectors = make([]string, zb0003)
-	}
-	for za0001 := range z.Selectors {
-		z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Selectors", za0001)
+			err = msgp.WrapError(err, "Ticket")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if cap(z.Groups) >= int(zb0004) {
-		z.Groups = (z.Groups)[:zb0004]
-	} else {
-		z.Groups = make([]GroupAsk, zb0004)
-	}
-	for za0002 := range z.Groups {
-		bts, err = z.Groups[za0002].UnmarshalMsg(bts)
+		for zb0002 > 0 {
+			z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Client")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Class")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Age")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Spec.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0002)
+			err = msgp.WrapError(err, "Spec")
 			return
 		}
-	}
-	z.Travel, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Travel")
-		return
-	}
-	z.Names, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Names")
-		return
-	}
-	bts, err = z.After.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "After")
-		return
-	}
-	bts, err = z.Reduce.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Reduce")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.All, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "All")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selectors")
+			return
+		}
+		if cap(z.Selectors) >= int(zb0003) {
+			z.Selectors = (z.Selectors)[:zb0003]
+		} else {
+			z.Selectors = make([]string, zb0003)
+		}
+		for za0001 := range z.Selectors {
+			z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selectors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0004) {
+			z.Groups = (z.Groups)[:zb0004]
+		} else {
+			z.Groups = make([]GroupAsk, zb0004)
+		}
+		for za0002 := range z.Groups {
+			bts, err = z.Groups[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Travel, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Travel")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Names, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.After.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "After")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Reduce.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reduce")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -991,32 +1204,43 @@ func (z *ScoutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Selectors")
-		return
-	}
-	if cap(z.Selectors) >= int(zb0002) {
-		z.Selectors = (z.Selectors)[:zb0002]
-	} else {
-		z.Selectors = make([]string, zb0002)
-	}
-	for za0001 := range z.Selectors {
-		z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Selectors", za0001)
+			err = msgp.WrapError(err, "Selectors")
 			return
 		}
-	}
-	bts, err = z.Labeled.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Labeled")
-		return
+		if cap(z.Selectors) >= int(zb0002) {
+			z.Selectors = (z.Selectors)[:zb0002]
+		} else {
+			z.Selectors = make([]string, zb0002)
+		}
+		for za0001 := range z.Selectors {
+			z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selectors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Labeled.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Labeled")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1056,49 +1280,78 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	z.First, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	z.Last, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	z.Count, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Count")
-		return
-	}
-	z.Excess, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Excess")
-		return
-	}
-	z.Runs, bts, err = msgp.ReadInt32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	z.Loose, bts, err = msgp.ReadInt32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loose")
-		return
-	}
-	z.Exact, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Exact")
-		return
-	}
-	z.AtHome, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AtHome")
-		return
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Excess, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excess")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Runs, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loose, bts, err = msgp.ReadInt32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Exact, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exact")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AtHome, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtHome")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1147,70 +1400,96 @@ func (z *SeriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 7 {
-		err = msgp.ArrayError{Wanted: 7, Got: zb0001}
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	bts, err = z.Series.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Segments")
-		return
-	}
-	if cap(z.Segments) >= int(zb0002) {
-		z.Segments = (z.Segments)[:zb0002]
-	} else {
-		z.Segments = make([]Segment, zb0002)
-	}
-	for za0001 := range z.Segments {
-		bts, err = z.Segments[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Segments", za0001)
+			err = msgp.WrapError(err, "ID")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	if cap(z.Runs) >= int(zb0003) {
-		z.Runs = (z.Runs)[:zb0003]
-	} else {
-		z.Runs = make([]uint32, zb0003)
-	}
-	for za0002 := range z.Runs {
-		z.Runs[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Series.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0002)
+			err = msgp.WrapError(err, "Series")
 			return
 		}
-	}
-	z.Loose, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loose")
-		return
-	}
-	z.Omitted, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Omitted")
-		return
-	}
-	z.OmittedSum, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OmittedSum")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Segments")
+			return
+		}
+		if cap(z.Segments) >= int(zb0002) {
+			z.Segments = (z.Segments)[:zb0002]
+		} else {
+			z.Segments = make([]Segment, zb0002)
+		}
+		for za0001 := range z.Segments {
+			bts, err = z.Segments[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Segments", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0003) {
+			z.Runs = (z.Runs)[:zb0003]
+		} else {
+			z.Runs = make([]uint32, zb0003)
+		}
+		for za0002 := range z.Runs {
+			z.Runs[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loose, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Omitted, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Omitted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OmittedSum, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OmittedSum")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1248,39 +1527,62 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	z.Method, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Method")
-		return
-	}
-	z.Start, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Start")
-		return
-	}
-	z.End, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "End")
-		return
-	}
-	z.Points, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Points")
-		return
-	}
-	z.GapNanos, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "GapNanos")
-		return
-	}
-	z.MaxGaps, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MaxGaps")
-		return
+	for zb0001 > 0 {
+		z.Method, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Method")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Start, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.GapNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "GapNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxGaps, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxGaps")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1311,24 +1613,38 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Client, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Client")
-		return
-	}
-	z.Class, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Class")
-		return
-	}
-	z.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Age")
-		return
+	for zb0001 > 0 {
+		z.Client, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Client")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Class, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Class")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Age, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Age")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1394,134 +1710,185 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 6 {
-		err = msgp.ArrayError{Wanted: 6, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
-	if zb0002 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0002}
-		return
-	}
-	z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket", "Client")
-		return
-	}
-	z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket", "Class")
-		return
-	}
-	z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket", "Age")
-		return
-	}
-	bts, err = z.Spec.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Spec")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if cap(z.Groups) >= int(zb0003) {
-		z.Groups = (z.Groups)[:zb0003]
-	} else {
-		z.Groups = make([]GroupAt, zb0003)
-	}
-	for za0001 := range z.Groups {
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0001)
+			err = msgp.WrapError(err, "Ticket")
 			return
 		}
-		if zb0004 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0004}
-			return
-		}
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		for zb0002 > 0 {
+			z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Groups", za0001, "Group")
+				err = msgp.WrapError(err, "Ticket", "Client")
 				return
 			}
-			z.Groups[za0001].Group = cluster.GroupID(zb0005)
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Class")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Age")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-		z.Groups[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Spec.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0001, "Index")
+			err = msgp.WrapError(err, "Spec")
 			return
 		}
-		z.Groups[za0001].Layout, bts, err = msgp.ReadUint64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Groups", za0001, "Layout")
+			err = msgp.WrapError(err, "Groups")
 			return
 		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	if cap(z.Files) >= int(zb0006) {
-		z.Files = (z.Files)[:zb0006]
-	} else {
-		z.Files = make([]cluster.FileRef, zb0006)
-	}
-	for za0002 := range z.Files {
-		bts, err = z.Files[za0002].UnmarshalMsg(bts)
+		if cap(z.Groups) >= int(zb0003) {
+			z.Groups = (z.Groups)[:zb0003]
+		} else {
+			z.Groups = make([]GroupAt, zb0003)
+		}
+		for za0001 := range z.Groups {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Groups", za0001)
+				return
+			}
+			for zb0004 > 0 {
+				{
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Groups", za0001, "Group")
+						return
+					}
+					z.Groups[za0001].Group = cluster.GroupID(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Groups[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001, "Index")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Groups[za0001].Layout, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001, "Layout")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0002)
+			err = msgp.WrapError(err, "Files")
 			return
 		}
-	}
-	var zb0007 uint32
-	zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	if cap(z.Runs) >= int(zb0007) {
-		z.Runs = (z.Runs)[:zb0007]
-	} else {
-		z.Runs = make([]uint32, zb0007)
-	}
-	for za0003 := range z.Runs {
-		z.Runs[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+		if cap(z.Files) >= int(zb0006) {
+			z.Files = (z.Files)[:zb0006]
+		} else {
+			z.Files = make([]cluster.FileRef, zb0006)
+		}
+		for za0002 := range z.Files {
+			bts, err = z.Files[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0003)
+			err = msgp.WrapError(err, "Runs")
 			return
 		}
-	}
-	var zb0008 uint32
-	zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Tasks")
-		return
-	}
-	if cap(z.Tasks) >= int(zb0008) {
-		z.Tasks = (z.Tasks)[:zb0008]
-	} else {
-		z.Tasks = make([]WorkTask, zb0008)
-	}
-	for za0004 := range z.Tasks {
-		bts, err = z.Tasks[za0004].UnmarshalMsg(bts)
+		if cap(z.Runs) >= int(zb0007) {
+			z.Runs = (z.Runs)[:zb0007]
+		} else {
+			z.Runs = make([]uint32, zb0007)
+		}
+		for za0003 := range z.Runs {
+			z.Runs[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Tasks", za0004)
+			err = msgp.WrapError(err, "Tasks")
 			return
+		}
+		if cap(z.Tasks) >= int(zb0008) {
+			z.Tasks = (z.Tasks)[:zb0008]
+		} else {
+			z.Tasks = make([]WorkTask, zb0008)
+		}
+		for za0004 := range z.Tasks {
+			bts, err = z.Tasks[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tasks", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -1567,59 +1934,94 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 10 {
-		err = msgp.ArrayError{Wanted: 10, Got: zb0001}
-		return
-	}
-	z.Group, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Group")
-		return
-	}
-	z.ID, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.First, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	z.Last, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	z.Runs, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	z.AtHome, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "AtHome")
-		return
-	}
-	z.Work, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Work")
-		return
-	}
-	z.Bytes, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Bytes")
-		return
-	}
-	z.Loose, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Loose")
-		return
-	}
-	z.Question, bts, err = msgp.ReadBytesZC(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Question")
-		return
+	for zb0001 > 0 {
+		z.Group, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Group")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Runs, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AtHome, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AtHome")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Work, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Work")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Bytes, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Loose, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Loose")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Question, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Question")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -1662,59 +2064,79 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Backlog, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Backlog")
-		return
-	}
-	z.Took, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Took")
-		return
-	}
-	z.Waited, bts, err = msgp.ReadDurationBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Waited")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sizes")
-		return
-	}
-	if cap(z.Sizes) >= int(zb0002) {
-		z.Sizes = (z.Sizes)[:zb0002]
-	} else {
-		z.Sizes = make([]int, zb0002)
-	}
-	for za0001 := range z.Sizes {
-		z.Sizes[za0001], bts, err = msgp.ReadIntBytes(bts)
+	for zb0001 > 0 {
+		z.Backlog, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sizes", za0001)
+			err = msgp.WrapError(err, "Backlog")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Errors")
-		return
-	}
-	if cap(z.Errors) >= int(zb0003) {
-		z.Errors = (z.Errors)[:zb0003]
-	} else {
-		z.Errors = make([]cluster.Error, zb0003)
-	}
-	for za0002 := range z.Errors {
-		bts, err = z.Errors[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Took, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Errors", za0002)
+			err = msgp.WrapError(err, "Took")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Waited, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Waited")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sizes")
+			return
+		}
+		if cap(z.Sizes) >= int(zb0002) {
+			z.Sizes = (z.Sizes)[:zb0002]
+		} else {
+			z.Sizes = make([]int, zb0002)
+		}
+		for za0001 := range z.Sizes {
+			z.Sizes[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sizes", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Errors")
+			return
+		}
+		if cap(z.Errors) >= int(zb0003) {
+			z.Errors = (z.Errors)[:zb0003]
+		} else {
+			z.Errors = make([]cluster.Error, zb0003)
+		}
+		for za0002 := range z.Errors {
+			bts, err = z.Errors[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Errors", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

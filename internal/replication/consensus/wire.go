@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file wire.go -o wire_gen.go -io=false -tests=false -unexported
-//msgp:tuple pulse question report chunk
+//msgp:vartuple pulse question report chunk
 //msgp:replace cluster.GroupID with:uint32
 
 // pulse is the heartbeat between two nodes, for all the groups they share.

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple command request heartbeat echo silences testimony
+//msgp:vartuple command request heartbeat echo silences testimony
 //msgp:vartuple news
 //msgp:replace cluster.NodeID with:uint32
 

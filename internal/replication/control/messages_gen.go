@@ -32,32 +32,43 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cover")
-		return
-	}
-	if cap(z.Cover) >= int(zb0002) {
-		z.Cover = (z.Cover)[:zb0002]
-	} else {
-		z.Cover = make([]cluster.Position, zb0002)
-	}
-	for za0001 := range z.Cover {
-		bts, err = z.Cover[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Cover", za0001)
+			err = msgp.WrapError(err, "Cover")
 			return
 		}
-	}
-	z.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Topology)
-	if err != nil {
-		err = msgp.WrapError(err, "Topology")
-		return
+		if cap(z.Cover) >= int(zb0002) {
+			z.Cover = (z.Cover)[:zb0002]
+		} else {
+			z.Cover = make([]cluster.Position, zb0002)
+		}
+		for za0001 := range z.Cover {
+			bts, err = z.Cover[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cover", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Topology)
+		if err != nil {
+			err = msgp.WrapError(err, "Topology")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -106,69 +117,80 @@ func (z *echo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "News")
-		return
-	}
-	for zb0002 > 0 {
-		bts, err = z.News.Cut.UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "News", "Cut")
+			err = msgp.WrapError(err, "News")
 			return
 		}
-		if zb0002--; zb0002 == 0 {
+		for zb0002 > 0 {
+			bts, err = z.News.Cut.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "News", "Cut")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
+			if err != nil {
+				err = msgp.WrapError(err, "News", "Topology")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			bts, err = z.News.Labeled.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "News", "Labeled")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "News", "Topology")
+			err = msgp.WrapError(err, "Absent")
 			return
 		}
-		if zb0002--; zb0002 == 0 {
+		if cap(z.Absent) >= int(zb0003) {
+			z.Absent = (z.Absent)[:zb0003]
+		} else {
+			z.Absent = make([]cluster.NodeID, zb0003)
+		}
+		for za0001 := range z.Absent {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Absent", za0001)
+					return
+				}
+				z.Absent[za0001] = cluster.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.News.Labeled.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "News", "Labeled")
-			return
-		}
-		if zb0002--; zb0002 == 0 {
-			break
-		}
-		for ; zb0002 > 0; zb0002-- {
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)
 				return
 			}
-		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Absent")
-		return
-	}
-	if cap(z.Absent) >= int(zb0003) {
-		z.Absent = (z.Absent)[:zb0003]
-	} else {
-		z.Absent = make([]cluster.NodeID, zb0003)
-	}
-	for za0001 := range z.Absent {
-		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Absent", za0001)
-				return
-			}
-			z.Absent[za0001] = cluster.NodeID(zb0004)
 		}
 	}
 	o = bts
@@ -204,24 +226,38 @@ func (z *heartbeat) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	bts, err = z.Node.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Node")
-		return
-	}
-	z.Hold, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hold")
-		return
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Version")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Node.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Node")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hold, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -331,47 +367,69 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Version, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Version")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Command")
-		return
-	}
-	if zb0002 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0002}
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Command", "Cover")
-		return
-	}
-	if cap(z.Command.Cover) >= int(zb0003) {
-		z.Command.Cover = (z.Command.Cover)[:zb0003]
-	} else {
-		z.Command.Cover = make([]cluster.Position, zb0003)
-	}
-	for za0001 := range z.Command.Cover {
-		bts, err = z.Command.Cover[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		z.Version, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Command", "Cover", za0001)
+			err = msgp.WrapError(err, "Version")
 			return
 		}
-	}
-	z.Command.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Command.Topology)
-	if err != nil {
-		err = msgp.WrapError(err, "Command", "Topology")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Command")
+			return
+		}
+		for zb0002 > 0 {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Command", "Cover")
+				return
+			}
+			if cap(z.Command.Cover) >= int(zb0003) {
+				z.Command.Cover = (z.Command.Cover)[:zb0003]
+			} else {
+				z.Command.Cover = make([]cluster.Position, zb0003)
+			}
+			for za0001 := range z.Command.Cover {
+				bts, err = z.Command.Cover[za0001].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Command", "Cover", za0001)
+					return
+				}
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Command.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Command.Topology)
+			if err != nil {
+				err = msgp.WrapError(err, "Command", "Topology")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -407,26 +465,34 @@ func (z *silences) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nanos")
-		return
-	}
-	if cap(z.Nanos) >= int(zb0002) {
-		z.Nanos = (z.Nanos)[:zb0002]
-	} else {
-		z.Nanos = make([]int64, zb0002)
-	}
-	for za0001 := range z.Nanos {
-		z.Nanos[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Nanos", za0001)
+			err = msgp.WrapError(err, "Nanos")
 			return
+		}
+		if cap(z.Nanos) >= int(zb0002) {
+			z.Nanos = (z.Nanos)[:zb0002]
+		} else {
+			z.Nanos = make([]int64, zb0002)
+		}
+		for za0001 := range z.Nanos {
+			z.Nanos[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Nanos", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -473,69 +539,83 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Voters")
-		return
-	}
-	if cap(z.Voters) >= int(zb0002) {
-		z.Voters = (z.Voters)[:zb0002]
-	} else {
-		z.Voters = make([]cluster.NodeID, zb0002)
-	}
-	for za0001 := range z.Voters {
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters")
+			return
+		}
+		if cap(z.Voters) >= int(zb0002) {
+			z.Voters = (z.Voters)[:zb0002]
+		} else {
+			z.Voters = make([]cluster.NodeID, zb0002)
+		}
+		for za0001 := range z.Voters {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0001)
+					return
+				}
+				z.Voters[za0001] = cluster.NodeID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "News")
+			return
+		}
+		for zb0004 > 0 {
+			bts, err = z.News.Cut.UnmarshalMsg(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Voters", za0001)
+				err = msgp.WrapError(err, "News", "Cut")
 				return
 			}
-			z.Voters[za0001] = cluster.NodeID(zb0003)
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
+			if err != nil {
+				err = msgp.WrapError(err, "News", "Topology")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			bts, err = z.News.Labeled.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "News", "Labeled")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "News")
-		return
-	}
-	for zb0004 > 0 {
-		bts, err = z.News.Cut.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "News", "Cut")
-			return
-		}
-		if zb0004--; zb0004 == 0 {
+		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
-		if err != nil {
-			err = msgp.WrapError(err, "News", "Topology")
-			return
-		}
-		if zb0004--; zb0004 == 0 {
-			break
-		}
-		bts, err = z.News.Labeled.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "News", "Labeled")
-			return
-		}
-		if zb0004--; zb0004 == 0 {
-			break
-		}
-		for ; zb0004 > 0; zb0004-- {
+		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
 				err = msgp.WrapError(err)

@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file state.go -o state_gen.go -io=false -tests=false -unexported
-//msgp:tuple Position Members State Checkpoint segmentHeader checkpointHeader
+//msgp:vartuple Position Members State Checkpoint segmentHeader checkpointHeader
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 

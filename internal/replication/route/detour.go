@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file detour.go -o detour_gen.go -io=false -tests=false -unexported
-//msgp:tuple relayed
+//msgp:vartuple relayed
 //msgp:ignore detouring
 //msgp:replace cluster.NodeID with:uint32
 

@@ -11,7 +11,7 @@ import (
 )
 
 //go:generate go tool msgp -file probe.go -o probe_gen.go -io=false -tests=false
-//msgp:tuple Question Replica
+//msgp:vartuple Question Replica
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 

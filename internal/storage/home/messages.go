@@ -7,7 +7,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple Summary WriteHeader WriteReceipt position clockReply
+//msgp:vartuple Summary WriteHeader WriteReceipt position clockReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 

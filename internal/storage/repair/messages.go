@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple Group InventoryRequest Inventory Holders censusRequest censusReply
+//msgp:vartuple Group InventoryRequest Inventory Holders censusRequest censusReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 

@@ -24,18 +24,26 @@ func (z *Group) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "ID")
-			return
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = cluster.GroupID(zb0002)
 		}
-		z.ID = cluster.GroupID(zb0002)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -68,36 +76,47 @@ func (z *Holders) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Nodes")
-		return
-	}
-	if cap(z.Nodes) >= int(zb0002) {
-		z.Nodes = (z.Nodes)[:zb0002]
-	} else {
-		z.Nodes = make([]cluster.NodeID, zb0002)
-	}
-	for za0001 := range z.Nodes {
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Nodes")
+			return
+		}
+		if cap(z.Nodes) >= int(zb0002) {
+			z.Nodes = (z.Nodes)[:zb0002]
+		} else {
+			z.Nodes = make([]cluster.NodeID, zb0002)
+		}
+		for za0001 := range z.Nodes {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Nodes", za0001)
+					return
+				}
+				z.Nodes[za0001] = cluster.NodeID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Working, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Working")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Nodes", za0001)
+				err = msgp.WrapError(err)
 				return
 			}
-			z.Nodes[za0001] = cluster.NodeID(zb0003)
 		}
-	}
-	z.Working, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Working")
-		return
 	}
 	o = bts
 	return
@@ -151,73 +170,93 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Missing")
-		return
-	}
-	if cap(z.Missing) >= int(zb0002) {
-		z.Missing = (z.Missing)[:zb0002]
-	} else {
-		z.Missing = make([]cluster.FileRef, zb0002)
-	}
-	for za0001 := range z.Missing {
-		bts, err = z.Missing[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0001)
+			err = msgp.WrapError(err, "Missing")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Surplus")
-		return
-	}
-	if cap(z.Surplus) >= int(zb0003) {
-		z.Surplus = (z.Surplus)[:zb0003]
-	} else {
-		z.Surplus = make([]cluster.FileRef, zb0003)
-	}
-	for za0002 := range z.Surplus {
-		bts, err = z.Surplus[za0002].UnmarshalMsg(bts)
+		if cap(z.Missing) >= int(zb0002) {
+			z.Missing = (z.Missing)[:zb0002]
+		} else {
+			z.Missing = make([]cluster.FileRef, zb0002)
+		}
+		for za0001 := range z.Missing {
+			bts, err = z.Missing[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Missing", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Surplus", za0002)
+			err = msgp.WrapError(err, "Surplus")
 			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Dead")
-		return
-	}
-	if cap(z.Dead) >= int(zb0004) {
-		z.Dead = (z.Dead)[:zb0004]
-	} else {
-		z.Dead = make([]cluster.FileID, zb0004)
-	}
-	for za0003 := range z.Dead {
-		bts, err = z.Dead[za0003].UnmarshalMsg(bts)
+		if cap(z.Surplus) >= int(zb0003) {
+			z.Surplus = (z.Surplus)[:zb0003]
+		} else {
+			z.Surplus = make([]cluster.FileRef, zb0003)
+		}
+		for za0002 := range z.Surplus {
+			bts, err = z.Surplus[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Surplus", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Dead", za0003)
+			err = msgp.WrapError(err, "Dead")
 			return
 		}
-	}
-	z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Applied")
-		return
-	}
-	z.OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "OldestJob")
-		return
+		if cap(z.Dead) >= int(zb0004) {
+			z.Dead = (z.Dead)[:zb0004]
+		} else {
+			z.Dead = make([]cluster.FileID, zb0004)
+		}
+		for za0003 := range z.Dead {
+			bts, err = z.Dead[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Dead", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Applied, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Applied")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.OldestJob, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OldestJob")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -276,68 +315,88 @@ func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = cluster.NodeID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Group")
+			err = msgp.WrapError(err, "Sound")
 			return
 		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	{
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+		if cap(z.Sound) >= int(zb0004) {
+			z.Sound = (z.Sound)[:zb0004]
+		} else {
+			z.Sound = make([]cluster.FileID, zb0004)
+		}
+		for za0001 := range z.Sound {
+			bts, err = z.Sound[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Sound", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Node")
+			err = msgp.WrapError(err, "Damaged")
 			return
 		}
-		z.Node = cluster.NodeID(zb0003)
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sound")
-		return
-	}
-	if cap(z.Sound) >= int(zb0004) {
-		z.Sound = (z.Sound)[:zb0004]
-	} else {
-		z.Sound = make([]cluster.FileID, zb0004)
-	}
-	for za0001 := range z.Sound {
-		bts, err = z.Sound[za0001].UnmarshalMsg(bts)
+		if cap(z.Damaged) >= int(zb0005) {
+			z.Damaged = (z.Damaged)[:zb0005]
+		} else {
+			z.Damaged = make([]cluster.FileID, zb0005)
+		}
+		for za0002 := range z.Damaged {
+			bts, err = z.Damaged[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Damaged", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Sound", za0001)
+			err = msgp.WrapError(err, "Restoring")
 			return
 		}
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Damaged")
-		return
-	}
-	if cap(z.Damaged) >= int(zb0005) {
-		z.Damaged = (z.Damaged)[:zb0005]
-	} else {
-		z.Damaged = make([]cluster.FileID, zb0005)
-	}
-	for za0002 := range z.Damaged {
-		bts, err = z.Damaged[za0002].UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Damaged", za0002)
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-	}
-	z.Restoring, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Restoring")
-		return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -381,52 +440,63 @@ func (z *censusReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Involved")
-		return
-	}
-	if cap(z.Involved) >= int(zb0002) {
-		z.Involved = (z.Involved)[:zb0002]
-	} else {
-		z.Involved = make([]cluster.GroupID, zb0002)
-	}
-	for za0001 := range z.Involved {
-		{
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Involved", za0001)
-				return
-			}
-			z.Involved[za0001] = cluster.GroupID(zb0003)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Involved")
+			return
 		}
-	}
-	var zb0004 uint32
-	zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Clear")
-		return
-	}
-	if cap(z.Clear) >= int(zb0004) {
-		z.Clear = (z.Clear)[:zb0004]
-	} else {
-		z.Clear = make([]cluster.GroupID, zb0004)
-	}
-	for za0002 := range z.Clear {
-		{
-			var zb0005 uint32
-			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+		if cap(z.Involved) >= int(zb0002) {
+			z.Involved = (z.Involved)[:zb0002]
+		} else {
+			z.Involved = make([]cluster.GroupID, zb0002)
+		}
+		for za0001 := range z.Involved {
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Involved", za0001)
+					return
+				}
+				z.Involved[za0001] = cluster.GroupID(zb0003)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Clear")
+			return
+		}
+		if cap(z.Clear) >= int(zb0004) {
+			z.Clear = (z.Clear)[:zb0004]
+		} else {
+			z.Clear = make([]cluster.GroupID, zb0004)
+		}
+		for za0002 := range z.Clear {
+			{
+				var zb0005 uint32
+				zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Clear", za0002)
+					return
+				}
+				z.Clear[za0002] = cluster.GroupID(zb0005)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Clear", za0002)
+				err = msgp.WrapError(err)
 				return
 			}
-			z.Clear[za0002] = cluster.GroupID(zb0005)
 		}
 	}
 	o = bts
@@ -460,39 +530,50 @@ func (z *censusRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Node")
-			return
-		}
-		z.Node = cluster.NodeID(zb0002)
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Groups")
-		return
-	}
-	if cap(z.Groups) >= int(zb0003) {
-		z.Groups = (z.Groups)[:zb0003]
-	} else {
-		z.Groups = make([]cluster.GroupID, zb0003)
-	}
-	for za0001 := range z.Groups {
+	for zb0001 > 0 {
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Groups", za0001)
+				err = msgp.WrapError(err, "Node")
 				return
 			}
-			z.Groups[za0001] = cluster.GroupID(zb0004)
+			z.Node = cluster.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Groups")
+			return
+		}
+		if cap(z.Groups) >= int(zb0003) {
+			z.Groups = (z.Groups)[:zb0003]
+		} else {
+			z.Groups = make([]cluster.GroupID, zb0003)
+		}
+		for za0001 := range z.Groups {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Groups", za0001)
+					return
+				}
+				z.Groups[za0001] = cluster.GroupID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

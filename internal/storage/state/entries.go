@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
-//msgp:tuple WriteID Begin Seal Bulk Compact Rule Expire Move
+//msgp:vartuple WriteID Begin Seal Bulk Compact Rule Expire Move
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.

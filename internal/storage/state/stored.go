@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:tuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile
+//msgp:vartuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile
 
 // Counters are the state's plain numbers.
 type Counters struct {

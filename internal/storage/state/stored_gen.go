@@ -33,60 +33,80 @@ func (z *Arrivals) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 5 {
-		err = msgp.ArrayError{Wanted: 5, Got: zb0001}
-		return
-	}
-	z.Job, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Job")
-		return
-	}
-	z.Sealed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sealed")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	if cap(z.Series) >= int(zb0002) {
-		z.Series = (z.Series)[:zb0002]
-	} else {
-		z.Series = make([]uint32, zb0002)
-	}
-	for za0001 := range z.Series {
-		z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+	for zb0001 > 0 {
+		z.Job, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Series", za0001)
+			err = msgp.WrapError(err, "Job")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ends")
-		return
-	}
-	if cap(z.Ends) >= int(zb0003) {
-		z.Ends = (z.Ends)[:zb0003]
-	} else {
-		z.Ends = make([]uint32, zb0003)
-	}
-	for za0002 := range z.Ends {
-		z.Ends[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sealed, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Ends", za0002)
+			err = msgp.WrapError(err, "Sealed")
 			return
 		}
-	}
-	z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
-	if err != nil {
-		err = msgp.WrapError(err, "Data")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0002) {
+			z.Series = (z.Series)[:zb0002]
+		} else {
+			z.Series = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Series {
+			z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if cap(z.Ends) >= int(zb0003) {
+			z.Ends = (z.Ends)[:zb0003]
+		} else {
+			z.Ends = make([]uint32, zb0003)
+		}
+		for za0002 := range z.Ends {
+			z.Ends[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Data, bts, err = msgp.ReadBytesBytes(bts, z.Data)
+		if err != nil {
+			err = msgp.WrapError(err, "Data")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -267,19 +287,30 @@ func (z *Cutoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	z.Until, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Until")
-		return
-	}
-	z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KeepFrom")
-		return
+	for zb0001 > 0 {
+		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -311,29 +342,46 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.From, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "From")
-		return
-	}
-	z.Until, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Until")
-		return
-	}
-	z.Added, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Added")
-		return
-	}
-	z.Sealed, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Sealed")
-		return
+	for zb0001 > 0 {
+		z.From, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "From")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Added, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Added")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Sealed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sealed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -369,29 +417,46 @@ func (z *packedReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	bts, err = z.ID.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "ID")
-		return
-	}
-	z.Index, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Index")
-		return
-	}
-	z.Replays, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Replays")
-		return
-	}
-	z.Lists, bts, err = msgp.ReadBytesBytes(bts, z.Lists)
-	if err != nil {
-		err = msgp.WrapError(err, "Lists")
-		return
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Replays, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Replays")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Lists, bts, err = msgp.ReadBytesBytes(bts, z.Lists)
+		if err != nil {
+			err = msgp.WrapError(err, "Lists")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -429,19 +494,30 @@ func (z *storedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	bts, err = z.Built.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Built")
-		return
-	}
-	bts, err = z.Lifetime.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Lifetime")
-		return
+	for zb0001 > 0 {
+		bts, err = z.Built.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Built")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Lifetime.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Lifetime")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -484,82 +560,125 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 9 {
-		err = msgp.ArrayError{Wanted: 9, Got: zb0001}
-		return
-	}
-	z.Name, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Name")
-		return
-	}
-	z.Device, bts, err = msgp.ReadStringBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Device")
-		return
-	}
-	z.SameDevice, bts, err = msgp.ReadBoolBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "SameDevice")
-		return
-	}
-	z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KeepFrom")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Cutoffs")
-		return
-	}
-	if cap(z.Cutoffs) >= int(zb0002) {
-		z.Cutoffs = (z.Cutoffs)[:zb0002]
-	} else {
-		z.Cutoffs = make([]Cutoff, zb0002)
-	}
-	for za0001 := range z.Cutoffs {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		z.Name, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Cutoffs", za0001)
+			err = msgp.WrapError(err, "Name")
 			return
 		}
-		if zb0003 != 2 {
-			err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Cutoffs[za0001].Until, bts, err = msgp.ReadUint64Bytes(bts)
+		z.Device, bts, err = msgp.ReadStringBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Cutoffs", za0001, "Until")
+			err = msgp.WrapError(err, "Device")
 			return
 		}
-		z.Cutoffs[za0001].KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.SameDevice, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Cutoffs", za0001, "KeepFrom")
+			err = msgp.WrapError(err, "SameDevice")
 			return
 		}
-	}
-	z.Axis, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Axis")
-		return
-	}
-	z.Ticks, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticks")
-		return
-	}
-	z.Values, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Values")
-		return
-	}
-	z.Late, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Late")
-		return
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cutoffs")
+			return
+		}
+		if cap(z.Cutoffs) >= int(zb0002) {
+			z.Cutoffs = (z.Cutoffs)[:zb0002]
+		} else {
+			z.Cutoffs = make([]Cutoff, zb0002)
+		}
+		for za0001 := range z.Cutoffs {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Cutoffs", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Cutoffs[za0001].Until, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cutoffs", za0001, "Until")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Cutoffs[za0001].KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Cutoffs", za0001, "KeepFrom")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Axis, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Axis")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Ticks, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ticks")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Values, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Values")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Late, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Late")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -718,19 +837,30 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Files", za0001)
 					return
 				}
-				if zb0003 != 2 {
-					err = msgp.ArrayError{Wanted: 2, Got: zb0003}
-					return
-				}
-				bts, err = z.Files[za0001].Built.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Files", za0001, "Built")
-					return
-				}
-				bts, err = z.Files[za0001].Lifetime.UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Files", za0001, "Lifetime")
-					return
+				for zb0003 > 0 {
+					bts, err = z.Files[za0001].Built.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files", za0001, "Built")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Files[za0001].Lifetime.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files", za0001, "Lifetime")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					for ; zb0003 > 0; zb0003-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
 				}
 			}
 		case "Arrivals":
