@@ -43,6 +43,7 @@ type Node struct {
 	HTTP   string // for clients
 	Domain string // copies go to different domains
 	State  NodeState
+	Newest Version // that its program knew when it last reported
 }
 
 // Group says where a Raft group should run. Its real membership follows within moments.
@@ -67,6 +68,9 @@ type Topology struct {
 	Control    Group
 	Groups     []Group
 	Retention  []RetentionRule
+
+	ClusterVersion Version // read it with InUse or Has
+	HoldVersion    bool    // an operator keeps it from rising, so that nodes can go back to an older release
 }
 
 // Group returns the layout of a home group or of the control group.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,8 +24,9 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 		Nodes: slices.Clone(nodes), Groups: make([]cluster.Group, groups),
 	}
 	for i := range t.Nodes {
-		t.Nodes[i].ID = cluster.NodeID(i + 1)
+		t.Nodes[i].ID, t.Nodes[i].Newest = cluster.NodeID(i+1), cmp.Or(nodes[i].Newest, cluster.NewestVersion)
 	}
+	t.ClusterVersion = t.Common()
 	p := newPlanner(t)
 	for _, g := range t.GroupIDs() {
 		for range min(cluster.Copies, len(nodes)) {

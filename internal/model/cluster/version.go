@@ -1,0 +1,34 @@
+package cluster
+
+// Version numbers the sets of calls, log entries and file formats that releases know. A cluster uses those up to
+// its own version, which rises only when every member can read the next.
+type Version uint16
+
+// The numbers are stored. Whatever an older node could not read gets a new one, and waits for Topology.Has.
+// Until then, a field that was added to a log entry or a checkpoint must stay zero.
+const (
+	FirstVersion Version = iota + 1
+	SliceFormat2
+
+	latestVersion = iota
+)
+
+// OldestVersion is the oldest cluster version that this build can run in.
+const OldestVersion = FirstVersion
+
+// InUse returns the cluster's version. One from before there were versions has the first.
+func (t *Topology) InUse() Version { return max(t.ClusterVersion, FirstVersion) }
+
+// Has reports whether every member can read what came with v. Once it is true, it stays so.
+func (t *Topology) Has(v Version) bool { return t.InUse() >= v }
+
+// Common returns the newest version that all members know.
+func (t *Topology) Common() Version {
+	common := ^Version(0)
+	for _, n := range t.Nodes {
+		if n.State != Removed {
+			common = min(common, n.Newest)
+		}
+	}
+	return max(common, t.InUse())
+}
