@@ -271,7 +271,7 @@ components:
             points: {type: integer, minimum: 1, default: 1500}
             method: {type: string, enum: [lttb, lttb-time, m4], default: lttb}
             gaps:
-              description: List the gaps that are longer than this duration, or this many nanoseconds.
+              description: List the gaps that are longer than this duration, or this many nanoseconds. `auto` lists those that are outages at the series' own pace.
               oneOf: [{type: string}, {type: integer, format: int64}]
     Points:
       type: object

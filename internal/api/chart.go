@@ -38,7 +38,13 @@ func (s *server) chart(w *response, r *http.Request) error {
 	if err != nil {
 		return withUnreachable(err, &req.Scope)
 	}
+	if body.Gaps == autoGaps {
+		for i := range answer.Lines {
+			answer.Lines[i].KeepOutages()
+		}
+	}
 
+	w.Header().Set("X-Shardline-Time", strconv.FormatInt(start.UnixNano(), 10))
 	points := setCostHeaders(w.Header(), answer, time.Since(start))
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
 	var pieces source

@@ -31,9 +31,12 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 	}
 	selectors := selectorList{scope: scope}
 	for _, text := range slices.Concat(params["match"], params["match[]"]) {
-		if err := selectors.add(text); err != nil {
-			return nil, 0, badField("match", "%v", err)
+		if err := selectors.add(text, "match"); err != nil {
+			return nil, 0, err
 		}
+	}
+	if err := selectors.compile(); err != nil {
+		return nil, 0, err
 	}
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{everySeries}

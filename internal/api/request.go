@@ -85,6 +85,9 @@ func decodeStrictly(text []byte, dst any, where string) error {
 	}
 }
 
+// autoGaps asks for the gaps that would show on the chart, and that are outages for their series.
+const autoGaps = "auto"
+
 var fewestPoints = map[chart.Method]int{chart.LTTB: 3, chart.LTTBTime: 4, chart.M4: 1}
 
 func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
@@ -109,14 +112,16 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 			return nil, badField("points", "%s needs an integer of at least %d, and got %.32s", req.Method, fewest, in.Points)
 		}
 	}
-	if in.Gaps != "" {
+	if in.Gaps == autoGaps {
+		req.GapNanos = chart.VisibleGap(req.Start, req.End, req.Points)
+	} else if in.Gaps != "" {
 		if req.GapNanos, err = strconv.ParseInt(string(in.Gaps), 10, 64); err != nil {
 			var d time.Duration
 			d, err = chart.ParseDuration(string(in.Gaps))
 			req.GapNanos = int64(d)
 		}
 		if err != nil || req.GapNanos <= 0 {
-			return nil, badField("gaps", "%.32q is not a positive duration, such as \"10m\", or integer of nanoseconds", in.Gaps)
+			return nil, badField("gaps", "%.32q is not \"auto\", a positive duration such as \"10m\", or an integer of nanoseconds", in.Gaps)
 		}
 	}
 	return req, nil
@@ -137,7 +142,7 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 		case '"':
 			var text string
 			_ = json.Unmarshal(item, &text) // the whole body has been checked
-			err = selectors.add(text)
+			err = selectors.add(text, where)
 		case '{':
 			err = addExact(scope, item, where)
 		default:
@@ -147,7 +152,7 @@ func (in *scopeJSON) parse(now time.Time) (*chart.Scope, error) {
 			return nil, orBadRequest(err, where)
 		}
 	}
-	return scope, nil
+	return scope, selectors.compile()
 }
 
 func addExact(scope *chart.Scope, item []byte, where string) error {
@@ -166,20 +171,32 @@ func addExact(scope *chart.Scope, item []byte, where string) error {
 	return err
 }
 
-// selectorList checks selectors as it adds them to a scope.
+// selectorList prices selectors as it adds them to a scope, so that a request is refused before any is compiled.
 type selectorList struct {
-	scope *chart.Scope
-	bytes int
+	scope  *chart.Scope
+	fields []string // where each came from
+	bytes  int
+	budget series.Budget
 }
 
-func (l *selectorList) add(text string) error {
+func (l *selectorList) add(text, field string) error {
 	if l.bytes += len(text); l.bytes > maxSelectorBytes || len(l.scope.Selectors) == maxSelectors {
-		return fmt.Errorf("a request may have at most %d selectors, of %d bytes in all", maxSelectors, maxSelectorBytes)
+		return badField(field, "a request may have at most %d selectors, of %d bytes in all", maxSelectors, maxSelectorBytes)
 	}
-	if _, err := series.ParseSelector(text); err != nil {
-		return fmt.Errorf("%.100q is not a valid selector: %.300s", text, err.Error())
+	if err := l.budget.AddSelectors(text); err != nil {
+		return badField(field, "%.100q is refused: %v", text, err)
 	}
-	l.scope.Selectors = append(l.scope.Selectors, text)
+	l.scope.Selectors, l.fields = append(l.scope.Selectors, text), append(l.fields, field)
+	return nil
+}
+
+// compile checks the syntax of all that were added.
+func (l *selectorList) compile() error {
+	for i, text := range l.scope.Selectors {
+		if _, err := series.ParseSelector(text); err != nil {
+			return badField(l.fields[i], "%.100q is not a valid selector: %.300s", text, err.Error())
+		}
+	}
 	return nil
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/labels"
@@ -100,7 +101,7 @@ func New(cfg Config) *Gateway {
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,
-		Selectors: cfg.Caches.Selectors, Local: cfg.Home.Labels, Rank: gw.byHealth,
+		Local: cfg.Home.Labels, Rank: gw.byHealth,
 	})
 	return gw
 }
@@ -135,7 +136,7 @@ func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 		return nil, cluster.Errorf(cluster.BadRequest, "timeout: must be positive and at most %v", chart.MaxTimeout)
 	}
 	for _, text := range scope.Selectors {
-		if _, err := gw.cfg.Caches.Selectors.Parse(text); err != nil {
+		if _, err := series.ParseSelector(text); err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}

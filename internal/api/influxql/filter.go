@@ -2,8 +2,10 @@ package influxql
 
 import (
 	"cmp"
+	"context"
 	"math"
 	"regexp"
+	"regexp/syntax"
 	"slices"
 	"strconv"
 	"strings"
@@ -24,6 +26,8 @@ const (
 	policy = "autogen"
 	// maxAlternatives bounds the selectors that FROM and WHERE expand to.
 	maxAlternatives = 256
+	// maxConjuncts bounds the conditions that AND joins. Each takes two of a selector's quoted strings.
+	maxConjuncts = series.MaxMatchers / 2
 )
 
 // filter is a condition on labels as alternatives, each a list of matchers in selector syntax that must all
@@ -40,7 +44,32 @@ func matcher(label, op, value string) filter {
 }
 
 // unanchored rewrites an InfluxQL pattern, which may match anywhere, as a selector's, which must match all.
-func unanchored(re *regexp.Regexp) string { return "(?s:.*)(?:" + re.String() + ")(?s:.*)" }
+// An end that is anchored stays so, which lets the store look up the values of /^(a|b)$/.
+func unanchored(re *regexp.Regexp) string {
+	parsed, _ := syntax.Parse(re.String(), syntax.Perl) // it has been compiled
+	text := "(?:" + re.String() + ")"
+	if !anchored(parsed, syntax.OpBeginText) {
+		text = ".*" + text
+	}
+	if !anchored(parsed, syntax.OpEndText) {
+		text += ".*"
+	}
+	return text
+}
+
+// anchored reports whether every match must touch one end of the text.
+func anchored(re *syntax.Regexp, end syntax.Op) bool {
+	switch re.Op {
+	case syntax.OpConcat, syntax.OpCapture:
+		if end == syntax.OpBeginText {
+			return anchored(re.Sub[0], end)
+		}
+		return anchored(re.Sub[len(re.Sub)-1], end)
+	case syntax.OpAlternate:
+		return !slices.ContainsFunc(re.Sub, func(sub *syntax.Regexp) bool { return !anchored(sub, end) })
+	}
+	return re.Op == end
+}
 
 // and returns a filter that is past maxAlternatives, but no more than needed, if the product would be.
 func (f filter) and(g filter) filter {
@@ -99,7 +128,7 @@ type selection struct {
 	start, end int64
 }
 
-func (s *session) choose(c clauses) (selection, error) {
+func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 	sources, err := sourceFilter(cmp.Or(c.database, s.database), c.from)
 	if err != nil {
 		return selection{}, err
@@ -112,6 +141,9 @@ func (s *session) choose(c clauses) (selection, error) {
 		return selection{}, refuse("WHERE: %v", err)
 	}
 	conditions, err := tagFilter(rest)
+	if err != nil {
+		return selection{}, err
+	}
 	sel := selection{labels: sources.and(conditions), start: math.MinInt64, end: math.MaxInt64}
 	if !span.Min.IsZero() {
 		sel.start = nanos(span.Min)
@@ -119,7 +151,40 @@ func (s *session) choose(c clauses) (selection, error) {
 	if !span.Max.IsZero() {
 		sel.end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
 	}
-	return sel, err
+	return sel, s.refuseFields(ctx, selection{sources, sel.start, sel.end}, rest)
+}
+
+// refuseFields fails if a condition that holds for an absent tag names a field of the sources, since it would
+// let every row through. Any other comparison of a number with a string selects nothing, as in InfluxDB.
+func (s *session) refuseFields(ctx context.Context, sources selection, where ql.Expr) error {
+	var names []string
+	ql.WalkFunc(where, func(n ql.Node) {
+		if e, ok := n.(*ql.BinaryExpr); ok && holdsIfAbsent(e) {
+			if ref, ok := e.LHS.(*ql.VarRef); ok && ref.Type == ql.Unknown {
+				names = append(names, regexp.QuoteMeta(ref.Val))
+			}
+		}
+	})
+	if names == nil {
+		return nil
+	}
+	sources.labels = sources.labels.and(matcher(series.NameLabel, "=~", strings.Join(names, "|")))
+	fields, err := s.list(ctx, sources, chart.Reduction{Others: chart.DropOthers})
+	if len(fields) > 0 {
+		name := fields[0].Name
+		return refuse("WHERE: %q is a field, and conditions on values are not supported; for a tag of that name write %q::tag", name, name)
+	}
+	return err
+}
+
+func holdsIfAbsent(e *ql.BinaryExpr) bool {
+	switch value := e.RHS.(type) {
+	case *ql.StringLiteral:
+		return (value.Val == "") == (e.Op == ql.EQ)
+	case *ql.RegexLiteral:
+		return value.Val.MatchString("") == (e.Op == ql.EQREGEX)
+	}
+	return false
 }
 
 func nanos(t time.Time) int64 { return int64(t.Sub(time.Unix(0, 0))) } // Sub saturates
@@ -133,8 +198,13 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 		return nil, nil
 	}
 	scope := &chart.Scope{Start: sel.start, End: sel.end, Snapshot: s.snapshot, Timeout: chart.DefaultTimeout, Client: s.client}
+	var budget series.Budget
 	for _, matchers := range sel.labels {
-		scope.Selectors = append(scope.Selectors, "{"+strings.Join(matchers, ",")+"}")
+		text := "{" + strings.Join(matchers, ",") + "}"
+		if err := budget.AddSelectors(text); err != nil {
+			return nil, refuse("FROM and WHERE: %v", err)
+		}
+		scope.Selectors = append(scope.Selectors, text)
 	}
 	return scope, nil
 }
@@ -201,7 +271,11 @@ func tagFilter(e ql.Expr) (filter, error) {
 		if e.Op == ql.OR {
 			return append(slices.Clip(left), right...), err
 		}
-		return left.and(right), err
+		both := left.and(right)
+		if slices.ContainsFunc(both, func(all []string) bool { return len(all) > maxConjuncts }) {
+			return nil, refuse("WHERE joins over %d conditions by AND: use a regular expression", maxConjuncts)
+		}
+		return both, err
 	}
 	return nil, unsupportedCondition(e)
 }

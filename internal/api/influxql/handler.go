@@ -95,16 +95,19 @@ func parseRequest(r *http.Request) (*ql.Query, time.Duration, error) {
 	if err := checkPolicy(r.FormValue("rp")); err != nil {
 		return nil, 0, err
 	}
-	parser := ql.NewParser(strings.NewReader(text))
+	var values map[string]any
 	if params := r.FormValue("params"); params != "" {
-		var values map[string]any
 		decoder := json.NewDecoder(strings.NewReader(params))
 		decoder.UseNumber()
 		if err := decoder.Decode(&values); err != nil {
 			return nil, 0, fmt.Errorf("params is not a JSON object: %w", err)
 		}
-		parser.SetParams(values)
 	}
+	if err := price(text, values); err != nil {
+		return nil, 0, err
+	}
+	parser := ql.NewParser(strings.NewReader(text))
+	parser.SetParams(values)
 	query, err := parser.ParseQuery()
 	switch {
 	case err != nil:

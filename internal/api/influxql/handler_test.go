@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -152,6 +153,7 @@ func TestAnswers(t *testing.T) {
 		`SELECT lttb(wind) FROM scada WHERE time >= 3s AND time <= 102s`:                 `scada [[3 5] [4 2] [52 <nil>] [101 0.5] [102 -3]]`,
 		`SELECT lttb(*) FROM scada WHERE time = 2s GROUP BY * SLIMIT 1`:                  `scadamap[_field:power site:north turbine:T1] [[2 1]] scadamap[_field:wind site:north turbine:T1] [[2 1]]`,
 		`SELECT power FROM other.autogen./^sc/ ORDER BY time DESC LIMIT 2 OFFSET 1`:      `scada [[103 1] [102 -3]]`,
+		`SELECT wind FROM scada WHERE time = 2s AND power::tag != '1' AND other != '1'`:  `scada [[2 1]]`,
 		`SELECT lttb(wind) FROM scada WHERE time > 5s AND time < 2s`:                     ``,
 		`SELECT up FROM _none.._none WHERE time = '1970-01-01 01:00:03' tz('Etc/GMT-1')`: `_none [[3 5]]`,
 	} {
@@ -180,26 +182,32 @@ func TestWireFormat(t *testing.T) {
 func TestOutsideTheSubset(t *testing.T) {
 	for q, want := range map[string]string{
 		`SELECT mean("value") FROM "scada" WHERE time > 0 GROUP BY time(1m) fill(null)`: "mean() is not supported",
-		`SELECT lttb(power) FROM scada`:                                             `add GROUP BY "site"`,
-		`SELECT lttb(wind) FROM scada GROUP BY time(1m)`:                            "GROUP BY time(1m) is not supported",
-		`SELECT lttb(wind) * 2 FROM scada`:                                          "is not supported",
-		`SELECT lttb(wind * 2) FROM scada`:                                          "not the name of a field",
-		`SELECT lttb(wind, 1.5) FROM scada`:                                         "whole number",
-		`SELECT lttb(wind) FROM scada fill(0)`:                                      "fill(null)",
-		`SELECT lttb(wind) INTO x FROM scada`:                                       "INTO",
-		`SELECT lttb(wind) FROM (SELECT * FROM scada)`:                              "subqueries",
-		`SELECT lttb(wind) FROM weekly.scada`:                                       "retention policy not found",
-		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                               "is not supported",
-		`SELECT lttb(wind) FROM scada WHERE wind = 5`:                               "conditions on values",
-		`SELECT lttb(wind) FROM scada WHERE site = "north"`:                         "single quotes",
-		`SELECT lttb(wind) FROM scada WHERE wind::field = '5'`:                      "is not supported",
-		`SELECT lttb(wind) FROM scada WHERE site = 'x' OR time > 5s`:                "joined by AND",
-		`SELECT m4(wind) FROM scada`:                                                "need its start",
-		`SELECT wind, power FROM scada`:                                             "the only one",
-		`SELECT * FROM scada`:                                                       "is not supported",
-		`CREATE DATABASE x WITH DURATION 1d`:                                        "is not supported",
-		`SELEKT`:                                                                    "error parsing query",
-		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`: "alternatives",
+		`SELECT lttb(power) FROM scada`:                                                  `add GROUP BY "site"`,
+		`SELECT lttb(wind) FROM scada GROUP BY time(1m)`:                                 "GROUP BY time(1m) is not supported",
+		`SELECT lttb(wind) * 2 FROM scada`:                                               "is not supported",
+		`SELECT lttb(wind * 2) FROM scada`:                                               "not the name of a field",
+		`SELECT lttb(wind, 1.5) FROM scada`:                                              "whole number",
+		`SELECT lttb(wind) FROM scada fill(0)`:                                           "fill(null)",
+		`SELECT lttb(wind) INTO x FROM scada`:                                            "INTO",
+		`SELECT lttb(wind) FROM (SELECT * FROM scada)`:                                   "subqueries",
+		`SELECT lttb(wind) FROM weekly.scada`:                                            "retention policy not found",
+		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                                    "is not supported",
+		`SELECT lttb(wind) FROM scada WHERE wind = 5`:                                    "conditions on values",
+		`SELECT lttb(wind) FROM scada WHERE site = "north"`:                              "single quotes",
+		`SELECT lttb(wind) FROM scada WHERE wind::field = '5'`:                           "is not supported",
+		`SELECT lttb(wind) FROM scada WHERE site = 'x' OR time > 5s`:                     "joined by AND",
+		`SELECT wind FROM scada WHERE "power" != '1'`:                                    `"power" is a field`,
+		`SELECT wind FROM scada WHERE site = 'x' OR power =~ /.*/`:                       `"power" is a field`,
+		`SHOW SERIES WHERE power !~ /1/`:                                                 `"power" is a field`,
+		`SHOW SERIES WHERE ` + strings.Repeat(`a='1' AND `, 5000) + `true`:               "conditions by AND",
+		`SHOW SERIES WHERE a =~ /` + strings.Repeat(`x{1000}`, 3000) + `/`:               "too costly",
+		`SELECT wind FROM scada GROUP BY ` + strings.Repeat(`/\/x{1000}/, `, 2000) + `a`: "once compiled",
+		`SELECT m4(wind) FROM scada`:                                                     "need its start",
+		`SELECT wind, power FROM scada`:                                                  "the only one",
+		`SELECT * FROM scada`:                                                            "is not supported",
+		`CREATE DATABASE x WITH DURATION 1d`:                                             "is not supported",
+		`SELEKT`:                                                                         "error parsing query",
+		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`:      "alternatives",
 	} {
 		if _, body := ask(newFakeStore(), "db=farm", q); !strings.Contains(brief(t, body), want) || strings.Contains(body, "values\":") {
 			t.Errorf("%s gave %s", q, body)
@@ -225,6 +233,32 @@ func TestShowIsNeverSilentlyPartial(t *testing.T) {
 	} {
 		if _, body := ask(newFakeStore(), "db=farm", q); brief(t, body) != want {
 			t.Errorf("%s gave %s", q, body)
+		}
+	}
+}
+
+func TestParametersArePricedForEachUse(t *testing.T) {
+	params := url.Values{"db": {"farm"}, "params": {`{"p": {"regex": "x{1000}"}}`}}.Encode()
+	for uses, want := range map[int]int{1: http.StatusOK, 2000: http.StatusBadRequest} {
+		if status, body := ask(newFakeStore(), params, `SELECT wind FROM scada GROUP BY `+strings.Repeat("$p, ", uses)+"a"); status != want {
+			t.Errorf("%d uses gave %d %.200s", uses, status, body)
+		}
+	}
+}
+
+func TestPatternsKeepTheirMeaning(t *testing.T) {
+	for pattern, listed := range map[string]bool{
+		`^(a|b)$`: true, `^a$|^ab$`: true, `(^a$)`: true, `^$`: true, `^a|b$`: false, `a`: false, `^a`: false, `(?m)^a$`: false, `^a*$`: false, ``: false,
+	} {
+		re := regexp.MustCompile(pattern)
+		sel, err := series.ParseSelector("{" + matcher("x", "=~", unanchored(re))[0][0] + "}")
+		if err != nil || (sel[0].OneOf != nil) != listed {
+			t.Fatalf("/%s/ gave %v, %v", pattern, sel, err)
+		}
+		for _, value := range []string{"", "a", "b", "ab", "ba", "aa", "xay", "x\na\ny"} {
+			if sel[0].Matches(value) != re.MatchString(value) {
+				t.Errorf("/%s/ is wrong about %q", pattern, value)
+			}
 		}
 	}
 }

@@ -115,7 +115,7 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 	if err != nil {
 		return nil, err
 	}
-	sel, err := s.choose(clauses{from: st.Sources, where: st.Condition, zone: st.Location})
+	sel, err := s.choose(ctx, clauses{from: st.Sources, where: st.Condition, zone: st.Location})
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +185,7 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 				line.Series, line.RawPoints, maxRawPoints, usage)
 		}
 		if f.longGap == 0 {
-			line.Gaps = unusualGaps(line)
+			line.KeepOutages()
 		}
 	}
 	return answer.Lines, nil

@@ -38,7 +38,7 @@ func (s *session) show(ctx context.Context, c clauses, order ql.SortFields, redu
 	if len(order) > 0 {
 		return nil, refuse("ORDER BY is not supported in SHOW statements")
 	}
-	sel, err := s.choose(c)
+	sel, err := s.choose(ctx, c)
 	if err != nil {
 		return nil, err
 	}

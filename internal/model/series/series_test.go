@@ -1,9 +1,13 @@
 package series
 
 import (
+	"fmt"
+	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func device(pairs ...string) Device {
@@ -43,6 +47,9 @@ func TestOneOf(t *testing.T) {
 		`{a=""}`:               {""},
 		`{a=~"y|x|y"}`:         {"x", "y"},
 		`{a=~"(a\\.b|T[12])"}`: {"T1", "T2", "a.b"},
+		`{a=~"^(T1|T10)$"}`:    {"T1", "T10"},
+		`{a=~"^a$|^b-?$|"}`:    {"", "a", "b", "b-"},
+		`{a=~"a^b"}`:           nil,
 		`{a=~"(?i)xx|yy"}`:     nil,
 		`{a=~"x.*"}`:           nil,
 		`{a!~"x|y"}`:           nil,
@@ -103,16 +110,82 @@ func FuzzStringSelectsItsSeries(f *testing.F) {
 	})
 }
 
-func FuzzOneOfAgreesWithMatches(f *testing.F) {
-	f.Add(`a{b=~"x|y[0-3]",c!="d"}`, "y2")
-	f.Fuzz(func(t *testing.T, text, value string) {
-		sel, _ := ParseSelector(text)
-		for _, m := range sel {
-			if m.OneOf != nil && CheckName([]byte(value)) == nil && slices.Contains(m.OneOf, value) != m.Matches(value) {
-				t.Fatalf("%s: OneOf %q disagrees on %q", text, m.OneOf, value)
+func TestLongListsAreLookedUp(t *testing.T) {
+	var values []string
+	for i := range 5000 {
+		values = append(values, fmt.Sprintf(`w\.%d`, i))
+	}
+	sel, err := ParseSelector("{a=~`^(" + strings.Join(values, "|") + ")$`}")
+	if err != nil || len(sel[0].OneOf) != len(values) || !sel[0].Matches("w.4999") {
+		t.Errorf("got %d values, %v", len(sel[0].OneOf), err)
+	}
+}
+
+func FuzzListsAgreeWithRegexp(f *testing.F) {
+	f.Add(`x|y[0-3]`, "y2")
+	f.Add(`^(a|ab?c)$|(d$|e)f?`, "df")
+	f.Fuzz(func(t *testing.T, pattern, value string) {
+		sel, err := ParseSelector("{a=~" + quote(pattern) + ",a!~" + quote(pattern) + "}")
+		re, reErr := regexp.Compile("^(?s:" + pattern + ")$")
+		if err != nil || reErr != nil || sel[0].OneOf == nil || !utf8.ValidString(value) {
+			return
+		}
+		for _, value := range append([]string{value}, sel[0].OneOf...) {
+			if want := re.MatchString(value); sel[0].Matches(value) != want || sel[1].Matches(value) == want {
+				t.Fatalf("%s: the list %q disagrees on %q", pattern, sel[0].OneOf, value)
 			}
 		}
 	})
+}
+
+func TestPriceCoversMemory(t *testing.T) {
+	heap := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.GC() // empties the pools
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	long := strings.Repeat("x", 2000)
+	for _, pattern := range []string{
+		`T`, `T.*`, `(?is).*t1.*`, `T\d+`, `[a-p][a-p]`, `(?i)[a-p][a-h]`, `x{900}`, `[a-z]{1,400}`, `(ab|cd){200}`, `\pL{300}`,
+		strings.Repeat(`\pL`, 39), strings.Repeat(`\pL?1`, 30), strings.Repeat(`(a)`, 300) + ".*", strings.Repeat(`\w`, 900),
+		long + `[a-p][a-p]`, `(?i)` + long + `[0-9][0-9]`, long + `[a-p][a-p].*`, `(?i)[a-\x{1ffff}]+`, strings.Repeat("(a|bc)", 100),
+	} {
+		var budget Budget
+		kept := make([]Selector, 0, 1000)
+		before := heap()
+		for i := 0; i < cap(kept) && budget.Bytes() < 2<<20; i++ {
+			text := fmt.Sprintf("power{a=~`%s%d`}", pattern, i)
+			if err := budget.AddSelectors(text); err != nil {
+				t.Fatalf("%.40s: %v", pattern, err)
+			}
+			sel, _ := ParseSelector(text)
+			kept = append(kept, sel)
+			parsed.Remove(text)
+		}
+		took := heap() - before
+		if took > budget.Bytes() {
+			t.Errorf("%.40s took %d bytes, and was priced at %d", pattern, took, budget.Bytes())
+		}
+		runtime.KeepAlive(kept)
+	}
+}
+
+func TestBudgetIsForTheWholeRequest(t *testing.T) {
+	for pattern, fits := range map[string]bool{
+		`T1.*`: true, `(?is).*north.*`: true, strings.Repeat("T100|", 100): true,
+		strings.Repeat(`\pL`, 39): false, `x{1000}`: false, `(?i)[a-\x{1ffff}]`: false,
+	} {
+		var budget Budget
+		var err error
+		for i := 0; i < 2000 && err == nil; i++ {
+			err = budget.AddSelectors(fmt.Sprintf("power{a=~`%s%d`}", pattern, i))
+		}
+		if (err == nil) != fits {
+			t.Errorf("2,000 of %.40s: %v", pattern, err)
+		}
+	}
 }
 
 func BenchmarkParseSelector(b *testing.B) {

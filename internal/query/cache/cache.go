@@ -1,4 +1,4 @@
-// Package cache keeps what a gateway would otherwise fetch or parse again and again.
+// Package cache keeps what a gateway would otherwise fetch again and again.
 package cache
 
 import (
@@ -8,12 +8,11 @@ import (
 
 // Caches is a node's caches, which its gateway and its worker share.
 type Caches struct {
-	Selectors *Selectors
-	Runs      *Runs
-	Heads     *Heads
+	Runs  *Runs
+	Heads *Heads
 }
 
 // New returns empty caches that keep to so many bytes.
 func New(rt sched.Runtime, net rpc.Network, bytes int64) Caches {
-	return Caches{NewSelectors(), newRuns(rt, net, bytes-bytes/8), newHeads(bytes / 8)}
+	return Caches{newRuns(rt, net, bytes-bytes/8), newHeads(bytes / 8)}
 }

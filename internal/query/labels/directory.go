@@ -11,7 +11,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
-	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -41,11 +40,10 @@ type Directory struct {
 
 // Config is what a Directory runs on.
 type Config struct {
-	Runtime   sched.Runtime
-	Net       rpc.Network
-	Endpoint  *wire.Endpoint
-	Topology  func() *cluster.Topology
-	Selectors *cache.Selectors
+	Runtime  sched.Runtime
+	Net      rpc.Network
+	Endpoint *wire.Endpoint
+	Topology func() *cluster.Topology
 	// Local lists the labels that a replica on this node had at an index, unless they are more than limit.
 	Local func(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
 	// Rank returns nodes with the healthiest first.
@@ -105,7 +103,7 @@ func (l *labelList) meets(n Need) bool {
 func (d *Directory) Needs(selectors []string) []Need {
 	wanted := make([]Need, len(selectors))
 	for i, text := range selectors {
-		selector, _ := d.cfg.Selectors.Parse(text) // the gateway has checked it
+		selector, _ := series.ParseSelector(text) // the gateway has checked it
 		if wanted[i] = needsOf(selector); wanted[i] == nil {
 			return nil
 		}

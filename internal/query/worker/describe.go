@@ -38,7 +38,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.Selectors = []series.Selector{{}}
 	}
 	for _, text := range req.Selectors {
-		selector, err := w.cfg.Caches.Selectors.Parse(text)
+		selector, err := series.ParseSelector(text)
 		if err != nil {
 			return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 		}

@@ -4,8 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
+	"github.com/shardline/shardline/internal/base/cache"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
@@ -13,7 +12,8 @@ import (
 )
 
 const (
-	rememberedFiles = 512
+	fileTimesBytes = 8 << 20
+	gridBytes      = 24
 	// pointsPerProbe is about how many points can be decoded in a row for the cost of one probe.
 	pointsPerProbe = 256
 )
@@ -24,7 +24,7 @@ const (
 //
 // A set is fetched once the probes so far have cost as much as reading the file, so a stray late point stays cheap.
 type fileTimes struct {
-	files *lru.Cache[cluster.FileID, *probedFile]
+	files *cache.Cache[cluster.FileID, *probedFile]
 }
 
 type probedFile struct {
@@ -34,8 +34,7 @@ type probedFile struct {
 }
 
 func newFileTimes() fileTimes {
-	files, _ := lru.New[cluster.FileID, *probedFile](rememberedFiles) // fails only on a size below one
-	return fileTimes{files}
+	return fileTimes{cache.New[cluster.FileID, *probedFile](fileTimesBytes)}
 }
 
 // known returns a file's times, or nil.
@@ -49,9 +48,10 @@ func (ft fileTimes) known(id cluster.FileID) *manifest.TimeSet {
 // learn counts a part's probes, and fetches the sets that they have paid for. It reports whether it got any.
 func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *state.Lookups) (learnt bool) {
 	for i, cost := range lookups.Costs {
-		f := new(probedFile)
-		if old, ok, _ := ft.files.PeekOrAdd(lookups.Files[i].ID, f); ok {
-			f = old
+		f, ok := ft.files.Get(lookups.Files[i].ID)
+		if !ok {
+			f = new(probedFile)
+			ft.files.Put(lookups.Files[i].ID, f, 0)
 		}
 		if f.probes.Add(int64(cost.Probes))*pointsPerProbe < cost.Points || f.fetching.Swap(true) {
 			continue
@@ -62,6 +62,7 @@ func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *sta
 			break
 		}
 		f.times.Store(times)
+		ft.files.Put(lookups.Files[i].ID, f, int64(len(times.Grids))*gridBytes)
 		learnt = true
 	}
 	return learnt
