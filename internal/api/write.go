@@ -112,9 +112,9 @@ func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Repo
 		}
 		return 0, cluster.Errorf(code, "some points may not be stored, so send the request again: %v", err)
 	}
-	left, replays := report.Refused+report.NoRoom, report.Replays
+	left, replays := report.Refused, report.Replays
 	report.AddOutcomes(b, parts, outcomes)
-	stored := b.Points() - (report.Refused + report.NoRoom - left)
+	stored := b.Points() - (report.Refused - left)
 	s.metrics.written.Add(float64(stored - (report.Replays - replays)))
 	return stored, nil
 }
@@ -123,10 +123,6 @@ func (s *server) answerWrite(w *response, report *batch.Report) error {
 	s.metrics.replayed.Add(float64(report.Replays))
 	s.metrics.refused.Add(float64(report.Refused))
 	s.metrics.skipped.Add(float64(report.Skipped))
-	if report.NoRoom > 0 {
-		return cluster.Errorf(cluster.Overloaded, "the nodes' --memory has no room for new series, such as %.200s, "+
-			"so %d points are not stored: raise it or add nodes, and send the request again", report.NoRoomFor, report.NoRoom)
-	}
 	w.Header().Set("X-Shardline-Replays", strconv.Itoa(report.Replays))
 	w.Header().Set("X-Shardline-Skipped", strconv.Itoa(report.Skipped))
 	if report.Refused == 0 {

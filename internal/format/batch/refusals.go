@@ -2,6 +2,7 @@ package batch
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 )
@@ -13,6 +14,7 @@ type Reason string
 const (
 	Conflict       Reason = "conflict"
 	TooOld         Reason = "too_old"
+	NoRoom         Reason = "no_room"
 	Syntax         Reason = "syntax"
 	String         Reason = "string"
 	NonFinite      Reason = "non_finite"
@@ -45,10 +47,6 @@ type Report struct {
 	Skipped int // NaNs in remote write, and strings if the sender asks
 	Refused int
 	First   []Refusal // in line order
-
-	// NoRoom counts the points of new series that the cluster has no memory for at present.
-	NoRoom    int
-	NoRoomFor string // one of those series
 }
 
 // Refuse counts something that a parser left out of b. It calls describe only if the refusal is listed.
@@ -63,21 +61,20 @@ func (r *Report) Refuse(b *Builder, describe func() Refusal) {
 
 // AddOutcomes counts what the home groups did with the parts of b's last Split.
 func (r *Report) AddOutcomes(b *Builder, parts []Part, outcomes []Outcome) {
-	var conflicts, tooOld []uint32
+	var conflicts, tooOld, noRoom []uint32
 	for i, outcome := range outcomes {
 		r.Replays += outcome.Replays
-		if r.NoRoom += len(outcome.NoRoom); len(outcome.NoRoom) > 0 && r.NoRoomFor == "" {
-			r.NoRoomFor = b.Origin(b.Indexes(parts[i])[outcome.NoRoom[0]]).Series.String()
-		}
-		if n := len(outcome.Conflicts) + len(outcome.TooOld); n > 0 {
+		if n := len(outcome.Conflicts) + len(outcome.TooOld) + len(outcome.NoRoom); n > 0 {
 			r.Refused += n
 			indexes := b.Indexes(parts[i])
 			conflicts = earliest(conflicts, outcome.Conflicts, indexes)
 			tooOld = earliest(tooOld, outcome.TooOld, indexes)
+			noRoom = earliest(noRoom, outcome.NoRoom, indexes)
 		}
 	}
 	r.list(b, Conflict, conflicts)
 	r.list(b, TooOld, tooOld)
+	r.list(b, NoRoom, noRoom)
 }
 
 // earliest adds the ordinals' indexes to found, and keeps as many of the lowest as an answer lists.
@@ -96,9 +93,12 @@ func (r *Report) list(b *Builder, reason Reason, indexes []uint32) {
 	var other Report
 	for _, index := range indexes {
 		o := b.Origin(index)
-		other.First = append(other.First, Refusal{
-			Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, position: 2*uint64(index) + 1,
-		})
+		refusal := Refusal{Line: o.Line, Reason: reason, Series: o.Series.String(), T: &o.T, position: 2*uint64(index) + 1}
+		if reason == NoRoom {
+			refusal.Message = fmt.Sprintf("the index has no room for %.200s or for its time: check the sender's clock and labels, "+
+				"or raise --memory or add nodes", refusal.Series)
+		}
+		other.First = append(other.First, refusal)
 	}
 	r.Merge(&other)
 }
@@ -108,7 +108,6 @@ func (r *Report) Merge(other *Report) {
 	r.Replays += other.Replays
 	r.Skipped += other.Skipped
 	r.Refused += other.Refused
-	r.NoRoom, r.NoRoomFor = r.NoRoom+other.NoRoom, cmp.Or(r.NoRoomFor, other.NoRoomFor)
 	r.First = append(r.First, other.First...)
 	slices.SortStableFunc(r.First, func(a, b Refusal) int {
 		return cmp.Or(cmp.Compare(a.Line, b.Line), cmp.Compare(a.position, b.position))

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,9 +39,15 @@ type Job struct {
 type Writer struct {
 	store *Store
 	job   Job
-	open  map[int64]*draft
+	open  map[shelf]*draft
 	seq   uint32
 	built []manifest.Built
+}
+
+// shelf is a sequence of files.
+type shelf struct {
+	window int64
+	apart  bool
 }
 
 // draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
@@ -92,18 +99,27 @@ func (d *draft) finish() []byte {
 
 // NewWriter starts a job's files.
 func (s *Store) NewWriter(job Job) *Writer {
-	return &Writer{store: s, job: job, open: map[int64]*draft{}}
+	return &Writer{store: s, job: job, open: map[shelf]*draft{}}
 }
 
 // Add appends points of one series that lie in one window. Within a window, series never fall from call to
 // call, and times rise within a series.
 func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64, v []float64) error {
-	d := w.open[window]
+	return w.add(ctx, shelf{window, false}, series, t, v)
+}
+
+// AddApart is Add for points that must not share a file with those given to Add.
+func (w *Writer) AddApart(ctx context.Context, window int64, series uint32, t []int64, v []float64) error {
+	return w.add(ctx, shelf{window, true}, series, t, v)
+}
+
+func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v []float64) error {
+	d, window := w.open[to], to.window
 	if d != nil {
 		// Files end between series, unless one series alone is too long.
 		continues := d.Runs[len(d.Runs)-1].Series == series
 		if d.points >= w.job.MaxPoints && (!continues || d.points >= 2*w.job.MaxPoints) {
-			if err := w.flush(ctx, []int64{window}); err != nil {
+			if err := w.flush(ctx, []shelf{to}); err != nil {
 				return err
 			}
 			d = nil
@@ -113,7 +129,7 @@ func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
 		d = &draft{Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
-		w.open[window] = d
+		w.open[to] = d
 	}
 	d.add(series, t, v)
 	return nil
@@ -122,18 +138,20 @@ func (w *Writer) Add(ctx context.Context, window int64, series uint32, t []int64
 // Close returns all the job's files, once each is durable. After an error, what was stored is garbage
 // that the end of the job declares dead.
 func (w *Writer) Close(ctx context.Context) ([]manifest.Built, error) {
-	err := w.flush(ctx, slices.Sorted(maps.Keys(w.open)))
+	err := w.flush(ctx, slices.SortedFunc(maps.Keys(w.open), func(a, b shelf) int {
+		return cmp.Or(cmp.Compare(a.window, b.window), cmp.Compare(w.open[a].Ref.ID.Seq, w.open[b].Ref.ID.Seq))
+	}))
 	return w.built, err
 }
 
-func (w *Writer) flush(ctx context.Context, windows []int64) error {
+func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	err := sched.Each(w.store.cfg.Runtime, len(windows), saveWidth, func(i int) error {
+	err := sched.Each(w.store.cfg.Runtime, len(shelves), saveWidth, func(i int) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		d := w.open[windows[i]]
+		d := w.open[shelves[i]]
 		data := d.finish()
 		err := w.store.save(ctx, d.Ref, data, w.job.Copies)
 		if err != nil {
@@ -141,9 +159,9 @@ func (w *Writer) flush(ctx context.Context, windows []int64) error {
 		}
 		return err
 	})
-	for _, window := range windows {
-		w.built = append(w.built, w.open[window].Built)
-		delete(w.open, window)
+	for _, to := range shelves {
+		w.built = append(w.built, w.open[to].Built)
+		delete(w.open, to)
 	}
 	return err
 }

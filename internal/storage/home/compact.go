@@ -39,7 +39,7 @@ func (r *replica) compactionDue() bool {
 		return false
 	}
 	watches := make(map[int64]*windowWatch, len(windows))
-	newest := cluster.WindowOf(r.state.Stats().SealedLast, r.svc.currentLayout().SliceNanos)
+	newest := r.state.NewestWindow(cluster.WindowOf(r.present(), r.svc.currentLayout().SliceNanos))
 	c.due = c.due[:0]
 	for _, window := range windows {
 		w := c.windows[window]

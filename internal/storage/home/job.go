@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -16,6 +17,7 @@ import (
 func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	work func(job uint64, series []uint32) (state.Entry, error),
 ) (*state.Result, error) {
+	begin.Present = r.present()
 	job, begun, err := r.propose(ctx, begin, nil)
 	if err != nil {
 		return nil, err
@@ -43,8 +45,14 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	return result, err
 }
 
+// clockSlack is how far ahead of the leader's a sender's clock may be before its points are kept apart.
+const clockSlack = time.Minute
+
+// present returns a state.Begin's Present.
+func (r *replica) present() int64 { return r.svc.Runtime.Wall().Add(clockSlack).UnixNano() }
+
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
-func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
+func (r *replica) newFiles(ctx context.Context, job uint64, present int64) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
 		Group: r.group, Index: job, Copies: l.durableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
@@ -53,7 +61,13 @@ func (r *replica) newFiles(ctx context.Context, job uint64) (add func(state.Colu
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {
 			window, n := state.FirstWindow(t, l.SliceNanos)
-			if err := w.Add(ctx, window, col.Series, t[:n], v[:n]); err != nil {
+			add := w.Add
+			if before, _ := slices.BinarySearch(t[:n], present); before > 0 {
+				n = before
+			} else {
+				add = w.AddApart
+			}
+			if err := add(ctx, window, col.Series, t[:n], v[:n]); err != nil {
 				return err
 			}
 			t, v = t[n:], v[n:]

@@ -21,6 +21,7 @@ type replica struct {
 	compactor compactor
 	keeper    keeper
 	expirer   expirer
+	sweeper   sweeper
 	mover     mover
 	notifier  notifier
 	lacking   lacking
@@ -46,6 +47,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
 	r.start(ctx, &r.compactor.chore, "compact", r.compactionDue, r.compact)
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
+	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
 	r.start(ctx, &r.mover.chore, "move files", r.moveDue, r.move)
 	r.start(ctx, &r.notifier.chore, "notify holders", r.notifyDue, r.notify)

@@ -56,49 +56,48 @@ func (q *roomQueue) waited(lastSeal uint64, now time.Duration) time.Duration {
 	return now - q.since
 }
 
-// waitForRoom returns once the head can take a part.
-func (r *replica) waitForRoom(ctx context.Context, spread state.Spread) error {
-	for began := r.svc.Runtime.Now(); r.state.Stats().HeadBytes >= r.headLimit() || !r.reserve(spread); {
-		if now := r.svc.Runtime.Now(); max(now-began, r.queue.waited(r.state.Stats().LastSeal, now)) > roomTimeout {
+// waitForRoom returns once the head can take a part. It reports whether a seal has changed the manifest meanwhile,
+// in which case the part's spread must be worked out again.
+func (r *replica) waitForRoom(ctx context.Context, spread *state.Spread) (stale bool, err error) {
+	began, lastSeal := r.svc.Runtime.Now(), r.state.Stats().LastSeal
+	for {
+		stats := r.state.Stats()
+		if spread.Lasting > 0 && stats.LastSeal != lastSeal {
+			return true, nil
+		}
+		if stats.HeadBytes < r.headLimit() && r.reserve(spread) {
+			return false, nil
+		}
+		now := r.svc.Runtime.Now()
+		if max(now-began, r.queue.waited(stats.LastSeal, now)) > roomTimeout {
 			r.svc.metrics.fullHeads.Inc()
-			return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
+			return false, cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
 		}
 		if !r.sealer.busy() && !r.floorBehind() {
 			r.svc.wake.Notify()
 		}
 		if err := sched.Sleep(ctx, r.svc.Runtime, 5*time.Millisecond); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return nil
 }
 
-// checkSpread finds a part's points that are more than a window from the present, and refuses the part if the
-// manifest has no room for them. Points of the present are never refused, so live series go on in a full group.
-func (r *replica) checkSpread(part []byte, lookups *state.Lookups) (state.Spread, error) {
-	const century = int64(100 * 365 * 24 * time.Hour)
-	slice, now := r.svc.currentLayout().SliceNanos, r.svc.Runtime.Wall().UnixNano()
-	first, last := now-min(slice, century), now+min(slice, century)
+// nearPresent returns the times at which a known series' point is never refused for lack of room: a window either
+// side of now, or if windows are short, as many of them as fit in a day, up to 32.
+func nearPresent(now, sliceNanos int64) (first, last int64) {
+	const day, century = int64(24 * time.Hour), int64(100 * 365 * 24 * time.Hour)
+	reach := max(min(sliceNanos, century), 32*min(sliceNanos, day/32))
+	return now - reach, now + reach
+}
+
+// spreadOf finds a part's points that are far from the present, and those among them that the index has no room for.
+func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
+	slice := r.svc.currentLayout().SliceNanos
+	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), slice)
 	if lookups.First >= first && lookups.Last <= last {
-		return state.Spread{}, nil
+		return state.Spread{}
 	}
-	spread := r.state.Spread(part, slice, first, last, int(r.indexLimit()/state.FileBytes))
-	if spread.Runs == 0 || sealBytes(len(spread.Windows), spread.Runs) <= r.manifestRoom(spread) {
-		return spread, nil
-	}
-	r.svc.metrics.fullIndexes.Inc()
-	return spread, cluster.Errorf(cluster.Overloaded,
-		"the nodes' --memory has no room to list points of group %d in %d more windows of time: check the timestamps, "+
-			"send a shorter span at once, raise --memory or add nodes", r.group, len(spread.Windows))
-}
-
-// manifestRoom allows more to a part that only adds to its series' windows, as compaction will give that back.
-func (r *replica) manifestRoom(spread state.Spread) int64 {
-	limit := r.indexLimit()
-	if spread.NewRuns == 0 {
-		limit += limit / 8
-	}
-	return limit - r.state.IndexBytes()
+	return r.state.Spread(part, slice, first, last, r.indexLimit())
 }
 
 func sealBytes(windows, runs int) int64 {
@@ -111,19 +110,23 @@ type scatter struct {
 	mu      sync.Mutex
 	windows map[int64]struct{}
 	runs    int
-	sealing int64 // the bytes of the seal in progress
-	crowded bool  // a part waits for a seal
+	lasting int64                          // of their bytes, those that compaction will not give back
+	sealing struct{ bytes, lasting int64 } // of the seal in progress
+	crowded bool                           // a part waits for a seal
 }
 
-// reserve counts a part, if the manifest has room for it beside the others that await a seal.
-func (r *replica) reserve(spread state.Spread) bool {
+// reserve counts a part, if the manifest has room for it beside the others that await a seal. A device's
+// share is judged by its files, so new windows that are not yet in files may take only a quarter of what is free.
+func (r *replica) reserve(spread *state.Spread) bool {
 	if spread.Runs == 0 {
 		return true
 	}
-	room, series, s := r.manifestRoom(spread), r.state.SeriesCount(), &r.scatter
+	room, series, s := r.indexLimit()*9/8-r.state.IndexBytes(), r.state.SeriesCount(), &r.scatter
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if waiting := s.sealing + s.bytes(series); waiting > 0 && waiting+sealBytes(len(spread.Windows), spread.Runs) > room {
+	waiting, lasting := s.sealing.bytes+s.bytes(series), s.sealing.lasting+s.lasting
+	if waiting > 0 && waiting+sealBytes(len(spread.Windows), spread.Runs) > room ||
+		lasting > 0 && spread.Lasting > 0 && lasting+spread.Lasting > spread.Free/4 {
 		s.crowded = true
 		return false
 	}
@@ -132,6 +135,7 @@ func (r *replica) reserve(spread state.Spread) bool {
 	}
 	maps.Copy(s.windows, spread.Windows)
 	s.runs += spread.Runs
+	s.lasting += spread.Lasting
 	return true
 }
 
@@ -143,6 +147,12 @@ func (s *scatter) bytes(series int) int64 {
 	return sealBytes(len(s.windows), min(s.runs, series*(len(s.windows)-1)))
 }
 
+func (s *scatter) askForSeal() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.crowded = true
+}
+
 func (s *scatter) wantsSeal() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -152,13 +162,14 @@ func (s *scatter) wantsSeal() bool {
 func (s *scatter) beginSeal(series int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sealing += s.bytes(series)
-	s.windows, s.runs = nil, 0
+	s.sealing.bytes += s.bytes(series)
+	s.sealing.lasting += s.lasting
+	s.windows, s.runs, s.lasting = nil, 0, 0
 }
 
 // endSeal follows a seal that has succeeded, whose files now count in the manifest.
 func (s *scatter) endSeal() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.sealing, s.crowded = 0, false
+	s.sealing.bytes, s.sealing.lasting, s.crowded = 0, 0, false
 }

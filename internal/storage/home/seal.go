@@ -85,8 +85,9 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 		r.scatter.endSeal()
 		return nil
 	}
-	result, err := r.runJob(ctx, "seal", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
-		add, finish := r.newFiles(ctx, job)
+	begin := new(state.Begin)
+	result, err := r.runJob(ctx, "seal", begin, func(job uint64, _ []uint32) (state.Entry, error) {
+		add, finish := r.newFiles(ctx, job, begin.Present)
 		// A node's heads fill together. Sealed together, they would leave no core for the writes.
 		if err := r.svc.sealing.Acquire(ctx, r.svc.Runtime); err != nil {
 			return nil, err

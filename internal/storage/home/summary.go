@@ -100,7 +100,7 @@ func (m *metrics) init(s *Service) {
 	}
 	m.staleWrites = counter("shardline_write_rechecks_total", "Writes checked again because their time range was sealed meanwhile.")
 	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full.")
-	m.fullIndexes = counter("shardline_write_index_full_total", "Writes refused because a manifest had no room for their windows of time.")
+	m.fullIndexes = counter("shardline_write_index_full_total", "Writes with points that an index had no room for.")
 	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
 	m.jobSeconds = with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions and bulk writes.",

@@ -81,6 +81,12 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		if !result.Stale && result.Receipt.Replays == state.Forgotten {
 			return nil, cluster.Errorf(cluster.Overloaded, "group %d has refused too many points to remember which", r.group)
 		}
+		if !result.Stale && len(result.Receipt.NoRoom) > 0 {
+			s.metrics.fullIndexes.Inc()
+			if r.roomIsComing() {
+				return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
+			}
+		}
 		if !result.Stale {
 			return &WriteReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
 		}
@@ -97,10 +103,6 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
 	}
-	spread, err := r.checkSpread(part, lookups)
-	if err != nil {
-		return nil, err
-	}
 	var hits []manifest.Hit
 	if len(lookups.Probes) > 0 {
 		if hits, err = r.svc.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
@@ -108,15 +110,17 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 		}
 	}
 	entry := lookups.Write(header.ID, hits)
-	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit())
+	spread := r.spreadOf(part, lookups)
+	entry.MaxSeries, entry.Fair, entry.NoRoom = r.state.MaxSeries(lookups, r.indexLimit()), true, spread.NoRoom
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
-		if begin != nil && r.state.Fits(begin.Define, entry.MaxSeries) {
+		if begin != nil && r.state.Fits(begin.Define, entry) {
 			return r.writeFiles(ctx, begin, entry, part)
 		}
 	}
-	if err := r.waitForRoom(ctx, spread); err != nil {
-		return nil, err
+	stale, err := r.waitForRoom(ctx, &spread)
+	if stale || err != nil {
+		return &state.Result{Stale: true}, err
 	}
 	_, result, err := r.propose(ctx, entry, r.state.Shorten(part, lookups))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
@@ -151,7 +155,7 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 		if commit == nil {
 			return nil, nil
 		}
-		add, finish := r.newFiles(ctx, job)
+		add, finish := r.newFiles(ctx, job, begin.Present)
 		for _, col := range columns {
 			if err := add(col); err != nil {
 				return nil, err

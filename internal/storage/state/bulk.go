@@ -14,6 +14,8 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 	for i, name := range b.Define {
 		result.Series[i] = s.define(name).id
 	}
+	s.claim(s.Applied, result.Series)
+	s.Present = b.Present
 	return result
 }
 
@@ -29,7 +31,7 @@ type Column struct {
 func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	columns := make([]Column, 0, len(ids))
 	commit := &Bulk{Checked: w.Checked, Receipt: Receipt{ID: w.ID}}
-	sv := sieve{w.Replays, w.Conflicts, &commit.Receipt}
+	sv := w.sieve(&commit.Receipt)
 	var (
 		reader batch.Reader
 		fresh  []point
@@ -37,11 +39,12 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	for reader.Reset(part); reader.Next(); ids = ids[1:] {
 		col, kept := &reader.Column, Column{Series: ids[0]}
 		s.mu.RLock()
-		if s.LastAdded > w.Checked && s.index.series[ids[0]].overlapsAdded(col.T[0], col.T[len(col.T)-1], w.Checked) {
+		r := s.index.byID(ids[0])
+		if r == nil || s.LastAdded > w.Checked && r.overlapsAdded(col.T[0], col.T[len(col.T)-1], w.Checked) {
 			s.mu.RUnlock()
 			return nil, nil
 		}
-		if r := s.index.series[ids[0]]; sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
+		if sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
 			kept.T, kept.V = reader.Keep()
 		} else {
 			fresh = sv.sift(fresh[:0], r, col)
@@ -66,8 +69,9 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	}
 	for _, built := range b.Files {
 		for _, run := range built.Runs {
-			for _, r := range s.index.series[run.Series:][:run.More+1] {
-				if r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
+			for id := range run.EachSeries {
+				r := s.index.byID(id)
+				if r == nil || r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
 					return &Result{Stale: true}
 				}
 			}

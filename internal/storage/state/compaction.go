@@ -2,6 +2,7 @@ package state
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sort"
 
@@ -23,13 +24,36 @@ type layer struct {
 func (s *State) Unsettled() (windows []int64, versions map[int64]uint64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	s.workMu.Lock()
+	defer s.workMu.Unlock()
 	return slices.Sorted(maps.Keys(s.manifest.windows)), maps.Clone(s.manifest.windows)
 }
 
+// NewestWindow returns the last window that has a file, up to limit.
+func (s *State) NewestWindow(limit int64) int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if len(s.manifest.byWindow[limit]) > 0 {
+		return limit
+	}
+	newest := int64(math.MinInt64)
+	for window := range s.manifest.byWindow {
+		if window <= limit {
+			newest = max(newest, window)
+		}
+	}
+	return newest
+}
+
+// isAhead reports whether a time had not yet come when the last job began.
+func (s *State) isAhead(t int64) bool { return s.Present != 0 && t >= s.Present }
+
 // Settle takes a window off that list, unless it has changed again.
 func (s *State) Settle(window int64, version uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.workMu.Lock()
+	defer s.workMu.Unlock()
 	if s.manifest.windows[window] == version {
 		delete(s.manifest.windows, window)
 	}
@@ -39,20 +63,25 @@ func (s *State) Settle(window int64, version uint64) {
 // number of its points, or nil. A quiet window is worth more work than one that is still being written:
 // its small files are joined, up to filePoints, even if they share no series.
 func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*manifest.Merge, int64) {
-	chosen := s.chooseMerge(window, quiet, filePoints)
+	chosen := s.chooseMerge(window, false, quiet, filePoints)
+	if chosen == nil {
+		chosen = s.chooseMerge(window, true, quiet, filePoints)
+	}
 	if chosen == nil {
 		return nil, 0
 	}
 	return s.planMerge(chosen)
 }
 
-func (s *State) chooseMerge(window int64, quiet bool, filePoints int64) []*layer {
+// chooseMerge looks either at the files that lie ahead of the present or at the others. A run that joined both
+// would have the live points inside it.
+func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64) []*layer {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	layers := map[uint64]*layer{}
 	var wasted *layer
 	for _, f := range s.manifest.byWindow[window] {
-		if !f.live() {
+		if !f.live() || s.isAhead(f.first) != ahead {
 			continue
 		}
 		l := layers[f.ref.ID.Job]
@@ -70,8 +99,8 @@ func (s *State) chooseMerge(window int64, quiet bool, filePoints int64) []*layer
 	}
 	// Take the layers in the time order of the series with most runs, so that merged runs do not interleave.
 	var stack []*layer
-	for _, run := range s.index.series[deepestSeries(layers)].runsIn(window) {
-		if l := layers[run.file.ref.ID.Job]; run.file.live() && !slices.Contains(stack, l) {
+	for _, run := range s.index.byID(deepestSeries(layers)).runsIn(window) {
+		if l := layers[run.file.ref.ID.Job]; l != nil && slices.Contains(l.files, run.file) && !slices.Contains(stack, l) {
 			stack = append(stack, l)
 		}
 	}
@@ -189,10 +218,11 @@ func (s *State) planMerge(layers []*layer) (*manifest.Merge, int64) {
 		merge.Inputs = append(merge.Inputs, *f.ref)
 	}
 	for i := range merge.Series {
-		if int(merge.Series[i].Series) >= len(s.index.series) { // a Restore has failed meanwhile
+		r := s.index.byID(merge.Series[i].Series)
+		if r == nil { // the inputs have gone meanwhile
 			return nil, 0
 		}
-		merge.Series[i].KeepFrom = s.index.series[merge.Series[i].Series].keepFrom
+		merge.Series[i].KeepFrom = r.keepFrom
 	}
 	return merge, points
 }

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
-//msgp:vartuple WriteID Begin Seal Bulk Compact Rule Expire Move
+//msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Move
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -33,7 +33,7 @@ type Receipt struct {
 	Replays   int
 	Conflicts []uint32
 	TooOld    []uint32
-	NoRoom    []uint32 // of series that the group had no room to add
+	NoRoom    []uint32 // of new series, or in new windows, that the group had no room for
 }
 
 // Write adds points to the head. The encoded batch.Part follows it.
@@ -46,11 +46,18 @@ type Write struct {
 	// MaxSeries is the count at which the group adds no more series. Zero is no limit. The leader chooses it
 	// from the members' memory, and it is logged so that all replicas refuse the same points.
 	MaxSeries int
+	// Fair makes a device's own series count twice towards MaxSeries, so that it leaves as much room as it takes.
+	Fair bool
+	// NoRoom are the points in new windows that the leader found no room for.
+	NoRoom []uint32
 }
 
 // Begin opens a job, whose files are named by this entry's index. A Seal, Bulk or Compact closes it.
 type Begin struct {
 	Define []series.Series // series that the job needs IDs for
+	// Present is a little past the leader's time. Points from then on are kept in files of their own, as they
+	// come from a wrong clock and must not make the live ones late. Zero is unknown.
+	Present int64
 }
 
 // Seal replaces the points that were in the head when the job began with files.
@@ -93,6 +100,9 @@ type Expire struct{ Rules []Rule }
 // Move records new holders of files. They all have their copies already.
 type Move struct{ Files []cluster.FileRef }
 
+// Forget removes those of the series that are vacant.
+type Forget struct{ Series []uint32 }
+
 // The kinds are stored. A field may be added at the end if its zero value means what it did without.
 const (
 	kindWrite byte = iota + 1
@@ -103,6 +113,7 @@ const (
 	kindTidy
 	kindExpire
 	kindMove
+	kindForget
 )
 
 func (*Write) kind() byte   { return kindWrite }
@@ -113,6 +124,7 @@ func (*Compact) kind() byte { return kindCompact }
 func (*Tidy) kind() byte    { return kindTidy }
 func (*Expire) kind() byte  { return kindExpire }
 func (*Move) kind() byte    { return kindMove }
+func (*Forget) kind() byte  { return kindForget }
 
 // Encode returns the log entry for e. Only a Write has a rest.
 func Encode(e Entry, rest []byte) []byte {
@@ -138,6 +150,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Expire)
 	case kindMove:
 		e = new(Move)
+	case kindForget:
+		e = new(Forget)
 	default:
 		return nil, nil, fmt.Errorf("kind %d is from a newer version", data[0])
 	}

@@ -12,8 +12,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Define)))
 	for za0001 := range z.Define {
 		o, err = z.Define[za0001].MarshalMsg(o)
@@ -22,6 +22,7 @@ func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendInt64(o, z.Present)
 	return
 }
 
@@ -55,6 +56,14 @@ func (z *Begin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Present, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Present")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -73,6 +82,7 @@ func (z *Begin) Msgsize() (s int) {
 	for za0001 := range z.Define {
 		s += z.Define[za0001].Msgsize()
 	}
+	s += msgp.Int64Size
 	return
 }
 
@@ -373,6 +383,66 @@ func (z *Expire) Msgsize() (s int) {
 	for za0001 := range z.Rules {
 		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size
 	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Forget) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 1
+	o = append(o, 0x91)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
+	for za0001 := range z.Series {
+		o = msgp.AppendUint32(o, z.Series[za0001])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Forget) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0002) {
+			z.Series = (z.Series)[:zb0002]
+		} else {
+			z.Series = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Series {
+			z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Forget) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size))
 	return
 }
 
@@ -860,8 +930,8 @@ func (z *Tidy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 7
+	o = append(o, 0x97)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -876,6 +946,11 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, z.Conflicts[za0002])
 	}
 	o = msgp.AppendInt(o, z.MaxSeries)
+	o = msgp.AppendBool(o, z.Fair)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.NoRoom)))
+	for za0003 := range z.NoRoom {
+		o = msgp.AppendUint32(o, z.NoRoom[za0003])
+	}
 	return
 }
 
@@ -980,6 +1055,35 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Fair, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Fair")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "NoRoom")
+			return
+		}
+		if cap(z.NoRoom) >= int(zb0005) {
+			z.NoRoom = (z.NoRoom)[:zb0005]
+		} else {
+			z.NoRoom = make([]uint32, zb0005)
+		}
+		for za0003 := range z.NoRoom {
+			z.NoRoom[za0003], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "NoRoom", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -994,7 +1098,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NoRoom) * (msgp.Uint32Size))
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -47,9 +48,12 @@ func place[S string | []byte](d *device, name S, guess int) int {
 	return -1
 }
 
-// index finds series by ID, by name and device, and by label. Series are never removed.
+// index finds series by ID, by name and device, and by label. No ID is used twice.
+//
+// Its lists are appended to or replaced, never changed in place, so a scan may go on with one after a pause.
 type index struct {
-	series  []*record
+	series  []*record // by ID
+	nextID  uint32
 	devices map[series.Device]*device
 	byName  map[string][]*record
 	bytes   int64 // of memory
@@ -63,7 +67,7 @@ type index struct {
 type postingList struct{ last, count uint32 }
 
 type posting struct {
-	series   uint32 // the first of a device
+	device   *device
 	previous uint32
 }
 
@@ -77,6 +81,23 @@ func newIndex() index {
 		byLabel: map[uint32]postingList{},
 		byName:  map[string][]*record{},
 	}
+}
+
+// from returns the series with this ID or a higher one. It searches only as many places as IDs have been removed.
+func (x *index) from(id uint32) []*record {
+	if id >= x.nextID {
+		return nil
+	}
+	low, high := max(0, len(x.series)-int(x.nextID-id)), min(int(id), len(x.series))
+	return x.series[low+sort.Search(high-low, func(i int) bool { return x.series[low+i].id >= id }):]
+}
+
+// byID returns nil for a series that has been removed.
+func (x *index) byID(id uint32) *record {
+	if rest := x.from(id); len(rest) > 0 && rest[0].id == id {
+		return rest[0]
+	}
+	return nil
 }
 
 func (x *index) find(s series.Series) *record {
@@ -97,7 +118,7 @@ func (x *index) add(s series.Series) *record {
 			hash := series.Label{Name: name, Value: value}.Hash()
 			list := x.byLabel[hash]
 			x.byLabel[hash] = postingList{uint32(len(x.postings)), list.count + 1}
-			x.postings = append(x.postings, posting{uint32(len(x.series)), list.last})
+			x.postings = append(x.postings, posting{d, list.last})
 			if x.bytes += postingBytes; list.count == 0 {
 				x.bytes += labelBytes
 			}
@@ -111,17 +132,23 @@ func (x *index) add(s series.Series) *record {
 		x.bytes += nameCost(len(s.Name))
 	}
 	x.bytes += seriesBytes
-	r := &record{name: s.Name, device: d, id: uint32(len(x.series)), keepFrom: math.MinInt64}
+	r := &record{name: s.Name, device: d, id: x.nextID, keepFrom: math.MinInt64}
+	x.nextID++
 	x.series = append(x.series, r)
 	x.byName[r.name] = append(namesakes, r)
 	d.series = append(d.series, r)
+	d.listNames()
+	return r
+}
+
+// listNames adds the series that byName lacks.
+func (d *device) listNames() {
 	if len(d.series) > scanLimit && d.byName == nil {
 		d.byName = map[string]int{}
 	}
 	for i := len(d.byName); d.byName != nil && i < len(d.series); i++ {
 		d.byName[d.series[i].name] = i
 	}
-	return r
 }
 
 // cursor finds the series of a part's columns, in turn.
@@ -133,7 +160,7 @@ type cursor struct {
 // find returns nil for an unknown series.
 func (c *cursor) find(x *index, col *batch.Column) *record {
 	if col.Numbered {
-		return x.series[col.Series]
+		return x.byID(col.Series)
 	}
 	if c.device == nil || c.device.key != string(col.Device) {
 		if c.move(x, col.Device); c.device == nil {
@@ -158,108 +185,6 @@ func (c *cursor) move(x *index, key []byte) {
 	if c.device = x.devices[string(key)]; from != nil {
 		from.next.Store(c.device)
 	}
-}
-
-// match calls found for each series that the selector picks, perhaps twice, until found returns false.
-func (x *index) match(sel series.Selector, found func(*record) bool) {
-	byName, byLabel := x.narrowest(sel)
-	switch {
-	case byLabel != nil:
-		for _, value := range byLabel.OneOf {
-			for list := x.labelled(byLabel.Label, value); list.count > 0; list.count-- {
-				p := x.postings[list.last]
-				if d := x.series[p.series].device; matchesLabels(sel, d) && !matchDevice(sel, d, byName, found) {
-					return
-				}
-				list.last = p.previous
-			}
-		}
-	case byName != nil:
-		for _, name := range byName.OneOf {
-			if !matchEach(sel, x.byName[name], found) {
-				return
-			}
-		}
-	default:
-		matchEach(sel, x.series, found)
-	}
-}
-
-// narrowest returns the matchers whose lists in the index are shortest: one for names, and one for a label
-// unless going by names alone is less work. Either may be nil.
-func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher) {
-	nameCount, deviceCount := len(x.series), len(x.devices)
-	for i := range sel {
-		m, count := &sel[i], 0
-		if m.OneOf == nil || slices.Contains(m.OneOf, "") {
-			continue
-		}
-		if m.Label == series.NameLabel {
-			for _, name := range m.OneOf {
-				count += len(x.byName[name])
-			}
-			if count <= nameCount {
-				byName, nameCount = m, count
-			}
-			continue
-		}
-		for _, value := range m.OneOf {
-			count += int(x.labelled(m.Label, value).count)
-		}
-		if count <= deviceCount {
-			byLabel, deviceCount = m, count
-		}
-	}
-	if byName != nil && deviceCount*len(byName.OneOf) > nameCount {
-		return byName, nil
-	}
-	return byName, byLabel
-}
-
-// matchDevice tries the series of a device whose labels match: those that byName lists, or all.
-func matchDevice(sel series.Selector, d *device, byName *series.Matcher, found func(*record) bool) (more bool) {
-	stops := func(r *record) bool { return matchesName(sel, r) && !found(r) }
-	if byName == nil {
-		return !slices.ContainsFunc(d.series, stops)
-	}
-	return !slices.ContainsFunc(byName.OneOf, func(name string) bool {
-		i := place(d, name, 0)
-		return i >= 0 && stops(d.series[i])
-	})
-}
-
-func matchEach(sel series.Selector, records []*record, found func(*record) bool) (more bool) {
-	var (
-		last    *device
-		matches bool
-	)
-	for _, r := range records {
-		if r.device != last {
-			last, matches = r.device, matchesLabels(sel, r.device)
-		}
-		if matches && matchesName(sel, r) && !found(r) {
-			return false
-		}
-	}
-	return true
-}
-
-func matchesLabels(sel series.Selector, d *device) bool {
-	for i := range sel {
-		if m := &sel[i]; m.Label != series.NameLabel && !m.Matches(series.Value(d.key, m.Label)) {
-			return false
-		}
-	}
-	return true
-}
-
-func matchesName(sel series.Selector, r *record) bool {
-	for i := range sel {
-		if m := &sel[i]; m.Label == series.NameLabel && !m.Matches(r.name) {
-			return false
-		}
-	}
-	return true
 }
 
 func compareRecords(a, b *record) int { return cmp.Compare(a.id, b.id) }

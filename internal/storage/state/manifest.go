@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -19,8 +20,10 @@ type run struct {
 type file struct {
 	ref    *cluster.FileRef // replaced, never changed, since readers share it
 	window int64
+	first  int64 // the time of its earliest point
 	runs   []run
 	points int64
+	series int64 // that have a run in it
 	Lifetime
 }
 
@@ -57,7 +60,7 @@ type fileList struct {
 	passing  int64 // in the others, and in arrivals, until the floor has passed them
 	pinned   int64 // in those that are left then
 
-	// The rest is not replicated: it tells a leader where there may be work.
+	// The rest is not replicated: it tells a leader where there may be work. See State.workMu.
 	version    uint64                      // counts changes
 	unplaced   map[*file]struct{}          // files with new holders, which may not be the right ones
 	windows    map[int64]uint64            // the windows that may need compaction, and the version of their last change
@@ -107,13 +110,13 @@ func (s *State) addFiles(built []manifest.Built, life Lifetime) {
 }
 
 func (s *State) addFile(b manifest.Built, life Lifetime) {
-	f := &file{ref: new(b.Ref), window: b.Window, runs: make([]run, len(b.Runs)), Lifetime: life}
+	f := &file{ref: new(b.Ref), window: b.Window, first: math.MaxInt64, runs: make([]run, len(b.Runs)), Lifetime: life}
 	for i, info := range b.Runs {
 		f.runs[i] = run{info, f}
-		s.SealedLast = max(s.SealedLast, info.Last)
+		f.first, s.SealedLast = min(f.first, info.First), max(s.SealedLast, info.Last)
 	}
 	for id, added := range f.eachRun {
-		r := s.index.series[id]
+		r := s.index.byID(id)
 		at, _ := slices.BinarySearchFunc(r.runs, added, func(a, b *run) int {
 			if a.First != b.First {
 				return cmp.Compare(a.First, b.First)
@@ -122,6 +125,7 @@ func (s *State) addFile(b manifest.Built, life Lifetime) {
 		})
 		r.runs = slices.Insert(r.runs, at, added)
 		f.points += int64(added.Count)
+		f.series++
 	}
 	if f.live() {
 		s.manifest.bytes += f.bytes()
@@ -144,7 +148,10 @@ func (s *State) closeJob(job uint64) bool {
 	return open
 }
 
-func (s *State) closeJobs(closed func(job uint64) bool) { s.jobs = slices.DeleteFunc(s.jobs, closed) }
+func (s *State) closeJobs(closed func(job uint64) bool) {
+	s.jobs = slices.DeleteFunc(s.jobs, closed)
+	maps.DeleteFunc(s.claims, func(job uint64, _ []uint32) bool { return closed(job) })
+}
 
 func (c *Compact) apply(s *State, _ []byte) *Result {
 	if !s.closeJob(c.Job) {
@@ -196,7 +203,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 			delete(m.byWindow, f.window)
 		}
 		for id, gone := range f.eachRun {
-			r := s.index.series[id]
+			r := s.index.byID(id)
 			at := slices.Index(r.runs, gone)
 			r.runs = slices.Delete(r.runs, at, at+1)
 		}
@@ -236,13 +243,17 @@ func (s *State) Files() []FileInfo {
 func (s *State) HasUnplaced() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	s.workMu.Lock()
+	defer s.workMu.Unlock()
 	return len(s.manifest.unplaced) > 0
 }
 
 // TakeUnplaced returns the files that have come or moved since the last call.
 func (s *State) TakeUnplaced() (infos []FileInfo) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.workMu.Lock()
+	defer s.workMu.Unlock()
 	for f := range s.manifest.unplaced {
 		infos = append(infos, f.info())
 	}
@@ -253,8 +264,10 @@ func (s *State) TakeUnplaced() (infos []FileInfo) {
 
 // TakeUnnotified returns the holders whose files have changed since the last call.
 func (s *State) TakeUnnotified() []cluster.NodeID {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.workMu.Lock()
+	defer s.workMu.Unlock()
 	nodes := slices.Sorted(maps.Keys(s.manifest.unnotified))
 	clear(s.manifest.unnotified)
 	return nodes

@@ -1,10 +1,8 @@
 package state
 
 import (
-	"sort"
+	"math"
 
-	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -12,7 +10,7 @@ import (
 const (
 	seriesBytes    = 240
 	deviceBytes    = 120
-	postingBytes   = 10
+	postingBytes   = 20
 	labelBytes     = 28
 	nameBytes      = 96
 	runBytes       = 40
@@ -58,7 +56,7 @@ func (s *State) IndexBytes() int64 {
 	return s.index.bytes + s.manifest.bytes + s.manifest.passing
 }
 
-// PromisedBytes is IndexBytes with the room that is set aside for the series' runs.
+// PromisedBytes is what lasts of IndexBytes, with the room that is set aside for the series' runs.
 func (s *State) PromisedBytes() int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -66,7 +64,7 @@ func (s *State) PromisedBytes() int64 {
 }
 
 func (s *State) promisedBytes() int64 {
-	return s.index.bytes + max(s.manifest.bytes+s.manifest.passing, runReserve*int64(len(s.index.series)))
+	return s.index.bytes + max(s.manifest.bytes, runReserve*int64(len(s.index.series)))
 }
 
 // MaxSeries returns the Write.MaxSeries under which a part cannot take the index past limit bytes.
@@ -76,64 +74,37 @@ func (s *State) MaxSeries(part *Lookups, limit int64) int {
 	return max(1, len(s.index.series)+int(max(limit-s.promisedBytes(), 0)/part.maxSeriesCost))
 }
 
-// Fits reports whether the group would have at most maxSeries with these.
-func (s *State) Fits(names []series.Series, maxSeries int) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	count := len(s.index.series)
-	for _, name := range names {
-		if s.index.find(name) == nil {
-			if count++; count > maxSeries {
-				return false
-			}
-		}
+// maxID leaves room for the series that jobs under way may define.
+const maxID = math.MaxUint32 - 1<<24
+
+// hasRoom reports whether a write may add a series to a device, which is nil if it is new.
+func (w *Write) hasRoom(x *index, d *device) bool {
+	count := len(x.series)
+	if w.Fair && d != nil {
+		count += len(d.series)
 	}
-	return true
+	return x.nextID < maxID && (w.MaxSeries == 0 || count < w.MaxSeries)
 }
 
-// Spread is where a part has points outside some span of time.
-type Spread struct {
-	Windows map[int64]struct{}
-	Runs    int // its series' windows
-	NewRuns int // those in which the series has no sealed point
-}
-
-// Spread describes the points of a part that lie outside [first, last]. It looks no further than maxWindows.
-func (s *State) Spread(part []byte, sliceNanos, first, last int64, maxWindows int) Spread {
+// Fits reports whether w would surely have room for these series. Those of a device are adjacent.
+func (s *State) Fits(names []series.Series, w *Write) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	var (
-		spread  = Spread{Windows: map[int64]struct{}{}}
-		reader  = batch.Reader{SkipValues: true}
-		at      cursor
-		windows []int64 // of the column at hand
-	)
-	for reader.Reset(part); reader.Next(); {
-		if reader.NewTimes {
-			windows = windows[:0]
-			for t := reader.T; len(t) > 0 && len(spread.Windows) <= maxWindows; {
-				window, n := FirstWindow(t, sliceNanos)
-				if t[0] < first || t[n-1] > last {
-					windows, spread.Windows[window] = append(windows, window), struct{}{}
-				}
-				t = t[n:]
+	count, own := len(s.index.series), 0
+	for i, name := range names {
+		if i == 0 || name.Device != names[i-1].Device {
+			own = 0
+			if d := s.index.devices[name.Device]; d != nil {
+				own = len(d.series)
 			}
 		}
-		if spread.Runs += len(windows); len(windows) == 0 {
+		if s.index.find(name) != nil {
 			continue
 		}
-		r := at.find(&s.index, &reader.Column)
-		for _, window := range windows {
-			if r == nil || len(r.runsIn(window)) == 0 {
-				spread.NewRuns++
-			}
+		if count+own >= w.MaxSeries || s.index.nextID >= maxID {
+			return false
 		}
+		count, own = count+1, own+1
 	}
-	return spread
-}
-
-// FirstWindow returns the window of the first of some ascending times, and how many of them lie in it.
-func FirstWindow(t []int64, sliceNanos int64) (window int64, n int) {
-	window = cluster.WindowOf(t[0], sliceNanos)
-	return window, sort.Search(len(t), func(i int) bool { return cluster.WindowOf(t[i], sliceNanos) > window })
+	return len(w.NoRoom) == 0
 }

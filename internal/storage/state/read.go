@@ -96,6 +96,30 @@ type reading struct {
 	lastSeal  uint64
 	sel       *Selection
 	unsealing Unsealing
+
+	tried int   // devices, by selectors
+	err   error // why a pause ended the read
+}
+
+// devicesPerPause keeps a scan with a slow pattern from holding up entries for more than about a millisecond.
+const devicesPerPause = 1024
+
+// pause lets waiting entries in now and then, and reports whether the read can go on. They change nothing that
+// is visible at its index, unless they make that unreadable.
+func (rd *reading) pause() bool {
+	if rd.tried++; rd.tried%devicesPerPause != 0 {
+		return true
+	}
+	s, restores := rd.s, rd.s.restores
+	s.mu.RUnlock()
+	s.mu.RLock()
+	switch {
+	case s.restores != restores:
+		rd.err = cluster.Errorf(cluster.Unavailable, "this replica of group %d was replaced during the read", s.group)
+	case !s.readable(rd.index, rd.index+1):
+		rd.err = cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+	}
+	return rd.err == nil
 }
 
 func (rd *reading) first(r *record) int64 { return max(rd.sel.First, r.keepFromAt(rd.index)) }
@@ -128,16 +152,22 @@ func (rd *reading) choose() ([]*record, error) {
 		return true
 	}
 	for _, selector := range sel.Selectors {
-		x.match(selector, add)
+		if rd.err == nil {
+			x.match(selector, rd.pause, add)
+		}
+	}
+	if rd.err != nil {
+		return nil, rd.err
 	}
 	for _, name := range sel.Exact {
 		add(x.find(name))
 	}
 	for _, id := range sel.IDs {
-		if int(id) >= len(x.series) {
-			return nil, cluster.Errorf(cluster.Unavailable, "group %d has no series %d yet", rd.s.group, id)
+		r := x.byID(id)
+		if r == nil {
+			return nil, cluster.Errorf(cluster.Unavailable, "this replica of group %d has no series %d", rd.s.group, id)
 		}
-		records = append(records, x.series[id])
+		records = append(records, r)
 	}
 	if dedupe(); tooMany() {
 		return nil, cluster.Errorf(cluster.OverBudget, "more than %d series match", sel.MaxSeries)

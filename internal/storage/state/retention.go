@@ -86,7 +86,7 @@ func (e *Expire) apply(s *State, _ []byte) *Result {
 // expiredPoints counts the points of the file's runs that have expired whole.
 func (s *State) expiredPoints(f *file) (n int64) {
 	for id, run := range f.eachRun {
-		if run.Last < s.index.series[id].keepFrom {
+		if run.Last < s.index.byID(id).keepFrom {
 			n += int64(run.Count)
 		}
 	}

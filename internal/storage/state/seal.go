@@ -10,22 +10,24 @@ import (
 // lock while f runs: only a Seal entry drops points, and that makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 	unsealed := writtenBy(job)
-	for id := 0; ; id++ {
+	for id := uint32(0); ; id++ {
 		s.mu.RLock()
-		for id < len(s.index.series) && s.index.series[id].head.empty() {
-			id++
+		rest := s.index.from(id)
+		for len(rest) > 0 && rest[0].head.empty() {
+			rest = rest[1:]
 		}
-		if id >= len(s.index.series) {
+		if len(rest) == 0 {
 			s.mu.RUnlock()
 			return nil
 		}
-		h := &s.index.series[id].head
+		h := &rest[0].head
+		id = rest[0].id
 		t, v := unsealed.of(h).t, unsealed.values(h)
 		s.mu.RUnlock()
 		if len(t) == 0 {
 			continue
 		}
-		if err := f(Column{uint32(id), t, v}); err != nil {
+		if err := f(Column{id, t, v}); err != nil {
 			return err
 		}
 	}

@@ -25,7 +25,7 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
-		Jobs: s.jobs, Pins: s.pins, Packed: s.receipts.order, Rules: s.plainRules(),
+		Jobs: s.jobs, Pins: s.pins, Packed: s.receipts.order, Rules: s.plainRules(), Gaps: s.index.gaps(),
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
@@ -104,17 +104,25 @@ func (s *State) decode(data []byte) error {
 		if !stored.SameDevice {
 			device = stored.Device
 		}
-		r := s.index.add(series.Series{Name: stored.Name, Device: device})
+		name := series.Series{Name: stored.Name, Device: device}
+		if s.index.find(name) != nil {
+			return fmt.Errorf("series %v comes twice", name)
+		}
+		header.Gaps = s.index.skipGap(header.Gaps)
+		r := s.index.add(name)
 		r.keepFrom, r.cutoffs = stored.KeepFrom, stored.Cutoffs
 		if data, err = r.head.decode(&stored, &axes, data); err != nil {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
 	}
+	if len(s.index.skipGap(header.Gaps)) > 0 {
+		return errors.New("the removed series do not fit between the others")
+	}
 	if slices.Contains(header.Receipts, nil) || slices.Contains(header.Packed, nil) || slices.Contains(header.Arrivals, nil) {
 		return errors.New("a receipt or an arrival list is nil")
 	}
 	for _, f := range header.Files {
-		if slices.ContainsFunc(f.Built.Runs, func(run manifest.RunInfo) bool { return int(run.Series)+int(run.More) >= header.Series }) {
+		if slices.ContainsFunc(f.Built.Runs, func(run manifest.RunInfo) bool { return !s.index.hasAll(&run) }) {
 			return fmt.Errorf("file %v has an unknown series", f.Built.Ref.ID)
 		}
 		s.addFile(f.Built, f.Lifetime)

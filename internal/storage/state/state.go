@@ -25,7 +25,13 @@ type State struct {
 	pins     []uint64 // ascending, and below the floor
 	receipts receipts
 	rules    []rule
-	labeled  uint64 // no later entry brought a new label; a restored replica may know less than the others
+	labeled  uint64              // no later entry brought a new label; a restored replica may know less than the others
+	restores int                 // counts the times that all of the above was replaced
+	claims   map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
+
+	// workMu lets a holder of mu's read lock use the manifest's lists of work. A waiting writer stops new readers,
+	// so only entries take the write lock.
+	workMu sync.Mutex
 
 	scratch
 }
@@ -42,6 +48,8 @@ func (s *State) reset() {
 	s.index = newIndex()
 	s.manifest = newFileList()
 	s.jobs, s.pins, s.receipts, s.rules = nil, nil, receipts{}, nil
+	s.claims = map[uint64][]uint32{}
+	s.restores++
 }
 
 // Stats returns the current counters.

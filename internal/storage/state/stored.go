@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile
+//msgp:vartuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile idGap
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -13,6 +13,8 @@ type Counters struct {
 	LastAdded     uint64 // the last entry that put new points in files
 	LastSeal      uint64 // the last Seal
 	LastExpiry    uint64 // the last Expire that cut a series
+	LastForget    uint64 // the last Forget that removed a series
+	Present       int64  // that of the last Begin
 	SealedThrough uint64 // every point written up to this index is in files
 	SealedLast    int64  // no file has a later time
 	HeadPoints    int64
@@ -52,7 +54,11 @@ type storedState struct {
 	Packed   []*packedReceipt
 	Rules    []Rule
 	Pins     []uint64
+	Gaps     []idGap // ascending
 }
+
+// idGap is a stretch of IDs whose series have been removed.
+type idGap struct{ First, Count uint32 }
 
 // packedReceipt is a Receipt whose lists of ordinals take little room.
 type packedReceipt struct {

@@ -121,9 +121,9 @@ func (z *Arrivals) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 12
+	// map header, size 14
 	// string "Applied"
-	o = append(o, 0x8c, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = append(o, 0x8e, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Applied)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -143,6 +143,12 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LastExpiry"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
 	o = msgp.AppendUint64(o, z.LastExpiry)
+	// string "LastForget"
+	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74)
+	o = msgp.AppendUint64(o, z.LastForget)
+	// string "Present"
+	o = append(o, 0xa7, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x74)
+	o = msgp.AppendInt64(o, z.Present)
 	// string "SealedThrough"
 	o = append(o, 0xad, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
 	o = msgp.AppendUint64(o, z.SealedThrough)
@@ -221,6 +227,18 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastExpiry")
 				return
 			}
+		case "LastForget":
+			z.LastForget, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastForget")
+				return
+			}
+		case "Present":
+			z.Present, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Present")
+				return
+			}
 		case "SealedThrough":
 			z.SealedThrough, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -265,7 +283,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size
+	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -390,6 +408,59 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lifetime) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z idGap) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.First)
+	o = msgp.AppendUint32(o, z.Count)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *idGap) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Count, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Count")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z idGap) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -693,9 +764,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "Counters"
-	o = append(o, 0x89, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0x8a, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -784,6 +855,15 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Pins)))
 	for za0007 := range z.Pins {
 		o = msgp.AppendUint64(o, z.Pins[za0007])
+	}
+	// string "Gaps"
+	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
+	for za0008 := range z.Gaps {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Gaps[za0008].First)
+		o = msgp.AppendUint32(o, z.Gaps[za0008].Count)
 	}
 	return
 }
@@ -1010,6 +1090,51 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "Gaps":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Gaps")
+				return
+			}
+			if cap(z.Gaps) >= int(zb0010) {
+				z.Gaps = (z.Gaps)[:zb0010]
+			} else {
+				z.Gaps = make([]idGap, zb0010)
+			}
+			for za0008 := range z.Gaps {
+				var zb0011 uint32
+				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Gaps", za0008)
+					return
+				}
+				for zb0011 > 0 {
+					z.Gaps[za0008].First, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gaps", za0008, "First")
+						return
+					}
+					if zb0011--; zb0011 == 0 {
+						break
+					}
+					z.Gaps[za0008].Count, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Gaps", za0008, "Count")
+						return
+					}
+					if zb0011--; zb0011 == 0 {
+						break
+					}
+					for ; zb0011 > 0; zb0011-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1056,6 +1181,6 @@ func (z *storedState) Msgsize() (s int) {
 	for za0006 := range z.Rules {
 		s += z.Rules[za0006].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize + (len(z.Pins) * (msgp.Uint64Size))
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Pins) * (msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size))
 	return
 }

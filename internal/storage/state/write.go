@@ -32,8 +32,16 @@ func (o *ordinals) has(ordinal uint32) bool {
 // sieve is the duplicate check: it sorts a part's points into new ones, replays, conflicts and expired ones.
 type sieve struct {
 	replays, conflicts ordinals // found in files
+	noRoom             ordinals
 	receipt            *Receipt
 }
+
+func (w *Write) sieve(receipt *Receipt) sieve {
+	return sieve{w.Replays, w.Conflicts, w.NoRoom, receipt}
+}
+
+// idle reports whether the leader has judged none of the points that are left.
+func (sv *sieve) idle() bool { return len(sv.replays)+len(sv.conflicts)+len(sv.noRoom) == 0 }
 
 // sift appends the column's new points to fresh, and puts the others on the receipt.
 func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
@@ -42,6 +50,8 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
 		switch {
 		case t < r.keepFrom:
 			sv.receipt.TooOld = append(sv.receipt.TooOld, ordinal)
+		case sv.noRoom.has(ordinal):
+			sv.receipt.NoRoom = append(sv.receipt.NoRoom, ordinal)
 		case sv.replays.has(ordinal):
 			sv.receipt.Replays++
 		case sv.conflicts.has(ordinal):
@@ -72,7 +82,11 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			return &Result{Stale: true}
 		}
 	}
-	sv := sieve{w.Replays, w.Conflicts, &Receipt{ID: w.ID, Index: s.Applied}}
+	if s.LastForget > w.Checked && s.namesForgotten(part) {
+		return &Result{Stale: true}
+	}
+	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
+	unjudged := sv.idle()
 	var (
 		at            cursor
 		previous      = new(head) // the last head whose column went through the sieve
@@ -82,7 +96,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	for s.reader.Reset(part); s.reader.Next(); {
 		col := &s.reader.Column
 		r := at.find(&s.index, col)
-		if r == nil && w.MaxSeries > 0 && len(s.index.series) >= w.MaxSeries {
+		if r == nil && (!w.hasRoom(&s.index, at.device) || sv.refusesAll(col)) {
 			for i := range col.T {
 				sv.receipt.NoRoom = append(sv.receipt.NoRoom, col.Ordinal+uint32(i))
 			}
@@ -91,6 +105,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		}
 		if r == nil {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
+			at.device = r.device
 		}
 		before := r.head.shape()
 		if whole && !col.NewTimes && before == previousShape && col.T[0] >= r.keepFrom {
@@ -104,7 +119,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
 			t, v = s.t, s.v
 		}
-		if whole = len(t) == len(col.T) && len(w.Replays)+len(w.Conflicts) == 0; len(t) > 0 {
+		if whole = len(t) == len(col.T) && unjudged; len(t) > 0 {
 			s.HeadBytes += int64(r.head.add(t, v, s.Applied, previous))
 			s.countInHead(r, t)
 			previous, previousShape = &r.head, before
@@ -123,7 +138,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 }
 
 // Shorten returns what to log for a part: its series' IDs in place of their labels, if that is worth a pass over
-// it and the group has them all. IDs are committed and never change, so every replica reads them alike.
+// it and the group has them all. IDs are committed and never reused, so every replica reads them alike.
 func (s *State) Shorten(part []byte, l *Lookups) []byte {
 	if 4*l.labelBytes < len(part) {
 		return part
@@ -190,9 +205,15 @@ func (s *State) countInHead(r *record, t []int64) {
 	if len(t) == 0 || t[0] > s.SealedLast || len(r.runs) == 0 {
 		return
 	}
-	i, _ := slices.BinarySearch(t, r.runs[0].First)
-	j, _ := slices.BinarySearch(t, r.runs[len(r.runs)-1].Last)
-	s.LatePoints += int64(j - i)
+	runs := r.runs
+	for len(runs) > 0 && s.isAhead(runs[len(runs)-1].First) {
+		runs = runs[:len(runs)-1]
+	}
+	if len(runs) > 0 {
+		i, _ := slices.BinarySearch(t, runs[0].First)
+		j, _ := slices.BinarySearch(t, runs[len(runs)-1].Last)
+		s.LatePoints += int64(j - i)
+	}
 }
 
 // define returns the record of a series, which it adds if need be.
@@ -205,6 +226,12 @@ func (s *State) define(name series.Series) *record {
 	return r
 }
 
+// refusesAll reports whether the leader found no room for any point of the column, which then defines no series.
+func (sv *sieve) refusesAll(col *batch.Column) bool {
+	n := len(col.T)
+	return sv.noRoom.has(col.Ordinal) && len(sv.noRoom) >= n && sv.noRoom[n-1] == col.Ordinal+uint32(n-1)
+}
+
 // passes is a quick test that sift would keep the whole column, if the head has nothing in its span.
 func (sv *sieve) passes(r *record, col *batch.Column) bool {
 	for i := 1; i < len(col.T); i++ {
@@ -212,5 +239,5 @@ func (sv *sieve) passes(r *record, col *batch.Column) bool {
 			return false
 		}
 	}
-	return len(sv.replays)+len(sv.conflicts) == 0 && col.T[0] >= r.keepFrom
+	return sv.idle() && col.T[0] >= r.keepFrom
 }

@@ -1,0 +1,169 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// vacant reports whether no readable index has a point of the series. A run stays for as long as a snapshot or a
+// pin needs its file.
+func (r *record) vacant() bool { return len(r.runs) == 0 && r.head.empty() }
+
+// leaving reports whether the series will be vacant once its expired points and replaced files have gone.
+func (r *record) leaving() bool {
+	return (r.head.empty() || r.head.last < r.keepFrom) &&
+		!slices.ContainsFunc(r.runs, func(run *run) bool { return run.file.live() && run.Last >= r.keepFrom })
+}
+
+// claim keeps a job's series off the list of vacant ones. If one is removed all the same, the job is stale.
+func (s *State) claim(job uint64, ids []uint32) {
+	if len(ids) > 0 {
+		s.claims[job] = slices.Sorted(slices.Values(ids))
+	}
+}
+
+func (s *State) claimed(id uint32) bool {
+	for _, ids := range s.claims {
+		if _, found := slices.BinarySearch(ids, id); found {
+			return true
+		}
+	}
+	return false
+}
+
+// Vacancies returns the series that a Forget should remove now, and how many will follow them without a write.
+func (s *State) Vacancies() (vacant []uint32, leaving int) {
+	for id, more := uint32(0), true; more; {
+		s.mu.RLock()
+		rest := s.index.from(id)
+		more = len(rest) > devicesPerPause
+		for _, r := range rest[:min(len(rest), devicesPerPause)] {
+			switch id = r.id + 1; {
+			case !r.leaving() || s.claimed(r.id):
+			case r.vacant():
+				vacant = append(vacant, r.id)
+			default:
+				leaving++
+			}
+		}
+		s.mu.RUnlock()
+	}
+	return vacant, leaving
+}
+
+func (f *Forget) apply(s *State, _ []byte) *Result {
+	gone := map[*record]bool{}
+	for _, id := range f.Series {
+		if r := s.index.byID(id); r != nil && r.vacant() {
+			gone[r] = true
+		}
+	}
+	if len(gone) > 0 {
+		s.index.remove(gone)
+		s.LastForget = s.Applied
+	}
+	return &Result{}
+}
+
+// namesForgotten reports whether a part has the ID of a series that was removed after the leader had put it there.
+func (s *State) namesForgotten(part []byte) bool {
+	reader := batch.Reader{SkipValues: true}
+	for reader.Reset(part); reader.Next() && reader.Numbered; {
+		if s.index.byID(reader.Series) == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// remove takes out series, and the names, devices and labels that only they had.
+func (x *index) remove(gone map[*record]bool) {
+	without := func(records []*record) []*record {
+		return slices.Clone(slices.DeleteFunc(slices.Clone(records), func(r *record) bool { return gone[r] }))
+	}
+	names, devices := map[string]bool{}, map[*device]bool{}
+	for r := range gone {
+		names[r.name], devices[r.device] = true, true
+	}
+	x.series = without(x.series)
+	x.bytes -= seriesBytes * int64(len(gone))
+	for name := range names {
+		x.byName[name] = without(x.byName[name])
+		if len(x.byName[name]) == 0 {
+			delete(x.byName, name)
+			x.bytes -= nameCost(len(name))
+		}
+	}
+	before := len(x.devices)
+	for d := range devices {
+		d.series, d.byName = without(d.series), nil
+		d.listNames()
+		if len(d.series) == 0 {
+			delete(x.devices, d.key)
+			x.bytes -= deviceCost(len(d.key), 0)
+		}
+	}
+	if len(x.devices) < before {
+		x.dropEmptyDevices()
+	}
+}
+
+// dropEmptyDevices leaves no pointer to a device without series.
+func (x *index) dropEmptyDevices() {
+	devices := make(map[series.Device]*device, len(x.devices)) // a map never shrinks
+	for key, d := range x.devices {
+		devices[key] = d
+		d.next.Store(nil)
+	}
+	var postings []posting
+	byLabel := map[uint32]postingList{}
+	for hash, list := range x.byLabel {
+		var kept postingList
+		for ; list.count > 0; list.count-- {
+			p := x.postings[list.last]
+			if len(p.device.series) > 0 {
+				postings = append(postings, posting{p.device, kept.last})
+				kept = postingList{uint32(len(postings) - 1), kept.count + 1}
+			}
+			list.last = p.previous
+		}
+		if kept.count > 0 {
+			byLabel[hash] = kept
+		}
+	}
+	x.bytes -= postingBytes*int64(len(x.postings)-len(postings)) + labelBytes*int64(len(x.byLabel)-len(byLabel))
+	x.devices, x.postings, x.byLabel = devices, postings, byLabel
+}
+
+// gaps returns the IDs that have been used and are gone.
+func (x *index) gaps() (gaps []idGap) {
+	next := uint32(0)
+	upTo := func(id uint32) {
+		if id > next {
+			gaps = append(gaps, idGap{next, id - next})
+		}
+		next = id + 1
+	}
+	for _, r := range x.series {
+		upTo(r.id)
+	}
+	upTo(x.nextID)
+	return gaps
+}
+
+// skipGap passes over the first of the gaps if it begins at the next ID, and returns those that are left.
+func (x *index) skipGap(gaps []idGap) []idGap {
+	if len(gaps) == 0 || gaps[0].First != x.nextID || gaps[0].Count > maxID-min(x.nextID, maxID) {
+		return gaps
+	}
+	x.nextID += gaps[0].Count
+	return gaps[1:]
+}
+
+func (x *index) hasAll(run *manifest.RunInfo) bool {
+	rest := x.from(run.Series)
+	return int(run.More) < len(rest) && rest[run.More].id == run.Series+run.More
+}

@@ -1,0 +1,114 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// match calls found for each series that the selector picks, perhaps twice, until found returns false.
+// It calls pause before each device that it tries, and ends if that returns false. The index may change during
+// a pause: series that come or go then may be found or not.
+func (x *index) match(sel series.Selector, pause func() bool, found func(*record) bool) {
+	byName, byLabel := x.narrowest(sel)
+	switch {
+	case byLabel != nil:
+		for _, value := range byLabel.OneOf {
+			for list, postings := x.labelled(byLabel.Label, value), x.postings; list.count > 0; list.count-- {
+				p := postings[list.last]
+				if !pause() || matchesLabels(sel, p.device) && !matchDevice(sel, p.device, byName, found) {
+					return
+				}
+				list.last = p.previous
+			}
+		}
+	case byName != nil:
+		for _, name := range byName.OneOf {
+			if !matchEach(sel, x.byName[name], pause, found) {
+				return
+			}
+		}
+	default:
+		matchEach(sel, x.series, pause, found)
+	}
+}
+
+// narrowest returns the matchers whose lists in the index are shortest: one for names, and one for a label
+// unless going by names alone is less work. Either may be nil.
+func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher) {
+	nameCount, deviceCount := len(x.series), len(x.devices)
+	for i := range sel {
+		m, count := &sel[i], 0
+		if m.OneOf == nil || slices.Contains(m.OneOf, "") {
+			continue
+		}
+		if m.Label == series.NameLabel {
+			for _, name := range m.OneOf {
+				count += len(x.byName[name])
+			}
+			if count <= nameCount {
+				byName, nameCount = m, count
+			}
+			continue
+		}
+		for _, value := range m.OneOf {
+			count += int(x.labelled(m.Label, value).count)
+		}
+		if count <= deviceCount {
+			byLabel, deviceCount = m, count
+		}
+	}
+	if byName != nil && deviceCount*len(byName.OneOf) > nameCount {
+		return byName, nil
+	}
+	return byName, byLabel
+}
+
+// matchDevice tries the series of a device whose labels match: those that byName lists, or all.
+func matchDevice(sel series.Selector, d *device, byName *series.Matcher, found func(*record) bool) (more bool) {
+	stops := func(r *record) bool { return matchesName(sel, r) && !found(r) }
+	if byName == nil {
+		return !slices.ContainsFunc(d.series, stops)
+	}
+	return !slices.ContainsFunc(byName.OneOf, func(name string) bool {
+		i := place(d, name, 0)
+		return i >= 0 && stops(d.series[i])
+	})
+}
+
+func matchEach(sel series.Selector, records []*record, pause func() bool, found func(*record) bool) (more bool) {
+	var (
+		last    *device
+		matches bool
+	)
+	for _, r := range records {
+		if r.device != last {
+			if !pause() {
+				return false
+			}
+			last, matches = r.device, matchesLabels(sel, r.device)
+		}
+		if matches && matchesName(sel, r) && !found(r) {
+			return false
+		}
+	}
+	return true
+}
+
+func matchesLabels(sel series.Selector, d *device) bool {
+	for i := range sel {
+		if m := &sel[i]; m.Label != series.NameLabel && !m.Matches(series.Value(d.key, m.Label)) {
+			return false
+		}
+	}
+	return true
+}
+
+func matchesName(sel series.Selector, r *record) bool {
+	for i := range sel {
+		if m := &sel[i]; m.Label == series.NameLabel && !m.Matches(r.name) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,143 @@
+package state
+
+import (
+	"math"
+	"sort"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Spread is where a part has points far from the present, and which of them the index has no room for.
+type Spread struct {
+	Windows map[int64]struct{}
+	Runs    int      // its series' windows
+	Lasting int64    // the bytes of those that are new, which no compaction gives back
+	Free    int64    // the bytes that the index had left for them
+	NoRoom  []uint32 // ordinals, ascending; the rest leaves these out
+}
+
+// Spread describes the points of a part that lie outside [first, last], for an index of at most limit bytes.
+//
+// A series gets a new window only while its device holds less of the manifest than is still free. So a device
+// whose clock runs wild takes at most half of the room that the others have left, and they can go on.
+func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	var (
+		spread = Spread{Windows: map[int64]struct{}{}, Free: limit - s.index.bytes - s.manifest.bytes}
+		reader = batch.Reader{SkipValues: true}
+		at     cursor
+		far    []stretch // of the column at hand
+		held   holding   // by the device at hand
+	)
+	for reader.Reset(part); reader.Next(); {
+		if reader.NewTimes {
+			far = appendFar(far[:0], reader.T, sliceNanos, first, last)
+		}
+		if reader.NewDevice {
+			held = holding{}
+		}
+		if len(far) == 0 {
+			continue
+		}
+		r := at.find(&s.index, &reader.Column)
+		for _, in := range far {
+			cost := s.windowCost(r, in.window, sliceNanos, &spread)
+			if cost > 0 && !held.take(cost, spread.Free-spread.Lasting, at.device, s.manifest.bytes) {
+				for i := in.from; i < in.to; i++ {
+					if t := reader.T[i]; t < first || t > last {
+						spread.NoRoom = append(spread.NoRoom, reader.Ordinal+uint32(i))
+					}
+				}
+				continue
+			}
+			spread.Windows[in.window] = struct{}{}
+			spread.Runs++
+			spread.Lasting += cost
+		}
+	}
+	return spread
+}
+
+// stretch is the places of a column's times that lie in one window.
+type stretch struct {
+	window   int64
+	from, to int
+}
+
+// appendFar appends the windows of t that have a time outside [first, last].
+func appendFar(far []stretch, t []int64, sliceNanos, first, last int64) []stretch {
+	for from := 0; from < len(t); {
+		window, n := FirstWindow(t[from:], sliceNanos)
+		if t[from] < first || t[from+n-1] > last {
+			far = append(far, stretch{window, from, from + n})
+		}
+		from += n
+	}
+	return far
+}
+
+// windowCost is what a point in a window adds to the manifest for good. r is nil for a new series.
+func (s *State) windowCost(r *record, window, sliceNanos int64, spread *Spread) int64 {
+	if r != nil && r.hasWindow(window, sliceNanos) {
+		return 0
+	}
+	if _, paid := spread.Windows[window]; paid || len(s.manifest.byWindow[window]) > 0 {
+		return runBytes + seriesRunBytes
+	}
+	return runBytes + seriesRunBytes + FileBytes
+}
+
+func (r *record) hasWindow(window, sliceNanos int64) bool {
+	if len(r.runsIn(window)) > 0 {
+		return true
+	}
+	first, last := int64(math.MinInt64), int64(math.MaxInt64)
+	if window > cluster.WindowOf(first, sliceNanos) {
+		first = window * sliceNanos
+	}
+	if window < cluster.WindowOf(last, sliceNanos) {
+		last = (window+1)*sliceNanos - 1
+	}
+	return r.head.holds(first, last, 0, math.MaxUint64)
+}
+
+// holding is a device's share of the manifest.
+type holding struct {
+	taken   int64 // by the part at hand
+	listed  int64 // by its live files, once counted
+	counted bool
+}
+
+// take adds cost if the device would then hold no more than is free. d is nil for a new device. No device holds
+// more than all of the manifest, so while that is small there is no need to count.
+func (h *holding) take(cost, free int64, d *device, all int64) bool {
+	room := free - 2*cost - h.taken
+	if room >= 0 && room < all && d != nil && !h.counted {
+		h.listed, h.counted = d.manifestBytes(), true
+	}
+	if h.listed > room {
+		return false
+	}
+	h.taken += cost
+	return true
+}
+
+// manifestBytes gives each series of a file an equal share of it.
+func (d *device) manifestBytes() (bytes int64) {
+	for _, r := range d.series {
+		for _, run := range r.runs {
+			if f := run.file; f.live() {
+				bytes += seriesRunBytes + (FileBytes+runBytes*int64(len(f.runs))+f.series-1)/f.series
+			}
+		}
+	}
+	return bytes
+}
+
+// FirstWindow returns the window of the first of some ascending times, and how many of them lie in it.
+func FirstWindow(t []int64, sliceNanos int64) (window int64, n int) {
+	window = cluster.WindowOf(t[0], sliceNanos)
+	return window, sort.Search(len(t), func(i int) bool { return cluster.WindowOf(t[i], sliceNanos) > window })
+}
