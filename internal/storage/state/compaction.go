@@ -122,8 +122,8 @@ func deepestSeries(layers map[uint64]*layer) (deepest uint32) {
 		for _, f := range l.files {
 			for i := range f.runs {
 				// A long series may go on in the layer's next file.
-				if run, n := &f.runs[i], len(ends); n > first && run.Series <= ends[n-1] {
-					ends[n-1] = run.Series + run.More + 1
+				if run, n := &f.runs[i], len(ends); n > first && starts[n-1] <= run.Series && run.Series <= ends[n-1] {
+					ends[n-1] = max(ends[n-1], run.Series+run.More+1)
 				} else {
 					starts, ends = append(starts, run.Series), append(ends, run.Series+run.More+1)
 				}
