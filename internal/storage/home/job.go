@@ -55,8 +55,8 @@ func (r *replica) present() int64 { return r.svc.Runtime.Wall().Add(clockSlack).
 func (r *replica) newFiles(ctx context.Context, job uint64, present int64) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
-		Group: r.group, Index: job, Copies: l.durableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
-		Holders: func(window int64) []cluster.NodeID { return l.holders.Of(r.group, window) },
+		Group: r.group, Index: job, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
+		Holders: func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
 	})
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {

@@ -22,11 +22,9 @@ type replica struct {
 	keeper    keeper
 	expirer   expirer
 	sweeper   sweeper
-	mover     mover
-	notifier  notifier
-	lacking   lacking
 	queue     roomQueue
 	scatter   scatter
+	repairs
 
 	jobsMu  sync.Mutex
 	running []uint64 // the jobs that this node is working on
@@ -35,6 +33,7 @@ type replica struct {
 func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
+	r.initRepairs()
 	return r
 }
 
@@ -49,8 +48,8 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
-	r.start(ctx, &r.mover.chore, "move files", r.moveDue, r.move)
-	r.start(ctx, &r.notifier.chore, "notify holders", r.notifyDue, r.notify)
+	r.start(ctx, &r.moving, "move files", r.mover.Due, r.mover.Move)
+	r.start(ctx, &r.notifying, "notify holders", r.notifier.Due, r.notify)
 }
 
 // chore is work that runs in at most one goroutine. The fields beside it belong to that goroutine while

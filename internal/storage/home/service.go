@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/repair"
@@ -72,7 +73,7 @@ type Service struct {
 	sealing  sched.Semaphore
 	times    fileTimes
 	wake     sched.Signal // some replica's head wants sealing
-	layout   atomic.Pointer[layout]
+	layout   atomic.Pointer[placement.Layout]
 
 	mu       sync.RWMutex
 	replicas map[cluster.GroupID]*replica

@@ -3,8 +3,6 @@ package home
 import (
 	"context"
 	"slices"
-	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -21,52 +19,14 @@ func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, erro
 	return r.summary(), nil
 }
 
-// lacking is the copies that holders lacked at their last audit. A holder that lacks any audits again and again.
-type lacking struct {
-	mu     sync.Mutex
-	byNode map[cluster.NodeID]lack
-}
-
-type lack struct {
-	files []cluster.FileRef
-	at    time.Duration
-}
-
-type copyOf struct {
-	file cluster.FileID
-	node cluster.NodeID
-}
-
-func (l *lacking) report(node cluster.NodeID, files []cluster.FileRef, now time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.byNode == nil {
-		l.byNode = map[cluster.NodeID]lack{}
-	}
-	l.byNode[node] = lack{files, now}
-}
-
-// copies leaves out old reports, since the holder may have told another leader since.
-func (l *lacking) copies(now time.Duration) map[copyOf]bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	copies := map[copyOf]bool{}
-	for node, lack := range l.byNode {
-		for _, ref := range lack.files {
-			copies[copyOf{ref.ID, node}] = now-lack.at < repair.AuditEvery
-		}
-	}
-	return copies
-}
-
 func (r *replica) summary() *Summary {
-	l, lacking := r.svc.currentLayout(), r.lacking.copies(r.svc.Runtime.Now())
+	l, lacking := r.svc.currentLayout(), r.lacking.Files(r.svc.Runtime.Now())
 	sum := &Summary{
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints,
 		BytesByNode: make([]int64, len(l.Nodes)+1),
 	}
 	for _, f := range r.state.Files() {
-		if !sameNodes(f.Ref.Holders, l.holders.Of(r.group, f.Window)) {
+		if repair.Misplaced(l, f) {
 			sum.MisplacedFiles++
 		}
 		for _, node := range f.Ref.Holders {
@@ -80,8 +40,8 @@ func (r *replica) summary() *Summary {
 		sum.Files++
 		sum.FileBytes += f.Ref.Size
 		sum.SealedPoints += f.Points
-		isLacking := func(node cluster.NodeID) bool { return lacking[copyOf{f.Ref.ID, node}] }
-		if l.activeCopies(f.Ref) < min(cluster.Copies, l.members) || slices.ContainsFunc(f.Ref.Holders, isLacking) {
+		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
+		if l.ActiveCopies(f.Ref) < min(cluster.Copies, l.Members) || slices.ContainsFunc(f.Ref.Holders, isLacking) {
 			sum.ShortFiles++
 		}
 	}

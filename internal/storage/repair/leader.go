@@ -1,0 +1,71 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// Leader is what a group's side of repair needs of the replica that leads it.
+type Leader struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	Store   *holder.Store
+	Group   cluster.GroupID
+	State   *state.State
+	Layout  func() *placement.Layout
+	Leading func() bool
+	Ping    func(context.Context, cluster.NodeID) error
+	Log     func(context.Context, *state.Move) error // returns once the entry is applied
+}
+
+// Misplaced reports whether a file's holders differ from those that the layout wants.
+func Misplaced(l *placement.Layout, f state.FileInfo) bool {
+	want := l.Holders.Of(f.Ref.ID.Group, f.Window)
+	return len(want) != len(f.Ref.Holders) || slices.ContainsFunc(want, func(n cluster.NodeID) bool { return !slices.Contains(f.Ref.Holders, n) })
+}
+
+// Lacking is the copies that a group's holders lacked at their last audit. One that lacks any audits again and again.
+type Lacking struct {
+	mu     sync.Mutex
+	byNode map[cluster.NodeID]lack
+}
+
+type lack struct {
+	files []cluster.FileRef
+	at    time.Duration
+}
+
+// Report replaces what a node lacks.
+func (l *Lacking) Report(node cluster.NodeID, files []cluster.FileRef, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.byNode == nil {
+		l.byNode = map[cluster.NodeID]lack{}
+	}
+	l.byNode[node] = lack{files, now}
+}
+
+// Files returns the nodes that lack each file. It leaves out old reports, since the holder may have told another leader since.
+func (l *Lacking) Files(now time.Duration) map[cluster.FileID][]cluster.NodeID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	nodes := map[cluster.FileID][]cluster.NodeID{}
+	for node, lack := range l.byNode {
+		if now-lack.at >= AuditEvery {
+			continue
+		}
+		for _, ref := range lack.files {
+			nodes[ref.ID] = append(nodes[ref.ID], node)
+		}
+	}
+	return nodes
+}

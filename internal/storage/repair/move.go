@@ -1,0 +1,97 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	// One Move entry records at most this many files or bytes, so that little work is lost with a leader.
+	moveFiles = 64
+	moveBytes = 256 << 20
+	// copyTimeout allows for a queue of other groups' files at the receiving node.
+	copyTimeout = 2 * time.Minute
+)
+
+// Mover brings a group's files to the nodes where the topology wants them. That both repairs and rebalances.
+// Its methods are called one at a time.
+type Mover struct {
+	Leader
+	// settled is the version of the topology under which every file that was taken from the state lies where it
+	// should, or zero. While it holds, only a new file can be misplaced.
+	settled uint64
+}
+
+// Due reports whether any file may be misplaced.
+func (m *Mover) Due() bool { return m.settled != m.Layout().Version || m.State.HasUnplaced() }
+
+// Move copies the misplaced files, and logs their new holders.
+func (m *Mover) Move(ctx context.Context) error {
+	l, files := m.Layout(), m.State.TakeUnplaced()
+	if m.settled != l.Version {
+		files = m.State.Files()
+	}
+	m.settled = 0
+	misplaced := slices.DeleteFunc(files, func(f state.FileInfo) bool {
+		return !Misplaced(l, f) || len(l.Holders.Of(m.Group, f.Window)) < l.DurableCopies()
+	})
+	// The files with fewest copies go first.
+	slices.SortStableFunc(misplaced, func(a, b state.FileInfo) int { return l.ActiveCopies(a.Ref) - l.ActiveCopies(b.Ref) })
+
+	var (
+		entry   state.Move
+		bytes   int64
+		answers = map[cluster.NodeID]error{} // to a ping
+		lastErr error
+	)
+	for i, f := range misplaced {
+		if m.Layout().Topology != l.Topology || !m.Leading() {
+			return nil // the next patrol starts again; the copies made so far are not wasted
+		}
+		moved := *f.Ref
+		moved.Holders = l.Holders.Of(m.Group, f.Window)
+		if err := m.copyFile(ctx, f.Ref, moved.Holders, answers); err == nil {
+			entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
+		} else {
+			lastErr = err
+		}
+		if len(entry.Files) > 0 && (len(entry.Files) >= moveFiles || bytes >= moveBytes || i == len(misplaced)-1) {
+			if err := m.Log(ctx, &entry); err != nil {
+				return err
+			}
+			entry.Files, bytes = nil, 0
+		}
+	}
+	if lastErr == nil {
+		m.settled = l.Version
+	}
+	return lastErr
+}
+
+// copyFile makes sure that all the nodes have the file. A node is pinged once a pass, and again after it has
+// failed, so that a paused one does not cost each file the whole copyTimeout.
+func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []cluster.NodeID, answers map[cluster.NodeID]error) error {
+	for _, node := range nodes {
+		if _, pinged := answers[node]; !pinged {
+			answers[node] = m.Ping(ctx, node)
+		}
+		if err := answers[node]; err != nil {
+			return fmt.Errorf("node %d does not answer: %w", node, err)
+		}
+	}
+	for _, node := range nodes {
+		ctx, cancel := m.Runtime.WithTimeout(ctx, copyTimeout)
+		err := m.Store.CopyTo(ctx, node, ref)
+		cancel()
+		if err != nil {
+			delete(answers, node)
+			return err
+		}
+	}
+	return nil
+}
