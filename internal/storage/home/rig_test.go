@@ -1,0 +1,115 @@
+package home_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+const week = 7 * 24 * time.Hour
+
+// rig is one simulated node with one group, whose index may take 1.5 MiB. Its methods run in the node's process.
+type rig struct {
+	*node.Node
+	process *sim.Process
+	world   *sim.World
+	metrics *prometheus.Registry
+}
+
+// Run implements sim.Program.
+func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
+	r.metrics = prometheus.NewRegistry()
+	n, err := node.Open(node.Config{
+		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: r.metrics, Create: true,
+		Topology:  placement.NewTopology(1, []cluster.Node{{Name: "a", Addr: "a", Domain: "a"}}, 1, week),
+		HeadBytes: 2 << 20, QueryBytes: 256 << 20, Cores: 2,
+	})
+	if err != nil {
+		return err
+	}
+	r.Node, r.process = n, m.Process
+	return n.Run(ctx)
+}
+
+// Repaired implements sim.Program.
+func (r *rig) Repaired(*sim.Machine) bool { return true }
+
+func onOneNode(t *testing.T, script func(*rig)) {
+	r := new(rig)
+	result := sim.Simulate(1, r, func(f *sim.Fleet) {
+		r.world = f.World
+		f.Add()
+		f.Sleep(5 * time.Second)
+		if !r.process.Do(24*time.Hour, func() { script(r) }) {
+			f.World.Failf("the script did not end")
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
+
+func (r *rig) require(ok bool, format string, args ...any) {
+	if !ok {
+		r.world.Failf(format, args...)
+		r.process.Sleep(0) // the run ends here
+	}
+}
+
+func (r *rig) must(err error) { r.require(err == nil, "%v", err) }
+
+func (r *rig) now() int64 { return r.process.Wall().UnixNano() }
+
+// line is a point in each of a device's first fields.
+type line struct {
+	device string
+	fields int
+	t      int64
+}
+
+// write returns how many points found no room.
+func (r *rig) write(lines ...line) (noRoom int, err error) {
+	var b batch.Builder
+	for _, l := range lines {
+		for field := range l.fields {
+			b.AddColumn(series.NewDevice(map[string]string{"id": l.device}), fmt.Sprint("f", field), []int64{l.t}, []float64{1}, 1)
+		}
+	}
+	outcomes, err := r.Writer.Write(context.Background(), b.Split(1))
+	if err != nil {
+		return 0, err
+	}
+	return len(outcomes[0].NoRoom), nil
+}
+
+func (r *rig) store(lines ...line) {
+	noRoom, err := r.write(lines...)
+	r.require(noRoom == 0 && err == nil, "%d points found no room: %v", noRoom, err)
+}
+
+// metric returns a gauge, or how many jobs of a kind have been done.
+func (r *rig) metric(name string) float64 {
+	families, err := r.metrics.Gather()
+	r.must(err)
+	for _, family := range families {
+		for _, m := range family.GetMetric() {
+			if family.GetName() == name {
+				return m.GetGauge().GetValue()
+			}
+			if family.GetName() == "shardline_job_seconds" && m.GetLabel()[0].GetValue() == name {
+				return float64(m.GetHistogram().GetSampleCount())
+			}
+		}
+	}
+	return 0
+}
