@@ -327,7 +327,7 @@ components:
             required: [line, reason]
             properties:
               line: {type: integer, format: int64}
-              reason: {type: string, enum: [conflict, too_old, syntax, string, non_finite, inexact_integer, bad_series, unsupported]}
+              reason: {type: string, enum: [conflict, too_old, no_room, syntax, string, non_finite, inexact_integer, bad_series, unsupported]}
               series: {type: string}
               t: {$ref: "#/components/schemas/Nanos"}
               message: {type: string}

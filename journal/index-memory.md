@@ -23,8 +23,25 @@ alone counts them, and refuses before it proposes.
 ## 400 or 503
 
 We first answered 400 (commit `ad41fe5`), so that a sender would drop the new series and go on with its others. A review changed our minds. The limit moves when
-a node dies or joins, and after an upgrade, and Telegraf and Prometheus never send again what got a 400. It is now a 503. The price
-is that a sender whose batch has a new series repeats that batch, and its later points wait in its buffer.
+a node dies or joins, and after an upgrade, and Telegraf and Prometheus never send again what got a 400. We made it a 503, and
+that was worse: Prometheus and vmagent repeat a batch for ever, so one new series held up all the known ones behind it. It is 400 `no_room` again,
+but only for a shortage that lasts. What the floor will free is left out of the count, and an index whose series have expired says 503.
+
+One device could still use all the room: 60 fields with random future times made a file a line. A fixed quota for a device would refuse a
+single machine's long history in an empty cluster. We took the rule that switches use for shared buffers: a device may grow while it holds less than
+is free. On 3 nodes of 256 MiB the wild clock now stops at a fullness of 0.56, after 2,500 files, and 160 new devices of 60 fields are all taken.
+
+## Removing series
+
+IDs are in files and in gateways' caches, so they are never reused, and the array by ID gets holes. Pages of IDs would keep a page for each
+survivor. The array stays dense and sorted, and a look-up searches only as many places as IDs have gone, which is none in a steady fleet.
+The leader may have put an ID in an entry that a `Forget` overtakes; that entry is stale, like one whose duplicate check is.
+
+## A point from the future
+
+"Late" meant between a series' first and last sealed point, so one point in 2100 made all live ones late: a seal every 5 s. Judging by window
+would have mended that case, but not a clock three hours ahead, whose point shares a run with the live ones. So a job logs the leader's time,
+and points beyond it get files of their own.
 
 The first limit was also too tight: a quarter of `--memory`, with 384 bytes set aside a series, refused at 115 MiB resident on nodes of 256.
 At 3/8 and 192 bytes the same flood gets 173,000 series in place of 60,000, and peaks at 184 MiB.
