@@ -61,6 +61,18 @@ func (c *Client) Add(url string) {
 // Retire stops using a node.
 func (c *Client) Retire(id int) { c.all()[id].retired.Store(true) }
 
+// Withdraw stops using a node for a while. It returns once the node's requests have ended.
+func (c *Client) Withdraw(id int) (resume func()) {
+	n := c.all()[id]
+	n.retired.Store(true)
+	time.Sleep(time.Second) // for the requests that had picked it
+	for n.open.Load() > 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	n.pool.CloseIdleConnections()
+	return func() { n.retired.Store(false) }
+}
+
 // HoldWrites waits for the writes and seals in progress, and keeps back new ones.
 func (c *Client) HoldWrites() (resume func()) {
 	c.writing.Lock()

@@ -36,7 +36,9 @@ type Options struct {
 	Tmpfs  bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
-	From   string `type:"existingfile" help:"An earlier release, which the nodes run until the fault upgrade."`
+	From   string `type:"existingfile" xor:"start" help:"An earlier release, which the nodes run until the fault upgrade."`
+	// Previous can run in one cluster with Binary, as From need not.
+	Previous string `type:"existingfile" xor:"start" help:"A release with an older cluster version, which the nodes run until the fault rolling-upgrade."`
 }
 
 // Cluster is a set of node processes, whose traffic passes through a network that can be cut.
@@ -64,7 +66,7 @@ type node struct {
 // Start creates a cluster. Even if it fails, the caller must call Stop.
 func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recorder) error {
 	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record}, map[int]attachment{}
-	c.binary = cmp.Or(opts.From, opts.Binary)
+	c.binary = cmp.Or(opts.From, opts.Previous, opts.Binary)
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
 	if opts.TLS {
 		if err := c.secure(ctx); err != nil {

@@ -57,6 +57,7 @@ var faults = []fault{
 	{"kill-all", everyNode, (*strike).crashAll, always},
 	{"retention", 0, (*strike).setRetention, always},
 	{"upgrade", everyNode, (*strike).upgrade, fromOlder},
+	{"rolling-upgrade", 0, (*strike).rollingUpgrade, func(o Options) bool { return o.Previous != "" }},
 	{"stutter", 1, (*strike).stutter, always},
 	{"power", 1, (*strike).powerLoss, withDisks},
 	{"empty-disk", 1, (*strike).emptyDisk, always},

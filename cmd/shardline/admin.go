@@ -14,6 +14,7 @@ type adminCommand struct {
 	Undrain   undrainCommand   `cmd:"" help:"Let a draining node take copies again."`
 	Remove    removeCommand    `cmd:"" help:"Drain a node, wait for that, and end its membership."`
 	Retention retentionCommand `cmd:"" help:"Show or change how long points are kept."`
+	Upgrade   upgradeCommand   `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
 	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
 }
 

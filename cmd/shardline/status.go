@@ -77,6 +77,9 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 		}
 	}
 	fmt.Fprintln(w)
+	if v := &s.ClusterVersion; v.Held || v.Newest > v.InUse {
+		fmt.Fprintln(w, describeVersion(v))
+	}
 	if !s.CertificateExpires.IsZero() {
 		fmt.Fprintln(w, "This node's certificate expires on", s.CertificateExpires.Format(time.DateOnly)+".")
 	}

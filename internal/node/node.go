@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -91,6 +92,7 @@ type Node struct {
 
 // Open reads the node's directory. Run must follow, as it closes what Open opened.
 func Open(cfg Config) (*Node, error) {
+	cfg.Self.Newest = cmp.Or(cfg.Self.Newest, cluster.NewestVersion)
 	create, err := cfg.prepareDir()
 	if err != nil {
 		return nil, err
@@ -166,6 +168,9 @@ func (cfg *Config) prepareDir() (create bool, err error) {
 			cfg.Dir, self, saved.ClusterID, cfg.Net.Self(), cfg.Topology.ClusterID)
 	case saved.Version > cfg.Topology.Version:
 		cfg.Topology = saved
+	}
+	if err := cfg.checkVersion(cfg.Topology); err != nil {
+		return false, err
 	}
 	if create { // an interrupted creation has started no replica, so its log holds no promise
 		if err := cfg.FS.RemoveAll(cfg.path(LogDir)); err != nil {

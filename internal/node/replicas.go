@@ -37,10 +37,16 @@ func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
 	if err := n.save(t); err != nil {
 		return fmt.Errorf("save the topology: %w", err)
 	}
+	if err := n.cfg.checkVersion(t); err != nil {
+		return err
+	}
 	var replicas []cluster.GroupID
 	stored := n.Host.Stored()
 	for _, id := range t.GroupIDs() {
 		g, started := t.Group(id), slices.Contains(n.replicas, id)
+		if !started && id != cluster.ControlGroup && n.cfg.overrated(t) {
+			continue
+		}
 		if slices.Contains(g.Members(), n.cfg.Net.Self()) {
 			if !started {
 				if err := n.startReplica(id, g); err != nil {
@@ -87,7 +93,7 @@ func (n *Node) CaughtUp() error {
 	n.mu.Lock()
 	replicas, followed := n.replicas, n.followed
 	n.mu.Unlock()
-	if followed < n.Control.Topology().Version {
+	if t := n.Control.Topology(); followed < t.Version || n.cfg.overrated(t) {
 		return errors.New("the replicas are being started")
 	}
 	for _, id := range replicas {

@@ -87,7 +87,7 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 }
 
 func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.Status {
-	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, Retention: retentionOf(t), Problems: []string{}}
+	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, ClusterVersion: versionOf(t), Retention: retentionOf(t), Problems: []string{}}
 	for i, m := range t.Nodes {
 		ns := admin.NodeStatus{ID: uint32(m.ID), Name: m.Name, HTTP: m.HTTP, Addr: m.Addr, Domain: m.Domain, State: m.State.String()}
 		if i < len(silences) {

@@ -23,6 +23,8 @@ type Status struct {
 	Nodes     []NodeStatus    `json:"nodes"`
 	Replicas  []GroupStatus   `json:"group_list"` // the control group comes first
 	Retention []RetentionRule `json:"retention"`
+
+	ClusterVersion ClusterVersion `json:"cluster_version"`
 	// Problems is empty when every node answers, every group has a leader and everything has all its copies.
 	Problems []string `json:"problems"`
 	// Moving counts the replicas and files that are on their way to other nodes.

@@ -71,6 +71,8 @@ type Topology struct {
 
 	ClusterVersion Version // read it with InUse or Has
 	HoldVersion    bool    // an operator keeps it from rising, so that nodes can go back to an older release
+
+	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
 
 // Group returns the layout of a home group or of the control group.

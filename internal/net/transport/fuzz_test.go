@@ -16,11 +16,11 @@ const fuzzLimit = 1 << 10
 func reader(data []byte) *bufio.Reader { return bufio.NewReader(bytes.NewReader(data)) }
 
 func FuzzGreeting(f *testing.F) {
-	f.Add(encodeGreeting(route{7, 1, 2}, "lane"))
+	f.Add(greeting{route{7, 1, 2}, versions{1, 2}, "lane"}.encode())
 	f.Add([]byte("GET / HTTP/1.1\r\n\r\n"))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if r, lane, err := readGreeting(reader(data)); err == nil && !bytes.HasPrefix(data, encodeGreeting(r, lane)) {
-			t.Errorf("read %q as %v and %q", data, r, lane)
+		if g, err := readGreeting(reader(data)); err == nil && !bytes.HasPrefix(data, g.encode()) {
+			t.Errorf("read %q as %+v", data, g)
 		}
 	})
 }

@@ -15,16 +15,17 @@ import (
 
 // A connection opens with a frame named protocol, whose body is
 //
-//	cluster ID u64 | from u32 | to u32 | the lane's name, if it is for one
+//	cluster ID u64 | from u32 | to u32 | oldest version u16 | newest version u16 | the lane's name, if it is for one
 //
 // with zeros for the lobby. The answer is an empty frame, or one named refused that holds a cluster.Error.
-// Every version must keep this much, so that it can tell another why they cannot talk.
+// Two nodes talk if their ranges of cluster versions overlap. Every release must keep this much, so that it can
+// tell another why they cannot.
 const (
 	protocolFamily = "shardline/"
-	protocol       = protocolFamily + "2"
+	protocol       = protocolFamily + "3"
 	refused        = "!"
 
-	routeBytes       = 16
+	fixedBytes       = 20
 	maxGreetingBytes = 4 << 10
 
 	connectTimeout = 3 * time.Second
@@ -35,12 +36,37 @@ const (
 	redialPause = 25 * time.Millisecond
 )
 
-var errVersion = errors.New("all nodes must run releases with the same protocol; stop them all to upgrade")
+var errVersion = errors.New("these releases cannot run in one cluster; see Upgrading in the operations guide")
 
 // route stops a node from answering for the one that had its address before.
 type route struct {
 	clusterID uint64
 	from, to  cluster.NodeID
+}
+
+// versions are the cluster versions at which a process can work.
+type versions struct{ oldest, newest cluster.Version }
+
+// Require refuses new connections with releases that do not know v.
+func (t *Transport) Require(v cluster.Version) { t.required.Store(uint32(v)) }
+
+func (t *Transport) versions() versions {
+	return versions{max(cluster.OldestVersion, cluster.Version(t.required.Load())), cluster.NewestVersion}
+}
+
+func (v versions) accept(caller versions) error {
+	if max(v.oldest, caller.oldest) > min(v.newest, caller.newest) {
+		return fmt.Errorf("a node for cluster versions %d to %d called one for %d to %d: %w",
+			caller.oldest, caller.newest, v.oldest, v.newest, errVersion)
+	}
+	return nil
+}
+
+// greeting opens a connection.
+type greeting struct {
+	route
+	versions
+	lane string
 }
 
 type endpoint struct {
@@ -56,20 +82,20 @@ func (t *Transport) dial(ctx context.Context, to endpoint, lane string) (*conn, 
 	}
 	c := t.newConn(socket, tls.Client)
 	defer context.AfterFunc(ctx, c.close)()
-	if err := c.greet(to.route, lane); err != nil {
+	if err := c.greet(greeting{to.route, t.versions(), lane}); err != nil {
 		c.close()
 		return nil, fmt.Errorf("connect to %s: %v", to.addr, err)
 	}
 	return c, nil
 }
 
-func (c *conn) greet(r route, lane string) (err error) {
+func (c *conn) greet(g greeting) (err error) {
 	_ = c.socket.SetDeadline(time.Now().Add(greetingTimeout))
 	if c.secure != nil {
 		err = c.secure.Handshake()
 	}
 	if err == nil {
-		err = c.write(burst{head: encodeGreeting(r, lane)})
+		err = c.write(burst{head: g.encode()})
 	}
 	var name string
 	var body []byte
@@ -98,23 +124,28 @@ func (c *conn) answerGreeting(refusal error) error {
 	return c.socket.SetDeadline(time.Time{})
 }
 
-func encodeGreeting(r route, lane string) []byte {
-	b := binary.LittleEndian.AppendUint64(appendFrameHeader(nil, protocol, routeBytes+len(lane)), r.clusterID)
-	b = binary.LittleEndian.AppendUint32(b, uint32(r.from))
-	return append(binary.LittleEndian.AppendUint32(b, uint32(r.to)), lane...)
+func (g greeting) encode() []byte {
+	le := binary.LittleEndian
+	b := le.AppendUint64(appendFrameHeader(nil, protocol, fixedBytes+len(g.lane)), g.clusterID)
+	b = le.AppendUint32(le.AppendUint32(b, uint32(g.from)), uint32(g.to))
+	b = le.AppendUint16(le.AppendUint16(b, uint16(g.oldest)), uint16(g.newest))
+	return append(b, g.lane...)
 }
 
-func readGreeting(from *bufio.Reader) (r route, lane string, err error) {
+func readGreeting(from *bufio.Reader) (greeting, error) {
 	name, body, err := readFrame(from, maxGreetingBytes)
 	switch {
 	case err != nil:
-		return r, "", err
+		return greeting{}, err
 	case name != protocol && strings.HasPrefix(name, protocolFamily):
-		return r, "", fmt.Errorf("a node that speaks %q called one that speaks %q: %w", name, protocol, errVersion)
-	case name != protocol || len(body) < routeBytes:
-		return r, "", errors.New("the peer is not a node")
+		return greeting{}, fmt.Errorf("a node that speaks %q called one that speaks %q: %w", name, protocol, errVersion)
+	case name != protocol || len(body) < fixedBytes:
+		return greeting{}, errors.New("the peer is not a node")
 	}
-	r.clusterID = binary.LittleEndian.Uint64(body)
-	r.from, r.to = cluster.NodeID(binary.LittleEndian.Uint32(body[8:])), cluster.NodeID(binary.LittleEndian.Uint32(body[12:]))
-	return r, string(body[routeBytes:]), nil
+	le := binary.LittleEndian
+	return greeting{
+		route{le.Uint64(body), cluster.NodeID(le.Uint32(body[8:])), cluster.NodeID(le.Uint32(body[12:]))},
+		versions{cluster.Version(le.Uint16(body[16:])), cluster.Version(le.Uint16(body[18:]))},
+		string(body[fixedBytes:]),
+	}, nil
 }

@@ -42,7 +42,8 @@ type Transport struct {
 	network  atomic.Pointer[Network]
 	open     atomic.Int64
 	sent     atomic.Int64
-	warnedAt atomic.Int64 // of another version, in Unix seconds
+	required atomic.Uint32 // the cluster's version
+	warnedAt atomic.Int64  // of another version, in Unix seconds
 
 	idleTimeout time.Duration
 
@@ -135,7 +136,10 @@ func (t *Transport) serve(socket net.Conn) {
 // welcome answers a greeting. It returns the connection's lifetime, and the function that serves it.
 func (t *Transport) welcome(c *conn) (ctx context.Context, read func(), err error) {
 	_ = c.socket.SetDeadline(time.Now().Add(greetingTimeout))
-	r, lane, err := readGreeting(c.r)
+	g, err := readGreeting(c.r)
+	if err == nil {
+		err = t.versions().accept(g.versions)
+	}
 	if errors.Is(err, errVersion) {
 		if now, last := time.Now().Unix(), t.warnedAt.Load(); now-last >= warnSeconds && t.warnedAt.CompareAndSwap(last, now) {
 			t.log.Warn("refused a node of another release", "from", c.socket.RemoteAddr(), "error", err)
@@ -146,14 +150,14 @@ func (t *Transport) welcome(c *conn) (ctx context.Context, read func(), err erro
 		return nil, nil, err
 	}
 	ctx, methods, n := t.ctx, &t.lobby, t.network.Load()
-	if r != (route{}) || lane != "" {
-		if err = n.admit(r); err == nil {
+	if g.route != (route{}) || g.lane != "" {
+		if err = n.admit(g.route); err == nil {
 			ctx, methods = n.ctx, &n.methods
 		}
 	}
-	read = func() { _ = newAnswerer(c, r.from, methods).readRequests(ctx, c.r, maxMessageBytes) }
-	if lane != "" {
-		read = func() { n.serveLane(c, r.from, lane) }
+	read = func() { _ = newAnswerer(c, g.from, methods).readRequests(ctx, c.r, maxMessageBytes) }
+	if g.lane != "" {
+		read = func() { n.serveLane(c, g.from, g.lane) }
 	}
 	return ctx, read, c.answerGreeting(err)
 }

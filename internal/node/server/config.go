@@ -54,7 +54,7 @@ func (c *Config) complete() (cluster.Node, error) {
 	if err != nil {
 		return cluster.Node{}, err
 	}
-	self := cluster.Node{Addr: reachable(cmp.Or(c.Advertise, c.Listen), hostname), Domain: cmp.Or(c.Domain, hostname)}
+	self := cluster.Node{Addr: reachable(cmp.Or(c.Advertise, c.Listen), hostname), Domain: cmp.Or(c.Domain, hostname), Newest: cluster.NewestVersion}
 	host, _, err := net.SplitHostPort(self.Addr)
 	if err != nil {
 		return cluster.Node{}, fmt.Errorf("--advertise: %w", err)

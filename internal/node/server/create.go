@@ -55,7 +55,7 @@ func (l *lobby) create(ctx context.Context, c admin.Creation) (admin.Creation, e
 	c.Groups, c.Slice = cmp.Or(c.Groups, placement.DefaultGroups(c.Nodes)), cmp.Or(c.Slice, placement.DefaultSlice)
 	t := placement.NewTopology(rand.Uint64()|1, nodes, c.Groups, c.Slice)
 	err = sched.Each(sched.Real, len(nodes), creationWidth, func(i int) (err error) {
-		if p := (&plan{l.self.Name, *t}); nodes[i] == l.self {
+		if p := (&plan{l.self.Name, t.Encode()}); nodes[i] == l.self {
 			_, err = l.prepare(ctx, p)
 		} else {
 			_, err = methodPrepare.Call(ctx, l.transport.At(nodes[i].Addr), 0, p)
@@ -129,12 +129,16 @@ func (l *lobby) prepare(_ context.Context, p *plan) (*rpc.Empty, error) {
 	if l.planned.recent() && l.planned.node.Name != p.Creator {
 		return nil, fmt.Errorf("%s is creating a cluster too", l.planned.node.Name)
 	}
-	self, ok := p.Topology.Named(l.self.Name)
+	t, err := cluster.DecodeTopology(p.Topology)
+	if err != nil {
+		return nil, err
+	}
+	self, ok := t.Named(l.self.Name)
 	if !ok {
 		return nil, fmt.Errorf("the node at its address is now %s", l.self.Name)
 	}
 	l.planned = visit{cluster.Node{Name: p.Creator}, time.Now()}
-	return &rpc.Empty{}, control.SaveTopology(vfs.Default, l.path(planFile), self.ID, &p.Topology)
+	return &rpc.Empty{}, control.SaveTopology(vfs.Default, l.path(planFile), self.ID, t)
 }
 
 // forgetPlan tidies up once the node is open. The plan has no effect beside a topology file.

@@ -60,6 +60,8 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
 	mux.Handle("POST "+admin.RetentionPath, answer(n.ChangeRetention))
 	mux.Handle("POST "+admin.NodePath, answer(func(ctx context.Context, c admin.NodeChange) (any, error) { return c, n.ChangeNode(ctx, c) }))
+	mux.Handle("GET "+admin.VersionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.ClusterVersion(ctx) }))
+	mux.Handle("POST "+admin.VersionPath, answer(n.HoldVersion))
 	mux.Handle("POST "+admin.OverridePath, answer(n.Override))
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{

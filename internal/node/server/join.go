@@ -26,8 +26,8 @@ func (l *lobby) find(ctx context.Context) (membership, error) {
 		l.mu.Unlock()
 		var failure error
 		for g := range l.greetAll(ctx, false, lead) {
-			if g.err == nil && g.Topology != nil {
-				if g.err = l.join(ctx, g.addr, g.Topology); g.err == nil {
+			if g.err == nil && g.topology != nil {
+				if g.err = l.join(ctx, g.addr, g.topology); g.err == nil {
 					break
 				}
 			}
@@ -64,8 +64,11 @@ func (l *lobby) join(ctx context.Context, addr string, t *cluster.Topology) erro
 	if !ok {
 		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 		defer cancel()
-		var err error
-		if t, err = methodJoin.Call(ctx, l.transport.At(addr), 0, &l.self); err != nil {
+		w, err := methodJoin.Call(ctx, l.transport.At(addr), 0, &l.self)
+		if err == nil {
+			t, err = cluster.DecodeTopology(w.Topology)
+		}
+		if err != nil {
 			return fmt.Errorf("join through %s: %w", addr, err)
 		}
 		if known, ok = t.Named(l.self.Name); !ok {
@@ -83,7 +86,7 @@ func (l *lobby) join(ctx context.Context, addr string, t *cluster.Topology) erro
 }
 
 // admit adds a new node to this node's cluster.
-func (l *lobby) admit(ctx context.Context, newcomer *cluster.Node) (*cluster.Topology, error) {
+func (l *lobby) admit(ctx context.Context, newcomer *cluster.Node) (*welcome, error) {
 	n := l.node.Load()
 	if n == nil {
 		return nil, cluster.Errorf(cluster.Unavailable, "the node is not running")
@@ -92,5 +95,5 @@ func (l *lobby) admit(ctx context.Context, newcomer *cluster.Node) (*cluster.Top
 		control.Join(t, *newcomer)
 		return nil
 	})
-	return n.Control.Topology(), err
+	return &welcome{Topology: n.Control.Topology().Encode()}, err
 }

@@ -105,7 +105,7 @@ func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
 	t := l.topology()
 	w := &welcome{Name: l.self.Name, ClusterID: t.ClusterID}
 	if (h.ClusterID == 0 || h.ClusterID == t.ClusterID) && t.Version > h.Version {
-		w.Topology = t
+		w.Topology = t.Encode()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -145,7 +145,8 @@ func (l *lobby) noteAddress(t *cluster.Topology, n cluster.Node) {
 type greeting struct {
 	addr string
 	*welcome
-	err error
+	topology *cluster.Topology // the welcome's, if it has one
+	err      error
 }
 
 func (l *lobby) greet(ctx context.Context, addr string, roll bool) greeting {
@@ -157,7 +158,11 @@ func (l *lobby) greet(ctx context.Context, addr string, roll bool) greeting {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	w, err := methodHello.Call(ctx, l.transport.At(addr), 0, h)
-	return greeting{addr, w, err}
+	g := greeting{addr: addr, welcome: w, err: err}
+	if err == nil {
+		g.topology, g.err = w.Topology.decode()
+	}
+	return g
 }
 
 // greetAll says hello to the seeds, and yields the outcomes as they come.
@@ -186,8 +191,8 @@ func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
 				if g.err != nil || g.ClusterID != t.ClusterID {
 					continue
 				}
-				if g.Topology != nil {
-					n.Control.Learn(g.Topology)
+				if g.topology != nil {
+					n.Control.Learn(g.topology)
 				}
 				l.mu.Lock()
 				for _, m := range g.Moved {

@@ -8,6 +8,17 @@ import (
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple hello welcome plan
 
+// encodedTopology is a cluster.Topology with the fields that this release does not know.
+type encodedTopology []byte
+
+// decode returns nil for an empty one.
+func (e encodedTopology) decode() (*cluster.Topology, error) {
+	if len(e) == 0 {
+		return nil, nil
+	}
+	return cluster.DecodeTopology(e)
+}
+
 // hello introduces a process to a seed.
 type hello struct {
 	Node      cluster.Node // with no ID if it has no cluster
@@ -19,20 +30,20 @@ type hello struct {
 // welcome is a process's answer to hello.
 type welcome struct {
 	Name      string
-	ClusterID uint64            // zero if it has no cluster
-	Topology  *cluster.Topology // if it is newer than the caller's
-	Moved     []cluster.Node    // replicas of the control group that are not where the topology says
-	Waiting   []cluster.Node    // those that said hello lately, and have no cluster
+	ClusterID uint64          // zero if it has no cluster
+	Topology  encodedTopology // if it is newer than the caller's
+	Moved     []cluster.Node  // replicas of the control group that are not where the topology says
+	Waiting   []cluster.Node  // those that said hello lately, and have no cluster
 }
 
 // plan is the first topology of a cluster that may come to exist.
 type plan struct {
 	Creator  string
-	Topology cluster.Topology
+	Topology encodedTopology
 }
 
 var (
 	methodHello   = rpc.NewMethod[hello, welcome]("Hello")
-	methodJoin    = rpc.NewMethod[cluster.Node, cluster.Topology]("Join")
+	methodJoin    = rpc.NewMethod[cluster.Node, welcome]("Join")
 	methodPrepare = rpc.NewMethod[plan, rpc.Empty]("Prepare")
 )

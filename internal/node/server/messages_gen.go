@@ -8,6 +8,34 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z encodedTopology) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendBytes(o, []byte(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *encodedTopology) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 []byte
+		zb0001, bts, err = msgp.ReadBytesBytes(bts, []byte((*z)))
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = encodedTopology(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z encodedTopology) Msgsize() (s int) {
+	s = msgp.BytesPrefixSize + len([]byte(z))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -88,11 +116,7 @@ func (z *plan) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Creator)
-	o, err = z.Topology.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Topology")
-		return
-	}
+	o = msgp.AppendBytes(o, []byte(z.Topology))
 	return
 }
 
@@ -113,10 +137,14 @@ func (z *plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Topology.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Topology")
-			return
+		{
+			var zb0002 []byte
+			zb0002, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Topology))
+			if err != nil {
+				err = msgp.WrapError(err, "Topology")
+				return
+			}
+			z.Topology = encodedTopology(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -135,7 +163,7 @@ func (z *plan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *plan) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Creator) + z.Topology.Msgsize()
+	s = 1 + msgp.StringPrefixSize + len(z.Creator) + msgp.BytesPrefixSize + len([]byte(z.Topology))
 	return
 }
 
@@ -146,15 +174,7 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ClusterID)
-	if z.Topology == nil {
-		o = msgp.AppendNil(o)
-	} else {
-		o, err = z.Topology.MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Topology")
-			return
-		}
-	}
+	o = msgp.AppendBytes(o, []byte(z.Topology))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Moved)))
 	for za0001 := range z.Moved {
 		o, err = z.Moved[za0001].MarshalMsg(o)
@@ -199,35 +219,28 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		if msgp.IsNil(bts) {
-			bts, err = msgp.ReadNilBytes(bts)
-			if err != nil {
-				return
-			}
-			z.Topology = nil
-		} else {
-			if z.Topology == nil {
-				z.Topology = new(cluster.Topology)
-			}
-			bts, err = z.Topology.UnmarshalMsg(bts)
+		{
+			var zb0002 []byte
+			zb0002, bts, err = msgp.ReadBytesBytes(bts, []byte(z.Topology))
 			if err != nil {
 				err = msgp.WrapError(err, "Topology")
 				return
 			}
+			z.Topology = encodedTopology(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Moved")
 			return
 		}
-		if cap(z.Moved) >= int(zb0002) {
-			z.Moved = (z.Moved)[:zb0002]
+		if cap(z.Moved) >= int(zb0003) {
+			z.Moved = (z.Moved)[:zb0003]
 		} else {
-			z.Moved = make([]cluster.Node, zb0002)
+			z.Moved = make([]cluster.Node, zb0003)
 		}
 		for za0001 := range z.Moved {
 			bts, err = z.Moved[za0001].UnmarshalMsg(bts)
@@ -239,16 +252,16 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Waiting")
 			return
 		}
-		if cap(z.Waiting) >= int(zb0003) {
-			z.Waiting = (z.Waiting)[:zb0003]
+		if cap(z.Waiting) >= int(zb0004) {
+			z.Waiting = (z.Waiting)[:zb0004]
 		} else {
-			z.Waiting = make([]cluster.Node, zb0003)
+			z.Waiting = make([]cluster.Node, zb0004)
 		}
 		for za0002 := range z.Waiting {
 			bts, err = z.Waiting[za0002].UnmarshalMsg(bts)
@@ -274,13 +287,7 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *welcome) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size
-	if z.Topology == nil {
-		s += msgp.NilSize
-	} else {
-		s += z.Topology.Msgsize()
-	}
-	s += msgp.ArrayHeaderSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.Uint64Size + msgp.BytesPrefixSize + len([]byte(z.Topology)) + msgp.ArrayHeaderSize
 	for za0001 := range z.Moved {
 		s += z.Moved[za0001].Msgsize()
 	}

@@ -118,10 +118,12 @@ func (s *server) shutDown() {
 	}
 }
 
-// leaveWhenRemoved turns new clients away while the node can still finish the requests that it has.
-func (s *server) leaveWhenRemoved(ctx context.Context, n *node.Node, id cluster.NodeID) {
+// follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new clients
+// away while the node can still finish the requests that it has.
+func (s *server) follow(ctx context.Context, n *node.Node, id cluster.NodeID) {
 	for ctx.Err() == nil {
 		t, changed := n.Control.Watch()
+		s.transport.Require(t.InUse())
 		if t.Node(id).State == cluster.Removed {
 			s.shutDown()
 			return
@@ -140,7 +142,7 @@ func (s *server) keepRunning(ctx context.Context) error {
 		opened, err := s.runNode(ctx, m)
 		hasRun = hasRun || opened
 		diskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-		if ctx.Err() != nil || errors.Is(err, node.ErrRemoved) || !hasRun && !diskFull {
+		if ctx.Err() != nil || errors.Is(err, node.ErrRemoved) || errors.Is(err, node.ErrWrongRelease) || !hasRun && !diskFull {
 			return err
 		}
 		s.cfg.Log.Error("the node is down until its disk works", "error", err)
@@ -164,6 +166,7 @@ func (s *server) diskWorks() bool {
 }
 
 func (s *server) runNode(ctx context.Context, m membership) (opened bool, err error) {
+	s.transport.Require(m.topology.InUse())
 	network := s.transport.Open(m.topology.ClusterID, m.id, s.lobby.address)
 	defer network.Close()
 	metrics := s.newMetrics()
@@ -187,6 +190,6 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.lobby.stayInTouch(ctx, n)
-	go s.leaveWhenRemoved(ctx, n, m.id)
+	go s.follow(ctx, n, m.id)
 	return true, n.Run(ctx)
 }

@@ -58,7 +58,7 @@ type Client struct {
 // NewClient returns a Client, which learns of changes while Run runs.
 func NewClient(cfg Config) *Client {
 	c := &Client{cfg: cfg, changed: make(chan struct{})}
-	c.cfg.Self.ID = cfg.Net.Self()
+	c.cfg.Self.ID, c.cfg.Self.Newest = cfg.Net.Self(), cmp.Or(cfg.Self.Newest, cluster.NewestVersion)
 	c.topology.Store(cfg.Topology)
 	c.router = route.New(route.Config{Runtime: cfg.Runtime, Net: cfg.Net, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse})
 	c.cfg.Net = c.router.Network()
@@ -167,15 +167,15 @@ func uncovered(cut cluster.Cut, lists [][]cluster.Position) []cluster.Position {
 func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (none struct{}, err error) {
 	for _, err = c.read(ctx, nil); err == nil; {
 		next := c.Topology().Next()
-		before := must(next.MarshalMsg(nil))
+		before := next.Encode()
 		for _, f := range edits {
 			f(next)
 		}
-		after := must(next.MarshalMsg(nil))
+		after := next.Encode()
 		if bytes.Equal(before, after) {
 			break
 		}
-		if _, err = c.ask(ctx, methodPropose, command{Topology: after}); bytes.Equal(after, must(c.Topology().MarshalMsg(nil))) {
+		if _, err = c.ask(ctx, methodPropose, command{Topology: after}); bytes.Equal(after, c.Topology().Encode()) {
 			break
 		}
 	}
@@ -211,7 +211,7 @@ func (c *Client) learnEncoded(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	t, err := decodeTopology(data)
+	t, err := cluster.DecodeTopology(data)
 	if err == nil {
 		c.Learn(t)
 	}

@@ -66,7 +66,7 @@ func TestOnlyOneOfTwoRacingEditsWins(t *testing.T) {
 	winner, loser := first.Next(), first.Next()
 	Join(winner, cluster.Node{Name: "d"})
 	Join(loser, cluster.Node{Name: "e"})
-	won, lost := apply(s, command{Topology: must(winner.MarshalMsg(nil))}), apply(s, command{Topology: must(loser.MarshalMsg(nil))})
+	won, lost := apply(s, command{Topology: winner.Encode()}), apply(s, command{Topology: loser.Encode()})
 	if err, _ := lost.(error); won != nil || !errors.Is(err, errStaleEdit) || s.topology.Node(4).Name != "d" {
 		t.Errorf("got %v, %v and %v", won, lost, s.topology.Nodes)
 	}

@@ -32,7 +32,7 @@ var ErrDamaged = errors.New("damaged topology file")
 func SaveTopology(fs vfs.FS, path string, self cluster.NodeID, t *cluster.Topology) error {
 	data := binary.LittleEndian.AppendUint32([]byte(fileMagic), fileVersion)
 	data = binary.LittleEndian.AppendUint32(data, uint32(self))
-	data = must(t.MarshalMsg(data))
+	data = append(data, t.Encode()...)
 	return durable.WriteFile(fs, path, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)))
 }
 
@@ -54,6 +54,6 @@ func LoadTopology(fs vfs.FS, path string) (cluster.NodeID, *cluster.Topology, er
 	if version := binary.LittleEndian.Uint32(data[4:]); version != fileVersion {
 		return 0, nil, fmt.Errorf("%s has format version %d, want %d", path, version, fileVersion)
 	}
-	t, err := decodeTopology(data[headerSize:end])
+	t, err := cluster.DecodeTopology(data[headerSize:end])
 	return cluster.NodeID(binary.LittleEndian.Uint32(data[8:])), t, err
 }

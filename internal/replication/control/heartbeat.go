@@ -98,7 +98,7 @@ func (c *Client) gossip(_ context.Context, req *request) (*news, error) {
 	}
 	n := &news{Cut: c.KnownCut()}
 	if t := c.Topology(); t.Version > req.Version {
-		n.Topology = pack(must(t.MarshalMsg(nil)))
+		n.Topology = pack(t.Encode())
 	}
 	return n, nil
 }

@@ -49,7 +49,7 @@ func (s *state) recovered() *news {
 	for g, index := range s.cut {
 		cut[g] = max(cut[g], index)
 	}
-	return &news{Cut: cut, Topology: must(t.MarshalMsg(nil))}
+	return &news{Cut: cut, Topology: t.Encode()}
 }
 
 // Abandon removes nodes at once, whatever they hold. A group that has no other member keeps them.

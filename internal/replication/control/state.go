@@ -30,7 +30,7 @@ func newState() *state { return &state{changed: make(chan struct{})} }
 
 // FirstSnapshot is the control group's state in a new cluster.
 func FirstSnapshot(t *cluster.Topology) []byte {
-	first := news{Cut: make(cluster.Cut, len(t.Groups)), Topology: must(t.MarshalMsg(nil))}
+	first := news{Cut: make(cluster.Cut, len(t.Groups)), Topology: t.Encode()}
 	return must(first.MarshalMsg(nil))
 }
 
@@ -43,18 +43,10 @@ func decode(data []byte, into msgp.Unmarshaler) error {
 	return err
 }
 
-func decodeTopology(data []byte) (*cluster.Topology, error) {
-	t := new(cluster.Topology)
-	if err := decode(data, t); err != nil {
-		return nil, fmt.Errorf("decode the topology: %w", err)
-	}
-	return t, nil
-}
-
 // decodeCommand also returns the command's topology, if it has one.
 func decodeCommand(data []byte) (c command, t *cluster.Topology, err error) {
 	if err = decode(data, &c); err == nil && len(c.Topology) > 0 {
-		t, err = decodeTopology(c.Topology)
+		t, err = cluster.DecodeTopology(c.Topology)
 	}
 	return c, t, err
 }
@@ -125,7 +117,7 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	)
 	if len(data) > 0 {
 		if err = decode(data, &n); err == nil && len(n.Topology) > 0 {
-			t, err = decodeTopology(n.Topology)
+			t, err = cluster.DecodeTopology(n.Topology)
 		}
 		if err != nil {
 			return fmt.Errorf("restore the control group: %w", err)

@@ -41,12 +41,13 @@ func (s *Service) Run(ctx context.Context) {
 		s.client.Learn(t)
 		s.remindSilentNode(ctx, t, s.noteAbsent(t))
 		next := t.Next()
-		if !s.review(next) && t.Version == balanced {
+		reviewed := s.review(next)
+		if !reviewed && t.Version == balanced {
 			continue
 		}
 		changed, done := s.moveReplicas(ctx, next)
-		if changed || !slices.Equal(t.Nodes, next.Nodes) {
-			if err := s.commit(ctx, &command{Topology: must(next.MarshalMsg(nil))}); err != nil {
+		if changed || reviewed {
+			if err := s.commit(ctx, &command{Topology: next.Encode()}); err != nil {
 				s.cfg.Log.Info("the topology was not changed", "error", err)
 			} else {
 				s.logChanges(t, next)
@@ -83,7 +84,7 @@ func (s *Service) remindSilentNode(ctx context.Context, t *cluster.Topology, sil
 	rt.Go(func() {
 		ctx, cancel := rt.WithTimeout(ctx, wardenPeriod)
 		defer cancel()
-		reminder := &request{Version: t.Version, Command: command{Topology: must(t.MarshalMsg(nil))}}
+		reminder := &request{Version: t.Version, Command: command{Topology: t.Encode()}}
 		_, _ = methodGossip.Call(ctx, s.cfg.Net, silent[rt.Rand()%uint64(len(silent))], reminder) // it is probably down
 	})
 }
@@ -104,13 +105,14 @@ func revised(known, told cluster.Node) cluster.Node {
 	if told.Addr != "" {
 		known.Addr, known.HTTP, known.Domain = told.Addr, told.HTTP, told.Domain
 	}
+	known.Newest = told.Newest
 	if known.State == cluster.Dead {
 		known.State = cluster.Active
 	}
 	return known
 }
 
-// review updates the nodes from their heartbeats, and reports whether any changed.
+// review updates the nodes and the cluster's version from the heartbeats, and reports whether any changed.
 func (s *Service) review(t *cluster.Topology) (changed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -119,12 +121,15 @@ func (s *Service) review(t *cluster.Topology) (changed bool) {
 		seen, ok := s.heard[n.ID]
 		if ok && now-seen.at < limit/2 {
 			t.Nodes[i] = revised(n, seen.node)
+			if seen.at < s.since { // it may have told another leader of an older release since
+				t.Nodes[i].Newest = n.Newest
+			}
 		} else if n.State == cluster.Active && now-max(seen.at, s.since) > limit {
 			t.Nodes[i].State = cluster.Dead
 		}
 		changed = changed || t.Nodes[i] != n
 	}
-	return changed
+	return s.raiseVersion(t) || changed
 }
 
 // moveReplicas ends the moves that are complete and starts more. done means that none is wanted or under way.
@@ -193,6 +198,9 @@ func judge(g cluster.Group, version uint64, nodes []cluster.NodeID, views []rout
 }
 
 func (s *Service) logChanges(old, t *cluster.Topology) {
+	if t.InUse() != old.InUse() {
+		s.cfg.Log.Info("the cluster's version rose, so older releases can no longer run", "from", old.InUse(), "to", t.InUse())
+	}
 	for i, n := range t.Nodes {
 		if n != old.Nodes[i] {
 			s.cfg.Log.Info("node changed", "name", n.Name, "state", n.State.String(), "addr", n.Addr, "version", t.Version)

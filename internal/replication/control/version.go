@@ -1,0 +1,20 @@
+package control
+
+import "github.com/shardline/shardline/internal/model/cluster"
+
+// raiseVersion moves the cluster to the newest version that all members know, and reports whether that is a change.
+// Each must be running: one that is down may be on its way back to an older release. It needs s.mu.
+func (s *Service) raiseVersion(t *cluster.Topology) bool {
+	common := t.Common()
+	if t.HoldVersion || common == t.InUse() {
+		return false
+	}
+	fresh := max(s.since, s.cfg.Runtime.Now()-2*heartbeatPeriod(t))
+	for _, n := range t.Nodes {
+		if n.State != cluster.Removed && s.heard[n.ID].at < fresh {
+			return false
+		}
+	}
+	t.ClusterVersion = common
+	return true
+}
