@@ -14,9 +14,10 @@ paths:
       operationId: writeLines
       summary: Write Influx line protocol
       parameters:
-        - {name: bucket, in: query, description: Becomes the label _db., schema: {type: string}}
+        - {name: bucket, in: query, description: DB or DB/POLICY; becomes the labels _db and _rp., schema: {type: string}}
         - {name: org, in: query, description: Ignored., schema: {type: string}}
         - $ref: "#/components/parameters/precision"
+        - $ref: "#/components/parameters/strings"
         - $ref: "#/components/parameters/gzip"
       requestBody: {$ref: "#/components/requestBodies/Lines"}
       responses: &written
@@ -30,7 +31,21 @@ paths:
       summary: Write Influx line protocol, at Influx 1's path
       parameters:
         - $ref: "#/components/parameters/db"
+        - $ref: "#/components/parameters/rp"
         - $ref: "#/components/parameters/precision"
+        - $ref: "#/components/parameters/strings"
+        - $ref: "#/components/parameters/gzip"
+      requestBody: {$ref: "#/components/requestBodies/Lines"}
+      responses: *written
+  /api/v3/write_lp:
+    post:
+      operationId: writeLinesV3
+      summary: Write Influx line protocol, at Influx 3's path
+      parameters:
+        - $ref: "#/components/parameters/db"
+        - {name: precision, in: query, schema: {type: string, enum: [auto, nanosecond, microsecond, millisecond, second], default: auto}}
+        - {name: accept_partial, in: query, schema: {type: boolean, default: true}}
+        - $ref: "#/components/parameters/strings"
         - $ref: "#/components/parameters/gzip"
       requestBody: {$ref: "#/components/requestBodies/Lines"}
       responses: *written
@@ -40,6 +55,7 @@ paths:
       summary: Prometheus remote write 1.0 or 2.0
       parameters:
         - $ref: "#/components/parameters/db"
+        - $ref: "#/components/parameters/rp"
         - {name: Content-Encoding, in: header, schema: {type: string, enum: [snappy]}}
       requestBody:
         required: true
@@ -53,6 +69,7 @@ paths:
       summary: Write an Arrow stream of any length, with the columns name, labels, t and v
       parameters:
         - $ref: "#/components/parameters/db"
+        - $ref: "#/components/parameters/rp"
         - $ref: "#/components/parameters/gzip"
       requestBody:
         required: true
@@ -213,7 +230,9 @@ components:
     password: {type: apiKey, in: query, name: p}
   parameters:
     db: {name: db, in: query, description: Becomes the label _db., schema: {type: string}}
-    precision: {name: precision, in: query, schema: {type: string, enum: [ns, "n", us, u, ms, s, m, h], default: ns}}
+    rp: {name: rp, in: query, description: "Becomes the label _rp, unless it is autogen.", schema: {type: string}}
+    strings: {name: strings, in: query, description: Also as the header X-Shardline-Strings., schema: {type: string, enum: [refuse, skip], default: refuse}}
+    precision: {name: precision, in: query, schema: {type: string, enum: [ns, "n", us, u, ms, s, m, h, auto], default: ns}}
     gzip: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, identity]}}
   requestBodies:
     Lines:
@@ -223,7 +242,7 @@ components:
   responses:
     Written:
       description: Every point is durable.
-      headers: {X-Shardline-Replays: *count}
+      headers: {X-Shardline-Replays: *count, X-Shardline-Skipped: *count}
     Refused:
       description: With the code refused_points, all points but the refused ones are durable.
       content: &error {application/json: {schema: {$ref: "#/components/schemas/Error"}}}

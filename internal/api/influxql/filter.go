@@ -22,8 +22,6 @@ const (
 	measurementLabel = "_measurement"
 	// unnamed is the database of series without _db, and the measurement of series without _measurement.
 	unnamed = "_none"
-	// policy is the one retention policy that every database appears to have.
-	policy = "autogen"
 	// maxAlternatives bounds the selectors that FROM and WHERE expand to.
 	maxAlternatives = 256
 	// maxConjuncts bounds the conditions that AND joins. Each takes two of a selector's quoted strings.
@@ -100,23 +98,17 @@ func nameOf(s series.Series, label string) string {
 func tags(d series.Device) func(yield func(key, value string) bool) {
 	return func(yield func(key, value string) bool) {
 		for key, value := range series.Labels(d) {
-			if key != databaseLabel && key != measurementLabel && !yield(key, value) {
+			if key != databaseLabel && key != series.PolicyLabel && key != measurementLabel && !yield(key, value) {
 				return
 			}
 		}
 	}
 }
 
-func checkPolicy(name string) error {
-	if name != "" && name != policy {
-		return refuse("retention policy not found: %s (the only one is %s)", name, policy)
-	}
-	return nil
-}
-
 // clauses are the parts of a statement that choose its series and its time range.
 type clauses struct {
-	database string // from ON
+	database string       // from ON
+	policy   policyChoice // of sources that name none
 	from     ql.Sources
 	where    ql.Expr
 	zone     *time.Location
@@ -129,7 +121,7 @@ type selection struct {
 }
 
 func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
-	sources, err := sourceFilter(cmp.Or(c.database, s.database), c.from)
+	sources, err := s.sourceFilter(c)
 	if err != nil {
 		return selection{}, err
 	}
@@ -207,31 +199,6 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 		scope.Selectors = append(scope.Selectors, text)
 	}
 	return scope, nil
-}
-
-func sourceFilter(database string, from ql.Sources) (filter, error) {
-	if len(from) == 0 {
-		return named(databaseLabel, database), nil
-	}
-	var all filter
-	for _, source := range from {
-		m, ok := source.(*ql.Measurement)
-		if !ok {
-			return nil, refuse("subqueries are not supported")
-		}
-		if err := checkPolicy(m.RetentionPolicy); err != nil {
-			return nil, err
-		}
-		one := named(measurementLabel, m.Name)
-		if m.Regex != nil {
-			one = matcher(measurementLabel, "=~", unanchored(m.Regex.Val)).and(matcher(measurementLabel, "!=", ""))
-			if m.Regex.Val.MatchString(unnamed) {
-				one = append(one, named(measurementLabel, unnamed)...)
-			}
-		}
-		all = append(all, named(databaseLabel, cmp.Or(m.Database, database)).and(one)...)
-	}
-	return all, nil
 }
 
 // timeUnderOr finds what the parser library would silently treat as AND.

@@ -41,6 +41,7 @@ type session struct {
 	store    Store
 	client   string
 	database string
+	policy   string
 	now      time.Time
 	snapshot string
 	answers  []*chart.Answer
@@ -54,7 +55,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	client, _, _ := net.SplitHostPort(r.RemoteAddr)
-	s := &session{store: h.store, client: client, database: r.FormValue("db"), now: time.Now()}
+	s := &session{store: h.store, client: client, database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
 	defer s.release()
 
 	var results []result
@@ -92,9 +93,6 @@ func parseRequest(r *http.Request) (*ql.Query, time.Duration, error) {
 	if !ok {
 		return nil, 0, fmt.Errorf("epoch %q is not one of ns, u, ms, s, m and h", r.FormValue("epoch"))
 	}
-	if err := checkPolicy(r.FormValue("rp")); err != nil {
-		return nil, 0, err
-	}
 	var values map[string]any
 	if params := r.FormValue("params"); params != "" {
 		decoder := json.NewDecoder(strings.NewReader(params))
@@ -127,7 +125,7 @@ func (s *session) run(ctx context.Context, statement ql.Statement) ([]table, err
 	case *ql.ShowDatabasesStatement:
 		return s.showDatabases(ctx)
 	case *ql.ShowRetentionPoliciesStatement:
-		return showRetentionPolicies(), nil
+		return s.showRetentionPolicies(ctx, st)
 	case *ql.ShowMeasurementsStatement:
 		return s.showMeasurements(ctx, st)
 	case *ql.ShowFieldKeysStatement:

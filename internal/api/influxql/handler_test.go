@@ -190,7 +190,6 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SELECT lttb(wind) FROM scada fill(0)`:                                           "fill(null)",
 		`SELECT lttb(wind) INTO x FROM scada`:                                            "INTO",
 		`SELECT lttb(wind) FROM (SELECT * FROM scada)`:                                   "subqueries",
-		`SELECT lttb(wind) FROM weekly.scada`:                                            "retention policy not found",
 		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                                    "is not supported",
 		`SELECT lttb(wind) FROM scada WHERE wind = 5`:                                    "conditions on values",
 		`SELECT lttb(wind) FROM scada WHERE site = "north"`:                              "single quotes",

@@ -115,7 +115,7 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 	if err != nil {
 		return nil, err
 	}
-	sel, err := s.choose(ctx, clauses{from: st.Sources, where: st.Condition, zone: st.Location})
+	sel, err := s.choose(ctx, clauses{policy: policyChoice{name: s.policy}, from: st.Sources, where: st.Condition, zone: st.Location})
 	if err != nil {
 		return nil, err
 	}

@@ -38,6 +38,7 @@ func (s *session) show(ctx context.Context, c clauses, order ql.SortFields, redu
 	if len(order) > 0 {
 		return nil, refuse("ORDER BY is not supported in SHOW statements")
 	}
+	c.policy.all = true
 	sel, err := s.choose(ctx, c)
 	if err != nil {
 		return nil, err
@@ -85,8 +86,15 @@ func (s *session) showDatabases(ctx context.Context) ([]table, error) {
 	return column("databases", "name", names(found, databaseLabel)), err
 }
 
-func showRetentionPolicies() []table {
-	return []table{{Columns: []string{"name", "default"}, Rows: [][]any{{policy, true}}}}
+func (s *session) showRetentionPolicies(ctx context.Context, st *ql.ShowRetentionPoliciesStatement) ([]table, error) {
+	found, err := s.show(ctx, clauses{database: st.Database}, nil, onlyLabels(series.PolicyLabel))
+	t := table{Columns: []string{"name", "default"}, Rows: [][]any{{series.DefaultPolicy, true}}}
+	for _, one := range found {
+		if name := series.Value(one.Device, series.PolicyLabel); name != "" {
+			t.Rows = append(t.Rows, []any{name, false})
+		}
+	}
+	return []table{t}, err
 }
 
 func (s *session) showMeasurements(ctx context.Context, st *ql.ShowMeasurementsStatement) ([]table, error) {

@@ -1,0 +1,61 @@
+package influxql
+
+import (
+	"cmp"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// sourceFilter selects the series of ON and FROM.
+func (s *session) sourceFilter(c clauses) (filter, error) {
+	database := cmp.Or(c.database, s.database)
+	if len(c.from) == 0 {
+		return databaseFilter(database, c.policy)
+	}
+	var all filter
+	for _, source := range c.from {
+		m, ok := source.(*ql.Measurement)
+		if !ok {
+			return nil, refuse("subqueries are not supported")
+		}
+		within, err := databaseFilter(cmp.Or(m.Database, database), cmp.Or(policyOf(m), c.policy))
+		if err != nil {
+			return nil, err
+		}
+		one := named(measurementLabel, m.Name)
+		if m.Regex != nil {
+			one = matcher(measurementLabel, "=~", unanchored(m.Regex.Val)).and(matcher(measurementLabel, "!=", ""))
+			if m.Regex.Val.MatchString(unnamed) {
+				one = append(one, named(measurementLabel, unnamed)...)
+			}
+		}
+		all = append(all, within.and(one)...)
+	}
+	return all, nil
+}
+
+// policyChoice is a retention policy by name, or else says which are meant where none is named.
+type policyChoice struct {
+	name string
+	all  bool // as in SHOW; a SELECT reads the default one
+}
+
+func policyOf(m *ql.Measurement) policyChoice { return policyChoice{name: m.RetentionPolicy} }
+
+// databaseFilter takes a database by the names that a write does.
+func databaseFilter(name string, policy policyChoice) (filter, error) {
+	d, err := series.ParseDatabase(name, policy.name)
+	if err != nil {
+		return nil, refuse("database %.64q: %v", name, err)
+	}
+	within, hasSlash := named(databaseLabel, d.Name), d.Name != name
+	if hasSlash || !policy.all {
+		within = within.and(matcher(series.PolicyLabel, "=", d.Policy))
+	}
+	if hasSlash { // series stored before there were policies have it in their label
+		within = append(within, named(databaseLabel, name)...)
+	}
+	return within, nil
+}

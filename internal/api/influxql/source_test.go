@@ -1,0 +1,43 @@
+package influxql
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+func TestRetentionPolicies(t *testing.T) {
+	store := newFakeStore()
+	store.series = nil
+	for _, labels := range [][3]string{{"d", "", "plain"}, {"d", "week", "weekly"}, {"d/week", "", "stored"}, {"e", "year", "other"}} {
+		device := map[string]string{"_db": labels[0], "_measurement": "m", "k": labels[2]}
+		if labels[1] != "" {
+			device["_rp"] = labels[1]
+		}
+		store.series = append(store.series, series.Series{Name: "v", Device: series.NewDevice(device)})
+	}
+	const plain, weekly = "mmap[k:plain] [[1 0]]", "mmap[k:weekly] [[1 0]]"
+	for _, c := range [][3]string{
+		{"db=d", "SELECT v FROM m", plain},
+		{"db=d/", "SELECT v FROM m", plain},
+		{"db=d/autogen", "SELECT v FROM m", plain},
+		{"db=d", "SELECT v FROM week.m", weekly},
+		{"db=d&rp=week", "SELECT v FROM m", weekly},
+		{"db=d&rp=week", "SELECT v FROM autogen.m", plain},
+		{"db=e", "SELECT v FROM d.week./m/", weekly},
+		{"db=d/week", "SELECT v FROM m", "mmap[k:stored] [[1 0]] " + weekly},
+		{"db=d", "SELECT v FROM year.m", ""},
+		{"db=d", "SHOW RETENTION POLICIES", "[[autogen true] [week false]]"},
+		{"db=d", "SHOW TAG KEYS", "m [[k]]"},
+		{"db=d", "SHOW SERIES", "[[m,k=plain] [m,k=weekly]]"},
+		{"db=d", "SHOW TAG VALUES FROM week.m WITH KEY = k", "m [[k weekly]]"},
+	} {
+		if strings.HasPrefix(c[1], "SELECT") {
+			c[1] += " GROUP BY * LIMIT 1"
+		}
+		if _, body := ask(store, c[0]+"&epoch=s", c[1]); brief(t, body) != c[2] {
+			t.Errorf("%s with %s\n got %s\nwant %s", c[1], c[0], brief(t, body), c[2])
+		}
+	}
+}
