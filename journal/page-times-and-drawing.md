@@ -65,6 +65,10 @@ times over, once for each view. And 3 hours is 1/720 of 90 days, so it was never
 is. The share is now 1/1,000 (1/1,500 would take 200 series of `m4` to the edge of the budget), and a narrow outage gets a
 wedge on the axis. Widening the break itself was rejected: with a short gap length chosen it would erase every point.
 
+The percentile has since given way to the rule of `"gaps": "auto"`, which allows for random intervals. The page has its own
+copy, and a test compares the two. Asking for `auto` would be simpler, but the rule needs every gap and pick of a line, so
+each live refresh would cost as much as an open.
+
 ## What the mouse points at
 
 The first version took each trace's point nearest in time and then the nearest of those. At 1,500 points to 600 pixels a

@@ -1,4 +1,4 @@
-// The node's clock, which the browser's may be far from. Every answer's Date header sets it, to within a second.
+// The node's clock, which the browser's may be far from. Every answer sets it, to within a second.
 import { MILLISECOND } from "./time";
 
 let last = { node: Date.now(), browser: performance.now() };
@@ -7,8 +7,10 @@ export function now(): bigint {
   return BigInt(Math.round(last.node + performance.now() - last.browser)) * MILLISECOND;
 }
 
-/** The time at which the node sent these headers. */
+/** The time at which the node began a chart, or sent another answer. */
 export function dateOf(headers: Headers): bigint | undefined {
+  const exact = headers.get("X-Shardline-Time");
+  if (exact) return BigInt(exact);
   const millis = Date.parse(headers.get("Date") ?? "");
   return Number.isNaN(millis) ? undefined : BigInt(millis) * MILLISECOND;
 }

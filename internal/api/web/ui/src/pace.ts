@@ -1,27 +1,27 @@
 // Finds a sensor's usual interval around a range that holds too few of its points to show it.
 import { type Answer, fetchChart } from "./api";
-import { gapThreshold, outageLength } from "./gaps";
+import { gapThreshold } from "./gaps";
+import { FEWEST_FOR_PACE, findOutages, longestUsual } from "./outages";
 import { type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
 
-/** With fewer points than this, most of the intervals in a range may be outages. */
-const FEW_POINTS = 8;
 const ENOUGH_POINTS = 40;
 /** Each look adds this many lengths of the last range on either side. */
 const WIDENING = 8n;
 const LOOKS = 3;
 
-/** The outage lengths of a panel's sparse series, by selector. They hold until the view changes. */
+/** The longest usual intervals of a panel's sparse series, by selector. They hold until the view changes. */
 export class Paces {
   private readonly lengths = new Map<string, number>();
 
-  outageLength(line: Line): number {
-    return this.lengths.get(selectorOf(line)) ?? outageLength(line);
+  outages(line: Line): boolean[] {
+    if (line.gaps.t.length === 0) return [];
+    return findOutages(line, this.lengths.get(selectorOf(line)) ?? longestUsual(line));
   }
 
   /** Looks around the answer's range for those of its lines that are sparse, and not yet known. */
   async learn(answer: Answer, signal: AbortSignal): Promise<void> {
-    const sparse = (line: Line) => line.rawPoints < FEW_POINTS && line.gaps.t.length > 0;
+    const sparse = (line: Line) => line.rawPoints < FEWEST_FOR_PACE && line.gaps.t.length > 0;
     let lines = answer.lines.filter((line) => sparse(line) && !this.lengths.has(selectorOf(line)));
     let range: Range = answer;
     for (let look = 0; look < LOOKS && lines.length > 0; look++) {
@@ -33,7 +33,7 @@ export class Paces {
         { series, ...range, method: "m4", points: 1, gaps, snapshot: answer.snapshot },
         signal,
       );
-      for (const line of wider.lines) this.lengths.set(selectorOf(line), outageLength(line));
+      for (const line of wider.lines) this.lengths.set(selectorOf(line), longestUsual(line));
       lines = wider.lines.filter((line) => line.rawPoints < ENOUGH_POINTS);
     }
   }

@@ -105,7 +105,7 @@ export class Panel {
     this.root.dataset.state = state;
     this.lines = lines;
     this.zone = view.tz;
-    this.traces = lines.map((line) => traceOf(line, view.gaps === "auto" ? this.paces.outageLength(line) : 0));
+    this.traces = lines.map((line) => traceOf(line, view.gaps === "auto" ? this.paces.outages(line) : undefined));
     this.plot.show(range, this.traces, view.tz);
     this.csv.disabled = lines.length === 0;
     for (const part of [this.message, this.missing, this.cost]) part.replaceChildren();

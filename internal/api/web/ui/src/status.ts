@@ -1,5 +1,5 @@
 // The line under the panels, which says how old the charts are.
-import { formatTime, parseRelative } from "./time";
+import { floorTo, formatTime, parseRelative, SECOND } from "./time";
 import type { View } from "./view";
 
 /** How far the panels of one load have come. */
@@ -12,7 +12,7 @@ export interface Progress {
 
 export function statusLine({ shown, failed, readAt }: Progress, view: View): string {
   const { length } = view.panels;
-  const read = readAt === undefined ? "read" : `read at ${formatTime(readAt, view.tz)}`;
+  const read = readAt === undefined ? "read" : `read at ${formatTime(floorTo(readAt, SECOND), view.tz)}`;
   const parts: string[] = [];
   if (shown === length) parts.push(`One snapshot, ${read}.`);
   else if (shown > 0) parts.push(`${shown} of ${length} panels ${read}.`);

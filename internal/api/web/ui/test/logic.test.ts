@@ -3,7 +3,8 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { type Answer, parseRefusal, type Question } from "../src/api";
 import { toCSV } from "../src/csv";
-import { outageLength, traceOf } from "../src/gaps";
+import { traceOf } from "../src/gaps";
+import { findOutages, longestUsual } from "../src/outages";
 import { askTogether } from "../src/refresh";
 import { type Line, selector, shortNames, splitSelectors } from "../src/series";
 import { timeTicks, ValueScale } from "../src/ticks";
@@ -71,7 +72,7 @@ test("any finite values fit the value axis", () => {
 test("a line breaks at an outage, whose edges are drawn though they were not picked", () => {
   const raw = [0, 1, 2, 3, 4, 50, 51, 52, 53];
   const sampled = line(raw, [0, 2, 51, 53], 5);
-  const trace = traceOf(sampled, outageLength(sampled));
+  const trace = traceOf(sampled, findOutages(sampled, longestUsual(sampled)));
   assert.deepEqual([...trace.v], [0, 2, 4, 50, 51, 53]);
   assert.deepEqual([...trace.breaks], [2]);
 });
@@ -79,9 +80,9 @@ test("a line breaks at an outage, whose edges are drawn though they were not pic
 test("a slow sensor's usual pace is no outage, unless the user names a length", () => {
   const raw = [0, 10, 20, 31, 40, 50, 200, 210];
   const slow = line(raw, raw, 1);
-  assert.deepEqual([...traceOf(slow, outageLength(slow)).breaks], [5]);
-  assert.equal(traceOf(slow, 0).breaks.size, 7);
-  assert.deepEqual([...traceOf(slow, 0).v], raw);
+  assert.deepEqual([...traceOf(slow, findOutages(slow, longestUsual(slow))).breaks], [5]);
+  assert.equal(traceOf(slow).breaks.size, 7);
+  assert.deepEqual([...traceOf(slow).v], raw);
 });
 
 test("a sensor that reports at random times breaks only at its outage", () => {
@@ -92,7 +93,11 @@ test("a sensor that reports at random times breaks only at its outage", () => {
   });
   for (const gapsOver of [50, 350, 1000]) {
     const deadband = line(raw, raw, gapsOver);
-    assert.deepEqual([...traceOf(deadband, outageLength(deadband)).breaks], [699], `gaps over ${gapsOver}`);
+    assert.deepEqual(
+      [...traceOf(deadband, findOutages(deadband, longestUsual(deadband))).breaks],
+      [699],
+      `gaps over ${gapsOver}`,
+    );
   }
 });
 

@@ -3,6 +3,8 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import type { Browser, Page, Request } from "playwright-core";
+import { findOutages, longestUsual } from "../src/outages";
+import type { Line } from "../src/series";
 import { formatTime, HOUR, parseTime } from "../src/time";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
@@ -434,6 +436,48 @@ pageTest("a legend or a search opens one series, though another has all its labe
   await settled(page, 3);
   const counts = (await page.locator(".cost").allInnerTexts()).map((text) => text.split(" ")[0]);
   assert.deepEqual(counts, ["2", "1", "1"]);
+});
+
+test("the page finds the outages that the API's auto does", async () => {
+  let seed = 1;
+  const random = () => {
+    seed = (seed * 48_271) % 2_147_483_647;
+    return seed / 2_147_483_647;
+  };
+  const intervals = [() => 1, () => 1 + random() / 10, () => -Math.log(random()), (i: number) => (i > 300 ? 9 : 1)];
+  for (const [id, count] of repeat(40, (i) => [12, 400, 3000][i % 3]!).entries()) {
+    let t = 0;
+    const next = (i: number) => (random() < 3 / count ? 2 ** (8 * random()) : intervals[id % 4]!(i));
+    const reading = (i: number) => {
+      t += Math.ceil(1e9 * next(i));
+      return `paced,id=${id} flow=${i % 9} ${Y2010 + BigInt(t)}`;
+    };
+    await write(cluster, repeat(count, reading));
+  }
+  const ask = async (gaps: string | number) => {
+    const body = JSON.stringify({ series: ["flow"], start: String(Y2010), end: String(second(4500)), gaps });
+    const text = await (await fetch(`${cluster.url}/api/v1/chart`, { method: "POST", body })).text();
+    type Listed = { raw_points: number; t: string[]; gaps: { t: string[] }[] };
+    return (JSON.parse(text.replace(/\d{19}/g, '"$&"')).series as Listed[]).map((s) => ({
+      rawPoints: s.raw_points,
+      t: BigInt64Array.from(s.t, BigInt),
+      gaps: {
+        t: BigInt64Array.from(
+          s.gaps.flatMap((gap) => gap.t),
+          BigInt,
+        ),
+      },
+    })) as Line[];
+  };
+  const found = (await ask(3e9 + 1)).map((line) => {
+    const outages = findOutages(line, longestUsual(line));
+    return line.gaps.t.filter((_, i) => outages[i >> 1]);
+  });
+  assert.ok(found.filter((edges) => edges.length > 0).length > 20);
+  assert.deepEqual(
+    found,
+    (await ask("auto")).map((line) => line.gaps.t),
+  );
 });
 
 // This one is last, because it breaks the cluster.
