@@ -72,7 +72,7 @@ func (c *demoCommand) Run(ctx context.Context) (err error) {
 	}
 	defaults := bench.DefaultOptions()
 	feed := bench.StartFeed(ctx, target, bench.FeedOptions{
-		Fleet: turbines, Start: loadedUntil, Every: defaults.WriteEvery, BatchPoints: defaults.BatchPoints,
+		Fleet: turbines, Start: loadedUntil, Every: time.Second, BatchPoints: defaults.BatchPoints,
 		Failed: func(err error) { fmt.Fprintln(os.Stderr, "A live write failed:", err) },
 	})
 	defer feed.Stop()

@@ -30,13 +30,16 @@ type lineRequest struct {
 }
 
 // planLines cuts [start, end) into requests of about batchPoints. Each is as thin in time as the fleet
-// allows, as live writes are. The requests of before are sent first, and not measured.
+// allows, as live writes are, or is one device's post. The requests of before are sent first, and not measured.
 func planLines(o *Options, start, end int64) (before, measured []lineRequest) {
 	devices := o.Part.devices(o.Fleet)
 	tick := math.Round(1e9 / o.Fleet.Rate(0))
 	perTick := float64(devices.len()) * o.Fleet.DeviceRate() * tick / 1e9
 	groups := min(devices.len(), max(1, int(math.Round(perTick/float64(o.BatchPoints)))))
 	step := int64(tick * max(1, math.Round(float64(o.BatchPoints)/perTick)))
+	if o.Traffic == Posts {
+		groups, step = devices.len(), int64(o.WriteEvery)
+	}
 	for at := start; at < end; at += step {
 		list := &measured
 		if o.Lines == Threaded && (at-start)/step%2 == 0 {

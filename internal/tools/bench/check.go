@@ -32,6 +32,7 @@ type claim struct {
 	series     int
 	start, end int64
 	ackedUntil int64 // earlier points were acknowledged before the question was sent
+	holed      bool  // later points may have come out of order, so nothing says which the answer should have
 	rawPoints  int64
 	t          []int64
 	v          []float64
@@ -103,7 +104,7 @@ func (c *checker) keep(asked []claim, lines []client.Line, sample int) {
 			continue
 		}
 		delete(absent, i)
-		if n < sample {
+		if n < sample && !a.holed {
 			a.rawPoints, a.t, a.v = line.RawPoints, slices.Clone(line.T), slices.Clone(line.V)
 			kept = append(kept, a)
 		}

@@ -16,20 +16,25 @@ import (
 // lineSender renders and sends line protocol requests, one at a time.
 type lineSender struct {
 	target *Target
-	lines  *fleet.LineWriter
+	fleet  *fleet.Fleet
 	text   []byte
 	points int
 }
 
+// lineWriters are shared, as a fleet may have tens of thousands of senders.
+var lineWriters = sync.Pool{New: func() any { return new(fleet.LineWriter) }}
+
 func newLineSender(t *Target, f *fleet.Fleet) *lineSender {
-	return &lineSender{target: t, lines: f.NewLineWriter()}
+	return &lineSender{target: t, fleet: f}
 }
 
 func (s *lineSender) render(r lineRequest) {
+	lines := lineWriters.Get().(*fleet.LineWriter)
+	defer lineWriters.Put(lines)
 	s.text, s.points = s.text[:0], 0
 	for device := r.devices.from; device < r.devices.to; device++ {
 		var n int
-		s.text, n = s.lines.Append(s.text, device, r.start, r.end)
+		s.text, n = lines.Append(s.text, s.fleet, device, r.start, r.end)
 		s.points += n
 	}
 }
@@ -47,6 +52,7 @@ func (s *lineSender) send(ctx context.Context, due time.Time) written {
 //
 // Each of its writers owns some devices, and repeats a request until it is acknowledged before it sends
 // the next. So at any snapshot a series is complete up to its last point, and an answer can be checked.
+// Only flaky devices that post are not.
 type Feed struct {
 	writers []feedWriter
 	stop    context.CancelFunc
@@ -63,6 +69,7 @@ type FeedOptions struct {
 	Fleet       *fleet.Fleet
 	Part        Part
 	Start       int64 // the time of the first points
+	Traffic     Traffic
 	Every       time.Duration
 	BatchPoints int
 	// Failed, if set, is told of each request that failed.
@@ -78,6 +85,9 @@ const minWriters = 40
 func StartFeed(ctx context.Context, t *Target, o FeedOptions) *Feed {
 	devices := o.Part.devices(o.Fleet)
 	requests := math.Round(float64(devices.len()) * o.Fleet.DeviceRate() * o.Every.Seconds() / float64(o.BatchPoints))
+	if o.Traffic == Posts {
+		requests = float64(devices.len())
+	}
 	f := &Feed{writers: make([]feedWriter, min(devices.len(), max(minWriters/max(o.Part.Of, 1), int(requests), 1)))}
 	ctx, f.stop = context.WithCancel(ctx)
 	first := time.Unix(0, max(o.Start, time.Now().UnixNano()))
@@ -85,6 +95,10 @@ func StartFeed(ctx context.Context, t *Target, o FeedOptions) *Feed {
 		w := &f.writers[i]
 		w.devices = devices.piece(i, len(f.writers))
 		w.acked.Store(o.Start)
+		if o.Traffic == Posts {
+			f.running.Go(func() { w.post(ctx, t, &o, first) })
+			continue
+		}
 		offset := o.Every * time.Duration(i+1) / time.Duration(len(f.writers))
 		f.running.Go(func() { w.run(ctx, newLineSender(t, o.Fleet), o, first.Add(offset)) })
 	}
@@ -95,24 +109,31 @@ func (w *feedWriter) run(ctx context.Context, sender *lineSender, o FeedOptions,
 	for ; ctx.Err() == nil; due = due.Add(o.Every) {
 		// Rendering comes before the due time, so that the wait is the cluster's alone.
 		sender.render(lineRequest{w.devices, w.acked.Load(), due.UnixNano()})
-		for retry := due; sleepUntil(ctx, retry); retry = time.Now().Add(o.Every) {
-			result := sender.send(ctx, due)
-			if ctx.Err() != nil {
-				// Cut off, but its wait so far still counts.
-				result.err, result.points = nil, 0
-			}
-			if o.log != nil && sender.points > 0 {
-				o.log.addWrite(result)
-			}
-			if result.err != nil && o.Failed != nil {
-				o.Failed(result.err)
-			}
-			if ctx.Err() == nil && (result.err == nil || errors.Is(result.err, client.RefusedPoints)) {
-				w.acked.Store(due.UnixNano())
-				break
-			}
+		if sender.deliver(ctx, &o, due) {
+			w.acked.Store(due.UnixNano())
 		}
 	}
+}
+
+// deliver sends the rendered request when it is due, and repeats it until it is acknowledged or ctx ends.
+func (s *lineSender) deliver(ctx context.Context, o *FeedOptions, due time.Time) (acknowledged bool) {
+	for retry := due; sleepUntil(ctx, retry); retry = time.Now().Add(o.Every) {
+		result := s.send(ctx, due)
+		if ctx.Err() != nil {
+			// Cut off, but its wait so far still counts.
+			result.err, result.points = nil, 0
+		}
+		if o.log != nil && s.points > 0 {
+			o.log.addWrite(result)
+		}
+		if result.err != nil && o.Failed != nil {
+			o.Failed(result.err)
+		}
+		if ctx.Err() == nil && (result.err == nil || errors.Is(result.err, client.RefusedPoints)) {
+			return true
+		}
+	}
+	return false
 }
 
 // ackedUntil returns the time before which all of a device's points are acknowledged, if the Feed writes it.

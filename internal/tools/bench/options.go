@@ -32,7 +32,8 @@ type Options struct {
 	NoSeal   bool          `group:"Data" help:"Do not seal after loading."`
 
 	NoWrites    bool          `group:"Live writes" help:"Send no live writes."`
-	WriteEvery  time.Duration `group:"Live writes" default:"1s" help:"How often each device reports."`
+	Traffic     Traffic       `group:"Live writes" default:"collectors" enum:"collectors,posts" help:"collectors send many devices at once. With posts each device sends its own small requests: a quarter on the same tick, and some twice or late."`
+	WriteEvery  time.Duration `group:"Live writes" help:"How often each device reports (default: 1s, or 4s for posts)."`
 	BatchPoints int           `group:"Live writes" default:"12000" help:"Points in a line protocol request, if the fleet has that many."`
 
 	Rate        float64       `group:"Dashboards" default:"70" help:"Dashboards a second, opened at random moments. 0 measures only writes."`
@@ -74,6 +75,12 @@ func (o *Options) live() bool { return o.End.IsZero() && !o.NoWrites && o.Cold =
 func (o *Options) Complete() error {
 	if o.Workers <= 0 {
 		o.Workers = max(2, runtime.GOMAXPROCS(0)/2)
+	}
+	if o.WriteEvery == 0 {
+		o.WriteEvery = time.Second
+		if o.Traffic == Posts {
+			o.WriteEvery = 4 * time.Second
+		}
 	}
 	if len(o.Classes) == 0 {
 		o.Classes = usualClasses(o.History, widest(o.Fleet, maxWidth))

@@ -170,7 +170,7 @@ func (r *run) seal(ctx context.Context) error {
 func (r *run) measure(ctx context.Context) error {
 	if r.live() {
 		r.feed = StartFeed(ctx, r.target, FeedOptions{
-			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Every: r.WriteEvery, BatchPoints: r.BatchPoints, log: &r.log,
+			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Traffic: r.Traffic, Every: r.WriteEvery, BatchPoints: r.BatchPoints, log: &r.log,
 		})
 		defer r.feed.Stop()
 	}

@@ -67,6 +67,16 @@ func TestOnARealCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("posts are repeated and late, and answers stay exact", func(t *testing.T) {
+		posts := o
+		posts.Fleet, posts.History, posts.Traffic, posts.WriteEvery = mustFleet(t, "mixed", 20), 0, Posts, 50*time.Millisecond
+		posts.Duration, posts.Classes = 2*time.Second, nil
+		report, err := Run(t.Context(), target, posts)
+		if err != nil || report.Err() != nil || report.Checks.Exact == 0 || report.Windows[0].Points == 0 {
+			t.Fatalf("error %v, report %+v", err, report)
+		}
+	})
+
 	t.Run("other data is found wrong", func(t *testing.T) {
 		other := o
 		other.End, other.NoLoad, other.History = time.Unix(0, someTime).Add(4*time.Hour), true, Length(4*time.Hour)

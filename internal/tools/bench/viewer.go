@@ -104,7 +104,10 @@ func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked b
 	var claims []claim
 	if checked {
 		for _, i := range panel.series(r.Fleet) {
-			claims = append(claims, claim{series: i, start: d.start, end: d.end, ackedUntil: r.ackedUntil(i / r.Fleet.Fields())})
+			device := i / r.Fleet.Fields()
+			c := claim{series: i, start: d.start, end: d.end, ackedUntil: r.ackedUntil(device)}
+			c.holed = r.Traffic == Posts && flaky(device) && c.ackedUntil < c.end
+			claims = append(claims, c)
 		}
 	}
 	answer, err := r.target.Chart(ctx, req)

@@ -123,7 +123,7 @@ func TestMixedTurbines(t *testing.T) {
 	if len(counts) < 58 || singles < points*6/10 {
 		t.Errorf("%d different rates, and %d float32 of %d points; want a rate each, and mostly float32", len(counts), singles, points)
 	}
-	text, n := f.NewLineWriter().Append(nil, 0, someTime, someTime+10*minute)
+	text, n := new(LineWriter).Append(nil, f, 0, someTime, someTime+10*minute)
 	if lines := strings.Count(string(text), "\n"); lines < n*9/10 {
 		t.Errorf("%d points take %d lines, want mostly one point a line", n, lines)
 	}
@@ -132,7 +132,7 @@ func TestMixedTurbines(t *testing.T) {
 func TestLinesHoldEveryPoint(t *testing.T) {
 	for _, name := range Kinds() {
 		f := mustNew(t, name)
-		text, count := f.NewLineWriter().Append(nil, 0, someTime, someTime+10*minute)
+		text, count := new(LineWriter).Append(nil, f, 0, someTime, someTime+10*minute)
 		times, values := map[string][]int64{}, map[string][]float64{}
 		for line := range strings.Lines(string(text)) {
 			parts := strings.Fields(line)
@@ -173,11 +173,11 @@ func BenchmarkAppend(b *testing.B) {
 func BenchmarkLines(b *testing.B) {
 	for _, name := range []string{"wide", "thin", "mixed"} {
 		b.Run(name, func(b *testing.B) {
-			w, points := mustNew(b, name).NewLineWriter(), 0
+			f, w, points := mustNew(b, name), new(LineWriter), 0
 			var text []byte
 			for device := 0; b.Loop(); device++ {
 				var n int
-				text, n = w.Append(text[:0], device%40_000, someTime, someTime+800*millisecond)
+				text, n = w.Append(text[:0], f, device%40_000, someTime, someTime+800*millisecond)
 				points += n
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(points), "ns/point")

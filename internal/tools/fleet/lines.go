@@ -1,62 +1,57 @@
 package fleet
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"strconv"
 )
 
-// LineWriter renders a fleet's points as line protocol. It is for one goroutine.
+// LineWriter renders a fleet's points as line protocol. Its zero value is ready, for one goroutine.
 type LineWriter struct {
-	fleet *Fleet
-	t     []int64
-	v     []float64
-	// The points of field i that are still to be written are [next[i], stop[i]).
-	next, stop []int
+	t      []int64
+	v      []float64
+	order  []reading
+	labels []byte
 }
 
-// NewLineWriter returns a LineWriter for the fleet.
-func (f *Fleet) NewLineWriter() *LineWriter {
-	return &LineWriter{fleet: f, next: make([]int, f.Fields()), stop: make([]int, f.Fields())}
+// reading is a point, by its place in a LineWriter's columns.
+type reading struct {
+	t            int64
+	place, field int32
 }
 
 // Append appends a device's points in [start, end) and counts them. Fields with equal times share a line.
-func (w *LineWriter) Append(dst []byte, device int, start, end int64) (lines []byte, points int) {
-	w.t, w.v = w.t[:0], w.v[:0]
-	for i := range w.next {
-		w.next[i] = len(w.t)
-		w.t, w.v = w.fleet.Append(w.t, w.v, device*len(w.next)+i, start, end)
-		w.stop[i] = len(w.t)
-	}
-	for {
-		earliest := end
-		for i, next := range w.next {
-			if next < w.stop[i] {
-				earliest = min(earliest, w.t[next])
-			}
+func (w *LineWriter) Append(dst []byte, f *Fleet, device int, start, end int64) (lines []byte, points int) {
+	w.t, w.v, w.order = w.t[:0], w.v[:0], w.order[:0]
+	for field := range f.Fields() {
+		w.t, w.v = f.Append(w.t, w.v, device*f.Fields()+field, start, end)
+		for i := len(w.order); i < len(w.t); i++ {
+			w.order = append(w.order, reading{w.t[i], int32(i), int32(field)})
 		}
-		if earliest == end {
-			return dst, len(w.t)
-		}
-		dst = w.appendLine(dst, device, earliest)
 	}
-}
-
-func (w *LineWriter) appendLine(dst []byte, device int, at int64) []byte {
-	dst = append(dst, w.fleet.name...)
-	dst = strconv.AppendInt(append(dst, ",site=S"...), int64(device/devicesPerSite), 10)
-	dst = strconv.AppendInt(append(dst, ",turbine=T"...), int64(device), 10)
-	separator := byte(' ')
-	for i, next := range w.next {
-		if next == w.stop[i] || w.t[next] != at {
-			continue
+	slices.SortFunc(w.order, func(a, b reading) int {
+		if a.t != b.t {
+			return cmp.Compare(a.t, b.t)
 		}
-		s := &w.fleet.sensors[i]
-		dst = append(append(append(dst, separator), s.name...), '=')
-		dst = s.format.appendValue(dst, w.v[next])
-		separator = ','
-		w.next[i]++
+		return int(a.field - b.field)
+	})
+	w.labels = append(w.labels[:0], f.name...)
+	w.labels = strconv.AppendInt(append(w.labels, ",site=S"...), int64(device/devicesPerSite), 10)
+	w.labels = strconv.AppendInt(append(w.labels, ",turbine=T"...), int64(device), 10)
+	for i, r := range w.order {
+		if i == 0 || w.order[i-1].t != r.t {
+			dst = append(append(dst, w.labels...), ' ')
+		}
+		s := &f.sensors[r.field]
+		dst = s.format.appendValue(append(append(dst, s.name...), '='), w.v[r.place])
+		if i+1 < len(w.order) && w.order[i+1].t == r.t {
+			dst = append(dst, ',')
+		} else {
+			dst = append(strconv.AppendInt(append(dst, ' '), r.t, 10), '\n')
+		}
 	}
-	return append(strconv.AppendInt(append(dst, ' '), at, 10), '\n')
+	return dst, len(w.t)
 }
 
 func (f format) appendValue(dst []byte, v float64) []byte {
