@@ -12,7 +12,7 @@ import (
 
 // WriteOptions qualifies a line protocol write. Its zero value means no database, and nanoseconds.
 type WriteOptions struct {
-	Database  string        // becomes the label _db
+	Database  string        // becomes the label _db; DB/POLICY adds _rp
 	Precision time.Duration // the timestamps' unit: a nanosecond, microsecond, millisecond or second
 }
 
@@ -60,8 +60,10 @@ func (c *Client) write(ctx context.Context, call *call) (WriteResult, error) {
 // still be reading the copy after the write has returned.
 func stamped(lines []byte, now int64) []byte {
 	out := make([]byte, 0, len(lines))
-	for line := range bytes.Lines(lines) {
-		if !LacksTimestamp(line) {
+	for len(lines) > 0 {
+		n, _ := LineLength(lines)
+		line := lines[:n]
+		if lines = lines[n:]; !LacksTimestamp(line) {
 			out = append(out, line...)
 			continue
 		}
@@ -69,25 +71,6 @@ func stamped(lines []byte, now int64) []byte {
 		out = append(strconv.AppendInt(append(out, ' '), now, 10), '\n')
 	}
 	return out
-}
-
-// LacksTimestamp reports whether a line of line protocol is a point with no time of its own.
-func LacksTimestamp(line []byte) bool {
-	line = bytes.TrimSpace(line)
-	if len(line) == 0 || line[0] == '#' {
-		return false
-	}
-	i := len(line)
-	for i > 0 && '0' <= line[i-1] && line[i-1] <= '9' {
-		i--
-	}
-	if i == len(line) {
-		return true
-	}
-	if i > 0 && line[i-1] == '-' {
-		i--
-	}
-	return i == 0 || line[i-1] != ' '
 }
 
 // headerInt reads one of the X-Shardline headers, or 0.

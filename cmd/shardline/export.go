@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -21,7 +21,7 @@ type exportCommand struct {
 	connectFlags
 	rangeFlags
 	Output   string `short:"o" placeholder:"FILE" help:"Where to write (default: standard output). The file appears only once it is whole."`
-	Format   string `short:"f" enum:",arrow-zstd,arrow,csv" default:"" env:"-" help:"arrow-zstd, arrow or csv (default: arrow-zstd, unless FILE ends in .arrow, .arrows or .csv)."`
+	Format   string `short:"f" enum:",arrow-zstd,arrow,csv,parquet" default:"" env:"-" help:"arrow-zstd, arrow, csv or parquet (default: what the end of FILE says, or else arrow-zstd)."`
 	Snapshot string `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds, to check that answer."`
 }
 
@@ -35,21 +35,35 @@ Examples:
   shardline export --url http://old:8400 | shardline import - --url http://new:8400`
 }
 
-func (c *exportCommand) format() exporter.Format {
-	switch ext := filepath.Ext(c.Output); {
-	case c.Format != "":
-		return exporter.Format(c.Format)
-	case ext == ".csv":
-		return exporter.CSV
-	case ext == ".arrow" || ext == ".arrows":
-		return exporter.Arrow
+// exportEndings holds the format that a file's name promises. One that export cannot write has none.
+var exportEndings = map[string]exporter.Format{
+	".csv": exporter.CSV, ".parquet": exporter.Parquet, ".pq": exporter.Parquet, ".arrow": exporter.Arrow, ".arrows": exporter.Arrow,
+	".csv.zst": "", ".parquet.zst": "", ".gz": "", ".zip": "", ".json": "", ".jsonl": "", ".tsv": "", ".txt": "", ".lp": "", ".xlsx": "", ".feather": "",
+}
+
+func (c *exportCommand) format() (exporter.Format, error) {
+	if c.Format != "" {
+		return exporter.Format(c.Format), nil
 	}
-	return exporter.ArrowZstd
+	for ending, format := range exportEndings {
+		switch {
+		case !strings.HasSuffix(strings.ToLower(c.Output), ending):
+		case format == "":
+			return "", fmt.Errorf("export cannot write a %s file: end the name in .csv, .parquet, .arrows or .arrows.zst, or pass --format", ending)
+		default:
+			return format, nil
+		}
+	}
+	return exporter.ArrowZstd, nil
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
+	format, err := c.format()
+	if err != nil {
+		return err
+	}
 	toStdout := c.Output == "" || c.Output == "-"
-	if toStdout && c.format() != exporter.CSV && term.IsTerminal(int(os.Stdout.Fd())) {
+	if toStdout && format != exporter.CSV && term.IsTerminal(int(os.Stdout.Fd())) {
 		return errors.New("an export is binary: pass -o FILE, redirect it, or pass --format csv")
 	}
 	cluster, err := c.dialChecked(ctx)
@@ -66,7 +80,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	write := func(w io.Writer) error {
 		var bar transferBar
 		defer bar.clear()
-		totals, err = exporter.Write(ctx, cluster, scope, c.format(), w, func(t exporter.Totals) {
+		totals, err = exporter.Write(ctx, cluster, scope, format, w, func(t exporter.Totals) {
 			if !toStdout { // the points may be going to the same terminal
 				bar.show("exporting", t.Bytes, -1)
 			}

@@ -18,19 +18,19 @@ import (
 )
 
 type importCommand struct {
-	Files []string `arg:"" name:"file" help:"CSV, TSV, line protocol, Parquet or an export, plain or compressed. A dash is standard input."`
+	Files []string `arg:"" name:"file" help:"CSV, TSV, Excel, line protocol, Parquet or an export, plain or compressed. A dash is standard input."`
 	connectFlags
 	DryRun bool   `help:"Check the file and say what would be stored, without a cluster."`
-	Format string `enum:",csv,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, line-protocol, parquet or arrow (default: from the content)."`
+	Format string `enum:",csv,xlsx,line-protocol,parquet,arrow" default:"" env:"-" help:"csv, xlsx, line-protocol, parquet or arrow (default: from the content)."`
 
 	TagColumn    []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column that says which device a row is of. It becomes a label. Repeatable."`
 	SkipColumn   []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column to leave out. Repeatable."`
 	SkipTagCheck bool              `group:"Series" help:"Go on although a column seems to name devices and is not a tag."`
 	Measurement  string            `group:"Series" placeholder:"NAME" help:"The label _measurement (default: the file's name less its extension)."`
 	Label        map[string]string `group:"Series" mapsep:"none" placeholder:"NAME=VALUE" help:"A label for every series. Repeatable."`
-	DB           string            `group:"Series" name:"db" placeholder:"NAME" help:"The label _db, which is Grafana's database."`
+	DB           string            `group:"Series" name:"db" placeholder:"NAME" help:"The label _db, which is Grafana's database. NAME/POLICY adds _rp."`
 
-	TimeColumn   []string `group:"Times" sep:"none" placeholder:"NAME" help:"The column of times (default: the first that holds them). Give two for a date and a time of day."`
+	TimeColumn   []string `group:"Times" sep:"none" placeholder:"NAME" help:"The column of times (default: the one that holds them). Repeat it for a time in parts, largest first."`
 	Timezone     zoneFlag `group:"Times" placeholder:"ZONE" help:"The zone of times that name none, such as Europe/Berlin or +01:00 (default: UTC)."`
 	DayFirst     bool     `group:"Times" xor:"order" help:"01/02/2024 is in February."`
 	MonthFirst   bool     `group:"Times" xor:"order" help:"01/02/2024 is in January."`
@@ -38,6 +38,7 @@ type importCommand struct {
 	Epoch        string   `group:"Times" enum:",s,ms,us,ns,excel" default:"" placeholder:"UNIT" help:"The unit of numeric times: s, ms, us, ns or excel."`
 	TimeFormat   string   `group:"Times" placeholder:"LAYOUT" help:"How the file would write 2006-01-02 15:04:05, such as '06/01/02 15h04'."`
 
+	Sheet       string `group:"Text" placeholder:"NAME" help:"The sheet of a workbook (default: the only one with numbers)."`
 	Delimiter   string `group:"Text" placeholder:"CHAR" help:"What separates cells: one character, or tab."`
 	Decimal     string `group:"Text" enum:",point,comma" default:"" placeholder:"MARK" help:"The decimal mark: point or comma."`
 	HeadingLine uint16 `group:"Text" placeholder:"N" help:"The line that holds the headings."`
@@ -59,7 +60,7 @@ Examples:
 func (c *importCommand) options() (importer.Options, error) {
 	opts := importer.Options{
 		Format: importer.Format(c.Format), Labels: map[string]string{}, Database: c.DB,
-		Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: map[string]byte{"point": '.', "comma": ','}[c.Decimal],
+		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: map[string]byte{"point": '.', "comma": ','}[c.Decimal],
 		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
 		Zone: c.Timezone.zone, RepeatedHour: importer.RepeatedHour(c.RepeatedHour), Epoch: c.Epoch, TimeLayout: c.TimeFormat,
 	}
@@ -80,9 +81,6 @@ func (c *importCommand) options() (importer.Options, error) {
 		opts.Delimiter = first
 	default:
 		return opts, fmt.Errorf("--delimiter %q is not one character, or the word tab", c.Delimiter)
-	}
-	if c.RepeatedHour != "" && opts.Zone == nil {
-		return opts, errors.New("--repeated-hour needs --timezone")
 	}
 	return opts, nil
 }

@@ -22,7 +22,7 @@ type commands struct {
 	Version versionCommand `cmd:"" help:"Print the version."`
 
 	// Moving data.
-	Import importCommand `cmd:"" help:"Load CSV, TSV, line protocol, Parquet, or an export."`
+	Import importCommand `cmd:"" help:"Load CSV, TSV, Excel, line protocol, Parquet, or an export."`
 	Export exportCommand `cmd:"" help:"Write raw points at one snapshot, as a backup or to check a chart."`
 	Query  queryCommand  `cmd:"" help:"Print charts as a table, CSV, JSON or Arrow, or draw them in the terminal."`
 	Series seriesCommand `cmd:"" help:"List series, label names or label values."`

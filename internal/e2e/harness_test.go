@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/base/shareddata"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/node/local/localtest"
 )
@@ -141,9 +142,5 @@ func (s *site) export(c *client.Client, meanwhile func()) points {
 }
 
 func sensorFile(t *testing.T, name string) string {
-	path := must(filepath.Abs("../../../shared/data/" + name + ".csv"))
-	if _, err := os.Stat(path); err != nil {
-		t.Skip(err)
-	}
-	return path
+	return shareddata.Path(t, name+".csv")
 }

@@ -3,27 +3,22 @@ package reference
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/shareddata"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
 func vector(t *testing.T, name string) []byte {
 	t.Helper()
-	data, err := os.ReadFile(filepath.Join("../../../../shared/data/lttb-vectors", name))
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skip("no test vectors here")
-	}
+	data, err := os.ReadFile(shareddata.Path(t, "lttb-vectors/"+name))
 	if err != nil {
 		t.Fatal(err)
 	}

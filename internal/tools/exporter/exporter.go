@@ -29,6 +29,7 @@ const (
 	ArrowZstd Format = "arrow-zstd"
 	Arrow     Format = "arrow"
 	CSV       Format = "csv"
+	Parquet   Format = "parquet"
 )
 
 // compressors is how many goroutines it takes to keep up with a cluster.
@@ -70,9 +71,17 @@ func write(ctx context.Context, c *client.Client, scope client.Scope, format For
 	}
 	defer in.Close()
 	var sink pointWriter
-	if format == CSV {
+	switch format {
+	case CSV:
 		sink = render.NewCSV(out, time.UTC)
-	} else {
+	case Parquet:
+		table, err := newParquetWriter(ctx, out, in)
+		if err != nil {
+			return totals, err
+		}
+		defer table.stop()
+		sink = table
+	default:
 		stream, err := newArrowWriter(out, format, in)
 		if err != nil {
 			return totals, err

@@ -9,10 +9,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 
 	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/parquet-go/parquet-go"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
@@ -91,5 +93,33 @@ func TestFailedExportKeepsTheOlderFile(t *testing.T) {
 		if left, _ := os.ReadDir(dir); (err == nil) != finishes || !imports(t, file) || len(left) != 1 {
 			t.Errorf("the error is %v, and the folder holds %v", err, left)
 		}
+	}
+}
+
+func TestParquetHasAColumnForEachLabel(t *testing.T) {
+	long := make([]int64, runRows+1)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s"})
+		_ = out.WritePoints(series.Series{Name: "a"}, long, make([]float64, len(long)))
+		_ = out.WritePoints(series.Series{Name: "b", Device: series.NewDevice(map[string]string{"Time": "x", "site": "N"})}, []int64{7}, []float64{0.1})
+		_ = out.Close()
+	}))
+	defer server.Close()
+	c, _ := client.New(client.Config{URLs: []string{server.URL}})
+	var b bytes.Buffer
+	if _, err := Write(t.Context(), c, client.Scope{}, Parquet, &b, func(Totals) {}); err != nil {
+		t.Fatal(err)
+	}
+	type point struct {
+		Name  string  `parquet:"name"`
+		Label *string `parquet:"label_Time,optional"`
+		Site  *string `parquet:"site,optional"`
+		Time  int64   `parquet:"time,timestamp(nanosecond)"`
+		Value float64 `parquet:"value"`
+	}
+	got, err := parquet.Read[point](bytes.NewReader(b.Bytes()), int64(b.Len()))
+	want := append(slices.Repeat([]point{{Name: "a"}}, len(long)), point{"b", new("x"), new("N"), 7, 0.1})
+	if err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("read %d points, with the error %v", len(got), err)
 	}
 }

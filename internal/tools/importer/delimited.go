@@ -75,24 +75,36 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	if bytes.Count(head, []byte{0}) > len(head)/8 {
 		return nil, errors.New("this is not UTF-8 text: if it is UTF-16 without a byte-order mark, pass --encoding utf-16le")
 	}
-	s := j.bestSample(head, times)
-	heading, err := s.findLayout(&j.Options)
+	p := splitTop(head, &j.Options, times)
+	if err := p.findData(); err != nil {
+		return nil, err
+	}
+	heading, names, err := p.findHeadings()
 	if err != nil {
 		return nil, err
 	}
-	t := &table{headings: heading.cells, time: s.time, likelyDot: s.delimiter == ','}
-	j.report.note("the headings are on line %d, and the time is in %q", heading.line, t.timeText(heading))
+	t := &table{headings: names, sample: p.data(), above: p.rows[:p.first], headingLine: heading.line, likelyDot: p.delimiter == ','}
+	firstLine := t.sample[0].line
+	if heading.line > 0 {
+		j.report.note("the headings are on %s %d", times.place, heading.line)
+	} else {
+		t.headingLine = firstLine
+		j.report.note("there are no headings, so the columns are named by their numbers")
+	}
+	if err := j.findTime(t, times); err != nil {
+		return nil, err
+	}
 	t.rows = func(phase string, visit func(*row) error) error {
 		return j.source.readText(phase, j.Encoding, func(text io.Reader) error {
-			return readRecords(transform.NewReader(text, lineEnds), s.delimiter, func(r *row) error {
-				if r.line <= heading.line || r.line < s.firstLine && t.isUnitRow(r) {
+			return readRecords(transform.NewReader(text, lineEnds), p.delimiter, func(r *row) error {
+				if r.line <= heading.line || r.line < firstLine && t.isUnitRow(r) {
 					return nil
 				}
 				r.cut = r.cut && len(r.cells) < len(t.headings)
-				if again, err := t.isHeadingAgain(r); again || err != nil {
+				if again, err := t.isHeadingAgain(r, heading); again || err != nil {
 					return err
 				}
-				if err := t.checkQuotes(r, s.delimiter); err != nil {
+				if err := t.checkQuotes(r, p.delimiter); err != nil {
 					return err
 				}
 				return visit(r)
@@ -111,7 +123,7 @@ func (returnsToNewlines) Transform(dst, src []byte, atEOF bool) (written, read i
 // isUnitRow reports whether a row above the data describes the columns, although it may hold a unit such as "1".
 // It must not pass for a first row of data with a bad time.
 func (t *table) isUnitRow(r *row) bool {
-	if when := t.timeText(r); when != "" && isDigit(when[0]) {
+	if startsWithDigit(t.time.text(r)) {
 		return false
 	}
 	return !slices.ContainsFunc(r.cells, func(cell string) bool { return cell != "1" && isNumeric(cell) }) &&
@@ -119,8 +131,8 @@ func (t *table) isUnitRow(r *row) bool {
 }
 
 // isHeadingAgain finds the seams of files that were joined. Other headings there would put values in the wrong series.
-func (t *table) isHeadingAgain(r *row) (bool, error) {
-	when, heading := r.cell(t.time[0]), t.headings[t.time[0]]
+func (t *table) isHeadingAgain(r, headings *row) (bool, error) {
+	when, heading := r.cell(t.time[0].column), headings.cell(t.time[0].column)
 	if heading == "" || when != "" && isDigit(when[len(when)-1]) && isDigit(when[0]) && !isPlainNumber(heading) {
 		return false, nil
 	}
@@ -130,8 +142,8 @@ func (t *table) isHeadingAgain(r *row) (bool, error) {
 	if !slices.Contains(r.cells, heading) {
 		return false, nil
 	}
-	for c := range max(len(r.cells), len(t.headings)) {
-		if r.cell(c) != (&row{cells: t.headings}).cell(c) {
+	for c := range max(len(r.cells), len(headings.cells)) {
+		if r.cell(c) != headings.cell(c) {
 			return true, fmt.Errorf("line %d starts another table, with other headings: import each table from a file of its own", r.line)
 		}
 	}
@@ -146,7 +158,7 @@ func (t *table) checkQuotes(r *row, delimiter rune) error {
 		}
 		for _, line := range strings.Split(cell, "\n")[1:] {
 			cells := row{cells: strings.Split(line, string(delimiter))}
-			when := strings.Trim(cells.cell(t.time[0]), `" `)
+			when := strings.Trim(cells.cell(t.time[0].column), `" `)
 			if _, isDate := parseStamp(when); len(cells.cells) > 1 && (isDate || isPlainNumber(when)) {
 				return fmt.Errorf("line %d has a quote that is not closed, and it hides the rows after it", r.line)
 			}

@@ -3,7 +3,6 @@ package importer
 import (
 	"bytes"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +10,8 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/shardline/shardline/internal/base/shareddata"
 )
 
 func gzipped(s string) string {
@@ -119,16 +120,15 @@ func TestAmbiguities(t *testing.T) {
 func TestFilesThatStoreNothing(t *testing.T) {
 	whole := gzipped("time,v\n" + strings.Repeat("2024-01-01,1\n", 200_000))
 	for message, content := range map[string]string{
-		"is empty":           "\n",
-		"no row of headings": "2024-01-01,1\n2024-01-02,2\n",
-		"would be one":       "time,v,v\n2024-01-01,1,2\n",
-		"one order":          "time,v\n13/01/2024,1\n01/14/2024,2\n",
-		"decimal comma":      "time;v\n2024-01-01;1.5\n2024-01-02;1,5\n",
-		"another table":      "time,a,b\n2024-01-01,1,2\ntime,b,a\n2024-01-02,2,1\n",
-		"not closed":         "time,v,note\n2024-01-01,1,\"oops\n2024-01-02,2,ok\n",
-		"no row fits":        "time,v\n2024-01-01,1,5\n",
-		"cut short":          whole[:len(whole)-5],
-		"Excel":              "PK\x03\x04",
+		"is empty":      "\n",
+		"would be one":  "time,v,v\n2024-01-01,1,2\n",
+		"one order":     "time,v\n13/01/2024,1\n01/14/2024,2\n",
+		"decimal comma": "time;v\n2024-01-01;1.5\n2024-01-02;1,5\n",
+		"another table": "time,a,b\n2024-01-01,1,2\ntime,b,a\n2024-01-02,2,1\n",
+		"not closed":    "time,v,note\n2024-01-01,1,\"oops\n2024-01-02,2,ok\n",
+		"no row fits":   "time,v\n2024-01-01,1,5\n",
+		"cut short":     whole[:len(whole)-5],
+		"Excel":         "PK\x03\x04",
 	} {
 		f := newFakeCluster(t)
 		if _, err := f.load(t, content, Options{}); err == nil || !strings.Contains(err.Error(), message) || len(f.points) > 0 {
@@ -232,10 +232,7 @@ func TestSensorFiles(t *testing.T) {
 		{"brightwind_floating_lidar", Options{}, 4, 4*1634 - 183, 0, "2012-10-23T13:10:00Z"},
 	} {
 		t.Run(tc.file, func(t *testing.T) {
-			path := "../../../../shared/data/" + tc.file + ".csv"
-			if _, err := os.Stat(path); err != nil {
-				t.Skip(err)
-			}
+			path := shareddata.Path(t, tc.file+".csv")
 			r, err := Run(t.Context(), newFakeCluster(t).client, path, nil, tc.opts)
 			if err != nil || r.Series != tc.series || r.Points != tc.points || r.Refused != tc.conflicts ||
 				len(r.Problems) != tc.conflicts || formatTime(r.First) != tc.first {

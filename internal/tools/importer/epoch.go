@@ -91,12 +91,26 @@ func parseEpoch(s, unit string) (int64, error) {
 	return n, nil
 }
 
-// parseSerial returns the clock's reading for a spreadsheet's date, to the millisecond as spreadsheets keep it.
-func parseSerial(s string) (time.Time, error) {
-	const unixEpochDay, lastDay = 25569, 132000
-	days, err := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64)
-	if err != nil || days < 0 || days > lastDay {
+// Spreadsheets' dates for 1950 and 2261.
+const firstLikelySerial, lastSerial = 18264, 132000
+
+func plainFloat(s string) float64 {
+	v, _ := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64) // an overflow is infinite, and in no unit's range
+	return v
+}
+
+// serialTime returns the clock's reading for a spreadsheet's date, to the millisecond as spreadsheets keep it.
+func serialTime(days float64) (time.Time, error) {
+	const unixEpochDay = 25569
+	if days < 0 || days > lastSerial {
 		return time.Time{}, errOutOfRange
 	}
 	return time.UnixMilli(int64(math.Round((days - unixEpochDay) * 86400e3))).UTC(), nil
+}
+
+// cutSerial splits a spreadsheet's whole day from a time of day after it.
+func cutSerial(s string) (days string, st stamp, ok bool) {
+	days, clock, ok := strings.Cut(s, " ")
+	c := cursor{s: clock}
+	return days, st, ok && len(days) == len("45400") && skipDigits(days, 0) == len(days) && c.clock(&st) && c.done()
 }

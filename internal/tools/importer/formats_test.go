@@ -2,7 +2,11 @@ package importer
 
 import (
 	"bytes"
+	"fmt"
+	"io"
 	"math"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,6 +17,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -126,5 +131,54 @@ func TestArrowIsStoredOnlyWhenWhole(t *testing.T) {
 	}
 	if _, err := f.load(t, b.String(), Options{}); err != nil || f.String() != `a{k="v"} 1970-01-01T00:00:00=0.1 1970-01-01T00:00:00.000000001=0.1` {
 		t.Errorf("stored %s, with the error %v", f, err)
+	}
+}
+
+func TestParquetOfOtherPrograms(t *testing.T) {
+	file := func(name string) string { return string(must(os.ReadFile("testdata/" + name + ".parquet"))) }
+	expect(t, file("pandas_index"), Options{}, twoPoints)
+	expect(t, file("date_first"), Options{}, twoPoints)
+	expect(t, file("two_times"), Options{}, "!--time-column")
+	expect(t, file("two_times"), Options{TimeColumns: []string{"at"}}, twoPoints)
+
+	want := `n{device="12345678-9abc-def0-1234-56789abcdef0"}`
+	for i := range 300 {
+		if v := map[bool]float64{true: math.MinInt32, false: float64(i * i)}[i == 7]; i != 9 {
+			want += fmt.Sprintf(" 2024-01-01T00:%02d:%02d=%v", i/60, i%60, v)
+		}
+	}
+	expect(t, file("wide_deltas"), Options{TagColumns: []string{"device"}}, want)
+}
+
+func TestRetentionPoliciesStayApart(t *testing.T) {
+	const export = `# CONTEXT-DATABASE:farm
+# CONTEXT-RETENTION-POLICY:autogen
+m a=1 1700000000
+# CONTEXT-DATABASE:farm
+# CONTEXT-RETENTION-POLICY:year
+m a=2 1700000000
+`
+	for stated, database := range map[string]string{"": "farm", "other": "other"} {
+		f := newFakeCluster(t)
+		want := []string{"bucket=" + database + "&precision=s m a=1 1700000000", "bucket=" + database + "%2Fyear&precision=s m a=2 1700000000"}
+		if _, err := f.load(t, export, Options{Database: stated}); err != nil || !slices.Equal(f.lines, want) {
+			t.Errorf("sent %q; error %v", f.lines, err)
+		}
+	}
+	expect(t, export, Options{Database: "farm/week"}, "!retention policy")
+}
+
+func TestLineBreakInAString(t *testing.T) {
+	const point = "m a=1,s=\"one\n\n# two\nm b=2 17\nthree\" 1700000000\n"
+	var sent []byte
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		sent = append(sent, must(io.ReadAll(r.Body))...)
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	defer server.Close()
+	c := must(client.New(client.Config{URLs: []string{server.URL}}))
+	report, err := Run(t.Context(), c, "-", strings.NewReader(point+"m a=1\n"), Options{})
+	if err != nil || string(sent) != point+"\n" || !slices.Equal(problemLines(report), []int{6}) {
+		t.Errorf("sent %q; error %v; problems %v", sent, err, report.Problems)
 	}
 }

@@ -8,11 +8,13 @@ package importer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Format is a kind of file.
@@ -25,6 +27,7 @@ const (
 	LineProtocol Format = "line-protocol"
 	Parquet      Format = "parquet"
 	Arrow        Format = "arrow"
+	Workbook     Format = "xlsx"
 )
 
 // DateOrder is how a date such as 01/02/2024 is read.
@@ -51,14 +54,15 @@ const (
 type Options struct {
 	Format   Format
 	Labels   map[string]string // for every series of a table; _measurement defaults to the file's name
-	Database string            // the label _db, for tables and line protocol
+	Database string            // DB or DB/POLICY, for tables and line protocol
 
+	Sheet       string // of a workbook
 	Encoding    string // a WHATWG name; UTF-8 by default, and a byte-order mark overrides it
 	Delimiter   rune
 	HeadingLine int
 	Decimal     byte // '.' or ','
 
-	TimeColumns  []string // one, or a date and a time of day
+	TimeColumns  []string // one, or its parts from the largest on
 	TagColumns   []string
 	SkipColumns  []string
 	SkipTagCheck bool
@@ -103,6 +107,9 @@ func Run(ctx context.Context, c *client.Client, path string, stdin io.Reader, op
 		}
 	}
 	j.report.Format = j.Format
+	if j.Sheet != "" && j.Format != Workbook {
+		return j.report, errors.New("this is not an Excel workbook, so --sheet does not apply")
+	}
 	switch j.Format {
 	case Arrow:
 		err = j.importArrow(ctx)
@@ -110,6 +117,8 @@ func Run(ctx context.Context, c *client.Client, path string, stdin io.Reader, op
 		err = j.importLineProtocol(ctx)
 	case Parquet:
 		err = j.importTable(ctx, j.openParquet)
+	case Workbook:
+		err = j.importTable(ctx, j.openWorkbook)
 	default:
 		err = j.importTable(ctx, j.openDelimited)
 	}
@@ -118,7 +127,11 @@ func Run(ctx context.Context, c *client.Client, path string, stdin io.Reader, op
 
 // tableLabels returns the labels that all the series of a table share.
 func (j *job) tableLabels() (map[string]string, error) {
-	labels := map[string]string{"_measurement": j.source.stem, "_db": j.Database}
+	database, err := series.ParseDatabase(j.Database, "")
+	if err != nil {
+		return nil, fmt.Errorf("--db: %w", err)
+	}
+	labels := map[string]string{"_measurement": j.source.stem, series.DatabaseLabel: database.Name, series.PolicyLabel: database.Policy}
 	maps.Copy(labels, j.Labels)
 	if labels["_measurement"] == "" {
 		return nil, errors.New("the input has no file name to serve as _measurement: pass --measurement NAME")

@@ -45,19 +45,19 @@ func (j *job) load(ctx context.Context, t *table, times *timeline, columns []*co
 
 func (l *loader) add(r *row) {
 	if why := l.table.misshapen(r); why != "" {
-		l.refuseRow(r, r.cut, "%s", why)
+		l.refuseRow(r, "%s", why)
 		return
 	}
 	l.key = l.table.appendDevice(l.key[:0], r)
-	when := l.table.timeText(r)
+	when := l.table.time.text(r)
 	t, err := l.times.instant(when, l.key)
 	if err != nil {
-		l.refuseRow(r, false, "the time %.60q %v", when, err)
+		l.refuseRow(r, "the time %.60q %v", when, err)
 		return
 	}
 	d, err := l.device(r)
 	if err != nil {
-		l.refuseRow(r, false, "%v", err)
+		l.refuseRow(r, "%v", err)
 		return
 	}
 	for i, c := range l.columns {
@@ -71,7 +71,7 @@ func (l *loader) add(r *row) {
 }
 
 // refuseRow reports a row that holds numbers. One that holds none, such as a comment or a footer, is not data.
-func (l *loader) refuseRow(r *row, always bool, format string, args ...any) {
+func (l *loader) refuseRow(r *row, format string, args ...any) {
 	numbers := 0
 	for _, c := range l.columns {
 		if isNumeric(r.cell(c.index)) || r.floats != nil && !math.IsNaN(r.floats[c.index]) {
@@ -79,8 +79,7 @@ func (l *loader) refuseRow(r *row, always bool, format string, args ...any) {
 		}
 	}
 	// A row that was not split where the others were has its numbers in the wrong cells.
-	first := r.cell(0)
-	if always || first != "" && isDigit(first[0]) && len(r.cells) != len(l.table.headings) {
+	if (startsWithDigit(r.cell(0)) || startsWithDigit(l.table.time.text(r))) && len(r.cells) != len(l.table.headings) {
 		numbers = max(numbers, 1)
 	}
 	if numbers > 0 {

@@ -1,218 +1,201 @@
 package importer
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"math/big"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/parquet-go/parquet-go"
-	"github.com/parquet-go/parquet-go/format"
 )
 
-// parquetRows is how many rows are decoded at a time.
-const parquetRows = 1024
+const (
+	parquetMagic = "PAR1"
+	// parquetRows is how many rows are decoded at a time.
+	parquetRows = 1024
+)
 
-// parquetColumn turns a column's values into the cells of a table, so that Parquet and CSV obey the same rules.
-type parquetColumn struct {
-	spell  func(parquet.Value) string
-	isTime bool
-	direct bool // a float that is used as it is, and never spelled
+// parquetReader reads a file as a table.
+type parquetReader struct {
+	source     *source
+	file, wide *parquet.File // see widened
+	columns    []parquetColumn
+}
+
+func openParquetFile(content io.ReaderAt, size int64) (*parquet.File, error) {
+	return parquet.OpenFile(content, size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
+}
+
+func (j *job) newParquetReader() (*parquetReader, error) {
+	s := j.source
+	magic := make([]byte, len(parquetMagic))
+	if _, err := s.file.ReadAt(magic, 0); err != nil || string(magic) != parquetMagic {
+		if err := s.read(checking, s.spool); err != nil { // a compressed file cannot seek
+			return nil, err
+		}
+	}
+	p := &parquetReader{source: s}
+	err := checkParquetSizes(s.file, s.size)
+	if err == nil {
+		p.file, err = openParquetFile(s.file, s.size)
+	}
+	if err == nil {
+		p.wide, err = widened(p.file, s.file, s.size)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the Parquet file is cut short or damaged: %w", err)
+	}
+	return p, nil
 }
 
 func (j *job) openParquet(times *timeline) (t *table, err error) {
 	defer recoverDamage(&err)
 	j.report.Unit, times.place = "row", "row"
-	magic := make([]byte, len("PAR1"))
-	if _, err := j.source.file.ReadAt(magic, 0); err != nil || string(magic) != "PAR1" {
-		if err := j.source.read(checking, j.source.spool); err != nil { // a compressed file cannot seek
-			return nil, err
-		}
-	}
-	var file *parquet.File
-	if err = checkParquetSizes(j.source.file, j.source.size); err == nil {
-		file, err = parquet.OpenFile(j.source.file, j.source.size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
-	}
+	p, err := j.newParquetReader()
 	if err != nil {
-		return nil, fmt.Errorf("the Parquet file is cut short or damaged: %w", err)
+		return nil, err
 	}
-	t = &table{likelyDot: true}
-	var columns []parquetColumn
-	for _, path := range file.Schema().Columns() {
-		leaf, _ := file.Schema().Lookup(path...)
-		name := strings.Join(path, ".")
+	t = &table{likelyDot: true, rows: p.read, index: pandasIndexColumns(p.file)}
+	for _, path := range p.file.Schema().Columns() {
+		leaf, _ := p.file.Schema().Lookup(path...)
+		name, column := strings.Join(path, "."), newParquetColumn(leaf.Node.Type())
 		// The library does not pass on that two bytes are a float16.
 		if typ := leaf.Node.Type(); leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
 			if name = path[0]; !slices.Contains(j.SkipColumns, name) {
 				return nil, fmt.Errorf("the column %q holds lists, maps or float16, which import cannot read: pass --skip-column %q", name, name)
 			}
 		}
-		t.headings, columns = append(t.headings, name), append(columns, newParquetColumn(leaf.Node.Type()))
+		column.skipped = slices.Contains(j.SkipColumns, name)
+		t.headings, p.columns = append(t.headings, name), append(p.columns, column)
 	}
-	if t.time, err = parquetTime(t, columns, j.TimeColumns); err != nil {
+	t.above = sample{{cells: t.headings}}
+	if err := p.read("", t.sample.keepFirst(sampleRows)); err != nil && !errors.Is(err, errEnoughRows) {
 		return nil, err
 	}
-	for c := range columns {
-		columns[c].direct = columns[c].direct && !slices.Contains(t.time, c) && !slices.Contains(j.TagColumns, t.headings[c])
+	if err := j.findTime(t, times); err != nil {
+		return nil, err
 	}
-	j.report.note("the time is in %q", t.timeText(&row{cells: t.headings}))
-	t.rows = func(phase string, visit func(*row) error) error { return j.readParquet(file, columns, phase, visit) }
+	for c := range p.columns {
+		p.columns[c].direct = p.columns[c].isFloat && !slices.Contains(t.time.columns(), c) && !slices.Contains(j.TagColumns, t.headings[c])
+	}
 	return t, nil
 }
 
-// recoverDamage turns the library's panics on damaged files into errors.
+// pandasIndexColumns returns the columns that pandas made of a data frame's index.
+func pandasIndexColumns(file *parquet.File) (names []string) {
+	var frame struct {
+		Index []any `json:"index_columns"`
+	}
+	text, _ := file.Lookup("pandas")
+	_ = json.Unmarshal([]byte(text), &frame) // without it, there is no index
+	for _, column := range frame.Index {
+		if name, ok := column.(string); ok { // a range is described, and not stored
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// recoverDamage turns a library's panics on damaged files into errors.
 func recoverDamage(err *error) {
 	if p := recover(); p != nil {
-		*err = fmt.Errorf("the Parquet file is damaged: %v", p)
+		*err = fmt.Errorf("the file is damaged: %v", p)
 	}
 }
 
-func parquetTime(t *table, columns []parquetColumn, names []string) ([]int, error) {
-	if len(names) > 0 {
-		return t.find("--time-column", names)
-	}
-	c := slices.IndexFunc(columns, func(c parquetColumn) bool { return c.isTime })
-	if c < 0 {
-		c = slices.IndexFunc(t.headings, timeHeading.MatchString)
-	}
-	if c < 0 {
-		return nil, fmt.Errorf("found no column of times: pass --time-column with one of %.1000s", quoteAll(t.headings))
-	}
-	return []int{c}, nil
-}
-
-func (j *job) readParquet(file *parquet.File, columns []parquetColumn, phase string, visit func(*row) error) (err error) {
+func (p *parquetReader) read(phase string, visit func(*row) error) (err error) {
 	defer recoverDamage(&err)
-	in := parquet.NewReader(file)
-	defer in.Close()
-	batch := make([]parquet.Row, parquetRows)
-	r := row{cells: make([]string, len(columns)), floats: make([]float64, len(columns))}
-	for {
-		n, readErr := in.ReadRows(batch)
-		for _, values := range batch[:n] {
-			r.line++
-			for _, v := range values {
-				c := v.Column()
-				r.cells[c], r.floats[c] = "", math.NaN()
-				switch {
-				case v.IsNull():
-				case columns[c].direct:
-					r.floats[c] = parquetFloat(v)
-				default:
-					r.cells[c] = columns[c].spell(v)
-				}
-			}
-			if err := visit(&r); err != nil {
-				return err
-			}
-		}
-		j.source.progress(phase, int64(float64(r.line)/float64(max(file.NumRows(), 1))*float64(j.source.size)), j.source.size)
-		switch {
-		case errors.Is(readErr, io.EOF) && int64(r.line) == file.NumRows():
-			return nil
-		case readErr != nil:
-			return fmt.Errorf("the Parquet file is damaged after row %d: %v", r.line, readErr)
-		case j.source.ctx.Err() != nil:
-			return j.source.ctx.Err()
+	b := &parquetBlock{width: len(p.columns)}
+	for g := range p.file.RowGroups() {
+		if err := p.readGroup(g, b, phase, visit); err != nil {
+			return err
 		}
 	}
-}
-
-func parquetFloat(v parquet.Value) float64 {
-	if v.Kind() == parquet.Float {
-		return float64(v.Float())
-	}
-	return v.Double()
-}
-
-func logicalType(typ parquet.Type) format.LogicalTypeValue {
-	if l := typ.LogicalType(); l != nil {
-		return l.Value
+	if int64(b.line) != p.file.NumRows() {
+		return fmt.Errorf("the Parquet file is damaged: it has %d of its %d rows", b.line, p.file.NumRows())
 	}
 	return nil
 }
 
-func isDecimal(typ parquet.Type) bool {
-	_, is := logicalType(typ).(*format.DecimalType)
-	return is
-}
-
-func newParquetColumn(typ parquet.Type) parquetColumn {
-	switch l := logicalType(typ).(type) {
-	case *format.TimestampType:
-		return parquetColumn{isTime: true, spell: spellTimestamp(l)}
-	case *format.DateType:
-		return parquetColumn{isTime: true, spell: func(v parquet.Value) string {
-			return time.Unix(86400*int64(v.Int32()), 0).UTC().Format(time.DateOnly)
-		}}
-	case *format.TimeType:
-		return parquetColumn{spell: func(v parquet.Value) string {
-			return parquetInstant(parquetInteger(v).Int64(), l.Unit).Format("15:04:05.999999999")
-		}}
-	case *format.DecimalType: // the exponent keeps 1.234 from looking ambiguous
-		return parquetColumn{spell: func(v parquet.Value) string {
-			if l.Scale == 0 {
-				return parquetInteger(v).String()
+func (p *parquetReader) readGroup(g int, b *parquetBlock, phase string, visit func(*row) error) error {
+	chunks := make([]parquet.ColumnChunkValueReader, len(p.columns))
+	for c := range chunks {
+		file := p.file
+		if hasNarrowDeltas(&file.Metadata().RowGroups[g].Columns[c].MetaData) {
+			file = p.wide
+		}
+		chunks[c] = parquet.NewColumnChunkValueReader(file.RowGroups()[g].ColumnChunks()[c])
+		defer chunks[c].Close()
+	}
+	for left := p.file.RowGroups()[g].NumRows(); left > 0; left -= parquetRows {
+		b.reset(int(min(left, parquetRows)))
+		for c := range chunks {
+			if err := b.fill(c, &p.columns[c], chunks[c]); err != nil {
+				return fmt.Errorf("the Parquet file is damaged after row %d: %v", b.line, err)
 			}
-			return fmt.Sprintf("%se%d", parquetInteger(v), -l.Scale)
-		}}
-	case *format.IntType:
-		if !l.IsSigned && l.BitWidth == 64 {
-			return parquetColumn{spell: func(v parquet.Value) string { return strconv.FormatUint(v.Uint64(), 10) }}
-		} else if !l.IsSigned {
-			return parquetColumn{spell: func(v parquet.Value) string { return strconv.FormatUint(uint64(v.Uint32()), 10) }}
+		}
+		if err := errors.Join(p.source.ctx.Err(), b.each(visit)); err != nil {
+			return err
+		}
+		if phase != "" {
+			p.source.progress(phase, int64(float64(b.line)/float64(max(p.file.NumRows(), 1))*float64(p.source.size)), p.source.size)
 		}
 	}
-	switch typ.Kind() {
-	case parquet.Float, parquet.Double:
-		return parquetColumn{direct: true, spell: func(v parquet.Value) string { return strconv.FormatFloat(parquetFloat(v), 'f', -1, 64) }}
-	case parquet.Int96: // Spark's and Impala's timestamps: nanoseconds in the day, and the Julian day
-		return parquetColumn{isTime: true, spell: func(v parquet.Value) string {
-			const unixEpochDay = 2440588
-			words := v.Int96()
-			return time.Unix(86400*(int64(words[2])-unixEpochDay), int64(words[1])<<32|int64(words[0])).UTC().Format(time.RFC3339Nano)
-		}}
-	}
-	return parquetColumn{spell: func(v parquet.Value) string { return strings.TrimSpace(v.String()) }}
+	return nil
 }
 
-func spellTimestamp(l *format.TimestampType) func(parquet.Value) string {
-	return func(v parquet.Value) string {
-		text := parquetInstant(v.Int64(), l.Unit).Format(time.RFC3339Nano)
-		if !l.IsAdjustedToUTC { // a local clock's reading, to which --timezone applies
-			return strings.TrimSuffix(text, "Z")
+// parquetBlock turns a run of each column's values into rows.
+type parquetBlock struct {
+	width, line int
+	values      []parquet.Value
+	cells       []string
+	floats      []float64
+}
+
+func (b *parquetBlock) reset(rows int) {
+	b.values = slices.Grow(b.values[:0], rows)[:rows]
+	b.cells, b.floats = slices.Grow(b.cells[:0], rows*b.width)[:rows*b.width], slices.Grow(b.floats[:0], rows*b.width)[:rows*b.width]
+}
+
+func (b *parquetBlock) fill(c int, column *parquetColumn, in parquet.ValueReader) error {
+	for done := 0; done < len(b.values); {
+		values := b.values[done:]
+		if column.skipped {
+			clear(values)
+		} else if n, err := in.ReadValues(values); n > 0 {
+			values = values[:n]
+		} else {
+			return errors.Join(io.ErrUnexpectedEOF, err)
 		}
-		return text
+		for _, v := range values {
+			cell, float := "", math.NaN()
+			switch {
+			case v.IsNull():
+			case column.direct:
+				float = parquetFloat(v)
+			case column.narrow:
+				cell = column.spell(parquet.Int32Value(v.Int32()))
+			default:
+				cell = column.spell(v)
+			}
+			b.cells[done*b.width+c], b.floats[done*b.width+c] = cell, float
+			done++
+		}
 	}
+	return nil
 }
 
-func parquetInstant(n int64, unit format.TimeUnit) time.Time {
-	switch unit.Value.(type) {
-	case *format.MilliSeconds:
-		return time.UnixMilli(n).UTC()
-	case *format.MicroSeconds:
-		return time.UnixMicro(n).UTC()
+func (b *parquetBlock) each(visit func(*row) error) error {
+	var r row
+	for at := 0; at < len(b.cells); at += b.width {
+		b.line++
+		r.line, r.cells, r.floats = b.line, b.cells[at:at+b.width], b.floats[at:at+b.width]
+		if err := visit(&r); err != nil {
+			return err
+		}
 	}
-	return time.Unix(0, n).UTC()
-}
-
-// parquetInteger returns an integer that is stored as such, or as big-endian two's complement.
-func parquetInteger(v parquet.Value) *big.Int {
-	switch v.Kind() {
-	case parquet.Int32:
-		return big.NewInt(int64(v.Int32()))
-	case parquet.Int64:
-		return big.NewInt(v.Int64())
-	}
-	b := v.ByteArray()
-	n := new(big.Int).SetBytes(b)
-	if len(b) > 0 && b[0] >= 0x80 {
-		n.Sub(n, new(big.Int).Lsh(big.NewInt(1), uint(8*len(b))))
-	}
-	return n
+	return nil
 }

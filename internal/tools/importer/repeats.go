@@ -4,19 +4,12 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"regexp"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 // maxSampledCells bounds the memory of a repeats.
 const maxSampledCells = 1 << 18
-
-var (
-	// deviceID matches headings that name a device whatever the cells hold, and deviceWord those that do if they hold text.
-	deviceID   = regexp.MustCompile(`(?i)^((wind[ _-]?)?(turbine|wtg|station)|(wind[ _-]?)?(turbine|wtg|station|device|asset|machine|sensor|site|unit)[ _-]?(id|name|no|nr|number))$`)
-	deviceWord = regexp.MustCompile(`(?i)^(device|asset|machine|sensor|site)$`)
-)
 
 // repeats finds tables that hold several devices but were not told which column names them. Storing one
 // would mix the devices in one series for good.
@@ -83,13 +76,7 @@ func (s *sampledTime) compare(cells []uint64, line int) {
 }
 
 // check returns an error if some column seems to name devices.
-func (p *repeats) check(columns []*column, place string) error {
-	const advice = "pass --tag-column %q to keep them apart, or --skip-tag-check if it is one device"
-	for _, c := range columns {
-		if c.varies && c.couldBeName() && (deviceID.MatchString(c.name) || c.numbers() == 0 && deviceWord.MatchString(c.name)) {
-			return fmt.Errorf("the column %q has several values, so the file seems to hold several devices: "+advice, c.name, c.name)
-		}
-	}
+func (p *repeats) check(columns []*column, times *timeline) error {
 	differing := 0
 	var first *sampledTime
 	for _, s := range p.times {
@@ -113,12 +100,13 @@ func (p *repeats) check(columns []*column, place string) error {
 			best, mostDiffers = c, differs
 		}
 	}
-	if best == nil {
-		return nil
+	switch {
+	case best != nil:
+		return fmt.Errorf("%[2]ss %d and %d have the same time, as others do, and %[1]q tells such rows apart, so the file seems to hold "+
+			"several devices: "+tagAdvice, best.name, times.place, first.line, first.againLine)
+	case common && differing >= 3 && times.dates > 0 && !times.anyClock:
+		return fmt.Errorf("%ss %d and %d have the same date and no time of day, as others do: name the date and the time of day "+
+			"with a --time-column each, or a device with --tag-column", times.place, first.line, first.againLine)
 	}
-	return fmt.Errorf("%ss %d and %d have the same time, as others do, and %q tells such rows apart, so the file seems to hold several devices: "+advice,
-		place, first.line, first.againLine, best.name, best.name)
+	return nil
 }
-
-// couldBeName reports whether the column holds only text and whole numbers.
-func (c *column) couldBeName() bool { return c.numbers() == c.counts[whole] }

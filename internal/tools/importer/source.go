@@ -18,6 +18,8 @@ import (
 	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/shardline/shardline/client"
 )
 
 const (
@@ -66,14 +68,23 @@ func stem(path string) string {
 
 // spool makes a temporary copy of r the source's file.
 func (s *source) spool(r io.Reader) error {
+	return s.replace(func(w io.Writer) error {
+		_, err := io.Copy(w, r)
+		return err
+	})
+}
+
+// replace makes the source's file a temporary one that write fills.
+func (s *source) replace(write func(io.Writer) error) error {
 	file, err := os.CreateTemp("", "shardline-import-")
 	if err != nil {
 		return err
 	}
 	// The open file outlives its name, and so leaves nothing behind however the process ends.
 	removed := os.Remove(file.Name())
-	size, err := io.Copy(file, r)
-	if err = errors.Join(removed, err); err != nil {
+	written := write(file)
+	size, err := file.Seek(0, io.SeekCurrent)
+	if err = errors.Join(removed, written, err); err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.Close()
@@ -176,16 +187,20 @@ func (s *source) format(encodingName string) (Format, error) {
 		return "", err
 	case len(bytes.TrimSpace(head)) == 0:
 		return "", errors.New("the file is empty")
-	case starts("PAR1"):
+	case starts(parquetMagic):
 		return Parquet, nil
 	case starts("\xff\xff\xff\xff"), starts("ARROW1"):
 		return Arrow, nil
-	case starts("PK\x03\x04"), starts("\xd0\xcf\x11\xe0"):
-		return "", errors.New("this is a ZIP archive or an Excel workbook: unpack it, or save the sheet as CSV")
+	case starts("PK\x03\x04"):
+		return Workbook, nil
+	case starts("\xd0\xcf\x11\xe0"):
+		return "", errors.New("this is an Excel workbook in the old format, or one with a password: save it as plain .xlsx or as CSV")
 	}
 	points, others := 0, 0
-	for line := range bytes.Lines(head[:min(len(head), readBytes)]) {
-		if line = bytes.TrimSpace(line); linePoint.Match(line) {
+	for rest := head[:min(len(head), readBytes)]; len(rest) > 0 && points+others < topRows; {
+		n, _ := client.LineLength(rest)
+		line := bytes.TrimSpace(rest[:n])
+		if rest = rest[n:]; linePoint.Match(line) {
 			points++
 		} else if !isPreamble(line) {
 			others++

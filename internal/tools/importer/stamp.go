@@ -10,8 +10,7 @@ type stamp struct {
 	year, month, day int
 	// swappable says that the day and month were numbers before the year. They are held day first.
 	swappable bool
-	shortYear bool // it had two digits, so it may not be the year at all
-	hasClock  bool
+	shortYear bool          // it had two digits, so it may not be the year at all
 	clock     time.Duration // since midnight
 	zoned     bool
 	offset    time.Duration
@@ -107,6 +106,9 @@ func isClock(s string) bool {
 	return strings.Contains(s, ":") && c.clock(&stamp{}) && c.zone(&stamp{}) && c.done()
 }
 
+// ordinalDay joins a year and a day of that year.
+const ordinalDay = " day "
+
 func (c *cursor) date(st *stamp) bool {
 	var value, digits [3]int // a month's name has -1 digits
 	for k := range value {
@@ -119,6 +121,11 @@ func (c *cursor) date(st *stamp) bool {
 		if k == 0 && digits[0] == 8 { // 20240131
 			st.year, st.month, st.day = value[0]/10000, value[0]/100%100, value[0]%100
 			return (st.year >= 1900 && st.year <= 2200 || strings.HasPrefix(c.s[c.i:], "T")) && st.valid()
+		}
+		if k == 0 && digits[0] == 4 && c.takeWord(ordinalDay) {
+			day, _ := c.number(3)
+			*st = stampOf(time.Date(value[0], 1, day, 0, 0, 0, 0, time.UTC), false)
+			return st.year == value[0]
 		}
 		if digits[k] == 0 || digits[k] == 3 || digits[k] > 4 {
 			return false
@@ -154,12 +161,19 @@ func (st stamp) midnight() time.Time {
 	return time.Date(st.year, time.Month(st.month), st.day, 0, 0, 0, 0, time.UTC)
 }
 
-// wall returns what the clock showed, as if in UTC.
-func (st stamp) wall() time.Time { return st.midnight().Add(st.clock) }
+// instant returns the time, as if in UTC unless it is zoned.
+func (st stamp) instant() time.Time { return st.midnight().Add(st.clock - st.offset) }
+
+// stampOf takes apart a time in UTC.
+func stampOf(t time.Time, zoned bool) stamp {
+	st := stamp{year: t.Year(), month: int(t.Month()), day: t.Day(), zoned: zoned}
+	st.clock = t.Sub(st.midnight())
+	return st
+}
 
 func (c *cursor) clock(st *stamp) bool {
 	hour, hourDigits := c.number(2)
-	separated := c.take(":.")
+	separated := c.take(":.h")
 	minute, digits := c.number(2)
 	if hourDigits == 0 || digits != 2 {
 		return false
@@ -182,7 +196,7 @@ func (c *cursor) clock(st *stamp) bool {
 		}
 	}
 	c.skipSpace()
-	if pm := c.takeWord("pm") || c.takeWord("p.m."); pm || c.takeWord("am") || c.takeWord("a.m.") {
+	if pm := c.halfOfDay("Pp"); pm || c.halfOfDay("Aa") {
 		if hour > 12 {
 			return false
 		}
@@ -190,9 +204,23 @@ func (c *cursor) clock(st *stamp) bool {
 			hour += 12
 		}
 	}
-	st.hasClock = true
 	st.clock = time.Duration(3600*hour+60*minute+second)*time.Second + time.Duration(nanos)
 	return minute < 60 && second < 60 && st.clock <= 24*time.Hour // loggers write 24:00 for the end of a day
+}
+
+// halfOfDay passes PM, p.m. or p. m., or the same with another first letter.
+func (c *cursor) halfOfDay(letter string) bool {
+	start := c.i
+	if !c.take(letter) {
+		return false
+	}
+	c.take(".")
+	if c.skipSpace(); !c.take("Mm") {
+		c.i = start
+		return false
+	}
+	c.take(".")
+	return true
 }
 
 func (c *cursor) zone(st *stamp) bool {

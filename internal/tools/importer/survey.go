@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -16,8 +17,6 @@ type column struct {
 	name     string
 	counts   [formCount]int
 	examples [formCount]example
-	first    string // its first cell that is not missing
-	varies   bool
 	decimal  byte
 }
 
@@ -36,12 +35,6 @@ func (c *column) observe(r *row) {
 	}
 	if c.counts[f]++; c.counts[f] == 1 {
 		c.examples[f].keepFirst(r.line, cell)
-	}
-	if f != missing && !c.varies {
-		if c.first == "" {
-			c.first = strings.Clone(cell)
-		}
-		c.varies = cell != c.first
 	}
 }
 
@@ -62,10 +55,10 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 	for i, c := range t.values {
 		columns[i] = &column{index: c, name: t.name(c)}
 	}
-	repeats := newRepeats(t)
+	repeats, names := newRepeats(t), newNameWatch(t, columns, times)
 	var short, untagged, wide example
 	err := t.rows(checking, func(r *row) error {
-		when := t.timeText(r)
+		when := t.time.text(r)
 		if why := t.misshapen(r); why != "" {
 			wide.keepFirst(r.line, why)
 			return nil
@@ -88,6 +81,7 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 			}
 		}
 		repeats.observe(r, when)
+		names.observe(r, times.latest)
 		return nil
 	})
 	switch {
@@ -106,11 +100,15 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 	if err := times.settle(j.report); err != nil {
 		return nil, err
 	}
+	if err := times.settleZone(t.statedZones(), j.report); err != nil {
+		return nil, err
+	}
 	if !j.SkipTagCheck {
-		if err := repeats.check(columns, times.place); err != nil {
+		if err := cmp.Or(names.check(), repeats.check(columns, times)); err != nil {
 			return nil, err
 		}
 	}
+	columns = slices.DeleteFunc(columns, func(c *column) bool { return t.isBookkeeping(c.name) })
 	if columns, err = j.keepNumeric(columns); err != nil {
 		return nil, err
 	}

@@ -30,7 +30,12 @@ func (r *row) cell(column int) string {
 // table is a file of rows, with a time in each.
 type table struct {
 	headings []string
-	time     []int // the column of the time, or those of the date and the time of day
+	time     timeParts
+
+	sample      sample   // the first rows of data
+	above       sample   // the rows before them
+	headingLine int      // the rows above it are titles
+	index       []string // the headings that the file itself calls its index
 	// likelyDot says that 1.234 has a decimal point unless its own column shows otherwise.
 	likelyDot bool
 	// rows calls visit with each row below the headings.
@@ -57,7 +62,10 @@ func (j *job) importTable(ctx context.Context, open func(*timeline) (*table, err
 	if err != nil {
 		return err
 	}
-	if times.local && j.Zone != nil {
+	if j.RepeatedHour != "" && times.clock.zone == nil {
+		return errors.New("--repeated-hour needs --timezone")
+	}
+	if times.local && times.clock.changes() {
 		if err := checkClockChanges(t, times); err != nil {
 			return err
 		}
@@ -71,20 +79,13 @@ func checkClockChanges(t *table, times *timeline) error {
 	var device []byte
 	return t.rows(checking, func(r *row) error {
 		device = t.appendDevice(device[:0], r)
-		when := t.timeText(r)
+		when := t.time.text(r)
 		_, err := times.instant(when, device)
 		if errors.As(err, &clockChangeError{}) {
 			return fmt.Errorf("%s %d: %q %w", times.place, r.line, when, err)
 		}
 		return nil
 	})
-}
-
-func (t *table) timeText(r *row) string {
-	if len(t.time) == 2 {
-		return r.cell(t.time[0]) + " " + r.cell(t.time[1])
-	}
-	return r.cell(t.time[0])
 }
 
 // appendDevice appends a key for the row's tags.
@@ -95,10 +96,21 @@ func (t *table) appendDevice(key []byte, r *row) []byte {
 	return key
 }
 
+// unnamed starts the name of a column without a heading.
+const unnamed = "column_"
+
+func (t *table) names(columns []int) []string {
+	names := make([]string, len(columns))
+	for i, c := range columns {
+		names[i] = t.name(c)
+	}
+	return names
+}
+
 // name returns the heading of a column, or makes one up.
 func (t *table) name(column int) string {
 	if t.headings[column] == "" {
-		return "column_" + strconv.Itoa(column+1)
+		return unnamed + strconv.Itoa(column+1)
 	}
 	return t.headings[column]
 }
@@ -135,7 +147,7 @@ func (t *table) assignRoles(opts *Options, labels map[string]string) (err error)
 	}
 	for i, c := range t.tags {
 		repeated := slices.ContainsFunc(t.tags[:i], func(other int) bool { return t.name(other) == t.name(c) })
-		if _, stated := opts.Labels[t.name(c)]; repeated || stated || slices.Contains(t.time, c) {
+		if _, stated := opts.Labels[t.name(c)]; repeated || stated || slices.Contains(t.time.columns(), c) {
 			return fmt.Errorf("--tag-column %q is already the time, a label or another tag", t.name(c))
 		}
 	}
@@ -144,7 +156,7 @@ func (t *table) assignRoles(opts *Options, labels map[string]string) (err error)
 	}
 	skipped, err := t.find("--skip-column", opts.SkipColumns)
 	for c := range t.headings {
-		if !slices.Contains(t.time, c) && !slices.Contains(t.tags, c) && !slices.Contains(skipped, c) {
+		if !slices.Contains(t.time.columns(), c) && !slices.Contains(t.tags, c) && !slices.Contains(skipped, c) {
 			t.values = append(t.values, c)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -33,6 +32,9 @@ type timeline struct {
 	dates                              int
 	dayFirst, monthFirst, either, tiny example // tiny has a two-digit year
 	local                              bool    // some time has no zone
+	swapped                            example // has no month where the layout has one
+	anyClock                           bool    // some date has a time of day
+	latest                             float64 // the time observed last, on a scale that serves to compare steps
 	numbers                            epochRange
 	numbersAreDates                    int // how many also read as 20240131 or 202401311200
 	numbersAreHours                    int // how many also read as 2024013112
@@ -60,16 +62,46 @@ func (tl *timeline) isDate(s string) bool {
 	return ok && !isPlainNumber(s)
 }
 
+// glance reads a time before the whole file has been seen. Its day and month may be swapped, and its unit is only likely.
+func (tl *timeline) glance(s string) (stamp, bool) {
+	if tl.layout != "" {
+		t, zoned, err := tl.reading(s)
+		return stampOf(t.UTC(), zoned), err == nil
+	}
+	if st, ok := parseStamp(s); ok {
+		return st, true
+	}
+	days, st, split := cutSerial(s)
+	if !split && !isPlainNumber(s) {
+		return st, false
+	}
+	v := plainFloat(days)
+	if t, err := serialTime(v); err == nil && v >= firstLikelySerial && (tl.epoch == "" || tl.epoch == excel) {
+		return stampOf(t.Add(st.clock), false), true
+	}
+	for _, digits := range epochDigits {
+		if seconds := v / math.Pow10(9-digits); seconds >= earliestLikely && seconds < latestLikely {
+			return stampOf(time.UnixMilli(int64(1000*seconds)).UTC(), true), true
+		}
+	}
+	return st, false
+}
+
+// isLikely reports whether s is a time without a flag to say so, or with those given.
+func (tl *timeline) isLikely(s string) bool {
+	_, ok := tl.glance(s)
+	return ok && (tl.epoch == excel || !isPlainNumber(s) || plainFloat(s) > lastSerial)
+}
+
 // observe gathers evidence from one time, and reports whether it is one.
 func (tl *timeline) observe(s string, line int) bool {
 	if tl.layout != "" {
-		tl.local = true
-		return tl.isDate(s)
+		return tl.observeLayout(s, line)
 	}
 	st, ok := parseStamp(s)
 	if isPlainNumber(s) {
-		v, _ := strconv.ParseFloat(strings.Replace(s, ",", ".", 1), 64) // an overflow is infinite, and in no unit's range
-		tl.numbers.add(v, line)
+		tl.latest = plainFloat(s)
+		tl.numbers.add(tl.latest, line)
 		if ok {
 			tl.numbersAreDates++
 		} else if len(s) == len("2024013112") {
@@ -80,14 +112,21 @@ func (tl *timeline) observe(s string, line int) bool {
 		return true
 	}
 	if !ok {
-		return false
+		days, st, ok := cutSerial(s)
+		if ok {
+			tl.latest = plainFloat(days) + st.clock.Hours()/24
+			tl.numbers.add(plainFloat(days), line)
+		}
+		return ok
 	}
 	tl.dates++
-	tl.local = tl.local || !st.zoned
+	tl.local, tl.anyClock = tl.local || !st.zoned, tl.anyClock || st.clock > 0
+	tl.latest = float64(24*st.day) + st.clock.Hours()
+	if st.swappable && st.shortYear {
+		tl.tiny.keepFirst(line, s)
+	}
 	switch {
 	case !st.swappable:
-	case st.shortYear:
-		tl.tiny.keepFirst(line, s)
 	case st.day > 12:
 		tl.dayFirst.keepFirst(line, s)
 	case st.month > 12:
@@ -96,6 +135,17 @@ func (tl *timeline) observe(s string, line int) bool {
 		tl.either.keepFirst(line, s)
 	}
 	return true
+}
+
+func (tl *timeline) observeLayout(s string, line int) bool {
+	t, zoned, err := tl.reading(s)
+	if errors.Is(err, errNoSuchMonth) {
+		tl.swapped.keepFirst(line, s)
+	}
+	if err == nil {
+		tl.local, tl.latest = tl.local || !zoned, float64(t.UnixMicro())
+	}
+	return err == nil
 }
 
 // settle decides how the times are read, and notes each decision that the user did not make.
@@ -119,15 +169,18 @@ func (tl *timeline) settle(report *Report) error {
 			report.note("times count %s since 1970, the only unit that gives likely dates", tl.epoch)
 		}
 	}
-	if tl.local = tl.local || tl.epoch == excel; tl.local && tl.clock.zone == nil {
-		report.note("times name no zone, and are read as UTC (see --timezone)")
-	}
+	tl.local = tl.local || tl.epoch == excel
 	return nil
 }
 
 func (tl *timeline) settleOrder(report *Report) error {
 	day, month := tl.dayFirst, tl.monthFirst
 	switch {
+	case tl.swapped.line > 0:
+		return fmt.Errorf("%s %d: %q has no month where --time-format has one: are the day and month swapped?", tl.place, tl.swapped.line, tl.swapped.text)
+	case tl.order == 0 && tl.tiny.line > 0:
+		return fmt.Errorf("%s %d: the date in %q is ambiguous, because any of its numbers may be the year: pass --day-first or "+
+			"--month-first if the year is last, or else --time-format", tl.place, tl.tiny.line, tl.tiny.text)
 	case day.line > 0 && month.line > 0:
 		return fmt.Errorf("%s %d has the day first (%q) and %s %d has the month first (%q): give the file one order",
 			tl.place, day.line, day.text, tl.place, month.line, month.text)
@@ -136,9 +189,6 @@ func (tl *timeline) settleOrder(report *Report) error {
 	case tl.order == DayFirst && month.line > 0:
 		return fmt.Errorf("%s %d: %q does not have the day first: pass --month-first", tl.place, month.line, month.text)
 	case tl.order != 0:
-	case tl.tiny.line > 0:
-		return fmt.Errorf("%s %d: the date in %q is ambiguous, because any of its numbers may be the year: pass --day-first or "+
-			"--month-first if the year is last, or else --time-format", tl.place, tl.tiny.line, tl.tiny.text)
 	case day.line > 0:
 		tl.order = DayFirst
 		report.note("dates have the day first, as %s %d shows (%s)", tl.place, day.line, day.text)
@@ -156,7 +206,8 @@ func (tl *timeline) settleOrder(report *Report) error {
 func (tl *timeline) rewind() { tl.clock.latest = map[string]time.Time{} }
 
 var (
-	errNotATime = errors.New("is not a time that import can read (see --time-format)")
+	errNotATime    = errors.New("is not a time that import can read (see --time-format)")
+	errNoSuchMonth = errors.New("has no month where --time-format has one")
 
 	firstInstant, lastInstant = time.Unix(0, math.MinInt64), time.Unix(0, math.MaxInt64)
 )
@@ -179,14 +230,23 @@ func (tl *timeline) instant(s string, device []byte) (int64, error) {
 // reading returns an instant if the text names its zone, and otherwise what the local clock showed.
 func (tl *timeline) reading(s string) (t time.Time, zoned bool, err error) {
 	if tl.layout != "" {
-		if t, err = time.Parse(tl.layout, s); err != nil {
+		t, err = time.Parse(tl.layout, s)
+		if misfit, ok := errors.AsType[*time.ParseError](err); ok && strings.Contains(misfit.Message, "month out of range") {
+			return t, false, errNoSuchMonth
+		} else if err != nil {
 			return t, false, errors.New("does not fit --time-format")
 		}
 		return t, strings.Contains(tl.layout, "-07") || strings.Contains(tl.layout, "Z07"), nil
 	}
 	if tl.epoch == excel && isPlainNumber(s) {
-		t, err = parseSerial(s)
+		t, err = serialTime(plainFloat(s))
 		return t, false, err
+	}
+	if tl.epoch == excel {
+		if days, st, ok := cutSerial(s); ok {
+			t, err = serialTime(plainFloat(days))
+			return t.Add(st.clock), false, err
+		}
 	}
 	st, ok := parseStamp(s)
 	if st.swappable && tl.order == MonthFirst {
@@ -195,5 +255,5 @@ func (tl *timeline) reading(s string) (t time.Time, zoned bool, err error) {
 	if !ok || !st.valid() {
 		return t, false, errNotATime
 	}
-	return st.wall().Add(-st.offset), st.zoned, nil
+	return st.instant(), st.zoned, nil
 }

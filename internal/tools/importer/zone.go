@@ -30,6 +30,15 @@ type localClock struct {
 	latest   map[string]time.Time // of each device, for InOrder
 }
 
+// changes reports whether the zone's clocks were ever changed.
+func (c *localClock) changes() bool {
+	if c.zone == nil {
+		return false
+	}
+	start, end := time.Unix(0, 0).In(c.zone).ZoneBounds()
+	return !start.IsZero() || !end.IsZero()
+}
+
 // instants returns the earlier and the later instant at which the zone's clocks showed wall.
 // They are usually equal, and zero if the clocks skipped it.
 func (c *localClock) instants(wall time.Time) (early, late time.Time) {

@@ -1,0 +1,183 @@
+package exporter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// The columns of a Parquet export. Those of the labels come after the name.
+const nameColumn, timeColumn, valueColumn = "name", "time", "value"
+
+const (
+	// groupRows bounds a row group, which the library holds in memory.
+	groupRows = 1 << 20
+	// runRows is how many values go to a column at a time.
+	runRows = 4096
+)
+
+// parquetWriter writes a row for each point, with a column for each label. Parquet needs its columns before its rows, and
+// the last series may bring a new label, so the points wait in a temporary file.
+type parquetWriter struct {
+	*arrowWriter
+	ctx    context.Context
+	out    io.Writer
+	spool  *os.File
+	labels map[string]bool
+}
+
+func newParquetWriter(ctx context.Context, out io.Writer, in *client.Export) (*parquetWriter, error) {
+	spool, err := os.CreateTemp("", "shardline-export-")
+	if err != nil {
+		return nil, err
+	}
+	removed := os.Remove(spool.Name()) // the open file outlives its name
+	stream, err := newArrowWriter(spool, ArrowZstd, in)
+	if err = errors.Join(removed, err); err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return &parquetWriter{arrowWriter: stream, ctx: ctx, out: out, spool: spool, labels: map[string]bool{}}, nil
+}
+
+func (p *parquetWriter) Write(points client.Points) error {
+	for name := range points.Labels {
+		p.labels[name] = true
+	}
+	return p.arrowWriter.Write(points)
+}
+
+func (p *parquetWriter) stop() {
+	p.arrowWriter.stop()
+	_ = p.spool.Close() // it holds nothing to keep
+}
+
+func (p *parquetWriter) Close() error {
+	if err := p.arrowWriter.Close(); err != nil {
+		return err
+	}
+	if _, err := p.spool.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	frame, err := zstd.NewReader(p.spool)
+	if err != nil {
+		return err
+	}
+	defer frame.Close()
+	in, err := arrowio.NewReader(frame)
+	if err != nil {
+		return err
+	}
+	table := newFlatTable(p.out, slices.Sorted(maps.Keys(p.labels)), in.Header)
+	for p.ctx.Err() == nil {
+		line, err := in.Next()
+		if errors.Is(err, io.EOF) {
+			return table.file.Close()
+		} else if err != nil {
+			return fmt.Errorf("the temporary file: %w", err)
+		}
+		if err := table.add(line); err != nil {
+			return err
+		}
+	}
+	return p.ctx.Err()
+}
+
+// flatTable is a Parquet file being written.
+type flatTable struct {
+	file   *parquet.GenericWriter[any]
+	labels []string
+	rows   int // in the open row group
+	run    []parquet.Value
+}
+
+// ordered is a group whose columns keep their order. The library's own sorts them by name.
+type ordered struct {
+	parquet.Group
+	fields []parquet.Field
+}
+
+func (o *ordered) Fields() []parquet.Field { return o.fields }
+
+func (o *ordered) add(name string, node parquet.Node) {
+	o.Group[name], o.fields = node, append(o.fields, parquet.Group{name: node}.Fields()...)
+}
+
+// columnNames returns the column of each label. SQL ignores case, so one that would pass for another gets a prefix.
+func columnNames(labels []string) []string {
+	taken := map[string]bool{nameColumn: true, timeColumn: true, valueColumn: true}
+	names := make([]string, len(labels))
+	for i, name := range labels {
+		for taken[strings.ToLower(name)] || name != labels[i] && slices.Contains(labels, name) {
+			name = "label_" + name
+		}
+		names[i], taken[strings.ToLower(name)] = name, true
+	}
+	return names
+}
+
+func newFlatTable(out io.Writer, labels []string, h arrowio.Header) *flatTable {
+	columns, words := &ordered{Group: parquet.Group{}}, parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
+	columns.add(nameColumn, words)
+	for _, name := range columnNames(labels) {
+		columns.add(name, parquet.Optional(words))
+	}
+	columns.add(timeColumn, parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
+	columns.add(valueColumn, parquet.Leaf(parquet.DoubleType))
+	return &flatTable{labels: labels, run: make([]parquet.Value, runRows), file: parquet.NewGenericWriter[any](out,
+		parquet.NewSchema("points", columns), parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata("snapshot", h.Snapshot),
+		parquet.KeyValueMetadata("start", strconv.FormatInt(h.Start, 10)), parquet.KeyValueMetadata("end", strconv.FormatInt(h.End, 10)))}
+}
+
+func (f *flatTable) add(line *chart.Line) error {
+	words := make([]parquet.Value, 1+len(f.labels)) // null unless set
+	words[0] = parquet.ByteArrayValue([]byte(line.Series.Name))
+	for name, value := range series.Labels(line.Series.Device) {
+		at, _ := slices.BinarySearch(f.labels, name)
+		words[1+at] = parquet.ByteArrayValue([]byte(value)).Level(0, 1, 1+at)
+	}
+	for from := 0; from < len(line.T); from += runRows {
+		to := min(from+runRows, len(line.T))
+		if err := f.addRun(words, line.T[from:to], line.V[from:to]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *flatTable) addRun(words []parquet.Value, t []int64, v []float64) error {
+	run := f.run[:len(t)]
+	for c, column := range f.file.ColumnWriters() {
+		for i := range run {
+			switch c {
+			case len(words):
+				run[i] = parquet.Int64Value(t[i])
+			case len(words) + 1:
+				run[i] = parquet.DoubleValue(v[i])
+			default:
+				run[i] = words[c]
+			}
+		}
+		if _, err := column.WriteRowValues(run); err != nil {
+			return err
+		}
+	}
+	if f.rows += len(t); f.rows < groupRows {
+		return nil
+	}
+	f.rows = 0
+	return f.file.Flush()
+}

@@ -1,0 +1,152 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+)
+
+// expect imports a file. A want that starts with "!" is part of the message of a refusal, after which nothing may be stored.
+func expect(t *testing.T, content string, opts Options, want string) {
+	t.Helper()
+	f := newFakeCluster(t)
+	report, err := f.load(t, content, opts)
+	if message, refused := strings.CutPrefix(want, "!"); refused {
+		if err == nil || !strings.Contains(err.Error(), message) || len(f.points) > 0 {
+			t.Errorf("%.100q: want an error with %q; got %v, and stored %.200s", content, message, err, f)
+		}
+	} else if err != nil || report.Refused > 0 || f.String() != want {
+		t.Errorf("%.100q: stored %.300s; error %v; problems %v", content, f, err, report.Problems)
+	}
+}
+
+const twoPoints = "kw 2024-03-20T09:05:00=1.5 2024-03-21T14:30:00=2.5"
+
+func TestTimesInParts(t *testing.T) {
+	for _, content := range []string{
+		"Date;Time;kw\n2024-03-20;09.05.00;1,5\n2024-03-21;14.30.00;2,5\n",
+		"Date;Time;kw\n2024-03-20;9.05;1,5\n2024-03-21;14.30;2,5\n",
+		"Date,Time,kw\n2024-03-20,905,1.5\n2024-03-21,1430,2.5\n",
+		"Date,Time (UTC),kw\n20240320,090500,1.5\n20240321,143000,2.5\n",
+		"Fecha,Hora,kw\n20/03/2024,9:05:00 a. m.,1.5\n21/03/2024,2:30:00 p.\u00a0m.,2.5\n",
+		"Date,Heure,kw\n20/03/2024,9h05,1.5\n21/03/2024,14h30,2.5\n",
+		"Date,Time,Half,kw\n2024-03-20,9:05,AM,1.5\n2024-03-21,2:30,PM,2.5\n",
+		"Date,Time,kw\n2024-03-20 00:00:00,09:05,1.5\n2024-03-21 00:00:00,14:30,2.5\n",
+		"Date,Hour,Min,kw\n2024-03-20,9,5,1.5\n2024-03-21,14,30,2.5\n",
+		"Year,Month,Day,Hour,Minute,kw\n2024,3,20,9,5,1.5\n2024,3,21,14,30,2.5\n",
+		"kw,dd,MM,YYYY,hh,mm,ss\n1.5,20.0,Mar,2024.0,9,5,0\n2.5,21.0,Mar,2024.0,14,30,0\n",
+		"Year,DOY,HHMM,kw\n2024,80,905,1.5\n2024,81,1430,2.5\n",
+		"Source,Id,Lat\nModel,7,39.5\nYear,Month,Day,Hour,Minute,kw\n2024,3,20,9,5,1.5\n2024,3,21,14,30,2.5\n",
+		"time,tz,kw\n2024-03-20 10:05,+01:00,1.5\n2024-03-21 16:30,+02:00,2.5\n",
+		// Rivals that say the same, or less.
+		"day,when,kw\n2024-03-20,2024-03-20 09:05,1.5\n2024-03-21,2024-03-21 14:30,2.5\n",
+		"day,ts,kw\n2024-03-20,1710925500,1.5\n2024-03-21,1711031400,2.5\n",
+		"local,world,kw\n2024-03-20 10:05,2024-03-20T09:05Z,1.5\n2024-03-21 15:30,2024-03-21T14:30Z,2.5\n",
+		"#group,false,false,true,false,false\n#datatype,string,long,dateTime:RFC3339,dateTime:RFC3339,double\n#default,_result,,,,\n" +
+			",result,table,_start,_time,kw\n,,0,2024-03-01T01:00:00Z,2024-03-20T09:05:00Z,1.5\n,,0,2024-03-01T01:00:00Z,2024-03-21T14:30:00Z,2.5\n",
+	} {
+		expect(t, content, Options{}, twoPoints)
+	}
+	const serial = "Date,Time,kw\n45371,09:05:00,1.5\n45372,14:30:00,2.5\n"
+	expect(t, serial, Options{}, "!excel")
+	expect(t, serial, Options{Epoch: excel}, twoPoints)
+	expect(t, "a,b,c,d,e,kw\n2024,3,20,9,5,1.5\n2024,3,21,14,30,2.5\n", Options{TimeColumns: strings.Split("abcde", "")}, twoPoints)
+	expect(t, "Date,Hour,v\n2024-03-20,24,1\n", Options{}, "v 2024-03-21T00:00:00=1")
+	expect(t, "Date,Time,Millitm,v\n2024-03-20,10:00:01,7,1\n", Options{}, "v 2024-03-20T10:00:01.007=1")
+}
+
+func TestNoColumnThatMaySayWhenIsDropped(t *testing.T) {
+	for content, want := range map[string]string{
+		"Date,Time,v\n2024-03-20,half past two,1\n":                                     `!"Time"`,
+		"Date,Time,v\n2024-03-20,870,1\n":                                               `!"Time"`,
+		"Date,Time (s),v\n2024-03-20,100,1\n":                                           `!"Time (s)"`,
+		"Date,Hour,v\n2024-03-20,13.50,1\n":                                             `!"Hour"`,
+		"Date,Sunrise,v\n2024-03-20,06:10,1\n2024-03-21,06:08,1\n":                      `!--skip-column "Sunrise"`,
+		"start,end,v\n2024-03-20 10:00,2024-03-20 10:15,1\n":                            "!--time-column",
+		"day,saved,v\n2024-03-20,2024-06-01 10:15,1\n":                                  "!--time-column",
+		"time,tz_cd,v\n2024-03-20 10:00,EDT,1\n":                                        "!--timezone",
+		"Year,Week,v\n2024,3,1\n":                                                       "!--time-column",
+		"d,x,v\n2024-03-20,.1,1.5\n2024-03-20,.2,2\n2024-03-20,.3,3\n2024-03-20,.4,4\n": "!no time of day",
+	} {
+		expect(t, content, Options{}, want)
+	}
+	expect(t, "Date,Time,v\n20|03|24,10:00,1\n", Options{TimeLayout: "02|01|06", Delimiter: ','}, `!"Time"`)
+	expect(t, "Date,Sunrise,v\n2024-03-20,06:10,1\n", Options{SkipColumns: []string{"Sunrise"}}, "v 2024-03-20T00:00:00=1")
+}
+
+func TestAFlagThatTheFileContradicts(t *testing.T) {
+	const content = "time,v\n03/04/22 12:00,1\n03/18/22 12:00,2\n"
+	expect(t, content, Options{DateOrder: DayFirst}, "!--month-first")
+	expect(t, content, Options{TimeLayout: "02/01/06 15:04"}, "!swapped")
+	expect(t, content, Options{DateOrder: MonthFirst}, "v 2022-03-04T12:00:00=1 2022-03-18T12:00:00=2")
+}
+
+func TestStatedZones(t *testing.T) {
+	const data, right = "2024-03-20 10:00,1\n", "v 2024-03-20T16:00:00=1"
+	for above, want := range map[string]string{
+		"\"Date Time, GMT-06:00\",v\n":                     right,
+		"time (-0600),v\n":                                 right,
+		"time,v\nUTC-6,kW\n":                               right,
+		"Time Zone:,UTC-6:00\n\ntime,v\n":                  right,
+		"# timezone = -06:00\ntime,v\n":                    right,
+		"All times are UTC−06\ntime,v\n":                   right,
+		"lat,lon,timezone\nN,W,America/Denver\n\ntime,v\n": right,
+		"Saved 2024-04-01 12:00 GMT+2\ntime,v\n":           "v 2024-03-20T10:00:00=1",
+		"Site zone: UTC-6\ntime (UTC),v\n":                 "v 2024-03-20T10:00:00=1",
+		"time (CST),v\n":                                   "!--timezone",
+		"Time zone: Mountain\ntime,v\n":                    "!--timezone",
+		"Time zone:,(UTC-07:00) Mountain Time\ntime,v\n":   "!--timezone",
+		"UTC offset (min):,-360\ntime,v\n":                 "!--timezone",
+		"Logger zone: UTC-6\nSite zone: UTC-7\ntime,v\n":   "!two zones",
+	} {
+		expect(t, above+data, Options{}, want)
+		expect(t, above+data, Options{Zone: time.FixedZone("", 3600)}, "v 2024-03-20T09:00:00=1")
+	}
+	expect(t, "Time zone: Mountain\ntime,v\n2024-03-20 16:00Z,1\n", Options{}, right)
+}
+
+func TestNoColumnThatMayNameSeriesIsDropped(t *testing.T) {
+	rows := func(heading string, cells func(i int) (second int, name string)) string {
+		text := "time," + heading + ",v\n"
+		for i := range 40 {
+			second, name := cells(i)
+			text += fmt.Sprintf("%d,%s,%d.5\n", 1700000000+second, name, i)
+		}
+		return text
+	}
+	inTurn := func(i int) (int, string) { return i, []string{"flow", "level"}[i%2] }
+	inBlocks := func(i int) (int, string) { return 10*(i%20) + i/20, []string{"flow", "level"}[i/20] }
+	nowAndThen := func(i int) (int, string) { return i, []string{"on", "off"}[i/7%2] }
+	for _, heading := range []string{"TagName", "VarName", "path", "entity_id", "_field"} {
+		expect(t, rows(heading, nowAndThen), Options{}, fmt.Sprintf("!--tag-column %q", heading))
+	}
+	expect(t, rows("Messstelle", inTurn), Options{}, "!--tag-column")
+	expect(t, rows("Messstelle", inBlocks), Options{}, "!--tag-column")
+	expect(t, rows("probe_id", func(i int) (int, string) { return i, fmt.Sprint(i % 3) }), Options{}, "!--tag-column")
+	for _, content := range []string{
+		rows("Pumpe", nowAndThen), rows("Quality", inTurn), rows("id", func(i int) (int, string) { return i, fmt.Sprint("r", i) }),
+	} {
+		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 40 {
+			t.Errorf("%.60q: error %v", content, err)
+		}
+	}
+	expect(t, "time,entity_id,name,v\n2024-01-01,a,Hall,1\n2024-01-02,b,Roof,2\n", Options{TagColumns: []string{"entity_id"}},
+		`v{entity_id="a"} 2024-01-01T00:00:00=1; v{entity_id="b"} 2024-01-02T00:00:00=2`)
+}
+
+func TestLayouts(t *testing.T) {
+	const data = "2024-03-20 09:05\t1.5\n2024-03-21 14:30\t2.5\n"
+	settings := strings.Repeat("Channel:\t1\nSince:\t2020-01-01 00:00\nPlace:\t54.5\t3.25\nNote: north, 80\n\n", 150)
+	expect(t, settings+"Data\nTimestamp\tkw\n"+data, Options{}, twoPoints)
+	expect(t, settings+"t\tkw\n1710925500\t1.5\n1711031400\t2.5\n", Options{}, twoPoints)
+	expect(t, "time\tkw\n"+data+"\nMade by us", Options{}, twoPoints)
+	expect(t, data, Options{}, strings.Replace(twoPoints, "kw", "column_2", 1))
+	expect(t, "Logger 7\n1.5,1710925500\n2.5,1711031400\n", Options{TimeColumns: []string{"column_2"}}, strings.Replace(twoPoints, "kw", "column_1", 1))
+	expect(t, data+"time\tkw\n"+data, Options{}, "!--heading-line")
+	expect(t, "time;kw\n"+data, Options{}, "!--heading-line")
+	expect(t, ",I5,I5\n,a,b\n,Analog,Analog\nDD.MM.YYYY,[W],[V]\n20.03.2024,1,2\n", Options{}, "a 2024-03-20T00:00:00=1; b 2024-03-20T00:00:00=2")
+	expect(t, ",T1,,T2\ntime,a,b,a\n2024-03-20,1,2,3\n", Options{},
+		`{"T1 a"} 2024-03-20T00:00:00=1; {"T1 b"} 2024-03-20T00:00:00=2; {"T2 a"} 2024-03-20T00:00:00=3`)
+	expect(t, "time,v\n2024-03-20,1\n", Options{Database: "farm/year"}, `v{_db="farm",_rp="year"} 2024-03-20T00:00:00=1`)
+}

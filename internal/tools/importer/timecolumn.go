@@ -1,0 +1,155 @@
+package importer
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// timeHeading matches the usual names of a time column.
+var timeHeading = regexp.MustCompile(`(?i)time|date|stamp|epoch|dttm|datum|zeit|fecha|^t$|^t ?[(\[]|(^|[^a-z\d])(ts|dt|utc|unix)([^a-z\d]|$)`)
+
+// timeFinder decides, from a table's headings and sample, which columns say when a row is.
+type timeFinder struct {
+	*table
+	*Options
+	times *timeline
+}
+
+// findTime sets the table's time. It fails if another column may be the time, or a part of it.
+func (j *job) findTime(t *table, times *timeline) error {
+	f := timeFinder{t, &j.Options, times}
+	named, err := t.find("--time-column", j.TimeColumns)
+	switch {
+	case err != nil:
+		return err
+	case len(j.TimeColumns) > 1:
+		err = f.joinNamed(named)
+	case len(named) > 0:
+		err = f.complete(named[0])
+	default:
+		err = f.choose()
+	}
+	if err == nil {
+		j.report.note("the time is in %s", quoteAll(t.names(t.time.columns())))
+	}
+	return err
+}
+
+// free returns the columns that pass a test, and that neither a flag nor the time has taken.
+func (f timeFinder) free(test func(column int) bool) (columns []int) {
+	for c := range f.headings {
+		taken := slices.Contains(f.TagColumns, f.name(c)) || slices.Contains(f.SkipColumns, f.name(c)) || slices.Contains(f.time.columns(), c)
+		if !taken && test(c) {
+			columns = append(columns, c)
+		}
+	}
+	return columns
+}
+
+// mostly reports whether at least half of a column's cells, and some, pass a test.
+func (f timeFinder) mostly(column int, test func(string) bool) bool {
+	n := f.sample.count(column, test)
+	return n > 0 && 2*n >= f.sample.count(column, isFilled)
+}
+
+func (f timeFinder) choose() error {
+	rivals := f.free(func(c int) bool { return f.mostly(c, f.times.isDate) })
+	if dates := slices.DeleteFunc(slices.Clone(rivals), f.isDottedClock); len(dates) > 0 {
+		rivals = dates
+	}
+	isCount := func(c int) bool { return timeHeading.MatchString(f.headings[c]) && f.mostly(c, isPlainNumber) }
+	if !slices.ContainsFunc(rivals, func(c int) bool { return f.detail(c) > toTheDay }) {
+		rivals = append(rivals, f.free(func(c int) bool { return isCount(c) && f.mostly(c, f.times.isLikely) })...)
+	}
+	isStated := func(c int) bool { return f.headings[c] == fluxTime || slices.Contains(f.index, f.headings[c]) }
+	if slices.ContainsFunc(rivals, isStated) {
+		rivals = slices.DeleteFunc(rivals, func(c int) bool { return !isStated(c) })
+	}
+	if len(rivals) > 0 {
+		return f.chooseAmong(rivals)
+	}
+	// What is left is not a likely time as it stands, and the reading of the whole file says which flag it needs.
+	for _, test := range []func(int) bool{
+		func(c int) bool { return yearHeading.MatchString(f.headings[c]) },
+		isCount,
+		func(c int) bool {
+			return c == 0 && f.mostly(c, isPlainNumber) && (f.Epoch != "" || f.mostly(c, f.times.isLikely))
+		},
+	} {
+		if found := f.free(test); found != nil {
+			return f.complete(found[0])
+		}
+	}
+	return fmt.Errorf("found no column of times among %.1000s: pass --time-column, and --time-format or --epoch if need be",
+		quoteAll(f.names(f.free(func(int) bool { return true }))))
+}
+
+// isDottedClock reports whether a column holds times of day such as 09.05.00, which also read as dates.
+func (f timeFinder) isDottedClock(column int) bool {
+	return clockHeading.MatchString(f.headings[column]) && f.mostly(column, clockLike.MatchString)
+}
+
+// chooseAmong takes the column that says the most, provided that the others say nothing else.
+func (f timeFinder) chooseAmong(rivals []int) error {
+	best := slices.MaxFunc(rivals, func(a, b int) int { return int(f.detail(a) - f.detail(b)) })
+	for _, c := range rivals {
+		if c != best && !f.agrees(c, best) {
+			return fmt.Errorf("the columns %s hold different times: pass --time-column with the one that says when a row was measured",
+				quoteAll(f.names(rivals)))
+		}
+	}
+	return f.complete(best)
+}
+
+// detail is how much a column's times say.
+type detail int
+
+const (
+	toTheDay detail = iota
+	withClock
+	withZone
+)
+
+func (f timeFinder) detail(column int) detail {
+	for i := range f.sample {
+		if st, ok := f.times.glance(f.sample[i].cell(column)); ok && st.clock > 0 {
+			return withClock + detail(oneIf(st.zoned))
+		}
+	}
+	return toTheDay
+}
+
+// agrees reports whether a column holds the times of another, or their dates, or their readings on a local clock.
+func (f timeFinder) agrees(column, best int) bool {
+	own, most := f.detail(column), f.detail(best)
+	same := func(a, b stamp) bool {
+		switch apart := a.instant().Sub(b.instant()).Abs(); own {
+		case most:
+			return apart == 0
+		case toTheDay:
+			return apart < 48*time.Hour
+		default:
+			return apart <= 14*time.Hour && apart%(15*time.Minute) == 0
+		}
+	}
+	return !slices.ContainsFunc(f.sample, func(r row) bool {
+		a, okA := f.times.glance(r.cell(column))
+		b, okB := f.times.glance(r.cell(best))
+		agree := okB && (same(a, b) || a.swappable && same(a.swapped(), b) || b.swappable && same(a, b.swapped()))
+		return okA && !agree
+	})
+}
+
+// The columns that InfluxDB's query CSV and pandas add to a table.
+const (
+	fluxTime, fluxTable = "_time", "table"
+	pandasIndex         = "__index_level_"
+)
+
+// isBookkeeping reports whether a column's numbers only count rows or tables, for the program that wrote them.
+func (t *table) isBookkeeping(name string) bool {
+	return strings.HasPrefix(name, pandasIndex) || name == fluxTable && slices.Contains(t.headings, fluxTime)
+}

@@ -1,0 +1,250 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// timePart is a column that holds a row's time, or a part of it.
+type timePart struct {
+	column        int
+	before, after string // what joins it to the other parts
+	digits        int    // its number is padded with zeros to this many
+	trim          string // an ending that says nothing
+}
+
+// timeParts spells a time that is spread over columns as if it were in one, so that all times obey the same rules.
+type timeParts []timePart
+
+func (parts timeParts) columns() []int {
+	columns := make([]int, len(parts))
+	for i, p := range parts {
+		columns[i] = p.column
+	}
+	return columns
+}
+
+func (parts timeParts) text(r *row) string {
+	if len(parts) == 1 {
+		return r.cell(parts[0].column)
+	}
+	text := make([]byte, 0, 64)
+	for _, p := range parts {
+		cell := strings.TrimSuffix(r.cell(p.column), p.trim)
+		text = append(text, p.before...)
+		for n := skipDigits(cell, 0); n > 0 && n < p.digits; n++ {
+			text = append(text, '0')
+		}
+		text = append(append(text, cell...), p.after...)
+	}
+	return string(text)
+}
+
+// numberPart is a part that may have been saved as a float.
+func numberPart(column int, before string, digits int) timePart {
+	return timePart{column: column, before: before, digits: digits, trim: ".0"}
+}
+
+// headingOf matches the names, with any remark on the format or the zone after them.
+func headingOf(names string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)^#? ?((local|utc)[ _])?(` + names + `)([ _]?[(\[].*|[ _,]+(utc|gmt|local|lst).*)?$`)
+}
+
+var (
+	yearHeading      = headingOf(`year|yyyy|yy|yr|jahr|année|annee|año|ano|anno|jaar`)
+	monthHeading     = headingOf(`month|mm|mo|mon|monat|mois|mes|mese|maand`)
+	dayHeading       = headingOf(`day|dd|dy|da|tag|jour|día|dia|giorno|dag`)
+	dayOfYearHeading = headingOf(`doy|jday|day[ _]?of[ _]?year|julian[ _]?day`)
+	hourHeading      = headingOf(`hour|hh|hr|hour[ _]?ending|stunde|heure|hora|ora|uur`)
+	minuteHeading    = headingOf(`minute|min|mm|mi|mn|minuto|minuut`)
+	secondHeading    = headingOf(`second|sec|ss|sekunde|seconde|segundo`)
+	milliHeading     = headingOf(`millisecond|millis|millitm|msec`)
+	clockHeading     = headingOf(`time|time[ _]?of[ _]?day|clock|hh:?mm(:?ss)?|hrmn|utc|gmt|zeit|uhrzeit|tid|tijd|czas`)
+	zoneHeading      = regexp.MustCompile(`(?i)time[ _]?zone|zeitzone|(^|[^a-z])tz([^a-z]|$)|(utc|gmt)[ _]?offset`)
+
+	// A count of seconds or minutes must not pass for 1430.
+	unitInHeading = regexp.MustCompile(`(?i)[(\[](m?s|secs?|seconds|mins?|minutes|h|hours)[)\]]`)
+	midnight      = regexp.MustCompile(`(?i)[ T](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)Z?$`)
+	clockLike     = regexp.MustCompile(`^\d\d?([:h]\d\d|\.\d\d\.\d\d($|\D))`)
+	halfOfDay     = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
+)
+
+// next returns the first free column under a heading, or -1.
+func (f timeFinder) next(heading *regexp.Regexp) int {
+	return append(f.free(func(c int) bool { return heading.MatchString(f.headings[c]) }), -1)[0]
+}
+
+// complete starts the time with a column, and adds the columns that hold the rest of it.
+func (f timeFinder) complete(first int) error {
+	f.time = timeParts{{column: first}}
+	if yearHeading.MatchString(f.headings[first]) && f.mostly(first, isYear) {
+		month, day, dayOfYear := f.next(monthHeading), f.next(dayHeading), f.next(dayOfYearHeading)
+		switch {
+		case month >= 0 && day >= 0:
+			f.time = timeParts{numberPart(first, "", 0), numberPart(month, "-", 0), numberPart(day, "-", 0)}
+		case dayOfYear >= 0:
+			f.time = timeParts{numberPart(first, "", 0), numberPart(dayOfYear, ordinalDay, 0)}
+		default:
+			return fmt.Errorf("%q holds years, but no headings name a month and a day: pass --time-column for each part, from the year on", f.name(first))
+		}
+	}
+	if err := f.addClock(); err != nil {
+		return err
+	}
+	return f.addEndings()
+}
+
+func isYear(cell string) bool {
+	return len(strings.TrimSuffix(cell, ".0")) == len("2024") && skipDigits(cell, 0) == len("2024")
+}
+
+// joinNamed takes a year, month and day, or a date, and then a time of day, or an hour, minute and second.
+func (f timeFinder) joinNamed(columns []int) error {
+	f.time = timeParts{{column: columns[0]}}
+	rest := columns[1:]
+	switch {
+	case f.TimeLayout != "":
+		for _, c := range rest {
+			f.time = append(f.time, timePart{column: c, before: " "})
+		}
+		return nil
+	case len(rest) >= 2 && f.mostly(columns[0], isYear):
+		f.time, rest = timeParts{numberPart(columns[0], "", 0), numberPart(rest[0], "-", 0), numberPart(rest[1], "-", 0)}, rest[2:]
+	}
+	if len(rest) > 3 {
+		return errors.New("--time-column takes a date, or a year, month and day, and then a time of day, or an hour, minute and second")
+	}
+	if len(rest) > 0 {
+		if err := f.joinClock(rest); err != nil {
+			return err
+		}
+	}
+	return f.addEndings()
+}
+
+// dated returns the rows of the sample whose time, as far as it is known, is a date.
+func (f timeFinder) dated() (rows sample, anyClock bool) {
+	for _, r := range f.sample {
+		if st, ok := f.times.glance(f.time.text(&r)); ok {
+			rows, anyClock = append(rows, r), anyClock || st.clock > 0
+		}
+	}
+	return rows, anyClock
+}
+
+// addClock looks for the time of day of a date that has none.
+func (f timeFinder) addClock() error {
+	rows, anyClock := f.dated()
+	if anyClock || len(rows) == 0 {
+		return nil
+	}
+	isClocks := func(c int) bool { return f.mostly(c, clockLike.MatchString) }
+	named := f.free(func(c int) bool {
+		return clockHeading.MatchString(f.headings[c]) && f.sample.count(c, isFilled) > 0 && (isClocks(c) || !f.mostly(c, f.times.isDate))
+	})
+	if len(named) == 0 {
+		named = f.free(func(c int) bool { return hourHeading.MatchString(f.headings[c]) })
+	}
+	others, beside := f.free(isClocks), f.time[len(f.time)-1].column+1
+	// Under any other heading, such as Sunrise, a time of day is the row's only if it tells apart the rows of one date.
+	datesRepeat := len(rows) > 1 && f.time.text(&rows[len(rows)/2]) == f.time.text(&rows[len(rows)/2-1])
+	switch {
+	case len(named) == 1:
+		return f.joinClock(f.withMinutes(named[0]))
+	case len(named) == 0 && slices.Contains(others, beside) && (f.headings[beside] == "" || datesRepeat):
+		return f.joinClock([]int{beside})
+	case len(named)+len(others) == 0:
+		return nil
+	}
+	c := append(named, others...)[0]
+	return fmt.Errorf("%q may hold the time of day: pass --time-column %q --time-column %q if it does, or else --skip-column %[1]q",
+		f.name(c), f.name(f.time[0].column), f.name(c))
+}
+
+// withMinutes returns the column of a time of day, and those of its minute and second if it holds the hour.
+func (f timeFinder) withMinutes(clock int) []int {
+	columns := []int{clock}
+	for _, heading := range []*regexp.Regexp{minuteHeading, secondHeading} {
+		c := f.next(heading)
+		if c < 0 || !hourHeading.MatchString(f.headings[clock]) || !f.mostly(clock, isPlainNumber) {
+			break
+		}
+		columns = append(columns, c)
+	}
+	return columns
+}
+
+// joinClock adds a time of day in the form that its cells have.
+func (f timeFinder) joinClock(columns []int) error {
+	rows, _ := f.dated()
+	c := columns[0]
+	longest, marks := 0, ""
+	for _, r := range rows {
+		if cell := strings.TrimSuffix(r.cell(c), ".0"); startsWithDigit(cell) {
+			longest, marks = max(longest, len(cell)), max(marks, cell[skipDigits(cell, 0):])
+		}
+	}
+	if len(rows) > 0 && len(f.time) == 1 {
+		f.time[0].trim = midnight.FindString(rows[0].cell(f.time[0].column))
+	}
+	isHour, isCount := hourHeading.MatchString(f.headings[c]), unitInHeading.MatchString(f.headings[c])
+	var parts timeParts
+	switch {
+	case len(columns) > 1:
+		parts = timeParts{numberPart(c, " ", 2)}
+		for _, c := range columns[1:] {
+			parts = append(parts, numberPart(c, ":", 2))
+		}
+	case marks != "" && f.mostly(c, isPlainNumber) && (isHour || isCount): // 13.50 may be half past
+	case marks != "":
+		parts = timeParts{{column: c, before: " "}}
+	case longest <= len("24") && isHour:
+		parts = timeParts{{column: c, before: " ", after: ":00", trim: ".0"}}
+	case longest >= len("930") && longest != len("86400") && !isCount:
+		parts = timeParts{numberPart(c, " ", max(longest, len("0930")))}
+	}
+	// Colons prove the form, and a bad cell among them is only a bad row.
+	if bad := f.misfits(rows, parts); parts == nil || len(bad) > 0 && (!f.mostly(c, isClock) || 2*len(bad) > len(rows)) {
+		return fmt.Errorf("%q seems to hold the time of day, but import cannot read it (as in %.40q): pass --time-column for each "+
+			"part with --time-format, or --skip-column %[1]q if the rows are whole days", f.name(c), append(bad, f.sample...)[0].cell(c))
+	}
+	f.time = append(f.time, parts...)
+	return nil
+}
+
+// misfits returns the rows whose time cannot be read with more parts.
+func (f timeFinder) misfits(rows sample, more timeParts) (bad sample) {
+	parts := slices.Concat(f.time, more)
+	for _, r := range rows {
+		if _, ok := f.times.glance(parts.text(&r)); !ok {
+			bad = append(bad, r)
+		}
+	}
+	return bad
+}
+
+// addEndings adds the columns that hold the milliseconds, AM or PM, and the zone.
+func (f timeFinder) addEndings() error {
+	half := append(f.free(func(c int) bool { return f.mostly(c, halfOfDay.MatchString) }), -1)[0]
+	zone := f.next(zoneHeading)
+	for _, part := range []timePart{numberPart(f.next(milliHeading), ".", 3), {column: half, before: " "}, {column: zone, before: " "}} {
+		if part.column < 0 || f.sample.count(part.column, isFilled) == 0 {
+			continue
+		}
+		rows, _ := f.dated()
+		bad := f.misfits(rows, timeParts{part})
+		if len(bad) == 0 {
+			f.time = append(f.time, part)
+			continue
+		}
+		if st, _ := f.times.glance(f.time.text(&bad[0])); part.column == zone && (st.zoned || f.Zone != nil) {
+			continue
+		}
+		return fmt.Errorf("%q seems to hold a part of the time, but import cannot read it (as in %.40q): see --timezone, "+
+			"--time-format and --skip-column", f.name(part.column), bad[0].cell(part.column))
+	}
+	return nil
+}
