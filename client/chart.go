@@ -55,16 +55,21 @@ type requestBody struct {
 	Gaps     int64  `json:"gaps,omitempty"`
 }
 
+func seriesItems(selectors []string, exact []Series) []any {
+	items := make([]any, 0, len(selectors)+len(exact))
+	for _, selector := range selectors {
+		items = append(items, selector)
+	}
+	for _, s := range exact {
+		items = append(items, s)
+	}
+	return items
+}
+
 func (r *ChartRequest) call(path string) (*call, error) {
 	body := requestBody{
-		Series: make([]any, 0, len(r.Selectors)+len(r.Series)),
+		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps),
-	}
-	for _, selector := range r.Selectors {
-		body.Series = append(body.Series, selector)
-	}
-	for _, s := range r.Series {
-		body.Series = append(body.Series, s)
 	}
 	if r.Timeout != 0 {
 		body.Timeout = r.Timeout.String()

@@ -15,7 +15,7 @@ import (
 )
 
 func (s *strike) setRetention() error {
-	return s.operate(s.ctx, s.spared[0], "admin", "retention", "--keep", "10y", "--match", load.AgingSelector)
+	return s.operate(s.ctx, s.spared[0], "admin", "retention", "--keep", "10y", "--match", load.AgingSelector, "--yes")
 }
 
 // join adds a node. Only requests through that node may fail, until it is ready.

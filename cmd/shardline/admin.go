@@ -15,6 +15,7 @@ type adminCommand struct {
 	Remove    removeCommand    `cmd:"" help:"Drain a node, wait for that, and end its membership."`
 	Retention retentionCommand `cmd:"" help:"Show or change how long points are kept."`
 	Upgrade   upgradeCommand   `cmd:"" help:"Show where an upgrade stands, or keep the way back open."`
+	Delete    deleteCommand    `cmd:"" help:"Delete the points of some series in a range of time."`
 	Override  overrideCommand  `cmd:"" help:"Go on without nodes that are lost for good, accepting that writes may be lost."`
 }
 

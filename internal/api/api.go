@@ -37,6 +37,8 @@ type Backend struct {
 	Writer  Writer
 	// Seal returns once every point acknowledged before the call is in slice files.
 	Seal func(ctx context.Context) error
+	// Delete deletes or counts points. It calls progress, if that is not nil.
+	Delete func(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error)
 	// Groups returns the number of home groups, or zero while the node does not know its cluster.
 	// Until then neither Querier nor Writer is called.
 	Groups func() int
@@ -61,7 +63,7 @@ type Config struct {
 	Metrics *prometheus.Registry
 
 	// These are given the whole path, after the token is checked.
-	Admin    http.Handler // /api/v1/admin/, except seal
+	Admin    http.Handler // /api/v1/admin/, except seal and delete
 	InfluxQL http.Handler // /query; a read token is enough
 	Page     http.Handler // every other GET outside /api/; needs no token
 }
@@ -98,6 +100,7 @@ func New(cfg Config) http.Handler {
 	s.route("/query", "", reader, s.joined(mount(cfg.InfluxQL)))
 
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
+	s.route("/api/v1/admin/delete", "POST", admin, s.joined(s.delete))
 	s.route("/api/v1/admin/", "", admin, mount(cfg.Admin))
 	s.route("/api/", "", anyone, mount(nil))
 	s.route("/", "GET", anyone, mount(cfg.Page))
@@ -195,6 +198,7 @@ func (s *server) seal(w *response, r *http.Request) error {
 	if err := s.Seal(ctx); err != nil {
 		return err
 	}
+	s.Log.Info("administrative change", "what", "seal", "from", r.RemoteAddr)
 	w.WriteHeader(http.StatusNoContent)
 	return nil
 }

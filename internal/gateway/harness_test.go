@@ -212,6 +212,10 @@ func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64
 	return reading, nil
 }
 
+func (n *testNode) Count(context.Context, cluster.GroupID, uint64, []uint32, int64, int64) ([]int64, error) {
+	panic("no view here may be empty")
+}
+
 type testStore struct{ *testNode }
 
 func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }

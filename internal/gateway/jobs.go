@@ -87,7 +87,7 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 		}
 		t := wire.WorkTask{
 			Group: g.index, ID: p.ID, First: pc.first, Last: pc.last, Runs: len(pc.runs), AtHome: pc.atHome,
-			Work: step.Work, Bytes: step.Bytes, Question: step.Question,
+			Work: step.Work, Bytes: step.Bytes, Question: step.Question, Holes: pc.holes,
 		}
 		if !pc.atHome {
 			if t.Loose = pc.loose; pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {

@@ -12,8 +12,7 @@ import (
 )
 
 // Series returns the snapshot's token, and the first limit series of the scope in series.Compare order.
-// A scope that names no series has all. It reads no slice, so a series whose points in one slice lie on
-// both sides of the range is listed too.
+// A scope that names no series has all.
 func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
 	if limit <= 0 {
 		return "", nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")

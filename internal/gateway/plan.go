@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -39,6 +40,7 @@ type piece struct {
 	segments    []wire.Segment
 	runs        []uint32
 	loose       []byte
+	holes       manifest.Holes
 	atHome      bool
 }
 
@@ -79,8 +81,12 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		pc.segments, pc.runs, pc.loose = p.Segments[open.segment:i+1], p.Runs[open.run:run], p.Loose[open.loose:loose]
 	}
 	for i := range p.pieces {
-		if pc := &p.pieces[i]; pc.nodes == nil { // all its points came with the plan
+		pc := &p.pieces[i]
+		if pc.nodes == nil { // all its points came with the plan
 			pc.sites = sites{nodes: []cluster.NodeID{q.gw.cfg.Net.Self()}, near: 1}
+		}
+		for k := 0; k < len(pc.runs) && len(p.Holes) > 0; k++ {
+			pc.holes = append(pc.holes, p.Holes.In(p.group.Files[pc.runs[k]].ID)...)
 		}
 	}
 }
@@ -175,7 +181,7 @@ func (q *query) bestHealth(at *sites) health {
 func (p *plan) shapes(dst []stitch.Piece) []stitch.Piece {
 	for i := range p.pieces {
 		pc := &p.pieces[i]
-		shape := stitch.Piece{First: pc.first, Last: pc.last, Exact: true}
+		shape := stitch.Piece{First: pc.first, Last: pc.last, Exact: true, Holes: len(pc.holes) > 0}
 		for _, s := range pc.segments {
 			shape.Count, shape.Excess, shape.Exact = shape.Count+s.Count, shape.Excess+s.Excess, shape.Exact && s.Exact
 		}

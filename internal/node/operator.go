@@ -5,18 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
 )
-
-// maxRetentionRules bounds the work for each new series.
-const maxRetentionRules = 100
 
 // ErrNotDrained is wrapped by the refusal to remove a node that still holds copies.
 var ErrNotDrained = errors.New("is not drained yet")
@@ -85,58 +79,4 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 		return fmt.Errorf("%s %w: it has %d bytes of slices", member.Name, ErrNotDrained, size)
 	}
 	return nil
-}
-
-// Retention returns the committed rules.
-func (n *Node) Retention(ctx context.Context) ([]admin.RetentionRule, error) {
-	_, err := n.Control.ReadCut(ctx)
-	return retentionOf(n.Control.Topology()), err
-}
-
-func retentionOf(t *cluster.Topology) []admin.RetentionRule {
-	rules := make([]admin.RetentionRule, len(t.Retention))
-	for i, r := range t.Retention {
-		rules[i] = admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos)}
-	}
-	return rules
-}
-
-// ChangeRetention sets or deletes one rule.
-func (n *Node) ChangeRetention(ctx context.Context, change admin.RetentionChange) ([]admin.RetentionRule, error) {
-	rule := cluster.RetentionRule{Selector: strings.TrimSpace(change.Selector), KeepNanos: int64(change.Keep)}
-	if rule.KeepNanos < 0 {
-		return nil, cluster.Errorf(cluster.BadRequest, "keep_ns is negative")
-	}
-	if rule.Selector != "" {
-		if _, err := series.ParseSelector(rule.Selector); err != nil {
-			return nil, cluster.Errorf(cluster.BadRequest, "selector: %v", err)
-		}
-	}
-	same := func(r cluster.RetentionRule) bool { return r.Selector == rule.Selector }
-	if change.Delete {
-		if _, err := n.Control.ReadCut(ctx); err != nil {
-			return nil, err
-		}
-		if !slices.ContainsFunc(n.Control.Topology().Retention, same) {
-			return nil, cluster.Errorf(cluster.BadRequest, "no rule has the selector %q", rule.Selector)
-		}
-	}
-	err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
-		switch i := slices.IndexFunc(t.Retention, same); {
-		case change.Delete:
-			t.Retention = slices.DeleteFunc(t.Retention, same)
-		case i >= 0:
-			t.Retention[i] = rule
-		case len(t.Retention) >= maxRetentionRules:
-			return cluster.Errorf(cluster.BadRequest, "there are %d retention rules, which is the limit", len(t.Retention))
-		default: // the rule for all series stays last
-			at := len(t.Retention)
-			if at > 0 && t.Retention[at-1].Selector == "" {
-				at--
-			}
-			t.Retention = slices.Insert(t.Retention, at, rule)
-		}
-		return nil
-	})
-	return retentionOf(n.Control.Topology()), err
 }

@@ -15,13 +15,14 @@ import (
 
 // The operator's endpoints.
 const (
-	CreatePath    = "/api/v1/admin/create"
-	StatusPath    = "/api/v1/admin/status"
-	WritablePath  = "/api/v1/admin/writable"
-	CaughtUpPath  = "/api/v1/admin/caught-up"
-	NodePath      = "/api/v1/admin/node"
-	RetentionPath = "/api/v1/admin/retention"
-	OverridePath  = "/api/v1/admin/override"
+	CreatePath           = "/api/v1/admin/create"
+	StatusPath           = "/api/v1/admin/status"
+	WritablePath         = "/api/v1/admin/writable"
+	CaughtUpPath         = "/api/v1/admin/caught-up"
+	NodePath             = "/api/v1/admin/node"
+	RetentionPath        = "/api/v1/admin/retention"
+	RetentionPreviewPath = "/api/v1/admin/retention/preview"
+	OverridePath         = "/api/v1/admin/override"
 )
 
 // Client talks to one node.
@@ -122,6 +123,12 @@ func (c *Client) Retention(ctx context.Context, change *RetentionChange) (rules 
 		err = c.do(ctx, http.MethodPost, RetentionPath, change, &rules)
 	}
 	return rules, err
+}
+
+// PreviewRetention counts the stored points that a change would delete.
+func (c *Client) PreviewRetention(ctx context.Context, change *RetentionChange) (*Loss, error) {
+	loss := new(Loss)
+	return loss, c.do(ctx, http.MethodPost, RetentionPreviewPath, change, loss)
 }
 
 // Override gives up on the lost nodes, and revives the groups that cannot work without them.

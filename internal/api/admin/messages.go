@@ -94,6 +94,12 @@ type RetentionChange struct {
 	Delete bool `json:"delete"`
 }
 
+// Loss is the series that would lose points, and those points.
+type Loss struct {
+	Series int64 `json:"series"`
+	Points int64 `json:"points"`
+}
+
 // Override asks to go on without nodes that are lost for good, although they may have the only copies of some writes.
 type Override struct {
 	Lost []string `json:"lost"`

@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file holes.go -o holes_gen.go -io=false -tests=false
-//msgp:tuple Hole
+//msgp:vartuple Hole
 
 // Hole is a span of time in which the points of a series in one file have been deleted.
 type Hole struct {

@@ -5,7 +5,7 @@ import "github.com/shardline/shardline/internal/model/cluster"
 
 //go:generate go tool msgp -file manifest.go -o manifest_gen.go -io=false -tests=false
 //msgp:vartuple RunInfo
-//msgp:tuple Built Probe Hit Points MergeSeries Merge Grid TimeSet
+//msgp:vartuple Built Probe Hit Points MergeSeries Merge Grid TimeSet
 //msgp:ignore Listing
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32

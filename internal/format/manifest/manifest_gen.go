@@ -37,36 +37,50 @@ func (z *Built) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	bts, err = z.Ref.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Ref")
-		return
-	}
-	z.Window, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Window")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Runs")
-		return
-	}
-	if cap(z.Runs) >= int(zb0002) {
-		z.Runs = (z.Runs)[:zb0002]
-	} else {
-		z.Runs = make([]RunInfo, zb0002)
-	}
-	for za0001 := range z.Runs {
-		bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+	for zb0001 > 0 {
+		bts, err = z.Ref.UnmarshalMsg(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Runs", za0001)
+			err = msgp.WrapError(err, "Ref")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if cap(z.Runs) >= int(zb0002) {
+			z.Runs = (z.Runs)[:zb0002]
+		} else {
+			z.Runs = make([]RunInfo, zb0002)
+		}
+		for za0001 := range z.Runs {
+			bts, err = z.Runs[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runs", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -101,24 +115,38 @@ func (z *Grid) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.First, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "First")
-		return
-	}
-	z.Last, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Last")
-		return
-	}
-	z.Step, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Step")
-		return
+	for zb0001 > 0 {
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Step, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -149,24 +177,38 @@ func (z *Hit) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.Probe, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Probe")
-		return
-	}
-	z.Time, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Time")
-		return
-	}
-	z.Value, bts, err = msgp.ReadFloat64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Value")
-		return
+	for zb0001 > 0 {
+		z.Probe, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Probe")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Time, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Time")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Value, bts, err = msgp.ReadFloat64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Value")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
 	}
 	o = bts
 	return
@@ -219,95 +261,124 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 8 {
-		err = msgp.ArrayError{Wanted: 8, Got: zb0001}
-		return
-	}
-	{
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadUint32Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Group")
-			return
-		}
-		z.Group = cluster.GroupID(zb0002)
-	}
-	z.Job, bts, err = msgp.ReadUint64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Job")
-		return
-	}
-	z.Window, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Window")
-		return
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Holders")
-		return
-	}
-	if cap(z.Holders) >= int(zb0003) {
-		z.Holders = (z.Holders)[:zb0003]
-	} else {
-		z.Holders = make([]cluster.NodeID, zb0003)
-	}
-	for za0001 := range z.Holders {
+	for zb0001 > 0 {
 		{
-			var zb0004 uint32
-			zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
 			if err != nil {
-				err = msgp.WrapError(err, "Holders", za0001)
+				err = msgp.WrapError(err, "Group")
 				return
 			}
-			z.Holders[za0001] = cluster.NodeID(zb0004)
+			z.Group = cluster.GroupID(zb0002)
 		}
-	}
-	z.Copies, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Copies")
-		return
-	}
-	z.MaxPoints, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "MaxPoints")
-		return
-	}
-	var zb0005 uint32
-	zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Inputs")
-		return
-	}
-	if cap(z.Inputs) >= int(zb0005) {
-		z.Inputs = (z.Inputs)[:zb0005]
-	} else {
-		z.Inputs = make([]cluster.FileRef, zb0005)
-	}
-	for za0002 := range z.Inputs {
-		bts, err = z.Inputs[za0002].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Job, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Inputs", za0002)
+			err = msgp.WrapError(err, "Job")
 			return
 		}
-	}
-	var zb0006 uint32
-	zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	if cap(z.Series) >= int(zb0006) {
-		z.Series = (z.Series)[:zb0006]
-	} else {
-		z.Series = make([]MergeSeries, zb0006)
-	}
-	for za0003 := range z.Series {
-		bts, err = z.Series[za0003].UnmarshalMsg(bts)
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Series", za0003)
+			err = msgp.WrapError(err, "Window")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		if cap(z.Holders) >= int(zb0003) {
+			z.Holders = (z.Holders)[:zb0003]
+		} else {
+			z.Holders = make([]cluster.NodeID, zb0003)
+		}
+		for za0001 := range z.Holders {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holders", za0001)
+					return
+				}
+				z.Holders[za0001] = cluster.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Copies, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Copies")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.MaxPoints, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "MaxPoints")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Inputs")
+			return
+		}
+		if cap(z.Inputs) >= int(zb0005) {
+			z.Inputs = (z.Inputs)[:zb0005]
+		} else {
+			z.Inputs = make([]cluster.FileRef, zb0005)
+		}
+		for za0002 := range z.Inputs {
+			bts, err = z.Inputs[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Inputs", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0006) {
+			z.Series = (z.Series)[:zb0006]
+		} else {
+			z.Series = make([]MergeSeries, zb0006)
+		}
+		for za0003 := range z.Series {
+			bts, err = z.Series[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -354,41 +425,58 @@ func (z *MergeSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 4 {
-		err = msgp.ArrayError{Wanted: 4, Got: zb0001}
-		return
-	}
-	z.Series, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "KeepFrom")
-		return
-	}
-	bts, err = z.Hidden.UnmarshalMsg(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Hidden")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Files")
-		return
-	}
-	if cap(z.Files) >= int(zb0002) {
-		z.Files = (z.Files)[:zb0002]
-	} else {
-		z.Files = make([]int, zb0002)
-	}
-	for za0001 := range z.Files {
-		z.Files[za0001], bts, err = msgp.ReadIntBytes(bts)
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Files", za0001)
+			err = msgp.WrapError(err, "Series")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Hidden.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hidden")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Files")
+			return
+		}
+		if cap(z.Files) >= int(zb0002) {
+			z.Files = (z.Files)[:zb0002]
+		} else {
+			z.Files = make([]int, zb0002)
+		}
+		for za0001 := range z.Files {
+			z.Files[za0001], bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Files", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -425,44 +513,55 @@ func (z *Points) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 2 {
-		err = msgp.ArrayError{Wanted: 2, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "T")
-		return
-	}
-	if cap(z.T) >= int(zb0002) {
-		z.T = (z.T)[:zb0002]
-	} else {
-		z.T = make([]int64, zb0002)
-	}
-	for za0001 := range z.T {
-		z.T[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "T", za0001)
+			err = msgp.WrapError(err, "T")
 			return
 		}
-	}
-	var zb0003 uint32
-	zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "V")
-		return
-	}
-	if cap(z.V) >= int(zb0003) {
-		z.V = (z.V)[:zb0003]
-	} else {
-		z.V = make([]float64, zb0003)
-	}
-	for za0002 := range z.V {
-		z.V[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
+		if cap(z.T) >= int(zb0002) {
+			z.T = (z.T)[:zb0002]
+		} else {
+			z.T = make([]int64, zb0002)
+		}
+		for za0001 := range z.T {
+			z.T[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "T", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "V", za0002)
+			err = msgp.WrapError(err, "V")
 			return
+		}
+		if cap(z.V) >= int(zb0003) {
+			z.V = (z.V)[:zb0003]
+		} else {
+			z.V = make([]float64, zb0003)
+		}
+		for za0002 := range z.V {
+			z.V[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "V", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -497,36 +596,50 @@ func (z *Probe) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 3 {
-		err = msgp.ArrayError{Wanted: 3, Got: zb0001}
-		return
-	}
-	z.File, bts, err = msgp.ReadIntBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "File")
-		return
-	}
-	z.Series, bts, err = msgp.ReadUint32Bytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Series")
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Times")
-		return
-	}
-	if cap(z.Times) >= int(zb0002) {
-		z.Times = (z.Times)[:zb0002]
-	} else {
-		z.Times = make([]int64, zb0002)
-	}
-	for za0001 := range z.Times {
-		z.Times[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+	for zb0001 > 0 {
+		z.File, bts, err = msgp.ReadIntBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Times", za0001)
+			err = msgp.WrapError(err, "File")
 			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Times")
+			return
+		}
+		if cap(z.Times) >= int(zb0002) {
+			z.Times = (z.Times)[:zb0002]
+		} else {
+			z.Times = make([]int64, zb0002)
+		}
+		for za0001 := range z.Times {
+			z.Times[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Times", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts
@@ -643,46 +756,68 @@ func (z *TimeSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		err = msgp.WrapError(err)
 		return
 	}
-	if zb0001 != 1 {
-		err = msgp.ArrayError{Wanted: 1, Got: zb0001}
-		return
-	}
-	var zb0002 uint32
-	zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err, "Grids")
-		return
-	}
-	if cap(z.Grids) >= int(zb0002) {
-		z.Grids = (z.Grids)[:zb0002]
-	} else {
-		z.Grids = make([]Grid, zb0002)
-	}
-	for za0001 := range z.Grids {
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Grids", za0001)
+			err = msgp.WrapError(err, "Grids")
 			return
 		}
-		if zb0003 != 3 {
-			err = msgp.ArrayError{Wanted: 3, Got: zb0003}
-			return
+		if cap(z.Grids) >= int(zb0002) {
+			z.Grids = (z.Grids)[:zb0002]
+		} else {
+			z.Grids = make([]Grid, zb0002)
 		}
-		z.Grids[za0001].First, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grids", za0001, "First")
-			return
+		for za0001 := range z.Grids {
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Grids", za0001)
+				return
+			}
+			for zb0003 > 0 {
+				z.Grids[za0001].First, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grids", za0001, "First")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Grids[za0001].Last, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grids", za0001, "Last")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				z.Grids[za0001].Step, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Grids", za0001, "Step")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
+				for ; zb0003 > 0; zb0003-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		}
-		z.Grids[za0001].Last, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grids", za0001, "Last")
-			return
+		if zb0001--; zb0001 == 0 {
+			break
 		}
-		z.Grids[za0001].Step, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Grids", za0001, "Step")
-			return
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
 		}
 	}
 	o = bts

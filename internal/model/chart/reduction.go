@@ -29,16 +29,9 @@ func (r Reduction) Apply(dst, all []series.Series) []series.Series {
 	if !r.DropName && r.Others == 0 {
 		return append(dst, all...)
 	}
-	devices, seen := map[series.Device]series.Device{}, map[series.Series]bool{}
+	reduce, seen := r.Reducer(), map[series.Series]bool{}
 	for _, s := range all {
-		reduced, known := devices[s.Device]
-		if !known {
-			reduced = r.device(s.Device)
-			devices[s.Device] = reduced
-		}
-		if s.Device = reduced; r.DropName {
-			s.Name = ""
-		}
+		s = reduce(s)
 		if !seen[s] {
 			seen[s], dst = true, append(dst, s)
 		}
@@ -46,10 +39,26 @@ func (r Reduction) Apply(dst, all []series.Series) []series.Series {
 	return dst
 }
 
-func (r Reduction) device(d series.Device) series.Device {
-	if r.Others == 0 {
-		return d
+// Reducer returns a function that reduces one series after another.
+func (r Reduction) Reducer() func(series.Series) series.Series {
+	devices := map[series.Device]series.Device{}
+	return func(s series.Series) series.Series {
+		if r.DropName {
+			s.Name = ""
+		}
+		if r.Others == 0 {
+			return s
+		}
+		reduced, known := devices[s.Device]
+		if !known {
+			reduced = r.device(s.Device)
+			devices[s.Device] = reduced
+		}
+		return series.Series{Name: s.Name, Device: reduced}
 	}
+}
+
+func (r Reduction) device(d series.Device) series.Device {
 	labels := map[string]string{}
 	for name, value := range series.Labels(d) {
 		if slices.Contains(r.Keep, name) {

@@ -41,4 +41,8 @@ func (a absent) Write(ctx context.Context, _ []batch.Part) ([]batch.Outcome, err
 
 func (a absent) Seal(ctx context.Context) error { return a.check(ctx) }
 
+func (a absent) Delete(ctx context.Context, _ *chart.Deletion, _ func(chart.Deleted)) (chart.Deleted, error) {
+	return chart.Deleted{}, a.check(ctx)
+}
+
 func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) }

@@ -1,9 +1,12 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -42,7 +45,10 @@ func (s *server) refuse(reason string) {
 	mux := s.adminMux()
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) { fail(w, errors.New(reason)) })
 	s.install(api.Config{
-		Backend: api.Backend{Querier: down, Writer: down, Groups: func() int { return 1 }, Health: down.check, Ready: down.check},
+		Backend: api.Backend{
+			Querier: down, Writer: down, Seal: down.Seal, Delete: down.Delete,
+			Groups: func() int { return 1 }, Health: down.check, Ready: down.check,
+		},
 		Metrics: s.newMetrics(), Admin: mux,
 	})
 }
@@ -58,15 +64,18 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	mux.Handle("GET "+admin.WritablePath, answer(func(ctx context.Context, _ struct{}) (admin.Layout, error) { return n.Writable(ctx) }))
 	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
-	mux.Handle("POST "+admin.RetentionPath, answer(n.ChangeRetention))
-	mux.Handle("POST "+admin.NodePath, answer(func(ctx context.Context, c admin.NodeChange) (any, error) { return c, n.ChangeNode(ctx, c) }))
 	mux.Handle("GET "+admin.VersionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.ClusterVersion(ctx) }))
-	mux.Handle("POST "+admin.VersionPath, answer(n.HoldVersion))
-	mux.Handle("POST "+admin.OverridePath, answer(n.Override))
+	mux.Handle("POST "+admin.VersionPath, change(s.cfg.Log, "upgrade", n.HoldVersion))
+	mux.Handle("POST "+admin.RetentionPath, change(s.cfg.Log, "retention", n.ChangeRetention))
+	mux.Handle("POST "+admin.RetentionPreviewPath, answer(n.PreviewRetention))
+	mux.Handle("POST "+admin.NodePath, change(s.cfg.Log, "node", func(ctx context.Context, c admin.NodeChange) (any, error) {
+		return c, n.ChangeNode(ctx, c)
+	}))
+	mux.Handle("POST "+admin.OverridePath, change(s.cfg.Log, "override", n.Override))
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: n.Query, Writer: n.Writer, Seal: n.Home.Seal, Groups: func() int { return groups },
+			Querier: n.Query, Writer: n.Writer, Seal: n.Home.Seal, Delete: n.Home.Delete, Groups: func() int { return groups },
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 		},
@@ -92,13 +101,33 @@ func (s *server) install(cfg api.Config) {
 // adminMux has the endpoints that need no running node.
 func (s *server) adminMux() *http.ServeMux {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+admin.CreatePath, answer(s.lobby.create))
+	mux.Handle("POST "+admin.CreatePath, change(s.cfg.Log, "create", s.lobby.create))
 	// There is no cmdline, which could show the secret.
 	mux.Handle(adminPrefix+profilesPrefix, http.StripPrefix(adminPrefix, http.HandlerFunc(pprof.Index)))
 	mux.HandleFunc(adminPrefix+profilesPrefix+"profile", pprof.Profile)
 	mux.HandleFunc(adminPrefix+profilesPrefix+"trace", pprof.Trace)
 	return mux
 }
+
+// change is answer for a request that changes the cluster. It logs the request, which must hold no secret.
+func change[In, Out any](log *slog.Logger, what string, f func(context.Context, In) (Out, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		answer(func(ctx context.Context, in In) (Out, error) {
+			out, err := f(ctx, in)
+			request, _ := json.Marshal(in) // it came as JSON
+			log := log.With("what", what, "from", r.RemoteAddr, "request", string(request))
+			switch {
+			case err == nil:
+				log.Info("administrative change", "result", fmt.Sprintf("%+v", out))
+			case !errors.Is(err, node.ErrNotDrained): // that is asked about until it passes
+				log.Warn("administrative change failed", "error", err)
+			}
+			return out, err
+		})(w, r)
+	}
+}
+
+var longTimeouts = map[string]time.Duration{admin.CreatePath: creationTimeout, admin.RetentionPreviewPath: time.Hour}
 
 // answer serves f with JSON in and out.
 func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerFunc {
@@ -112,11 +141,7 @@ func answer[In, Out any](f func(context.Context, In) (Out, error)) http.HandlerF
 				return
 			}
 		}
-		limit := adminTimeout
-		if r.URL.Path == admin.CreatePath {
-			limit = creationTimeout
-		}
-		ctx, cancel := context.WithTimeout(r.Context(), limit)
+		ctx, cancel := context.WithTimeout(r.Context(), cmp.Or(longTimeouts[r.URL.Path], adminTimeout))
 		defer cancel()
 		out, err := f(ctx, in)
 		if err != nil {

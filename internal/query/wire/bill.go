@@ -8,6 +8,7 @@ import (
 
 const (
 	SeriesBytes = 1 << 10 // what a series costs with no points, beyond its name
+	holeBytes   = 256     // in a plan and in each round
 	MaxSeries   = chart.BudgetBytes / SeriesBytes
 )
 
@@ -30,7 +31,7 @@ func BillFor(spec *stitch.Spec, p *SeriesPlan) Bill {
 	if spec.Method == "" {
 		return Bill{Series: 1, RawPoints: raw}
 	}
-	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)))
+	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)) + holeBytes*len(p.Holes))
 	least := *spec
 	least.Points = 0
 	return Bill{Series: 1, RawPoints: raw, Bytes: fixed + spec.Bytes(raw, slices), FixedBytes: fixed + least.Bytes(raw, slices)}

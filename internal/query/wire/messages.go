@@ -4,6 +4,7 @@ package wire
 import (
 	"time"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -111,6 +112,7 @@ type SeriesPlan struct {
 	// Loose lacks so many of the last segment's first points, which the gateway has. They have this xxhash.
 	Omitted    int
 	OmittedSum uint64
+	Holes      manifest.Holes // what has been deleted from its runs
 }
 
 // Segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points
@@ -121,7 +123,7 @@ type Segment struct {
 	Excess      int64 // how many of Count probably lie outside the range
 	Runs        int32
 	Loose       int32 // unsealed points that travel with the plan
-	Exact       bool  // if not, the range cuts a run and Count is an upper bound
+	Exact       bool  // if not, the range or a hole cuts a run and Count is an upper bound
 	AtHome      bool  // it has unsealed points that do not travel
 }
 
@@ -149,6 +151,7 @@ type WorkTask struct {
 	Work, Bytes int
 	Loose       []byte `msg:",zerocopy"`
 	Question    []byte `msg:",zerocopy"`
+	Holes       manifest.Holes
 }
 
 var CopyMethod = rpc.NewMethod[CopyRequest, CopyReply]("query.Copy")

@@ -3,10 +3,9 @@
 package wire
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -1367,8 +1366,8 @@ func (z *Segment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, z.ID)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
@@ -1390,6 +1389,11 @@ func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBytes(o, z.Loose)
 	o = msgp.AppendInt(o, z.Omitted)
 	o = msgp.AppendUint64(o, z.OmittedSum)
+	o, err = z.Holes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holes")
+		return
+	}
 	return
 }
 
@@ -1484,6 +1488,14 @@ func (z *SeriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Holes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1502,7 +1514,7 @@ func (z *SeriesPlan) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size
+	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize()
 	return
 }
 
@@ -1912,8 +1924,8 @@ func (z *WorkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WorkTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendInt(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendInt64(o, z.First)
@@ -1924,6 +1936,11 @@ func (z *WorkTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Bytes)
 	o = msgp.AppendBytes(o, z.Loose)
 	o = msgp.AppendBytes(o, z.Question)
+	o, err = z.Holes.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Holes")
+		return
+	}
 	return
 }
 
@@ -2016,6 +2033,14 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Holes.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2030,7 +2055,7 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WorkTask) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question)
+	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question) + z.Holes.Msgsize()
 	return
 }
 

@@ -61,9 +61,10 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		if results[i].Err != nil {
 			return nil
 		}
-		return turn.run(ctx, func() error {
-			ask, sel := &req.Groups[i], sel
-			sel.Exact = ask.Exact
+		ask, sel := &req.Groups[i], sel
+		sel.Exact = ask.Exact
+		var names *listing
+		err := turn.run(ctx, func() error {
 			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
 			switch {
 			case cluster.Is(err, cluster.OverBudget):
@@ -71,12 +72,18 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
 			case req.Names > 0:
-				results[i].Data = listNames(&req, reading.Views)
+				names = newListing(&req, reading.Views)
 			default:
 				results[i].Data = d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
 			}
 			return nil
 		})
+		if names != nil { // it may wait for other nodes, so it holds no core
+			results[i] = names.finish(func(ids []uint32) ([]int64, error) {
+				return w.cfg.Home.Count(ctx, ask.Group, ask.Index, ids, sel.First, sel.Last)
+			})
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -176,6 +183,7 @@ func (d *describer) add(view *home.View) {
 			}
 			s.Last = max(s.Last, min(run.Last, last))
 			s.Count, s.Runs, s.Exact = s.Count+run.Count, s.Runs+1, s.Exact && run.First >= first && run.Last <= last
+			s.Exact = s.Exact && view.Hidden.In(run.File.ID) == nil
 			inside := (float64(uint64(min(run.Last, last)-max(run.First, first))) + 1) / (float64(uint64(run.Last-run.First)) + 1)
 			s.Excess += int64(float64(run.Count) * (1 - inside))
 			d.runs = append(d.runs, d.file(run.File))
@@ -193,7 +201,7 @@ func (d *describer) add(view *home.View) {
 	if len(d.segments) == firstSegment {
 		return
 	}
-	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose}
+	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose, Holes: view.Hidden}
 	b := wire.BillFor(d.spec, &p)
 	d.wanted.omit(&p)
 	d.plan.Series = append(d.plan.Series, p)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/cache"
@@ -48,6 +49,7 @@ type scratch struct {
 	files  []uint32      // the index in the request of each ref, ascending
 	kept   []*cache.Copy // for each of the chunk's runs; nil if it is read from its file
 	runs   []slice.Run
+	holes  []manifest.Holes // of each run, if any has some
 	ids    []uint32
 	times  []int64
 	values []float64
@@ -205,8 +207,11 @@ func (call *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]ho
 // load points the worker at task i's piece.
 func (call *workCall) load(i int, s *scratch, kept []*cache.Copy, files []*slice.File, heads []home.View) error {
 	t := &call.Tasks[i]
-	s.runs = s.runs[:0]
+	s.runs, s.holes = s.runs[:0], s.holes[:0]
 	for n, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
+		if len(t.Holes) > 0 {
+			s.holes = append(s.holes, t.Holes.In(call.Files[file].ID))
+		}
 		if kept[n] != nil {
 			s.runs = append(s.runs, kept[n].Run)
 			continue
@@ -223,13 +228,13 @@ func (call *workCall) load(i int, s *scratch, kept []*cache.Copy, files []*slice
 		if t.First > t.Last {
 			t.First, t.Last = math.MinInt64, math.MaxInt64
 		}
-		s.Part.Reset(s.runs, s.times, s.values, t.First, t.Last)
+		s.Part.ResetCut(s.runs, s.holes, s.times, s.values, t.First, t.Last)
 		return nil
 	}
 	k := slices.IndexFunc(heads, func(v home.View) bool { return v.ID == t.ID })
 	if k < 0 {
 		return fmt.Errorf("group %d has no series %d", call.Groups[t.Group].Group, t.ID)
 	}
-	s.Part.Reset(s.runs, heads[k].T, heads[k].V, t.First, t.Last)
+	s.Part.ResetCut(s.runs, s.holes, heads[k].T, heads[k].V, t.First, t.Last)
 	return nil
 }

@@ -7,8 +7,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:tuple chunkRequest pullRequest
-//msgp:tuple findRequest findReply pointsReply ranksReply mergeReply
+//msgp:vartuple chunkRequest pullRequest
+//msgp:vartuple findRequest findReply pointsReply ranksReply mergeReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -20,9 +21,13 @@ const (
 // compactor watches the windows that have changed.
 type compactor struct {
 	chore
-	windows map[int64]*windowWatch
-	due     []int64
+	windows   map[int64]*windowWatch
+	due       []int64
+	notBefore atomic.Int64 // a time.Duration
 }
+
+// holdOff starts no merge for a while. Any goroutine may call it.
+func (c *compactor) holdOff(until time.Duration) { c.notBefore.Store(int64(until)) }
 
 type windowWatch struct {
 	version   uint64
@@ -57,7 +62,7 @@ func (r *replica) compactionDue() bool {
 		watches[window] = w
 	}
 	c.windows = watches
-	return len(c.due) > 0
+	return len(c.due) > 0 && int64(now) >= c.notBefore.Load()
 }
 
 func (r *replica) compact(ctx context.Context) error {
@@ -99,8 +104,13 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 		for _, input := range merge.Inputs {
 			entry.Inputs = append(entry.Inputs, input.ID)
 		}
+		if !r.state.Trim(merge) {
+			return nil, nil
+		}
 		var err error
-		entry.Files, err = r.svc.Store.Merge(ctx, merge)
+		if len(merge.Series) > 0 {
+			entry.Files, err = r.svc.Store.Merge(ctx, merge)
+		}
 		return entry, err
 	})
 	return err

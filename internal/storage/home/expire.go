@@ -46,7 +46,7 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	topology := r.svc.Control.Topology()
-	var entry state.Expire
+	var entry state.Retain
 	for _, rule := range topology.Retention {
 		keepFrom := int64(math.MinInt64)
 		if rule.KeepNanos > 0 && now >= math.MinInt64+rule.KeepNanos {

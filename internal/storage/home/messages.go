@@ -2,12 +2,13 @@ package home
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Summary WriteHeader WriteReceipt position clockReply
+//msgp:vartuple Summary WriteHeader WriteReceipt position clockReply deleteRequest deleteReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -21,6 +22,7 @@ const BundleMethod = "home.WriteBundle"
 var (
 	sealMethod    = rpc.NewMethod[position, cluster.Position]("home.Seal")
 	holdMethod    = rpc.NewMethod[position, rpc.Empty]("home.Hold")
+	deleteMethod  = rpc.NewMethod[deleteRequest, deleteReply]("home.Delete")
 	summaryMethod = rpc.NewMethod[position, Summary]("home.Summary")
 	clockMethod   = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 )
@@ -54,3 +56,24 @@ type position struct {
 }
 
 type clockReply struct{ UnixNanos int64 }
+
+// deleteRequest is one group's part of a chart.Deletion.
+type deleteRequest struct {
+	Group       cluster.GroupID
+	Index       uint64 // of a cut that was read after the delete began
+	ID          state.WriteID
+	Digest      uint64
+	Selectors   []string // an empty one matches all
+	Exact       []series.Series
+	Only        string
+	Except      []string
+	First, Last int64
+	DryRun      bool
+	Counted     state.Deletion // how far a dry run has come; the group itself knows that of a delete
+}
+
+type deleteReply struct {
+	Done                 state.Deletion
+	Devices, DevicesLeft int // that this call has passed, and has not
+	Position             cluster.Position
+}

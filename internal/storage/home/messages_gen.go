@@ -4,6 +4,7 @@ package home
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -302,6 +303,304 @@ func (z *clockReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z clockReply) Msgsize() (s int) {
 	s = 1 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *deleteReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o, err = z.Done.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Done")
+		return
+	}
+	o = msgp.AppendInt(o, z.Devices)
+	o = msgp.AppendInt(o, z.DevicesLeft)
+	o, err = z.Position.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Position")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *deleteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Done.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Done")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Devices, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Devices")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DevicesLeft, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DevicesLeft")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Position.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Position")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *deleteReply) Msgsize() (s int) {
+	s = 1 + z.Done.Msgsize() + msgp.IntSize + msgp.IntSize + z.Position.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *deleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 12
+	o = append(o, 0x9c)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendUint64(o, z.Index)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Selectors)))
+	for za0001 := range z.Selectors {
+		o = msgp.AppendString(o, z.Selectors[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exact)))
+	for za0002 := range z.Exact {
+		o, err = z.Exact[za0002].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exact", za0002)
+			return
+		}
+	}
+	o = msgp.AppendString(o, z.Only)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Except)))
+	for za0003 := range z.Except {
+		o = msgp.AppendString(o, z.Except[za0003])
+	}
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.Last)
+	o = msgp.AppendBool(o, z.DryRun)
+	o, err = z.Counted.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Counted")
+		return
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *deleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Selectors")
+			return
+		}
+		if cap(z.Selectors) >= int(zb0003) {
+			z.Selectors = (z.Selectors)[:zb0003]
+		} else {
+			z.Selectors = make([]string, zb0003)
+		}
+		for za0001 := range z.Selectors {
+			z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Selectors", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Exact")
+			return
+		}
+		if cap(z.Exact) >= int(zb0004) {
+			z.Exact = (z.Exact)[:zb0004]
+		} else {
+			z.Exact = make([]series.Series, zb0004)
+		}
+		for za0002 := range z.Exact {
+			bts, err = z.Exact[za0002].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exact", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Only, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Only")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Except")
+			return
+		}
+		if cap(z.Except) >= int(zb0005) {
+			z.Except = (z.Except)[:zb0005]
+		} else {
+			z.Except = make([]string, zb0005)
+		}
+		for za0003 := range z.Except {
+			z.Except[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Except", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.DryRun, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "DryRun")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Counted.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Counted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *deleteRequest) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Selectors {
+		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
+	}
+	s += msgp.ArrayHeaderSize
+	for za0002 := range z.Exact {
+		s += z.Exact[za0002].Msgsize()
+	}
+	s += msgp.StringPrefixSize + len(z.Only) + msgp.ArrayHeaderSize
+	for za0003 := range z.Except {
+		s += msgp.StringPrefixSize + len(z.Except[za0003])
+	}
+	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Counted.Msgsize()
 	return
 }
 

@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -37,6 +38,35 @@ func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64,
 	}
 	unsealing.Finish(reading, runs, sel.Last)
 	return reading, nil
+}
+
+// Count returns how many points each of some series has in [first, last], as Read would give them. ids must ascend.
+func (s *Service) Count(ctx context.Context, group cluster.GroupID, index uint64, ids []uint32, first, last int64) ([]int64, error) {
+	reading, err := s.Read(ctx, group, index, &Selection{IDs: ids, First: first, Last: last})
+	if err != nil {
+		return nil, err
+	}
+	counts, err := s.countSealed(ctx, reading.Views, last)
+	for i := range counts {
+		counts[i] += int64(len(reading.Views[i].T))
+	}
+	return counts, err
+}
+
+// probesPerCall can be answered from a cold disk before the caller loses patience.
+const probesPerCall = 128
+
+func (s *Service) countSealed(ctx context.Context, views []View, last int64) ([]int64, error) {
+	tally := state.NewTally(views, last)
+	var ranks [][]int
+	for probes := range slices.Chunk(tally.Probes, probesPerCall) {
+		some, err := s.Store.Ranks(ctx, tally.Files, probes)
+		if err != nil {
+			return nil, err
+		}
+		ranks = append(ranks, some...)
+	}
+	return tally.Finish(ranks), nil
 }
 
 // Labels returns the sorted hashes of a group's labels, from this node's replica. They include all that it had

@@ -100,7 +100,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 		return &state.Seal{Job: job, Files: files}, err
 	})
 	if err == nil && result.Stale {
-		err = cluster.Errorf(cluster.Unavailable, "group %d changed leader during a seal", r.group)
+		err = cluster.Errorf(cluster.Unavailable, "group %d changed its leader or its retention during a seal", r.group)
 	}
 	if err == nil {
 		r.scatter.endSeal()

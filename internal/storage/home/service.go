@@ -43,25 +43,27 @@ type Config struct {
 
 // Tuning lets a simulation reach every path with little data and time. Zero fields take the defaults.
 type Tuning struct {
-	SealPoints int64         // a head this large is sealed, unless its series have few points each
-	SealAge    time.Duration // so is a head this old
-	BulkPoints int           // a part this large, in long columns, goes straight into files
-	FilePoints int           // a file ends after this many points
-	QuietAfter time.Duration // an old window that has not changed for this long is compacted in full
-	FloorDelay time.Duration // how long an index stays readable after a cut has passed it
-	BulkJobs   int           // how many bulk parts a node builds at once
+	SealPoints   int64         // a head this large is sealed, unless its series have few points each
+	SealAge      time.Duration // so is a head this old
+	BulkPoints   int           // a part this large, in long columns, goes straight into files
+	FilePoints   int           // a file ends after this many points
+	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
+	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
+	BulkJobs     int           // how many bulk parts a node builds at once
+	DeleteSeries int           // about how many series one entry of a delete has
 }
 
 // Files are built in memory, so a small node makes smaller ones, and fewer at once.
 func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 	return Tuning{
-		SealPoints: cmp.Or(t.SealPoints, 512<<10),
-		SealAge:    cmp.Or(t.SealAge, 10*time.Minute),
-		BulkPoints: cmp.Or(t.BulkPoints, 32<<10),
-		FilePoints: cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
-		QuietAfter: cmp.Or(t.QuietAfter, 5*time.Second),
-		FloorDelay: cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
-		BulkJobs:   cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
+		SealPoints:   cmp.Or(t.SealPoints, 512<<10),
+		SealAge:      cmp.Or(t.SealAge, 10*time.Minute),
+		BulkPoints:   cmp.Or(t.BulkPoints, 32<<10),
+		FilePoints:   cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
+		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
+		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
+		DeleteSeries: cmp.Or(t.DeleteSeries, 1024),
+		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
 	}
 }
 
@@ -71,6 +73,7 @@ type Service struct {
 	metrics  metrics
 	building sched.Semaphore
 	sealing  sched.Semaphore
+	deleting sched.Semaphore
 	times    fileTimes
 	wake     sched.Signal // some replica's head wants sealing
 	layout   atomic.Pointer[placement.Layout]
@@ -86,6 +89,7 @@ func New(cfg Config) *Service {
 		Config:   cfg,
 		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
 		sealing:  sched.NewSemaphore(max(1, cfg.Cores/2)),
+		deleting: sched.NewSemaphore(deleteBatches),
 		times:    newFileTimes(),
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},
@@ -95,6 +99,7 @@ func New(cfg Config) *Service {
 	cfg.Net.Handle(BundleMethod, s.serveBundle)
 	sealMethod.Handle(cfg.Net, s.serveSeal)
 	holdMethod.Handle(cfg.Net, s.serveHold)
+	deleteMethod.Handle(cfg.Net, s.serveDelete)
 	summaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)

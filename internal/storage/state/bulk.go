@@ -64,7 +64,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	if first := s.receipts.find(b.Receipt.ID); first != nil {
 		return &Result{Receipt: first}
 	}
-	if !open {
+	if !open || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
 		return &Result{Stale: true}
 	}
 	for _, built := range b.Files {

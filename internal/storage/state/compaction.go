@@ -80,6 +80,7 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64) [
 	defer s.mu.RUnlock()
 	layers := map[uint64]*layer{}
 	var wasted *layer
+	dead := new(layer)
 	for _, f := range s.manifest.byWindow[window] {
 		if !f.live() || s.isAhead(f.first) != ahead {
 			continue
@@ -90,9 +91,15 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64) [
 			layers[f.ref.ID.Job] = l
 		}
 		l.files, l.points = append(l.files, f), l.points+f.points
-		if s.LastExpiry > 0 && 4*s.expiredPoints(f) >= f.points {
+		switch w := s.wasteOf(f); {
+		case w.deadSeries == f.series:
+			dead.files = append(dead.files, f)
+		case w.holed || 4*w.expired >= f.points || 4*w.deadSeries >= f.series:
 			wasted = &layer{files: []*file{f}, points: f.points}
 		}
+	}
+	if len(dead.files) > 0 {
+		return []*layer{dead}
 	}
 	if len(layers) == 0 || len(layers) <= MaxRuns && !quiet && wasted == nil {
 		return nil
@@ -112,6 +119,30 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64) [
 		chosen = []*layer{wasted}
 	}
 	return chosen
+}
+
+// waste is what a file holds that no fresh snapshot reads.
+type waste struct {
+	expired    int64 // the points of runs that have expired whole
+	deadSeries int64 // whose runs have expired or are erased whole
+	holed      bool  // it has erased points that had not expired
+}
+
+func (s *State) wasteOf(f *file) (w waste) {
+	if s.LastExpiry == 0 && s.LastErasure <= f.asOf() {
+		return w
+	}
+	for id, run := range f.eachRun {
+		r := s.index.byID(id)
+		if run.Last < r.keepFrom {
+			w.expired += int64(run.Count)
+		}
+		if !r.shows(run, r.keepFrom, math.MaxInt64, s.Applied) {
+			w.deadSeries++
+		}
+		w.holed = w.holed || slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Last >= r.keepFrom && t.hides(run) })
+	}
+	return w
 }
 
 // deepestSeries returns the first series that is in most layers.
@@ -217,12 +248,34 @@ func (s *State) planMerge(layers []*layer) (*manifest.Merge, int64) {
 	for _, f := range files {
 		merge.Inputs = append(merge.Inputs, *f.ref)
 	}
-	for i := range merge.Series {
-		r := s.index.byID(merge.Series[i].Series)
-		if r == nil { // the inputs have gone meanwhile
-			return nil, 0
-		}
-		merge.Series[i].KeepFrom = r.keepFrom
-	}
 	return merge, points
+}
+
+// Trim leaves a merge's expired and erased points out of it, and the runs and series that have no others. Its job
+// must have begun, as the new files are taken to lack all that was erased by then. It returns false if the inputs
+// have gone.
+func (s *State) Trim(merge *manifest.Merge) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for i := range merge.Series {
+		of := &merge.Series[i]
+		r := s.index.byID(of.Series)
+		if r == nil {
+			return false
+		}
+		of.KeepFrom = r.keepFrom
+		runs, places := r.runsIn(merge.Window), of.Files
+		of.Files = places[:0]
+		for _, place := range places {
+			at := slices.IndexFunc(runs, func(run *run) bool { return run.file.ref.ID == merge.Inputs[place].ID })
+			if at < 0 {
+				return false
+			}
+			if r.shows(runs[at], r.keepFrom, math.MaxInt64, s.Applied) {
+				of.Files, of.Hidden = append(of.Files, place), r.appendHoles(of.Hidden, runs[at], s.Applied)
+			}
+		}
+	}
+	merge.Series = slices.DeleteFunc(merge.Series, func(of manifest.MergeSeries) bool { return len(of.Files) == 0 })
+	return true
 }

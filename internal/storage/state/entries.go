@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
-//msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Move
+//msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Retain Delete Move
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -94,8 +94,26 @@ type Rule struct {
 	KeepFrom int64
 }
 
-// Expire sets the retention rules. The first that matches a series decides. Expired points never return.
+// Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once
+// a rule is relaxed their times can be written again.
+type Retain struct{ Rules []Rule }
+
+// Expire is the Retain of releases up to 0.2.0, after which a series went on refusing all that had ever expired.
 type Expire struct{ Rules []Rule }
+
+// Delete erases a span of time from some series, which are all that it is about on the devices in [From, Next).
+type Delete struct {
+	ID          WriteID
+	Digest      uint64 // of the request
+	From, Next  string // keys of devices
+	Done        bool   // no device from Next on has any of the points
+	First, Last int64  // inclusive
+	// As of index Checked the series had so many such points in files, and their devices had no ID above Newest.
+	Checked uint64
+	Series  []uint32
+	Sealed  []int64
+	Newest  uint32
+}
 
 // Move records new holders of files. They all have their copies already.
 type Move struct{ Files []cluster.FileRef }
@@ -103,7 +121,12 @@ type Move struct{ Files []cluster.FileRef }
 // Forget removes those of the series that are vacant.
 type Forget struct{ Series []uint32 }
 
-// The kinds are stored. A field may be added at the end if its zero value means what it did without.
+// The kinds are stored, and every replica must make the same of an entry, now and when it replays its log:
+//
+//   - What an entry does never changes. A new meaning takes a new kind, as Retain did.
+//   - A field may be added at the end of an entry, if its zero value means what the entry did without it.
+//   - An older build skips a field that it does not know, and stops at such a kind. So a leader may set a new
+//     field, or log a new kind, only once the cluster's version says that all nodes know it.
 const (
 	kindWrite byte = iota + 1
 	kindBegin
@@ -114,6 +137,9 @@ const (
 	kindExpire
 	kindMove
 	kindForget
+
+	kindRetain byte = 12
+	kindDelete byte = 13
 )
 
 func (*Write) kind() byte   { return kindWrite }
@@ -123,6 +149,8 @@ func (*Bulk) kind() byte    { return kindBulk }
 func (*Compact) kind() byte { return kindCompact }
 func (*Tidy) kind() byte    { return kindTidy }
 func (*Expire) kind() byte  { return kindExpire }
+func (*Retain) kind() byte  { return kindRetain }
+func (*Delete) kind() byte  { return kindDelete }
 func (*Move) kind() byte    { return kindMove }
 func (*Forget) kind() byte  { return kindForget }
 
@@ -148,6 +176,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Tidy)
 	case kindExpire:
 		e = new(Expire)
+	case kindRetain:
+		e = new(Retain)
+	case kindDelete:
+		e = new(Delete)
 	case kindMove:
 		e = new(Move)
 	case kindForget:

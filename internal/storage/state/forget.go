@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
@@ -10,12 +11,14 @@ import (
 
 // vacant reports whether no readable index has a point of the series. A run stays for as long as a snapshot or a
 // pin needs its file.
-func (r *record) vacant() bool { return len(r.runs) == 0 && r.head.empty() }
+func (r *record) vacant() bool { return len(r.runs) == 0 && r.head.empty() && len(r.tombstones) == 0 }
 
-// leaving reports whether the series will be vacant once its expired points and replaced files have gone.
+// leaving reports whether the series will be vacant once its expired and erased points and replaced files have gone.
 func (r *record) leaving() bool {
 	return (r.head.empty() || r.head.last < r.keepFrom) &&
-		!slices.ContainsFunc(r.runs, func(run *run) bool { return run.file.live() && run.Last >= r.keepFrom })
+		!slices.ContainsFunc(r.runs, func(run *run) bool {
+			return run.file.live() && r.shows(run, r.keepFrom, math.MaxInt64, math.MaxUint64)
+		})
 }
 
 // claim keeps a job's series off the list of vacant ones. If one is removed all the same, the job is stale.

@@ -13,13 +13,14 @@ import (
 
 // record is all that the group knows of one series.
 type record struct {
-	name     string
-	keepFrom int64 // earlier points have expired
-	head     head
-	id       uint32
-	device   *device
-	runs     []*run   // sorted by First
-	cutoffs  []Cutoff // what keepFrom was at indexes that may still be read, oldest first
+	name       string
+	keepFrom   int64 // earlier points have expired
+	head       head
+	id         uint32
+	rule       uint16 // the place of its retention rule
+	device     *device
+	runs       []*run      // sorted by First
+	tombstones []Tombstone // sorted by First
 }
 
 func (r *record) series() series.Series { return series.Series{Name: r.name, Device: r.device.key} }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -88,23 +89,20 @@ func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 		if run.Last < col.T[0] || !run.file.live() || run.file.Added <= since || l.rulesOut(k, run.file, col.T) {
 			continue
 		}
-		i, _ := slices.BinarySearch(col.T, run.First)
-		j, _ := slices.BinarySearchFunc(col.T, run.Last, func(t, last int64) int {
-			if t <= last {
-				return -1
+		for first, last := range r.appendHoles(nil, run, l.index).Around(run.First, run.Last) {
+			i, _ := slices.BinarySearch(col.T, first)
+			j := sort.Search(len(col.T), func(j int) bool { return col.T[j] > last })
+			if i == j {
+				continue
 			}
-			return 1
-		})
-		if i == j {
-			continue
+			if t == nil {
+				t, v = slices.Clone(col.T), col.AppendValues(nil)
+			}
+			place := l.place(run.file)
+			l.Costs[place].Probes++
+			l.Probes = append(l.Probes, manifest.Probe{File: place, Series: r.id, Times: t[i:j]})
+			l.points = append(l.points, lookedUp{col.Ordinal + uint32(i), v[i:j]})
 		}
-		if t == nil {
-			t, v = slices.Clone(col.T), col.AppendValues(nil)
-		}
-		place := l.place(run.file)
-		l.Costs[place].Probes++
-		l.Probes = append(l.Probes, manifest.Probe{File: place, Series: r.id, Times: t[i:j]})
-		l.points = append(l.points, lookedUp{col.Ordinal + uint32(i), v[i:j]})
 	}
 }
 

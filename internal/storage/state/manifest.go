@@ -93,6 +93,12 @@ func (m *fileList) touch(f *file) {
 	}
 }
 
+// unsettle notes that a window may need compaction.
+func (m *fileList) unsettle(window int64) {
+	m.version++
+	m.windows[window] = m.version
+}
+
 // retire ends a live file's time at an index.
 func (m *fileList) retire(f *file, index uint64) {
 	bytes := f.bytes()
@@ -137,7 +143,7 @@ func (s *State) addFile(b manifest.Built, life Lifetime) {
 	s.manifest.files = slices.Insert(s.manifest.files, at, f)
 	s.manifest.byWindow[f.window] = append(s.manifest.byWindow[f.window], f)
 	s.manifest.touch(f)
-	s.manifest.windows[f.window] = s.manifest.version
+	s.manifest.unsettle(f.window)
 	s.LastAdded = max(s.LastAdded, life.Added)
 }
 
@@ -187,7 +193,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.closeJobs(func(job uint64) bool { return slices.Contains(t.Abandoned, job) })
 	s.raiseFloor(t)
 	s.receipts.forget(s.Floor)
-	s.forgetCutoffs()
+	s.forgetEras()
 	m, seals := &s.manifest, s.pinnedSeals()
 	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })
 	dead := func(f *file) bool {
@@ -209,6 +215,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 		}
 	}
 	m.files = slices.DeleteFunc(m.files, dead)
+	s.forgetTombstones()
 	s.countRetired()
 	return &Result{}
 }

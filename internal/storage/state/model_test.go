@@ -34,6 +34,13 @@ type stored struct {
 	index uint64
 }
 
+// erased is a point that was stored before index until.
+type erased struct {
+	stored
+	t     int64
+	until uint64
+}
+
 type expiry struct {
 	index    uint64
 	keepFrom int64
@@ -50,10 +57,12 @@ type world struct {
 	files map[cluster.FileID]map[uint32]manifest.Points
 	steps []func() // the unfinished halves of jobs
 
-	points  map[series.Series]map[int64]stored
-	expires []expiry
-	pins    []uint64
-	layouts map[uint64]uint64 // an index, and the layout of some read of it
+	points     map[series.Series]map[int64]stored
+	erased     map[series.Series][]erased
+	expires    map[series.Series][]expiry
+	oldRelease bool // it logs Expire, and no Delete
+	pins       []uint64
+	layouts    map[uint64]uint64 // an index, and the layout of some read of it
 }
 
 func (w *world) apply(e Entry, rest []byte) *Result {
@@ -63,9 +72,9 @@ func (w *world) apply(e Entry, rest []byte) *Result {
 
 func (w *world) keepFrom(s series.Series, index uint64) int64 {
 	from := int64(math.MinInt64)
-	for _, e := range w.expires {
-		if e.index <= index && s.Name == "wind" {
-			from = max(from, e.keepFrom)
+	for _, e := range w.expires[s] {
+		if e.index <= index {
+			from = e.keepFrom
 		}
 	}
 	return from
@@ -241,32 +250,39 @@ func (w *world) seal() {
 
 func (w *world) compact() {
 	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0, 40)
-	if merge == nil {
-		return
+	if merge != nil {
+		w.merge(merge)
 	}
+}
+
+func (w *world) merge(merge *manifest.Merge) {
 	w.apply(&Begin{}, nil)
 	entry := &Compact{Job: w.index}
-	var columns []Column
-	for _, s := range merge.Series {
-		var all []point
-		for _, i := range s.Files {
-			run := w.files[merge.Inputs[i].ID][s.Series]
-			all = mergeInto(all, toPoints(run.T, run.V, nil))
-		}
-		t, v := appendColumns(nil, nil, within(all, s.KeepFrom, math.MaxInt64))
-		columns = append(columns, Column{s.Series, t, v})
-	}
 	for _, input := range merge.Inputs {
 		entry.Inputs = append(entry.Inputs, input.ID)
 	}
-	entry.Files = w.build(entry.Job, columns)
-	w.later(func() { w.apply(entry, nil) })
+	w.later(func() {
+		if !w.s.Trim(merge) {
+			return
+		}
+		var columns []Column
+		for _, s := range merge.Series {
+			var all []point
+			for _, i := range s.Files {
+				all = mergeInto(all, around(w.files[merge.Inputs[i].ID][s.Series], s.Hidden.In(merge.Inputs[i].ID)))
+			}
+			t, v := appendColumns(nil, nil, within(all, s.KeepFrom, math.MaxInt64))
+			columns = append(columns, Column{s.Series, t, v})
+		}
+		entry.Files = w.build(entry.Job, columns)
+		w.later(func() { w.apply(entry, nil) })
+	})
 }
 
-func (w *world) expire() {
-	keepFrom := w.rng.Int64N(testSpan/2) - testSpan/4
-	w.apply(&Expire{Rules: []Rule{{`power`, math.MinInt64}, {"", keepFrom}}}, nil)
-	w.expires = append(w.expires, expiry{w.index, keepFrom})
+func around(run manifest.Points, holes manifest.Holes) []point {
+	return slices.DeleteFunc(toPoints(run.T, run.V, nil), func(p point) bool {
+		return slices.ContainsFunc(holes, func(h manifest.Hole) bool { return h.First <= p.t && p.t <= h.Last })
+	})
 }
 
 // tidy raises the floor, and deletes what the state then calls dead.
@@ -303,7 +319,7 @@ func (w *world) read() {
 		index = w.pins[w.rng.IntN(len(w.pins))]
 	}
 	first := w.rng.Int64N(testSpan) - testSpan/2
-	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan), Layout: w.layouts[index]}
+	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan)>>w.rng.IntN(2)>>(6*w.rng.IntN(2)), Layout: w.layouts[index]}
 	reading, unsealing, err := w.s.Read(index, sel)
 	if err != nil {
 		w.t.Fatal(err)
@@ -314,26 +330,30 @@ func (w *world) read() {
 		runs = append(runs, w.run(unsealing.Files[p.File].ID, p.Series))
 	}
 	unsealing.Finish(reading, runs, sel.Last)
+	sealed := w.count(reading.Views, sel.Last)
+	names, _, err := w.s.Read(index, &Selection{Exact: testSeries, First: first, Last: sel.Last, NamesOnly: true})
+	if err != nil {
+		w.t.Fatal(err)
+	}
 	for _, s := range testSeries {
-		var got, want []point
-		for _, view := range reading.Views {
+		var got []point
+		want, count := w.visible(s, index, first, sel.Last), 0
+		for i, view := range reading.Views {
 			if view.Series != s {
 				continue
 			}
-			got = toPoints(view.T, view.V, nil)
+			got, count = toPoints(view.T, view.V, nil), len(view.T)+int(sealed[i])
 			for _, r := range view.Runs {
-				run := w.run(r.File.ID, view.ID)
-				got = mergeInto(got, toPoints(run.T, run.V, nil))
+				got = mergeInto(got, around(w.run(r.File.ID, view.ID), view.Hidden.In(r.File.ID)))
 			}
 			got = within(got, view.First, sel.Last)
 		}
-		for _, t := range slices.Sorted(maps.Keys(w.points[s])) {
-			if p := w.points[s][t]; p.index <= index && t >= max(first, w.keepFrom(s, index)) && t <= sel.Last {
-				want = append(want, point{t: t, v: p.v})
-			}
+		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) || count != len(want) {
+			w.t.Fatalf("%v at index %d of %d, counted as %d:\n got %v\nwant %v", s, index, w.index, count, got, want)
 		}
-		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) {
-			w.t.Fatalf("%v at index %d of %d:\n got %v\nwant %v", s, index, w.index, got, want)
+		at := slices.IndexFunc(names.Views, func(v View) bool { return v.Series == s })
+		if at < 0 && len(want) > 0 || at >= 0 && !names.Views[at].MayBeEmpty && len(want) == 0 {
+			w.t.Fatalf("%v has %d points at index %d, but the listing is %+v", s, len(want), index, names.Views)
 		}
 	}
 	if _, _, err := w.s.Read(floor-1, sel); floor > 0 && !slices.Contains(w.pins, floor-1) && !cluster.Is(err, cluster.SnapshotExpired) {
@@ -368,11 +388,12 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 				t: t, rng: rand.New(rand.NewPCG(seed, 0)), s: New(0), term: 1, now: testSpan * 3 / 4,
 				files:  map[cluster.FileID]map[uint32]manifest.Points{},
 				points: map[series.Series]map[int64]stored{}, layouts: map[uint64]uint64{},
+				erased: map[series.Series][]erased{}, expires: map[series.Series][]expiry{}, oldRelease: seed%4 == 0,
 			}
 			var begin Begin
 			for _, s := range testSeries {
 				w.points[s] = map[int64]stored{}
-				if s.Name == "wind" { // the model's expiry assumes that these exist from the start
+				if s.Name == "wind" { // the model of Expire assumes that these exist from the start
 					begin.Define = append(begin.Define, s)
 				}
 			}
@@ -382,7 +403,11 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 				actions = append(actions, w.step)
 			}
 			rare := []func(){w.restart, w.expire, func() { w.term++ }}
-			for range 1000 {
+			for step := range 1000 {
+				w.oldRelease = w.oldRelease && step < 500
+				if seed%2 == 0 && !w.oldRelease && w.rng.IntN(12) == 0 {
+					w.delete()
+				}
 				if w.rng.IntN(40) == 0 {
 					rare[w.rng.IntN(len(rare))]()
 				}
@@ -391,7 +416,11 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			if stats := w.s.Stats(); stats.LastSeal == 0 || stats.Floor == 0 {
 				t.Fatalf("the run never sealed or tidied: %+v", stats)
 			}
+			w.purge()
 			w.apply(&Tidy{Floor: w.index, Unpin: w.pins}, nil)
+			if len(w.s.entombed) > 0 {
+				t.Errorf("%d series still have tombstones", len(w.s.entombed))
+			}
 			before := w.s.IndexBytes()
 			_, pinned := w.s.Pins()
 			if passing := w.s.PassingBytes() + pinned; passing != 0 {

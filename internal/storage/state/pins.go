@@ -72,6 +72,10 @@ func (s *State) countRetired() {
 			m.pinned += bytes
 		}
 	}
+	for i := range s.eras {
+		count(s.eras[i].Until, s.eras[i].bytes())
+	}
+	s.countTombstones(count)
 	for _, a := range m.arrivals {
 		count(a.Sealed, a.bytes())
 	}

@@ -5,7 +5,7 @@ import (
 	"sort"
 )
 
-// point is an unsealed point and the log index that wrote it.
+// timed is something at a time.
 type timed[V any] struct {
 	t int64
 	v V

@@ -28,7 +28,7 @@ type Run struct {
 
 // View is one series at one log index.
 //
-// Its points are those of Runs and of T and V that lie in [First, Selection.Last]. They share no time, but may
+// Its points are those of Runs, less Hidden, and of T and V that lie in [First, Selection.Last]. They share no time, but may
 // interleave. Every Read of an index gives the same points, but a seal moves them from T to Runs
 // unless Selection.Layout is set.
 type View struct {
@@ -38,6 +38,9 @@ type View struct {
 	Runs   []Run   // sorted by First
 	T      []int64 // shared, like V: do not change them
 	V      []float64
+	Hidden manifest.Holes // what has been erased from Runs
+	// MayBeEmpty is set only with Selection.NamesOnly, if it takes a file to tell whether the series has points in the span.
+	MayBeEmpty bool
 }
 
 // Reading is the result of a Read.
@@ -68,7 +71,7 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	if !s.readable(index, index+1) {
 		return nil, nil, cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
 	}
-	rd := reading{s: s, index: index, sel: sel, lastSeal: s.LastSeal}
+	rd := s.newReading(index, sel)
 	if sel.Layout != 0 {
 		rd.lastSeal = sel.Layout - 1
 	}
@@ -79,14 +82,22 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	out := &Reading{Views: make([]View, len(records)), Layout: rd.lastSeal + 1}
+	return &Reading{Views: rd.views(records), Layout: rd.lastSeal + 1}, &rd.unsealing, nil
+}
+
+func (s *State) newReading(index uint64, sel *Selection) *reading {
+	return &reading{s: s, index: index, sel: sel, lastSeal: s.LastSeal, cutoffs: s.cutoffsAt(index)}
+}
+
+func (rd *reading) views(records []*record) []View {
+	views := make([]View, len(records))
 	for i, r := range records {
-		out.Views[i] = View{ID: r.id, Series: r.series(), First: rd.first(r)}
+		views[i] = View{ID: r.id, Series: r.series(), First: rd.first(r), MayBeEmpty: rd.sel.NamesOnly && !rd.surelyHasPoints(r)}
 	}
-	if !sel.NamesOnly {
-		rd.fill(out.Views, records)
+	if !rd.sel.NamesOnly {
+		rd.fill(views, records)
 	}
-	return out, &rd.unsealing, nil
+	return views
 }
 
 // reading is one Read in progress.
@@ -96,6 +107,7 @@ type reading struct {
 	lastSeal  uint64
 	sel       *Selection
 	unsealing Unsealing
+	cutoffs   cutoffs
 
 	tried int   // devices, by selectors
 	err   error // why a pause ended the read
@@ -113,6 +125,7 @@ func (rd *reading) pause() bool {
 	s, restores := rd.s, rd.s.restores
 	s.mu.RUnlock()
 	s.mu.RLock()
+	rd.cutoffs = s.cutoffsAt(rd.index)
 	switch {
 	case s.restores != restores:
 		rd.err = cluster.Errorf(cluster.Unavailable, "this replica of group %d was replaced during the read", s.group)
@@ -122,7 +135,7 @@ func (rd *reading) pause() bool {
 	return rd.err == nil
 }
 
-func (rd *reading) first(r *record) int64 { return max(rd.sel.First, r.keepFromAt(rd.index)) }
+func (rd *reading) first(r *record) int64 { return max(rd.sel.First, rd.cutoffs.of(r)) }
 
 // inHead reports whether the file's points were still unsealed, at the index or in the layout.
 func (rd *reading) inHead(f *file) bool {
@@ -181,13 +194,23 @@ func (rd *reading) mayHavePoints(r *record) bool {
 	if first > last {
 		return false
 	}
-	if r.head.holds(first, last, 0, rd.index) {
-		return true
-	}
-	return slices.ContainsFunc(r.runs, func(run *run) bool {
-		return run.First <= last && run.Last >= first &&
+	return rd.hasUnsealed(r, first) || slices.ContainsFunc(r.runs, func(run *run) bool {
+		return r.shows(run, first, last, rd.index) &&
 			(rd.inManifest(run.file) || rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true))
 	})
+}
+
+func (rd *reading) hasUnsealed(r *record, first int64) bool {
+	return r.head.holds(first, rd.sel.Last, 0, rd.index) || len(r.buried(first, rd.sel.Last, rd.index)) > 0
+}
+
+// surelyHasPoints looks for a point whose time the state knows: an unsealed one, or the end of a run.
+func (rd *reading) surelyHasPoints(r *record) bool {
+	first := rd.first(r)
+	shows := func(run *run, t int64) bool { return first <= t && t <= rd.sel.Last && r.shows(run, t, t, rd.index) }
+	return first <= rd.sel.Last && (rd.hasUnsealed(r, first) || slices.ContainsFunc(r.runs, func(run *run) bool {
+		return (shows(run, run.First) || shows(run, run.Last)) && rd.inManifest(run.file)
+	}))
 }
 
 // visible says which points of a sealed run had arrived by the index.
@@ -225,6 +248,7 @@ func (rd *reading) fill(views []View, records []*record) {
 		for _, run := range r.runs {
 			switch {
 			case run.First > last || run.Last < view.First:
+			case len(r.tombstones) > 0 && !r.shows(run, view.First, last, rd.index):
 			case rd.inManifest(run.file):
 				runs = append(runs, Run{run.file.ref, run.First, run.Last, int64(run.Count)})
 			case rd.inHead(run.file):
@@ -234,6 +258,22 @@ func (rd *reading) fill(views []View, records []*record) {
 		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
 		unsealed := selection{first: view.First, last: last, upTo: rd.index}
 		view.T, view.V = unsealed.of(&r.head).t, unsealed.values(&r.head)
+		if len(r.tombstones) > 0 {
+			rd.applyTombstones(view, r)
+		}
+	}
+}
+
+func (rd *reading) applyTombstones(view *View, r *record) {
+	outside := func(h manifest.Hole) bool { return h.Last < view.First || h.First > rd.sel.Last }
+	for _, run := range r.runs {
+		if rd.inManifest(run.file) && r.shows(run, view.First, rd.sel.Last, rd.index) {
+			view.Hidden = r.appendHoles(view.Hidden, run, rd.index)
+		}
+	}
+	view.Hidden = slices.DeleteFunc(view.Hidden, outside)
+	if buried := r.buried(view.First, rd.sel.Last, rd.index); len(buried) > 0 {
+		view.T, view.V = appendColumns(nil, nil, mergeInto(toPoints(view.T, view.V, nil), buried))
 	}
 }
 

@@ -13,10 +13,18 @@ type rule struct {
 	selector series.Selector
 }
 
-func parseRules(rules []Rule) []rule {
-	parsed := make([]rule, len(rules))
-	for i, r := range rules {
+// rules are tried in order. A series that none matches has the place len(rules), and is kept for ever.
+type rules []rule
+
+// parseRules reuses the selectors of the first rules that are like the known ones.
+func parseRules(plain []Rule, known rules) rules {
+	parsed := make(rules, len(plain))
+	for i, r := range plain {
 		parsed[i].Rule = r
+		if i < len(known) && known[i].Selector == r.Selector && known[i].selector != nil {
+			parsed[i].selector = known[i].selector
+			continue
+		}
 		if r.Selector == "" {
 			continue
 		}
@@ -29,93 +37,158 @@ func parseRules(rules []Rule) []rule {
 	return parsed
 }
 
-func keepFrom(rules []rule, s series.Series) int64 {
-	for _, r := range rules {
-		if r.selector.Matches(s) {
-			return r.KeepFrom
-		}
+func (rs rules) plain() (plain []Rule) {
+	for _, r := range rs {
+		plain = append(plain, r.Rule)
 	}
-	return math.MinInt64
+	return plain
+}
+
+// common returns how many rules at the start have the same selectors in both lists.
+func (rs rules) common(other rules) (n int) {
+	for n < min(len(rs), len(other)) && rs[n].Selector == other[n].Selector {
+		n++
+	}
+	return n
+}
+
+// placeOf returns the place of a series' rule. The first common rules are like those that r.rule refers to, and
+// need not be tried again.
+func (rs rules) placeOf(r *record, common int) uint16 {
+	at := min(int(r.rule), common)
+	for int(r.rule) >= common && at < len(rs) && !rs[at].selector.Matches(r.series()) {
+		at++
+	}
+	return uint16(at)
+}
+
+func (rs rules) keepFrom(place uint16) int64 {
+	if int(place) == len(rs) {
+		return math.MinInt64
+	}
+	return rs[place].KeepFrom
 }
 
 // Rules returns the retention rules in force.
 func (s *State) Rules() []Rule {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.plainRules()
+	return s.rules.plain()
 }
 
-func (s *State) plainRules() []Rule {
-	var rules []Rule
-	for _, r := range s.rules {
-		rules = append(rules, r.Rule)
-	}
-	return rules
+// applyRules gives a new series its rule.
+func (s *State) applyRules(r *record) {
+	r.rule = s.rules.placeOf(r, 0)
+	r.keepFrom = s.rules.keepFrom(r.rule)
 }
 
-func (e *Expire) apply(s *State, _ []byte) *Result {
-	s.rules = parseRules(e.Rules)
-	m := &s.manifest
-	var expired []*file // with a run that has just expired whole
+func (e *Retain) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, true) }
+func (e *Expire) apply(s *State, _ []byte) *Result { return s.retain(e.Rules, false) }
+
+// retain moves each series' cut-off to its rule's. Where that is earlier, a tombstone keeps the expired points gone.
+func (s *State) retain(plain []Rule, mayRelax bool) *Result {
+	old, before := s.rules, era{Era{Until: s.Applied, Rules: s.rules.plain()}, s.rules}
+	s.rules = parseRules(plain, old)
+	var (
+		common  = s.rules.common(old)
+		erasers = map[int64]*eraser{}
+		expired = map[*file]struct{}{} // with a run that has just expired whole
+	)
 	for _, r := range s.index.series {
-		from := keepFrom(s.rules, r.series())
-		if from <= r.keepFrom {
+		if r.keepFrom != old.keepFrom(r.rule) {
+			before.Stricter = append(before.Stricter, OwnCutoff{r.id, r.keepFrom})
+		}
+		r.rule = s.rules.placeOf(r, common)
+		switch from := s.rules.keepFrom(r.rule); {
+		case from > r.keepFrom:
+			for _, run := range r.runs {
+				if run.First >= from {
+					break
+				}
+				if run.Last < from && run.Last >= r.keepFrom && run.file.live() {
+					expired[run.file] = struct{}{}
+				}
+			}
+			r.keepFrom, s.LastExpiry = from, s.Applied
+		case from < r.keepFrom && mayRelax:
+			if erasers[r.keepFrom] == nil {
+				erasers[r.keepFrom] = s.newEraser(math.MinInt64, r.keepFrom-1)
+			}
+			erasers[r.keepFrom].erase(r)
+			r.keepFrom = from
+		}
+	}
+	s.eras = append(s.eras, before)
+	s.manifest.passing += before.bytes()
+	for _, f := range s.manifest.files {
+		if _, ok := expired[f]; !ok {
 			continue
 		}
-		for _, run := range r.runs {
-			if run.First >= from {
-				break
-			}
-			if run.Last < from && run.Last >= r.keepFrom && run.file.live() && !slices.Contains(expired, run.file) {
-				expired = append(expired, run.file)
-			}
+		if s.wasteOf(f).expired == f.points {
+			s.manifest.retire(f, s.Applied)
 		}
-		r.cutoffs = append(r.cutoffs, Cutoff{Until: s.Applied, KeepFrom: r.keepFrom})
-		r.keepFrom, s.LastExpiry = from, s.Applied
-	}
-	for _, f := range expired {
-		if s.expiredPoints(f) == f.points {
-			m.retire(f, s.Applied)
-		}
-		m.version++
-		m.windows[f.window] = m.version
+		s.manifest.unsettle(f.window)
 	}
 	return &Result{}
 }
 
-// expiredPoints counts the points of the file's runs that have expired whole.
-func (s *State) expiredPoints(f *file) (n int64) {
-	for id, run := range f.eachRun {
-		if run.Last < s.index.byID(id).keepFrom {
-			n += int64(run.Count)
-		}
-	}
-	return n
+// era is an Era with its rules parsed.
+type era struct {
+	Era
+	rules rules
 }
 
-// keepFromAt returns where the series' unexpired points began at an index.
-func (r *record) keepFromAt(index uint64) int64 {
-	for _, c := range r.cutoffs {
-		if index < c.Until {
-			return c.KeepFrom
-		}
-	}
-	return r.keepFrom
+func (e *era) bytes() int64 { return int64(96 + 72*len(e.Rules) + 16*cap(e.Stricter)) }
+
+// cutoffs says where each series' unexpired points began at one index.
+type cutoffs struct {
+	era    *era // nil for the present one
+	common int
 }
 
-func (s *State) forgetCutoffs() {
-	if s.LastExpiry == 0 {
-		return
+func (s *State) cutoffsAt(index uint64) cutoffs {
+	for i := range s.eras {
+		if e := &s.eras[i]; index < e.Until {
+			return cutoffs{e, e.rules.common(s.rules)}
+		}
 	}
+	return cutoffs{}
+}
+
+func (c cutoffs) of(r *record) int64 {
+	if c.era == nil {
+		return r.keepFrom
+	}
+	own := c.era.Stricter
+	if at, ok := slices.BinarySearchFunc(own, r.id, func(c OwnCutoff, id uint32) int { return int(c.Series) - int(id) }); ok {
+		return own[at].KeepFrom
+	}
+	return c.era.rules.keepFrom(c.era.rules.placeOf(r, c.common))
+}
+
+func (s *State) forgetEras() {
+	var from uint64
+	s.eras = slices.DeleteFunc(s.eras, func(e era) bool {
+		needed := s.readable(from, e.Until)
+		from = e.Until
+		return !needed
+	})
+}
+
+func (s *State) storedEras() (stored []Era) {
+	for _, e := range s.eras {
+		stored = append(stored, e.Era)
+	}
+	return stored
+}
+
+// restoreRules follows the series, whose cut-offs are stored with them.
+func (s *State) restoreRules(plain []Rule, eras []Era) {
+	s.rules = parseRules(plain, nil)
 	for _, r := range s.index.series {
-		var from uint64
-		kept := r.cutoffs[:0]
-		for _, c := range r.cutoffs {
-			if s.readable(from, c.Until) {
-				kept = append(kept, c)
-			}
-			from = c.Until
-		}
-		r.cutoffs = kept
+		r.rule = s.rules.placeOf(r, 0)
+	}
+	for _, e := range eras {
+		s.eras = append(s.eras, era{e, parseRules(e.Rules, s.rules)})
 	}
 }

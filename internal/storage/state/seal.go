@@ -7,7 +7,7 @@ import (
 )
 
 // EachUnsealed calls f, series by series, with the points that a seal job must put in files. It holds no
-// lock while f runs: only a Seal entry drops points, and that makes this job's own Seal stale.
+// lock while f runs: an entry that drops points makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 	unsealed := writtenBy(job)
 	for id := uint32(0); ; id++ {
@@ -38,7 +38,7 @@ func writtenBy(index uint64) *selection {
 }
 
 func (e *Seal) apply(s *State, _ []byte) *Result {
-	if !s.closeJob(e.Job) || s.LastSeal > e.Job {
+	if !s.closeJob(e.Job) || max(s.LastSeal, s.LastBurial) > e.Job {
 		return &Result{Stale: true}
 	}
 	// The files hold exactly the points of index e.Job, so they count from there.

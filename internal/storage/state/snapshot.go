@@ -25,7 +25,8 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
-		Jobs: s.jobs, Pins: s.pins, Packed: s.receipts.order, Rules: s.plainRules(), Gaps: s.index.gaps(),
+		Jobs: s.jobs, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
+		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
@@ -37,7 +38,7 @@ func (s *State) Snapshot() []byte {
 	for _, r := range s.index.series {
 		late := &r.head.late
 		stored := storedSeries{
-			Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Cutoffs: r.cutoffs,
+			Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom,
 			Values: len(r.head.v), Late: len(late.v),
 		}
 		if !stored.SameDevice {
@@ -110,7 +111,7 @@ func (s *State) decode(data []byte) error {
 		}
 		header.Gaps = s.index.skipGap(header.Gaps)
 		r := s.index.add(name)
-		r.keepFrom, r.cutoffs = stored.KeepFrom, stored.Cutoffs
+		r.keepFrom = stored.KeepFrom
 		if data, err = r.head.decode(&stored, &axes, data); err != nil {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
@@ -136,8 +137,14 @@ func (s *State) decode(data []byte) error {
 	for _, a := range header.Arrivals {
 		s.manifest.addArrivals(a)
 	}
-	s.Counters, s.jobs, s.rules = header.Counters, header.Jobs, parseRules(header.Rules)
-	s.pins = header.Pins
+	if !s.restoreTombstones(header.Tombstones) {
+		return errors.New("a tombstone is malformed")
+	}
+	for _, d := range header.Deletions {
+		s.remember(&d)
+	}
+	s.Counters, s.jobs, s.pins = header.Counters, header.Jobs, header.Pins
+	s.restoreRules(header.Rules, header.Eras)
 	s.countRetired()
 	return nil
 }

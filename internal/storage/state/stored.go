@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Lifetime Cutoff Arrivals packedReceipt storedSeries storedFile idGap
+//msgp:vartuple Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -12,9 +12,12 @@ type Counters struct {
 	LastChange    uint64 // the last entry that a later Tidy has anything to forget about
 	LastAdded     uint64 // the last entry that put new points in files
 	LastSeal      uint64 // the last Seal
-	LastExpiry    uint64 // the last Expire that cut a series
+	LastExpiry    uint64 // the last entry that moved a series' cut-off forward
+	LastErasure   uint64 // the last entry that made times writable again
+	LastBurial    uint64 // the last of those that took points out of the head
 	LastForget    uint64 // the last Forget that removed a series
 	Present       int64  // that of the last Begin
+	LastDelete uint64 // the last Delete that named a series
 	SealedThrough uint64 // every point written up to this index is in files
 	SealedLast    int64  // no file has a later time
 	HeadPoints    int64
@@ -29,10 +32,52 @@ type Lifetime struct {
 	Sealed      uint64 // the Seal that added it, if one did
 }
 
-// Cutoff is where a series' unexpired points began before index Until.
+// Cutoff is a series' earlier cut-off time, in snapshots before version 3. It is no longer used.
 type Cutoff struct {
 	Until    uint64
 	KeepFrom int64
+}
+
+// Era is the retention rules that held before index Until.
+type Era struct {
+	Until    uint64
+	Rules    []Rule
+	Stricter []OwnCutoff // by series; only an Expire leaves any
+}
+
+// OwnCutoff is a series' cut-off time, where that is not its rule's.
+type OwnCutoff struct {
+	Series   uint32
+	KeepFrom int64
+}
+
+// Tombstone is a span of one series whose points were erased by the entry at Index.
+type Tombstone struct {
+	Index       uint64
+	First, Last int64   // inclusive
+	Unsealed    *Buried // what it took from the head, for as long as an earlier index needs that
+}
+
+// Buried is points in time order, and the log index that wrote each. It never changes.
+type Buried struct {
+	T     []int64
+	V     []float64
+	Index []uint64
+}
+
+type storedTombstones struct {
+	Series uint32
+	List   []Tombstone
+}
+
+// Deletion is how far a delete has come in one group.
+type Deletion struct {
+	ID             WriteID
+	Digest         uint64
+	Index          uint64 // of its last entry
+	Next           string // the devices with lesser keys are done
+	Done           bool   // all are
+	Series, Points int64
 }
 
 // Arrivals is the log index of each point that one seal took out of the head.
@@ -45,16 +90,19 @@ type Arrivals struct {
 
 // storedState begins a snapshot. Series storedSeries follow it, each followed by its head's columns.
 type storedState struct {
-	Counters Counters
-	Series   int
-	Files    []storedFile
-	Arrivals []*Arrivals
-	Jobs     []uint64
-	Receipts []*Receipt // only in version 1
-	Packed   []*packedReceipt
-	Rules    []Rule
-	Pins     []uint64
-	Gaps     []idGap // ascending
+	Counters   Counters
+	Series     int
+	Files      []storedFile
+	Arrivals   []*Arrivals
+	Jobs       []uint64
+	Receipts   []*Receipt // only in version 1
+	Packed     []*packedReceipt
+	Rules      []Rule
+	Pins       []uint64
+	Eras       []Era
+	Tombstones []storedTombstones
+	Deletions  []Deletion
+	Gaps       []idGap // ascending
 }
 
 // idGap is a stretch of IDs whose series have been removed.

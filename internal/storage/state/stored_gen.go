@@ -119,11 +119,121 @@ func (z *Arrivals) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Buried) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.T)))
+	for za0001 := range z.T {
+		o = msgp.AppendInt64(o, z.T[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.V)))
+	for za0002 := range z.V {
+		o = msgp.AppendFloat64(o, z.V[za0002])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Index)))
+	for za0003 := range z.Index {
+		o = msgp.AppendUint64(o, z.Index[za0003])
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Buried) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "T")
+			return
+		}
+		if cap(z.T) >= int(zb0002) {
+			z.T = (z.T)[:zb0002]
+		} else {
+			z.T = make([]int64, zb0002)
+		}
+		for za0001 := range z.T {
+			z.T[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "T", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "V")
+			return
+		}
+		if cap(z.V) >= int(zb0003) {
+			z.V = (z.V)[:zb0003]
+		} else {
+			z.V = make([]float64, zb0003)
+		}
+		for za0002 := range z.V {
+			z.V[za0002], bts, err = msgp.ReadFloat64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "V", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if cap(z.Index) >= int(zb0004) {
+			z.Index = (z.Index)[:zb0004]
+		} else {
+			z.Index = make([]uint64, zb0004)
+		}
+		for za0003 := range z.Index {
+			z.Index[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Index", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Buried) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.T) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.V) * (msgp.Float64Size)) + msgp.ArrayHeaderSize + (len(z.Index) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 17
 	// string "Applied"
-	o = append(o, 0x8e, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = append(o, 0xde, 0x0, 0x11, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Applied)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -143,12 +253,21 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LastExpiry"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x45, 0x78, 0x70, 0x69, 0x72, 0x79)
 	o = msgp.AppendUint64(o, z.LastExpiry)
+	// string "LastErasure"
+	o = append(o, 0xab, 0x4c, 0x61, 0x73, 0x74, 0x45, 0x72, 0x61, 0x73, 0x75, 0x72, 0x65)
+	o = msgp.AppendUint64(o, z.LastErasure)
+	// string "LastBurial"
+	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x75, 0x72, 0x69, 0x61, 0x6c)
+	o = msgp.AppendUint64(o, z.LastBurial)
 	// string "LastForget"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x46, 0x6f, 0x72, 0x67, 0x65, 0x74)
 	o = msgp.AppendUint64(o, z.LastForget)
 	// string "Present"
 	o = append(o, 0xa7, 0x50, 0x72, 0x65, 0x73, 0x65, 0x6e, 0x74)
 	o = msgp.AppendInt64(o, z.Present)
+	// string "LastDelete"
+	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65)
+	o = msgp.AppendUint64(o, z.LastDelete)
 	// string "SealedThrough"
 	o = append(o, 0xad, 0x53, 0x65, 0x61, 0x6c, 0x65, 0x64, 0x54, 0x68, 0x72, 0x6f, 0x75, 0x67, 0x68)
 	o = msgp.AppendUint64(o, z.SealedThrough)
@@ -227,6 +346,18 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastExpiry")
 				return
 			}
+		case "LastErasure":
+			z.LastErasure, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastErasure")
+				return
+			}
+		case "LastBurial":
+			z.LastBurial, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastBurial")
+				return
+			}
 		case "LastForget":
 			z.LastForget, bts, err = msgp.ReadUint64Bytes(bts)
 			if err != nil {
@@ -237,6 +368,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Present, bts, err = msgp.ReadInt64Bytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Present")
+				return
+			}
+		case "LastDelete":
+			z.LastDelete, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastDelete")
 				return
 			}
 		case "SealedThrough":
@@ -283,7 +420,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 1 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size
 	return
 }
 
@@ -337,6 +474,239 @@ func (z *Cutoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Cutoff) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 7
+	o = append(o, 0x97)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendString(o, z.Next)
+	o = msgp.AppendBool(o, z.Done)
+	o = msgp.AppendInt64(o, z.Series)
+	o = msgp.AppendInt64(o, z.Points)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Next, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Next")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Done, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Done")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Series, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Deletion) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Next) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Era) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Until)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
+	for za0001 := range z.Rules {
+		o, err = z.Rules[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0001)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Stricter)))
+	for za0002 := range z.Stricter {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Stricter[za0002].Series)
+		o = msgp.AppendInt64(o, z.Stricter[za0002].KeepFrom)
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Era) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Until, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Until")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules")
+			return
+		}
+		if cap(z.Rules) >= int(zb0002) {
+			z.Rules = (z.Rules)[:zb0002]
+		} else {
+			z.Rules = make([]Rule, zb0002)
+		}
+		for za0001 := range z.Rules {
+			bts, err = z.Rules[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Rules", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stricter")
+			return
+		}
+		if cap(z.Stricter) >= int(zb0003) {
+			z.Stricter = (z.Stricter)[:zb0003]
+		} else {
+			z.Stricter = make([]OwnCutoff, zb0003)
+		}
+		for za0002 := range z.Stricter {
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stricter", za0002)
+				return
+			}
+			for zb0004 > 0 {
+				z.Stricter[za0002].Series, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stricter", za0002, "Series")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				z.Stricter[za0002].KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Stricter", za0002, "KeepFrom")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Era) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0001 := range z.Rules {
+		s += z.Rules[za0001].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize + (len(z.Stricter) * (17 + msgp.Uint32Size + msgp.Int64Size))
 	return
 }
 
@@ -408,6 +778,154 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lifetime) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z OwnCutoff) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Series)
+	o = msgp.AppendInt64(o, z.KeepFrom)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *OwnCutoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepFrom")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z OwnCutoff) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Tombstone) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 4
+	o = append(o, 0x94)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.Last)
+	if z.Unsealed == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Unsealed.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Unsealed")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Tombstone) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Last, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Last")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Unsealed = nil
+		} else {
+			if z.Unsealed == nil {
+				z.Unsealed = new(Buried)
+			}
+			bts, err = z.Unsealed.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unsealed")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Tombstone) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	if z.Unsealed == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Unsealed.Msgsize()
+	}
 	return
 }
 
@@ -764,9 +1282,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 13
 	// string "Counters"
-	o = append(o, 0x8a, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0x8d, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -856,14 +1374,50 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0007 := range z.Pins {
 		o = msgp.AppendUint64(o, z.Pins[za0007])
 	}
+	// string "Eras"
+	o = append(o, 0xa4, 0x45, 0x72, 0x61, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Eras)))
+	for za0008 := range z.Eras {
+		o, err = z.Eras[za0008].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Eras", za0008)
+			return
+		}
+	}
+	// string "Tombstones"
+	o = append(o, 0xaa, 0x54, 0x6f, 0x6d, 0x62, 0x73, 0x74, 0x6f, 0x6e, 0x65, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones)))
+	for za0009 := range z.Tombstones {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint32(o, z.Tombstones[za0009].Series)
+		o = msgp.AppendArrayHeader(o, uint32(len(z.Tombstones[za0009].List)))
+		for za0010 := range z.Tombstones[za0009].List {
+			o, err = z.Tombstones[za0009].List[za0010].MarshalMsg(o)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones", za0009, "List", za0010)
+				return
+			}
+		}
+	}
+	// string "Deletions"
+	o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Deletions)))
+	for za0011 := range z.Deletions {
+		o, err = z.Deletions[za0011].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Deletions", za0011)
+			return
+		}
+	}
 	// string "Gaps"
 	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0008 := range z.Gaps {
+	for za0012 := range z.Gaps {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Gaps[za0008].First)
-		o = msgp.AppendUint32(o, z.Gaps[za0008].Count)
+		o = msgp.AppendUint32(o, z.Gaps[za0012].First)
+		o = msgp.AppendUint32(o, z.Gaps[za0012].Count)
 	}
 	return
 }
@@ -1090,43 +1644,139 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Gaps":
+		case "Eras":
 			var zb0010 uint32
 			zb0010, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Eras")
+				return
+			}
+			if cap(z.Eras) >= int(zb0010) {
+				z.Eras = (z.Eras)[:zb0010]
+			} else {
+				z.Eras = make([]Era, zb0010)
+			}
+			for za0008 := range z.Eras {
+				bts, err = z.Eras[za0008].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Eras", za0008)
+					return
+				}
+			}
+		case "Tombstones":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Tombstones")
+				return
+			}
+			if cap(z.Tombstones) >= int(zb0011) {
+				z.Tombstones = (z.Tombstones)[:zb0011]
+			} else {
+				z.Tombstones = make([]storedTombstones, zb0011)
+			}
+			for za0009 := range z.Tombstones {
+				var zb0012 uint32
+				zb0012, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Tombstones", za0009)
+					return
+				}
+				for zb0012 > 0 {
+					z.Tombstones[za0009].Series, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tombstones", za0009, "Series")
+						return
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					var zb0013 uint32
+					zb0013, bts, err = msgp.ReadArrayHeaderBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Tombstones", za0009, "List")
+						return
+					}
+					if cap(z.Tombstones[za0009].List) >= int(zb0013) {
+						z.Tombstones[za0009].List = (z.Tombstones[za0009].List)[:zb0013]
+					} else {
+						z.Tombstones[za0009].List = make([]Tombstone, zb0013)
+					}
+					for za0010 := range z.Tombstones[za0009].List {
+						bts, err = z.Tombstones[za0009].List[za0010].UnmarshalMsg(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Tombstones", za0009, "List", za0010)
+							return
+						}
+					}
+					if zb0012--; zb0012 == 0 {
+						break
+					}
+					for ; zb0012 > 0; zb0012-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
+		case "Deletions":
+			var zb0014 uint32
+			zb0014, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Deletions")
+				return
+			}
+			if cap(z.Deletions) >= int(zb0014) {
+				z.Deletions = (z.Deletions)[:zb0014]
+			} else {
+				z.Deletions = make([]Deletion, zb0014)
+			}
+			for za0011 := range z.Deletions {
+				bts, err = z.Deletions[za0011].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Deletions", za0011)
+					return
+				}
+			}
+		case "Gaps":
+			var zb0015 uint32
+			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gaps")
 				return
 			}
-			if cap(z.Gaps) >= int(zb0010) {
-				z.Gaps = (z.Gaps)[:zb0010]
+			if cap(z.Gaps) >= int(zb0015) {
+				z.Gaps = (z.Gaps)[:zb0015]
 			} else {
-				z.Gaps = make([]idGap, zb0010)
+				z.Gaps = make([]idGap, zb0015)
 			}
-			for za0008 := range z.Gaps {
-				var zb0011 uint32
-				zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0012 := range z.Gaps {
+				var zb0016 uint32
+				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gaps", za0008)
+					err = msgp.WrapError(err, "Gaps", za0012)
 					return
 				}
-				for zb0011 > 0 {
-					z.Gaps[za0008].First, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0016 > 0 {
+					z.Gaps[za0012].First, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0008, "First")
+						err = msgp.WrapError(err, "Gaps", za0012, "First")
 						return
 					}
-					if zb0011--; zb0011 == 0 {
+					if zb0016--; zb0016 == 0 {
 						break
 					}
-					z.Gaps[za0008].Count, bts, err = msgp.ReadUint32Bytes(bts)
+					z.Gaps[za0012].Count, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0008, "Count")
+						err = msgp.WrapError(err, "Gaps", za0012, "Count")
 						return
 					}
-					if zb0011--; zb0011 == 0 {
+					if zb0016--; zb0016 == 0 {
 						break
 					}
-					for ; zb0011 > 0; zb0011-- {
+					for ; zb0016 > 0; zb0016-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -1181,6 +1831,97 @@ func (z *storedState) Msgsize() (s int) {
 	for za0006 := range z.Rules {
 		s += z.Rules[za0006].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize + (len(z.Pins) * (msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size))
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Pins) * (msgp.Uint64Size)) + 5 + msgp.ArrayHeaderSize
+	for za0008 := range z.Eras {
+		s += z.Eras[za0008].Msgsize()
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0009 := range z.Tombstones {
+		s += 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+		for za0010 := range z.Tombstones[za0009].List {
+			s += z.Tombstones[za0009].List[za0010].Msgsize()
+		}
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0011 := range z.Deletions {
+		s += z.Deletions[za0011].Msgsize()
+	}
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *storedTombstones) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint32(o, z.Series)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.List)))
+	for za0001 := range z.List {
+		o, err = z.List[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "List", za0001)
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *storedTombstones) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Series, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "List")
+			return
+		}
+		if cap(z.List) >= int(zb0002) {
+			z.List = (z.List)[:zb0002]
+		} else {
+			z.List = make([]Tombstone, zb0002)
+		}
+		for za0001 := range z.List {
+			bts, err = z.List[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "List", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *storedTombstones) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.ArrayHeaderSize
+	for za0001 := range z.List {
+		s += z.List[za0001].Msgsize()
+	}
 	return
 }

@@ -82,6 +82,9 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			return &Result{Stale: true}
 		}
 	}
+	if s.LastErasure > w.Checked && len(w.Replays)+len(w.Conflicts) > 0 { // the points that it found may be gone
+		return &Result{Stale: true}
+	}
 	if s.LastForget > w.Checked && s.namesForgotten(part) {
 		return &Result{Stale: true}
 	}
@@ -221,7 +224,7 @@ func (s *State) define(name series.Series) *record {
 	r := s.index.find(name)
 	if r == nil {
 		r = s.index.add(name)
-		r.keepFrom = keepFrom(s.rules, name)
+		s.applyRules(r)
 	}
 	return r
 }

@@ -1,0 +1,144 @@
+package api
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const (
+	maxDeleteIDBytes = 256
+	// progressType is the answer that reports progress, a line at a time.
+	progressType  = "application/x-ndjson"
+	progressEvery = time.Second
+)
+
+// deleteJSON is the body of a delete.
+type deleteJSON struct {
+	Series []json.RawMessage `json:"series"`
+	Start  scalar            `json:"start"`
+	End    scalar            `json:"end"`
+	DryRun bool              `json:"dry_run"`
+	ID     string            `json:"id"`
+}
+
+type deletedJSON struct {
+	Series   int64    `json:"series"`
+	Points   int64    `json:"points"`
+	Progress *float64 `json:"progress,omitempty"` // not in the last line
+}
+
+func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
+	scope, err := (&scopeJSON{Series: in.Series, Start: in.Start, End: in.End}).parse(now)
+	if err != nil {
+		return nil, err
+	}
+	// An unset variable in a script must not delete everything.
+	for _, text := range scope.Selectors {
+		if sel, _ := series.ParseSelector(text); !slices.ContainsFunc(sel, hasValue) {
+			return nil, badField("series", `%.100q has no name and no value. To delete from all series, use {__name__=~".+"}`, text)
+		}
+	}
+	if len(in.ID) > maxDeleteIDBytes {
+		return nil, badField("id", "it has %d bytes, and the limit is %d", len(in.ID), maxDeleteIDBytes)
+	}
+	d := &chart.Deletion{Selectors: scope.Selectors, Exact: scope.Exact, Start: scope.Start, End: scope.End, DryRun: in.DryRun, ID: in.ID}
+	digest := xxhash.New()
+	_, _ = fmt.Fprintf(digest, "%q %q %q %q", slices.Sorted(slices.Values(d.Selectors)),
+		slices.SortedFunc(slices.Values(d.Exact), series.Compare), asAsked(in.Start, d.Start), asAsked(in.End, d.End))
+	d.Digest = digest.Sum64()
+	return d, nil
+}
+
+func hasValue(m series.Matcher) bool { return !slices.Equal(m.OneOf, []string{""}) }
+
+// asAsked spells a time so that it stays the same in a repeat of the request.
+func asAsked(text scalar, t int64) string {
+	if strings.HasPrefix(string(text), "now") {
+		return string(text)
+	}
+	return fmt.Sprint(t)
+}
+
+func (s *server) delete(w *response, r *http.Request) error {
+	var body deleteJSON
+	if err := s.readJSON(w, r, &body); err != nil {
+		return err
+	}
+	d, err := body.parse(time.Now())
+	if err != nil {
+		return err
+	}
+	run := func(progress func(chart.Deleted)) (chart.Deleted, error) {
+		if d.DryRun {
+			return s.Delete(r.Context(), d, progress)
+		}
+		log := s.Log.With("what", "delete", "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors, "exact", fmt.Sprintf("%.2000s", fmt.Sprint(d.Exact)),
+			"start", d.Start, "end", d.End)
+		log.Info("administrative change asked for")
+		done, err := s.Delete(r.Context(), d, progress)
+		if err != nil {
+			log.Warn("administrative change failed", "series", done.Series, "points", done.Points, "error", err)
+		} else {
+			log.Info("administrative change", "series", done.Series, "points", done.Points)
+		}
+		return done, err
+	}
+	if strings.Contains(r.Header.Get("Accept"), progressType) {
+		return reportProgress(w, run)
+	}
+	done, err := run(nil)
+	if err == nil {
+		w.json(http.StatusOK, deletedJSON{Series: done.Series, Points: done.Points})
+	}
+	return err
+}
+
+// reportProgress writes a line now and then while run works. The last line is the result, or an error.
+func reportProgress(w *response, run func(progress func(chart.Deleted)) (chart.Deleted, error)) error {
+	var (
+		latest   atomic.Pointer[chart.Deleted]
+		done     chart.Deleted
+		finished = make(chan error, 1)
+	)
+	latest.Store(new(chart.Deleted))
+	go func() {
+		var err error
+		done, err = run(func(so chart.Deleted) { latest.Store(&so) })
+		finished <- err
+	}()
+	line := func(body any) {
+		w.Header().Set("Content-Type", progressType)
+		// A client that has left ends the request's context.
+		_ = json.NewEncoder(w).Encode(body)
+		_ = w.control.Flush()
+	}
+	tick := time.NewTicker(progressEvery)
+	defer tick.Stop()
+	for {
+		select {
+		case <-tick.C:
+			so := latest.Load()
+			line(deletedJSON{so.Series, so.Points, &so.Fraction})
+		case err := <-finished:
+			switch {
+			case err == nil:
+				line(deletedJSON{Series: done.Series, Points: done.Points})
+			case w.status == 0:
+				return err
+			default:
+				line(asFailure(err))
+			}
+			return nil
+		}
+	}
+}

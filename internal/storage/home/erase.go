@@ -1,0 +1,139 @@
+package home
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	// deleteCallTime is how long a leader works on a delete before it reports.
+	deleteCallTime = time.Second
+	// deleteBatches is how many batches of devices a node works on at once, over all groups and deletes.
+	deleteBatches = 2
+)
+
+// erasure is a leader's work on one call of a delete.
+type erasure struct {
+	*replica
+	req     *deleteRequest
+	target  *state.Target
+	done    state.Deletion
+	listed  bool
+	devices []series.Device // that are left
+	passed  int
+}
+
+func (s *Service) serveDelete(ctx context.Context, req *deleteRequest) (*deleteReply, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	e := &erasure{replica: r, req: req, done: req.Counted}
+	if e.target, err = req.target(); err != nil {
+		return nil, err
+	}
+	// A device that is passed over must have had no points at some moment after the delete began.
+	if err := s.Host.WaitApplied(ctx, req.Group, req.Index); err != nil {
+		return nil, err
+	}
+	if err := e.run(ctx); err != nil {
+		return nil, err
+	}
+	return &deleteReply{Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.state.Position(r.state.Stats().Applied)}, nil
+}
+
+func (e *erasure) run(ctx context.Context) error {
+	for began := e.svc.Runtime.Now(); ; {
+		if err := e.catchUp(); err != nil {
+			return err
+		}
+		if e.done.Done || e.passed > 0 && e.svc.Runtime.Now()-began >= deleteCallTime {
+			return nil
+		}
+		if err := e.batch(ctx); err != nil {
+			return err
+		}
+		if !e.req.DryRun && len(e.devices) > 0 {
+			e.compactor.holdOff(e.svc.Runtime.Now() + deleteCallTime) // the next batch may be in the same files
+		}
+	}
+}
+
+// catchUp drops the devices that are done, by this call or by another with the same ID.
+func (e *erasure) catchUp() error {
+	if !e.req.DryRun {
+		e.done = e.state.Deletion(e.req.ID)
+	}
+	if e.done.Index != 0 && e.done.Digest != e.req.Digest {
+		return cluster.Errorf(cluster.BadRequest, "id: it has been used to delete other series or times")
+	}
+	passed, _ := slices.BinarySearch(e.devices, e.done.Next)
+	if e.done.Done {
+		passed = len(e.devices)
+	}
+	e.devices, e.passed = e.devices[passed:], e.passed+passed
+	return nil
+}
+
+// batch deletes or counts the points of the next few devices. If its entry is stale, nothing has changed.
+func (e *erasure) batch(ctx context.Context) (err error) {
+	if err := e.svc.deleting.Acquire(ctx, e.svc.Runtime); err != nil {
+		return err
+	}
+	defer e.svc.deleting.Release()
+	if !e.listed {
+		if e.devices, err = e.state.Devices(e.target, e.done.Next); err != nil {
+			return err
+		}
+		e.listed = true
+	}
+	entry, views := e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+	if !e.req.DryRun && slices.ContainsFunc(views, func(v View) bool { return len(v.T) > 0 }) {
+		// A seal and a delete of unsealed points would make each other stale.
+		if err := e.sealer.turn.Acquire(ctx, e.svc.Runtime); err != nil {
+			return err
+		}
+		defer e.sealer.turn.Release()
+		if e.state.Stats().LastSeal > entry.Checked {
+			entry, views = e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+		}
+	}
+	if entry.Sealed, err = e.svc.countSealed(ctx, views, e.target.Last); err != nil {
+		return err
+	}
+	if !e.req.DryRun {
+		entry.ID, entry.Digest, entry.From = e.req.ID, e.req.Digest, e.done.Next
+		_, _, err = e.propose(ctx, entry, nil)
+		return err
+	}
+	for i := range views {
+		e.done.Add(entry.Sealed[i] + int64(len(views[i].T)))
+	}
+	e.done.Next, e.done.Done = entry.Next, entry.Done
+	return nil
+}
+
+func (req *deleteRequest) target() (*state.Target, error) {
+	selectors := make([]series.Selector, len(req.Selectors)+len(req.Except)+1)
+	for i, text := range slices.Concat(req.Selectors, req.Except, []string{req.Only}) {
+		if text == "" {
+			continue
+		}
+		var err error
+		if selectors[i], err = series.ParseSelector(text); err != nil {
+			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+		}
+	}
+	except, only := selectors[len(req.Selectors):len(selectors)-1], selectors[len(selectors)-1]
+	return &state.Target{
+		Selectors: selectors[:len(req.Selectors)], Exact: req.Exact, First: req.First, Last: req.Last,
+		Where: func(s series.Series) bool {
+			return only.Matches(s) && !slices.ContainsFunc(except, func(sel series.Selector) bool { return sel.Matches(s) })
+		},
+	}, nil
+}

@@ -1,0 +1,163 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// A delete goes through a group's devices in the order of their keys, some in each entry. The group remembers how
+// far each delete has come, so no device is visited twice, whoever repeats the request and however late.
+
+const (
+	// MaxDeletions is how many deletes a group remembers. The oldest is forgotten first.
+	MaxDeletions  = 1 << 16
+	deletionBytes = 144
+)
+
+// Target is the points that a delete is about.
+type Target struct {
+	Selectors   []series.Selector
+	Exact       []series.Series
+	Where       func(series.Series) bool // of those, only the series that it accepts
+	First, Last int64                    // inclusive
+}
+
+// Devices returns, in order, the devices from a key on that may have points of the target.
+func (s *State) Devices(target *Target, from series.Device) ([]series.Device, error) {
+	s.mu.RLock()
+	rd := s.newReading(s.Applied, &Selection{Selectors: target.Selectors, Exact: target.Exact, First: target.First, Last: target.Last})
+	records, err := rd.choose()
+	s.mu.RUnlock() // a record's name never changes
+	if err != nil {
+		return nil, err
+	}
+	var devices []series.Device
+	for _, r := range records {
+		if n := len(devices); r.device.key >= from && (n == 0 || devices[n-1] != r.device.key) && target.Where(r.series()) {
+			devices = append(devices, r.device.key)
+		}
+	}
+	slices.Sort(devices)
+	return slices.Compact(devices), nil
+}
+
+// PlanDelete takes devices from the start of a list until it has looked at about maxSeries. It returns the entry
+// for them, with the views of its series. The caller must fill in the entry's ID, Digest, From and Sealed.
+func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries int) (*Delete, []View) {
+	exact := make(map[series.Series]bool, len(target.Exact))
+	for _, name := range target.Exact {
+		exact[name] = true
+	}
+	picks := func(name series.Series) bool {
+		return (exact[name] || slices.ContainsFunc(target.Selectors, func(sel series.Selector) bool { return sel.Matches(name) })) &&
+			target.Where(name)
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	entry := &Delete{Checked: s.Applied, First: target.First, Last: target.Last}
+	var records []*record
+	for seen := 0; len(devices) > 0 && len(records) < maxSeries && seen < 16*maxSeries; devices = devices[1:] {
+		entry.Next = devices[0] + "\x00"
+		d := s.index.devices[devices[0]]
+		for i := 0; d != nil && i < len(d.series); i, seen = i+1, seen+1 {
+			entry.Newest = max(entry.Newest, d.series[i].id)
+			if picks(d.series[i].series()) {
+				records = append(records, d.series[i])
+			}
+		}
+	}
+	rd := s.newReading(s.Applied, &Selection{First: target.First, Last: target.Last})
+	for _, r := range records {
+		entry.Series = append(entry.Series, r.id)
+	}
+	entry.Done = len(devices) == 0
+	return entry, rd.views(records)
+}
+
+func (e *Delete) apply(s *State, _ []byte) *Result {
+	done := s.deletions.byID[e.ID]
+	if done == nil {
+		done = &Deletion{ID: e.ID, Digest: e.Digest}
+	}
+	if done.Done || done.Next != e.From || done.Digest != e.Digest || !e.stillHolds(s) {
+		return &Result{Stale: true}
+	}
+	var eraser *eraser
+	for i, id := range e.Series {
+		if eraser == nil {
+			eraser, s.LastDelete = s.newEraser(e.First, e.Last), s.Applied
+		}
+		r := s.index.byID(id)
+		unsealed := eraser.erase(r)
+		expired, _ := slices.BinarySearch(unsealed, r.keepFrom)
+		done.Add(e.Sealed[i] + int64(len(unsealed)-expired))
+	}
+	done.Index, done.Next, done.Done = s.Applied, e.Next, e.Done
+	if done.Done {
+		done.Next = ""
+	}
+	s.remember(done)
+	return &Result{}
+}
+
+// Add counts the points of one series.
+func (d *Deletion) Add(points int64) {
+	d.Series, d.Points = d.Series+min(points, 1), d.Points+points
+}
+
+// stillHolds reports whether the entry lists all the series that it should, and has the right counts.
+func (e *Delete) stillHolds(s *State) bool {
+	var previous *device
+	for _, id := range e.Series {
+		r := s.index.byID(id)
+		if r == nil || s.LastAdded > e.Checked && r.overlapsAdded(e.First, e.Last, e.Checked) ||
+			slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Index > e.Checked }) ||
+			r.device != previous && slices.ContainsFunc(r.device.series, func(r *record) bool { return r.id > e.Newest }) {
+			return false
+		}
+		previous = r.device
+	}
+	return s.Floor <= e.Checked
+}
+
+// deletions are the deletes that the group remembers.
+type deletions struct {
+	byID  map[WriteID]*Deletion
+	order []*Deletion
+}
+
+func (s *State) remember(d *Deletion) {
+	ds := &s.deletions
+	if ds.byID[d.ID] != nil {
+		return
+	}
+	if ds.byID == nil {
+		ds.byID = map[WriteID]*Deletion{}
+	}
+	ds.byID[d.ID], ds.order = d, append(ds.order, d)
+	if len(ds.order) <= MaxDeletions {
+		s.index.bytes += deletionBytes
+		return
+	}
+	delete(ds.byID, ds.order[0].ID)
+	ds.order[0], ds.order = nil, ds.order[1:]
+}
+
+func (s *State) storedDeletions() []Deletion {
+	stored := make([]Deletion, len(s.deletions.order))
+	for i, d := range s.deletions.order {
+		stored[i] = *d
+	}
+	return stored
+}
+
+// Deletion says how far a delete has come. Its Index is zero if it has not begun.
+func (s *State) Deletion(id WriteID) Deletion {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if d := s.deletions.byID[id]; d != nil {
+		return *d
+	}
+	return Deletion{ID: id}
+}

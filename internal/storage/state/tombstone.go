@@ -1,0 +1,256 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+)
+
+// A tombstone erases a span of one series at one log index. Its times can be written again at once, while
+// earlier indexes still read as they did:
+//
+//	                   before the tombstone's index       from it on
+//	older files        read whole                         read around the span
+//	unsealed points    read from the tombstone            gone from the head
+//	newer files        not yet there                      read whole: they hold only later writes
+//
+// Compaction rewrites the older files without the span. The tombstone goes when the last of them does.
+
+const tombstoneBytes = 48
+
+// asOf returns the index up to which the file was built with all tombstones applied. A merge reads them once its
+// job has begun. A bulk job's points count as written when it ends.
+func (f *file) asOf() uint64 {
+	if f.Added == f.From {
+		return f.From
+	}
+	return f.ref.ID.Job
+}
+
+func (t *Tombstone) hides(run *run) bool {
+	return run.First <= t.Last && run.Last >= t.First && run.file.asOf() < t.Index
+}
+
+// appendHoles appends what the tombstones up to an index have cut out of a run.
+func (r *record) appendHoles(holes manifest.Holes, run *run, index uint64) manifest.Holes {
+	from := len(holes)
+	for i := range r.tombstones {
+		t := &r.tombstones[i]
+		switch n := len(holes); {
+		case t.Index > index || !t.hides(run):
+		case n > from && t.First <= holes[n-1].Last:
+			holes[n-1].Last = max(holes[n-1].Last, t.Last)
+		default:
+			holes = append(holes, manifest.Hole{File: run.file.ref.ID, First: t.First, Last: t.Last})
+		}
+	}
+	return holes
+}
+
+// shows reports whether the tombstones up to an index leave anything of a run in [first, last].
+func (r *record) shows(run *run, first, last int64, index uint64) bool {
+	first, last = max(first, run.First), min(last, run.Last)
+	return first <= last && (len(r.tombstones) == 0 || !r.appendHoles(nil, run, index).Cover(first, last))
+}
+
+// buried returns the points in [first, last] that were in the head at an index, and have since been erased.
+func (r *record) buried(first, last int64, index uint64) (points []point) {
+	for i := range r.tombstones {
+		t := &r.tombstones[i]
+		if t.Index <= index || t.Unsealed == nil {
+			continue
+		}
+		var some []point
+		for k, written := range t.Unsealed.Index {
+			if written <= index {
+				some = append(some, point{t.Unsealed.T[k], t.Unsealed.V[k]})
+			}
+		}
+		points = mergeInto(points, within(some, first, last))
+	}
+	return points
+}
+
+// eraser erases one span of time from one series after another, within one entry.
+type eraser struct {
+	s       *State
+	taken   selection
+	buried  Buried // the last, whose times the next may share
+	source  *int64 // where those times came from
+	axes    map[*axis]*axis
+	windows map[int64]struct{}
+}
+
+func (s *State) newEraser(first, last int64) *eraser {
+	s.LastErasure = s.Applied
+	return &eraser{
+		s: s, taken: selection{first: first, last: last, upTo: math.MaxUint64},
+		axes: map[*axis]*axis{}, windows: map[int64]struct{}{},
+	}
+}
+
+// erase returns the times of the unsealed points that it took.
+func (e *eraser) erase(r *record) []int64 {
+	s, t := e.s, Tombstone{Index: e.s.Applied, First: e.taken.first, Last: e.taken.last}
+	t.Unsealed = e.bury(&r.head)
+	inFiles := false
+	for _, run := range r.runs {
+		if !run.file.live() || !t.hides(run) {
+			continue
+		}
+		inFiles = true
+		if _, seen := e.windows[run.file.window]; !seen {
+			e.windows[run.file.window] = struct{}{}
+			s.manifest.unsettle(run.file.window)
+		}
+	}
+	if !inFiles && t.Unsealed == nil {
+		return nil
+	}
+	if len(r.tombstones) == 0 {
+		s.entombed = append(s.entombed, r)
+	}
+	at, _ := slices.BinarySearchFunc(r.tombstones, t.First, func(t Tombstone, first int64) int { return cmp.Compare(t.First, first) })
+	r.tombstones = slices.Insert(r.tombstones, at, t)
+	s.manifest.passing += tombstoneBytes
+	return e.taken.t
+}
+
+// bury takes the span's points out of a head, and returns them, or nil.
+func (e *eraser) bury(h *head) *Buried {
+	s, taken := e.s, e.taken.of(h)
+	if len(taken.t) == 0 {
+		return nil
+	}
+	if e.source != &taken.t[0] || len(e.buried.T) != len(taken.t) {
+		e.source, e.buried = &taken.t[0], Buried{T: slices.Clone(taken.t), Index: slices.Clone(taken.index)}
+		s.manifest.passing += int64(len(taken.t)) * tickBytes
+	}
+	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.values(h))}
+	s.manifest.passing += int64(len(buried.V)) * valueBytes
+
+	h.column, h.late, h.last = e.cut(h.column), e.cut(h.late), math.MinInt64
+	if n := len(h.v); n > 0 {
+		h.last = h.axis.t[n-1]
+	}
+	if n := len(h.late.v); n > 0 {
+		h.last = max(h.last, slices.Max(h.late.axis.t[:n]))
+		s.HeadBytes += int64(h.late.axis.sortTail())
+	}
+	// An axis that is no longer used counts until the next seal.
+	s.LastBurial, s.HeadPoints, s.HeadBytes = s.Applied, s.HeadPoints-int64(len(buried.V)), s.HeadBytes-int64(len(buried.V))*valueBytes
+	s.LatePoints = min(s.LatePoints, s.HeadPoints)
+	if s.HeadPoints == 0 {
+		s.HeadBytes = 0
+	}
+	return buried
+}
+
+// cut returns a column without the span. Columns that shared an axis still do.
+func (e *eraser) cut(c column) column {
+	var kept column
+	outside := func(t int64) bool { return t < e.taken.first || t > e.taken.last }
+	for i, v := range c.v {
+		if outside(c.axis.t[i]) {
+			kept.v = append(kept.v, v)
+		}
+	}
+	switch len(kept.v) {
+	case 0:
+		return kept
+	case len(c.v):
+		return c
+	}
+	if kept.axis = e.axes[c.axis]; kept.axis != nil {
+		return kept
+	}
+	a := new(axis)
+	for i, t := range c.axis.t {
+		if outside(t) {
+			a.t, a.index = append(a.t, t), append(a.index, c.axis.index[i])
+		}
+	}
+	e.axes[c.axis], kept.axis = a, a
+	e.s.HeadBytes += int64(axisBytes + len(a.t)*tickBytes)
+	return kept
+}
+
+// forgetTombstones drops those that no readable index needs. One stays at least until the floor has passed it, so
+// that it can be told whether a span has changed since any index above the floor.
+func (s *State) forgetTombstones() {
+	s.entombed = slices.DeleteFunc(s.entombed, func(r *record) bool {
+		for i := range r.tombstones {
+			if t := &r.tombstones[i]; t.Unsealed != nil && !s.readable(slices.Min(t.Unsealed.Index), t.Index) {
+				t.Unsealed = nil
+			}
+		}
+		r.tombstones = slices.DeleteFunc(r.tombstones, func(t Tombstone) bool {
+			return t.Index <= s.Floor && t.Unsealed == nil && !slices.ContainsFunc(r.runs, t.hides)
+		})
+		if len(r.tombstones) == 0 {
+			r.tombstones = nil
+		}
+		return r.tombstones == nil
+	})
+}
+
+// countTombstones gives their memory to count, with the index before which it is needed.
+func (s *State) countTombstones(count func(until uint64, bytes int64)) {
+	shared := map[*int64]bool{}
+	for _, r := range s.entombed {
+		for i := range r.tombstones {
+			t := &r.tombstones[i]
+			until := t.Index
+			for _, run := range r.runs {
+				if t.hides(run) {
+					until = max(until, cmp.Or(run.file.Until, math.MaxUint64))
+				}
+			}
+			count(until, tombstoneBytes)
+			if t.Unsealed == nil {
+				continue
+			}
+			pointBytes := valueBytes
+			if times := &t.Unsealed.T[0]; !shared[times] {
+				shared[times], pointBytes = true, valueBytes+tickBytes
+			}
+			count(t.Index, int64(len(t.Unsealed.V)*pointBytes))
+		}
+	}
+}
+
+func (s *State) storedTombstones() []storedTombstones {
+	var stored []storedTombstones
+	for _, r := range s.entombed {
+		stored = append(stored, storedTombstones{r.id, slices.Clone(r.tombstones)})
+	}
+	return stored
+}
+
+// restoreTombstones reports whether the stored ones are sound.
+func (s *State) restoreTombstones(stored []storedTombstones) bool {
+	previous := new(Buried)
+	for _, of := range stored {
+		r := s.index.byID(of.Series)
+		if r == nil || len(r.tombstones) > 0 || len(of.List) == 0 {
+			return false
+		}
+		r.tombstones, s.entombed = of.List, append(s.entombed, r)
+		for _, t := range of.List {
+			b := t.Unsealed
+			if b == nil {
+				continue
+			}
+			if len(b.T) == 0 || len(b.V) != len(b.T) || len(b.Index) != len(b.T) {
+				return false
+			}
+			if slices.Equal(b.T, previous.T) && slices.Equal(b.Index, previous.Index) {
+				b.T, b.Index = previous.T, previous.Index
+			}
+			previous = b
+		}
+	}
+	return true
+}
