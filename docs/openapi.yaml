@@ -258,7 +258,7 @@ components:
     Time:
       oneOf:
         - $ref: "#/components/schemas/Nanos"
-        - {type: string, description: "Nanoseconds, RFC 3339, now, or like now-1h."}
+        - {type: string, description: "Nanoseconds, RFC 3339, a UTC date with an optional time of day, now, or like now-1h."}
     Series:
       type: object
       required: [name]

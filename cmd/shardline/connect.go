@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/importer"
 )
 
@@ -68,18 +69,19 @@ func explain(err error) error {
 
 // rangeFlags limit a command to [start, end).
 type rangeFlags struct {
-	Start timeFlag `placeholder:"TIME" help:"The range's start: RFC 3339, a UTC date, Unix nanoseconds, or a form like now-1h (default: the first point)."`
+	Start timeFlag `placeholder:"TIME" help:"The range's start: a date and time (UTC unless it has an offset), Unix nanoseconds, or a form like now-1h (default: the first point)."`
 	End   timeFlag `placeholder:"TIME" help:"The range's end, which it does not include (default: after the last point)."`
 }
 
 type timeFlag struct{ client.Time }
 
 func (t *timeFlag) UnmarshalText(text []byte) error {
-	t.Time = client.Time(text)
-	if day, err := time.Parse(time.DateOnly, string(text)); err == nil {
-		t.Time = client.At(day)
+	t.Time = client.Time(text) // the node's clock decides what now is
+	if len(text) == 0 {
+		return nil
 	}
-	return nil
+	_, err := chart.ParseTime(string(text), time.Now())
+	return err
 }
 
 // zoneFlag is a time zone or a fixed offset.

@@ -41,7 +41,7 @@ func main() {
 	cli := kong.Parse(&commands{},
 		kong.Name("shardline"),
 		kong.Description("A distributed time-series store that returns exact chart samples."),
-		environment,
+		environment, durations,
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	cli.FatalIfErrorf(cli.Run())
 }

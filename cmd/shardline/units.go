@@ -3,8 +3,10 @@ package main
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"time"
 
+	"github.com/alecthomas/kong"
 	"github.com/dustin/go-humanize"
 	"github.com/dustin/go-humanize/english"
 	"github.com/prometheus/common/model"
@@ -24,7 +26,18 @@ func (b *byteSize) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// longDuration is a positive duration that may also count days, weeks and years.
+// durations makes every flag of the type time.Duration take the same forms as the API.
+var durations = kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("duration", &text); err != nil {
+		return err
+	}
+	d, err := chart.ParseDuration(text)
+	target.SetInt(int64(d))
+	return err
+}))
+
+// longDuration is a positive duration that prints in days, weeks and years.
 type longDuration time.Duration
 
 func (d *longDuration) UnmarshalText(text []byte) error {

@@ -66,7 +66,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 // adminToken reads the nodes' settings as they will, and returns a token that lets up create their cluster.
 func (c *upCommand) adminToken() (string, error) {
 	var node nodeCommand
-	if _, err := kong.Must(&node, kong.Name("shardline node"), environment).Parse(append([]string{"--dir", c.Dir}, c.NodeArgs...)); err != nil {
+	if _, err := kong.Must(&node, kong.Name("shardline node"), environment, durations).Parse(append([]string{"--dir", c.Dir}, c.NodeArgs...)); err != nil {
 		return "", fmt.Errorf("the flags for the nodes: %s", err.Error()) // unwrapped, or up's own usage would follow
 	}
 	if slices.ContainsFunc(c.NodeArgs, func(arg string) bool { return strings.HasPrefix(arg, "--tls-") }) {

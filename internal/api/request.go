@@ -220,33 +220,9 @@ func parseSettings(start, end, snapshot, timeout string, now time.Time) (scope *
 	return scope, nil
 }
 
-// parseTime reads integer nanoseconds, RFC 3339, or now with an optional offset.
 func parseTime(text string, now time.Time, absent int64) (int64, error) {
 	if text == "" {
 		return absent, nil
 	}
-	nanos, err := strconv.ParseInt(text, 10, 64)
-	if err == nil {
-		return nanos, nil
-	}
-	t, err := time.Parse(time.RFC3339Nano, strings.ToUpper(text))
-	if text == "now" {
-		t, err = now, nil
-	} else if offset, ok := strings.CutPrefix(text, "now-"); ok {
-		t, err = shift(now, offset, -1)
-	} else if offset, ok := strings.CutPrefix(text, "now+"); ok {
-		t, err = shift(now, offset, 1)
-	}
-	if err != nil {
-		return 0, fmt.Errorf("%.64q is not a 64-bit integer of nanoseconds, an RFC 3339 time, or like now-1h", text)
-	}
-	if t.Before(time.Unix(0, math.MinInt64)) || t.After(time.Unix(0, math.MaxInt64)) {
-		return 0, fmt.Errorf("%.64q is outside 1677 to 2262, which 64 bits of nanoseconds span", text)
-	}
-	return t.UnixNano(), nil
-}
-
-func shift(now time.Time, offset string, sign time.Duration) (time.Time, error) {
-	d, err := chart.ParseDuration(offset)
-	return now.Add(sign * d), err //nolint:durationcheck // sign is 1 or -1
+	return chart.ParseTime(text, now)
 }

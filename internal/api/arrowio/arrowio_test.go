@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -113,7 +115,9 @@ func TestOtherWritersStreams(t *testing.T) {
 		rows, want string
 	}{
 		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1,2],"v":[3,4]}]`, "[{a 0 [1 2] [3 4] []}] <nil>"},
-		{arrow.FixedWidthTypes.Timestamp_us, `[]`, `column "t" is`},
+		{arrow.FixedWidthTypes.Timestamp_s, `[{"name":"a","t":[-2],"v":[3]}]`, "[{a 0 [-2000000000] [3] []}] <nil>"},
+		{arrow.FixedWidthTypes.Timestamp_s, `[{"name":"a","t":[9223372037],"v":[3]}]`, "outside 1677 to 2262"},
+		{arrow.PrimitiveTypes.Float64, `[]`, `column "t" is`},
 		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1],"v":[null]}]`, "has nulls"},
 		{arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1],"v":[]}]`, "1 times and 0 values"},
 		{arrow.PrimitiveTypes.Int64, `[{"name":"","t":[1],"v":[1]}]`, "no name"},
@@ -125,7 +129,48 @@ func TestOtherWritersStreams(t *testing.T) {
 	}
 }
 
+func realStreams(t testing.TB) map[string][]byte {
+	streams := map[string][]byte{}
+	for _, name := range []string{"polars", "polars_struct", "duckdb", "duckdb_views"} {
+		var err error
+		if streams[name], err = os.ReadFile("testdata/" + name + ".arrows"); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return streams
+}
+
+func TestStreamsOfPolarsAndDuckDB(t *testing.T) {
+	want := fmt.Sprint(chart.Line{
+		Series: series.Series{Name: "generator_bearing", Device: series.NewDevice(map[string]string{"site": "Far out in the North Sea"})},
+		T:      []int64{1e9, 2e9}, V: []float64{3, 4},
+	})
+	for name, data := range realStreams(t) {
+		if _, rows, err := decode(data); err != nil || !slices.Equal(rows, []string{want}) {
+			t.Errorf("%s: got %v, %v", name, rows, err)
+		}
+	}
+}
+
+func TestDamagedStringViewsTakeLittleMemory(t *testing.T) {
+	whole := realStreams(t)["polars"]
+	var before, after runtime.MemStats
+	for at := 0; at < len(whole); at += 4 {
+		data := slices.Clone(whole)
+		copy(data[at:], "\x00\x00\x00\x20")
+		runtime.ReadMemStats(&before)
+		_, _, err := decode(data)
+		runtime.ReadMemStats(&after)
+		if took := after.TotalAlloc - before.TotalAlloc; took > 16<<20 {
+			t.Fatalf("damage at byte %d took %d bytes; error %v", at, took, err)
+		}
+	}
+}
+
 func FuzzReader(f *testing.F) {
+	for _, data := range realStreams(f) {
+		f.Add(data)
+	}
 	f.Add(encode(f, Header{Chart: true, Gaps: true}, exampleLines(2, 2)))
 	f.Add(foreign(f, arrow.PrimitiveTypes.Int64, `[{"name":"a","t":[1,2],"v":[3,4]}]`))
 	f.Fuzz(func(t *testing.T, data []byte) {

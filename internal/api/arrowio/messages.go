@@ -114,8 +114,10 @@ const (
 	messageHeaderType, messageHeader, messageBodyLength, messageMetadata = 1, 2, 3, 4
 	schemaFields, schemaMetadata                                         = 1, 2
 	fieldType, fieldDictionary, fieldChildren, fieldMetadata             = 2, 4, 5, 6
+	batchVariadicCounts                                                  = 4
 
 	headerSchema = 1
+	headerBatch  = 3
 	typeUnion    = 14
 )
 
@@ -130,10 +132,18 @@ func checkMessage(meta []byte) (int64, error) {
 		for queue := schema.tables(nil, schemaFields); len(queue) > 0 && entries <= maxSchemaEntries; {
 			field := queue[0]
 			if field.offset(fieldDictionary) != 0 || field.GetByteSlot(slot(fieldType), 0) == typeUnion {
-				return 0, errors.New("dictionary and union columns are not supported")
+				return 0, errors.New("dictionary and union columns are not supported: cast categories and enums to strings")
 			}
 			entries += field.count(fieldMetadata) + field.count(fieldChildren)
 			queue = field.tables(queue[1:], fieldChildren)
+		}
+	}
+	if message.GetByteSlot(slot(messageHeaderType), 0) == headerBatch {
+		batch := message.at(message.Pos + message.offset(messageHeader))
+		for i := range batch.count(batchVariadicCounts) { // how many buffers each column of string views has
+			if batch.GetUint64(batch.Vector(batch.offset(batchVariadicCounts))+flatbuffers.UOffsetT(8*i)) > uint64(len(meta)) {
+				return 0, errors.New("damaged Arrow stream: a column has more buffers than its batch")
+			}
 		}
 	}
 	if entries > maxSchemaEntries {

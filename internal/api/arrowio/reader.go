@@ -21,8 +21,8 @@ import (
 // and reading may go on.
 var ErrBadSeries = errors.New("bad series")
 
-// Reader reads a stream. It finds columns by name, and also takes large lists and strings, int64 times,
-// any time zone, compressed batches and a missing labels column.
+// Reader reads a stream. It finds columns by name, and also takes the types that compatible allows,
+// compressed batches and a missing labels column.
 type Reader struct {
 	Header Header
 
@@ -30,6 +30,8 @@ type Reader struct {
 	ipc      *ipc.Reader
 	index    [columnCount]int // in the stream's schema; -1 if absent
 	batch    arrow.RecordBatch
+	times    [columnCount][]int64 // all the batch's items, by column
+	values   [columnCount][]float64
 	row      int
 	line     chart.Line
 	labels   []series.RawLabel
@@ -79,31 +81,13 @@ func (r *Reader) placeField(at int, field arrow.Field) error {
 		if field.Name != want.Name || r.index[c] >= 0 {
 			continue
 		}
-		if !compatible(field.Type, want.Type) {
+		if !compatible(field.Type, c) {
 			return fmt.Errorf("the Arrow column %q is %s, and must be %s", field.Name, field.Type, want.Type)
 		}
 		r.index[c] = at
 		return nil
 	}
 	return fmt.Errorf("the Arrow column %.64q is unknown or repeated: the columns are name, labels, t and v", field.Name)
-}
-
-func compatible(got, want arrow.DataType) bool {
-	switch want := want.(type) {
-	case *arrow.StringType:
-		return got.ID() == arrow.STRING || got.ID() == arrow.LARGE_STRING
-	case *arrow.TimestampType:
-		stamp, ok := got.(*arrow.TimestampType)
-		return ok && stamp.Unit == arrow.Nanosecond || got.ID() == arrow.INT64
-	case *arrow.MapType:
-		m, ok := got.(*arrow.MapType)
-		return ok && compatible(m.KeyType(), want.KeyType()) && compatible(m.ItemType(), want.ItemType())
-	case *arrow.ListType:
-		return (got.ID() == arrow.LIST || got.ID() == arrow.LARGE_LIST) &&
-			compatible(got.(arrow.ListLikeType).Elem(), want.Elem())
-	default:
-		return got.ID() == want.ID()
-	}
 }
 
 // Next returns the next row, whose slices are valid until the next call, or io.EOF after the last.
@@ -115,24 +99,25 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 		}
 	}()
 	for r.batch == nil || r.row >= int(r.batch.NumRows()) {
+		clear(r.times[:])
+		clear(r.values[:])
 		if r.batch = nil; !r.ipc.Next() {
 			return nil, cmp.Or(r.messages.err, r.ipc.Err(), io.EOF)
 		}
-		if err := r.checkNulls(r.ipc.RecordBatch()); err != nil {
+		if err := r.setBatch(r.ipc.RecordBatch()); err != nil {
 			return nil, err
 		}
-		r.batch, r.row = r.ipc.RecordBatch(), 0
 	}
 	defer func() { r.row++ }()
 	line = &r.line
-	if line.T, line.V = items[int64](r, colT), items[float64](r, colV); len(line.T) != len(line.V) {
+	if line.T, line.V = items(r, &r.times, colT), items(r, &r.values, colV); len(line.T) != len(line.V) {
 		return nil, fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V))
 	}
 	if r.Header.Chart {
 		line.RawPoints = r.column(colRawPoints).(*array.Int64).Value(r.row)
 	}
 	if line.Gaps = line.Gaps[:0]; r.Header.Gaps {
-		for t, v := items[int64](r, colGapT), items[float64](r, colGapV); len(t) > 0; t, v = t[2:], v[2:] {
+		for t, v := items(r, &r.times, colGapT), items(r, &r.values, colGapV); len(t) > 0; t, v = t[2:], v[2:] {
 			line.Gaps = append(line.Gaps, chart.Gap{BeforeT: t[0], AfterT: t[1], BeforeV: v[0], AfterV: v[1]})
 		}
 	}
@@ -145,25 +130,36 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 
 func (r *Reader) column(c int) arrow.Array { return r.batch.Column(r.index[c]) }
 
-func (r *Reader) checkNulls(batch arrow.RecordBatch) error {
-	for _, c := range []int{colT, colV} {
+// setBatch checks a record batch, and converts its times and values if they have other types.
+func (r *Reader) setBatch(batch arrow.RecordBatch) (err error) {
+	for _, c := range []int{colT, colV, colGapT, colGapV} {
+		if r.index[c] < 0 {
+			continue
+		}
 		lists := batch.Column(r.index[c]).(array.ListLike)
-		if lists.NullN() > 0 || lists.ListValues().NullN() > 0 {
+		switch items := lists.ListValues(); {
+		case lists.NullN() > 0 || items.NullN() > 0:
 			return fmt.Errorf("the Arrow column %q has nulls: leave those points out", fields[c].Name)
+		case c == colT || c == colGapT:
+			r.times[c], err = nanoseconds(&r.messages, items)
+		default:
+			r.values[c], err = floats(&r.messages, items)
+		}
+		if err != nil {
+			return err
 		}
 	}
+	r.batch, r.row = batch, 0
 	return nil
 }
 
-// items returns the current row's list, in the batch's own memory.
-func items[T int64 | float64](r *Reader, c int) []T {
-	lists := r.column(c).(array.ListLike)
-	from, to := lists.ValueOffsets(r.row)
+// items returns the current row's list, out of all the items of its column.
+func items[T int64 | float64](r *Reader, all *[columnCount][]T, c int) []T {
+	from, to := r.column(c).(array.ListLike).ValueOffsets(r.row)
 	if from == to {
 		return nil
 	}
-	all := arrow.GetValues[T](lists.ListValues().Data(), 1)
-	return all[:len(all):len(all)][from:to:to]
+	return all[c][from:to:to]
 }
 
 func (r *Reader) readSeries() (err error) {
@@ -172,12 +168,8 @@ func (r *Reader) readSeries() (err error) {
 		return err
 	}
 	r.labels = r.labels[:0]
-	if r.index[colLabels] >= 0 && r.column(colLabels).IsValid(r.row) {
-		labels := r.column(colLabels).(*array.Map)
-		from, to := labels.ValueOffsets(r.row)
-		for i := int(from); i < int(to) && len(r.labels) <= series.MaxLabels; i++ {
-			r.labels = append(r.labels, series.RawLabel{Name: bytesAt(labels.Keys(), i), Value: bytesAt(labels.Items(), i)})
-		}
+	if r.index[colLabels] >= 0 {
+		r.labels = appendLabels(r.labels, r.column(colLabels), r.row)
 	}
 	if r.device, err = series.AppendDevice(r.device[:0], r.labels); err != nil {
 		return err
@@ -194,10 +186,10 @@ func (r *Reader) readSeries() (err error) {
 
 // textAt returns a string in the batch's own memory. A null is empty.
 func textAt(column arrow.Array, i int) string {
-	if column.IsNull(i) {
-		return ""
+	if text, ok := column.(interface{ Value(int) string }); ok && column.IsValid(i) {
+		return text.Value(i)
 	}
-	return column.(array.StringLike).Value(i)
+	return ""
 }
 
 func bytesAt(column arrow.Array, i int) []byte {

@@ -6,27 +6,21 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 const day = 24 * time.Hour
 
-// Length is a duration that may also be written in days, as in 90d.
+// Length is a duration that prints in days where it can, as in 90d.
 type Length time.Duration
 
 // UnmarshalText reads a Length.
 func (l *Length) UnmarshalText(text []byte) error {
-	d, err := time.ParseDuration(string(text))
-	if days, ok := strings.CutSuffix(string(text), "d"); ok {
-		d, err = time.ParseDuration(days + "h")
-		d = min(d, 100*365*time.Hour) * 24
-	}
-	if err != nil || d < 0 {
-		return fmt.Errorf("%q is not a length of time, such as 15m, 6h or 90d", text)
-	}
+	d, err := chart.ParseDuration(string(text))
 	*l = Length(d)
-	return nil
+	return err
 }
 
 func (l Length) String() string {

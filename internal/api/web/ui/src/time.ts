@@ -14,16 +14,21 @@ export interface Range {
 
 export const ALL_TIME: Range = { start: -(2n ** 63n), end: 2n ** 63n - 1n };
 
-const UNITS: Record<string, bigint> = {
-  w: 7n * DAY,
-  d: DAY,
-  h: HOUR,
-  m: MINUTE,
-  s: SECOND,
-  ms: MILLISECOND,
-  us: 1000n,
-  ns: 1n,
-};
+const UNITS = new Map([
+  ["y", 365n * DAY],
+  ["w", 7n * DAY],
+  ["d", DAY],
+  ["h", HOUR],
+  ["m", MINUTE],
+  ["s", SECOND],
+  ["ms", MILLISECOND],
+  ["us", 1000n],
+  ["\u00b5s", 1000n],
+  ["\u03bcs", 1000n],
+  ["ns", 1n],
+]);
+
+const MAX_TEXT = 64;
 
 export function clamp(t: bigint): bigint {
   return t < ALL_TIME.start ? ALL_TIME.start : t > ALL_TIME.end ? ALL_TIME.end : t;
@@ -33,13 +38,18 @@ export function floorTo(t: bigint, step: bigint): bigint {
   return t - (((t % step) + step) % step);
 }
 
-/** Reads a duration such as 90s or 1h30m. */
+/** Reads a duration such as 90s or 1h30m. This and parseTime are twins of those in model/chart/times.go. */
 export function parseDuration(text: string): bigint {
-  const parts = [...text.matchAll(/(\d+)(ns|us|ms|[smhdw])/g)];
-  if (parts.length === 0 || parts.map(([part]) => part).join("") !== text) {
-    throw new Error(`"${text}" is not a duration such as 90s or 1h30m`);
+  let sum = 0n;
+  const rest = text.replace(/^\+/, "").replace(/(?=\.?\d)(\d*)\.?(\d*)([^\d.]+)/gy, (term, whole, fraction, name) => {
+    const unit = UNITS.get(name);
+    sum += (BigInt(whole + fraction) * (unit ?? 0n)) / 10n ** BigInt(fraction.length);
+    return unit ? "" : term;
+  });
+  if (text !== "0" && (rest !== "" || !/\d/.test(text) || text.length > MAX_TEXT || sum > ALL_TIME.end)) {
+    throw new Error(`"${text}" is not a duration such as 90s, 1h30m or 30d, of at most 292 years`);
   }
-  return parts.reduce((sum, [, count, unit]) => sum + BigInt(count!) * UNITS[unit!]!, 0n);
+  return sum;
 }
 
 /** Reads now, now-1h or now+5m as a distance from now. Any other form gives undefined. */
@@ -49,26 +59,27 @@ export function parseRelative(text: string): bigint | undefined {
   return match[2] ? parseDuration(match[2]) * (match[1] === "-" ? -1n : 1n) : 0n;
 }
 
-const DATE_TIME = /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d:\d\d)(?:(:\d\d)(?:\.(\d{1,9}))?)?)? ?(Z|[+-]\d\d:\d\d)?$/;
+const DATE_TIME =
+  /^(\d{4}-\d\d-\d\d)(?:[T ](\d\d?:\d\d)(?:(:\d\d)(?:[.,](\d+))?)?)? ?(Z|[+-](?:[01]\d|2[0-3]):[0-5]\d)?$/;
 
 /** Reads now-1h, integer nanoseconds, or a date and time, which is in zone unless it has an offset. */
 export function parseTime(text: string, zone: string, now: bigint): bigint {
   const relative = parseRelative(text);
-  if (relative !== undefined) return clamp(now + relative);
-  const t = /^-?\d+$/.test(text) ? BigInt(text) : parseDateTime(text, zone);
+  const t = relative === undefined ? parseAbsolute(text, zone) : now + relative;
   if (clamp(t) !== t) throw new Error(`"${text}" is outside the years 1677 to 2262`);
   return t;
 }
 
-function parseDateTime(text: string, zone: string): bigint {
-  const [, date, minute = "00:00", second = ":00", fraction = "", offset] = DATE_TIME.exec(text) ?? [];
-  const clock = `${date}T${minute}${second}`;
+function parseAbsolute(text: string, zone: string): bigint {
+  if (/^[+-]?\d+$/.test(text)) return BigInt(text);
+  const [, date, minute = "00:00", second = ":00", fraction = "", offset] = DATE_TIME.exec(text.toUpperCase()) ?? [];
+  const clock = `${date}T${minute.padStart(5, "0")}${second}`;
   const millis = Date.parse(clock + (offset ?? "Z"));
   // Date.parse takes 30 February for a day in March.
   if (Number.isNaN(millis) || !new Date(`${clock}Z`).toISOString().startsWith(clock)) {
     throw new Error(`"${text}" is not a time such as now-1h or 2024-07-01 12:00`);
   }
-  const t = BigInt(millis) * MILLISECOND + BigInt(fraction.padEnd(9, "0"));
+  const t = BigInt(millis) * MILLISECOND + BigInt(fraction.padEnd(9, "0").slice(0, 9));
   return offset ? t : fromWall(t, zone);
 }
 
