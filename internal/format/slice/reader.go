@@ -16,10 +16,12 @@ const (
 // Reader decodes the units of one run and keeps the last few. What it returns is valid until the next
 // call. It is for one goroutine, and reuse avoids allocation.
 type Reader struct {
-	run    Run
-	step   uint64 // between points, if they are evenly spaced
-	top    int
-	firsts [maxLevels + 2]int // the place in the table of each level's first unit
+	run      Run
+	step     uint64 // between points, if they are evenly spaced
+	top      int
+	firsts   [maxLevels + 2]int // the place in the table of each level's first unit
+	tableEnd int
+	err      error // why the unit last opened could not be read
 
 	leaves     [leafSlots]*leaf
 	leafKeys   [leafSlots]int // one more than the index held
@@ -61,6 +63,7 @@ func (r *Reader) Reset(run *Run) {
 			c.pageKeys, c.sumsKeys = [pageSlots]int{}, [sumsSlots]int{}
 		}
 	}
+	r.tableEnd = run.table + (2*r.firsts[r.top+1]-r.firsts[1]+1)*offsetSize
 }
 
 // Levels returns the height of the run's pyramid, which is zero for a short run.
@@ -76,25 +79,42 @@ func (r *Reader) entry(u unitID) int {
 }
 
 // locate returns the offsets of count units from u on. Nothing vouches for them yet.
-func (r *Reader) locate(u unitID, count int) (from, to int) {
-	data, at := r.run.file.data, r.entry(u)
-	return uint40(data[at : at+offsetSize]), uint40(data[at+count*offsetSize:][:offsetSize])
+func (r *Reader) locate(u unitID, count int) (from, to int, err error) {
+	at := r.entry(u)
+	b, err := r.run.file.bytes(at, at+(count+1)*offsetSize, r.tableEnd)
+	if err != nil {
+		return 0, 0, err
+	}
+	return uint40(b), uint40(b[count*offsetSize:]), nil
 }
 
-// open sets c to a unit, or to nothing if the unit is out of bounds.
+// noUnit is what a cursor reads in place of a unit that cannot be had.
+var noUnit [2 * vector.Overread]byte
+
+// open sets c to a unit, or to nothing if the unit is out of bounds or unreadable.
 func (r *Reader) open(c *cursor, u unitID) {
-	c.b = r.run.file.data
-	if from, to := r.locate(u, 1); from+crcSize < to && to <= r.run.table {
-		c.b, c.end = c.b[from:], to-from-crcSize
+	c.b = noUnit[:]
+	from, to, err := r.locate(u, 1)
+	if r.err = err; from+crcSize >= to || to > r.run.table {
+		return
+	}
+	b, err := r.run.file.bytes(from, to, r.run.table)
+	if r.err = err; err == nil {
+		c.b, c.end = b, to-from-crcSize
 	}
 }
 
 // check verifies a unit after it was decoded, and not before, so that damage in between is caught too.
 func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
-	if decoded && sealed(c.b[:c.end+crcSize], u.seed(r.run.id)) {
-		return nil
+	switch {
+	case r.err != nil:
+		return r.err
+	case c.end == 0:
+		return damaged("table", r.entry(u))
+	case !decoded || !sealed(c.b[:c.end+crcSize], u.seed(r.run.id)):
+		return damaged("unit", len(r.run.file.data)-len(c.b))
 	}
-	return damaged("unit", len(r.run.file.data)-len(c.b))
+	return nil
 }
 
 // Prefetch starts loading page index of a level, or that leaf for level 0, if there is one.
@@ -119,26 +139,27 @@ func (r *Reader) PrefetchLater(index int) {
 	}
 }
 
-// toPrefetch returns some bytes of the file, which are the unit's unless it is damaged.
+// toPrefetch returns some bytes of the file, which are the unit's unless it is damaged or not in memory.
 func (r *Reader) toPrefetch(u unitID) []byte {
-	data := r.run.file.data
-	if ahead := r.entry(u) + 192; u.level == 0 && ahead < len(data) {
+	data, at := r.run.file.data, r.entry(u)
+	if ahead := at + 192; u.level == 0 && ahead < len(data) {
 		vector.Prefetch(data[ahead : ahead+1])
 	}
-	if from, to := r.locate(u, 1); from < to && to <= r.run.table {
-		return data[from:min(to, from+4096)]
+	if r.run.file.has(at, at+2*offsetSize) {
+		if from, to := uint40(data[at:]), uint40(data[at+offsetSize:]); from < to && to <= r.run.table {
+			return data[from:min(to, from+4096)]
+		}
 	}
 	return data[:1]
 }
 
 // ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
-// their leaves. Without it a mapped file comes in one fault at a time.
+// their leaves. It waits only for their offsets, and leaves any error to the reads that follow.
 func (r *Reader) ReadAhead(level, i, j int) {
-	const least = 16 << 10 // fewer pages might as well fault
-	if first := i >> NodeBits(level+1); level <= r.top {
-		from, to := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
-		if from+least <= to && to <= r.run.table {
-			readAhead(r.run.file.data, from, to)
+	if first := i >> NodeBits(level+1); level <= r.top && r.run.file.src != nil {
+		from, to, _ := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
+		if from < to && to <= r.run.table {
+			r.run.file.ahead(from, to)
 		}
 	}
 }

@@ -51,22 +51,32 @@ func damaged(what string, offset int) error {
 	return fmt.Errorf("%w: bad %s at offset %d", ErrDamaged, what, offset)
 }
 
-// File reads a file in place. It is safe for concurrent use.
+// File reads a file in place. Without a Source it is safe for concurrent use.
 type File struct {
 	data      []byte
+	src       Source // nil if all of data is in memory
 	runs      int
 	directory int // the offset of the runs' IDs, which their entries follow
 }
 
 // Open checks a file's header in constant time. Other bytes are checked when they are read.
-func Open(data []byte) (*File, error) {
+func Open(data []byte) (*File, error) { return OpenFrom(data, nil) }
+
+// OpenFrom is Open for a file that may not be in memory.
+func OpenFrom(data []byte, src Source) (*File, error) {
+	f := &File{data: data, src: src}
+	if len(data) >= headerSize {
+		if _, err := f.bytes(0, headerSize, 0); err != nil {
+			return nil, err
+		}
+	}
 	if len(data) < headerSize || string(data[:len(magic)]) != magic || !sealed(data[:headerSize], 0) {
 		return nil, damaged("header", 0)
 	}
 	if v := le.Uint16(data[4:]); v != version {
 		return nil, fmt.Errorf("slice file has format version %d, and this program reads version %d", v, version)
 	}
-	f := &File{data: data, runs: uint40(data[6:]), directory: uint40(data[11:])}
+	f.runs, f.directory = uint40(data[6:]), uint40(data[11:])
 	if want := f.directory + f.runs*(idSize+entrySize) + vector.Overread; len(data) != want {
 		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, len(data), want)
 	}
@@ -75,8 +85,10 @@ func Open(data []byte) (*File, error) {
 
 // Run returns the points of a series. A series that the file lacks is an error.
 func (f *File) Run(id uint32) (Run, error) {
-	ids := f.data[f.directory:]
-	k := sort.Search(f.runs, func(k int) bool { return le.Uint32(ids[k*idSize:]) >= id })
+	k, err := f.search(id)
+	if err != nil {
+		return Run{}, err
+	}
 	// The search read unchecked IDs. It is right if the two that it ended between are sound.
 	for _, near := range [2]int{k, k - 1} {
 		if near >= 0 && near < f.runs {
@@ -88,9 +100,41 @@ func (f *File) Run(id uint32) (Run, error) {
 	return Run{}, fmt.Errorf("slice file has no series %d", id)
 }
 
+// search returns the place of the first ID that is not below id. Its neighbours are then in memory.
+func (f *File) search(id uint32) (int, error) {
+	const oneRead = 32 << 10 // a disk takes about as long for this much as for less
+	if end := len(f.data) - vector.Overread; end-f.directory <= oneRead {
+		if _, err := f.bytes(f.directory, end, 0); err != nil {
+			return 0, err
+		}
+	}
+	low, high := 0, f.runs
+	for (high-low)*idSize > oneRead {
+		middle := (low + high) / 2
+		b, err := f.bytes(f.directory+middle*idSize, f.directory+(middle+1)*idSize, 0)
+		if err != nil {
+			return 0, err
+		}
+		if le.Uint32(b) < id {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	ids, err := f.bytes(f.directory+low*idSize, f.directory+high*idSize, 0)
+	if err != nil {
+		return 0, err
+	}
+	return low + sort.Search(high-low, func(k int) bool { return le.Uint32(ids[k*idSize:]) >= id }), nil
+}
+
 func (f *File) entry(k int) (Run, error) {
 	at := f.directory + f.runs*idSize + k*entrySize
-	b := f.data[at : at+entrySize]
+	b, err := f.bytes(at, at+entrySize, 0)
+	if err != nil {
+		return Run{}, err
+	}
+	b = b[:entrySize]
 	r := Run{
 		file:  f,
 		id:    le.Uint32(f.data[f.directory+k*idSize:]),

@@ -1,5 +1,0 @@
-//go:build !linux && !darwin
-
-package slice
-
-func readAhead([]byte, int, int) {}
