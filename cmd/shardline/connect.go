@@ -24,7 +24,7 @@ type connectFlags struct {
 // A person waiting for an answer wants to hear of trouble sooner than a long transfer does.
 const (
 	lookupRetry   = 2 * time.Second
-	transferRetry = time.Minute
+	transferRetry = 3 * time.Minute // near a full disk, a backfill waits for replaced files to go
 )
 
 func (f *connectFlags) dial(retryFor time.Duration) (*client.Client, error) {

@@ -24,12 +24,13 @@ type nodeCommand struct {
 
 	securityFlags
 
-	Memory    byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine)."`
-	Cores     uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
-	DeadAfter time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
-	SlowQuery time.Duration `group:"Tuning" default:"1s" help:"Log queries that take longer."`
-	LogLevel  slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
-	LogFormat string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
+	Memory      byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine)."`
+	DiskReserve byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
+	Cores       uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
+	DeadAfter   time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
+	SlowQuery   time.Duration `group:"Tuning" default:"1s" help:"Log queries that take longer."`
+	LogLevel    slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
+	LogFormat   string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
 }
 
 type securityFlags struct {
@@ -70,7 +71,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
-		Memory: int64(c.Memory), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
+		Memory: int64(c.Memory), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Version: buildVersion(), Log: slog.New(handler),
 	})
 	if errors.Is(err, node.ErrRemoved) {

@@ -326,6 +326,9 @@ func TestListAndExport(t *testing.T) {
 			err = n.gateway.Export(context.Background(), scope, func(string) error { return nil }, func(s series.Series, t []int64, v []float64) error {
 				gotNames, gotT, gotV = append(gotNames, s), append(gotT, t...), append(gotV, v...)
 				n.process.Sleep(time.Second)
+				if w.holds != 1 {
+					w.Failf("the export does not hold its snapshot")
+				}
 				return nil
 			})
 			for _, s := range byName {
@@ -336,8 +339,9 @@ func TestListAndExport(t *testing.T) {
 			if err != nil || !slices.Equal(slices.Compact(gotNames), wantNames) || !awkward.Same(gotT, gotV, wantT, wantV) {
 				w.Failf("exported %d points, want %d: %v", len(gotT), len(wantT), err)
 			}
-			if time.Duration(w.holds+1)*chart.SnapshotLife < 2*w.Now() {
-				w.Failf("%d holds in %v", w.holds, w.Now())
+			n.process.Sleep(time.Second)
+			if w.holds != 0 {
+				w.Failf("the snapshot is still held after the export")
 			}
 		})
 		w.nodes[1].process.Resume()

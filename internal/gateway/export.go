@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/admission"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -33,13 +33,22 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 	}
 	defer q.end()
 	q.class = admission.Export
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	x := &exporter{q: q, emit: emit}
 	if err := x.step(ctx, q.openSnapshot); err != nil {
 		return err
 	}
-	gw.rt.Go(func() { gw.hold(ctx, q) })
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	gw.rt.Go(func() { cancel(gw.cfg.Home.KeepHolding(ctx, q.cut, scope.Snapshot == "")) })
+	err = x.run(ctx, begin)
+	if lost := context.Cause(ctx); err != nil && cluster.Is(lost, cluster.SnapshotExpired) {
+		return lost
+	}
+	return err
+}
+
+func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) error {
+	q := x.q
 	for after := (series.Series{}); ; {
 		var names []series.Series
 		err := x.step(ctx, func(ctx context.Context) (err error) {
@@ -61,19 +70,6 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 			return nil
 		}
 		after = names[len(names)-1]
-	}
-}
-
-// hold keeps a query's cut readable until ctx ends. If it cannot, a later step finds the cut expired.
-func (gw *Gateway) hold(ctx context.Context, q *query) {
-	const every = chart.SnapshotLife / 6
-	// A fresh cut needs no help for a while, but a token may be about to expire.
-	for first := q.scope.Snapshot != ""; first || sched.Sleep(ctx, gw.rt, every) == nil; first = false {
-		limited, cancel := gw.rt.WithTimeout(ctx, every)
-		if err := gw.cfg.Home.Hold(limited, q.cut); err != nil && ctx.Err() == nil {
-			gw.peers.log.Warn("an export could not renew its snapshot", "error", err)
-		}
-		cancel()
 	}
 }
 

@@ -39,7 +39,7 @@ type Control interface {
 // Home is what a Gateway needs of a home.Service.
 type Home interface {
 	Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
-	Hold(ctx context.Context, cut cluster.Cut) error
+	KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) error
 }
 
 // Config is what a Gateway runs on.

@@ -158,9 +158,14 @@ func (w *world) addWalks(name string, count, slices, perSlice, head int) {
 	}
 }
 
-func (n *testNode) Topology() *cluster.Topology             { return n.w.topo }
-func (n *testNode) KnownCut() cluster.Cut                   { return nil }
-func (n *testNode) Hold(context.Context, cluster.Cut) error { n.w.holds++; return nil }
+func (n *testNode) Topology() *cluster.Topology { return n.w.topo }
+func (n *testNode) KnownCut() cluster.Cut       { return nil }
+
+func (n *testNode) KeepHolding(ctx context.Context, _ cluster.Cut, _ bool) error {
+	n.w.holds++
+	defer func() { n.w.holds-- }()
+	return n.process.Wait(ctx, nil, sched.Forever)
+}
 
 func (n *testNode) ReadCut(context.Context) (cluster.Cut, error) {
 	if wait := n.w.leaderlessTil - n.w.Now(); wait > 0 {

@@ -68,9 +68,9 @@ func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
 				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.report.holders(&p.group.Files[run])) })
 			switch runs = runs[s.Runs:]; {
 			case lost && joined:
-				gaps[len(gaps)-1].End = s.Last + 1
+				gaps[len(gaps)-1].End = max(s.Last, s.Last+1)
 			case lost:
-				gaps = append(gaps, cluster.Gap{Series: p.Series.String(), Start: s.First, End: s.Last + 1})
+				gaps = append(gaps, cluster.Gap{Series: p.Series.String(), Start: s.First, End: max(s.Last, s.Last+1)})
 			}
 			joined = lost
 		}

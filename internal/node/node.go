@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/repair"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 // The directories inside a node's own.
@@ -63,6 +65,7 @@ type Config struct {
 
 	HeadBytes    int64 // for unsealed points
 	QueryBytes   int64 // for all queries together
+	DiskReserve  int64 // zero is the default
 	Cores        int
 	DeadAfter    time.Duration // zero is control.DefaultDeadAfter
 	LogTuning    consensus.Tuning
@@ -75,6 +78,7 @@ type Node struct {
 	Host    *consensus.Host
 	Control *control.Client
 	Store   *holder.Store
+	Space   *space.Watch
 	Home    *home.Service
 	Writer  *write.Client
 	Repair  *repair.Auditor
@@ -98,14 +102,24 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
+	disk := space.NewDisk(cfg.FS, cfg.Dir, cfg.Topology.Node(cfg.Net.Self()).Name, cfg.DiskReserve, cfg.Metrics)
+	n.Space = space.NewWatch(space.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Disk: disk,
+		Topology: func() *cluster.Topology { return n.Control.Topology() },
+		Groups:   func() []cluster.GroupID { return slices.Sorted(maps.Keys(n.Store.List())) },
+	})
+	if usage := disk.Usage(); cfg.LogTuning.SegmentBytes == 0 && usage.Reserve < 256<<20 {
+		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back room a segment at a time
+	}
 	n.Store, err = holder.Open(holder.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Log: cfg.Log, Metrics: cfg.Metrics,
+		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
 	}
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
+		DiskShort: func() bool { return n.Space.Level() > space.Plenty },
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -125,7 +139,7 @@ func Open(cfg Config) (*Node, error) {
 	n.service = control.NewService(n.Control)
 	router := n.Control.Router()
 	n.Home = home.New(home.Config{
-		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store,
+		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
 	})
 	n.Writer = write.New(write.Config{
@@ -210,7 +224,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
-		endless(n.Repair.Run),
+		endless(n.Repair.Run), endless(n.Space.Run),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

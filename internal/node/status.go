@@ -148,6 +148,11 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	if sum.ShortFiles > 0 {
 		problem("has %d files short of copies", sum.ShortFiles)
 	}
+	for _, name := range names(t, sum.ShortDisks) {
+		if short := "the disk of " + name + " is nearly full"; !slices.Contains(s.Problems, short) {
+			s.Problems = append(s.Problems, short)
+		}
+	}
 	for id, size := range sum.BytesByNode {
 		if id >= 1 && id <= len(s.Nodes) {
 			s.Nodes[id-1].Bytes += size

@@ -14,6 +14,8 @@ type Disk struct {
 	MinSync, MaxSync, StallUntil time.Duration
 	// Full makes writes fail, perhaps half done. Failing makes syncs fail.
 	Full, Failing bool
+	// Capacity, if set, is how many bytes the files may have together.
+	Capacity int64
 	// OnSync, if set, sees the path of each sync before it takes effect.
 	OnSync func(path string)
 
@@ -88,6 +90,17 @@ func (d *Disk) Copy() *Disk {
 	c := d.world.NewDisk()
 	c.root = d.root.clone()
 	return c
+}
+
+// Used returns the bytes in all files.
+func (d *Disk) Used() int64 { return d.root.size() }
+
+func (n *inode) size() int64 {
+	size := int64(len(n.data))
+	for _, child := range n.entries {
+		size += child.size()
+	}
+	return size
 }
 
 // Files returns the paths of all files, sorted.

@@ -143,6 +143,10 @@ func (m mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if m.disk.Full {
 		return vfs.DiskUsage{TotalBytes: size, UsedBytes: size}, nil
 	}
+	if total := m.disk.Capacity; total > 0 {
+		used := min(m.disk.Used(), total)
+		return vfs.DiskUsage{TotalBytes: uint64(total), UsedBytes: uint64(used), AvailBytes: uint64(total - used)}, nil
+	}
 	return vfs.DiskUsage{TotalBytes: size, AvailBytes: size}, nil
 }
 
@@ -189,7 +193,8 @@ func (f *file) WriteAt(p []byte, offset int64) (_ int, err error) {
 	if f.closed || f.mount.process.dead {
 		return 0, pathError("write", f.name, fs.ErrClosed)
 	}
-	if d.Full && len(p) > 0 && int(offset)+len(p) > len(n.data) {
+	growth := offset + int64(len(p)-len(n.data))
+	if len(p) > 0 && growth > 0 && (d.Full || d.Capacity > 0 && d.Used()+growth > d.Capacity) {
 		p, err = p[:d.world.Rand.IntN(len(p))], pathError("write", f.name, syscall.ENOSPC)
 	}
 	n.data = append(n.data, make([]byte, max(0, int(offset)+len(p)-len(n.data)))...)

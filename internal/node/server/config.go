@@ -33,12 +33,13 @@ type Config struct {
 	AllowedHosts      []string // names by which clients may reach a node that has no tokens
 	CertFile, KeyFile string
 
-	Memory    int64
-	Cores     int
-	DeadAfter time.Duration
-	SlowQuery time.Duration
-	Version   string
-	Log       *slog.Logger
+	Memory      int64
+	DiskReserve int64 // zero is the default
+	Cores       int
+	DeadAfter   time.Duration
+	SlowQuery   time.Duration
+	Version     string
+	Log         *slog.Logger
 }
 
 // complete fills in the defaults, refuses unsafe settings, and returns the node's entry in the topology.

@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,9 +140,12 @@ func (s *server) keepRunning(ctx context.Context) error {
 		}
 		opened, err := s.runNode(ctx, m)
 		hasRun = hasRun || opened
-		diskFull := errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+		diskFull := durable.NoSpace(err)
 		if ctx.Err() != nil || errors.Is(err, node.ErrRemoved) || errors.Is(err, node.ErrWrongRelease) || !hasRun && !diskFull {
 			return err
+		}
+		if diskFull {
+			s.dropBallast()
 		}
 		s.cfg.Log.Error("the node is down until its disk works", "error", err)
 		s.refuse(fmt.Sprintf("this node's disk failed: %v", err))
@@ -157,8 +159,7 @@ func (s *server) keepRunning(ctx context.Context) error {
 
 // diskWorks asks for some room, so that a nearly full disk does not stop the node again at once.
 func (s *server) diskWorks() bool {
-	const room = 16 << 20
-	if usage, err := vfs.Default.GetDiskUsage(s.cfg.Dir); err != nil || usage.AvailBytes < room {
+	if usage, err := vfs.Default.GetDiskUsage(s.cfg.Dir); err != nil || usage.AvailBytes < ballastBytes/2 {
 		return false
 	}
 	path := filepath.Join(s.cfg.Dir, "probe")
@@ -174,7 +175,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: metrics,
 		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
 		// The rest is for write requests, the log, the index of series and garbage.
-		HeadBytes: s.cfg.Memory / 4, QueryBytes: s.cfg.Memory / 3,
+		HeadBytes: s.cfg.Memory / 4, QueryBytes: s.cfg.Memory / 3, DiskReserve: s.cfg.DiskReserve,
 	})
 	if err != nil {
 		return false, err
@@ -190,6 +191,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go s.lobby.stayInTouch(ctx, n)
+	go s.keepBallast(ctx, n)
 	go s.follow(ctx, n, m.id)
 	return true, n.Run(ctx)
 }

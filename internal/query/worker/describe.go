@@ -30,7 +30,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 	}
 	d := describer{spec: req.Spec.Stitch(), req: &req}
-	sel := home.Selection{First: d.spec.Start, Last: d.spec.End - 1, NamesOnly: req.Names > 0}
+	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
 	}
@@ -132,7 +132,7 @@ func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, repli
 
 // add splits a series into segments, and bills it.
 func (d *describer) add(view *home.View) {
-	first, last := view.First, d.spec.End-1
+	first, last := view.First, d.spec.Last()
 	if first > last {
 		return
 	}

@@ -185,7 +185,7 @@ func (call *workCall) answerTask(i int, s *scratch, c *chunk) error {
 // readHeads returns the unsealed points that a chunk needs from this node's replica.
 func (call *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]home.View, error) {
 	at := call.Groups[call.Tasks[c.from].Group]
-	sel := home.Selection{IDs: s.ids[:0], First: call.spec.End - 1, Last: call.spec.Start, Layout: at.Layout}
+	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout}
 	for i := c.from; i < c.to; i++ {
 		if t := &call.Tasks[i]; t.AtHome {
 			sel.IDs, sel.First, sel.Last = append(sel.IDs, t.ID), min(sel.First, t.First), max(sel.Last, t.Last)

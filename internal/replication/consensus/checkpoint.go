@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
@@ -25,6 +26,7 @@ type checkpoints struct {
 	lastingBytes             int64 // of the last one, without what was buffered
 	buffered                 int64 // now
 	checkpointAt             time.Duration
+	checkpointRetry          time.Duration // after one that found no room
 	checkpointing            bool
 	durable, previous        uint64   // the indexes of the last two that the disk counts on
 	installed                uint64   // of the last one from a leader
@@ -66,11 +68,15 @@ func (r *replica) checkpointDue(now time.Duration) bool {
 		return true
 	}
 	segment := r.store.at(r.store.state.Checkpoint.Position.Index + 1).Segment
-	return segment > 0 && r.host.segment.Load() > segment+maxPinnedSegments
+	pinned := uint64(maxPinnedSegments)
+	if r.host.short != nil && r.host.short() && age > time.Second {
+		pinned = min(pinned, uint64(size/tuning.SegmentBytes))
+	}
+	return segment > 0 && r.host.segment.Load() > segment+pinned
 }
 
 func (r *replica) tickCheckpoints(now time.Duration) {
-	if !r.checkpointing && r.checkpointDue(now) && r.host.checkpointJobs.Load() < maxCheckpointJobs {
+	if !r.checkpointing && now >= r.checkpointRetry && r.checkpointDue(now) && r.host.checkpointJobs.Load() < maxCheckpointJobs {
 		r.host.checkpointJobs.Add(1)
 		r.checkpointing = true
 		r.queueTask(task{checkpoint: true})
@@ -108,12 +114,22 @@ func (r *replica) takeCheckpoint() {
 		cp := raftlog.Checkpoint{Position: r.applied, Members: r.members}
 		r.restartCount(len(data), r.buffered)
 		r.spawn(func() {
-			if err := r.host.disk.WriteCheckpoint(r.group, cp, data); err != nil {
+			switch err := r.host.disk.WriteCheckpoint(r.group, cp, data); {
+			case err == nil:
+				r.do(func() { r.adoptCheckpoint(cp) })
+			case durable.NoSpace(err):
+				r.do(r.postponeCheckpoint)
+			default:
 				r.host.stop(err)
 			}
-			r.do(func() { r.adoptCheckpoint(cp) })
 		})
 	})
+}
+
+// postponeCheckpoint goes on with the log, which may still have room for the entries that free the disk.
+func (r *replica) postponeCheckpoint() {
+	r.endCheckpoint()
+	r.checkpointRetry, r.store.wantCheckpoint = r.host.rt.Now()+tailLife, true
 }
 
 func (r *replica) adoptCheckpoint(cp raftlog.Checkpoint) {

@@ -48,6 +48,8 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 	Tuning  Tuning
+	// DiskShort, if set, says when the log should give back room as soon as it can.
+	DiskShort func() bool
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -67,6 +69,7 @@ type Host struct {
 	tuning  Tuning
 	metrics *metrics
 	disk    *raftlog.Log
+	short   func() bool
 
 	ctx  context.Context // ends when the host stops, with the reason
 	stop context.CancelCauseFunc
@@ -104,7 +107,8 @@ func Open(cfg Config) (*Host, error) {
 			CheckpointEntries: cmp.Or(cfg.Tuning.CheckpointEntries, 20_000),
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
 		},
-		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
+		short: cfg.DiskShort,
+		wake:  sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
 	}
 	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand}

@@ -7,7 +7,11 @@
 // docs/exactness.md argues why the result equals sampling the raw points in one place.
 package stitch
 
-import "github.com/shardline/shardline/internal/model/chart"
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
 
 // Spec is what all series of a request share.
 type Spec struct {
@@ -16,6 +20,15 @@ type Spec struct {
 	Points     int
 	GapNanos   int64
 	MaxGaps    int // in one series
+}
+
+// Last returns the last time that the request is about. No end can lie past the last nanosecond, so raw points
+// and listings with an open end include it.
+func (s *Spec) Last() int64 {
+	if s.Method == "" && s.End == math.MaxInt64 {
+		return s.End
+	}
+	return s.End - 1
 }
 
 // Piece is all points of a series in a span of time. A series' pieces are in time order and do not

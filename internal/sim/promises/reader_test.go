@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -70,14 +71,7 @@ func (r *rig) raw(m *sim.Machine, token string) ([]chart.Line, error) {
 	}
 	var lines []chart.Line
 	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
-		return n.Query.Export(ctx, &scope, func(string) error { return nil }, func(s series.Series, t []int64, v []float64) error {
-			if len(lines) == 0 || lines[len(lines)-1].Series != s {
-				lines = append(lines, chart.Line{Series: s})
-			}
-			line := &lines[len(lines)-1]
-			line.T, line.V = append(line.T, t...), append(line.V, v...)
-			return nil
-		})
+		return n.Query.Export(ctx, &scope, func(string) error { return nil }, collect(&lines))
 	})
 	return lines, err
 }
@@ -148,4 +142,41 @@ func (r *rig) expired() error {
 		return errors.New("points have outlived their retention")
 	}
 	return err
+}
+
+// exportSlowly reads a fresh snapshot that the floor may have passed by the time that its first point is read.
+func (r *rig) exportSlowly() {
+	var (
+		w, m         = r.World, r.Any()
+		began, ended = w.Now(), w.Now()
+		pause        = w.Between(0, 2*r.homeTuning.FloorDelay)
+		scope        = chart.Scope{Selectors: []string{allSeries}, Start: math.MinInt64, End: math.MaxInt64, Timeout: requestLimit}
+		lines        []chart.Line
+		process      = m.Process
+	)
+	err := r.on(m, pause+2*requestLimit, func(ctx context.Context, n *node.Node) error {
+		return n.Query.Export(ctx, &scope, func(string) error {
+			ended = w.Now()
+			return sched.Sleep(ctx, process, pause)
+		}, collect(&lines))
+	})
+	if cluster.Is(err, cluster.SnapshotExpired) { // a fault kept it from renewing its lease
+		r.Counts["expired exports"]++
+		return
+	}
+	if r.tally("slow exports", err); err == nil {
+		r.ledger.snapshot(lines, began, ended)
+	}
+}
+
+// collect gathers the points of an export.
+func collect(lines *[]chart.Line) func(series.Series, []int64, []float64) error {
+	return func(s series.Series, t []int64, v []float64) error {
+		if len(*lines) == 0 || (*lines)[len(*lines)-1].Series != s {
+			*lines = append(*lines, chart.Line{Series: s})
+		}
+		line := &(*lines)[len(*lines)-1]
+		line.T, line.V = append(line.T, t...), append(line.V, v...)
+		return nil
+	}
 }

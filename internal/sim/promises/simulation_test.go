@@ -16,7 +16,7 @@ import (
 func TestSimulation(t *testing.T) {
 	const quick = 40
 	totals := sim.Seeds(t, quick, torment)
-	for _, name := range []string{"writes", "bulk writes", "conflicts", "replays", "snapshots checked", "seals", "joins", "fault at .slice"} {
+	for _, name := range []string{"writes", "bulk writes", "conflicts", "replays", "snapshots checked", "slow exports", "seals", "joins", "fault at .slice"} {
 		if totals["seeds"] >= quick && totals[name] == 0 {
 			t.Errorf("the simulation no longer reaches any %s", name)
 		}
@@ -44,6 +44,7 @@ func torment(seed uint64) sim.Result {
 			r.every(w.Between(300*time.Millisecond, 2*time.Second), r.readSome)
 		}
 		r.every(w.Between(2*time.Second, time.Minute), op.act)
+		r.every(5*time.Second, r.exportSlowly)
 		r.every(w.Between(200*time.Millisecond, 4*time.Second), (&newcomers{rig: r}).act)
 		r.Torment(sim.Plan{For: 25 * time.Second, LoseData: len(r.Machines) > 1, Moments: moments})
 		r.stopClients()

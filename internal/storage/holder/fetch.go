@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 const (
@@ -28,17 +29,17 @@ const (
 
 // Restore makes sure that a durable copy is here, at a pace that spares the queries.
 func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef) error {
-	return s.fetch(ctx, ref, true)
+	return s.fetch(ctx, ref, space.Copy, true)
 }
 
 // CopyTo makes sure that another node has a durable copy, at the same pace.
 func (s *Store) CopyTo(ctx context.Context, node cluster.NodeID, ref *cluster.FileRef) error {
-	_, err := pullMethod.Call(ctx, s.cfg.Net, node, &pullRequest{File: *ref, Paced: true})
+	_, err := pullMethod.Call(ctx, s.cfg.Net, node, &pullRequest{File: *ref, Use: space.Copy})
 	return err
 }
 
 func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, error) {
-	if err := s.fetch(ctx, &req.File, req.Paced); err != nil {
+	if err := s.fetch(ctx, &req.File, req.Use, req.Use == space.Copy); err != nil {
 		return nil, err
 	}
 	return s.serveConfirm(ctx, &req.File.ID)
@@ -55,7 +56,7 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 	if failures >= mostRefetches {
 		return errUnfetched
 	}
-	err := s.fetch(ctx, ref, false)
+	err := s.fetch(ctx, ref, space.Copy, false)
 	if err != nil && ctx.Err() == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -67,7 +68,7 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 var errUnfetched = errors.New("no holder could supply a copy a moment ago")
 
 // fetch pulls a file from the nodes that ref names, unless a sound copy is here.
-func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, paced bool) error {
+func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, paced bool) error {
 	if s.Has(ref.ID) {
 		return nil
 	}
@@ -87,6 +88,11 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, paced bool) err
 	if s.Has(ref.ID) {
 		return nil
 	}
+	giveBack, err := s.cfg.Space.Take(ref.Size, use)
+	if err != nil {
+		return err
+	}
+	defer giveBack()
 	s.mu.Lock()
 	offered, sources := s.offers[ref.ID], s.byHealth(ref.Holders)
 	s.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/sample"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 // mergeStepPoints is how many points a merge holds decoded.
@@ -34,7 +35,7 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	}
 	defer s.merging.Release()
 	w := s.NewWriter(Job{
-		Group: m.Group, Index: m.Job, Copies: m.Copies, MaxPoints: m.MaxPoints,
+		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints,
 		Holders: func(int64) []cluster.NodeID { return m.Holders },
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {

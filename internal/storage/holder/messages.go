@@ -4,11 +4,13 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple chunkRequest pullRequest
 //msgp:vartuple findRequest findReply pointsReply ranksReply mergeReply
+//msgp:replace space.Use with:uint8
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -31,8 +33,8 @@ type chunkRequest struct {
 }
 
 type pullRequest struct {
-	File  cluster.FileRef // its Holders are the nodes to pull from
-	Paced bool
+	File cluster.FileRef // its Holders are the nodes to pull from
+	Use  space.Use
 }
 
 type findRequest struct {

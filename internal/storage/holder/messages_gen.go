@@ -5,6 +5,7 @@ package holder
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -385,7 +386,7 @@ func (z *pullRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "File")
 		return
 	}
-	o = msgp.AppendBool(o, z.Paced)
+	o = msgp.AppendUint8(o, uint8(z.Use))
 	return
 }
 
@@ -406,10 +407,14 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Paced, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Paced")
-			return
+		{
+			var zb0002 uint8
+			zb0002, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Use")
+				return
+			}
+			z.Use = space.Use(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -428,7 +433,7 @@ func (z *pullRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *pullRequest) Msgsize() (s int) {
-	s = 1 + z.File.Msgsize() + msgp.BoolSize
+	s = 1 + z.File.Msgsize() + msgp.Uint8Size
 	return
 }
 

@@ -3,13 +3,17 @@ package holder
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"slices"
+	"sort"
 	"syscall"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -19,6 +23,10 @@ const (
 	// The scrub rests for scrubRest between passes, and for scrubRestFactor times as long as a pass took.
 	scrubRest       = 20 * time.Second
 	scrubRestFactor = 4
+	// cursorFile names a file that the scrub has lately checked, so that a restart goes on from there.
+	cursorFile   = "scrubbed"
+	cursorFormat = "%d-%d-%d\n"
+	cursorEvery  = 10 * time.Second
 )
 
 // Run scrubs the files until ctx ends, and then closes them.
@@ -26,12 +34,7 @@ func (s *Store) Run(ctx context.Context) {
 	rt := s.cfg.Runtime
 	for rest := scrubRest; sched.Sleep(ctx, rt, rest) == nil; {
 		began := rt.Now()
-		s.mu.Lock()
-		all := s.sortedCopies()
-		s.mu.Unlock()
-		for _, c := range all {
-			s.verify(ctx, c, scrubBytesPerSecond)
-		}
+		s.scrub(ctx)
 		rest = scrubRest + scrubRestFactor*(rt.Now()-began)
 	}
 	s.mu.Lock()
@@ -40,6 +43,43 @@ func (s *Store) Run(ctx context.Context) {
 		c.unmap()
 	}
 	s.mapped = nil
+}
+
+// scrub checks each file once, beginning after the cursor.
+func (s *Store) scrub(ctx context.Context) {
+	cursor, savedAt := s.readCursor(), s.cfg.Runtime.Now()
+	s.mu.Lock()
+	all := s.sortedCopies()
+	s.mu.Unlock()
+	next := sort.Search(len(all), func(i int) bool { return cluster.CompareFileIDs(all[i].id, cursor) > 0 })
+	for _, c := range slices.Concat(all[next:], all[:next]) {
+		s.verify(ctx, c, scrubBytesPerSecond)
+		if ctx.Err() != nil {
+			return
+		}
+		if now := s.cfg.Runtime.Now(); now-savedAt >= cursorEvery {
+			savedAt = now
+			s.writeCursor(c.id)
+		}
+	}
+}
+
+// readCursor returns any ID if the cursor is lost or damaged, as every place is a fair start.
+func (s *Store) readCursor() (id cluster.FileID) {
+	file, err := s.cfg.FS.Open(s.cfg.FS.PathJoin(s.cfg.Dir, cursorFile))
+	if err != nil {
+		return id
+	}
+	defer func() { _ = file.Close() }()
+	_, _ = fmt.Fscanf(file, cursorFormat, &id.Group, &id.Job, &id.Seq)
+	return id
+}
+
+func (s *Store) writeCursor(id cluster.FileID) {
+	err := durable.WriteFile(s.cfg.FS, s.cfg.FS.PathJoin(s.cfg.Dir, cursorFile), fmt.Appendf(nil, cursorFormat, id.Group, id.Job, id.Seq))
+	if err != nil {
+		s.cfg.Log.Warn("the scrub cannot save its place", "error", err)
+	}
 }
 
 // suspect finds out in the background which of the files made a read fail.

@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 // Config is what a Store runs on.
@@ -29,6 +30,7 @@ type Config struct {
 	Net     rpc.Network
 	FS      vfs.FS
 	Dir     string
+	Space   *space.Disk
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 const (
@@ -30,6 +31,7 @@ const (
 type Job struct {
 	Group     cluster.GroupID
 	Index     uint64
+	Use       space.Use
 	Holders   func(window int64) []cluster.NodeID
 	Copies    int // durable before a file counts as built
 	MaxPoints int // in a file
@@ -153,7 +155,7 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 		}
 		d := w.open[shelves[i]]
 		data := d.finish()
-		err := w.store.save(ctx, d.Ref, data, w.job.Copies)
+		err := w.store.save(ctx, d.Ref, data, w.job.Copies, w.job.Use)
 		if err != nil {
 			cancel()
 		}
@@ -167,7 +169,7 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 }
 
 // save offers a new file to its holders, and returns once enough of them have pulled it.
-func (s *Store) save(ctx context.Context, ref cluster.FileRef, data []byte, copies int) error {
+func (s *Store) save(ctx context.Context, ref cluster.FileRef, data []byte, copies int, use space.Use) error {
 	rt := s.cfg.Runtime
 	s.mu.Lock()
 	s.offers[ref.ID] = data
@@ -179,7 +181,7 @@ func (s *Store) save(ctx context.Context, ref cluster.FileRef, data []byte, copi
 		failures        error
 		decided, ended  = sched.NewSignal(), sched.NewSignal()
 	)
-	pull := &pullRequest{File: ref}
+	pull := &pullRequest{File: ref, Use: use}
 	pull.File.Holders = []cluster.NodeID{s.cfg.Net.Self()}
 	pullCtx, cancel := rt.WithTimeout(context.WithoutCancel(ctx), saveTimeout)
 	for _, node := range ref.Holders {

@@ -2,12 +2,8 @@ package home
 
 import (
 	"context"
-	"slices"
-	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -21,9 +17,6 @@ type keeper struct {
 	chore
 	term  uint64
 	marks []mark // oldest first
-
-	mu    sync.Mutex
-	holds []mark // indexes that an export is reading
 }
 
 type mark struct {
@@ -34,10 +27,13 @@ type mark struct {
 func (r *replica) tidyDue() bool {
 	k, stats := &r.keeper, r.state.Stats()
 	if k.term != stats.Term {
-		// Exports told the leaders in between what they hold, so this one waits anew.
+		// Readers told the leaders in between what they hold, so this one waits anew.
 		k.term, k.marks = stats.Term, nil
+		r.inheritPins()
 	}
-	return r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0
+	r.judgePins()
+	_, unpin := r.changePins(0, 0)
+	return len(unpin) > 0 || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0
 }
 
 func (r *replica) markDue(stats state.Counters) bool {
@@ -57,12 +53,6 @@ func (r *replica) nextFloor() (floor uint64) {
 	if len(k.marks) > 0 && old(k.marks[0]) {
 		floor = k.marks[0].index
 	}
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	k.holds = slices.DeleteFunc(k.holds, old)
-	for _, hold := range k.holds {
-		floor = min(floor, hold.index)
-	}
 	return floor
 }
 
@@ -76,23 +66,10 @@ func (r *replica) tidy(ctx context.Context) error {
 	}
 	floor := max(r.nextFloor(), stats.Floor)
 	abandoned := r.abandonedJobs(floor)
-	if floor == stats.Floor && len(abandoned) == 0 {
+	pin, unpin := r.changePins(stats.Floor, floor)
+	if floor == stats.Floor && len(abandoned)+len(unpin) == 0 {
 		return nil
 	}
-	_, _, err := r.propose(ctx, &state.Tidy{Floor: floor, Abandoned: abandoned}, nil)
+	_, _, err := r.propose(ctx, &state.Tidy{Floor: floor, Abandoned: abandoned, Pin: pin, Unpin: unpin}, nil)
 	return err
-}
-
-func (s *Service) serveHold(_ context.Context, req *position) (*rpc.Empty, error) {
-	r, err := s.leader(req.Group)
-	if err != nil {
-		return nil, err
-	}
-	if req.Index < r.state.Stats().Floor {
-		return nil, cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
-	}
-	r.keeper.mu.Lock()
-	defer r.keeper.mu.Unlock()
-	r.keeper.holds = append(r.keeper.holds, mark{req.Index, s.Runtime.Now()})
-	return &rpc.Empty{}, nil
 }

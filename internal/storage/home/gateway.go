@@ -28,14 +28,6 @@ func (s *Service) Seal(ctx context.Context) error {
 	return s.Control.Cover(ctx, positions)
 }
 
-// Hold keeps a cut readable for another chart.SnapshotLife.
-func (s *Service) Hold(ctx context.Context, cut cluster.Cut) error {
-	return sched.Each(s.Runtime, len(cut), len(cut), func(g int) error {
-		_, err := callLeader(ctx, s, cluster.GroupID(g), holdMethod, &position{cluster.GroupID(g), cut[g]})
-		return err
-	})
-}
-
 // Summary describes a group, as its leader sees it. Any node may ask.
 func (s *Service) Summary(ctx context.Context, group cluster.GroupID) (*Summary, error) {
 	return callLeader(ctx, s, group, summaryMethod, &position{Group: group})

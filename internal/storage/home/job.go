@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -52,10 +53,11 @@ const clockSlack = time.Minute
 func (r *replica) present() int64 { return r.svc.Runtime.Wall().Add(clockSlack).UnixNano() }
 
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
-func (r *replica) newFiles(ctx context.Context, job uint64, present int64) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
+func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use space.Use,
+) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
-		Group: r.group, Index: job, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
+		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
 		Holders: func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
 	})
 	add = func(col state.Column) error {

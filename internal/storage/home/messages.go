@@ -31,9 +31,10 @@ var (
 type Summary struct {
 	Series, HeadPoints, SealedPoints int64
 	Files, FileBytes                 int64
-	MisplacedFiles                   int64   // not yet on the nodes where they belong
-	ShortFiles                       int64   // with a holder that is dead, or whose copy is missing or damaged
-	BytesByNode                      []int64 // indexed by NodeID
+	MisplacedFiles                   int64            // not yet on the nodes where they belong
+	ShortFiles                       int64            // with a holder that is dead, or whose copy is missing or damaged
+	BytesByNode                      []int64          // indexed by NodeID
+	ShortDisks                       []cluster.NodeID // as far as the leader has heard
 }
 
 // WriteHeader says where a part goes.

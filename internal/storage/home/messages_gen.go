@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.HeadPoints)
 	o = msgp.AppendInt64(o, z.SealedPoints)
@@ -23,6 +23,10 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendArrayHeader(o, uint32(len(z.BytesByNode)))
 	for za0001 := range z.BytesByNode {
 		o = msgp.AppendInt64(o, z.BytesByNode[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.ShortDisks)))
+	for za0002 := range z.ShortDisks {
+		o = msgp.AppendUint32(o, uint32(z.ShortDisks[za0002]))
 	}
 	return
 }
@@ -113,6 +117,31 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ShortDisks")
+			return
+		}
+		if cap(z.ShortDisks) >= int(zb0003) {
+			z.ShortDisks = (z.ShortDisks)[:zb0003]
+		} else {
+			z.ShortDisks = make([]cluster.NodeID, zb0003)
+		}
+		for za0002 := range z.ShortDisks {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "ShortDisks", za0002)
+					return
+				}
+				z.ShortDisks[za0002] = cluster.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -127,7 +156,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size))
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size))
 	return
 }
 

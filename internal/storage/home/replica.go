@@ -20,6 +20,7 @@ type replica struct {
 	sealer    sealer
 	compactor compactor
 	keeper    keeper
+	leases    leases
 	expirer   expirer
 	sweeper   sweeper
 	queue     roomQueue

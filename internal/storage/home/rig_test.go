@@ -16,7 +16,10 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-const week = 7 * 24 * time.Hour
+const (
+	week        = 7 * 24 * time.Hour
+	diskReserve = 2 << 20
+)
 
 // rig is one simulated node with one group, whose index may take 1.5 MiB. Its methods run in the node's process.
 type rig struct {
@@ -24,6 +27,7 @@ type rig struct {
 	process *sim.Process
 	world   *sim.World
 	metrics *prometheus.Registry
+	disk    *sim.Disk
 }
 
 // Run implements sim.Program.
@@ -32,12 +36,12 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	n, err := node.Open(node.Config{
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: r.metrics, Create: true,
 		Topology:  placement.NewTopology(1, []cluster.Node{{Name: "a", Addr: "a", Domain: "a"}}, 1, week),
-		HeadBytes: 2 << 20, QueryBytes: 256 << 20, Cores: 2,
+		HeadBytes: 2 << 20, QueryBytes: 256 << 20, Cores: 2, DiskReserve: diskReserve,
 	})
 	if err != nil {
 		return err
 	}
-	r.Node, r.process = n, m.Process
+	r.Node, r.process, r.disk = n, m.Process, m.Disk
 	return n.Run(ctx)
 }
 

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -71,7 +70,7 @@ func (r *replica) waitForRoom(ctx context.Context, spread *state.Spread) (stale 
 		now := r.svc.Runtime.Now()
 		if max(now-began, r.queue.waited(stats.LastSeal, now)) > roomTimeout {
 			r.svc.metrics.fullHeads.Inc()
-			return false, cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
+			return false, r.headFull()
 		}
 		if !r.sealer.busy() && !r.floorBehind() {
 			r.svc.wake.Notify()

@@ -3,10 +3,12 @@ package home
 import (
 	"context"
 	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -29,6 +31,7 @@ type sealer struct {
 	seen      state.Counters
 	changedAt time.Duration
 	headSince time.Duration
+	failure   atomic.Pointer[error] // of the last seal
 }
 
 // headIsLarge leaves room under the limit for the points that come during the seal.
@@ -52,6 +55,10 @@ func (r *replica) sealDue() bool {
 	s.seen = stats
 	age := now - s.headSince
 	if stats.HeadPoints > 0 && age >= r.svc.Tuning.SealAge {
+		return true
+	}
+	// The log that holds the head can go once it is sealed.
+	if stats.HeadPoints > 0 && age >= burstQuiet && r.checkDisks(space.Full) != nil {
 		return true
 	}
 	if r.floorBehind() {
@@ -87,7 +94,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	}
 	begin := new(state.Begin)
 	result, err := r.runJob(ctx, "seal", begin, func(job uint64, _ []uint32) (state.Entry, error) {
-		add, finish := r.newFiles(ctx, job, begin.Present)
+		add, finish := r.newFiles(ctx, job, begin.Present, space.Seal)
 		// A node's heads fill together. Sealed together, they would leave no core for the writes.
 		if err := r.svc.sealing.Acquire(ctx, r.svc.Runtime); err != nil {
 			return nil, err
@@ -105,6 +112,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	if err == nil {
 		r.scatter.endSeal()
 	}
+	r.sealer.failure.Store(&err)
 	return err
 }
 
@@ -120,4 +128,12 @@ func (s *Service) serveSeal(ctx context.Context, req *position) (*cluster.Positi
 		return nil, err
 	}
 	return new(r.state.Position(r.state.Stats().Applied)), nil
+}
+
+// headFull explains a head that has no room.
+func (r *replica) headFull() error {
+	if failure := r.sealer.failure.Load(); failure != nil && *failure != nil {
+		return cluster.Errorf(cluster.Overloaded, "group %d cannot seal its points: %v", r.group, *failure)
+	}
+	return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/repair"
+	"github.com/shardline/shardline/internal/storage/space"
 )
 
 // Config is what a Service runs on.
@@ -34,6 +35,7 @@ type Config struct {
 	Control   *control.Client
 	Router    *route.Router
 	Store     *holder.Store
+	Space     *space.Watch
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that
@@ -113,7 +115,9 @@ const patrolEvery = 500 * time.Millisecond
 // Run seals, compacts, expires and moves files until ctx ends. The node must know its topology.
 func (s *Service) Run(ctx context.Context) {
 	for ctx.Err() == nil {
-		for _, r := range s.allReplicas() {
+		replicas := s.allReplicas()
+		s.promiseRoom(replicas)
+		for _, r := range replicas {
 			r.patrol(ctx)
 		}
 		_ = s.Runtime.Wait(ctx, s.wake, patrolEvery)

@@ -25,6 +25,9 @@ func (r *replica) summary() *Summary {
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints,
 		BytesByNode: make([]int64, len(l.Nodes)+1),
 	}
+	for _, disk := range r.svc.Space.Short() {
+		sum.ShortDisks = append(sum.ShortDisks, disk.Node)
+	}
 	for _, f := range r.state.Files() {
 		if repair.Misplaced(l, f) {
 			sum.MisplacedFiles++
@@ -50,6 +53,7 @@ func (r *replica) summary() *Summary {
 
 type metrics struct {
 	staleWrites, fullHeads, fullIndexes, movedBytes prometheus.Counter
+	fullDisks, revokedPins                          prometheus.Counter
 	jobSeconds                                      *prometheus.HistogramVec
 }
 
@@ -61,6 +65,8 @@ func (m *metrics) init(s *Service) {
 	m.staleWrites = counter("shardline_write_rechecks_total", "Writes checked again because their time range was sealed meanwhile.")
 	m.fullHeads = counter("shardline_write_head_full_total", "Writes refused because a head was full.")
 	m.fullIndexes = counter("shardline_write_index_full_total", "Writes with points that an index had no room for.")
+	m.fullDisks = counter("shardline_write_disk_full_total", "Writes refused because disks were short of room.")
+	m.revokedPins = counter("shardline_pins_revoked_total", "Snapshots of exports and backups that were given up for lack of room.")
 	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
 	m.jobSeconds = with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions and bulk writes.",

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -71,6 +72,9 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part []byte) (*WriteReceipt, error) {
 	r, err := s.leader(header.Group)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.admitToDisks(space.Full); err != nil {
 		return nil, err
 	}
 	for try := 0; ; try++ {
@@ -146,6 +150,9 @@ func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 
 // writeFiles stores a part as files, which one log entry then brings into effect.
 func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
+	if err := r.admitToDisks(space.Tight); err != nil {
+		return nil, err
+	}
 	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
 		return nil, err
 	}
@@ -155,7 +162,7 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 		if commit == nil {
 			return nil, nil
 		}
-		add, finish := r.newFiles(ctx, job, begin.Present)
+		add, finish := r.newFiles(ctx, job, begin.Present, space.Backfill)
 		for _, col := range columns {
 			if err := add(col); err != nil {
 				return nil, err

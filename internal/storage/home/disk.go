@@ -1,0 +1,33 @@
+package home
+
+import (
+	"github.com/shardline/shardline/internal/storage/space"
+)
+
+// promiseRoom sets disk space aside for sealing the heads, and for two checkpoints at once.
+func (s *Service) promiseRoom(replicas []*replica) {
+	var p space.Promises
+	var largest, second int64
+	for _, r := range replicas {
+		head := r.state.Stats().HeadBytes
+		checkpoint := head + r.state.IndexBytes()/2
+		p.SealBytes += head
+		largest, second = max(largest, checkpoint), max(second, min(largest, checkpoint))
+	}
+	p.CheckpointBytes = largest + second
+	s.Space.Disk().Promise(p)
+}
+
+// checkDisks fails if too many of the group's members have reached the level.
+func (r *replica) checkDisks(level space.Level) error {
+	return r.svc.Space.Check(r.svc.Host.Status(r.group).Voters, level)
+}
+
+// admitToDisks refuses a write that may not go on at the level.
+func (r *replica) admitToDisks(level space.Level) error {
+	err := r.checkDisks(level)
+	if err != nil {
+		r.svc.metrics.fullDisks.Inc()
+	}
+	return err
+}

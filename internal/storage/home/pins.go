@@ -1,0 +1,162 @@
+package home
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/space"
+)
+
+// revokeRest lets a revoked pin's files leave the disks before the next pin is judged.
+const revokeRest = 2 * time.Second
+
+// leases are the indexes that exports and backups are reading. Only the leader knows them: it pins each as the
+// floor passes it, and unpins it when its lease lapses or is revoked. A lost lease fails its reader, explicitly.
+type leases struct {
+	mu       sync.Mutex
+	byIndex  map[uint64]*lease
+	judgedAt time.Duration
+}
+
+type lease struct {
+	renewed time.Duration
+	revoked error
+}
+
+// Hold keeps a cut readable for another chart.SnapshotLife. It fails with cluster.SnapshotExpired once the cut is lost.
+func (s *Service) Hold(ctx context.Context, cut cluster.Cut) error {
+	lost := make([]error, len(cut))
+	err := sched.Each(s.Runtime, len(cut), len(cut), func(g int) error {
+		_, err := callLeader(ctx, s, cluster.GroupID(g), holdMethod, &position{cluster.GroupID(g), cut[g]})
+		lost[g] = err
+		return err
+	})
+	if at := slices.IndexFunc(lost, func(err error) bool { return cluster.Is(err, cluster.SnapshotExpired) }); at >= 0 {
+		return lost[at]
+	}
+	return err
+}
+
+// KeepHolding renews a cut until ctx ends or the cut is lost, and returns why.
+func (s *Service) KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) error {
+	every := s.Tuning.FloorDelay / 12
+	// A fresh cut needs no help for a while, but an older one may be about to expire.
+	for first := !fresh; first || sched.Sleep(ctx, s.Runtime, every) == nil; first = false {
+		limited, cancel := s.Runtime.WithTimeout(ctx, every)
+		err := s.Hold(limited, cut)
+		cancel()
+		if cluster.Is(err, cluster.SnapshotExpired) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			s.Log.Warn("a snapshot could not be renewed", "error", err)
+		}
+	}
+	return ctx.Err()
+}
+
+func (s *Service) serveHold(_ context.Context, req *position) (*rpc.Empty, error) {
+	r, err := s.leader(req.Group)
+	if err != nil {
+		return nil, err
+	}
+	return &rpc.Empty{}, r.leases.renew(req.Index, r.state.Readable(req.Index), s.Runtime.Now())
+}
+
+func (l *leases) renew(index uint64, readable bool, now time.Duration) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if held := l.byIndex[index]; held != nil && held.revoked != nil {
+		return held.revoked
+	}
+	if !readable {
+		return cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+	}
+	if l.byIndex == nil {
+		l.byIndex = map[uint64]*lease{}
+	}
+	l.byIndex[index] = &lease{renewed: now}
+	return nil
+}
+
+// held returns the indexes whose leases are good, and forgets those that have lapsed.
+func (l *leases) held(now, life time.Duration) []uint64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.byIndex, func(_ uint64, held *lease) bool { return now-held.renewed >= life })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(l.byIndex)), func(index uint64) bool { return l.byIndex[index].revoked != nil })
+}
+
+func (l *leases) revoke(index uint64, why error, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.byIndex[index] = &lease{now, cluster.Errorf(cluster.SnapshotExpired, "the snapshot was given up, as %v", why)}
+}
+
+// inheritPins gives a new leader's pins a whole lease, as their readers renewed them elsewhere.
+func (r *replica) inheritPins() {
+	pins, _ := r.state.Pins()
+	for _, pin := range pins {
+		_ = r.leases.renew(pin, true, r.svc.Runtime.Now()) // one that this node has revoked stays so
+	}
+}
+
+// changePins returns what a Tidy that raises the floor must pin, and what it may unpin.
+func (r *replica) changePins(from, to uint64) (pin, unpin []uint64) {
+	held := r.leases.held(r.svc.Runtime.Now(), r.svc.Tuning.FloorDelay)
+	pins, _ := r.state.Pins()
+	unpin = slices.DeleteFunc(pins, func(index uint64) bool { return slices.Contains(held, index) })
+	return slices.DeleteFunc(held, func(index uint64) bool { return index < from || index >= to }), unpin
+}
+
+// judgePins revokes the oldest pin that takes room which writers may soon need.
+func (r *replica) judgePins() {
+	now := r.svc.Runtime.Now()
+	pins, memory := r.state.Pins()
+	if len(pins) == 0 || now < r.leases.judgedAt+revokeRest {
+		return
+	}
+	r.leases.judgedAt = now
+	held, short := r.leases.held(now, r.svc.Tuning.FloorDelay), r.svc.Space.Short()
+	for _, pin := range pins {
+		if !slices.Contains(held, pin) {
+			return // it is about to go
+		}
+	}
+	for _, pin := range pins {
+		var why error
+		if memory > r.svc.Host.Share(r.group)/2 {
+			why = cluster.Errorf(cluster.Overloaded, "group %d has no memory left to list the files that only old snapshots need", r.group)
+		} else if len(short) > 0 {
+			why = r.crowds(r.state.KeptBy(pin), short)
+		}
+		if why != nil {
+			r.leases.revoke(pin, why, now)
+			r.svc.metrics.revokedPins.Inc()
+			r.svc.Log.Warn("an export or a backup loses its snapshot", "group", r.group, "reason", why)
+			return
+		}
+	}
+}
+
+// crowds names a disk on which the files take much of what is left. Other groups' pins take the same room.
+func (r *replica) crowds(files []*cluster.FileRef, short []space.Report) error {
+	for _, disk := range short {
+		var bytes int64
+		for _, f := range files {
+			if slices.Contains(f.Holders, disk.Node) {
+				bytes += f.Size
+			}
+		}
+		if bytes > 0 && 8*bytes > disk.Spare {
+			return r.svc.Space.Refusal(disk)
+		}
+	}
+	return nil
+}
