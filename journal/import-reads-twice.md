@@ -16,7 +16,7 @@ We chose 3. In the first profile, on 2 million rows of 10 values, the first read
 costs about a third. A pipe is copied to a temporary file. `--timezone` adds a reading, because finding the repeated hour needs
 the day order first. It also gave `--dry-run` for nothing, and lets a backup's checksum be verified before a point is restored.
 
-Only the delimiter, the headings and the time column come from the first 500 rows, and the summary prints the last two.
+Only the delimiter, the headings and the time column come from the top of the file, and the summary prints the last two.
 
 ## Finding several devices in bounded memory
 
@@ -24,7 +24,7 @@ Equal times in neighbouring rows miss a file that lists one turbine after anothe
 the times whose hash is below a limit, and halve the limit when the set is full. A time is then always in the sample or never,
 so repeats are seen however far apart they lie. If over a third repeat, and a column of few distinct whole numbers or words separates
 them, import stops and names it. The NAB file's 12 repeats in 22,695 rows stay conflicts. Turbines that share no time leave no such
-trace, so headings like `Turbine` and `StationId` stop it as well. A device column with an unusual heading and no shared times still passes.
+trace, so headings like `Turbine` and `StationId` stop it as well. For other headings, see [import-layouts.md](import-layouts.md).
 
 ## Speed
 

@@ -97,7 +97,7 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	t.rows = func(phase string, visit func(*row) error) error {
 		return j.source.readText(phase, j.Encoding, func(text io.Reader) error {
 			return readRecords(transform.NewReader(text, lineEnds), p.delimiter, func(r *row) error {
-				if r.line <= heading.line || r.line < firstLine && t.isUnitRow(r) {
+				if r.line <= heading.line || r.line < firstLine && t.isUnitRow(r) || slices.Contains(notHeadings, r.cell(0)) {
 					return nil
 				}
 				r.cut = r.cut && len(r.cells) < len(t.headings)

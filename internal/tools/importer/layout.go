@@ -205,4 +205,8 @@ func (p *top) namesTime(cell string) bool {
 }
 
 // data returns the sample of the rows of data.
-func (p *top) data() sample { return p.rows[p.first:min(p.first+sampleRows, len(p.rows))] }
+func (p *top) data() sample {
+	return slices.DeleteFunc(slices.Clone(p.rows[p.first:min(p.first+sampleRows, len(p.rows))]), func(r row) bool {
+		return !startsWithDigit(r.cell(p.key)) && !p.times.isDate(r.cell(p.key))
+	})
+}

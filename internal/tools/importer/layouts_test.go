@@ -39,12 +39,20 @@ func TestTimesInParts(t *testing.T) {
 		"Year,DOY,HHMM,kw\n2024,80,905,1.5\n2024,81,1430,2.5\n",
 		"Source,Id,Lat\nModel,7,39.5\nYear,Month,Day,Hour,Minute,kw\n2024,3,20,9,5,1.5\n2024,3,21,14,30,2.5\n",
 		"time,tz,kw\n2024-03-20 10:05,+01:00,1.5\n2024-03-21 16:30,+02:00,2.5\n",
+		"Date,Klo,kw\n2024-03-20,0905,1.5\n2024-03-20,1000,\n2024-03-20,1100,\n2024-03-21,1430,2.5\n",
+		"YYYYMMDD,HH,mm,kw\n20240320,9,5,1.5\n20240321,14,30,2.5\n",
+		"time,kw\n20240320:0905,1.5\n20240321:1430,2.5\n",
+		"TIMESTAMP,kw,kw_TMx\n2024-03-20 09:05,1.5,2024-03-20 09:01\n2024-03-21 14:30,2.5,2024-03-21 14:22\n",
 		// Rivals that say the same, or less.
 		"day,when,kw\n2024-03-20,2024-03-20 09:05,1.5\n2024-03-21,2024-03-21 14:30,2.5\n",
 		"day,ts,kw\n2024-03-20,1710925500,1.5\n2024-03-21,1711031400,2.5\n",
+		"Local,UTC time,kw\n2024-03-20 10:05,2024-03-20 09:05,1.5\n2024-03-21 15:30,2024-03-21 14:30,2.5\n",
+		"local,ts,kw\n2024-03-20 10:05,1710925500,1.5\n2024-03-21 15:30,1711031400,2.5\n",
 		"local,world,kw\n2024-03-20 10:05,2024-03-20T09:05Z,1.5\n2024-03-21 15:30,2024-03-21T14:30Z,2.5\n",
 		"#group,false,false,true,false,false\n#datatype,string,long,dateTime:RFC3339,dateTime:RFC3339,double\n#default,_result,,,,\n" +
-			",result,table,_start,_time,kw\n,,0,2024-03-01T01:00:00Z,2024-03-20T09:05:00Z,1.5\n,,0,2024-03-01T01:00:00Z,2024-03-21T14:30:00Z,2.5\n",
+			",result,table,_start,_time,kw\n,,0,2024-03-01T01:00:00Z,2024-03-20T09:05:00Z,1.5\n\n" +
+			"#group,false,false,true,false,false\n#datatype,string,long,dateTime:RFC3339,dateTime:RFC3339,double\n#default,_result,,,,\n" +
+			",result,table,_start,_time,kw\n,,1,2024-03-01T01:00:00Z,2024-03-21T14:30:00Z,2.5\n",
 	} {
 		expect(t, content, Options{}, twoPoints)
 	}
@@ -66,12 +74,16 @@ func TestNoColumnThatMaySayWhenIsDropped(t *testing.T) {
 		"start,end,v\n2024-03-20 10:00,2024-03-20 10:15,1\n":                            "!--time-column",
 		"day,saved,v\n2024-03-20,2024-06-01 10:15,1\n":                                  "!--time-column",
 		"time,tz_cd,v\n2024-03-20 10:00,EDT,1\n":                                        "!--timezone",
+		"Date,Start time,v\n2024-03-20,1430,1\n":                                        `!"Start time"`,
+		"Date,Time,v\n2024-03-20,0.25,1\n":                                              `!"Time"`,
+		"time,timestamp,v\n2024-03-20 10:00,2024-03-20 10:07,1\n":                       "!--time-column",
 		"Year,Week,v\n2024,3,1\n":                                                       "!--time-column",
 		"d,x,v\n2024-03-20,.1,1.5\n2024-03-20,.2,2\n2024-03-20,.3,3\n2024-03-20,.4,4\n": "!no time of day",
 	} {
 		expect(t, content, Options{}, want)
 	}
 	expect(t, "Date,Time,v\n20|03|24,10:00,1\n", Options{TimeLayout: "02|01|06", Delimiter: ','}, `!"Time"`)
+	expect(t, "Date,Run time\n2024-03-20,120\n", Options{TimeColumns: []string{"Date"}}, `{"Run time"} 2024-03-20T00:00:00=120`)
 	expect(t, "Date,Sunrise,v\n2024-03-20,06:10,1\n", Options{SkipColumns: []string{"Sunrise"}}, "v 2024-03-20T00:00:00=1")
 }
 

@@ -18,11 +18,11 @@ var (
 	// idHeading matches headings that name a series whatever the cells hold, and nameHeading those that do if they hold text.
 	idHeading = regexp.MustCompile(`(?i)^((wind[ _-]?)?(turbine|wtg|station)|` +
 		`(wind[ _-]?)?(turbine|wtg|station|unit|` + thingsNamed + `)[ _.-]?(id|name|no|nr|number|index|key|path))$`)
-	nameHeading = regexp.MustCompile(`(?i)^_?(` + thingsNamed + `|name|path|topic|key|field|measurement|host|location)$`)
+	nameHeading = regexp.MustCompile(`(?i)^_?(` + thingsNamed + `|name|tags|path|topic|key|field|measurement|host|location)$`)
 	// anyIDHeading matches those that may also number the rows.
 	anyIDHeading = regexp.MustCompile(`(?i:(^|[ _.-])id)$|[a-z]I[dD]$`)
 	// remarkHeading matches those that say something about a row.
-	remarkHeading = regexp.MustCompile(`(?i)status|state|quality|valid|flag|note|comment|remark|bemerkung|message|error|fault|alarm|` +
+	remarkHeading = regexp.MustCompile(`(?i)status|state|quality|valid|flag|attribute|note|comment|remark|bemerkung|message|error|fault|alarm|` +
 		`mode$|condition|weather|summary|direction|day$|month$|shift`)
 )
 

@@ -104,7 +104,7 @@ func (p *repeats) check(columns []*column, times *timeline) error {
 	case best != nil:
 		return fmt.Errorf("%[2]ss %d and %d have the same time, as others do, and %[1]q tells such rows apart, so the file seems to hold "+
 			"several devices: "+tagAdvice, best.name, times.place, first.line, first.againLine)
-	case common && differing >= 3 && times.dates > 0 && !times.anyClock:
+	case common && differing >= 3 && times.dates+times.numbersAreDates > 0 && times.epoch == "" && !times.anyClock:
 		return fmt.Errorf("%ss %d and %d have the same date and no time of day, as others do: name the date and the time of day "+
 			"with a --time-column each, or a device with --tag-column", times.place, first.line, first.againLine)
 	}

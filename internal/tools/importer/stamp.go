@@ -95,7 +95,7 @@ func parseStamp(s string) (st stamp, ok bool) {
 	if c.done() {
 		return st, true
 	}
-	c.take("Tt_,")
+	c.take("Tt_,:")
 	c.skipSpace()
 	return st, c.clock(&st) && c.zone(&st) && c.done()
 }

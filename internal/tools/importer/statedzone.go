@@ -56,6 +56,9 @@ func (t *table) statedZones() []zoneStatement {
 func appendStatement(all []zoneStatement, text string, aboutZone bool) []zoneStatement {
 	plain := strings.NewReplacer("−", "-", "–", "-").Replace(text)
 	value := strings.TrimLeft(zoneHeading.ReplaceAllString(plain, ""), "#:= ")
+	if aboutZone && strings.HasSuffix(" "+value, " 0") { // in any unit
+		value = "UTC"
+	}
 	match := zoneText.FindStringSubmatch(value)
 	if match == nil && aboutZone {
 		match = bareOffset.FindStringSubmatch(value)

@@ -9,7 +9,10 @@ import (
 )
 
 // timeHeading matches the usual names of a time column.
-var timeHeading = regexp.MustCompile(`(?i)time|date|stamp|epoch|dttm|datum|zeit|fecha|^t$|^t ?[(\[]|(^|[^a-z\d])(ts|dt|utc|unix)([^a-z\d]|$)`)
+var timeHeading = regexp.MustCompile(`(?i)time|date|stamp|epoch|dttm|datum|zeit|fecha|yy-?mm|^t$|^t ?[(\[]|(^|[^a-z\d])(ts|dt|utc|unix)([^a-z\d]|$)`)
+
+// rowTimeHeading matches those that can only mean the row's own time.
+var rowTimeHeading = headingOf(`time[ _]?stamp|date[ _/]?time|time`)
 
 // timeFinder decides, from a table's headings and sample, which columns say when a row is.
 type timeFinder struct {
@@ -55,26 +58,42 @@ func (f timeFinder) mostly(column int, test func(string) bool) bool {
 	return n > 0 && 2*n >= f.sample.count(column, isFilled)
 }
 
+// isCount reports whether a column holds numbers under the name of a time.
+func (f timeFinder) isCount(column int) bool {
+	return timeHeading.MatchString(f.headings[column]) && f.mostly(column, isPlainNumber)
+}
+
+// prefer returns the columns that pass a test, or all if none does.
+func prefer(columns []int, test func(int) bool) []int {
+	if passed := slices.DeleteFunc(slices.Clone(columns), func(c int) bool { return !test(c) }); len(passed) > 0 {
+		return passed
+	}
+	return columns
+}
+
+// rivals returns the columns that may be the time as they stand.
+func (f timeFinder) rivals() []int {
+	dates := f.free(func(c int) bool { return f.mostly(c, f.times.isDate) })
+	dates = prefer(dates, func(c int) bool { return !f.isDottedClock(c) })
+	clocked := slices.IndexFunc(dates, func(c int) bool { return f.detail(c) > toTheDay })
+	counts := f.free(func(c int) bool {
+		if !f.isCount(c) || !f.mostly(c, f.times.isLikely) {
+			return false
+		}
+		// Beside full times a count is a value, unless it shows that those are on a local clock.
+		return clocked < 0 || f.agrees(dates[clocked], c, withClock) && !f.agrees(dates[clocked], c, withZone)
+	})
+	return prefer(append(dates, counts...), func(c int) bool { return f.headings[c] == fluxTime || slices.Contains(f.index, f.headings[c]) })
+}
+
 func (f timeFinder) choose() error {
-	rivals := f.free(func(c int) bool { return f.mostly(c, f.times.isDate) })
-	if dates := slices.DeleteFunc(slices.Clone(rivals), f.isDottedClock); len(dates) > 0 {
-		rivals = dates
-	}
-	isCount := func(c int) bool { return timeHeading.MatchString(f.headings[c]) && f.mostly(c, isPlainNumber) }
-	if !slices.ContainsFunc(rivals, func(c int) bool { return f.detail(c) > toTheDay }) {
-		rivals = append(rivals, f.free(func(c int) bool { return isCount(c) && f.mostly(c, f.times.isLikely) })...)
-	}
-	isStated := func(c int) bool { return f.headings[c] == fluxTime || slices.Contains(f.index, f.headings[c]) }
-	if slices.ContainsFunc(rivals, isStated) {
-		rivals = slices.DeleteFunc(rivals, func(c int) bool { return !isStated(c) })
-	}
-	if len(rivals) > 0 {
+	if rivals := f.rivals(); len(rivals) > 0 {
 		return f.chooseAmong(rivals)
 	}
 	// What is left is not a likely time as it stands, and the reading of the whole file says which flag it needs.
 	for _, test := range []func(int) bool{
 		func(c int) bool { return yearHeading.MatchString(f.headings[c]) },
-		isCount,
+		f.isCount,
 		func(c int) bool {
 			return c == 0 && f.mostly(c, isPlainNumber) && (f.Epoch != "" || f.mostly(c, f.times.isLikely))
 		},
@@ -96,7 +115,9 @@ func (f timeFinder) isDottedClock(column int) bool {
 func (f timeFinder) chooseAmong(rivals []int) error {
 	best := slices.MaxFunc(rivals, func(a, b int) int { return int(f.detail(a) - f.detail(b)) })
 	for _, c := range rivals {
-		if c != best && !f.agrees(c, best) {
+		// A logger's own time comes first, and others are those of events, such as the highest gust.
+		isEvent := best == 0 && rowTimeHeading.MatchString(f.headings[best]) && !rowTimeHeading.MatchString(f.headings[c]) && f.detail(c) > toTheDay
+		if c != best && !isEvent && !f.agrees(c, best, f.likeness(c, best)) {
 			return fmt.Errorf("the columns %s hold different times: pass --time-column with the one that says when a row was measured",
 				quoteAll(f.names(rivals)))
 		}
@@ -116,18 +137,25 @@ const (
 func (f timeFinder) detail(column int) detail {
 	for i := range f.sample {
 		if st, ok := f.times.glance(f.sample[i].cell(column)); ok && st.clock > 0 {
-			return withClock + detail(oneIf(st.zoned))
+			return withClock + detail(oneIf(st.zoned || zoneText.MatchString(f.headings[column])))
 		}
 	}
 	return toTheDay
 }
 
-// agrees reports whether a column holds the times of another, or their dates, or their readings on a local clock.
-func (f timeFinder) agrees(column, best int) bool {
-	own, most := f.detail(column), f.detail(best)
+// likeness returns how closely a column must agree with the best one to say nothing else.
+func (f timeFinder) likeness(column, best int) detail {
+	if own := f.detail(column); own < f.detail(best) {
+		return own
+	}
+	return withZone
+}
+
+// agrees reports whether a column holds the very times of another, or their readings on a local clock, or their dates.
+func (f timeFinder) agrees(column, best int, likeness detail) bool {
 	same := func(a, b stamp) bool {
-		switch apart := a.instant().Sub(b.instant()).Abs(); own {
-		case most:
+		switch apart := a.instant().Sub(b.instant()).Abs(); likeness {
+		case withZone:
 			return apart == 0
 		case toTheDay:
 			return apart < 48*time.Hour

@@ -103,7 +103,7 @@ func (tl *timeline) observe(s string, line int) bool {
 		tl.latest = plainFloat(s)
 		tl.numbers.add(tl.latest, line)
 		if ok {
-			tl.numbersAreDates++
+			tl.numbersAreDates, tl.anyClock = tl.numbersAreDates+1, tl.anyClock || st.clock > 0
 		} else if len(s) == len("2024013112") {
 			if _, ok := parseStamp(s + "00"); ok {
 				tl.numbersAreHours++

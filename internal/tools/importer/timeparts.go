@@ -97,6 +97,8 @@ func (f timeFinder) complete(first int) error {
 	return f.addEndings()
 }
 
+func isFraction(cell string) bool { return plainFloat(cell) < 1 }
+
 func isYear(cell string) bool {
 	return len(strings.TrimSuffix(cell, ".0")) == len("2024") && skipDigits(cell, 0) == len("2024")
 }
@@ -148,7 +150,7 @@ func (f timeFinder) addClock() error {
 	if len(named) == 0 {
 		named = f.free(func(c int) bool { return hourHeading.MatchString(f.headings[c]) })
 	}
-	others, beside := f.free(isClocks), f.time[len(f.time)-1].column+1
+	others, beside := f.free(func(c int) bool { return isClocks(c) || f.mayBeBareClock(c, rows) }), f.time[len(f.time)-1].column+1
 	// Under any other heading, such as Sunrise, a time of day is the row's only if it tells apart the rows of one date.
 	datesRepeat := len(rows) > 1 && f.time.text(&rows[len(rows)/2]) == f.time.text(&rows[len(rows)/2-1])
 	switch {
@@ -156,12 +158,20 @@ func (f timeFinder) addClock() error {
 		return f.joinClock(f.withMinutes(named[0]))
 	case len(named) == 0 && slices.Contains(others, beside) && (f.headings[beside] == "" || datesRepeat):
 		return f.joinClock([]int{beside})
-	case len(named)+len(others) == 0:
+	case len(named) == 0 && (len(others) == 0 || len(f.TimeColumns) > 0):
 		return nil
 	}
 	c := append(named, others...)[0]
-	return fmt.Errorf("%q may hold the time of day: pass --time-column %q --time-column %q if it does, or else --skip-column %[1]q",
-		f.name(c), f.name(f.time[0].column), f.name(c))
+	return fmt.Errorf("%q may hold the time of day: pass --time-column %q --time-column %[1]q if it does, or else only the first, or --skip-column %[1]q",
+		f.name(c), f.name(f.time[0].column))
+}
+
+// mayBeBareClock reports whether a column's numbers are all like 0930, and their zeros or their heading hint at a time.
+func (f timeFinder) mayBeBareClock(column int, rows sample) bool {
+	bare := rows.count(column, func(cell string) bool { return len(cell) >= len("930") && skipDigits(cell, 0) == len(cell) })
+	padded := rows.count(column, func(cell string) bool { return strings.HasPrefix(cell, "0") && len(cell) > 1 })
+	hinted := padded > 0 || timeHeading.MatchString(f.headings[column]) && !unitInHeading.MatchString(f.headings[column])
+	return 2*bare > len(rows) && hinted && f.misfits(rows, timeParts{numberPart(column, " ", len("0930"))}) == nil
 }
 
 // withMinutes returns the column of a time of day, and those of its minute and second if it holds the hour.
@@ -198,7 +208,7 @@ func (f timeFinder) joinClock(columns []int) error {
 		for _, c := range columns[1:] {
 			parts = append(parts, numberPart(c, ":", 2))
 		}
-	case marks != "" && f.mostly(c, isPlainNumber) && (isHour || isCount): // 13.50 may be half past
+	case marks != "" && f.mostly(c, isPlainNumber) && (isHour || isCount || f.mostly(c, isFraction)): // 13.50 may be half past, and 0.50 noon
 	case marks != "":
 		parts = timeParts{{column: c, before: " "}}
 	case longest <= len("24") && isHour:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"regexp"
 	"slices"
 	"strconv"
@@ -29,13 +30,9 @@ const maxWorkbookBytes = 8 << 30
 func (j *job) openWorkbook(times *timeline) (t *table, err error) {
 	defer recoverDamage(&err)
 	j.report.Unit, times.place = "row", "row"
-	var book *excelize.File
-	err = j.source.read(checking, func(r io.Reader) (err error) {
-		book, err = excelize.OpenReader(r, excelize.Options{UnzipSizeLimit: maxWorkbookBytes})
-		return err
-	})
+	book, err := j.source.workbook()
 	if err != nil {
-		return nil, fmt.Errorf("this is a ZIP archive, but not an Excel workbook that import can read (%w): unpack it, or save the sheet as CSV", err)
+		return nil, err
 	}
 	defer book.Close()
 	sheet, err := chooseSheet(book, j.Sheet)
@@ -48,6 +45,17 @@ func (j *job) openWorkbook(times *timeline) (t *table, err error) {
 	j.Delimiter, j.Encoding = ',', ""
 	j.report.note("the sheet is %q", sheet)
 	return j.openDelimited(times)
+}
+
+func (s *source) workbook() (book *excelize.File, err error) {
+	err = s.read(checking, func(r io.Reader) error {
+		book, err = excelize.OpenReader(r, excelize.Options{UnzipSizeLimit: maxWorkbookBytes})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("this is a ZIP archive, but not an Excel workbook that import can read (%w): unpack it, or save the sheet as CSV", err)
+	}
+	return book, nil
 }
 
 // chooseSheet returns the named sheet, or the only one with numbers.
@@ -132,48 +140,71 @@ func markTimes(book *excelize.File) error {
 	return nil
 }
 
+// sheetRows reads a sheet, blank rows included, as it is stored or as it is shown.
+func sheetRows(book *excelize.File, sheet string, stored bool) reading {
+	return func(_ string, visit func(*row) error) (err error) {
+		defer recoverDamage(&err)
+		rows, err := book.Rows(sheet)
+		if err != nil {
+			return err
+		}
+		defer rows.Close()
+		for r := (row{}); err == nil && rows.Next(); {
+			if r.cells, err = rows.Columns(excelize.Options{RawCellValue: stored}); err == nil {
+				err = visit(&r)
+			}
+		}
+		return cmp.Or(err, rows.Error())
+	}
+}
+
+// writeSheet reads the values and their marks side by side. Each has its own copy of the workbook, which is for one goroutine.
 func (j *job) writeSheet(w io.Writer, book *excelize.File, sheet string) error {
+	marked, err := j.source.workbook()
+	if err != nil {
+		return err
+	}
+	defer marked.Close()
 	properties, err := book.GetWorkbookProps()
-	if err = errors.Join(err, markTimes(book)); err != nil {
+	if err = errors.Join(err, markTimes(marked)); err != nil {
 		return err
 	}
 	from1904 := properties.Date1904 != nil && *properties.Date1904
-	raw, err := book.Rows(sheet)
-	if err != nil {
-		return err
-	}
-	defer raw.Close()
-	shown, err := book.Rows(sheet)
-	if err != nil {
-		return err
-	}
-	defer shown.Close()
-	out := csv.NewWriter(w)
-	for width := 0; raw.Next() && shown.Next(); {
-		cells, rawErr := raw.Columns(excelize.Options{RawCellValue: true})
-		marks, shownErr := shown.Columns()
-		if err := cmp.Or(rawErr, shownErr, j.source.ctx.Err()); err != nil {
-			return err
+	var marksErr error
+	nextMarks, stop := iter.Pull(func(yield func(*row) bool) {
+		marksErr = sheetRows(marked, sheet, false).ahead()("", func(r *row) error {
+			if !yield(r) {
+				return errAbandoned
+			}
+			return nil
+		})
+	})
+	defer stop()
+	out, width := csv.NewWriter(w), 0
+	err = sheetRows(book, sheet, true)("", func(r *row) error {
+		marks, ok := nextMarks()
+		if !ok {
+			return cmp.Or(marksErr, io.ErrUnexpectedEOF)
 		}
-		for c, cell := range cells {
-			cells[c] = spellCell(cell, (&row{cells: marks}).cell(c), from1904)
+		for c, cell := range r.cells {
+			r.cells[c] = spellCell(cell, marks.cell(c), from1904)
 		}
-		if width = max(width, len(cells)); len(cells) > 0 { // a sheet leaves out a row's last empty cells
-			cells = append(cells, make([]string, width-len(cells))...)
+		if width = max(width, len(r.cells)); len(r.cells) > 0 { // a sheet leaves out a row's last empty cells
+			r.cells = append(r.cells, make([]string, width-len(r.cells))...)
 		}
-		if err := out.Write(cells); err != nil {
-			return err
-		}
-	}
+		return cmp.Or(j.source.ctx.Err(), out.Write(r.cells))
+	})
 	out.Flush()
-	return errors.Join(raw.Error(), out.Error())
+	return cmp.Or(err, out.Error())
 }
 
 func spellCell(cell, mark string, from1904 bool) string {
 	const daysTo1904, clock = 1462, "15:04:05.999"
 	days, err := strconv.ParseFloat(cell, 64)
-	if err != nil || mark != dateMark && mark != clockMark {
+	if err != nil {
 		return strings.Join(strings.Fields(cell), " ") // a heading may be wrapped
+	} else if mark != dateMark && mark != clockMark {
+		return cell
 	}
 	t, err := serialTime(days + float64(daysTo1904*oneIf(from1904)))
 	switch {
