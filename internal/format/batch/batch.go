@@ -24,8 +24,12 @@ type Outcome struct {
 // The first bytes of a Part's Data.
 const (
 	magic           = "SLB"
-	version         = 1
-	numberedVersion = 2 // see Numbered
+	version         = 3
+	numberedVersion = 4 // see Numbered
+
+	// Logs from before may have these, whose points are not packed.
+	plainVersion         = 1
+	plainNumberedVersion = 2
 )
 
 // sharedStart, which UTF-8 never holds, begins a device that goes on from the start of the previous one.

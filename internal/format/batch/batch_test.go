@@ -99,11 +99,17 @@ func example() []byte {
 	return b.Split(1)[0].Data
 }
 
+// plainExample is example as version 1 had it.
+const plainExample = "534c4201" + "0201780179" +
+	"03" + "046bff61ff" + "03141400" + "000000000000f03f" + "0000000000000040" + "0000000000000840" +
+	"04" + "000000000000000000000000000000000000000000000000" +
+	"03" + "046bff62ff" + "0101" + "00000000000000c0"
+
 func TestFormatIsStable(t *testing.T) {
-	const want = "534c4201" + "0201780179" +
-		"03" + "046bff61ff" + "03141400" + "000000000000f03f" + "0000000000000040" + "0000000000000840" +
-		"04" + "000000000000000000000000000000000000000000000000" +
-		"03" + "046bff62ff" + "0101" + "00000000000000c0"
+	const want = "534c4203" + "0201780179" +
+		"03" + "046bff61ff" + "60140a" + "12020204" +
+		"04" + "0200" +
+		"03" + "046bff62ff" + "2001" + "0203"
 	if got := hex.EncodeToString(example()); got != want {
 		t.Fatalf("got  %s\nwant %s", got, want)
 	}
@@ -185,11 +191,12 @@ func BenchmarkBatch(b *testing.B) {
 	}
 }
 
-func TestKeptColumnsStayIntact(t *testing.T) {
+func TestKeptColumnsOfEitherVersionStayIntact(t *testing.T) {
 	var r Reader
 	var kept []any
-	for range 2 {
-		for r.Reset(example()); r.Next(); {
+	plain, _ := hex.DecodeString(plainExample)
+	for _, data := range [][]byte{example(), plain} {
+		for r.Reset(data); r.Next(); {
 			times, values := r.Keep()
 			kept = append(kept, times, values)
 		}

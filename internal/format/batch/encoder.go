@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
+
+	"github.com/shardline/shardline/internal/format/packed"
 )
 
 // encoder writes one Part's Data.
@@ -50,7 +52,7 @@ func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, 
 	if tag&flagTimes != 0 {
 		body, e.t = appendTimes(body, t, e.t), t
 	}
-	e.body, e.points = appendValues(body, v), e.points+len(t)
+	e.body, e.points = packed.AppendValues(body, v), e.points+len(t)
 }
 
 // copyTimes lets the caller reuse the times that it gave to column.
@@ -91,29 +93,15 @@ func appendText(dst, text []byte) []byte {
 	return append(binary.AppendUvarint(dst, uint64(len(text))), text...)
 }
 
-func appendValues(dst []byte, values []float64) []byte {
-	at := len(dst)
-	dst = roomFor(dst, 8*len(values))[:at+8*len(values)]
-	for i, v := range values {
-		binary.LittleEndian.PutUint64(dst[at+8*i:], math.Float64bits(v))
-	}
-	return dst
-}
-
-// appendTimes writes the first time as a distance from the previous column's, and then each change of step.
-// The arithmetic wraps, as the reader's does.
+// appendTimes writes full blocks and then one that is not, which may be empty. The first counts from the previous
+// column's first time, and each other from the time before it.
 func appendTimes(dst []byte, t, previous []int64) []byte {
-	var base, step int64
+	var base int64
 	if len(previous) > 0 {
 		base = previous[0]
 	}
-	dst = binary.AppendVarint(binary.AppendUvarint(dst, uint64(len(t))), t[0]-base)
-	for i := 1; i < len(t); i++ {
-		if next := t[i] - t[i-1]; next == step {
-			dst = append(dst, 0)
-		} else {
-			dst, step = binary.AppendVarint(dst, next-step), next
-		}
+	for ; len(t) >= packed.BlockLen; t = t[packed.BlockLen:] {
+		dst, base = packed.AppendTimes(dst, t[:packed.BlockLen], base), t[packed.BlockLen-1]
 	}
-	return dst
+	return packed.AppendTimes(dst, t, base)
 }

@@ -9,7 +9,7 @@ func Numbered(data []byte, number func(*Column) (uint32, bool)) []byte {
 	r, previous := Reader{SkipValues: true}, uint32(0)
 	for r.Reset(data); r.Next(); {
 		series, ok := number(&r.Column)
-		if !ok {
+		if !ok || r.plain {
 			return nil
 		}
 		step := int64(series) - int64(previous)

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math"
-	"slices"
+
+	"github.com/shardline/shardline/internal/format/packed"
 )
 
 // Column is the points of one series. Its slices are valid until the next column is read, and must
@@ -37,6 +37,7 @@ type Reader struct {
 	points []byte // from the column's times on
 	values []byte // the column's, encoded
 	keptT  bool
+	plain  bool
 	names  [][]byte
 	err    error
 }
@@ -49,8 +50,9 @@ func (r *Reader) Reset(data []byte) {
 		return
 	}
 	got := data[len(magic)]
-	if r.Numbered = got == numberedVersion; got != version && !r.Numbered {
-		r.fail(fmt.Sprintf("version %d, want %d or %d", got, version, numberedVersion))
+	r.Numbered, r.plain = got == numberedVersion || got == plainNumberedVersion, got <= plainNumberedVersion
+	if got < plainVersion || got > numberedVersion {
+		r.fail(fmt.Sprintf("version %d, want %d to %d", got, plainVersion, numberedVersion))
 		return
 	}
 	r.rest = data[len(magic)+1:]
@@ -80,11 +82,10 @@ func (r *Reader) Next() bool {
 	if r.NewTimes = tag&flagTimes != 0; r.NewTimes && !r.readTimes() {
 		return false
 	}
-	size := 8 * len(r.T)
-	if len(r.rest) < size {
-		return r.fail("values cut short")
+	if !r.skipValues() {
+		return false
 	}
-	if r.values, r.rest = r.rest[:size], r.rest[size:]; !r.SkipValues {
+	if !r.SkipValues {
 		r.V = r.AppendValues(r.V[:0])
 	}
 	return true
@@ -92,13 +93,11 @@ func (r *Reader) Next() bool {
 
 // AppendValues appends the column's values.
 func (r *Reader) AppendValues(dst []float64) []float64 {
-	at, src := len(dst), r.values
-	dst = slices.Grow(dst, len(src)/8)[:at+len(src)/8]
-	for i := range dst[at:] {
-		dst[at+i] = math.Float64frombits(binary.LittleEndian.Uint64(src[8*i:]))
-	}
-	return dst
+	return packed.ReadValues(dst, r.values, len(r.T))
 }
+
+// PackedValues returns the column's values as packed.AppendValues wrote them.
+func (r *Reader) PackedValues() []byte { return r.values }
 
 // Keep gives the column's T and V to the caller for good. They must still not be changed.
 func (r *Reader) Keep() (t []int64, v []float64) {
@@ -141,39 +140,48 @@ func (r *Reader) spareT() []int64 {
 }
 
 func (r *Reader) readTimes() bool {
-	n := r.uvarint()
-	if n == 0 || n > uint64(len(r.rest)/8) {
-		return r.fail("bad point count")
+	if r.plain {
+		return r.readPlainTimes()
 	}
-	t := unzigzag(r.uvarint())
+	var base int64
 	if len(r.T) > 0 {
-		t += r.T[0]
+		base = r.T[0]
 	}
-	r.T = slices.Grow(r.spareT(), int(n))[:n]
-	times, src, at := r.T, r.rest, 0
-	times[0] = t
-	var step int64
-	for i := 1; i < len(times); i++ {
-		if at < len(src) && src[at] == 0 {
-			at++
-		} else {
-			change, size := binary.Uvarint(src[at:])
-			if size <= 0 {
-				return r.fail("times cut short")
-			}
-			at += size
-			step += unzigzag(change)
+	t, block := r.spareT(), packed.Times{N: packed.BlockLen}
+	for block.N == packed.BlockLen {
+		size := block.Open(r.rest, base)
+		if size == 0 || len(t)+block.N == 0 {
+			return r.fail("bad times")
 		}
-		if t += step; t < times[i-1] {
-			return r.fail("times out of order")
-		}
-		times[i] = t
+		t, r.rest = block.Append(t), r.rest[size:]
+		base = t[len(t)-1]
 	}
-	r.rest = src[at:]
+	r.T = t
+	return ascending(t) || r.fail("times out of order")
+}
+
+// skipValues finds the column's values.
+func (r *Reader) skipValues() bool {
+	if r.plain {
+		return r.skipPlainValues()
+	}
+	at := 0
+	for left := len(r.T); left > 0; left -= packed.BlockLen {
+		size := packed.ValuesSize(r.rest[at:], min(left, packed.BlockLen))
+		if size == 0 {
+			return r.fail("values cut short")
+		}
+		at += size
+	}
+	r.values, r.rest = r.rest[:at], r.rest[at:]
 	return true
 }
 
 func (r *Reader) uvarint() uint64 {
+	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {
+		r.rest = rest[1:]
+		return uint64(rest[0])
+	}
 	x, size := binary.Uvarint(r.rest)
 	if size <= 0 {
 		r.fail("number cut short")

@@ -1,0 +1,69 @@
+// Package packed stores short runs of times and of values in few bytes, without loss. The leaves of a slice file
+// are smaller, but pay for that only from about a hundred points on. These blocks suit the five that a sensor has in a
+// request, and are copied from there into a head as they are. docs/write-batch-format.md draws them.
+package packed
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+// BlockLen is the most points in a block.
+const BlockLen = 128
+
+// Width is the size of a field in bytes, from 0 to 8.
+type Width uint8
+
+// WidthFor returns the least Width that holds x. It is never 7, so that it can be stored in three bits.
+func WidthFor(x uint64) Width {
+	w := Width(bits.Len64(x)+7) / 8
+	if w == 7 {
+		return 8
+	}
+	return w
+}
+
+func (w Width) code() byte { return byte(min(w, 7)) }
+
+func widthOf(code byte) Width { return Width(code&7 + (code&7+1)>>3) }
+
+// Append appends the low bytes of x.
+func (w Width) Append(dst []byte, x uint64) []byte {
+	return binary.LittleEndian.AppendUint64(dst, x)[:len(dst)+int(w)]
+}
+
+// At returns the field that begins at src[at].
+func (w Width) At(src []byte, at int) uint64 {
+	if at+8 > len(src) {
+		return lastField(src[at : at+int(w)])
+	}
+	return binary.LittleEndian.Uint64(src[at:]) & (1<<(8*w) - 1)
+}
+
+func lastField(field []byte) (x uint64) {
+	for i, b := range field {
+		x |= uint64(b) << (8 * i)
+	}
+	return x
+}
+
+func zigzag(x int64) uint64   { return uint64(x<<1 ^ x>>63) }
+func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
+
+// uvarint returns the number at src[at] and the place after it, which is past the end of src if it is cut short.
+func uvarint(src []byte, at int) (x uint64, next int) {
+	for shift := 0; at < len(src) && shift < 64; at, shift = at+1, shift+7 {
+		b := src[at]
+		if x |= uint64(b&0x7f) << shift; b < 0x80 {
+			return x, at + 1
+		}
+	}
+	return 0, len(src) + 1
+}
+
+// extend returns s with n more items, and those.
+func extend[T any](s []T, n int) (all, added []T) {
+	all = slices.Grow(s, n)[:len(s)+n]
+	return all, all[len(s):]
+}

@@ -1,0 +1,155 @@
+package packed
+
+import (
+	"encoding/binary"
+	"math"
+)
+
+// kind says how integers stand for values. From decimal on, k stands for the float64 nearest k/10^(kind-decimal).
+type kind byte
+
+const (
+	double kind = iota // the bits of a float64
+	single             // of a float32
+	decimal
+	lastKind = 15
+)
+
+var scales = [lastKind + 1]float64{decimal: 1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13}
+
+// Adding and taking away rounder leaves the nearest integer. Below maxInteger, a value that is a decimal of some
+// kind is one of the next kind too.
+const (
+	rounder    = 0x1.8p52
+	maxInteger = 0x1p46
+)
+
+func (k kind) rounded(v float64) float64 { return float64(v*scales[k&lastKind]) + rounder - rounder }
+
+// kindOf returns a kind that gives back every value bit for bit.
+func kindOf(values []float64) kind {
+	other, last, largest := single, decimal+2, 0.0 // a longer decimal is rarely a float32, and no shorter than one
+	for _, v := range values {
+		if float64(float32(v)) != v {
+			other, last = double, lastKind
+		}
+		largest = max(largest, math.Abs(v))
+	}
+	k := decimal
+	for _, v := range values {
+		for math.Float64bits(k.rounded(v)/scales[k&lastKind]) != math.Float64bits(v) {
+			if k++; k > last || largest*scales[k&lastKind] >= maxInteger {
+				return other
+			}
+		}
+	}
+	if largest < maxInteger {
+		return k
+	}
+	return other
+}
+
+func (k kind) integer(v float64) int64 {
+	switch k {
+	case double:
+		return int64(math.Float64bits(v))
+	case single:
+		return int64(int32(math.Float32bits(float32(v))))
+	default:
+		return int64(k.rounded(v))
+	}
+}
+
+// AppendValues appends blocks that hold the values, all but the last of them full.
+func AppendValues(dst []byte, v []float64) []byte {
+	for ; len(v) > BlockLen; v = v[BlockLen:] {
+		dst = appendBlock(dst, v[:BlockLen])
+	}
+	return appendBlock(dst, v)
+}
+
+func appendBlock(dst []byte, values []float64) []byte {
+	k := kindOf(values)
+	first, all := k.integer(values[0]), uint64(0)
+	for _, v := range values[1:] {
+		all |= zigzag(k.integer(v) - first)
+	}
+	width := WidthFor(all)
+	if k == single {
+		width = min(width, 4) // the reader keeps the low 32 bits of each sum
+	}
+	dst = append(dst, byte(k)|width.code()<<4)
+	switch k {
+	case double:
+		dst = binary.LittleEndian.AppendUint64(dst, uint64(first))
+	case single:
+		dst = binary.LittleEndian.AppendUint32(dst, uint32(first))
+	default:
+		dst = binary.AppendUvarint(dst, zigzag(first))
+	}
+	for i := 1; width > 0 && i < len(values); i++ {
+		change := k.integer(values[i]) - first
+		if k == single {
+			change = int64(int32(change))
+		}
+		dst = width.Append(dst, zigzag(change))
+	}
+	return dst
+}
+
+// ValuesSize returns the size of the block of n values that src begins with, or zero if it is cut short.
+func ValuesSize(src []byte, n int) int {
+	if len(src) == 0 {
+		return 0
+	}
+	size := 1 + 8
+	switch kind(src[0] & lastKind) {
+	case double:
+	case single:
+		size = 1 + 4
+	default:
+		_, size = uvarint(src, 1)
+	}
+	if size += (n - 1) * int(widthOf(src[0]>>4)); size > len(src) {
+		return 0
+	}
+	return size
+}
+
+// ReadValues appends the n values of the blocks that src begins with. ValuesSize must have accepted each.
+func ReadValues(dst []float64, src []byte, n int) []float64 {
+	dst, v := extend(dst, n)
+	for len(v) > 0 {
+		block := v[:min(len(v), BlockLen)]
+		src, v = src[readBlock(block, src):], v[len(block):]
+	}
+	return dst
+}
+
+func readBlock(v []float64, src []byte) (size int) {
+	k, width := kind(src[0]&lastKind), widthOf(src[0]>>4)
+	w := int(width)
+	switch k {
+	case double:
+		first := binary.LittleEndian.Uint64(src[1:])
+		v[0], size = math.Float64frombits(first), 1+8
+		for i := 1; i < len(v); i, size = i+1, size+w {
+			v[i] = math.Float64frombits(first + uint64(unzigzag(width.At(src, size))))
+		}
+	case single:
+		first := binary.LittleEndian.Uint32(src[1:])
+		v[0], size = float64(math.Float32frombits(first)), 1+4
+		for i := 1; i < len(v); i, size = i+1, size+w {
+			v[i] = float64(math.Float32frombits(first + uint32(unzigzag(width.At(src, size)))))
+		}
+	default:
+		var x uint64
+		x, size = uvarint(src, 1)
+		first, scale := unzigzag(x), scales[k]
+		v[0] = float64(first) / scale
+		for i := 1; i < len(v); i, size = i+1, size+w {
+			v[i] = float64(first+unzigzag(width.At(src, size))) / scale
+		}
+	}
+	return size
+}
