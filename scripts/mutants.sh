@@ -20,7 +20,7 @@ choose() {
   cut-wait) set -- gateway/write/client.go 'err = c.cfg.Control.Cover(ctx, positions)' \
     's.Runtime.Go(func() { _ = s.Control.Cover(context.Background(), positions) })' ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
-  duplicate-check) set -- storage/state/write.go 'r.head.find(t); ok {' 'r.head.find(t); ok && false {' ;;
+  duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
   *)

@@ -64,6 +64,14 @@ func (r *Reader) Reset(data []byte) {
 // Names returns how many different series names the Part has.
 func (r *Reader) Names() int { return len(r.names) }
 
+// NameBytes returns their length together.
+func (r *Reader) NameBytes() (bytes int) {
+	for _, name := range r.names {
+		bytes += len(name)
+	}
+	return bytes
+}
+
 // Next moves to the next column. It returns false at the end, and on damage, which Err then reports.
 func (r *Reader) Next() bool {
 	if len(r.rest) == 0 {

@@ -20,15 +20,15 @@ const (
 // The caller holds s.mu.
 func (s *Service) announceShare() { s.Host.SetShare(s.HeadBytes / int64(len(s.replicas)+1)) }
 
-// indexLimit is one and a half shares of the member that has least memory. The head may take one share, and
+// indexLimit is one and a half shares of the member that has least memory. The head may take as much, and
 // both together two.
 func (r *replica) indexLimit() int64 { return r.svc.Host.Share(r.group) * 3 / 2 }
 
-// headLimit is the bytes at which a head takes no more points. A third of its memory is left for spare room.
+// headLimit is the bytes at which a head takes no more points. A sixth of its memory is left for spare room.
 func (r *replica) headLimit() int64 {
 	share := r.svc.Host.Share(r.group)
-	memory := min(max(2*share-r.state.IndexBytes(), share/2), share)
-	return max(memory*2/3, min(2*r.svc.Tuning.SealPoints, minHeadBytes))
+	memory := min(max(2*share-r.state.IndexBytes(), share/2), share*3/2)
+	return max(memory*5/6, min(2*r.svc.Tuning.SealPoints, minHeadBytes))
 }
 
 // floorBehind reports whether the index is well over its limit because of what only old snapshots need. Seals then

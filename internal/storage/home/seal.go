@@ -18,7 +18,8 @@ const (
 	// A burst of writes is sealed soon after it ends, as files are cheaper to chart than the head.
 	burstPoints = 16 << 10
 	burstQuiet  = 2 * time.Second
-	// Late points travel with each query that needs them, so they may not pile up.
+	// Late points travel with each query that needs them, so they may not pile up. A seal costs every
+	// series a run, so a large group bears more of them.
 	latePoints     = 96 << 10
 	lateAgedPoints = 4 << 10
 	lateAge        = 5 * time.Second
@@ -41,7 +42,7 @@ type sealer struct {
 func (r *replica) headIsLarge(stats state.Counters) bool {
 	wanted := max(r.svc.Tuning.SealPoints, min(runPoints, r.svc.Tuning.SealPoints>>10)*int64(r.state.SeriesCount()))
 	sooner := func(size int64) int64 { return size - size*int64(bits.Reverse8(uint8(r.group)))/1024 }
-	return stats.HeadPoints >= sooner(wanted) || stats.HeadBytes >= sooner(r.headLimit()*2/3)
+	return stats.HeadPoints >= sooner(wanted) || stats.HeadBytes >= sooner(r.headLimit()*4/5)
 }
 
 func (r *replica) sealDue() bool {
@@ -64,10 +65,11 @@ func (r *replica) sealDue() bool {
 	if r.floorBehind() {
 		return false
 	}
+	series := int64(r.state.SeriesCount())
 	return r.headIsLarge(stats) || r.scatter.wantsSeal() ||
-		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*int64(r.state.SeriesCount())/4 ||
-		stats.LatePoints >= latePoints ||
-		stats.LatePoints >= lateAgedPoints && age >= lateAge
+		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*series/4 ||
+		stats.LatePoints >= max(latePoints, 8*series) ||
+		stats.LatePoints >= max(lateAgedPoints, series) && age >= lateAge
 }
 
 func (r *replica) sealAll(ctx context.Context) error {

@@ -47,7 +47,7 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 		if sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
 			kept.T, kept.V = reader.Keep()
 		} else {
-			fresh = sv.sift(fresh[:0], r, col)
+			fresh = sv.sift(fresh[:0], r, col, r.head.appendStored(nil, col.T))
 			kept.T, kept.V = appendColumns(nil, nil, fresh)
 		}
 		s.mu.RUnlock()

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 )
@@ -82,7 +81,7 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64) [
 	var wasted *layer
 	dead := new(layer)
 	for _, f := range s.manifest.byWindow[window] {
-		if !f.live() || s.isAhead(f.first) != ahead {
+		if !f.live() || s.isAhead(f.runs.First) != ahead {
 			continue
 		}
 		l := layers[f.ref.ID.Job]
@@ -151,12 +150,13 @@ func deepestSeries(layers map[uint64]*layer) (deepest uint32) {
 	for _, l := range layers {
 		first := len(ends)
 		for _, f := range l.files {
-			for i := range f.runs {
+			for i := range f.runs.Series {
 				// A long series may go on in the layer's next file.
-				if run, n := &f.runs[i], len(ends); n > first && starts[n-1] <= run.Series && run.Series <= ends[n-1] {
-					ends[n-1] = max(ends[n-1], run.Series+run.More+1)
+				series, from, to := f.runs.stretch(i)
+				if n := len(ends); n > first && starts[n-1] <= series && series <= ends[n-1] {
+					ends[n-1] = max(ends[n-1], series+to-from)
 				} else {
-					starts, ends = append(starts, run.Series), append(ends, run.Series+run.More+1)
+					starts, ends = append(starts, series), append(ends, series+to-from)
 				}
 			}
 		}
@@ -173,12 +173,6 @@ func deepestSeries(layers map[uint64]*layer) (deepest uint32) {
 		}
 	}
 	return deepest
-}
-
-// runsIn returns the series' runs in one window.
-func (r *record) runsIn(window int64) []*run {
-	runs := r.runs[sort.Search(len(r.runs), func(i int) bool { return r.runs[i].file.window >= window }):]
-	return runs[:sort.Search(len(runs), func(i int) bool { return runs[i].file.window > window })]
 }
 
 // smallLayers returns the oldest layers that would fit in one file and are each under half of one.
@@ -267,7 +261,7 @@ func (s *State) Trim(merge *manifest.Merge) bool {
 		runs, places := r.runsIn(merge.Window), of.Files
 		of.Files = places[:0]
 		for _, place := range places {
-			at := slices.IndexFunc(runs, func(run *run) bool { return run.file.ref.ID == merge.Inputs[place].ID })
+			at := slices.IndexFunc(runs, func(run run) bool { return run.file.ref.ID == merge.Inputs[place].ID })
 			if at < 0 {
 				return false
 			}

@@ -11,12 +11,14 @@ import (
 
 // vacant reports whether no readable index has a point of the series. A run stays for as long as a snapshot or a
 // pin needs its file.
-func (r *record) vacant() bool { return len(r.runs) == 0 && r.head.empty() && len(r.tombstones) == 0 }
+func (r *record) vacant() bool {
+	return r.head.empty() && len(r.tombstones) == 0 && !r.hasRun(math.MinInt64, math.MaxInt64, func(run) bool { return true })
+}
 
 // leaving reports whether the series will be vacant once its expired and erased points and replaced files have gone.
 func (r *record) leaving() bool {
 	return (r.head.empty() || r.head.last < r.keepFrom) &&
-		!slices.ContainsFunc(r.runs, func(run *run) bool {
+		!r.hasRun(r.keepFrom, math.MaxInt64, func(run run) bool {
 			return run.file.live() && r.shows(run, r.keepFrom, math.MaxInt64, math.MaxUint64)
 		})
 }
@@ -103,7 +105,7 @@ func (x *index) remove(gone map[*record]bool) {
 	before := len(x.devices)
 	for d := range devices {
 		d.series, d.byName = without(d.series), nil
-		d.listNames()
+		d.listNames(0)
 		if len(d.series) == 0 {
 			delete(x.devices, d.key)
 			x.bytes -= deviceCost(len(d.key), 0)

@@ -1,153 +1,259 @@
 package state
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
-	"sort"
+
+	"github.com/shardline/shardline/internal/format/packed"
 )
 
-// head is the unsealed points of one series.
+// head is the unsealed points of one series, as fragments in the order they came. No time repeats.
+//
+//	fragment   | log index, less the previous fragment's | block of times | block of values |
+//
+// The times count from the latest before them. The values are the bytes that came in the write.
 type head struct {
-	column        // the points that came in time order
-	last   int64  // no point is later; valid if the head has any
-	late   column // the others
+	data  []byte
+	last  int64  // no point is later; zero if there is none
+	index uint64 // of the last fragment
+	// Heads of one shape have the same fragments but for their values, so what is worked out for one series of a
+	// device holds for the next. An empty head has the shape zero, and no other shape is given out twice.
+	shape uint64
+	marks *[]mark // only in a long head
 }
 
-// shape is all of a head but its values. Heads of one shape have the same times and indexes, so what is worked
-// out for one series of a device holds for the next.
-type shape struct {
-	axis, lateAxis *axis
-	n, lateN       int
+// mark ends a stretch of fragments, so that a walk can pass over it.
+type mark struct {
+	walkState
+	first int64 // the stretch's earliest time
 }
 
-func (h *head) shape() shape { return shape{h.axis, h.late.axis, len(h.v), len(h.late.v)} }
+const markBytes = 2 << 10 // of a stretch, at least
 
-func (h *head) empty() bool { return len(h.v) == 0 && len(h.late.v) == 0 }
+func (h *head) empty() bool { return len(h.data) == 0 }
 
 // endsBefore reports whether all points are earlier than t.
 func (h *head) endsBefore(t int64) bool { return h.last < t || h.empty() }
 
-// add adds ascending points at times that the head lacks, and returns the bytes that they take. neighbour is
-// the head that was written just before.
-func (h *head) add(t []int64, v []float64, index uint64, neighbour *head) (bytes int) {
-	n := 0
-	if !h.endsBefore(t[0]) {
-		n = sort.Search(len(t), func(i int) bool { return h.last < t[i] })
-		bytes = h.late.extend(t[:n], v[:n], index, neighbour.late.axis)
-		bytes += h.late.axis.sortTail()
+// appendStart appends a fragment of ascending times, up to its values.
+func (h *head) appendStart(dst []byte, t []int64, index uint64) []byte {
+	return packed.AppendTimes(binary.AppendUvarint(dst, index-h.index), t, h.last)
+}
+
+// extend adds a fragment whose last time is given, and returns its size.
+func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int) {
+	n, bytes := len(h.data), len(start)+len(values)
+	if n+bytes > cap(h.data) {
+		h.data = withRoom(h.data, n+bytes+n/2)
 	}
-	if n < len(t) {
-		bytes += h.extend(t[n:], v[n:], index, neighbour.axis)
-		h.last = t[len(t)-1]
+	h.data = h.data[:n+bytes]
+	copy(h.data[n+copy(h.data[n:], start):], values)
+	if h.index = index; n == 0 || last > h.last {
+		h.last = last
+	}
+	if n/markBytes != (n+bytes)/markBytes {
+		h.addMark()
 	}
 	return bytes
 }
 
-// span returns the places of the in-order points that lie in [first, last] and were written by index upTo.
-func (h *head) span(first, last int64, upTo uint64) (i, j int) {
-	if j = len(h.v); j == 0 {
-		return 0, 0
+func withRoom(data []byte, room int) []byte { return append(slices.Grow([]byte(nil), room), data...) }
+
+func (h *head) addMark() {
+	if h.marks == nil {
+		h.marks = new([]mark)
 	}
-	t, index := h.axis.t, h.axis.index
-	if t[j-1] > last || index[j-1] > upTo {
-		j = sort.Search(j, func(k int) bool { return t[k] > last || index[k] > upTo })
+	w, first := h.walk(math.MinInt64, math.MaxInt64), int64(math.MaxInt64)
+	if n := len(*h.marks); n > 0 {
+		w.walkState = (*h.marks)[n-1].walkState
 	}
-	if t[0] < first {
-		i, _ = slices.BinarySearch(t[:j], first)
+	for w.marks = nil; w.next(); {
+		first = min(first, w.times.First)
 	}
-	return i, j
+	*h.marks = append(*h.marks, mark{w.walkState, first})
 }
 
-func (h *head) find(t int64) (float64, bool) {
-	if i, j := h.span(t, t, math.MaxUint64); i < j {
-		return h.v[i], true
+// walkState is what the fragments before a place leave for the next.
+type walkState struct {
+	at     int
+	index  uint64
+	latest int64
+}
+
+// walk goes through the fragments of a head that may have points in a span.
+type walk struct {
+	data        []byte
+	marks       []mark
+	first, last int64
+	walkState
+
+	// The fragment at hand.
+	times    packed.Times
+	lastTime int64
+	values   []byte // and what follows them
+	late     bool   // an earlier fragment has a later point than its first
+}
+
+func (h *head) walk(first, last int64) walk {
+	w := walk{data: h.data, first: first, last: last}
+	if h.marks != nil {
+		w.marks = *h.marks
 	}
-	for _, run := range h.late.runs() {
-		if i := firstFrom(run, t); i < len(run) && run[i].t == t && run[i].v < len(h.late.v) {
-			return h.late.v[run[i].v], true
+	return w
+}
+
+// next returns false at the end, or at bytes that are no fragment, in which case w.at stays before the end.
+func (w *walk) next() bool {
+	for {
+		for len(w.marks) > 0 && (w.at >= w.marks[0].at || w.marks[0].latest < w.first || w.marks[0].first > w.last) {
+			w.walkState, w.marks = w.marks[0].walkState, w.marks[1:]
+		}
+		step, indexSize := binary.Uvarint(w.data[w.at:])
+		if indexSize <= 0 {
+			return false
+		}
+		timesSize := w.times.Open(w.data[w.at+indexSize:], w.latest)
+		if timesSize == 0 || w.times.N == 0 {
+			return false
+		}
+		w.values = w.data[w.at+indexSize+timesSize:]
+		valuesSize := packed.ValuesSize(w.values, w.times.N)
+		if valuesSize == 0 {
+			return false
+		}
+		w.lastTime, w.late = w.times.Last(), w.at > 0 && w.times.First < w.latest
+		if w.at == 0 || w.lastTime > w.latest {
+			w.latest = w.lastTime
+		}
+		w.at, w.index = w.at+indexSize+timesSize+valuesSize, w.index+step
+		if w.lastTime >= w.first && w.times.First <= w.last {
+			return true
 		}
 	}
-	return 0, false
 }
 
 // holds reports whether a point in [first, last] was written after index after, and no later than upTo.
 func (h *head) holds(first, last int64, after, upTo uint64) bool {
-	if i, j := h.span(first, last, upTo); i < j && h.axis.index[j-1] > after {
+	if h.endsBefore(first) || h.index <= after {
+		return false
+	}
+	if h.last <= last && after == 0 && h.index <= upTo {
 		return true
 	}
-	for _, run := range h.late.runs() {
-		if slices.ContainsFunc(within(run, first, last), func(k tick) bool {
-			return k.v < len(h.late.v) && h.late.axis.index[k.v] > after && h.late.axis.index[k.v] <= upTo
-		}) {
+	for w := h.walk(first, last); w.next() && w.index <= upTo; {
+		if w.index <= after {
+			continue
+		}
+		var block [packed.BlockLen]int64
+		t := w.times.Append(block[:0])
+		if i, _ := slices.BinarySearch(t, first); i < len(t) && t[i] <= last {
 			return true
 		}
 	}
 	return false
 }
 
-// selection is the points of a head in [first, last] that were written by index upTo, in time order. It can be
-// pointed at one head after another, which is quick while they have one shape.
-type selection struct {
-	first, last int64
-	upTo        uint64
-
-	// These never change, and the caller must not change them.
-	t     []int64
-	index []uint64
-
-	shape shape
-	i, j  int    // the span of the points that came in order
-	late  []tick // the others
-}
-
-func (s *selection) of(h *head) *selection {
-	if h.shape() == s.shape {
-		return s
+// appendStored appends the head's points at any of the ascending times, in time order.
+func (h *head) appendStored(found []point, times []int64) []point {
+	if h.endsBefore(times[0]) {
+		return found
 	}
-	s.shape, s.t, s.index, s.late = h.shape(), nil, nil, s.late[:0]
-	if s.i, s.j = h.span(s.first, s.last, s.upTo); s.i < s.j {
-		s.t, s.index = h.axis.t[s.i:s.j:s.j], h.axis.index[s.i:s.j:s.j]
-	}
-	for _, run := range slices.Backward(h.late.runs()) {
-		s.late = mergeInto(s.late, within(run, s.first, s.last))
-	}
-	s.late = slices.DeleteFunc(s.late, func(k tick) bool { return k.v >= len(h.late.v) || h.late.axis.index[k.v] > s.upTo })
-	if len(s.late) > 0 {
-		s.t, s.index = weave(s, h, s.t, h.late.axis.t), weave(s, h, s.index, h.late.axis.index)
-	}
-	return s
-}
-
-// values returns the values of the head that the selection was last pointed at. They never change either.
-func (s *selection) values(h *head) []float64 {
-	var inOrder []float64
-	if s.i < s.j {
-		inOrder = h.v[s.i:s.j:s.j]
-	}
-	if len(s.late) == 0 {
-		return inOrder
-	}
-	return weave(s, h, inOrder, h.late.v)
-}
-
-// weave puts the selected items of a late column among those that came in order.
-func weave[T any](s *selection, h *head, inOrder, late []T) []T {
-	all, i := make([]T, 0, len(inOrder)+len(s.late)), 0
-	for _, k := range s.late {
-		for ; i < len(inOrder) && h.axis.t[s.i+i] < k.t; i++ {
-			all = append(all, inOrder[i])
+	var (
+		tBlock [packed.BlockLen]int64
+		vBlock [packed.BlockLen]float64
+	)
+	for w := h.walk(times[0], times[len(times)-1]); w.next(); {
+		rest, v := times, vBlock[:0]
+		for i, t := range w.times.Append(tBlock[:0]) {
+			skip, ok := slices.BinarySearch(rest, t)
+			if rest = rest[skip:]; !ok {
+				continue
+			}
+			if len(v) == 0 {
+				v = packed.ReadValues(v, w.values, w.times.N)
+			}
+			found = append(found, point{t, v[i]})
 		}
-		all = append(all, late[k.v])
 	}
-	return append(all, inOrder[i:]...)
+	sortByTime(found)
+	return found
 }
 
-// drop removes the points written by index upTo, and returns the bytes that the others take. A seal calls
-// it on every head.
-func (h *head) drop(upTo uint64) (bytes int) {
-	bytes = h.column.drop(upTo) + h.late.drop(upTo)
-	if h.late.axis != nil {
-		bytes += h.late.axis.sortTail()
+// headWriter adds points to heads, and gives them their shapes.
+type headWriter struct {
+	shapes uint64 // given out so far
+	start  []byte // of the last fragment
+	values []byte
+	spare  []byte
+	t      []int64
+	v      []float64
+}
+
+// add adds ascending points at times that the head lacks, and returns the bytes that they take.
+func (hw *headWriter) add(h *head, t []int64, v []float64, index uint64) (bytes int) {
+	hw.values = packed.AppendValues(hw.values[:0], v)
+	return hw.addPacked(h, t, hw.values, index)
+}
+
+// addPacked is add for values that are packed already.
+func (hw *headWriter) addPacked(h *head, t []int64, values []byte, index uint64) (bytes int) {
+	hw.shapes++
+	h.shape = hw.shapes
+	for ; len(t) > packed.BlockLen; t = t[packed.BlockLen:] {
+		size := packed.ValuesSize(values, packed.BlockLen)
+		hw.start = h.appendStart(hw.start[:0], t[:packed.BlockLen], index)
+		bytes += h.extend(hw.start, values[:size], t[packed.BlockLen-1], index)
+		values = values[size:]
 	}
-	return bytes
+	hw.start = h.appendStart(hw.start[:0], t, index)
+	return bytes + h.extend(hw.start, values, t[len(t)-1], index)
+}
+
+// follow adds values to h at the times, at most a block of them, that the last head was given. They had one shape
+// before that.
+func (hw *headWriter) follow(h *head, t []int64, values []byte, index uint64) (bytes int) {
+	h.shape = hw.shapes
+	return h.extend(hw.start, values, t[len(t)-1], index)
+}
+
+// rewrite keeps only the fragments that w has yet to go through, less their points in [first, last]. The head keeps
+// its memory, so that a series in steady use allocates none.
+func (hw *headWriter) rewrite(h *head, w walk, first, last int64) {
+	used := len(h.data)
+	hw.spare = append(append(hw.spare[:0], 0), h.data[w.at:]...)
+	w.data, w.marks, w.at = hw.spare[1-min(w.at, 1):], nil, min(w.at, 1)
+	*h = head{data: h.data[:0]}
+	if room := min(used+used/8, maxSpareRoom); cap(h.data) > room+used/8+16 {
+		h.data = withRoom(nil, room)
+	}
+	for w.next() {
+		t, v := w.times.Append(hw.t[:0]), packed.ReadValues(hw.v[:0], w.values, w.times.N)
+		hw.t, hw.v = t, v
+		if i, j := span(t, first, last); i < j {
+			t, v = slices.Delete(t, i, j), slices.Delete(v, i, j)
+		}
+		if len(t) > 0 {
+			hw.add(h, t, v, w.index)
+		}
+	}
+}
+
+// maxSpareRoom limits the bytes that a head keeps for points that may never come.
+const maxSpareRoom = 16 << 10
+
+// adoptShape gives h the shape of its neighbour, if it has that.
+func (h *head) adoptShape(neighbour *head) {
+	if h.empty() || h.last != neighbour.last || h.index != neighbour.index {
+		return
+	}
+	a, b := h.walk(math.MinInt64, math.MaxInt64), neighbour.walk(math.MinInt64, math.MaxInt64)
+	for from, to := 0, 0; a.next(); from, to = a.at, b.at {
+		if !b.next() || string(a.data[from:len(a.data)-len(a.values)]) != string(b.data[to:len(b.data)-len(b.values)]) {
+			return
+		}
+	}
+	if !b.next() {
+		h.shape = neighbour.shape
+	}
 }

@@ -2,13 +2,15 @@ package state
 
 import (
 	"cmp"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
+	"hash/maphash"
 	"math"
+	"math/bits"
 	"slices"
 	"sort"
 	"sync/atomic"
-
-	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/model/series"
+	"unsafe"
 )
 
 // record is all that the group knows of one series.
@@ -18,8 +20,8 @@ type record struct {
 	head       head
 	id         uint32
 	rule       uint16 // the place of its retention rule
+	late       uint8  // of its head's points, up to freeLatePoints
 	device     *device
-	runs       []*run      // sorted by First
 	tombstones []Tombstone // sorted by First
 }
 
@@ -28,26 +30,35 @@ func (r *record) series() series.Series { return series.Series{Name: r.name, Dev
 type device struct {
 	key    series.Device
 	series []*record
-	byName map[string]int         // places in series, once there are too many to scan
-	next   atomic.Pointer[device] // the one that followed it in its last write; writers repeat their order of devices
+	// byName finds places in series, once there are too many to scan. It is a table with open addressing, at most
+	// half full, of places plus one.
+	byName     []uint32
+	files      []*file                // that have any of its series, by their first times
+	sealedLast int64                  // none of them has had a later point
+	next       atomic.Pointer[device] // the one that followed it in its last write; writers repeat their order of devices
 }
 
 const scanLimit = 8
 
-// place returns where the named series is in d.series, or -1. Writers repeat their order of fields, so
-// guess is nearly always right.
-func place[S string | []byte](d *device, name S, guess int) int {
-	if guess < len(d.series) && d.series[guess].name == string(name) {
-		return guess
-	}
+// place returns where the named series is in d.series, or -1.
+func (d *device) place(name string) int {
 	if d.byName == nil {
-		return slices.IndexFunc(d.series, func(r *record) bool { return r.name == string(name) })
+		return slices.IndexFunc(d.series, func(r *record) bool { return r.name == name })
 	}
-	if i, ok := d.byName[string(name)]; ok {
-		return i
-	}
-	return -1
+	return int(*d.slot(name)) - 1
 }
+
+// slot returns the name's slot in byName, or the empty one where it belongs.
+func (d *device) slot(name string) *uint32 {
+	for i := maphash.String(nameSeed, name); ; i++ {
+		slot := &d.byName[i&uint64(len(d.byName)-1)]
+		if *slot == 0 || d.series[*slot-1].name == name {
+			return slot
+		}
+	}
+}
+
+var nameSeed = maphash.MakeSeed()
 
 // index finds series by ID, by name and device, and by label. No ID is used twice.
 //
@@ -103,7 +114,7 @@ func (x *index) byID(id uint32) *record {
 
 func (x *index) find(s series.Series) *record {
 	if d := x.devices[s.Device]; d != nil {
-		if i := place(d, s.Name, 0); i >= 0 {
+		if i := d.place(s.Name); i >= 0 {
 			return d.series[i]
 		}
 	}
@@ -113,7 +124,7 @@ func (x *index) find(s series.Series) *record {
 func (x *index) add(s series.Series) *record {
 	d := x.devices[s.Device]
 	if d == nil {
-		d = &device{key: s.Device}
+		d = &device{key: s.Device, sealedLast: math.MinInt64}
 		x.devices[d.key] = d
 		for name, value := range series.Labels(d.key) {
 			hash := series.Label{Name: name, Value: value}.Hash()
@@ -138,24 +149,28 @@ func (x *index) add(s series.Series) *record {
 	x.series = append(x.series, r)
 	x.byName[r.name] = append(namesakes, r)
 	d.series = append(d.series, r)
-	d.listNames()
+	d.listNames(len(d.series) - 1)
 	return r
 }
 
-// listNames adds the series that byName lacks.
-func (d *device) listNames() {
-	if len(d.series) > scanLimit && d.byName == nil {
-		d.byName = map[string]int{}
+// listNames adds the series from a place on to byName.
+func (d *device) listNames(from int) {
+	if len(d.series) <= scanLimit {
+		return
 	}
-	for i := len(d.byName); d.byName != nil && i < len(d.series); i++ {
-		d.byName[d.series[i].name] = i
+	if 2*len(d.series) > len(d.byName) {
+		d.byName, from = make([]uint32, 2<<bits.Len(uint(len(d.series)-1))), 0
+	}
+	for i := from; i < len(d.series); i++ {
+		*d.slot(d.series[i].name) = uint32(i + 1)
 	}
 }
 
 // cursor finds the series of a part's columns, in turn.
 type cursor struct {
-	device *device
-	next   int
+	device    *device
+	next      int
+	unordered bool
 }
 
 // find returns nil for an unknown series.
@@ -168,7 +183,11 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 			return nil
 		}
 	}
-	i := place(c.device, col.Name, c.next)
+	// Most writers repeat their order of fields. A wrong guess costs a cache miss, so the first ends the guessing.
+	i, name := c.next, unsafe.String(unsafe.SliceData(col.Name), len(col.Name)) // only compared
+	if c.unordered || i >= len(c.device.series) || c.device.series[i].name != name {
+		i, c.unordered = c.device.place(name), true
+	}
 	if i < 0 {
 		return nil
 	}
@@ -178,7 +197,8 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 
 func (c *cursor) move(x *index, key []byte) {
 	from := c.device
-	if c.next = 0; from != nil {
+	c.next, c.unordered = 0, false
+	if from != nil {
 		if c.device = from.next.Load(); c.device != nil && c.device.key == string(key) {
 			return
 		}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"math"
 	"slices"
-	"sort"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -28,7 +27,7 @@ type Lookups struct {
 	points []lookedUp // for each probe
 
 	known  func(cluster.FileID) *manifest.TimeSet
-	absent []*file // by the place of a run in its series: its file, if that lacks all times of the column at hand
+	absent []*file // by the place of a file in a device's list: that file, if it lacks all times of the column at hand
 }
 
 // FileCost says what it takes to read all of a file, and how many probes that might have saved.
@@ -69,10 +68,11 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 		if col.T[0] > s.SealedLast {
 			continue
 		}
-		if r := at.find(&s.index, col); r != nil {
+		if r := at.find(&s.index, col); r != nil && col.T[0] <= r.device.sealedLast {
 			l.addColumn(r, &reader, since)
 		}
 	}
+	l.labelBytes += reader.NameBytes()
 	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(longestName)
 	return l, reader.Err()
 }
@@ -82,17 +82,20 @@ func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 		t []int64
 		v []float64
 	)
-	for k, run := range r.runs {
-		if run.First > col.T[len(col.T)-1] {
+	for k, f := range r.device.files {
+		if f.runs.First > col.T[len(col.T)-1] {
 			break
 		}
-		if run.Last < col.T[0] || !run.file.live() || run.file.Added <= since || l.rulesOut(k, run.file, col.T) {
+		if f.last < col.T[0] || !f.live() || f.Added <= since || l.rulesOut(k, f, col.T) {
+			continue
+		}
+		run, ok := f.runOf(r.id)
+		if !ok {
 			continue
 		}
 		for first, last := range r.appendHoles(nil, run, l.index).Around(run.First, run.Last) {
-			i, _ := slices.BinarySearch(col.T, first)
-			j := sort.Search(len(col.T), func(j int) bool { return col.T[j] > last })
-			if i == j {
+			i, j := span(col.T, first, last)
+			if i >= j {
 				continue
 			}
 			if t == nil {
@@ -106,7 +109,7 @@ func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 	}
 }
 
-// rulesOut reports whether the file of a series' k-th run is known to lack all the times. Neighbouring
+// rulesOut reports whether a device's k-th file is known to lack all the times. Neighbouring
 // series have the same times and files, so it remembers.
 func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
 	if k < len(l.absent) && l.absent[k] == f {
@@ -150,7 +153,5 @@ func (l *Lookups) Write(id WriteID, hits []manifest.Hit) *Write {
 
 // overlapsAdded reports whether points in [first, last] may have entered files after index since.
 func (r *record) overlapsAdded(first, last int64, since uint64) bool {
-	return slices.ContainsFunc(r.runs, func(run *run) bool {
-		return run.First <= last && run.Last >= first && run.file.live() && run.file.Added > since
-	})
+	return r.hasRun(first, last, func(run run) bool { return run.file.live() && run.file.Added > since })
 }

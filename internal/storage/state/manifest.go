@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -10,44 +9,18 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// run is the points of a series in one file. Series that report together share one.
-type run struct {
-	manifest.RunInfo
-	file *file
-}
-
 // file is a slice file that some readable index needs.
 type file struct {
-	ref    *cluster.FileRef // replaced, never changed, since readers share it
-	window int64
-	first  int64 // the time of its earliest point
-	runs   []run
-	points int64
-	series int64 // that have a run in it
+	ref             *cluster.FileRef // replaced, never changed, since readers share it
+	window          int64
+	runs            runTable
+	last            int64 // the time of its latest point
+	points          int64
+	series, devices int64 // that have a run in it
 	Lifetime
 }
 
 func (f *file) live() bool { return f.Until == 0 }
-
-// runInfos needs no lock, as runs never change.
-func (f *file) runInfos() []manifest.RunInfo {
-	infos := make([]manifest.RunInfo, len(f.runs))
-	for i := range f.runs {
-		infos[i] = f.runs[i].RunInfo
-	}
-	return infos
-}
-
-// eachRun yields every series of the file, with its run.
-func (f *file) eachRun(yield func(uint32, *run) bool) {
-	for i := range f.runs {
-		for id := range f.runs[i].EachSeries {
-			if !yield(id, &f.runs[i]) {
-				return
-			}
-		}
-	}
-}
 
 func (f *file) info() FileInfo { return FileInfo{f.ref, f.window, f.points, f.live()} }
 
@@ -111,35 +84,28 @@ func (m *fileList) addArrivals(a *Arrivals) {
 
 func (s *State) addFiles(built []manifest.Built, life Lifetime) {
 	for _, b := range built {
-		s.addFile(b, life)
+		s.addFile(b.Ref, b.Window, newRunTable(b.Runs), life)
 	}
 }
 
-func (s *State) addFile(b manifest.Built, life Lifetime) {
-	f := &file{ref: new(b.Ref), window: b.Window, first: math.MaxInt64, runs: make([]run, len(b.Runs)), Lifetime: life}
-	for i, info := range b.Runs {
-		f.runs[i] = run{info, f}
-		f.first, s.SealedLast = min(f.first, info.First), max(s.SealedLast, info.Last)
+func (s *State) addFile(ref cluster.FileRef, window int64, runs runTable, life Lifetime) {
+	f := &file{ref: &ref, window: window, runs: runs, last: math.MinInt64, Lifetime: life}
+	for _, run := range f.eachRun {
+		f.last, f.points, f.series = max(f.last, run.Last), f.points+int64(run.Count), f.series+1
 	}
-	for id, added := range f.eachRun {
-		r := s.index.byID(id)
-		at, _ := slices.BinarySearchFunc(r.runs, added, func(a, b *run) int {
-			if a.First != b.First {
-				return cmp.Compare(a.First, b.First)
-			}
-			return cluster.CompareFileIDs(a.file.ref.ID, b.file.ref.ID)
-		})
-		r.runs = slices.Insert(r.runs, at, added)
-		f.points += int64(added.Count)
-		f.series++
+	for d := range s.index.devicesOf(f) {
+		if d.list(f) {
+			f.devices++
+		}
 	}
+	s.SealedLast = max(s.SealedLast, f.last)
 	if f.live() {
 		s.manifest.bytes += f.bytes()
 	} else {
 		s.manifest.passing += f.bytes()
 	}
 	s.manifest.unplaced[f] = struct{}{}
-	at, _ := s.manifest.search(b.Ref.ID)
+	at, _ := s.manifest.search(ref.ID)
 	s.manifest.files = slices.Insert(s.manifest.files, at, f)
 	s.manifest.byWindow[f.window] = append(s.manifest.byWindow[f.window], f)
 	s.manifest.touch(f)
@@ -208,10 +174,8 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
 			delete(m.byWindow, f.window)
 		}
-		for id, gone := range f.eachRun {
-			r := s.index.byID(id)
-			at := slices.Index(r.runs, gone)
-			r.runs = slices.Delete(r.runs, at, at+1)
+		for d := range s.index.devicesOf(f) {
+			d.unlist(f)
 		}
 	}
 	m.files = slices.DeleteFunc(m.files, dead)

@@ -71,7 +71,7 @@ func matchDevice(sel series.Selector, d *device, byName *series.Matcher, found f
 		return !slices.ContainsFunc(d.series, stops)
 	}
 	return !slices.ContainsFunc(byName.OneOf, func(name string) bool {
-		i := place(d, name, 0)
+		i := d.place(name)
 		return i >= 0 && stops(d.series[i])
 	})
 }

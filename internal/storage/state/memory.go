@@ -8,13 +8,16 @@ import (
 
 // The memory that the index and the manifest take, with the spare room of their arrays and maps.
 const (
-	seriesBytes    = 240
-	deviceBytes    = 120
-	postingBytes   = 20
-	labelBytes     = 28
-	nameBytes      = 96
-	runBytes       = 40
-	seriesRunBytes = 12 // for each series that has the run
+	seriesBytes  = 168
+	deviceBytes  = 168
+	postingBytes = 20
+	labelBytes   = 28
+	nameBytes    = 96
+	stretchBytes = 10 // of series in a file
+	listingBytes = 12 // of a file in a device's list
+	runBytes     = 32 // about the most that a run adds of these and of a row
+	tickBytes    = 16 // a time and a log index
+	valueBytes   = 8
 
 	// FileBytes includes what the file's holder and the leader's chores keep about it.
 	FileBytes = 1024
@@ -33,11 +36,7 @@ func deviceCost(length, labels int) int64 {
 func nameCost(length int) int64 { return int64(nameBytes + length + length/8) }
 
 func (f *file) bytes() int64 {
-	bytes := int64(FileBytes)
-	for i := range f.runs {
-		bytes += runBytes + seriesRunBytes*int64(f.runs[i].More+1)
-	}
-	return bytes
+	return FileBytes + int64(len(f.runs.Rows)+stretchBytes*len(f.runs.Series)) + listingBytes*f.devices
 }
 
 func (a *Arrivals) bytes() int64 { return int64(cap(a.Data) + 4*cap(a.Series) + 4*cap(a.Ends)) }

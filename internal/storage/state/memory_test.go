@@ -50,7 +50,7 @@ func TestIndexBytesIsCloseToTheHeap(t *testing.T) {
 			if built.Runs = manifest.JoinRuns(built.Runs); job == 0 {
 				checkEstimate(t, name, s, before)
 			}
-			s.addFile(built, Lifetime{})
+			s.addFiles([]manifest.Built{built}, Lifetime{})
 		}
 		checkEstimate(t, name+", with runs", s, before)
 	}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 )
@@ -26,6 +27,22 @@ func within[V any](run []timed[V], first, last int64) []timed[V] {
 		run = run[:firstFrom(run, last+1)]
 	}
 	return run
+}
+
+func sortByTime[V any](run []timed[V]) {
+	slices.SortFunc(run, func(a, b timed[V]) int { return cmp.Compare(a.t, b.t) })
+}
+
+// span returns the places of the ascending times that lie in [first, last]. If there are none, to may be below from.
+func span(t []int64, first, last int64) (from, to int) {
+	to = len(t)
+	if to > 0 && t[0] < first {
+		from, _ = slices.BinarySearch(t, first)
+	}
+	if to > 0 && t[to-1] > last {
+		to, _ = slices.BinarySearch(t, last+1)
+	}
+	return from, to
 }
 
 // mergeInto merges sorted src into sorted dst, from the back, so that it needs no other memory.

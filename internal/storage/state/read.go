@@ -194,7 +194,7 @@ func (rd *reading) mayHavePoints(r *record) bool {
 	if first > last {
 		return false
 	}
-	return rd.hasUnsealed(r, first) || slices.ContainsFunc(r.runs, func(run *run) bool {
+	return rd.hasUnsealed(r, first) || r.hasRun(first, last, func(run run) bool {
 		return r.shows(run, first, last, rd.index) &&
 			(rd.inManifest(run.file) || rd.inHead(run.file) && slices.Contains(rd.visible(r, run), true))
 	})
@@ -207,22 +207,25 @@ func (rd *reading) hasUnsealed(r *record, first int64) bool {
 // surelyHasPoints looks for a point whose time the state knows: an unsealed one, or the end of a run.
 func (rd *reading) surelyHasPoints(r *record) bool {
 	first := rd.first(r)
-	shows := func(run *run, t int64) bool { return first <= t && t <= rd.sel.Last && r.shows(run, t, t, rd.index) }
-	return first <= rd.sel.Last && (rd.hasUnsealed(r, first) || slices.ContainsFunc(r.runs, func(run *run) bool {
+	shows := func(run run, t int64) bool { return first <= t && t <= rd.sel.Last && r.shows(run, t, t, rd.index) }
+	return first <= rd.sel.Last && (rd.hasUnsealed(r, first) || r.hasRun(first, rd.sel.Last, func(run run) bool {
 		return (shows(run, run.First) || shows(run, run.Last)) && rd.inManifest(run.file)
 	}))
 }
 
 // visible says which points of a sealed run had arrived by the index.
-func (rd *reading) visible(r *record, of *run) []bool {
+func (rd *reading) visible(r *record, of run) []bool {
 	m := &rd.s.manifest
 	at := slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })
 	if at < 0 { // the index is pinned, and this seal took only later points
 		return nil
 	}
 	var earlier uint32
-	for _, run := range r.runs {
-		if run.file.Sealed == of.file.Sealed && run.First < of.First {
+	for _, f := range r.device.files {
+		if f.Sealed != of.file.Sealed {
+			continue
+		}
+		if run, ok := f.runOf(r.id); ok && run.First < of.First {
 			earlier += run.Count
 		}
 	}
@@ -230,24 +233,24 @@ func (rd *reading) visible(r *record, of *run) []bool {
 }
 
 func (rd *reading) fill(views []View, records []*record) {
-	last := rd.sel.Last
-	runCount := 0
-	for i, r := range records {
-		for _, run := range r.runs {
-			if run.First <= last && run.Last >= views[i].First {
-				runCount++
-			}
-		}
-	}
-	runs := make([]Run, 0, runCount)
+	var (
+		last     = rd.sel.Last
+		own      []run
+		runs     []Run
+		unsealed selection
+		t        []int64 // its times, for good
+	)
 	for i, r := range records {
 		view := &views[i]
 		if view.First > last {
 			continue
 		}
-		for _, run := range r.runs {
+		own = r.appendRuns(own[:0], view.First, last)
+		if len(own) > cap(runs) {
+			runs = make([]Run, 0, len(own)*min(len(records)-i, 64))
+		}
+		for _, run := range own {
 			switch {
-			case run.First > last || run.Last < view.First:
 			case len(r.tombstones) > 0 && !r.shows(run, view.First, last, rd.index):
 			case rd.inManifest(run.file):
 				runs = append(runs, Run{run.file.ref, run.First, run.Last, int64(run.Count)})
@@ -256,17 +259,22 @@ func (rd *reading) fill(views []View, records []*record) {
 			}
 		}
 		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
-		unsealed := selection{first: view.First, last: last, upTo: rd.index}
-		view.T, view.V = unsealed.of(&r.head).t, unsealed.values(&r.head)
+		unsealed.aim(view.First, last, rd.index)
+		if !unsealed.of(&r.head).sameTimes {
+			t = slices.Clone(unsealed.t)
+		}
+		if len(unsealed.t) > 0 {
+			view.T, view.V = t, slices.Clone(unsealed.v)
+		}
 		if len(r.tombstones) > 0 {
-			rd.applyTombstones(view, r)
+			rd.applyTombstones(view, r, own)
 		}
 	}
 }
 
-func (rd *reading) applyTombstones(view *View, r *record) {
+func (rd *reading) applyTombstones(view *View, r *record, runs []run) {
 	outside := func(h manifest.Hole) bool { return h.Last < view.First || h.First > rd.sel.Last }
-	for _, run := range r.runs {
+	for _, run := range runs {
 		if rd.inManifest(run.file) && r.shows(run, view.First, rd.sel.Last, rd.index) {
 			view.Hidden = r.appendHoles(view.Hidden, run, rd.index)
 		}

@@ -91,6 +91,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 	s.rules = parseRules(plain, old)
 	var (
 		common  = s.rules.common(old)
+		runs    []run
 		erasers = map[int64]*eraser{}
 		expired = map[*file]struct{}{} // with a run that has just expired whole
 	)
@@ -101,11 +102,9 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		r.rule = s.rules.placeOf(r, common)
 		switch from := s.rules.keepFrom(r.rule); {
 		case from > r.keepFrom:
-			for _, run := range r.runs {
-				if run.First >= from {
-					break
-				}
-				if run.Last < from && run.Last >= r.keepFrom && run.file.live() {
+			runs = r.appendRuns(runs[:0], r.keepFrom, from-1)
+			for _, run := range runs {
+				if run.Last < from && run.file.live() {
 					expired[run.file] = struct{}{}
 				}
 			}

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// EachUnsealed calls f, series by series, with the points that a seal job must put in files. It holds no
-// lock while f runs: an entry that drops points makes this job's own Seal stale.
+// EachUnsealed calls f, series by series, with the points that a seal job must put in files. They are valid
+// until f returns. It holds no lock while f runs: an entry that drops points makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 	unsealed := writtenBy(job)
 	for id := uint32(0); ; id++ {
@@ -20,66 +20,123 @@ func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 			s.mu.RUnlock()
 			return nil
 		}
-		h := &rest[0].head
 		id = rest[0].id
-		t, v := unsealed.of(h).t, unsealed.values(h)
+		unsealed.of(&rest[0].head)
 		s.mu.RUnlock()
-		if len(t) == 0 {
+		if len(unsealed.t) == 0 {
 			continue
 		}
-		if err := f(Column{id, t, v}); err != nil {
+		if err := f(Column{id, unsealed.t, unsealed.v}); err != nil {
 			return err
 		}
 	}
 }
 
-func writtenBy(index uint64) *selection {
-	return &selection{first: math.MinInt64, last: math.MaxInt64, upTo: index}
+// sealPlan is the part of a Seal's work that takes long, and so is done before readers are locked out.
+type sealPlan struct {
+	arrivals *Arrivals
+	kept     []walkState // for each series, where the fragments that came after the job begin
+}
+
+func (e *Seal) stale(s *State) bool {
+	return !slices.Contains(s.jobs, e.Job) || max(s.LastSeal, s.LastBurial) > e.Job
+}
+
+func (e *Seal) prepare(s *State) {
+	if e.stale(s) {
+		return
+	}
+	plan := sealPlan{&Arrivals{Job: e.Job}, make([]walkState, len(s.index.series))}
+	sealed, shape := writtenBy(e.Job), uint64(0)
+	sealed.indexed = true
+	for i, r := range s.index.series {
+		w, late := r.head.walk(math.MinInt64, math.MaxInt64), false
+		list := arrivalList{Arrivals: plan.arrivals, from: len(plan.arrivals.Data), previous: e.Job}
+		for w.next() && w.index <= e.Job {
+			plan.kept[i], late = w.walkState, late || w.late
+			if r.head.shape != shape && !late {
+				list.add(w.index, w.times.N)
+			}
+		}
+		if plan.kept[i].at == 0 || r.head.shape == shape {
+			continue
+		}
+		if late {
+			list.clear()
+			for _, index := range sealed.of(&r.head).index {
+				list.add(index, 1)
+			}
+		}
+		list.end(r.id)
+		shape = r.head.shape
+	}
+	plan.arrivals.Data = slices.Clone(plan.arrivals.Data) // without spare room
+	s.sealPlan = plan
 }
 
 func (e *Seal) apply(s *State, _ []byte) *Result {
-	if !s.closeJob(e.Job) || max(s.LastSeal, s.LastBurial) > e.Job {
+	plan, stale := s.sealPlan, e.stale(s)
+	s.sealPlan = sealPlan{}
+	s.closeJob(e.Job)
+	if stale {
 		return &Result{Stale: true}
 	}
 	// The files hold exactly the points of index e.Job, so they count from there.
 	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
 	s.LastSeal, s.SealedThrough = s.Applied, e.Job
 	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, 0, 0
-
-	arrivals := &Arrivals{Job: e.Job, Sealed: s.Applied}
-	var previous []uint64
-	sealed, left := writtenBy(e.Job), writtenBy(math.MaxUint64)
-	for _, r := range s.index.series {
-		if index := sealed.of(&r.head).index; len(index) > 0 {
-			if len(index) != len(previous) || &index[0] != &previous[0] {
-				arrivals.add(r.id, index)
-			}
-			previous = index
+	previous := new(head)
+	for i, r := range s.index.series {
+		h := &r.head
+		w := h.walk(math.MinInt64, math.MaxInt64)
+		w.walkState = plan.kept[i]
+		s.heads.rewrite(h, w, 1, 0)
+		h.adoptShape(previous)
+		previous, r.late = h, 0
+		s.HeadBytes += int64(len(h.data))
+		for w = h.walk(math.MinInt64, math.MaxInt64); w.next(); {
+			s.t = w.times.Append(s.t[:0])
+			s.countInHead(r, s.t)
 		}
-		s.HeadBytes += int64(r.head.drop(e.Job))
-		s.countInHead(r, left.of(&r.head).t)
 	}
-	s.manifest.addArrivals(arrivals)
+	plan.arrivals.Sealed = s.Applied
+	s.manifest.addArrivals(plan.arrivals)
 	return &Result{}
 }
 
-// add records the indexes of a series' points, in time order, as pairs of varints: the change of index,
+// arrivalList records the indexes of a series' points, in time order, as pairs of varints: the change of index,
 // doubled and plus one if a count follows; and how many points in a row share the index.
-func (a *Arrivals) add(series uint32, index []uint64) {
-	previous := a.Job
-	for i, j := 0, 0; i < len(index); i = j {
-		for j < len(index) && index[j] == index[i] {
-			j++
-		}
-		if change := int64(index[i] - previous); j-i == 1 {
-			a.Data = binary.AppendVarint(a.Data, change<<1)
-		} else {
-			a.Data = binary.AppendUvarint(binary.AppendVarint(a.Data, change<<1|1), uint64(j-i))
-		}
-		previous = index[i]
+type arrivalList struct {
+	*Arrivals
+	from            int // in Data
+	previous, index uint64
+	count           int // of index, not yet written
+}
+
+func (l *arrivalList) add(index uint64, count int) {
+	if index != l.index {
+		l.flush()
 	}
-	a.Series = append(a.Series, series)
-	a.Ends = append(a.Ends, uint32(len(a.Data)))
+	l.index, l.count = index, l.count+count
+}
+
+func (l *arrivalList) flush() {
+	switch change := int64(l.index - l.previous); l.count {
+	case 0:
+		return
+	case 1:
+		l.Data = binary.AppendVarint(l.Data, change<<1)
+	default:
+		l.Data = binary.AppendUvarint(binary.AppendVarint(l.Data, change<<1|1), uint64(l.count))
+	}
+	l.previous, l.count = l.index, 0
+}
+
+func (l *arrivalList) clear() { l.Data, l.previous, l.count = l.Data[:l.from], l.Job, 0 }
+
+func (l *arrivalList) end(series uint32) {
+	l.flush()
+	l.Series, l.Ends = append(l.Series, series), append(l.Ends, uint32(len(l.Data)))
 }
 
 // visible returns, for each of the series' points that the seal took, whether it had arrived by index.

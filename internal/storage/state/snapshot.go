@@ -14,10 +14,8 @@ import (
 
 const (
 	snapshotMagic   = "SLHM"
-	snapshotVersion = 3 // earlier versions differ only in fields that they lack
+	snapshotVersion = 3 // earlier versions lack some fields, and have plain heads and runs
 )
-
-var le = binary.LittleEndian
 
 // Snapshot encodes the state. The checkpoint file that stores it adds the checksum.
 func (s *State) Snapshot() []byte {
@@ -29,37 +27,17 @@ func (s *State) Snapshot() []byte {
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 	}
 	for _, f := range s.manifest.files {
-		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window, Runs: f.runInfos()}, f.Lifetime})
+		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
 	}
-	data, _ := header.MarshalMsg(append([]byte(snapshotMagic), snapshotVersion))
-	data = slices.Grow(data, int(s.HeadBytes)+header.Series*64)
-	axes := map[*axis]int{}
+	data := make([]byte, 0, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
+	data, _ = header.MarshalMsg(append(append(data, snapshotMagic...), snapshotVersion))
 	var lastDevice *device
 	for _, r := range s.index.series {
-		late := &r.head.late
-		stored := storedSeries{
-			Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom,
-			Values: len(r.head.v), Late: len(late.v),
-		}
+		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.data}
 		if !stored.SameDevice {
 			lastDevice, stored.Device = r.device, r.device.key
 		}
-		if a := r.head.axis; stored.Values > 0 {
-			if stored.Axis = axes[a]; stored.Axis == 0 {
-				stored.Axis, stored.Ticks = len(axes)+1, len(a.t)
-				axes[a] = stored.Axis
-			}
-		}
 		data, _ = stored.MarshalMsg(data)
-		for i := range stored.Ticks {
-			data = le.AppendUint64(le.AppendUint64(data, uint64(r.head.axis.t[i])), r.head.axis.index[i])
-		}
-		for _, v := range r.head.v {
-			data = le.AppendUint64(data, math.Float64bits(v))
-		}
-		for i, v := range late.v {
-			data = le.AppendUint64(le.AppendUint64(le.AppendUint64(data, uint64(late.axis.t[i])), math.Float64bits(v)), late.axis.index[i])
-		}
 	}
 	return data
 }
@@ -94,8 +72,10 @@ func (s *State) decode(data []byte) error {
 		return err
 	}
 	var (
-		device series.Device
-		axes   []*axis
+		device    series.Device
+		axes      [][]timed[uint64]
+		previous  = new(head)
+		headBytes int
 	)
 	for range header.Series {
 		var stored storedSeries
@@ -112,9 +92,16 @@ func (s *State) decode(data []byte) error {
 		header.Gaps = s.index.skipGap(header.Gaps)
 		r := s.index.add(name)
 		r.keepFrom = stored.KeepFrom
-		if data, err = r.head.decode(&stored, &axes, data); err != nil {
+		if len(stored.Head) > 0 {
+			err = s.heads.restore(&r.head, stored.Head)
+		} else {
+			data, err = s.heads.restorePlain(&r.head, &stored, &axes, data)
+		}
+		if err != nil {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
+		r.head.adoptShape(previous)
+		previous, headBytes = &r.head, headBytes+len(r.head.data)
 	}
 	if len(s.index.skipGap(header.Gaps)) > 0 {
 		return errors.New("the removed series do not fit between the others")
@@ -123,10 +110,13 @@ func (s *State) decode(data []byte) error {
 		return errors.New("a receipt or an arrival list is nil")
 	}
 	for _, f := range header.Files {
-		if slices.ContainsFunc(f.Built.Runs, func(run manifest.RunInfo) bool { return !s.index.hasAll(&run) }) {
+		if len(f.Built.Runs) > 0 && !slices.ContainsFunc(f.Built.Runs, func(run manifest.RunInfo) bool { return !s.index.hasAll(&run) }) {
+			f.Runs = newRunTable(f.Built.Runs)
+		}
+		if len(f.Runs.Series) == 0 || !f.Runs.sound(&s.index) {
 			return fmt.Errorf("file %v has an unknown series", f.Built.Ref.ID)
 		}
-		s.addFile(f.Built, f.Lifetime)
+		s.addFile(f.Built.Ref, f.Built.Window, f.Runs, f.Lifetime)
 	}
 	for _, r := range header.Receipts {
 		s.receipts.add(r)
@@ -144,54 +134,63 @@ func (s *State) decode(data []byte) error {
 		s.remember(&d)
 	}
 	s.Counters, s.jobs, s.pins = header.Counters, header.Jobs, header.Pins
+	s.HeadBytes = int64(headBytes)
 	s.restoreRules(header.Rules, header.Eras)
 	s.countRetired()
 	return nil
 }
 
-func (h *head) decode(stored *storedSeries, axes *[]*axis, data []byte) ([]byte, error) {
+// restore makes data the fragments of an empty head.
+func (hw *headWriter) restore(h *head, data []byte) error {
+	h.data = data[:0]
+	w := walk{data: data, first: math.MinInt64, last: math.MaxInt64}
+	for from := 0; w.next(); from = w.at {
+		h.extend(data[from:w.at], nil, w.lastTime, w.index)
+	}
+	if w.at < len(data) {
+		return errors.New("the head is damaged")
+	}
+	hw.shapes++
+	h.shape = hw.shapes
+	return nil
+}
+
+// restorePlain reads the head that follows a series in versions 1 and 2: its times and log indexes, unless it
+// shares those of an earlier series; its values; and then its late points, each with its index.
+func (hw *headWriter) restorePlain(h *head, stored *storedSeries, axes *[][]timed[uint64], data []byte) ([]byte, error) {
 	if min(stored.Ticks, stored.Values, stored.Late) < 0 || max(stored.Ticks, stored.Values, stored.Late) > len(data) ||
 		stored.Ticks*tickBytes+stored.Values*valueBytes+stored.Late*(tickBytes+valueBytes) > len(data) {
 		return nil, errors.New("the head is cut short")
 	}
 	next := func() (word uint64) {
-		word, data = le.Uint64(data), data[8:]
+		word, data = binary.LittleEndian.Uint64(data), data[8:]
 		return word
 	}
 	if stored.Ticks > 0 {
-		a := &axis{t: make([]int64, stored.Ticks), index: make([]uint64, stored.Ticks)}
-		for i := range a.t {
-			a.t[i], a.index[i] = int64(next()), next()
+		axis := make([]timed[uint64], stored.Ticks)
+		for i := range axis {
+			axis[i] = timed[uint64]{int64(next()), next()}
 		}
-		*axes = append(*axes, a)
+		*axes = append(*axes, axis)
 	}
-	h.last = math.MinInt64
-	if stored.Values > 0 {
-		if stored.Axis < 1 || stored.Axis > len(*axes) || len((*axes)[stored.Axis-1].t) < stored.Values {
-			return nil, fmt.Errorf("axis %d lacks %d times", stored.Axis, stored.Values)
-		}
-		h.axis, h.v = (*axes)[stored.Axis-1], make([]float64, stored.Values)
-		for i := range h.v {
-			h.v[i] = math.Float64frombits(next())
-		}
-		h.last = h.axis.t[len(h.v)-1]
+	if stored.Values > 0 && (stored.Axis < 1 || stored.Axis > len(*axes) || len((*axes)[stored.Axis-1]) < stored.Values) {
+		return nil, fmt.Errorf("axis %d lacks %d times", stored.Axis, stored.Values)
 	}
-	if stored.Late > 0 {
-		type latePoint struct {
-			point
-			index uint64
-		}
-		points := make([]latePoint, stored.Late)
-		for i := range points {
-			points[i] = latePoint{point{int64(next()), math.Float64frombits(next())}, next()}
-		}
-		slices.SortStableFunc(points, func(a, b latePoint) int { return cmp.Compare(a.index, b.index) })
-		a := new(axis)
-		for _, p := range points {
-			a.t, a.index, h.late.v, h.last = append(a.t, p.t), append(a.index, p.index), append(h.late.v, p.v), max(h.last, p.t)
-		}
-		a.sortTail()
-		h.late.axis = a
+	type written struct {
+		point
+		index uint64
+	}
+	var points []written
+	for i := range stored.Values {
+		at := (*axes)[stored.Axis-1][i]
+		points = append(points, written{point{at.t, math.Float64frombits(next())}, at.v})
+	}
+	for range stored.Late {
+		points = append(points, written{point{int64(next()), math.Float64frombits(next())}, next()})
+	}
+	slices.SortStableFunc(points, func(a, b written) int { return cmp.Compare(a.index, b.index) })
+	for _, p := range points {
+		hw.add(h, []int64{p.t}, []float64{p.v}, p.index)
 	}
 	return data, nil
 }

@@ -84,14 +84,16 @@ func (s *State) windowCost(r *record, window, sliceNanos int64, spread *Spread) 
 		return 0
 	}
 	if _, paid := spread.Windows[window]; paid || len(s.manifest.byWindow[window]) > 0 {
-		return runBytes + seriesRunBytes
+		return runBytes
 	}
-	return runBytes + seriesRunBytes + FileBytes
+	return runBytes + FileBytes
 }
 
 func (r *record) hasWindow(window, sliceNanos int64) bool {
-	if len(r.runsIn(window)) > 0 {
-		return true
+	for _, f := range r.device.filesIn(window) {
+		if _, ok := f.runOf(r.id); ok {
+			return true
+		}
 	}
 	first, last := int64(math.MinInt64), int64(math.MaxInt64)
 	if window > cluster.WindowOf(first, sliceNanos) {
@@ -124,13 +126,11 @@ func (h *holding) take(cost, free int64, d *device, all int64) bool {
 	return true
 }
 
-// manifestBytes gives each series of a file an equal share of it.
+// manifestBytes gives each device of a file an equal share of it.
 func (d *device) manifestBytes() (bytes int64) {
-	for _, r := range d.series {
-		for _, run := range r.runs {
-			if f := run.file; f.live() {
-				bytes += seriesRunBytes + (FileBytes+runBytes*int64(len(f.runs))+f.series-1)/f.series
-			}
+	for _, f := range d.files {
+		if f.live() {
+			bytes += f.bytes() / f.devices
 		}
 	}
 	return bytes

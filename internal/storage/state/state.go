@@ -36,6 +36,7 @@ type State struct {
 	// so only entries take the write lock.
 	workMu sync.Mutex
 
+	heads headWriter
 	scratch
 }
 
@@ -73,8 +74,9 @@ func (s *State) SeriesCount() int {
 	return len(s.index.series)
 }
 
-// Apply applies one committed entry. The result is a *Result.
+// Apply applies one committed entry. The result is a *Result. It must not run beside itself or Restore.
 func (s *State) Apply(index, term uint64, data []byte) any {
+	entry, rest := s.decodeAndPrepare(index, data)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Applied = index
@@ -83,13 +85,8 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 		s.Term = term
 		s.closeJobs(func(uint64) bool { return true })
 	}
-	if len(data) == 0 {
+	if entry == nil {
 		return &Result{}
-	}
-	entry, rest, err := decodeEntry(data)
-	if err != nil {
-		// The log's checksums held, so going on would make this replica differ from the others.
-		panic(fmt.Sprintf("group %d cannot read entry %d: %v", s.group, index, err))
 	}
 	if _, tidy := entry.(*Tidy); !tidy {
 		s.LastChange = index
@@ -100,6 +97,22 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 		s.labeled = index
 	}
 	return result
+}
+
+// decodeAndPrepare needs no lock, as it changes nothing that readers see. Raft's own entries give nil.
+func (s *State) decodeAndPrepare(index uint64, data []byte) (Entry, []byte) {
+	if len(data) == 0 {
+		return nil, nil
+	}
+	entry, rest, err := decodeEntry(data)
+	if err != nil {
+		// The log's checksums held, so going on would make this replica differ from the others.
+		panic(fmt.Sprintf("group %d cannot read entry %d: %v", s.group, index, err))
+	}
+	if seal, ok := entry.(*Seal); ok {
+		seal.prepare(s)
+	}
+	return entry, rest
 }
 
 // Result is what came of an entry.

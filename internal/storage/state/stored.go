@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap
+//msgp:vartuple Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -17,12 +17,12 @@ type Counters struct {
 	LastBurial    uint64 // the last of those that took points out of the head
 	LastForget    uint64 // the last Forget that removed a series
 	Present       int64  // that of the last Begin
-	LastDelete uint64 // the last Delete that named a series
+	LastDelete    uint64 // the last Delete that named a series
 	SealedThrough uint64 // every point written up to this index is in files
 	SealedLast    int64  // no file has a later time
 	HeadPoints    int64
-	HeadBytes     int64 // without spare room; replicas may differ, as they may share different axes
-	LatePoints    int64 // head points that lie between sealed points of their series
+	HeadBytes     int64 // without spare room
+	LatePoints    int64 // head points that lie between sealed points of their series, past its first few
 }
 
 // Lifetime says at which log indexes a file counts.
@@ -88,7 +88,7 @@ type Arrivals struct {
 	Data        []byte
 }
 
-// storedState begins a snapshot. Series storedSeries follow it, each followed by its head's columns.
+// storedState begins a snapshot. Series storedSeries follow it.
 type storedState struct {
 	Counters   Counters
 	Series     int
@@ -122,13 +122,28 @@ type storedSeries struct {
 	SameDevice bool   // as the series before
 	KeepFrom   int64
 	Cutoffs    []Cutoff
-	Axis       int // counts the snapshot's axes from 1; 0 is none
-	Ticks      int // the length of the axis, if this is its first series
-	Values     int
-	Late       int
+	// These four are only in versions 1 and 2.
+	Axis   int // counts the snapshot's axes from 1; 0 is none
+	Ticks  int // the length of the axis, if this is its first series
+	Values int
+	Late   int
+
+	Head []byte
 }
 
 type storedFile struct {
-	Built    manifest.Built
+	Built    manifest.Built // with Runs only in versions 1 and 2
 	Lifetime Lifetime
+	Runs     runTable
+}
+
+// runTable is the runs of a file, a row for each series. A row has the run's first time, last time and count, each
+// less the file's least, and the times in the coarsest unit that they all allow. It never changes.
+type runTable struct {
+	Series, Ends     []uint32 // for each stretch of consecutive IDs: its first, and the number of rows up to its last
+	First, LeastLast int64
+	LeastCount       uint32
+	Unit             uint8
+	Widths           [3]uint8
+	Rows             []byte
 }

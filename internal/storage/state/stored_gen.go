@@ -1058,10 +1058,164 @@ func (z *packedReceipt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *runTable) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Series)))
+	for za0001 := range z.Series {
+		o = msgp.AppendUint32(o, z.Series[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Ends)))
+	for za0002 := range z.Ends {
+		o = msgp.AppendUint32(o, z.Ends[za0002])
+	}
+	o = msgp.AppendInt64(o, z.First)
+	o = msgp.AppendInt64(o, z.LeastLast)
+	o = msgp.AppendUint32(o, z.LeastCount)
+	o = msgp.AppendUint8(o, z.Unit)
+	o = msgp.AppendArrayHeader(o, uint32(3))
+	for za0003 := range z.Widths {
+		o = msgp.AppendUint8(o, z.Widths[za0003])
+	}
+	o = msgp.AppendBytes(o, z.Rows)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *runTable) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if cap(z.Series) >= int(zb0002) {
+			z.Series = (z.Series)[:zb0002]
+		} else {
+			z.Series = make([]uint32, zb0002)
+		}
+		for za0001 := range z.Series {
+			z.Series[za0001], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Series", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ends")
+			return
+		}
+		if cap(z.Ends) >= int(zb0003) {
+			z.Ends = (z.Ends)[:zb0003]
+		} else {
+			z.Ends = make([]uint32, zb0003)
+		}
+		for za0002 := range z.Ends {
+			z.Ends[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ends", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.First, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "First")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeastLast, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeastLast")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.LeastCount, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "LeastCount")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unit, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Widths")
+			return
+		}
+		if zb0004 != uint32(3) {
+			err = msgp.ArrayError{Wanted: uint32(3), Got: zb0004}
+			return
+		}
+		for za0003 := range z.Widths {
+			z.Widths[za0003], bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Widths", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Rows, bts, err = msgp.ReadBytesBytes(bts, z.Rows)
+		if err != nil {
+			err = msgp.WrapError(err, "Rows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *runTable) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Series) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Ends) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Int64Size + msgp.Uint32Size + msgp.Uint8Size + msgp.ArrayHeaderSize + (3 * (msgp.Uint8Size)) + msgp.BytesPrefixSize + len(z.Rows)
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *storedFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Built.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Built")
@@ -1070,6 +1224,11 @@ func (z *storedFile) MarshalMsg(b []byte) (o []byte, err error) {
 	o, err = z.Lifetime.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Lifetime")
+		return
+	}
+	o, err = z.Runs.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Runs")
 		return
 	}
 	return
@@ -1100,6 +1259,14 @@ func (z *storedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Runs.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runs")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1114,15 +1281,15 @@ func (z *storedFile) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedFile) Msgsize() (s int) {
-	s = 1 + z.Built.Msgsize() + z.Lifetime.Msgsize()
+	s = 1 + z.Built.Msgsize() + z.Lifetime.Msgsize() + z.Runs.Msgsize()
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendString(o, z.Device)
 	o = msgp.AppendBool(o, z.SameDevice)
@@ -1138,6 +1305,7 @@ func (z *storedSeries) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Ticks)
 	o = msgp.AppendInt(o, z.Values)
 	o = msgp.AppendInt(o, z.Late)
+	o = msgp.AppendBytes(o, z.Head)
 	return
 }
 
@@ -1261,6 +1429,14 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Head, bts, err = msgp.ReadBytesBytes(bts, z.Head)
+		if err != nil {
+			err = msgp.WrapError(err, "Head")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1275,7 +1451,7 @@ func (z *storedSeries) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedSeries) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize
+	s = 1 + msgp.StringPrefixSize + len(z.Name) + msgp.StringPrefixSize + len(z.Device) + msgp.BoolSize + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Cutoffs) * (16 + msgp.Uint64Size + msgp.Int64Size)) + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Head)
 	return
 }
 
@@ -1297,8 +1473,8 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0xa5, 0x46, 0x69, 0x6c, 0x65, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
 	for za0001 := range z.Files {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o, err = z.Files[za0001].Built.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Files", za0001, "Built")
@@ -1307,6 +1483,11 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Files[za0001].Lifetime.MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Files", za0001, "Lifetime")
+			return
+		}
+		o, err = z.Files[za0001].Runs.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Files", za0001, "Runs")
 			return
 		}
 	}
@@ -1483,6 +1664,14 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					bts, err = z.Files[za0001].Lifetime.UnmarshalMsg(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Files", za0001, "Lifetime")
+						return
+					}
+					if zb0003--; zb0003 == 0 {
+						break
+					}
+					bts, err = z.Files[za0001].Runs.UnmarshalMsg(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Files", za0001, "Runs")
 						return
 					}
 					if zb0003--; zb0003 == 0 {
@@ -1801,7 +1990,7 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *storedState) Msgsize() (s int) {
 	s = 1 + 9 + z.Counters.Msgsize() + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Files {
-		s += 1 + z.Files[za0001].Built.Msgsize() + z.Files[za0001].Lifetime.Msgsize()
+		s += 1 + z.Files[za0001].Built.Msgsize() + z.Files[za0001].Lifetime.Msgsize() + z.Files[za0001].Runs.Msgsize()
 	}
 	s += 9 + msgp.ArrayHeaderSize
 	for za0002 := range z.Arrivals {

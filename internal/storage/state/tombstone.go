@@ -29,12 +29,12 @@ func (f *file) asOf() uint64 {
 	return f.ref.ID.Job
 }
 
-func (t *Tombstone) hides(run *run) bool {
+func (t *Tombstone) hides(run run) bool {
 	return run.First <= t.Last && run.Last >= t.First && run.file.asOf() < t.Index
 }
 
 // appendHoles appends what the tombstones up to an index have cut out of a run.
-func (r *record) appendHoles(holes manifest.Holes, run *run, index uint64) manifest.Holes {
+func (r *record) appendHoles(holes manifest.Holes, run run, index uint64) manifest.Holes {
 	from := len(holes)
 	for i := range r.tombstones {
 		t := &r.tombstones[i]
@@ -50,7 +50,7 @@ func (r *record) appendHoles(holes manifest.Holes, run *run, index uint64) manif
 }
 
 // shows reports whether the tombstones up to an index leave anything of a run in [first, last].
-func (r *record) shows(run *run, first, last int64, index uint64) bool {
+func (r *record) shows(run run, first, last int64, index uint64) bool {
 	first, last = max(first, run.First), min(last, run.Last)
 	return first <= last && (len(r.tombstones) == 0 || !r.appendHoles(nil, run, index).Cover(first, last))
 }
@@ -75,19 +75,18 @@ func (r *record) buried(first, last int64, index uint64) (points []point) {
 
 // eraser erases one span of time from one series after another, within one entry.
 type eraser struct {
-	s       *State
-	taken   selection
-	buried  Buried // the last, whose times the next may share
-	source  *int64 // where those times came from
-	axes    map[*axis]*axis
-	windows map[int64]struct{}
+	s        *State
+	taken    selection
+	buried   Buried // the last, whose times the next may share
+	previous *head  // that lost points
+	windows  map[int64]struct{}
 }
 
 func (s *State) newEraser(first, last int64) *eraser {
 	s.LastErasure = s.Applied
 	return &eraser{
-		s: s, taken: selection{first: first, last: last, upTo: math.MaxUint64},
-		axes: map[*axis]*axis{}, windows: map[int64]struct{}{},
+		s: s, taken: selection{first: first, last: last, upTo: math.MaxUint64, indexed: true},
+		previous: new(head), windows: map[int64]struct{}{},
 	}
 }
 
@@ -96,7 +95,7 @@ func (e *eraser) erase(r *record) []int64 {
 	s, t := e.s, Tombstone{Index: e.s.Applied, First: e.taken.first, Last: e.taken.last}
 	t.Unsealed = e.bury(&r.head)
 	inFiles := false
-	for _, run := range r.runs {
+	for _, run := range r.appendRuns(nil, t.First, t.Last) {
 		if !run.file.live() || !t.hides(run) {
 			continue
 		}
@@ -124,57 +123,20 @@ func (e *eraser) bury(h *head) *Buried {
 	if len(taken.t) == 0 {
 		return nil
 	}
-	if e.source != &taken.t[0] || len(e.buried.T) != len(taken.t) {
-		e.source, e.buried = &taken.t[0], Buried{T: slices.Clone(taken.t), Index: slices.Clone(taken.index)}
+	if !taken.sameTimes {
+		e.buried = Buried{T: slices.Clone(taken.t), Index: slices.Clone(taken.index)}
 		s.manifest.passing += int64(len(taken.t)) * tickBytes
 	}
-	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.values(h))}
+	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.v)}
 	s.manifest.passing += int64(len(buried.V)) * valueBytes
 
-	h.column, h.late, h.last = e.cut(h.column), e.cut(h.late), math.MinInt64
-	if n := len(h.v); n > 0 {
-		h.last = h.axis.t[n-1]
-	}
-	if n := len(h.late.v); n > 0 {
-		h.last = max(h.last, slices.Max(h.late.axis.t[:n]))
-		s.HeadBytes += int64(h.late.axis.sortTail())
-	}
-	// An axis that is no longer used counts until the next seal.
-	s.LastBurial, s.HeadPoints, s.HeadBytes = s.Applied, s.HeadPoints-int64(len(buried.V)), s.HeadBytes-int64(len(buried.V))*valueBytes
+	before := len(h.data)
+	s.heads.rewrite(h, h.walk(math.MinInt64, math.MaxInt64), taken.first, taken.last)
+	h.adoptShape(e.previous)
+	e.previous = h
+	s.LastBurial, s.HeadPoints, s.HeadBytes = s.Applied, s.HeadPoints-int64(len(buried.V)), s.HeadBytes-int64(before-len(h.data))
 	s.LatePoints = min(s.LatePoints, s.HeadPoints)
-	if s.HeadPoints == 0 {
-		s.HeadBytes = 0
-	}
 	return buried
-}
-
-// cut returns a column without the span. Columns that shared an axis still do.
-func (e *eraser) cut(c column) column {
-	var kept column
-	outside := func(t int64) bool { return t < e.taken.first || t > e.taken.last }
-	for i, v := range c.v {
-		if outside(c.axis.t[i]) {
-			kept.v = append(kept.v, v)
-		}
-	}
-	switch len(kept.v) {
-	case 0:
-		return kept
-	case len(c.v):
-		return c
-	}
-	if kept.axis = e.axes[c.axis]; kept.axis != nil {
-		return kept
-	}
-	a := new(axis)
-	for i, t := range c.axis.t {
-		if outside(t) {
-			a.t, a.index = append(a.t, t), append(a.index, c.axis.index[i])
-		}
-	}
-	e.axes[c.axis], kept.axis = a, a
-	e.s.HeadBytes += int64(axisBytes + len(a.t)*tickBytes)
-	return kept
 }
 
 // forgetTombstones drops those that no readable index needs. One stays at least until the floor has passed it, so
@@ -187,7 +149,7 @@ func (s *State) forgetTombstones() {
 			}
 		}
 		r.tombstones = slices.DeleteFunc(r.tombstones, func(t Tombstone) bool {
-			return t.Index <= s.Floor && t.Unsealed == nil && !slices.ContainsFunc(r.runs, t.hides)
+			return t.Index <= s.Floor && t.Unsealed == nil && !r.hasRun(t.First, t.Last, t.hides)
 		})
 		if len(r.tombstones) == 0 {
 			r.tombstones = nil
@@ -203,7 +165,7 @@ func (s *State) countTombstones(count func(until uint64, bytes int64)) {
 		for i := range r.tombstones {
 			t := &r.tombstones[i]
 			until := t.Index
-			for _, run := range r.runs {
+			for _, run := range r.appendRuns(nil, t.First, t.Last) {
 				if t.hides(run) {
 					until = max(until, cmp.Or(run.file.Until, math.MaxUint64))
 				}

@@ -2,9 +2,9 @@ package state
 
 import (
 	"math"
-	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -43,9 +43,13 @@ func (w *Write) sieve(receipt *Receipt) sieve {
 // idle reports whether the leader has judged none of the points that are left.
 func (sv *sieve) idle() bool { return len(sv.replays)+len(sv.conflicts)+len(sv.noRoom) == 0 }
 
-// sift appends the column's new points to fresh, and puts the others on the receipt.
-func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
+// sift appends the column's new points to fresh, and puts the others on the receipt. stored is what the series'
+// head has at its times.
+func (sv *sieve) sift(fresh []point, r *record, col *batch.Column, stored []point) []point {
 	for i, t := range col.T {
+		for len(stored) > 0 && stored[0].t < t {
+			stored = stored[1:]
+		}
 		ordinal, v := col.Ordinal+uint32(i), col.V[i]
 		switch {
 		case t < r.keepFrom:
@@ -58,14 +62,10 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column) []point {
 			sv.receipt.Conflicts = append(sv.receipt.Conflicts, ordinal)
 		case len(fresh) > 0 && fresh[len(fresh)-1].t == t:
 			sv.receipt.judge(ordinal, v, fresh[len(fresh)-1].v)
-		case r.head.endsBefore(t):
-			fresh = append(fresh, point{t, v})
+		case len(stored) > 0 && stored[0].t == t:
+			sv.receipt.judge(ordinal, v, stored[0].v)
 		default:
-			if stored, ok := r.head.find(t); ok {
-				sv.receipt.judge(ordinal, v, stored)
-			} else {
-				fresh = append(fresh, point{t, v})
-			}
+			fresh = append(fresh, point{t, v})
 		}
 	}
 	return fresh
@@ -91,11 +91,11 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
 	unjudged := sv.idle()
 	var (
-		at            cursor
-		previous      = new(head) // the last head whose column went through the sieve
-		previousShape shape       // its shape before that
-		whole         bool        // it took the whole of the column before this one
+		at    cursor
+		shape uint64 // that the last head had before its column went through the sieve
+		whole bool   // the column before this one was taken whole, as one fragment
 	)
+	s.reader.SkipValues = true
 	for s.reader.Reset(part); s.reader.Next(); {
 		col := &s.reader.Column
 		r := at.find(&s.index, col)
@@ -110,34 +110,38 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 			at.device = r.device
 		}
-		before := r.head.shape()
-		if whole && !col.NewTimes && before == previousShape && col.T[0] >= r.keepFrom {
-			s.follow(&r.head, previous, col.V)
+		if whole && !col.NewTimes && r.head.shape == shape && col.T[0] >= r.keepFrom {
+			s.HeadBytes += int64(s.heads.follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
 			continue
 		}
-		t, v := col.T, col.V
-		if !r.head.endsBefore(t[0]) || !sv.passes(r, col) {
-			s.fresh = sv.sift(s.fresh[:0], r, col)
-			s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
-			t, v = s.t, s.v
-		}
-		if whole = len(t) == len(col.T) && unjudged; len(t) > 0 {
-			s.HeadBytes += int64(r.head.add(t, v, s.Applied, previous))
-			s.countInHead(r, t)
-			previous, previousShape = &r.head, before
-		}
+		shape = r.head.shape
+		whole = s.addColumn(r, &sv) && unjudged && len(col.T) <= packed.BlockLen
 	}
-	for _, store := range s.stores {
-		*store.at = store.v
-	}
-	clear(s.stores)
-	s.stores = s.stores[:0]
 	if s.reader.Reset(nil); len(part) > 1<<20 {
-		s.scratch = scratch{}
+		s.scratch, s.heads = scratch{}, headWriter{shapes: s.heads.shapes}
 	}
 	s.receipts.add(sv.receipt)
 	return &Result{Receipt: sv.receipt}
+}
+
+// addColumn adds the new points of the reader's column to a head, and reports whether that is all of them.
+func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
+	col := &s.reader.Column
+	s.stored = r.head.appendStored(s.stored[:0], col.T)
+	if len(s.stored) == 0 && sv.passes(r, col) {
+		s.HeadBytes += int64(s.heads.addPacked(&r.head, col.T, s.reader.PackedValues(), s.Applied))
+		s.countInHead(r, col.T)
+		return true
+	}
+	col.V = s.reader.AppendValues(col.V[:0])
+	s.fresh = sv.sift(s.fresh[:0], r, col, s.stored)
+	if len(s.fresh) > 0 {
+		s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
+		s.HeadBytes += int64(s.heads.add(&r.head, s.t, s.v, s.Applied))
+		s.countInHead(r, s.t)
+	}
+	return false
 }
 
 // Shorten returns what to log for a part: its series' IDs in place of their labels, if that is worth a pass over
@@ -163,60 +167,41 @@ func (s *State) Shorten(part []byte, l *Lookups) []byte {
 
 // scratch is memory that Apply reuses.
 type scratch struct {
-	reader batch.Reader
-	fresh  []point
-	stores []store
-	t      []int64
-	v      []float64
+	reader        batch.Reader
+	fresh, stored []point
+	t             []int64
+	v             []float64
+	sealPlan      sealPlan
 }
 
-// store is a value on its way into a head. Each head's end is a cache miss, and a loop that does nothing else
-// has many misses in flight at once.
-type store struct {
-	at *float64
-	v  float64
-}
-
-// follow adds values to h at the times that leader has just been given. They had one shape before that.
-func (s *State) follow(h, leader *head, v []float64) {
-	late := len(leader.late.v) - len(h.late.v)
-	if late > 0 {
-		s.followColumn(&h.late, leader.late.axis, v[:late])
-	}
-	if late < len(v) {
-		s.followColumn(&h.column, leader.axis, v[late:])
-	}
-	h.last = leader.last
-	s.HeadBytes += int64(len(v)) * valueBytes
-}
-
-func (s *State) followColumn(c *column, a *axis, v []float64) {
-	if c.axis != a {
-		c.axis = a
-	}
-	if n := len(c.v); len(v) == 1 && n < cap(c.v) {
-		c.v = c.v[:n+1]
-		s.stores = append(s.stores, store{&c.v[n], v[0]})
-	} else {
-		c.v = append(c.v, v...)
-	}
-}
+// freeLatePoints is how many late points of a series go uncounted. So few cost a chart little, and a large fleet
+// always has some.
+const freeLatePoints = 64
 
 // countInHead adds points at ascending times to the head's counters.
 func (s *State) countInHead(r *record, t []int64) {
 	s.HeadPoints += int64(len(t))
-	if len(t) == 0 || t[0] > s.SealedLast || len(r.runs) == 0 {
+	if t[0] <= r.device.sealedLast {
+		s.countLate(r, t)
+	}
+}
+
+func (s *State) countLate(r *record, t []int64) {
+	last := int64(math.MinInt64) // of the sealed points
+	r.hasRun(t[0], math.MaxInt64, func(run run) bool {
+		if !s.isAhead(run.First) {
+			last = max(last, run.Last)
+		}
+		return last >= t[len(t)-1]
+	})
+	if last < t[0] || len(r.device.files) == 0 {
 		return
 	}
-	runs := r.runs
-	for len(runs) > 0 && s.isAhead(runs[len(runs)-1].First) {
-		runs = runs[:len(runs)-1]
-	}
-	if len(runs) > 0 {
-		i, _ := slices.BinarySearch(t, runs[0].First)
-		j, _ := slices.BinarySearch(t, runs[len(runs)-1].Last)
-		s.LatePoints += int64(j - i)
-	}
+	from, to := span(t, r.device.files[0].runs.First, last)
+	late := max(to-from, 0)
+	free := min(late, freeLatePoints-int(r.late))
+	r.late += uint8(free)
+	s.LatePoints += int64(late - free)
 }
 
 // define returns the record of a series, which it adds if need be.

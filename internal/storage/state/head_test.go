@@ -1,0 +1,88 @@
+package state
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// These heads are long enough for marks, and their writes for several blocks, which the model of a whole state lacks.
+func TestLongHeadsAgreeWithAMap(t *testing.T) {
+	for seed := range uint64(20) {
+		var (
+			rng   = rand.New(rand.NewPCG(seed, 0))
+			hw    headWriter
+			h     head
+			model = map[int64]stored{}
+			now   = int64(-2000)
+		)
+		draw := func() (first, last int64) {
+			first = now - rng.Int64N(1<<rng.IntN(15))
+			return first, first + rng.Int64N(1<<rng.IntN(15))
+		}
+		for index := uint64(1); index < 400; index++ {
+			at := now
+			if rng.Uint64N(20) < seed {
+				at, _ = draw()
+			}
+			var times []int64
+			for range 1 + rng.IntN(1<<rng.IntN(10)) {
+				at += 1 + rng.Int64N(5)
+				times = append(times, at)
+			}
+			now = max(now, at)
+			var fresh, known []point
+			for _, at := range times {
+				if p, ok := model[at]; ok {
+					known = append(known, point{at, p.v})
+				} else {
+					fresh = append(fresh, point{at, rng.Float64()})
+					model[at] = stored{fresh[len(fresh)-1].v, index}
+				}
+			}
+			if got := h.appendStored(nil, times); !slices.Equal(got, known) {
+				t.Fatalf("seed %d: found %v, want %v", seed, got, known)
+			}
+			if times, values := appendColumns(nil, nil, fresh); len(fresh) > 0 {
+				hw.add(&h, times, values, index)
+			}
+			switch first, last := draw(); rng.IntN(60) {
+			case 0:
+				hw.rewrite(&h, h.walk(math.MinInt64, math.MaxInt64), first, last)
+				maps.DeleteFunc(model, func(t int64, _ stored) bool { return first <= t && t <= last })
+			case 1:
+				data := slices.Clone(h.data)
+				h = head{}
+				if err := hw.restore(&h, data); err != nil {
+					t.Fatal(err)
+				}
+			case 2, 3, 4, 5, 6, 7, 8, 9:
+				checkSelection(t, &h, model, &selection{first: first, last: last, upTo: 1 + rng.Uint64N(2*index), indexed: true}, rng.Uint64N(index))
+			}
+		}
+		if h.marks == nil {
+			t.Errorf("seed %d: the head never grew long", seed)
+		}
+	}
+}
+
+func checkSelection(t *testing.T, h *head, model map[int64]stored, s *selection, after uint64) {
+	var want selection
+	for at := s.first; at <= s.last; at++ {
+		if p, ok := model[at]; ok && p.index <= s.upTo {
+			want.t, want.v, want.index = append(want.t, at), append(want.v, p.v), append(want.index, p.index)
+		}
+	}
+	for range 2 { // the second time, it knows the shape
+		if s.of(h); !slices.Equal(s.t, want.t) || !slices.Equal(s.v, want.v) || !slices.Equal(s.index, want.index) {
+			t.Fatalf("[%d, %d] up to %d: got %v, want %v", s.first, s.last, s.upTo, s.t, want.t)
+		}
+	}
+	for _, after := range []uint64{0, after} {
+		if got := h.holds(s.first, s.last, after, s.upTo); got != slices.ContainsFunc(want.index, func(i uint64) bool { return i > after }) {
+			t.Fatalf("[%d, %d] after %d and up to %d: holds is %v", s.first, s.last, after, s.upTo, got)
+		}
+	}
+}

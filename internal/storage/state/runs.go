@@ -1,0 +1,223 @@
+package state
+
+import (
+	"cmp"
+	"iter"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/packed"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// run is the points of a series in one file.
+type run struct {
+	First, Last int64
+	Count       uint32
+	file        *file
+}
+
+// A group has a run for each series and window, and up to 17 in the newest. So they are not objects: each file has a
+// runTable, and each device lists the files that have any of its series.
+
+func newRunTable(runs []manifest.RunInfo) runTable {
+	t := runTable{First: math.MaxInt64, LeastLast: math.MaxInt64, LeastCount: math.MaxUint32}
+	unit := packed.Second
+	for _, r := range runs {
+		t.First, t.LeastLast, t.LeastCount = min(t.First, r.First), min(t.LeastLast, r.Last), min(t.LeastCount, r.Count)
+		unit = unit.Fit(r.First).Fit(r.Last)
+	}
+	fields := func(r *manifest.RunInfo) [3]uint64 {
+		return [3]uint64{
+			uint64(unit.Count(r.First) - unit.Count(t.First)), uint64(unit.Count(r.Last) - unit.Count(t.LeastLast)), uint64(r.Count - t.LeastCount),
+		}
+	}
+	rows := uint32(0)
+	for i, r := range runs {
+		for k, x := range fields(&r) {
+			t.Widths[k] = max(t.Widths[k], uint8(packed.WidthFor(x)))
+		}
+		if i == 0 || r.Series != runs[i-1].Series+runs[i-1].More+1 {
+			t.Series, t.Ends = append(t.Series, r.Series), append(t.Ends, 0)
+		}
+		rows += r.More + 1
+		t.Ends[len(t.Ends)-1] = rows
+	}
+	t.Unit, t.Rows = uint8(unit), make([]byte, 0, int(rows)*t.rowBytes()+8)
+	for i := 0; i < len(runs) && t.rowBytes() > 0; i++ {
+		row := fields(&runs[i])
+		for range runs[i].More + 1 {
+			for k, x := range row {
+				t.Rows = packed.Width(t.Widths[k]).Append(t.Rows, x)
+			}
+		}
+	}
+	return t
+}
+
+func (t *runTable) rowBytes() int { return int(t.Widths[0]) + int(t.Widths[1]) + int(t.Widths[2]) }
+
+// stretch returns the first series of a stretch, and its rows.
+func (t *runTable) stretch(i int) (series, from, to uint32) {
+	if i > 0 {
+		from = t.Ends[i-1]
+	}
+	return t.Series[i], from, t.Ends[i]
+}
+
+// sound checks a table that was read from a snapshot.
+func (t *runTable) sound(x *index) bool {
+	if len(t.Series) != len(t.Ends) || slices.Max(t.Widths[:]) > 8 {
+		return false
+	}
+	rows := 0
+	for i := range t.Series {
+		series, from, to := t.stretch(i)
+		if to <= from || !x.hasAll(&manifest.RunInfo{Series: series, More: to - from - 1}) {
+			return false
+		}
+		rows = int(to)
+	}
+	return len(t.Rows) == rows*t.rowBytes()
+}
+
+func (f *file) row(row uint32) run {
+	t := &f.runs
+	first, last, count := packed.Width(t.Widths[0]), packed.Width(t.Widths[1]), packed.Width(t.Widths[2])
+	at, unit := int(row)*t.rowBytes(), packed.Unit(t.Unit).Nanos()
+	return run{
+		First: t.First + unit*int64(first.At(t.Rows, at)),
+		Last:  t.LeastLast + unit*int64(last.At(t.Rows, at+int(first))),
+		Count: t.LeastCount + uint32(count.At(t.Rows, at+int(first)+int(last))),
+		file:  f,
+	}
+}
+
+// runOf returns a series' run, if the file has one.
+func (f *file) runOf(id uint32) (run, bool) {
+	i, starts := slices.BinarySearch(f.runs.Series, id)
+	if !starts {
+		i--
+	}
+	if i >= 0 {
+		if series, from, to := f.runs.stretch(i); id-series < to-from {
+			return f.row(from + id - series), true
+		}
+	}
+	return run{}, false
+}
+
+// eachRun yields every series of the file, with its run. It needs no lock, as runs never change.
+func (f *file) eachRun(yield func(uint32, run) bool) {
+	for i := range f.runs.Series {
+		for series, row, to := f.runs.stretch(i); row < to; series, row = series+1, row+1 {
+			if !yield(series, f.row(row)) {
+				return
+			}
+		}
+	}
+}
+
+func (f *file) runInfos() []manifest.RunInfo {
+	infos := make([]manifest.RunInfo, 0, f.series)
+	for id, run := range f.eachRun {
+		infos = append(infos, manifest.RunInfo{Series: id, Count: run.Count, First: run.First, Last: run.Last})
+	}
+	return manifest.JoinRuns(infos)
+}
+
+// devicesOf yields the devices that have series in a file, some of them more than once.
+func (x *index) devicesOf(f *file) iter.Seq[*device] {
+	return func(yield func(*device) bool) {
+		var last *device
+		for i := range f.runs.Series {
+			series, from, to := f.runs.stretch(i)
+			for _, r := range x.from(series)[:to-from] {
+				if r.device != last && !yield(r.device) {
+					return
+				}
+				last = r.device
+			}
+		}
+	}
+}
+
+func compareFiles(a, b *file) int {
+	if a.runs.First != b.runs.First {
+		return cmp.Compare(a.runs.First, b.runs.First)
+	}
+	return cluster.CompareFileIDs(a.ref.ID, b.ref.ID)
+}
+
+// list adds a file to the device's, and reports whether it is new there.
+func (d *device) list(f *file) bool {
+	at, listed := slices.BinarySearchFunc(d.files, f, compareFiles)
+	if !listed {
+		d.files, d.sealedLast = slices.Insert(d.files, at, f), max(d.sealedLast, f.last)
+	}
+	return !listed
+}
+
+func (d *device) unlist(f *file) {
+	if at, listed := slices.BinarySearchFunc(d.files, f, compareFiles); listed {
+		d.files = slices.Delete(d.files, at, at+1)
+	}
+}
+
+// filesIn returns the device's files of one window.
+func (d *device) filesIn(window int64) []*file {
+	files := d.files[sort.Search(len(d.files), func(i int) bool { return d.files[i].window >= window }):]
+	return files[:sort.Search(len(files), func(i int) bool { return files[i].window > window })]
+}
+
+// hasRun reports whether is accepts any of the series' runs that reach into [first, last].
+func (r *record) hasRun(first, last int64, is func(run) bool) bool {
+	if first > r.device.sealedLast {
+		return false
+	}
+	for _, f := range r.device.files {
+		if f.runs.First > last {
+			break
+		}
+		if f.last < first {
+			continue
+		}
+		if run, ok := f.runOf(r.id); ok && run.First <= last && run.Last >= first && is(run) {
+			return true
+		}
+	}
+	return false
+}
+
+// appendRuns appends the series' runs that reach into [first, last], sorted by First.
+func (r *record) appendRuns(runs []run, first, last int64) []run {
+	from := len(runs)
+	r.hasRun(first, last, func(run run) bool {
+		runs = append(runs, run)
+		return false
+	})
+	sortRuns(runs[from:])
+	return runs
+}
+
+// runsIn returns the series' runs in one window, sorted by First.
+func (r *record) runsIn(window int64) (runs []run) {
+	for _, f := range r.device.filesIn(window) {
+		if run, ok := f.runOf(r.id); ok {
+			runs = append(runs, run)
+		}
+	}
+	sortRuns(runs)
+	return runs
+}
+
+func sortRuns(runs []run) {
+	slices.SortFunc(runs, func(a, b run) int {
+		if a.First != b.First {
+			return cmp.Compare(a.First, b.First)
+		}
+		return cluster.CompareFileIDs(a.file.ref.ID, b.file.ref.ID)
+	})
+}
