@@ -1,20 +1,47 @@
 // Package admission decides which requests run, which wait and which are refused.
+//
+// A Limiter stands at a gateway, where refusing a request wastes nothing. A Gate shares out a resource among the
+// requests that have been let in. docs/load.md has the design.
 package admission
 
-// Class is a kind of query. Each waits in queues of its own.
-type Class uint8
+import "time"
 
+// Cost is about what a request takes of the cluster.
+type Cost struct {
+	Cores time.Duration // of one core
+	Disk  time.Duration // of one disk
+	Bytes int64         // of the gateway's memory
+}
+
+// The resources whose capacity a gateway cannot know, and has to find out.
 const (
-	Planning  Class = iota // not known yet
-	Panel                  // a few series
-	Dashboard              // up to a few hundred
-	History                // the same, over very many raw points
-	Huge
-	Listing
-	Export
-	Sending // an answer that waits for its client
+	cores = iota
+	disk
+	resources
 )
 
-var classNames = [...]string{"planning", "panel", "dashboard", "history", "huge", "listing", "export", "sending"}
+// work is an amount of each of those.
+type work [resources]time.Duration
 
-func (c Class) String() string { return classNames[c] }
+func (c Cost) work() work { return work{cores: c.Cores, disk: c.Disk} }
+
+func (w *work) add(other work, times int) {
+	for r := range w {
+		w[r] += time.Duration(times) * other[r]
+	}
+}
+
+func (w work) most() time.Duration { return max(w[cores], w[disk]) }
+
+// Class is a size of request. Each is four times the one before, and waits in queues of its own.
+type Class uint8
+
+const classes = 6
+
+// Class returns the cost's class. The smallest ends at 4 ms, and the largest begins at about a second.
+func (c Cost) Class() (class Class) {
+	for size := c.work().most(); size >= 4*time.Millisecond && class < classes-1; size /= 4 {
+		class++
+	}
+	return class
+}

@@ -1,37 +1,47 @@
 package admission
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
-const hopePeriod = 100 * time.Millisecond
-
-// Flow names the queries that share one place in line.
+// Flow names the requests that share one place in line.
 type Flow struct {
 	Client string
 	Class  Class
 }
 
-// Gate shares out a resource. Of the flows that wait, the one that holds least goes next, and within a
-// flow the oldest query. So a flood delays only its own kind, and a query that has begun is finished
-// before newer ones are started.
+// Gate shares out a resource in short turns. Of the classes that wait, the one that holds least goes next, and equals
+// take turns. Within a class it is the flow that holds least, and then the oldest query. So a flood delays only its own
+// kind, and a query that has begun is finished before newer ones are started.
+//
+// A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
-	rt      sched.Runtime
-	Overdue time.Duration // if set, queries older than this go first, the oldest first
+	rt   sched.Runtime
+	wait atomic.Int64 // see Wait
 
 	mu       sync.Mutex
 	capacity int64
-	perFlow  func(Class) int64 // the most that a flow may hold
 	free     int64
 	flows    map[Flow]*flow
-	waiting  []*flow // those with waiters, in the order of their last turn
+	waiting  []*flow // those with waiters
 	waiters  int
+	classes  [classes]share
+	turns    int           // ever
+	filledAt time.Duration // when the latest turn within the capacity began
+}
+
+type share struct {
+	held     int64
+	lastTurn int
 }
 
 type flow struct {
@@ -47,69 +57,44 @@ type waiter struct {
 }
 
 // NewGate returns a Gate with all of its capacity free.
-func NewGate(rt sched.Runtime, capacity int64, perFlow func(Class) int64) *Gate {
-	return &Gate{rt: rt, capacity: capacity, free: capacity, perFlow: perFlow, flows: map[Flow]*flow{}}
+func NewGate(rt sched.Runtime, capacity int64) *Gate {
+	return &Gate{rt: rt, capacity: capacity, free: capacity, flows: map[Flow]*flow{}}
 }
 
-// Delay returns how long a flow's first waiter has been here.
-func (g *Gate) Delay(key Flow) time.Duration {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if f := g.flows[key]; f != nil && len(f.waiters) > 0 {
-		return g.rt.Now() - f.waiters[0].came
-	}
-	return 0
-}
-
-// ahead returns about how many would go before a waiter of a flow, or if that is nil, before a new one.
-func (g *Gate) ahead(key Flow, w *waiter) (n int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	own := g.flows[key]
-	if own != nil {
-		if n = len(own.waiters); w != nil {
-			n = max(0, slices.Index(own.waiters, w))
-		}
-	}
-	turns := n + 1
-	for _, f := range g.waiting {
-		if f == own && w != nil {
-			turns-- // the flows after its own in line
-		} else if f != own && g.mayGrow(f, f.waiters[0].size) {
-			n += min(len(f.waiters), turns)
-		}
-	}
-	return n
-}
-
-// TryAcquire takes size if that needs no waiting.
-func (g *Gate) TryAcquire(key Flow, size int64) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	f := g.flow(key)
-	defer g.forgetIfIdle(f)
-	if len(f.waiters) > 0 {
-		return false
-	}
-	if next := g.next(); size > g.free || !g.mayGrow(f, size) || next >= 0 && g.waiting[next].held <= f.held {
-		return false
-	}
-	f.held, g.free = f.held+size, g.free-size
-	return true
-}
-
-// Acquire waits for size, for a query that began at born. It fails when ctx ends, or when hopeless says so,
-// which if not nil is told now and then how many are ahead.
-func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size int64, hopeless func(ahead int) bool) error {
+// Acquire waits for size, for a query that began at born. It fails only when ctx ends. A query that
+// gives its share back and asks again keeps its age, and so its place.
+func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size int64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if g.TryAcquire(key, size) {
+	f, w := g.join(key, born, size)
+	if w == nil {
 		return nil
 	}
-	w := &waiter{born: born, came: g.rt.Now(), size: size, granted: make(chan struct{})}
+	err := g.rt.Wait(ctx, w.granted, tuning.LongTurn)
+	if errors.Is(err, sched.ErrTimeout) {
+		g.regrant()
+		err = g.rt.Wait(ctx, w.granted, sched.Forever)
+	}
+	if err != nil {
+		g.leave(f, w)
+	}
+	return err
+}
+
+// join returns no waiter if it could take size at once.
+func (g *Gate) join(key Flow, born time.Duration, size int64) (*flow, *waiter) {
 	g.mu.Lock()
-	f := g.flow(key)
+	defer g.mu.Unlock()
+	f, now := g.flows[key], g.rt.Now()
+	if f == nil {
+		f = &flow{key: key}
+		g.flows[key] = f
+	}
+	if size <= g.free && g.waiters == 0 {
+		g.take(f, size, now)
+		return f, nil
+	}
 	if len(f.waiters) == 0 {
 		g.waiting = append(g.waiting, f)
 	}
@@ -117,113 +102,93 @@ func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size i
 	for at > 0 && f.waiters[at-1].born > born {
 		at--
 	}
+	w := &waiter{born: born, came: now, size: size, granted: make(chan struct{})}
 	f.waiters = slices.Insert(f.waiters, at, w)
 	g.waiters++
 	g.grant()
-	g.mu.Unlock()
+	return f, w
+}
 
-	limit := sched.Forever
-	if hopeless != nil {
-		limit = hopePeriod
-	}
-	err := g.rt.Wait(ctx, w.granted, limit)
-	for errors.Is(err, sched.ErrTimeout) && !hopeless(g.ahead(key, w)) {
-		err = g.rt.Wait(ctx, w.granted, limit)
-	}
-	if err == nil {
-		return nil
-	}
+// leave is for a waiter that has given up, perhaps just after it got its turn.
+func (g *Gate) leave(f *flow, w *waiter) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if i := slices.Index(f.waiters, w); i < 0 {
-		f.held, g.free = f.held-size, g.free+size
-	} else {
-		f.waiters = slices.Delete(f.waiters, i, i+1)
-		g.waiters--
-		g.waiting = slices.DeleteFunc(g.waiting, func(f *flow) bool { return len(f.waiters) == 0 })
+	i := slices.Index(f.waiters, w)
+	if i < 0 {
+		g.giveBack(f, w.size)
+		return
 	}
-	g.forgetIfIdle(f)
-	g.grant()
-	return err
+	f.waiters = slices.Delete(f.waiters, i, i+1)
+	g.waiters--
+	g.waiting = slices.DeleteFunc(g.waiting, func(f *flow) bool { return len(f.waiters) == 0 })
+	g.giveBack(f, 0)
 }
 
 // Release gives size back.
-func (g *Gate) Release(key Flow, size int64) { g.Exchange(key, size, key, 0) }
-
-// Exchange gives back what one flow holds, and lets another keep a part of it.
-func (g *Gate) Exchange(from Flow, size int64, to Flow, kept int64) {
+func (g *Gate) Release(key Flow, size int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if kept > 0 {
-		g.flow(to).held += kept
+	g.giveBack(g.flows[key], size)
+}
+
+func (g *Gate) take(f *flow, size int64, now time.Duration) {
+	s := g.shareOf(f)
+	g.turns++
+	f.held, s.held, s.lastTurn, g.free = f.held+size, s.held+size, g.turns, g.free-size
+	if g.free >= 0 {
+		g.filledAt = now
 	}
-	f := g.flow(from)
-	f.held, g.free = f.held-size, g.free+size-kept
-	g.forgetIfIdle(f)
+}
+
+func (g *Gate) giveBack(f *flow, size int64) {
+	g.shareOf(f).held -= size
+	f.held, g.free = f.held-size, g.free+size
+	if f.held == 0 && len(f.waiters) == 0 {
+		delete(g.flows, f.key)
+	}
 	g.grant()
 }
 
-// Resize changes the capacity. If that takes away what is held, nothing is granted until it is given back.
-func (g *Gate) Resize(capacity int64, perFlow func(Class) int64) {
+func (g *Gate) regrant() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.capacity, g.free, g.perFlow = capacity, g.free+capacity-g.capacity, perFlow
 	g.grant()
 }
 
 // grant serves waiters until the next in line does not fit. Nobody passes it, so large ones do not starve.
 func (g *Gate) grant() {
-	for i := g.next(); i >= 0 && g.waiting[i].waiters[0].size <= g.free; i = g.next() {
-		f := g.waiting[i]
-		w := f.waiters[0]
-		f.waiters[0], f.waiters = nil, f.waiters[1:]
-		f.held, g.free = f.held+w.size, g.free-w.size
-		g.waiters--
-		if g.waiting = slices.Delete(g.waiting, i, i+1); len(f.waiters) > 0 {
-			g.waiting = append(g.waiting, f)
+	for g.free >= 0 && g.waiters > 0 {
+		f := slices.MinFunc(g.waiting, g.compare)
+		w, now := f.waiters[0], g.rt.Now()
+		beyond := g.free == 0 && g.shareOf(f).held == 0 && now-g.filledAt >= tuning.LongTurn
+		if w.size > g.free && !beyond {
+			return
 		}
+		f.waiters[0], f.waiters = nil, f.waiters[1:]
+		g.waiters--
+		if len(f.waiters) == 0 {
+			g.waiting = slices.DeleteFunc(g.waiting, func(other *flow) bool { return other == f })
+		}
+		g.take(f, w.size, now)
+		g.wait.Add((int64(now-w.came) - g.wait.Load()) / 4)
 		close(w.granted)
 	}
-}
-
-// next returns the index of the waiting flow whose turn it is, or -1.
-func (g *Gate) next() int {
-	best, oldest := -1, -1
-	for i, f := range g.waiting {
-		if !g.mayGrow(f, f.waiters[0].size) {
-			continue
-		}
-		if best < 0 || f.held < g.waiting[best].held {
-			best = i
-		}
-		if oldest < 0 || f.waiters[0].born < g.waiting[oldest].waiters[0].born {
-			oldest = i
-		}
-	}
-	if g.Overdue > 0 && oldest >= 0 && g.rt.Now()-g.waiting[oldest].waiters[0].born > g.Overdue {
-		return oldest
-	}
-	return best
-}
-
-func (g *Gate) mayGrow(f *flow, size int64) bool {
-	return f.held == 0 || f.held+size <= g.perFlow(f.key.Class)
-}
-
-func (g *Gate) flow(key Flow) *flow {
-	f := g.flows[key]
-	if f == nil {
-		f = &flow{key: key}
-		g.flows[key] = f
-	}
-	return f
-}
-
-func (g *Gate) forgetIfIdle(f *flow) {
-	if f.held == 0 && len(f.waiters) == 0 {
-		delete(g.flows, f.key)
+	if g.free > 0 {
+		g.wait.Store(0)
 	}
 }
+
+func (g *Gate) compare(a, b *flow) int {
+	x, y := g.shareOf(a), g.shareOf(b)
+	return cmp.Or(cmp.Compare(x.held, y.held), cmp.Compare(x.lastTurn, y.lastTurn),
+		cmp.Compare(a.held, b.held), cmp.Compare(a.waiters[0].born, b.waiters[0].born))
+}
+
+// shareOf takes any class, as it is another node that names it.
+func (g *Gate) shareOf(f *flow) *share { return &g.classes[min(f.key.Class, classes-1)] }
+
+// Wait returns how long the latest waiters have waited, or zero if some is free. It takes no lock.
+func (g *Gate) Wait() time.Duration { return time.Duration(g.wait.Load()) }
 
 // State returns how much is held, and how many wait.
 func (g *Gate) State() (held int64, waiters int) {
@@ -231,9 +196,6 @@ func (g *Gate) State() (held int64, waiters int) {
 	defer g.mu.Unlock()
 	return g.capacity - g.free, g.waiters
 }
-
-// Ahead returns about how many would go before a new waiter of a flow.
-func (g *Gate) Ahead(key Flow) int { return g.ahead(key, nil) }
 
 // Idle reports whether no flow holds or waits for anything.
 func (g *Gate) Idle() bool {

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -26,9 +27,10 @@ type Querier interface {
 		emit func(s series.Series, t []int64, v []float64) error) error
 }
 
-// Writer stores points. *write.Client is one.
+// Writer stores points. *write.Door is one.
 type Writer interface {
-	Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error)
+	Check(from write.Sender) error
+	Write(ctx context.Context, from write.Sender, parts []batch.Part) ([]batch.Outcome, error)
 }
 
 // Backend is the node behind the API.
@@ -78,7 +80,7 @@ func New(cfg Config) http.Handler {
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	s := &server{Config: cfg, mux: http.NewServeMux(), memory: newAllowance(cfg.MemoryBytes)}
-	s.metrics, s.gates = newMetrics(s), newWriteGates()
+	s.metrics = newMetrics(s)
 	s.workspaces.most = int(cfg.MemoryBytes / 8)
 
 	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
@@ -115,7 +117,6 @@ type server struct {
 	metrics    *metrics
 	workspaces workspaces
 	exports    exports
-	gates      *writeGates
 
 	charts, compressing atomic.Int64 // in progress
 	spooledBytes        atomic.Int64

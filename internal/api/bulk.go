@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -34,6 +35,7 @@ const (
 type loader struct {
 	server   *server
 	ctx      context.Context
+	sender   write.Sender
 	lease    *lease
 	database series.Database
 
@@ -70,7 +72,7 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	}
 	defer in.close()
 	l := &loader{
-		server: s, ctx: r.Context(), lease: in.lease, database: database,
+		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true}, lease: in.lease, database: database,
 		waiting: make([]*load, s.Groups()), flying: make([]bool, s.Groups()), landed: make(chan *load),
 	}
 	if err = l.read(in); err == nil {
@@ -225,7 +227,7 @@ func (l *loader) send(next *load) {
 	l.waiting[next.group], l.flying[next.group] = nil, true
 	l.waitingBytes, l.flyingBytes, l.inFlight = l.waitingBytes-bytes, l.flyingBytes+bytes, l.inFlight+1
 	go func() {
-		_, next.err = l.server.store(l.ctx, &next.builder, &next.report)
+		_, next.err = l.server.store(l.ctx, l.sender, &next.builder, &next.report)
 		l.landed <- next
 	}()
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -32,7 +33,9 @@ type store struct {
 	answers atomic.Int64 // not yet released
 }
 
-func (s *store) Write(_ context.Context, parts []batch.Part) ([]batch.Outcome, error) {
+func (s *store) Check(write.Sender) error { return nil }
+
+func (s *store) Write(_ context.Context, _ write.Sender, parts []batch.Part) ([]batch.Outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.writes++

@@ -18,10 +18,7 @@ const (
 )
 
 const (
-	// writeTimeout is just below Telegraf's, so that it hears the 503. Large writes get longer.
-	writeTimeout         = 4 * time.Second
-	writeTimeoutPerPoint = 20 * time.Microsecond
-	sealTimeout          = 10 * time.Minute
+	sealTimeout = 10 * time.Minute
 
 	// A sender may fall this far behind the lowest rate.
 	sendPatience      = 30 * time.Second

@@ -67,7 +67,7 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err := decoder.Decode(message); err != nil {
 		return orBadRequest(err, "body")
 	}
-	stored, err := s.storeInTurn(ctx, &ws.builder, &report)
+	stored, err := s.store(ctx, senderOf(r), &ws.builder, &report)
 	if err != nil {
 		return err
 	}

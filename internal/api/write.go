@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -41,7 +41,7 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	if opts.allOrNone && report.Refused > 0 {
 		return badField("body", "line %d is refused (%s), so with accept_partial=false nothing is stored", report.First[0].Line, report.First[0].Reason)
 	}
-	if _, err := s.storeInTurn(r.Context(), &ws.builder, &report); err != nil {
+	if _, err := s.store(r.Context(), senderOf(r), &ws.builder, &report); err != nil {
 		return err
 	}
 	return s.answerWrite(w, &report)
@@ -71,39 +71,31 @@ func (ws *workspace) parseLines(ctx context.Context, in *input) error {
 // shed refuses a write before it is parsed, if it would wait too long. It reads the body all the same, as that
 // costs less than the sender's next connection.
 func (s *server) shed(w *response, r *http.Request) error {
-	const bytesPerPoint = 64 // the most that is usual, so only a write that is surely large counts as one
-	if !s.gates.of(int(r.ContentLength / bytesPerPoint)).crowded() {
+	refusal := s.Writer.Check(senderOf(r))
+	if refusal == nil {
 		return nil
 	}
 	if in, err := s.openRaw(w, r, maxWriteBytes); err == nil {
 		_, _ = io.Copy(io.Discard, in)
 		in.close()
 	}
-	return errWritesOverloaded
+	return refusal
 }
 
-// storeInTurn is store for a request that does not pace itself, as a bulk stream does.
-func (s *server) storeInTurn(ctx context.Context, b *batch.Builder, report *batch.Report) (int, error) {
-	if b.Points() == 0 {
-		return 0, nil
-	}
-	gate := s.gates.of(b.Points())
-	ticket, err := gate.enter(ctx, b.Points())
-	if err != nil {
-		return 0, err
-	}
-	// The cluster goes on with a write whose sender has left, so that must keep its place.
-	stored, err := s.store(context.WithoutCancel(ctx), b, report)
-	gate.leave(ticket, err == nil)
-	return stored, err
+func senderOf(r *http.Request) write.Sender {
+	return write.Sender{Client: clientOf(r), Bytes: r.ContentLength}
 }
 
 // store writes the builder's points, adds what became of them to report, and returns how many are now stored.
-func (s *server) store(ctx context.Context, b *batch.Builder, report *batch.Report) (int, error) {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(b.Points())*writeTimeoutPerPoint)
-	defer cancel()
+func (s *server) store(ctx context.Context, from write.Sender, b *batch.Builder, report *batch.Report) (int, error) {
+	if b.Points() == 0 {
+		return 0, nil
+	}
 	parts := b.Split(s.Groups())
-	outcomes, err := s.Writer.Write(ctx, parts)
+	outcomes, err := s.Writer.Write(ctx, from, parts)
+	if errors.Is(err, write.ErrOverloaded) {
+		return 0, err
+	}
 	if err != nil {
 		// Whatever the cause, some parts may be stored and others not, and only a 503 says so.
 		code := cluster.Unavailable

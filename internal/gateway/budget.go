@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/query/wire"
 )
@@ -14,16 +13,28 @@ const (
 	gapAllowance = 256 << 10 // gaps in one answer, though each series may have as many as it has points
 )
 
-func classOf(b wire.Bill, points int) admission.Class {
-	switch shown := min(float64(b.Series)*float64(points), float64(b.RawPoints)); {
-	case shown > 400e3 || b.Series > 2000 || shown > 50e3*float64(b.Series):
-		return admission.Huge
+// class names a kind of query in the metrics.
+type class string
+
+const (
+	panelClass     class = "panel"     // a few series
+	dashboardClass class = "dashboard" // up to a few hundred
+	historyClass   class = "history"   // the same, over very many raw points
+	hugeClass      class = "huge"
+	listingClass   class = "listing"
+	exportClass    class = "export"
+)
+
+func classOf(b wire.Bill, points int) class {
+	switch shown := shownPoints(b, points); {
+	case shown > 400e3 || b.Series > 2000 || shown > 50e3*b.Series:
+		return hugeClass
 	case shown <= 50e3:
-		return admission.Panel
+		return panelClass
 	case b.RawPoints > 300e6:
-		return admission.History
+		return historyClass
 	}
-	return admission.Dashboard
+	return dashboardClass
 }
 
 // price completes the groups' bills and the spec's gap limit, and refuses a chart that is over budget.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"sync"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -48,36 +47,24 @@ func check(req *chart.Request) error {
 }
 
 func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
-	// Planning takes rounds, and a flood would spend the cluster on planning queries only to refuse them.
-	// So a query queues before it is planned, in the class that requests like it have had.
-	kind := q.kind()
-	q.class, _ = q.gw.classes.Get(kind)
 	if err := q.admit(ctx); err != nil {
 		return nil, err
 	}
 	groups, bill, err := q.plan(ctx)
 	if err != nil {
 		if cluster.Is(err, cluster.OverBudget) {
-			q.gw.classes.Add(kind, admission.Huge) // even its plan may be costly
+			q.learn() // even its plan may be costly
 		}
 		return nil, err
 	}
-	spare, class := spareBytes(bill, q.spec.Method), classOf(bill, q.spec.Points)
-	q.cost.ReservedBytes = max(bill.Bytes+spare, wire.SeriesBytes)
-	q.gw.classes.Add(kind, class)
+	spare := spareBytes(bill, q.spec.Method)
+	q.class = classOf(bill, q.spec.Points)
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
 	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
-	if err := q.changeClass(ctx, class, dropPlan); err != nil {
+	if err := q.reserve(ctx, chartCost(bill, q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes)), dropPlan); err != nil {
 		return nil, err
 	}
-	if err := q.reserve(ctx, q.cost.ReservedBytes, dropPlan); err != nil {
-		return nil, err
-	}
-	var kept int64
-	defer func() {
-		q.gw.memory.Exchange(q.flow(), q.cost.ReservedBytes, admission.Flow{Client: q.client, Class: admission.Sending}, kept)
-	}()
 	if waited {
 		if groups, _, err = q.plan(ctx); err != nil {
 			return nil, err
@@ -88,14 +75,12 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	kept = min(held.bytes, q.cost.ReservedBytes)
-	memory, sender, sent := q.gw.memory, admission.Flow{Client: q.client, Class: admission.Sending}, q.leaveOnceSent(held.points())
+	sent := q.handOver(held.bytes, encodingTime(held.points()))
 	release := sync.OnceFunc(func() {
 		wire.Recycle(held.buffers)
-		memory.Release(sender, kept)
 		sent()
 	})
-	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.cost, Release: release}, nil
+	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.spent(), Release: release}, nil
 }
 
 func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {

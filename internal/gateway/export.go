@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -32,7 +33,7 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 		return gw.metrics.failed(ctx, err)
 	}
 	defer q.end()
-	q.class = admission.Export
+	q.class, q.client = exportClass, q.client+" exports" // what slow readers hold must not count against their charts
 	x := &exporter{q: q, emit: emit}
 	if err := x.step(ctx, q.openSnapshot); err != nil {
 		return err
@@ -51,10 +52,11 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 	q := x.q
 	for after := (series.Series{}); ; {
 		var names []series.Series
-		err := x.step(ctx, func(ctx context.Context) (err error) {
+		err := x.inTurn(ctx, listCost(exportNames), func(ctx context.Context) (err error) {
 			names, err = q.list(ctx, after, exportNames)
 			return err
 		})
+		q.permit.Release()
 		if err == nil && after == (series.Series{}) {
 			err = begin(q.token())
 		}
@@ -85,11 +87,23 @@ type exporter struct {
 func (x *exporter) step(ctx context.Context, f func(context.Context) error) error {
 	limited, cancel := x.q.gw.rt.WithTimeout(ctx, x.q.timeout())
 	defer cancel()
-	x.q.began, x.q.topo, x.q.nodes = x.q.gw.rt.Now(), x.q.gw.cfg.Control.Topology(), nil
+	x.q.began, x.q.topo, x.q.nodes = x.q.gw.rt.Now(), x.q.gw.cfg.Control.Topology(), x.q.gw.cfg.Scatter.NewSession(observer{x.q})
 	if err := f(limited); err != nil {
 		return x.q.gw.metrics.failed(ctx, err)
 	}
 	return nil
+}
+
+// inTurn is step for work that needs a permit, which the caller must release. An export that has begun cannot be
+// refused, so it waits as long as that takes.
+func (x *exporter) inTurn(ctx context.Context, cost admission.Cost, f func(context.Context) error) error {
+	x.q.cost, x.q.began = cost, x.q.gw.rt.Now()
+	req := x.q.asking()
+	req.Patient = true
+	if err := x.q.enter(ctx, req); err != nil {
+		return x.q.gw.metrics.failed(ctx, err)
+	}
+	return x.step(ctx, f)
 }
 
 func (x *exporter) exportSeries(ctx context.Context, names []series.Series) error {
@@ -144,21 +158,11 @@ func (x *exporter) flush(ctx context.Context) error {
 		last := &plans[len(plans)-1]
 		last.active = append(last.active, x.pages[i])
 	}
-	// An export that has begun cannot be refused, so it waits for its turn as long as that takes.
-	if err := x.q.gw.windows[admission.Export].gate.Acquire(ctx, x.q.flow(), x.q.gw.rt.Now(), 1, nil); err != nil {
-		return x.q.gw.metrics.failed(ctx, err)
-	}
-	x.q.takePlace()
-	bytes := 2*stitch.PointBytes*x.points + wire.SeriesBytes
-	if err := x.step(ctx, func(ctx context.Context) error { return x.q.reserve(ctx, bytes, func() {}) }); err != nil {
-		return err
-	}
-	err := x.step(ctx, func(ctx context.Context) error { return x.q.runJobs(ctx, plans, nil) })
-	sender := admission.Flow{Client: x.q.client, Class: admission.Sending}
-	x.q.gw.memory.Exchange(x.q.flow(), bytes, sender, bytes/2)
-	defer x.q.gw.memory.Release(sender, bytes/2)
+	bytes := stitch.PointBytes*x.points + wire.SeriesBytes
+	cost := admission.Cost{Cores: requestTime + time.Duration(x.points)*pointTime, Bytes: 2 * bytes}
+	err := x.inTurn(ctx, cost, func(ctx context.Context) error { return x.q.runJobs(ctx, plans, nil) })
 	if err == nil {
-		defer x.q.leaveOnceSent(int(x.points) / 8)() // Arrow is that much cheaper than JSON
+		defer x.q.handOver(bytes, encodingTime(int(x.points)/8))() // Arrow is that much cheaper than JSON
 	}
 	for i := 0; i < len(x.pages) && err == nil; i++ {
 		if page := x.pages[i]; len(page.T) > 0 {

@@ -13,7 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -21,7 +20,9 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/labels"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -54,8 +55,7 @@ type Config struct {
 	Metrics     prometheus.Registerer
 	MemoryBytes int64 // what all queries together may hold on this node
 	Cores       int
-	// Silent, if set, reports nodes that have stopped sending heartbeats, before any query has to find out.
-	Silent func(cluster.NodeID) bool
+	Scatter     *scatter.Dispatcher
 }
 
 // Gateway answers charts, listings and exports. Its errors are *cluster.Error.
@@ -63,14 +63,11 @@ type Gateway struct {
 	cfg     Config
 	rt      sched.Runtime
 	metrics *metrics
-	peers   *peers
+	peers   *liveness.Table
 	labels  *labels.Directory
-	classes *lru.Cache[uint64, admission.Class] // by query.kind
-	windows [admission.Sending]*window          // by class
-	memory  *admission.Gate                     // in bytes
-	queries atomic.Int64                        // open at this gateway
-
-	outageTil atomic.Int64 // a time.Duration; see noteOutage
+	costs   *costs
+	limiter *admission.Limiter
+	queries atomic.Int64 // open at this gateway
 }
 
 const (
@@ -78,30 +75,20 @@ const (
 	maxQueries = 8192
 )
 
-// SplitMemory divides a node's memory for queries between open queries and the caches.
-func SplitMemory(bytes int64) (queries, caches int64) {
-	bytes = max(bytes, 2*chart.BudgetBytes)
-	caches = min(bytes*3/8, bytes-2*chart.BudgetBytes)
-	return bytes - caches, caches
-}
-
 // New returns a Gateway.
 func New(cfg Config) *Gateway {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	gw := &Gateway{
-		cfg:    cfg,
-		rt:     cfg.Runtime,
-		peers:  newPeers(cfg.Runtime, cfg.Net, cfg.Log),
-		memory: newMemoryGate(cfg.Runtime, cfg.MemoryBytes),
+		cfg:     cfg,
+		rt:      cfg.Runtime,
+		peers:   cfg.Scatter.Peers,
+		costs:   newCosts(),
+		limiter: admission.NewLimiter(cfg.Runtime, cfg.Cores, cfg.MemoryBytes),
 	}
-	for c := range gw.windows {
-		gw.windows[c] = newWindow(gw.rt, admission.Class(c), cfg.Cores)
-	}
-	gw.classes, _ = lru.New[uint64, admission.Class](maxQueries)
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,
-		Local: cfg.Home.Labels, Rank: gw.byHealth,
+		Local: cfg.Home.Labels, Rank: gw.peers.Rank,
 	})
 	return gw
 }
@@ -114,17 +101,22 @@ type query struct {
 	topo   *cluster.Topology
 	cut    cluster.Cut
 	client string
-	class  admission.Class
-	place  *place // in its class's window
+	class  class
 	began  time.Duration
-	salt   uint64
-	nodes  []nodeUse // by NodeID
-	cost   chart.Cost
+	nodes  *scatter.Session
 
-	resolved []*groupPlan  // those with series, in the latest resolve
-	report   *holderReport // of their files; nil until the query is in trouble
-	replies  [][]byte      // which its jobs refer to
-	mentions int           // counts the work requests that it has encoded
+	kind   uint64
+	cost   admission.Cost // as far as it is known
+	permit *admission.Permit
+	// What it has taken so far.
+	used              time.Duration
+	reads, movedBytes int64
+
+	nextDoubt time.Duration // see askHolders
+	resolved  []*groupPlan  // those with series, in the latest resolve
+	report    *holderReport // of their files; nil until the query is in trouble
+	replies   [][]byte      // which its jobs refer to
+	mentions  int           // counts the work requests that it has encoded
 }
 
 // begin checks a scope and counts the query as open. The caller must call end.
@@ -142,8 +134,9 @@ func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 	}
 	q := &query{
 		gw: gw, scope: scope, spec: stitch.Spec{Start: scope.Start, End: scope.End},
-		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(), salt: gw.rt.Rand(),
+		topo: gw.cfg.Control.Topology(), client: scope.Client, began: gw.rt.Now(),
 	}
+	q.nodes = gw.cfg.Scatter.NewSession(observer{q})
 	if q.topo == nil {
 		return nil, unavailable("this node has not joined its cluster yet", q.wholeScope())
 	}
@@ -155,7 +148,7 @@ func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 }
 
 func (q *query) end() {
-	q.leave()
+	q.permit.Release()
 	wire.Recycle(q.replies)
 	q.gw.queries.Add(-1)
 }
@@ -163,5 +156,13 @@ func (q *query) end() {
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
 
 func (q *query) ticket() wire.Ticket {
-	return wire.Ticket{Client: q.client, Class: uint8(q.class), Age: q.gw.rt.Now() - q.began}
+	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began}
+}
+
+// spent returns the figures that an answer carries.
+func (q *query) spent() chart.Cost {
+	return chart.Cost{
+		Rounds: q.nodes.Rounds, Requests: q.nodes.Calls, Nodes: q.nodes.Nodes, Hedges: q.nodes.Hedges,
+		MovedBytes: q.movedBytes, ReservedBytes: q.cost.Bytes,
+	}
 }

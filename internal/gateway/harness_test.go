@@ -10,12 +10,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/query/worker"
@@ -75,13 +76,14 @@ func newWorld(seed uint64, nodes, groups int) *world {
 	for i := range nodes {
 		n := &testNode{w: w, id: cluster.NodeID(i + 1), process: w.NewProcess()}
 		n.endpoint = w.net.Attach(n.id, n.process)
-		queryBytes, cacheBytes := SplitMemory(256 << 20)
-		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, cacheBytes)
+		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, 96<<20)
+		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: 2, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
 			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Caches: caches, Cores: 2,
 		})
 		n.gateway = New(Config{
-			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Control: n, Home: n, Caches: caches, MemoryBytes: queryBytes, Cores: 2,
+			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Control: n, Home: n, Caches: caches, MemoryBytes: 160 << 20, Cores: 2,
+			Scatter: scatter.New(n.process, peers),
 		})
 		w.nodes, w.topo.Nodes = append(w.nodes, n), append(w.topo.Nodes, cluster.Node{ID: n.id})
 	}
@@ -308,15 +310,8 @@ func (w *world) compare(req *chart.Request, answer *chart.Answer) error {
 func (w *world) checkIdle() {
 	w.Main().Sleep(30 * time.Second)
 	for _, n := range w.nodes {
-		e := n.gateway
-		for c, window := range e.windows {
-			if held, _ := window.gate.State(); !n.process.Dead() && !window.gate.Idle() {
-				w.Failf("node %d still has %d places taken by class %v", n.id, held, admission.Class(c))
-			}
-		}
-		if held, _ := e.memory.State(); !n.process.Dead() &&
-			(!e.memory.Idle() || !n.worker.Idle() || e.queries.Load() != 0) {
-			w.Failf("node %d is not idle: %d bytes held", n.id, held)
+		if s := n.gateway.limiter.State(); !n.process.Dead() && (!s.Idle || !n.worker.Idle() || n.gateway.queries.Load() != 0) {
+			w.Failf("node %d is not idle: %+v", n.id, s)
 		}
 	}
 }

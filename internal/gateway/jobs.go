@@ -2,8 +2,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -29,10 +29,10 @@ type owner struct {
 // calls restart, which replaces the plan's pieces and jobs.
 func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) error {
 	s := &steps{q: q, ctx: ctx}
-	var tasks []task
+	var tasks []scatter.Task
 	for {
 		s.round.Steps, s.owners, tasks = s.round.Steps[:0], s.owners[:0], tasks[:0]
-		q.forget()
+		q.nodes.Refresh()
 		for i := range plans {
 			p := &plans[i]
 			if p.resplit {
@@ -46,7 +46,7 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 				}
 				for _, step := range s.round.Steps[len(tasks):] {
 					s.owners = append(s.owners, owner{p, job})
-					tasks = append(tasks, task{sites: &p.pieces[step.Piece].sites, work: int64(step.Work)})
+					tasks = append(tasks, scatter.Task{Sites: &p.pieces[step.Piece].Sites, Work: wire.WorkTime(int64(step.Work))})
 				}
 			}
 			p.active = still
@@ -55,8 +55,8 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 			return nil
 		}
 		err := q.runRound(ctx, s, tasks)
-		if _, ok := errors.AsType[*timeoutError](err); ok {
-			return unavailable(err.Error(), append(s.unanswered(tasks), q.outOfReach(plans)...))
+		if isTimeout(err) {
+			return unavailable(q.explain(err), append(s.unanswered(tasks), q.outOfReach(plans)...))
 		}
 		if err != nil {
 			return err

@@ -22,31 +22,36 @@ func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (s
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
 	defer q.end()
-	q.class = admission.Listing
+	q.class = listingClass
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
 	if err := q.admit(limited); err != nil {
+		return "", nil, gw.metrics.failed(ctx, err)
+	}
+	if err := q.reserve(limited, listCost(limit), nil); err != nil {
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
 	found, err := q.list(limited, series.Series{}, limit)
 	if err != nil {
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
-	q.finish()
+	q.learn()
+	q.permit.Finish()
 	gw.metrics.answered(q)
 	return q.token(), found, nil
+}
+
+// listCost returns what a listing of at most so many names may take.
+func listCost(limit int) admission.Cost {
+	const nameBytes = 256
+	names := int64(min(limit, chart.BudgetBytes/nameBytes))
+	return admission.Cost{Cores: requestTime, Bytes: names * nameBytes}
 }
 
 // list returns the first limit series of the scope that come after the given one, if it is not zero.
 func (q *query) list(ctx context.Context, after series.Series, limit int) ([]series.Series, error) {
 	found := slices.DeleteFunc(slices.Clone(q.scope.Exact), func(s series.Series) bool { return !wire.IsAfter(s, after) })
 	if all := len(q.scope.Selectors)+len(q.scope.Exact) == 0; all || len(q.scope.Selectors) > 0 {
-		const nameBytes = 256
-		bytes := min(chart.BudgetBytes, int64(min(limit, wire.MaxSeries*4))*nameBytes)
-		if err := q.reserve(ctx, bytes, func() {}); err != nil {
-			return nil, err
-		}
-		defer q.gw.memory.Release(q.flow(), bytes)
 		reduce := wire.Reduction{DropName: q.scope.Reduce.DropName, Keep: q.scope.Reduce.Keep, Others: uint8(q.scope.Reduce.Others)}
 		matches, err := q.listMatches(ctx, wire.ResolveRequest{All: all, Selectors: q.scope.Selectors, After: after, Reduce: reduce}, limit)
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -24,23 +23,9 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 	gauge := func(name, help string, value func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help}, func() float64 { return float64(value()) })
 	}
-	gauge("reserved_bytes", "Memory that queries have reserved at this gateway.", func() int64 {
-		held, _ := gw.memory.State()
-		return held
-	})
-	gauge("waiting_for_memory", "Queries that wait for memory at this gateway.", func() int64 {
-		_, waiters := gw.memory.State()
-		return int64(waiters)
-	})
-	gauge("nodes_down", "Nodes that this gateway avoids because they do not answer.", func() int64 { return int64(gw.peers.countDown()) })
-	for c := range admission.Sending {
-		byClass := func(name, help string, value func(size float64, waiters int) float64) {
-			with.NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_query_" + name, Help: help, ConstLabels: prometheus.Labels{"class": c.String()}},
-				func() float64 { return value(gw.windows[c].status()) })
-		}
-		byClass("window", "Queries that this gateway would run at once.", func(size float64, _ int) float64 { return size })
-		byClass("waiting_for_window", "Queries that wait for their turn at this gateway.", func(_ float64, waiters int) float64 { return float64(waiters) })
-	}
+	gauge("reserved_bytes", "Memory that queries have reserved at this gateway.", func() int64 { return gw.limiter.State().InFlight.Bytes })
+	gauge("nodes_down", "Nodes that this node avoids because they do not answer.", func() int64 { return int64(gw.peers.CountDown()) })
+	gw.limiter.Register(reg, "queries")
 	gauge("copy_bytes", "Memory that holds this gateway's copies of popular runs.", func() int64 { return gw.cfg.Caches.Runs.Size() + gw.cfg.Caches.Heads.Size() })
 	with.NewCounterFunc(counter("copied_bytes", "Bytes of popular runs that this gateway has fetched."), func() float64 { return float64(gw.cfg.Caches.Runs.Fetched()) })
 	m := &metrics{
@@ -63,9 +48,9 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 }
 
 func (m *metrics) answered(q *query) {
-	m.waits.WithLabelValues(q.class.String()).Observe((q.gw.rt.Now() - q.began).Seconds())
-	m.requests.Add(float64(q.cost.Requests))
-	m.moved.Add(float64(q.cost.MovedBytes))
+	m.waits.WithLabelValues(string(q.class)).Observe((q.gw.rt.Now() - q.began).Seconds())
+	m.requests.Add(float64(q.nodes.Calls))
+	m.moved.Add(float64(q.movedBytes))
 }
 
 // failed counts a failure, and returns it as a *cluster.Error. ctx is the client's.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 )
@@ -19,7 +20,13 @@ type holderReport struct {
 // askHolders is called whenever some work has nowhere to go. Unless that may be a passing fault, it asks every
 // holder about the query's files, once, and without waiting for the answers.
 func (q *query) askHolders(ctx context.Context) {
-	if q.report != nil || q.gw.rt.Now()-q.began < q.timeout()/8 {
+	now := q.gw.rt.Now()
+	if now-q.began < q.timeout()/8 || now < q.nextDoubt {
+		return
+	}
+	q.nextDoubt = now + tuning.DownAfter
+	q.doubtSources()
+	if q.report != nil {
 		return
 	}
 	report, e := &holderReport{sound: map[cluster.FileID][]cluster.NodeID{}}, q.gw
@@ -59,4 +66,15 @@ func (r *holderReport) holders(file *cluster.FileRef) []cluster.NodeID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.Clone(r.sound[file.ID])
+}
+
+// doubtSources pings the nodes that have some of the query's data, and no others: in a large cluster,
+// each ping may need a new connection.
+func (q *query) doubtSources() {
+	for _, g := range q.resolved {
+		q.gw.peers.Doubt(q.topo.Groups[g.at.Group].Members()...)
+		for _, file := range g.Files {
+			q.gw.peers.Doubt(file.Holders...)
+		}
+	}
 }

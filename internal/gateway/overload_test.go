@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -114,7 +115,7 @@ func TestDistanceIsNotOverload(t *testing.T) {
 	w := newWorld(4, 6, 4)
 	w.net.MinDelay, w.net.MaxDelay = 70*time.Millisecond, 72*time.Millisecond
 	w.addWalks("b", 60, 2, 500, 0)
-	w.nodes[0].gateway.memory = newMemoryGate(w.nodes[0].process, 1<<30) // so that only the window limits it
+	w.nodes[0].gateway.limiter = admission.NewLimiter(w.nodes[0].process, 2, 1<<30) // so that memory does not limit it
 	users := &crowd{req: request("b", 900), count: 300, every: 25 * time.Millisecond, gateways: w.nodes[:1]}
 	w.run(t, func() { w.release(users) })
 	if users.answered != users.count {
@@ -191,7 +192,6 @@ func TestReplicasThatAreBehindAreNotOverload(t *testing.T) {
 	w.addWalks("a", 1, 0, 0, 200)
 	for _, n := range w.nodes {
 		n.behind = true
-		n.gateway.peers.jammedTil = time.Hour // as on a busy cluster
 	}
 	users := &crowd{req: request("a", 10), count: 2000, every: 5 * time.Millisecond}
 	w.run(t, func() {

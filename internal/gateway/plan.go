@@ -5,6 +5,8 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -13,7 +15,7 @@ import (
 type groupPlan struct {
 	wire.GroupPlan
 	at          wire.GroupAt
-	replicas    *sites
+	replicas    *scatter.Sites
 	headsWanted bool
 	mention
 	sent []mention // for each file
@@ -35,7 +37,7 @@ type plan struct {
 
 // piece is adjacent segments that one node can read.
 type piece struct {
-	sites
+	scatter.Sites
 	first, last int64
 	segments    []wire.Segment
 	runs        []uint32
@@ -68,11 +70,14 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 	for i := range p.Segments {
 		s := &p.Segments[i]
 		at := p.group.sitesOf(s, p.Runs[run:run+int(s.Runs)])
-		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.nodes, q.gw.cfg.Net.Self())) {
+		if s.Runs > 0 {
+			at.Key = uint64(p.group.at.Group)<<32 | uint64(p.ID) + 1
+		}
+		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self())) {
 			at = q.withSelf(at)
 		}
-		if n := len(p.pieces); n == 0 || !merge || !q.absorb(&p.pieces[n-1].sites, at) {
-			p.pieces = append(p.pieces, piece{sites: at, first: s.First})
+		if n := len(p.pieces); n == 0 || !merge || !q.absorb(&p.pieces[n-1].Sites, at) {
+			p.pieces = append(p.pieces, piece{Sites: at, first: s.First})
 			open.segment, open.run, open.loose = i, run, loose
 		}
 		run, loose = run+int(s.Runs), loose+int(s.Loose)*stitch.PointBytes
@@ -82,8 +87,8 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 	}
 	for i := range p.pieces {
 		pc := &p.pieces[i]
-		if pc.nodes == nil { // all its points came with the plan
-			pc.sites = sites{nodes: []cluster.NodeID{q.gw.cfg.Net.Self()}, near: 1}
+		if pc.Nodes == nil { // all its points came with the plan
+			pc.Sites = scatter.Sites{Nodes: []cluster.NodeID{q.gw.cfg.Net.Self()}, Near: 1}
 		}
 		for k := 0; k < len(pc.runs) && len(p.Holes) > 0; k++ {
 			pc.holes = append(pc.holes, p.Holes.In(p.group.Files[pc.runs[k]].ID)...)
@@ -92,89 +97,87 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 }
 
 // sitesOf returns where a segment can be read. No nodes means anywhere.
-func (g *groupPlan) sitesOf(s *wire.Segment, runs []uint32) sites {
-	var at sites
+func (g *groupPlan) sitesOf(s *wire.Segment, runs []uint32) scatter.Sites {
+	var at scatter.Sites
 	if s.AtHome {
-		at = sites{nodes: g.replicas.nodes, near: g.replicas.near}
+		at = scatter.Sites{Nodes: g.replicas.Nodes, Near: g.replicas.Near}
 	}
 	for _, run := range runs {
 		holders := g.Files[run].Holders
-		if at.nodes == nil {
-			at = sites{nodes: holders, near: len(holders)}
+		if at.Nodes == nil {
+			at = scatter.Sites{Nodes: holders, Near: len(holders)}
 		}
-		if slices.Equal(at.nodes, holders) {
+		if slices.Equal(at.Nodes, holders) {
 			continue
 		}
 		var near, far []cluster.NodeID
-		for i, id := range at.nodes {
-			if i < at.near && slices.Contains(holders, id) {
+		for i, id := range at.Nodes {
+			if i < at.Near && slices.Contains(holders, id) {
 				near = append(near, id)
 			} else {
 				far = append(far, id)
 			}
 		}
 		for _, id := range holders {
-			if !s.AtHome && len(near)+len(far) < 64 && !slices.Contains(at.nodes, id) {
+			if !s.AtHome && len(near)+len(far) < 64 && !slices.Contains(at.Nodes, id) {
 				far = append(far, id)
 			}
 		}
-		at = sites{nodes: append(near, far...), near: len(near)}
+		at = scatter.Sites{Nodes: append(near, far...), Near: len(near)}
 	}
 	return at
 }
 
 // withSelf adds this node to the near ones, unless one of those is idler. It must be decided now, because
 // pieces that only this node can read together are joined, and then have nowhere else to go.
-func (q *query) withSelf(at sites) sites {
+func (q *query) withSelf(at scatter.Sites) scatter.Sites {
 	self := q.gw.cfg.Net.Self()
-	if at.nodes == nil || slices.Contains(at.nodes[:at.near], self) || len(at.nodes) == 64 {
+	if at.Nodes == nil || slices.Contains(at.NearNodes(), self) || len(at.Nodes) == 64 {
 		return at
 	}
-	own := q.node(self).load
-	if slices.ContainsFunc(at.nodes[:at.near], func(id cluster.NodeID) bool { n := q.node(id); return n.health == healthy && n.load < own }) {
+	own := q.nodes.Price(self)
+	if slices.ContainsFunc(at.NearNodes(), func(id cluster.NodeID) bool {
+		return q.nodes.Health(id) == liveness.Healthy && q.nodes.Price(id) < own
+	}) {
 		return at
 	}
-	nodes := append(make([]cluster.NodeID, 0, len(at.nodes)+1), self)
-	for _, id := range at.nodes {
+	nodes := append(make([]cluster.NodeID, 0, len(at.Nodes)+1), self)
+	for _, id := range at.Nodes {
 		if id != self {
 			nodes = append(nodes, id)
 		}
 	}
-	return sites{nodes: nodes, near: at.near + 1}
+	return scatter.Sites{Nodes: nodes, Near: at.Near + 1}
 }
 
-// absorb narrows into to the nodes that can read next as well, if some of the healthiest can.
-func (q *query) absorb(into *sites, next sites) bool {
-	if next.nodes == nil || into.near == next.near && slices.Equal(into.nodes, next.nodes) {
+// absorb narrows into to the nodes that can read next as well, if some of the healthiest can. Where files exceed
+// the caches, that must take neither part from its owner, or a run would be cached once for each way to join it.
+func (q *query) absorb(into *scatter.Sites, next scatter.Sites) bool {
+	if next.Nodes == nil || into.Near == next.Near && slices.Equal(into.Nodes, next.Nodes) {
+		into.Key = max(into.Key, next.Key)
 		return true
 	}
-	if into.nodes == nil {
+	if into.Nodes == nil {
 		*into = next
 		return true
 	}
-	good := max(q.bestHealth(into), q.bestHealth(&next))
+	good := max(q.nodes.BestHealth(into.NearNodes()), q.nodes.BestHealth(next.NearNodes()))
 	var buffer [8]cluster.NodeID
 	shared := buffer[:0]
-	for _, id := range into.nodes[:into.near] {
-		if slices.Contains(next.nodes[:next.near], id) && q.node(id).health <= min(good, shunned) {
+	for _, id := range into.NearNodes() {
+		if slices.Contains(next.NearNodes(), id) && q.nodes.Health(id) <= min(good, liveness.Shunned) {
 			shared = append(shared, id)
 		}
 	}
-	if len(shared) == 0 {
+	loses := func(owner cluster.NodeID) bool { return owner != 0 && !slices.Contains(shared, owner) }
+	if len(shared) == 0 || loses(q.nodes.Owner(into)) || loses(q.nodes.Owner(&next)) {
 		return false
 	}
-	if len(shared) < len(into.nodes) {
-		*into = sites{nodes: slices.Clone(shared), near: len(shared)}
+	if len(shared) < len(into.Nodes) {
+		into.Nodes, into.Near = slices.Clone(shared), len(shared)
 	}
+	into.Key = max(into.Key, next.Key)
 	return true
-}
-
-func (q *query) bestHealth(at *sites) health {
-	best := down
-	for _, id := range at.nodes[:at.near] {
-		best = min(best, q.node(id).health)
-	}
-	return best
 }
 
 // shapes returns the pieces as package stitch sees them.

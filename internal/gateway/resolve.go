@@ -2,20 +2,21 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
 const (
-	travelPoints      = 128 << 10 // unsealed points that a query's plans may carry
-	leastTravelPoints = 4 << 10   // for one group
-	resolveWork       = 200       // for one group
-	listWork          = 200_000
+	travelPoints      = 128 << 10             // unsealed points that a query's plans may carry
+	leastTravelPoints = 4 << 10               // for one group
+	resolveWork       = 10 * time.Microsecond // for one group
+	listWork          = 10 * time.Millisecond
 )
 
 // resolution is the round that asks each home group about its series.
@@ -45,8 +46,8 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 		ask := &asks[cluster.HomeOf(s.Device, len(asks))]
 		ask.Exact = append(ask.Exact, s)
 	}
-	var tasks []task
-	work := int64(resolveWork)
+	var tasks []scatter.Task
+	work := resolveWork
 	if req.Names > 0 {
 		work = listWork
 	}
@@ -59,7 +60,7 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 				ask.Heads = q.gw.cfg.Caches.Heads.Spans(ask.Group)
 			}
 			req.Groups = append(req.Groups, ask)
-			tasks = append(tasks, task{sites: &sites{nodes: members, near: len(members)}, work: work})
+			tasks = append(tasks, scatter.Task{Sites: scatter.AnyOf(members), Work: work})
 		}
 	}
 	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
@@ -72,12 +73,12 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 	var found []*groupPlan
 	for i, g := range r.groups {
 		if g != nil && g.Bill.Series > 0 {
-			g.replicas = tasks[i].sites
+			g.replicas = tasks[i].Sites
 			found = append(found, g)
 		}
 	}
-	if _, ok := errors.AsType[*timeoutError](err); ok {
-		return nil, unavailable(err.Error(), append(r.unanswered(), q.outOfReach(plansOf(found))...))
+	if isTimeout(err) {
+		return nil, unavailable(q.explain(err), append(r.unanswered(), q.outOfReach(plansOf(found))...))
 	}
 	return found, err
 }

@@ -43,8 +43,9 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 		})
 		for i := range p.pieces {
 			pc := &p.pieces[i]
-			if pc.weight = int64(job.Work(i)); pc.nodes[0] == q.gw.cfg.Net.Self() {
-				q.node(pc.nodes[0]).load += pc.weight // for withSelf
+			pc.Weight = wire.WorkTime(int64(job.Work(i)))
+			if pc.Nodes[0] == q.gw.cfg.Net.Self() {
+				q.nodes.Assign(pc.Nodes[0], pc.Weight) // for withSelf
 			}
 		}
 		if p.jobs = []stitch.Job{job}; q.spec.GapNanos > 0 {
@@ -53,7 +54,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 		p.active = slices.Clone(p.jobs)
 	}
 	for from, to := 0, 0; from < len(plans); from = to {
-		q.forget()
+		q.nodes.Refresh()
 		for segments := 0; to < len(plans) && segments < waveSegments; to++ {
 			start(&plans[to])
 			segments += len(plans[to].Segments)
@@ -88,7 +89,7 @@ func (s *lineBuffers) points() (n int) {
 func (q *query) visit(here []bool, p *plan) []bool {
 	raw, _ := p.Size()
 	here = q.gw.cfg.Caches.Runs.Visit(here, p.SeriesPlan, p.group.Files, stitch.PointBytes*min(raw, int64(q.spec.Points)))
-	if !slices.Contains(p.group.replicas.nodes, q.gw.cfg.Net.Self()) {
+	if !slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self()) {
 		q.gw.cfg.Caches.Heads.Note(p.group.at.Group, p.SeriesPlan, here[max(0, len(here)-2)]) // by the runs just before the head
 	}
 	return here

@@ -1,12 +1,12 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -32,7 +32,7 @@ func (q *query) askScout(ctx context.Context, req wire.ScoutRequest) []bool {
 	defer cancel()
 	groups := min(1+len(q.topo.Nodes)/nodesPerScoutGroup, len(q.topo.Groups))
 	scouts, s := q.topo.Groups[int(q.gw.cfg.Net.Self())%groups].Replicas, &scouting{req: req}
-	_ = q.runRound(ctx, s, []task{{sites: &sites{nodes: scouts, near: len(scouts)}, work: resolveWork}})
+	_ = q.runRound(ctx, s, []scatter.Task{{Sites: scatter.AnyOf(scouts), Work: resolveWork}})
 	return s.selected
 }
 
@@ -52,18 +52,6 @@ func (s *scouting) accept(_ int32, data []byte) error {
 }
 
 func (*scouting) withdraw(int32) bool { return true }
-
-// byHealth returns the nodes with the healthiest first.
-func (gw *Gateway) byHealth(nodes []cluster.NodeID) []cluster.NodeID {
-	rank := func(id cluster.NodeID) health {
-		h, _ := gw.peers.assess(id)
-		if gw.cfg.Silent != nil && gw.cfg.Silent(id) {
-			return max(h, shunned)
-		}
-		return h
-	}
-	return slices.SortedStableFunc(slices.Values(nodes), func(a, b cluster.NodeID) int { return cmp.Compare(rank(a), rank(b)) })
-}
 
 // selectGroups says which groups may have series that the selectors match, and whether this node should
 // refresh its lists.
@@ -85,10 +73,10 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (selected 
 }
 
 // refreshFrom refreshes the lists from the replicas that the query has just used, as their connections are open.
-func (q *query) refreshFrom(asks []wire.GroupAsk, tasks []task) {
+func (q *query) refreshFrom(asks []wire.GroupAsk, tasks []scatter.Task) {
 	used := make([][]cluster.NodeID, len(q.cut))
 	for i, ask := range asks {
-		used[ask.Group] = []cluster.NodeID{tasks[i].last}
+		used[ask.Group] = []cluster.NodeID{tasks[i].Last}
 	}
 	q.gw.labels.Refresh(q.gw.cfg.Control.Labeled(), func(g int) []cluster.NodeID { return used[g] })
 }

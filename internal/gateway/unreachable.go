@@ -6,6 +6,8 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/scatter"
 )
 
 // everySeries stands for the selector of a scope that has none.
@@ -45,9 +47,9 @@ func gapsOf(scope *chart.Scope) []cluster.Gap {
 }
 
 // unanswered names the pieces whose steps did not come back.
-func (s *steps) unanswered(tasks []task) (gaps []cluster.Gap) {
+func (s *steps) unanswered(tasks []scatter.Task) (gaps []cluster.Gap) {
 	for i := range tasks {
-		if p := s.owners[i].plan; !tasks[i].done {
+		if p := s.owners[i].plan; !tasks[i].Done() {
 			pc := &p.pieces[s.round.Steps[i].Piece]
 			gaps = append(gaps, cluster.Gap{Series: p.Series.String(), Start: pc.first, End: pc.last + 1})
 		}
@@ -58,13 +60,13 @@ func (s *steps) unanswered(tasks []task) (gaps []cluster.Gap) {
 // outOfReach names the segments that need nodes which are all down or lack the file. A query that stops at one
 // round has not asked for all of them. Neighbours are joined, since the series has no points between them.
 func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
-	q.forget()
-	allDown := func(nodes []cluster.NodeID) bool { return q.bestHealth(&sites{nodes: nodes, near: len(nodes)}) == down }
+	q.nodes.Refresh()
+	allDown := func(nodes []cluster.NodeID) bool { return q.nodes.BestHealth(nodes) >= liveness.Quiet }
 	for i := range plans {
 		p, joined := &plans[i], false
 		runs := p.Runs
 		for _, s := range p.Segments {
-			lost := s.AtHome && allDown(p.group.replicas.nodes) ||
+			lost := s.AtHome && allDown(p.group.replicas.Nodes) ||
 				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.report.holders(&p.group.Files[run])) })
 			switch runs = runs[s.Runs:]; {
 			case lost && joined:

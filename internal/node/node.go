@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,10 +20,13 @@ import (
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/gateway"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/query/worker"
@@ -63,8 +67,7 @@ type Config struct {
 	// Self is how the node can be reached now. If it has no Addr, the topology's entry stays as it is.
 	Self cluster.Node
 
-	HeadBytes    int64 // for unsealed points
-	QueryBytes   int64 // for all queries together
+	Memory       tuning.Shares
 	DiskReserve  int64 // zero is the default
 	Cores        int
 	DeadAfter    time.Duration // zero is control.DefaultDeadAfter
@@ -81,10 +84,12 @@ type Node struct {
 	Space   *space.Watch
 	Home    *home.Service
 	Writer  *write.Client
+	Door    *write.Door // Writer, for clients
 	Repair  *repair.Auditor
 	Query   *gateway.Gateway
 
 	cfg      Config
+	opened   atomic.Bool // Host and Control are set
 	service  *control.Service
 	changing sched.Semaphore // held while replicas are started, removed or overridden
 
@@ -111,8 +116,14 @@ func Open(cfg Config) (*Node, error) {
 	if usage := disk.Usage(); cfg.LogTuning.SegmentBytes == 0 && usage.Reserve < 256<<20 {
 		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back room a segment at a time
 	}
+	endpoint := wire.NewEndpoint(cfg.Runtime, cfg.Net)
+	peers := liveness.New(liveness.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
+		Missed: func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
+	})
+	dispatcher := scatter.New(cfg.Runtime, peers)
 	n.Store, err = holder.Open(holder.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
+		Scatter: dispatcher, Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
@@ -133,14 +144,15 @@ func Open(cfg Config) (*Node, error) {
 		}
 	}
 	n.Control = control.NewClient(control.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, Host: n.Host, Log: cfg.Log, Metrics: cfg.Metrics,
+		Runtime: cfg.Runtime, Net: cfg.Net, Peers: peers, Host: n.Host, Log: cfg.Log, Metrics: cfg.Metrics,
 		Topology: cfg.Topology, Self: cfg.Self, DeadAfter: cfg.DeadAfter,
 	})
+	n.opened.Store(true)
 	n.service = control.NewService(n.Control)
 	router := n.Control.Router()
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
-		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.HeadBytes, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
+		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
 	})
 	n.Writer = write.New(write.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, BulkPoints: n.Home.Tuning.BulkPoints,
@@ -149,16 +161,16 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Store: n.Store,
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
-	queryBytes, cacheBytes := gateway.SplitMemory(cfg.QueryBytes)
-	endpoint, caches := wire.NewEndpoint(cfg.Runtime, cfg.Net), cache.New(cfg.Runtime, cfg.Net, cacheBytes)
+	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
+	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores,
 	})
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
-		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: queryBytes, Cores: cfg.Cores,
-		Silent: func(id cluster.NodeID) bool { return n.Host.Silent(id) || n.Control.Absent(id) },
+		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
+		Scatter: dispatcher,
 	})
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)

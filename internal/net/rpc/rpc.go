@@ -56,18 +56,26 @@ func NewMethod[Req, Reply any, PReq Message[Req], PReply Message[Reply]](name st
 
 // Call runs the method on a node.
 func (m Method[Req, Reply, PReq, PReply]) Call(ctx context.Context, net Caller, to cluster.NodeID, req *Req) (*Reply, error) {
-	data, err := PReq(req).MarshalMsg(nil)
-	if err != nil {
-		return nil, fmt.Errorf("encode %s: %w", m.name, err)
+	return m.Prepare(net, to, req)(ctx)
+}
+
+// Prepare encodes a request now, and returns the function that makes the call.
+func (m Method[Req, Reply, PReq, PReply]) Prepare(net Caller, to cluster.NodeID, req *Req) func(context.Context) (*Reply, error) {
+	request, err := PReq(req).MarshalMsg(nil)
+	return func(ctx context.Context) (*Reply, error) {
+		if err != nil {
+			return nil, fmt.Errorf("encode %s: %w", m.name, err)
+		}
+		data, err := net.Call(ctx, to, m.name, request)
+		if err != nil {
+			return nil, err
+		}
+		reply := new(Reply)
+		if _, err := PReply(reply).UnmarshalMsg(data); err != nil {
+			return nil, fmt.Errorf("decode the reply to %s: %w", m.name, err)
+		}
+		return reply, nil
 	}
-	if data, err = net.Call(ctx, to, m.name, data); err != nil {
-		return nil, err
-	}
-	reply := new(Reply)
-	if _, err := PReply(reply).UnmarshalMsg(data); err != nil {
-		return nil, fmt.Errorf("decode the reply to %s: %w", m.name, err)
-	}
-	return reply, nil
 }
 
 // Handle makes f answer the method on this node.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -35,7 +36,7 @@ func (a absent) Export(_ context.Context, scope *chart.Scope, _ func(string) err
 	return a.failure(scope)
 }
 
-func (a absent) Write(ctx context.Context, _ []batch.Part) ([]batch.Outcome, error) {
+func (a absent) Write(ctx context.Context, _ write.Sender, _ []batch.Part) ([]batch.Outcome, error) {
 	return nil, a.check(ctx)
 }
 
@@ -46,3 +47,5 @@ func (a absent) Delete(ctx context.Context, _ *chart.Deletion, _ func(chart.Dele
 }
 
 func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) }
+
+func (a absent) Check(write.Sender) error { return nil }

@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/api/influxql"
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 )
@@ -75,7 +76,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: n.Query, Writer: n.Writer, Seal: n.Home.Seal, Delete: n.Home.Delete, Groups: func() int { return groups },
+			Querier: n.Query, Writer: n.Door, Seal: n.Home.Seal, Delete: n.Home.Delete, Groups: func() int { return groups },
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 		},
@@ -84,7 +85,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 }
 
 func (s *server) install(cfg api.Config) {
-	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, s.cfg.Memory/5, s.cfg.SlowQuery
+	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, tuning.Split(s.cfg.Memory).Writes, s.cfg.SlowQuery
 	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
 	inner := api.New(cfg)

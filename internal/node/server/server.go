@@ -19,6 +19,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
@@ -174,8 +175,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	n, err := node.Open(node.Config{
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: metrics,
 		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
-		// The rest is for write requests, the log, the index of series and garbage.
-		HeadBytes: s.cfg.Memory / 4, QueryBytes: s.cfg.Memory / 3, DiskReserve: s.cfg.DiskReserve,
+		Memory: tuning.Split(s.cfg.Memory), DiskReserve: s.cfg.DiskReserve,
 	})
 	if err != nil {
 		return false, err

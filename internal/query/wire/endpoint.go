@@ -3,9 +3,11 @@ package wire
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
@@ -17,8 +19,25 @@ type Endpoint struct {
 	rt       sched.Runtime
 	net      rpc.Network
 	handlers map[string]Handler
-	// Backlog is the work that this node has taken and not finished. Every reply carries it.
+	// Backlog is the work that this node has taken and not finished.
 	Backlog atomic.Int64
+	// Queued, if set, returns the work that waits for a core as measured, which shows what Backlog underrates.
+	Queued func() time.Duration
+	// Disk, if set, says how long the reads that are queued will take, and whether this node's files exceed its cache.
+	// It must be cheap, and be set before the first call.
+	Disk func() (backlog time.Duration, cold bool)
+}
+
+// Load is what every reply and ping says of this node.
+func (e *Endpoint) Load() liveness.Load {
+	load := liveness.Load{Work: WorkTime(e.Backlog.Load())}
+	if e.Queued != nil {
+		load.Work = max(load.Work, e.Queued())
+	}
+	if e.Disk != nil {
+		load.Disk, load.Cold = e.Disk()
+	}
+	return load
 }
 
 // NewEndpoint returns an Endpoint with no methods.
@@ -32,7 +51,7 @@ func (e *Endpoint) Handle(method string, serve Handler) {
 		arrived := e.rt.Now()
 		r, err := serve(ctx, request)
 		if err == nil {
-			r.Took, r.Backlog = e.rt.Now()-arrived, e.Backlog.Load()
+			r.Took, r.Load = e.rt.Now()-arrived, e.Load()
 		}
 		return r, err
 	}

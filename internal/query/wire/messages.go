@@ -48,11 +48,15 @@ type Spec struct {
 }
 
 type replyHeader struct {
-	Backlog int64
+	Backlog time.Duration
 	Took    time.Duration // from the request's arrival
 	Waited  time.Duration // the part of that spent waiting for a core
 	Sizes   []int         // of each result's data, or -1 for the next of Errors
 	Errors  []cluster.Error
+	Used    time.Duration
+	Reads   int64
+	Disk    time.Duration
+	Cold    bool
 }
 
 type ResolveRequest struct {
@@ -179,3 +183,8 @@ type ScoutRequest struct {
 
 // ChunkWork is how much of WorkTask.Work a core does in one turn: about half a millisecond.
 const ChunkWork = 10_000
+
+// WorkTime returns about how long a core takes over some WorkTask.Work.
+func WorkTime(work int64) time.Duration {
+	return time.Duration(work) * 500 * time.Microsecond / ChunkWork
+}

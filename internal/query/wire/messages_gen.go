@@ -2062,9 +2062,9 @@ func (z *WorkTask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendInt64(o, z.Backlog)
+	// array header, size 9
+	o = append(o, 0x99)
+	o = msgp.AppendDuration(o, z.Backlog)
 	o = msgp.AppendDuration(o, z.Took)
 	o = msgp.AppendDuration(o, z.Waited)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sizes)))
@@ -2079,6 +2079,10 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendDuration(o, z.Used)
+	o = msgp.AppendInt64(o, z.Reads)
+	o = msgp.AppendDuration(o, z.Disk)
+	o = msgp.AppendBool(o, z.Cold)
 	return
 }
 
@@ -2091,7 +2095,7 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		z.Backlog, bts, err = msgp.ReadInt64Bytes(bts)
+		z.Backlog, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Backlog")
 			return
@@ -2157,6 +2161,38 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Used, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Used")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Reads, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Reads")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Disk, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Disk")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Cold, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cold")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2171,9 +2207,10 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *replyHeader) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
+	s = 1 + msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.ArrayHeaderSize + (len(z.Sizes) * (msgp.IntSize)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
+	s += msgp.DurationSize + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
 	return
 }

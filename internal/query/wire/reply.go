@@ -7,16 +7,20 @@ import (
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 )
 
 // Reply answers both kinds of request, with a result for each group or task.
 //
 // Between nodes it is a replyHeader and then the results' data, each at its aligned offset.
 type Reply struct {
-	Backlog      int64
-	Took, Waited time.Duration
-	Results      []Result
-	Buffers      [][]byte // hold the results' data, and belong to the reply
+	Load    liveness.Load
+	Took    time.Duration // from the request's arrival
+	Waited  time.Duration // the part of that spent waiting for a core
+	Used    time.Duration // on cores, summed
+	Reads   int64         // requests to the disk
+	Results []Result
+	Buffers [][]byte // hold the results' data, and belong to the reply
 }
 
 // Result is the outcome of one group or task.
@@ -35,7 +39,11 @@ func Aligned(offset, size int) int {
 }
 
 func (r *Reply) encode() []byte {
-	header, size := replyHeader{Backlog: r.Backlog, Took: r.Took, Waited: r.Waited, Sizes: make([]int, len(r.Results))}, 0
+	header := replyHeader{
+		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold,
+		Took: r.Took, Waited: r.Waited, Used: r.Used, Reads: r.Reads, Sizes: make([]int, len(r.Results)),
+	}
+	size := 0
 	for i, one := range r.Results {
 		if one.Err != nil {
 			header.Sizes[i], header.Errors = -1, append(header.Errors, *one.Err)
@@ -62,7 +70,8 @@ func decodeReply(data []byte) (*Reply, error) {
 		return nil, fmt.Errorf("decode a reply: %w", err)
 	}
 	r := &Reply{
-		Backlog: header.Backlog, Took: header.Took, Waited: header.Waited,
+		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold},
+		Took: header.Took, Waited: header.Waited, Used: header.Used, Reads: header.Reads,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
 	}
 	at := len(data) - len(rest)

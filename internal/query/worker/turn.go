@@ -17,6 +17,7 @@ type turn struct {
 	flow   admission.Flow
 	born   time.Duration // when its query began
 	waited atomic.Int64  // for a core, summed over its goroutines
+	used   atomic.Int64  // on a core, likewise
 }
 
 func (w *Worker) turnOf(t wire.Ticket) *turn {
@@ -26,15 +27,17 @@ func (w *Worker) turnOf(t wire.Ticket) *turn {
 // run calls f once a core is free, unless ctx ends first.
 func (t *turn) run(ctx context.Context, f func() error) error {
 	asked := t.rt.Now()
-	if err := t.cores.Acquire(ctx, t.flow, t.born, 1, nil); err != nil {
+	if err := t.cores.Acquire(ctx, t.flow, t.born, 1); err != nil {
 		return err
 	}
 	defer t.cores.Release(t.flow, 1) // also when a mapped page cannot be read, which panics
-	t.waited.Add(int64(t.rt.Now() - asked))
+	began := t.rt.Now()
+	t.waited.Add(int64(began - asked))
+	defer func() { t.used.Add(int64(t.rt.Now() - began)) }()
 	return f()
 }
 
 // reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []wire.Result, width int) *wire.Reply {
-	return &wire.Reply{Results: results, Waited: time.Duration(t.waited.Load() / int64(max(1, width)))}
+	return &wire.Reply{Results: results, Used: time.Duration(t.used.Load()), Waited: time.Duration(t.waited.Load() / int64(max(1, width)))}
 }

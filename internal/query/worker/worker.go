@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"runtime"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -61,6 +62,7 @@ func New(cfg Config) *Worker {
 		_, waiters := w.cores.State()
 		return float64(waiters)
 	})
+	cfg.Endpoint.Queued = func() time.Duration { return w.cores.Wait() * time.Duration(cfg.Cores) }
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
 	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)
@@ -72,13 +74,7 @@ func New(cfg Config) *Worker {
 func (w *Worker) Idle() bool { return w.cores.Idle() && w.cfg.Endpoint.Backlog.Load() == 0 }
 
 // newCoreGate runs no more steps than there are cores, so that the process's spare threads are free for
-// writes and heartbeats. Only huge queries have steps that take long, so they must leave a place for the others.
+// writes and heartbeats.
 func newCoreGate(rt sched.Runtime, cores int) *admission.Gate {
-	places := int64(max(2, cores))
-	return admission.NewGate(rt, places, func(c admission.Class) int64 {
-		if c == admission.Huge {
-			return places - max(1, places/4)
-		}
-		return places
-	})
+	return admission.NewGate(rt, int64(max(2, cores)))
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/route"
@@ -25,6 +26,7 @@ import (
 type Config struct {
 	Runtime  sched.Runtime
 	Net      rpc.Network
+	Peers    *liveness.Table
 	Host     *consensus.Host
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
@@ -60,7 +62,9 @@ func NewClient(cfg Config) *Client {
 	c := &Client{cfg: cfg, changed: make(chan struct{})}
 	c.cfg.Self.ID, c.cfg.Self.Newest = cfg.Net.Self(), cmp.Or(cfg.Self.Newest, cluster.NewestVersion)
 	c.topology.Store(cfg.Topology)
-	c.router = route.New(route.Config{Runtime: cfg.Runtime, Net: cfg.Net, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse})
+	c.router = route.New(route.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, Peers: cfg.Peers, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse,
+	})
 	c.cfg.Net = c.router.Network()
 	c.reads.rt, c.reads.run = cfg.Runtime, c.read
 	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
@@ -100,7 +104,7 @@ func (c *Client) Learn(t *cluster.Topology) {
 // Topology is then at least as new too.
 func (c *Client) ReadCut(ctx context.Context) (cluster.Cut, error) {
 	cut, err := c.reads.do(ctx, struct{}{})
-	return cut, explain(err)
+	return cut, c.explain(err)
 }
 
 // KnownCut returns the newest cut that this node has seen, or nil.
@@ -123,7 +127,7 @@ func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error 
 		return nil
 	}
 	_, err := c.covers.do(ctx, slices.Clone(positions))
-	return explain(err)
+	return c.explain(err)
 }
 
 // Edit commits the change that f makes to a copy of the latest topology. f may run more than once, also on
@@ -131,17 +135,17 @@ func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error 
 func (c *Client) Edit(ctx context.Context, f func(*cluster.Topology) error) error {
 	var refusal error
 	if _, err := c.edits.do(ctx, func(t *cluster.Topology) { refusal = f(t) }); err != nil {
-		return explain(err)
+		return c.explain(err)
 	}
 	return refusal
 }
 
 // explain names the control group in the bare error of a context that ended.
-func explain(err error) error {
+func (c *Client) explain(err error) error {
 	if err == nil {
 		return nil
 	}
-	return cluster.Errorf(cluster.Unavailable, "the control group did not answer: %v", err)
+	return cluster.Errorf(cluster.Unavailable, "the control group did not answer: %v%s", err, c.router.Advice(cluster.ControlGroup))
 }
 
 func (c *Client) cover(ctx context.Context, lists [][]cluster.Position) (cluster.Cut, error) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
@@ -52,7 +53,8 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		return err
 	}
 	r.hosts[m.ID] = host
-	c := NewClient(Config{Runtime: m.Process, Net: m.Net, Host: host, Log: m.Log, Topology: r.topology})
+	peers := liveness.New(liveness.Config{Runtime: m.Process, Net: m.Net})
+	c := NewClient(Config{Runtime: m.Process, Net: m.Net, Peers: peers, Host: host, Log: m.Log, Topology: r.topology})
 	r.services[m.ID] = NewService(c)
 	if s, voters := r.services[m.ID], r.topology.Control.Replicas; slices.Contains(voters, m.ID) {
 		if first {

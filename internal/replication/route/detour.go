@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
@@ -18,7 +19,6 @@ import (
 // When only the link to a leader is cut, nobody deposes it. Calls then go through one of its replicas.
 const (
 	relayMethod = "route.Relay"
-	pingMethod  = "route.Ping"
 
 	quickPing   = 100 * time.Millisecond
 	patientPing = 300 * time.Millisecond
@@ -68,7 +68,7 @@ func (r *Router) relay(ctx context.Context, _ cluster.NodeID, data []byte) ([]by
 func (r *Router) reaches(via, to cluster.NodeID, limit time.Duration) bool {
 	ctx, cancel := r.cfg.Runtime.WithTimeout(context.Background(), limit)
 	defer cancel()
-	_, err := r.callVia(ctx, via, to, pingMethod, nil)
+	_, err := r.callVia(ctx, via, to, liveness.PingMethod, nil)
 	return err == nil
 }
 
@@ -76,7 +76,7 @@ func (r *Router) reaches(via, to cluster.NodeID, limit time.Duration) bool {
 func (r *Router) Touch(ctx context.Context, node cluster.NodeID) {
 	ctx, cancel := r.cfg.Runtime.WithTimeout(ctx, patientPing)
 	defer cancel()
-	_, _ = r.cfg.Net.Call(ctx, node, pingMethod, nil)
+	_ = r.cfg.Peers.Ping(ctx, node)
 }
 
 // doubtPath starts checking the path to a member of the group, unless that is under way.
@@ -89,6 +89,7 @@ func (r *Router) doubtPath(group cluster.GroupID, target cluster.NodeID) {
 	}
 	r.paths[target] = 0
 	r.mu.Unlock()
+	r.cfg.Peers.Doubt(target)
 	r.cfg.Runtime.Go(func() {
 		for detoured := true; detoured; {
 			via := r.findRelay(group, target)

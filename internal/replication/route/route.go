@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/consensus"
 )
@@ -25,6 +26,7 @@ const (
 type Config struct {
 	Runtime  sched.Runtime
 	Net      rpc.Network
+	Peers    *liveness.Table
 	Topology func() *cluster.Topology
 	Status   func(cluster.GroupID) consensus.Status // of this node's replicas
 	Rouse    func()                                 // if set, is told that somebody is looking for a leader
@@ -69,7 +71,6 @@ type attempt struct {
 func New(cfg Config) *Router {
 	r := &Router{cfg: cfg, groups: map[cluster.GroupID]*belief{}, probing: map[probe]bool{}, paths: map[cluster.NodeID]cluster.NodeID{}}
 	cfg.Net.Handle(relayMethod, r.relay)
-	cfg.Net.Handle(pingMethod, func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return nil, nil })
 	methodReplica.Handle(cfg.Net, r.describe)
 	return r
 }
@@ -95,6 +96,9 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 			r.Failed(group, a.target, err)
 			if tries == cluster.Copies {
 				r.probe(group, 0)
+				if f, ok := ctx.Value(leaderlessKey{}).(func()); ok {
+					f()
+				}
 			}
 			// Go once round the replicas without a pause, as the next one usually knows.
 			if tries >= cluster.Copies {
@@ -102,9 +106,26 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 			}
 		}
 		if ctx.Err() != nil {
-			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: node %d: %v", Name(group), a.target, err)
+			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: node %d: %v%s",
+				Name(group), a.target, err, r.Advice(group))
 		}
 	}
+}
+
+type leaderlessKey struct{}
+
+// WhenLeaderless returns a context under which ToLeader calls f once it has asked all of a group's replicas in vain.
+func WhenLeaderless(ctx context.Context, f func()) context.Context {
+	return context.WithValue(ctx, leaderlessKey{}, f)
+}
+
+// Peers returns the node's table of liveness.
+func (r *Router) Peers() *liveness.Table { return r.cfg.Peers }
+
+// Advice ends the message of a call that a group did not answer: see liveness.Table.Advice.
+func (r *Router) Advice(group cluster.GroupID) string {
+	t := r.cfg.Topology()
+	return r.cfg.Peers.Advice(t, t.Group(group).Members())
 }
 
 // awaitTurn pauses a call that has been failing since start. While a group has no leader, calls pile up by

@@ -165,10 +165,12 @@ func (c *Chart) points(piece int) int {
 
 // Work estimates the work of picking from all of a piece's buckets.
 func (c *Chart) Work(piece int) int {
-	// A bucket costs more the more points it has, until the pyramid takes over.
-	buckets := c.buckets(piece)
-	return int(buckets + min(float64(c.pieces[piece].Count-c.pieces[piece].Excess)/40, 16*buckets))
+	return int(WalkWork(c.buckets(piece), float64(c.pieces[piece].Count-c.pieces[piece].Excess)))
 }
+
+// WalkWork estimates a walk over so many buckets and raw points, in the unit of Step.Work. A bucket costs more the
+// more points it has, until the pyramid takes over.
+func WalkWork(buckets, rawPoints float64) float64 { return buckets + min(rawPoints/40, 16*buckets) }
 
 func (c *Chart) askCounts(r *Round) {
 	c.phase = counting

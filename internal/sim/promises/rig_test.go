@@ -12,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/consensus"
@@ -83,7 +84,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	n, err := node.Open(node.Config{
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID],
-		HeadBytes: 64 << 20, QueryBytes: 256 << 20, Cores: 2, DeadAfter: r.deadAfter,
+		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: r.logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,
 	})
 	if err != nil {

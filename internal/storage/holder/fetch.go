@@ -94,13 +94,13 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, 
 	}
 	defer giveBack()
 	s.mu.Lock()
-	offered, sources := s.offers[ref.ID], s.byHealth(ref.Holders)
+	offered := s.offers[ref.ID]
 	s.mu.Unlock()
 	if offered != nil {
 		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
 	}
 	err = errors.New("no other node holds it")
-	for _, node := range sources {
+	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
@@ -119,7 +119,7 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)
 		cancel()
 		if err != nil {
-			s.noteFailure(node)
+			s.cfg.Scatter.Peers.Failed(node)
 			return fmt.Errorf("from node %d: %w", node, err)
 		}
 		if _, err := w.Write(chunk); err != nil {

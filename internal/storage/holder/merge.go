@@ -3,6 +3,7 @@ package holder
 import (
 	"context"
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -18,12 +19,14 @@ const mergeStepPoints = 32 << 10
 func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built, error) {
 	// Start from a different holder for each job, so that merges spread over them.
 	turn := int(m.Job % uint64(len(m.Holders)))
-	s.mu.Lock()
-	node := s.byHealth(append(m.Holders[turn:len(m.Holders):len(m.Holders)], m.Holders[:turn]...))[0]
-	s.mu.Unlock()
+	holders := append(m.Holders[turn:len(m.Holders):len(m.Holders)], m.Holders[:turn]...)
+	if slices.Contains(holders, s.cfg.Net.Self()) { // its result then travels nowhere
+		holders = slices.Insert(holders, 0, s.cfg.Net.Self())
+	}
+	node := s.cfg.Scatter.Peers.Rank(holders)[0]
 	reply, err := mergeMethod.Call(ctx, s.cfg.Net, node, m)
 	if err != nil {
-		s.noteFailure(node)
+		s.cfg.Scatter.Peers.Failed(node)
 		return nil, err
 	}
 	return reply.Files, nil

@@ -21,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -28,6 +29,7 @@ import (
 type Config struct {
 	Runtime sched.Runtime
 	Net     rpc.Network
+	Scatter *scatter.Dispatcher
 	FS      vfs.FS
 	Dir     string
 	Space   *space.Disk
@@ -46,13 +48,12 @@ type Store struct {
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
 
-	mu       sync.Mutex
-	copies   map[cluster.FileID]*localCopy
-	mapped   []*localCopy                     // those with a mapping, oldest first; may hold stale items
-	busy     map[cluster.FileID]chan struct{} // being fetched or deleted; closed when that ends
-	offers   map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
-	failedAt map[cluster.NodeID]time.Duration // when a node last let a call down
-	syncing  map[cluster.FileID]time.Duration // since when
+	mu      sync.Mutex
+	copies  map[cluster.FileID]*localCopy
+	mapped  []*localCopy                     // those with a mapping, oldest first; may hold stale items
+	busy    map[cluster.FileID]chan struct{} // being fetched or deleted; closed when that ends
+	offers  map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
+	syncing map[cluster.FileID]time.Duration // since when
 
 	unfetched    map[cluster.FileID]int // how often reads could not fetch them; forgotten at unfetchedTil
 	unfetchedTil time.Duration
@@ -81,7 +82,6 @@ func Open(cfg Config) (*Store, error) {
 		busy:      map[cluster.FileID]chan struct{}{},
 		offers:    map[cluster.FileID][]byte{},
 		syncing:   map[cluster.FileID]time.Duration{},
-		failedAt:  map[cluster.NodeID]time.Duration{},
 	}
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)

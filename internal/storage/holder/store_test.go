@@ -17,7 +17,9 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/scatter"
 )
 
 // testNet joins stores in one process. They use real files, which the simulation cannot map.
@@ -62,9 +64,10 @@ func newTestCluster(t *testing.T) *testCluster {
 	running := &countedRuntime{Runtime: sched.Real}
 	for node := cluster.NodeID(1); node <= 4; node++ {
 		handlers[node] = map[string]rpc.Handler{}
+		net := testNet{self: node, handlers: handlers, down: &c.down, before: &c.before}
 		store, err := Open(Config{
 			Runtime: running, FS: vfs.Default, Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
-			Net: testNet{self: node, handlers: handlers, down: &c.down, before: &c.before},
+			Net: net, Scatter: scatter.New(running, liveness.New(liveness.Config{Runtime: running, Net: net})),
 		})
 		if err != nil {
 			t.Fatal(err)

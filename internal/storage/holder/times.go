@@ -25,10 +25,7 @@ func (s *Store) Times(ctx context.Context, file cluster.FileRef, runs []manifest
 		}
 	}
 	var set *manifest.TimeSet
-	err := s.probe(ctx, []cluster.FileRef{file}, probes, func(ctx context.Context, node cluster.NodeID, req *findRequest, _ []int) (err error) {
-		set, err = timesMethod.Call(ctx, s.cfg.Net, node, req)
-		return err
-	})
+	err := probe(ctx, s, timesMethod, []cluster.FileRef{file}, probes, func(reply *manifest.TimeSet, _ []int, _, _ int) { set = reply })
 	return set, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -46,6 +45,5 @@ func (r *replica) notify(ctx context.Context) error {
 func (s *Service) ping(ctx context.Context, node cluster.NodeID) error {
 	ctx, cancel := s.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
-	_, err := clockMethod.Call(ctx, s.Net, node, &rpc.Empty{})
-	return err
+	return s.Router.Peers().Ping(ctx, node)
 }

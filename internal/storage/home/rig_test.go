@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -35,8 +36,8 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	r.metrics = prometheus.NewRegistry()
 	n, err := node.Open(node.Config{
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: r.metrics, Create: true,
-		Topology:  placement.NewTopology(1, []cluster.Node{{Name: "a", Addr: "a", Domain: "a"}}, 1, week),
-		HeadBytes: 2 << 20, QueryBytes: 256 << 20, Cores: 2, DiskReserve: diskReserve,
+		Topology: placement.NewTopology(1, []cluster.Node{{Name: "a", Addr: "a", Domain: "a"}}, 1, week),
+		Memory:   tuning.Shares{Heads: 2 << 20, Queries: 256 << 20}, Cores: 2, DiskReserve: diskReserve,
 	})
 	if err != nil {
 		return err

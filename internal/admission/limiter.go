@@ -1,0 +1,316 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+var (
+	// ErrOverloaded refuses a request that would queue for too long.
+	ErrOverloaded = errors.New("too much work is waiting")
+	// ErrStalled is for a request whose time ran out in a queue that a fault had stopped or filled.
+	ErrStalled = errors.New("some nodes or files are out of reach, and waiting for them has left no time for this request")
+)
+
+const longAgo = time.Duration(math.MinInt64 / 2)
+
+// Request asks a Limiter for a turn.
+type Request struct {
+	Client  string
+	Cost    Cost
+	Began   time.Duration // on the Limiter's clock
+	Timeout time.Duration
+	// Patient requests are never refused: they have begun to answer, or a fault has held them up.
+	Patient bool
+}
+
+// Limiter lets requests into the cluster.
+//
+// Who runs: a flow, which is one client's requests of one class, may start another while the work that it has in flight
+// is under the limit, for cores and for disks, and its class's is under twice that. So small requests never wait for
+// large ones, nor one client for another's flood. Memory is a hard bound, of which a flow may hold half.
+//
+// Who is next: within a class, the flow that holds least, and then the oldest request. Memory goes to the class that
+// would hold least.
+//
+// Who is refused: a request whose wait, past and predicted, is over its share of its timeout.
+//
+// The limits follow the queues that running requests meet: see limit.
+type Limiter struct {
+	rt     sched.Runtime
+	memory int64
+
+	mu        sync.Mutex
+	limits    [resources]limit
+	classes   [classes]class
+	flows     map[Flow]*line
+	bytes     holding
+	waiters   int
+	waitersAt time.Duration // when one last left the queue
+}
+
+// holding is some memory.
+type holding struct {
+	held    int64
+	stalled int64 // the part that requests hold while they wait for a lost node or file
+}
+
+// queue counts a class's or a flow's requests.
+type queue struct {
+	work       work // in flight
+	bytes      holding
+	came, left int // of its waiters, ever
+}
+
+type class struct {
+	queue
+	lines     []*line // those with waiters
+	queued    time.Duration
+	running   int
+	turn      time.Duration // how long a request keeps its place, on average
+	movedAt   time.Duration // when one last gave it up, or the first took one
+	refusedAt time.Duration
+}
+
+// line is a flow's requests.
+type line struct {
+	queue
+	key     Flow
+	permits int
+	waiters []*Permit // oldest first
+}
+
+// NewLimiter returns a Limiter for a node of so many cores, whose requests may hold so much memory.
+func NewLimiter(rt sched.Runtime, nodeCores int, memory int64) *Limiter {
+	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, waitersAt: longAgo}
+	l.limits[cores] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
+	l.limits[disk] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
+	for c := range l.classes {
+		l.classes[c].refusedAt = longAgo
+	}
+	return l
+}
+
+func (r *Request) flow() Flow { return Flow{Client: r.Client, Class: r.Cost.Class()} }
+
+// Check returns ErrOverloaded if Enter would at once, so that a request can be refused before anything is spent on it.
+func (l *Limiter) Check(r Request) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f := l.flows[r.flow()]
+	if f == nil {
+		f = &line{key: r.flow()}
+	}
+	c := &l.classes[f.key.Class]
+	if len(f.waiters) == 0 && l.mayStart(f, r.Cost) && l.fits(r.Cost.Bytes) {
+		return nil
+	}
+	return l.judge(&r, f, c.came-c.left, len(f.waiters))
+}
+
+// Enter waits for the request's turn. If it has to wait, it calls beforeWait first, unless that is nil.
+// The caller must release the Permit.
+func (l *Limiter) Enter(ctx context.Context, r Request, beforeWait func()) (*Permit, error) {
+	p := &Permit{l: l, req: r}
+	if err := p.wait(ctx, beforeWait); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+// wait queues a Permit that holds nothing. After an error it still holds nothing.
+func (p *Permit) wait(ctx context.Context, beforeWait func()) error {
+	const looks = 8 // at the queue, within the time that a request may wait
+	l := p.l
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.join(p)
+	l.grant()
+	if p.running {
+		return nil
+	}
+	granted := make(chan struct{})
+	p.granted = granted
+	c := &l.classes[p.line.key.Class]
+	for {
+		err := l.judge(&p.req, p.line, p.inClass-c.left, p.inLine-p.line.left)
+		if err == nil && ctx.Err() != nil {
+			err = ErrStalled
+		}
+		if err != nil {
+			l.dequeue(p)
+			l.forget(p)
+			l.grant()
+			return err
+		}
+		pause := max(tuning.HedgeAfter, min(p.req.Timeout/tuning.WaitShare, tuning.LongestRetry)/looks)
+		l.mu.Unlock()
+		if beforeWait != nil {
+			beforeWait()
+			beforeWait = nil
+		}
+		l.sleep(ctx, granted, pause)
+		if p.running {
+			return nil
+		}
+	}
+}
+
+// sleep takes l.mu afterwards, also when a simulated process is killed meanwhile.
+func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time.Duration) {
+	defer l.mu.Lock()
+	_ = l.rt.Wait(ctx, granted, limit)
+}
+
+// judge is the one rule of refusal, for a request with so many before it in its class and in its flow.
+func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
+	c, now := &l.classes[f.key.Class], l.rt.Now()
+	if r.Patient || l.stalled(f, r.Cost.Bytes) || c.work.most()+c.queued+r.Cost.work().most() < tuning.LeastOverload && l.fits(r.Cost.Bytes) {
+		return nil
+	}
+	var predicted time.Duration
+	if c.running > 0 {
+		ahead := max(0, min(inClass, (inLine+1)*len(c.lines)-1)) // flows take turns
+		predicted = time.Duration(ahead) * max(c.turn, now-c.movedAt) / time.Duration(c.running)
+	}
+	patience := r.Timeout / tuning.WaitShare
+	if now-c.refusedAt < tuning.Calm {
+		patience /= 2
+	} else {
+		predicted -= predicted / 3 // it is rough, and a burst gets the benefit of the doubt
+	}
+	if now-r.Began+predicted <= patience {
+		return nil
+	}
+	c.refusedAt = now
+	return ErrOverloaded
+}
+
+// stalled reports whether a request waits for memory, and requests that a fault has stopped hold most of it.
+func (l *Limiter) stalled(f *line, bytes int64) bool {
+	return !l.fits(bytes) && 2*l.bytes.stalled > l.bytes.held || !l.fitsFlow(f, bytes) && 2*f.bytes.stalled > f.bytes.held
+}
+
+func (l *Limiter) fits(bytes int64) bool { return l.bytes.held == 0 || l.bytes.held+bytes <= l.memory }
+
+func (l *Limiter) fitsFlow(f *line, bytes int64) bool {
+	return f.bytes.held == 0 || f.bytes.held+bytes <= l.memory/2
+}
+
+// mayStart leaves out the memory of other flows.
+func (l *Limiter) mayStart(f *line, cost Cost) bool {
+	c := &l.classes[f.key.Class]
+	for r, amount := range cost.work() {
+		// A request counts as at most the limit, so that one which is larger still leaves room for a second flow's.
+		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size || c.work[r] >= 2*size && c.running >= 2) {
+			return false
+		}
+	}
+	return l.fitsFlow(f, cost.Bytes)
+}
+
+// join puts a Permit in line.
+func (l *Limiter) join(p *Permit) {
+	now := l.rt.Now()
+	if l.waiters == 0 && now-l.waitersAt > tuning.Calm {
+		for r := range l.limits {
+			l.limits[r].relax(now)
+		}
+	}
+	key := p.req.flow()
+	f, c := l.flows[key], &l.classes[key.Class]
+	if f == nil {
+		f = &line{key: key}
+		l.flows[key] = f
+	}
+	if len(f.waiters) == 0 {
+		c.lines = append(c.lines, f)
+	}
+	at := len(f.waiters)
+	for at > 0 && f.waiters[at-1].req.Began > p.req.Began {
+		at--
+	}
+	passed := len(f.waiters) - at
+	f.waiters = slices.Insert(f.waiters, at, p)
+	p.line, p.inClass, p.inLine, p.granted = f, c.came-passed, f.came-passed, nil
+	f.permits, f.came, c.came, c.queued = f.permits+1, f.came+1, c.came+1, c.queued+p.req.Cost.work().most()
+	l.waiters++
+}
+
+func (l *Limiter) dequeue(p *Permit) {
+	f := p.line
+	c := &l.classes[f.key.Class]
+	i := slices.Index(f.waiters, p)
+	f.waiters = slices.Delete(f.waiters, i, i+1)
+	if len(f.waiters) == 0 {
+		i = slices.Index(c.lines, f)
+		c.lines = slices.Delete(c.lines, i, i+1)
+	}
+	f.left, c.left, c.queued = f.left+1, c.left+1, c.queued-p.req.Cost.work().most()
+	if l.waiters--; p.granted != nil {
+		l.waitersAt = l.rt.Now()
+	}
+}
+
+// forget is for a Permit that holds nothing any more.
+func (l *Limiter) forget(p *Permit) {
+	if p.line.permits--; p.line.permits == 0 {
+		delete(l.flows, p.line.key)
+	}
+	p.line = nil
+}
+
+// grant starts waiters until the next does not fit in memory. Nobody passes that one, so large ones do not starve.
+func (l *Limiter) grant() {
+	for p := l.next(); p != nil && l.fits(p.req.Cost.Bytes); p = l.next() {
+		l.dequeue(p)
+		p.start()
+		if p.granted != nil {
+			close(p.granted)
+		}
+	}
+}
+
+func (l *Limiter) next() (next *Permit) {
+	least := int64(math.MaxInt64)
+	for i := range l.classes {
+		c := &l.classes[i]
+		var best *line
+		for _, f := range c.lines {
+			if (best == nil || f.precedes(best)) && l.mayStart(f, f.waiters[0].req.Cost) {
+				best = f
+			}
+		}
+		if best == nil {
+			continue
+		}
+		if bytes := c.bytes.held + best.waiters[0].req.Cost.Bytes; bytes < least {
+			next, least = best.waiters[0], bytes
+		}
+	}
+	return next
+}
+
+func (f *line) precedes(other *line) bool {
+	if a, b := f.work.most(), other.work.most(); a != b {
+		return a < b
+	}
+	return f.waiters[0].req.Began < other.waiters[0].req.Began
+}
+
+// busiest returns the most that any class has in flight.
+func (l *Limiter) busiest() (w work) {
+	for i := range l.classes {
+		for r := range w {
+			w[r] = max(w[r], l.classes[i].work[r])
+		}
+	}
+	return w
+}

@@ -1,0 +1,68 @@
+// Package tuning holds the parameters of load control, each with its reason. docs/load.md has the design.
+package tuning
+
+import "time"
+
+// Liveness.
+const (
+	// PingAfter is how long a node that owes an answer may say nothing before it is pinged. Most calls return sooner.
+	PingAfter = 20 * time.Millisecond
+	// PingPatience is how long a ping may take, beyond what messages have lately spent on their way. With PingAfter
+	// it is what a paused node costs a chart.
+	PingPatience = 25 * time.Millisecond
+	// DownAfter is how much longer a quiet node has before it counts as down. It outlasts a garbage collection.
+	DownAfter = 250 * time.Millisecond
+	// FirstShun is how long a node that failed is asked last. It doubles with each relapse, up to LongestShun,
+	// so that a node that flaps is mostly left alone.
+	FirstShun, LongestShun = 250 * time.Millisecond, 16 * time.Second
+	// ReportLife is how long a node's word on its backlog counts. By then a usual backlog has turned over.
+	ReportLife = 200 * time.Millisecond
+)
+
+// Scattering.
+const (
+	// HedgeAfter is the least time before a call is late. A second copy of a shorter call would save too little.
+	HedgeAfter = 20 * time.Millisecond
+	// StuckAfter is the least time before work that has no second copy is planned anew, which discards its progress.
+	StuckAfter = 300 * time.Millisecond
+	// HedgeShare is the hedges that each answered call earns, so a full cluster gets at most that much fuller.
+	HedgeShare = 0.05
+	// HedgeBurst is the hedges that can be saved up: enough for all the calls that a node has open when it pauses.
+	HedgeBurst = 32
+	// LongestRetry is the longest pause between tries of work that every copy has failed.
+	LongestRetry = time.Second
+	// CallCost is how much idler a node must be to be worth one more call.
+	CallCost = 500 * time.Microsecond
+	// MoveCost is how much idler than the gateway it must be, as moving a result costs a good part of making it.
+	MoveCost = 12 * time.Millisecond
+	// CacheCost is how much busier a series' own holder may be before another reads the series from disk.
+	CacheCost = 200 * time.Millisecond
+)
+
+// Admission.
+const (
+	// QueueTarget is how long a running request may wait behind others, in all, where very many run at once. Less
+	// would leave cores idle between rounds. LoneTarget is added for a request that runs alone. Gateways meet the same
+	// queues, and their limits would drift apart if the small ones were not more patient.
+	QueueTarget, LoneTarget = 50 * time.Millisecond, 200 * time.Millisecond
+	// OpeningLimit is the work that a calm gateway lets in for each of its cores. A burst need not wait for it to grow.
+	OpeningLimit = 250 * time.Millisecond
+	// LeastLimit is the work that may always be in flight: a dashboard, or dozens of small requests.
+	LeastLimit = 25 * time.Millisecond
+	// RestFactor is how many times its excess wait a request that ran alone leaves its place empty. Where gateways
+	// outnumber cores, one request each is too many.
+	RestFactor = 3
+	// WaitShare divides a request's timeout into the longest that it may queue. Once some have been refused that is
+	// halved, since a standing queue delays every answer and adds none.
+	WaitShare = 5
+	// LeastOverload is the least work, running and queued, that counts as too much. If less than this does not
+	// move, the cause is a fault.
+	LeastOverload = 100 * time.Millisecond
+	// Calm is how long a gateway remembers congestion and refusals.
+	Calm = 2 * time.Second
+	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.
+	LongTurn = 2 * time.Millisecond
+	// WriteTime is how long a small write may take before the rest counts as queueing. It covers slow syncs and
+	// distant replicas, and makes reads give way before writes do.
+	WriteTime = 250 * time.Millisecond
+)

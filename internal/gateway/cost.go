@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"math/bits"
+	"sync"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// What things take, on one core or disk of today. Only their ratios matter much, as the limits adapt.
+const (
+	requestTime = time.Millisecond
+	seriesTime  = 10 * time.Microsecond
+	pointTime   = 40 * time.Nanosecond // to move a point of an answer, and encode it
+	readTime    = 60 * time.Microsecond
+)
+
+func shownPoints(b wire.Bill, points int) int64 {
+	return int64(min(float64(b.Series)*float64(points), float64(b.RawPoints)))
+}
+
+// chartCost returns what a planned chart will take if all of it is cached.
+func chartCost(b wire.Bill, points int, bytes int64) admission.Cost {
+	shown := shownPoints(b, points)
+	sampling := wire.WorkTime(int64(stitch.WalkWork(float64(shown), float64(b.RawPoints))))
+	return admission.Cost{Cores: requestTime + time.Duration(b.Series)*seriesTime + time.Duration(shown)*pointTime + sampling, Bytes: bytes}
+}
+
+// encodingTime returns the longest that encoding so many points could take on a busy node.
+func encodingTime(points int) time.Duration {
+	return 20*requestTime + 25*time.Duration(points)*pointTime
+}
+
+// kindOf is the same for requests that probably cost the same.
+func kindOf(q *query) uint64 {
+	h := uint64(q.spec.Points)<<8 ^ uint64(bits.Len64(uint64(q.spec.End-q.spec.Start))) ^ uint64(len(q.scope.Exact))<<44
+	h = h*31 + xxhash.Sum64String(string(q.class)+string(q.spec.Method))
+	for _, text := range q.scope.Selectors {
+		h = h*31 + xxhash.Sum64String(text)
+	}
+	if len(q.scope.Exact) > 0 {
+		h = h*31 + xxhash.Sum64String(q.scope.Exact[0].Device)
+	}
+	return h
+}
+
+// costs remembers what each kind of request has taken. A plan cannot tell how hard a signal or a selector is, nor
+// what is cached, but the workers can afterwards.
+type costs struct {
+	mu    sync.Mutex
+	kinds *simplelru.LRU[uint64, kindCost]
+	// The disk time and the core time of recent queries. Which of them miss the cache changes from one to the next.
+	disk, cores float64
+}
+
+type kindCost struct {
+	planned admission.Cost
+	used    time.Duration // of the workers' cores
+}
+
+func newCosts() *costs {
+	kinds, _ := simplelru.NewLRU[uint64, kindCost](maxQueries, nil) // fails only for a size of zero
+	return &costs{kinds: kinds}
+}
+
+// expected needs c.mu.
+func (c *costs) expected(k kindCost) admission.Cost {
+	cost := k.planned
+	if cost.Cores = max(cost.Cores, k.used, requestTime); c.disk > 0 {
+		cost.Disk = time.Duration(float64(k.planned.Cores) * c.disk / c.cores)
+	}
+	return cost
+}
+
+// recall returns what a request of some kind will probably cost. For a new kind, that is its planning.
+func (c *costs) recall(kind uint64) admission.Cost {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k, _ := c.kinds.Get(kind)
+	return c.expected(k)
+}
+
+// correct notes what a request's plan says, and returns what it will probably cost.
+func (c *costs) correct(kind uint64, planned admission.Cost) admission.Cost {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k, _ := c.kinds.Get(kind)
+	k.planned = planned
+	c.kinds.Add(kind, k)
+	return c.expected(k)
+}
+
+// learn notes what a request took.
+func (c *costs) learn(kind uint64, used time.Duration, reads int64) {
+	const memory = 0.95
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	k, _ := c.kinds.Get(kind)
+	k.used = used
+	c.kinds.Add(kind, k)
+	c.disk, c.cores = memory*c.disk+float64(reads)*float64(readTime), memory*c.cores+float64(max(k.planned.Cores, requestTime))
+}

@@ -1,0 +1,110 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+const (
+	// timeout is just below Telegraf's, so that it hears the 503. Large writes get longer.
+	timeout, timeoutPerPoint = 4 * time.Second, 20 * time.Microsecond
+	// What a write takes of the cluster's cores.
+	requestTime, pointTime = 100 * time.Microsecond, 500 * time.Nanosecond
+)
+
+// ErrOverloaded refuses a write of which nothing is stored.
+var ErrOverloaded = cluster.Errorf(cluster.Overloaded, "points are coming faster than the cluster can store them: try again")
+
+// Sender is who asks for a write.
+type Sender struct {
+	Client string
+	Bytes  int64 // of its request as it is sent, or -1 if that is not known
+	// Patient is for the later parts of a stream, which waits for its turn as long as that takes.
+	Patient bool
+}
+
+// Door lets in as many points as the cluster can store promptly. More would only wait in its queues until they timed
+// out, and be stored and sent again in vain.
+//
+// It decides for a whole request. If each group refused its own excess, nearly every request would lose some part.
+type Door struct {
+	rt      sched.Runtime
+	limiter *admission.Limiter
+	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
+	write   func(context.Context, []batch.Part) ([]batch.Outcome, error)
+}
+
+type size struct{ bytes, points int64 }
+
+// NewDoor returns a Door to a Client's Write, on a node of so many cores.
+func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
+	write func(context.Context, []batch.Part) ([]batch.Outcome, error),
+) *Door {
+	// A write has its memory before it is parsed, and so before its cost is known.
+	limiter := admission.NewLimiter(rt, cores, math.MaxInt64)
+	limiter.Register(metrics, "writes")
+	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero
+	return &Door{rt: rt, limiter: limiter, sizes: sizes, write: write}
+}
+
+func (d *Door) request(from Sender, points int) admission.Request {
+	cost := admission.Cost{Cores: requestTime + time.Duration(points)*pointTime}
+	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: timeout, Patient: from.Patient}
+}
+
+// Check refuses a write that would have to wait too long, before it is parsed.
+func (d *Door) Check(from Sender) error {
+	const bytesPerPoint = 64 // the most that is usual
+	points := max(0, from.Bytes) / bytesPerPoint
+	if last, ok := d.sizes.Get(from.Client); ok {
+		points = last.points
+		if from.Bytes > 0 && last.bytes > 0 {
+			points = int64(float64(last.points) * float64(from.Bytes) / float64(last.bytes))
+		}
+	}
+	if d.limiter.Check(d.request(from, int(min(points, math.MaxInt32)))) != nil {
+		return ErrOverloaded
+	}
+	return nil
+}
+
+// Write is Client.Write, in its turn. After an error that is not a refusal, any part may have been stored.
+func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]batch.Outcome, error) {
+	points := 0
+	for i := range parts {
+		points += parts[i].Points
+	}
+	req := d.request(from, points)
+	permit, err := d.limiter.Enter(ctx, req, func() { d.sizes.Add(from.Client, size{from.Bytes, int64(points)}) })
+	if errors.Is(err, admission.ErrOverloaded) {
+		return nil, ErrOverloaded
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer permit.Release()
+
+	// The cluster goes on with a write whose sender has left, so that must keep its place.
+	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
+	defer cancel()
+	began := d.rt.Now()
+	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
+	// Whatever is slow, cores, disks or a full head, shows in this one time.
+	permit.Queued(max(0, d.rt.Now()-began-tuning.WriteTime-req.Cost.Cores), 0)
+	if err == nil {
+		permit.Finish()
+	}
+	return outcomes, err
+}

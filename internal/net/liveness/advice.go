@@ -1,0 +1,31 @@
+package liveness
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Advice ends the message of a request that timed out while it needed some of the nodes. It names those that do not
+// answer, and says what an operator can do. If all answer, it is empty.
+func (t *Table) Advice(topo *cluster.Topology, needed []cluster.NodeID) string {
+	const shown = 5
+	silent := t.Silent(needed)
+	if len(silent) == 0 {
+		return ""
+	}
+	var names []string
+	for _, id := range silent[:min(len(silent), shown)] {
+		if n := topo.Node(id); n.Name != "" {
+			names = append(names, n.Name)
+		} else {
+			names = append(names, fmt.Sprint("node ", id))
+		}
+	}
+	if len(silent) > shown {
+		names = append(names, fmt.Sprint(len(silent)-shown, " more"))
+	}
+	return fmt.Sprintf("; waiting for %s, which this node cannot reach: start or reconnect what is down. `shardline admin status` "+
+		"shows each group's state, and `shardline admin override` revives a group whose other replicas are lost for good", strings.Join(names, ", "))
+}

@@ -1,0 +1,115 @@
+package liveness
+
+import (
+	"context"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// PingMethod is the cheapest call there is. The request is empty, and the reply is a Load.
+const PingMethod = "liveness.Ping"
+
+func (t *Table) servePing(context.Context, cluster.NodeID, []byte) ([]byte, error) {
+	load := t.cfg.Load()
+	return msgp.AppendBool(msgp.AppendDuration(msgp.AppendDuration(nil, load.Work), load.Disk), load.Cold), nil
+}
+
+// decodeLoad leaves the fields that a reply lacks at zero, and passes over those that it does not know.
+func decodeLoad(reply []byte) (load Load) {
+	load.Work, reply, _ = msgp.ReadDurationBytes(reply)
+	load.Disk, reply, _ = msgp.ReadDurationBytes(reply)
+	load.Cold, _, _ = msgp.ReadBoolBytes(reply)
+	return load
+}
+
+// Ping returns nil if a node answers before ctx ends.
+func (t *Table) Ping(ctx context.Context, id cluster.NodeID) error {
+	sent := t.rt.Now()
+	reply, err := t.cfg.Net.Call(ctx, id, PingMethod, nil)
+	if err == nil {
+		t.Answered(id, sent, 0, decodeLoad(reply))
+	}
+	return err
+}
+
+// Await is for a node that has owed an answer since the given time. It has the node pinged if it has said nothing
+// for a while, and returns the verdict so far: Healthy, Quiet or Down.
+func (t *Table) Await(id cluster.NodeID, since time.Duration) Health {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, now := t.peer(id), t.rt.Now()
+	if now-max(since, p.heard) >= max(tuning.PingAfter, t.transit.mean) {
+		t.ping(id, p, now)
+	}
+	return p.verdict
+}
+
+// Doubt has nodes pinged, unless they have just been heard.
+func (t *Table) Doubt(nodes ...cluster.NodeID) {
+	for _, id := range nodes {
+		t.Await(id, longAgo)
+	}
+}
+
+func (t *Table) patience() time.Duration { return tuning.PingPatience + t.transit.most() }
+
+// ping starts one, unless one is under way or a node that is down has just had one. It needs t.mu.
+func (t *Table) ping(id cluster.NodeID, p *peer, now time.Duration) {
+	if p.pinging || id == t.Self() || p.verdict == Down && now-p.pinged < tuning.DownAfter/2 {
+		return
+	}
+	p.pinging, p.pinged = true, now
+	patience, ended := t.patience(), make(chan struct{})
+	t.rt.Go(func() {
+		ctx, cancel := t.rt.WithTimeout(context.Background(), patience+tuning.DownAfter+tuning.LongestRetry)
+		defer cancel()
+		if err := t.Ping(ctx, id); err != nil {
+			t.judge(id, now, Down, err.Error())
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		p.pinging = false
+		close(ended)
+	})
+	t.rt.Go(func() {
+		if t.outlasts(ended, patience) {
+			t.judge(id, now, Quiet, "")
+			if t.outlasts(ended, tuning.DownAfter) {
+				t.judge(id, now, Down, "no answer to a ping")
+			}
+		}
+	})
+}
+
+// outlasts reports whether a ping is still out after d. If this node oversleeps, it was the slow one, and the
+// answer may be waiting to be read. So the ping gets that time again.
+func (t *Table) outlasts(ended <-chan struct{}, d time.Duration) bool {
+	for range 3 {
+		began := t.rt.Now()
+		if t.rt.Wait(context.Background(), ended, d) != sched.ErrTimeout { //nolint:errorlint // Wait does not wrap it
+			return false
+		}
+		if d = min(t.rt.Now()-began-d, tuning.DownAfter); d < tuning.PingPatience/8 {
+			break
+		}
+	}
+	return true
+}
+
+// judge worsens the verdict on a node, unless it has been heard since the ping was sent.
+func (t *Table) judge(id cluster.NodeID, sent time.Duration, verdict Health, why string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p := t.peer(id)
+	if p.heard > sent || p.verdict >= verdict {
+		return
+	}
+	if p.verdict = verdict; verdict == Down {
+		t.cfg.Log.Info("avoiding a node", "node", id, "cause", why)
+	}
+}

@@ -1,0 +1,273 @@
+// Package liveness is a node's one table of how the other nodes are: whether they answer, and how busy they are.
+//
+// A slow call says little by itself, as its node may be paused or as busy as all the others. So a node that owes an
+// answer and says nothing is pinged, and a ping waits in no queue of ours. A wrong verdict costs time, never an answer.
+package liveness
+
+import (
+	"cmp"
+	"log/slog"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+// Health ranks nodes as places to send work, the best first.
+type Health uint8
+
+// The states of a node.
+const (
+	Healthy Health = iota
+	Shunned        // it failed a moment ago, or its heartbeats are missing
+	Quiet          // a ping is overdue
+	Down           // it refuses pings, or has been quiet for long
+)
+
+// Load is what a node says of itself in every reply and ping.
+type Load struct {
+	Work time.Duration // of one core: taken on and not finished
+	Disk time.Duration // until the reads that are queued now will be done
+	Cold bool          // its files exceed its cache
+}
+
+// Config is what a Table runs on. Only Runtime and Net are required.
+type Config struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	Log     *slog.Logger
+	Cores   int // of this node, and presumably of the others
+	Load    func() Load
+	// Missed reports the nodes whose heartbeats are missing, so that no call has to find out.
+	Missed func(cluster.NodeID) bool
+}
+
+// Table is safe for concurrent use.
+type Table struct {
+	cfg Config
+	rt  sched.Runtime
+
+	mu      sync.Mutex
+	peers   map[cluster.NodeID]*peer
+	transit spread // of the time that messages spend on their way
+}
+
+const longAgo = time.Duration(math.MinInt64 / 2)
+
+type peer struct {
+	verdict Health // of pings: Healthy, Quiet or Down
+	heard   time.Duration
+	pinging bool
+	pinged  time.Duration
+	back    time.Duration // when it last stopped being down
+
+	shun, shunnedTil time.Duration
+
+	load     Load
+	reported time.Duration
+	sent     time.Duration // the work in this node's open calls
+	distance time.Duration // about the least that a call spends on its way there and back
+}
+
+// New returns a Table that answers pings.
+func New(cfg Config) *Table {
+	cfg.Log, cfg.Cores = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), max(1, cfg.Cores)
+	if cfg.Load == nil {
+		cfg.Load = func() Load { return Load{} }
+	}
+	t := &Table{cfg: cfg, rt: cfg.Runtime, peers: map[cluster.NodeID]*peer{}}
+	cfg.Net.Handle(PingMethod, t.servePing)
+	return t
+}
+
+// Self returns this node's ID.
+func (t *Table) Self() cluster.NodeID { return t.cfg.Net.Self() }
+
+// PerCore returns how long some work keeps a whole node busy.
+func (t *Table) PerCore(work time.Duration) time.Duration { return work / time.Duration(t.cfg.Cores) }
+
+// peer needs t.mu.
+func (t *Table) peer(id cluster.NodeID) *peer {
+	p := t.peers[id]
+	if p == nil {
+		p = &peer{heard: longAgo, pinged: longAgo, back: longAgo, shunnedTil: longAgo, reported: longAgo, distance: time.Hour}
+		t.peers[id] = p
+	}
+	return p
+}
+
+// Status is what the table knows of a node.
+type Status struct {
+	Health Health
+	Wait   time.Duration // about how long new work would wait there, for cores and disk
+	Cold   bool
+}
+
+// Status also has a node that is down pinged now and then, so that no request pays to find it back.
+func (t *Table) Status(id cluster.NodeID) Status {
+	missed, own := t.cfg.Missed != nil && t.cfg.Missed(id), t.cfg.Load()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, now := t.peer(id), t.rt.Now()
+	if id == t.Self() {
+		p.load, p.reported = own, now
+	}
+	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold}
+	if p.verdict != Healthy {
+		t.ping(id, p, now)
+	} else if missed || now < p.shunnedTil {
+		s.Health = Shunned
+	}
+	return s
+}
+
+func (t *Table) wait(p *peer, now time.Duration) time.Duration {
+	if now-p.reported > tuning.ReportLife {
+		return t.PerCore(p.sent)
+	}
+	return t.PerCore(p.sent+p.load.Work) + p.load.Disk
+}
+
+// LeastWait returns the wait at the idlest node that answers.
+func (t *Table) LeastWait() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	least, now := time.Duration(math.MaxInt64), t.rt.Now()
+	for _, p := range t.peers {
+		if p.verdict == Healthy {
+			least = min(least, t.wait(p, now))
+		}
+	}
+	return least
+}
+
+// Rank returns the nodes with the healthiest first, and otherwise in their order.
+func (t *Table) Rank(nodes []cluster.NodeID) []cluster.NodeID {
+	ranked := make([]cluster.NodeID, 0, len(nodes))
+	healths := make([]Health, len(nodes))
+	for i, id := range nodes {
+		healths[i] = t.Status(id).Health
+	}
+	for h := Healthy; h <= Down; h++ {
+		for i, id := range nodes {
+			if healths[i] == h {
+				ranked = append(ranked, id)
+			}
+		}
+	}
+	return ranked
+}
+
+// Silent returns those of the nodes that do not answer, sorted and each once.
+func (t *Table) Silent(nodes []cluster.NodeID) []cluster.NodeID {
+	nodes = slices.Compact(slices.Sorted(slices.Values(nodes)))
+	return slices.DeleteFunc(nodes, func(id cluster.NodeID) bool { return t.Status(id).Health < Quiet })
+}
+
+// CountDown returns how many nodes are down.
+func (t *Table) CountDown() (n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.peers {
+		if p.verdict == Down {
+			n++
+		}
+	}
+	return n
+}
+
+// Shun notes that a node was slow, or could not do what it was asked.
+func (t *Table) Shun(id cluster.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(id).strike(t.rt.Now())
+}
+
+// Failed notes that a call to a node ended in an error. A ping then finds out whether the node is down.
+func (t *Table) Failed(id cluster.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	p, now := t.peer(id), t.rt.Now()
+	if p.verdict != Down {
+		p.strike(now)
+	}
+	t.ping(id, p, now)
+}
+
+func (p *peer) strike(now time.Duration) {
+	if now < p.shunnedTil {
+		return
+	}
+	if now-p.shunnedTil > tuning.LongestShun {
+		p.shun = 0
+	}
+	p.shun = min(max(2*p.shun, tuning.FirstShun), tuning.LongestShun)
+	p.shunnedTil = now + p.shun
+}
+
+// Sent adds to the work in this node's open calls to a node. The end of a call takes it off again.
+func (t *Table) Sent(id cluster.NodeID, work time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(id).sent += work
+}
+
+// Heard notes any answer from a node.
+func (t *Table) Heard(id cluster.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.peer(id).hear(t.rt.Now())
+}
+
+func (p *peer) hear(now time.Duration) {
+	if p.verdict == Down {
+		p.back = now
+		p.strike(now)
+	}
+	p.verdict, p.heard = Healthy, now
+}
+
+// Answered notes the answer to a call that began at sent, and that the node says it took so long over. It returns how
+// much longer than the least the call was on its way: time in the network's queues, or waiting to be scheduled.
+func (t *Table) Answered(id cluster.NodeID, sent, took time.Duration, load Load) (delay time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.answered(id, t.peer(id), sent, took, load)
+}
+
+func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, load Load) time.Duration {
+	now := t.rt.Now()
+	p.hear(now)
+	p.load, p.reported = load, now
+	if p.back >= sent { // an outage is no queue
+		return 0
+	}
+	onTheWay := max(0, now-sent-took)
+	if id != t.Self() {
+		t.transit.add(min(onTheWay, 2*t.patience())) // so that one pause does not hide the next
+	}
+	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond) // it creeps up, as routes change
+	return onTheWay - p.distance
+}
+
+// Lag returns about the longest that a call to a healthy node now spends on its way. It grows on busy machines.
+func (t *Table) Lag() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.transit.most()
+}
+
+// spread estimates the top of a distribution as TCP does for its timeout (RFC 6298).
+type spread struct{ mean, deviation time.Duration }
+
+func (s *spread) add(sample time.Duration) {
+	s.deviation += ((sample - s.mean).Abs() - s.deviation) / 4
+	s.mean += (sample - s.mean) / 8
+}
+
+func (s *spread) most() time.Duration { return s.mean + 4*s.deviation }

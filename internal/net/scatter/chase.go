@@ -1,0 +1,117 @@
+package scatter
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/net/liveness"
+)
+
+// chase acts on the calls that are overdue.
+func (r *round) chase(now time.Duration) {
+	d := r.s.d
+	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
+	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
+	for _, c := range r.open { // hedges are appended, and wait for the next look
+		age, late := now-c.sent, c.late+2*lag
+		stuck := max(tuning.StuckAfter, 4*late)
+		if crowded {
+			stuck = max(stuck, tuning.LongestRetry)
+		}
+		// Another node is worth asking if it would start well within the time that this one has had.
+		idle := age / 4
+		switch health := d.Peers.Await(c.node, c.sent); {
+		case age < tuning.PingAfter:
+		case health == liveness.Down || health == liveness.Quiet && d.takeHedge(0):
+			r.s.LastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
+			r.giveUp(c, liveness.Shunned, "silent")
+		case age > stuck && d.Peers.LeastWait() <= idle && d.takeHedge(forSilence/2):
+			d.Peers.Shun(c.node)
+			r.giveUp(c, liveness.Healthy, "stuck")
+		case age > late && !c.hedged && !crowded:
+			r.hedge(c, reach{worst: liveness.Healthy, wait: idle})
+		}
+	}
+}
+
+// hedge sends a late call's tasks to other copies as well. The first answer wins.
+func (r *round) hedge(c *call, within reach) {
+	r.s.Refresh()
+	tasks := slices.DeleteFunc(slices.Clone(c.tasks), r.isDone)
+	if !slices.ContainsFunc(tasks, func(i int32) bool { return r.s.choose(&r.tasks[i], within) >= 0 }) || !r.s.d.takeHedge(forSilence) {
+		return
+	}
+	c.hedged = true
+	r.countMove("late")
+	r.send(tasks, within, c)
+}
+
+// giveUp stops counting on a call. Its answer is still welcome.
+func (r *round) giveUp(c *call, worst liveness.Health, cause string) {
+	if !c.givenUp {
+		c.givenUp, r.s.view(c.node).failed = true, true
+		for _, i := range c.tasks {
+			r.tasks[i].hopes--
+		}
+	}
+	orphans := slices.DeleteFunc(slices.Clone(c.tasks), func(i int32) bool {
+		t := &r.tasks[i]
+		return t.hopes > 0 || t.done || t.stranded
+	})
+	if len(orphans) > 0 {
+		r.countMove(cause)
+		r.move(orphans, worst)
+	}
+}
+
+func (r *round) countMove(cause string) {
+	r.s.Hedges++
+	r.s.observer.Moved(cause)
+}
+
+// strand is for a task that has no node left. Unless it is withdrawn, it is tried again after a pause that grows
+// with the round's age: the longer data is out of reach, the more requests wait for it.
+func (r *round) strand(i int32) {
+	t := &r.tasks[i]
+	if r.exchange.Withdraw(i) {
+		t.done = true
+		r.left--
+		return
+	}
+	if len(r.stranded) == 0 {
+		now := r.s.d.rt.Now()
+		r.retryAt = now + min(max(tuning.HedgeAfter, (now-r.began)/2), tuning.LongestRetry)
+	}
+	t.stranded, r.stranded = true, append(r.stranded, i)
+}
+
+// retry sends the stranded tasks round their nodes again.
+func (r *round) retry(now time.Duration) {
+	r.stranded = slices.DeleteFunc(r.stranded, r.isDone)
+	if len(r.stranded) == 0 {
+		return
+	}
+	if !slices.ContainsFunc(r.open, func(c *call) bool { return !c.over && !c.givenUp }) {
+		r.s.observer.Stalled()
+	}
+	if now < r.retryAt {
+		return
+	}
+	var idle, running []int32
+	for _, i := range r.stranded {
+		t := &r.tasks[i]
+		if t.tried, t.stranded = t.running, false; t.Running() {
+			running = append(running, i)
+		} else {
+			idle = append(idle, i)
+		}
+	}
+	r.stranded = nil
+	// A node that seems down may be back, but it is not worth a second copy of work that is still running.
+	r.move(idle, liveness.Down)
+	r.move(running, liveness.Shunned)
+}
+
+func (r *round) isDone(i int32) bool { return r.tasks[i].done }

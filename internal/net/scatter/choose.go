@@ -1,0 +1,223 @@
+package scatter
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+)
+
+// Sites is where some work can be done.
+type Sites struct {
+	Nodes  []cluster.NodeID // at most 64
+	Near   int              // the first Near have all the points; the others would have to fetch a file
+	Key    uint64           // if not zero, names what the work reads from disk: see Session.Owner
+	Weight time.Duration    // the work of all rounds, if the first is no guide to it
+	Last   cluster.NodeID   // where it was done last, and its pages are warm
+}
+
+// AnyOf returns the sites of work that each of the nodes can do as well as the others.
+func AnyOf(nodes []cluster.NodeID) *Sites { return &Sites{Nodes: nodes, Near: len(nodes)} }
+
+// NearNodes returns those that have all the points.
+func (s *Sites) NearNodes() []cluster.NodeID { return s.Nodes[:s.Near] }
+
+// Observer hears how a Session's rounds fare.
+type Observer interface {
+	// Queued says how long a round waited behind others' work, and how long the disks' queues were.
+	Queued(cores, disk time.Duration)
+	// Stalled says that no live node is working for the round: it waits for a node or a file that is lost.
+	Stalled()
+	// Moved says that a call's tasks went to other nodes, because it was "late", "stuck", "silent" or "failed".
+	Moved(cause string)
+	// Crowded reports whether other requests wait for their turn, which a hedge would take from them.
+	Crowded() bool
+}
+
+// Session is the rounds of one request. It is for one goroutine.
+type Session struct {
+	Rounds, Calls, Nodes, Hedges int   // so far; Nodes counts those that have had a call
+	LastFailure                  error // in the latest round
+
+	d        *Dispatcher
+	observer Observer
+	salt     uint64
+	views    []view // by NodeID
+}
+
+// NewSession returns a Session. The observer may be nil.
+func (d *Dispatcher) NewSession(observer Observer) *Session {
+	if observer == nil {
+		observer = unobserved{}
+	}
+	return &Session{d: d, observer: observer, salt: d.rt.Rand()}
+}
+
+type unobserved struct{}
+
+func (unobserved) Queued(_, _ time.Duration) {}
+func (unobserved) Stalled()                  {}
+func (unobserved) Moved(string)              {}
+func (unobserved) Crowded() bool             { return false }
+
+// view is a node as one Session sees it.
+type view struct {
+	used   bool // it has had a call
+	failed bool // it has failed this Session, whatever it does for others
+	// The rest holds from one Refresh to the next.
+	assessed bool
+	liveness.Status
+	offers int   // how many tasks it could take, of those that neither this node nor one with a call can
+	call   *call // being filled
+}
+
+// view returns a pointer that is valid until the next call.
+func (s *Session) view(id cluster.NodeID) *view {
+	if int(id) >= len(s.views) {
+		s.views = append(s.views, make([]view, int(id)+1-len(s.views))...)
+	}
+	v := &s.views[id]
+	if !v.assessed {
+		v.assessed, v.Status = true, s.d.Peers.Status(id)
+		if v.failed {
+			v.Health = max(v.Health, liveness.Shunned)
+		}
+	}
+	return v
+}
+
+// Refresh makes the Session look at each node afresh. Until the next call, its choices rest on what it then sees.
+func (s *Session) Refresh() {
+	for i, v := range s.views {
+		s.views[i] = view{used: v.used, failed: v.failed}
+	}
+}
+
+// Health returns a node's health, for this Session.
+func (s *Session) Health(id cluster.NodeID) liveness.Health { return s.view(id).Health }
+
+// BestHealth returns that of the healthiest of some nodes.
+func (s *Session) BestHealth(nodes []cluster.NodeID) liveness.Health {
+	best := liveness.Down
+	for _, id := range nodes {
+		best = min(best, s.Health(id))
+	}
+	return best
+}
+
+// Price returns what it would cost to have work done on a node. Work that stays here moves no result.
+func (s *Session) Price(id cluster.NodeID) time.Duration {
+	if id == s.d.Peers.Self() {
+		return s.view(id).Wait/2 - tuning.MoveCost
+	}
+	return s.view(id).Wait
+}
+
+// Assign counts some work as waiting at a node.
+func (s *Session) Assign(id cluster.NodeID, work time.Duration) {
+	if id == s.d.Peers.Self() {
+		work *= 2 // Price halves only what was there before
+	}
+	s.view(id).Wait += s.d.Peers.PerCore(work)
+}
+
+// Owner returns the healthy node that should read some data, if its files exceed its cache, or else zero. All gateways
+// choose alike, by rendezvous hashing, so the data is cached once in the cluster and not on each of its holders.
+func (s *Session) Owner(at *Sites) cluster.NodeID {
+	if at.Key == 0 {
+		return 0
+	}
+	var owner cluster.NodeID
+	var highest uint64
+	for _, id := range at.NearNodes() {
+		if v := s.view(id); v.Cold && v.Health == liveness.Healthy && mix(at.Key, id) >= highest {
+			owner, highest = id, mix(at.Key, id)
+		}
+	}
+	return owner
+}
+
+// mix is the finalizer of SplitMix64.
+func mix(key uint64, id cluster.NodeID) uint64 {
+	x := key + uint64(id)*0x9e3779b97f4a7c15
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// offersForHalfPrice is how many other calls a node must spare for its own to cost half.
+const offersForHalfPrice = 16
+
+// mostOffers returns the offers of the best of the nodes that are near some work.
+func (s *Session) mostOffers(at *Sites) (most int) {
+	for _, id := range at.NearNodes() {
+		most = max(most, s.view(id).offers)
+	}
+	return most
+}
+
+// offer adds to the offers of the nodes that are near some work.
+func (s *Session) offer(at *Sites, n int) {
+	for _, id := range at.NearNodes() {
+		s.view(id).offers += n
+	}
+}
+
+// cover returns the work that a node, which is getting a call, could not take as well.
+func (s *Session) cover(uncovered []*Sites, id cluster.NodeID) []*Sites {
+	return slices.DeleteFunc(uncovered, func(at *Sites) bool {
+		covered := slices.Contains(at.NearNodes(), id)
+		if covered {
+			s.offer(at, -1)
+		}
+		return covered
+	})
+}
+
+// reach says which nodes a task may go to.
+type reach struct {
+	worst liveness.Health
+	far   bool          // also to one that would have to fetch a file
+	wait  time.Duration // the longest that it may have to wait there
+}
+
+// upTo reaches every node that is no worse than worst.
+func upTo(worst liveness.Health) reach { return reach{worst: worst, far: true, wait: math.MaxInt64} }
+
+// choose returns the index of the best node for a task that it has not tried, or -1. A node that does not
+// answer or is far is a last resort.
+//
+// Among equally healthy nodes it is the one with least work, counting the price of one more call and of
+// moving the result. So a small query stays on few nodes, and a large one spreads over all copies.
+func (s *Session) choose(t *Task, r reach) int {
+	const tier = 1 << 50
+	self, owner := s.d.Peers.Self(), s.Owner(t.Sites)
+	best, least := -1, time.Duration(math.MaxInt64)
+	for i, id := range t.Nodes {
+		price, v := s.Price(id), s.view(id)
+		if t.tried&(1<<i) != 0 || v.Health > r.worst || v.Wait > r.wait || i >= t.Near && !r.far {
+			continue
+		}
+		if id == t.Last && v.Health == liveness.Healthy && i < t.Near {
+			return i
+		}
+		price += time.Duration(mix(s.salt, id) >> 53) // a microsecond or two, to break ties
+		if id == owner {
+			price -= tuning.CacheCost
+		}
+		if id != self && v.call == nil {
+			price += tuning.CallCost - tuning.CallCost/2*time.Duration(min(v.offers, offersForHalfPrice))/offersForHalfPrice
+		}
+		if i >= t.Near {
+			price += 2 * tier
+		}
+		price += [...]time.Duration{liveness.Shunned: tier, liveness.Quiet: 4 * tier, liveness.Down: 8 * tier}[v.Health]
+		if price < least {
+			best, least = i, price
+		}
+	}
+	return best
+}

@@ -1,0 +1,93 @@
+package holder
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/scatter"
+)
+
+const (
+	probeTimeout = 30 * time.Second
+	// About what a probe takes, and each of its times.
+	probeTime, lookupTime = 100 * time.Microsecond, 100 * time.Nanosecond
+)
+
+// probing is a round with a task for each file that has probes.
+type probing[Reply any, PReply rpc.Message[Reply]] struct {
+	net    rpc.Caller
+	method rpc.Method[findRequest, Reply, *findRequest, PReply]
+	probes []manifest.Probe
+	take   func(reply *Reply, origin []int, from, to int)
+
+	tasks   []scatter.Task
+	files   []cluster.FileRef // by task
+	indexes [][]int           // by task, in probes
+	lost    bool              // every holder of some file has failed
+}
+
+// probe has each probe answered by one holder of its file. It calls take once for each file, with the part
+// [from, to) of a reply that is about it. origin gives the places of the reply's probes in the caller's list.
+func probe[Reply any, PReply rpc.Message[Reply]](ctx context.Context, s *Store, method rpc.Method[findRequest, Reply, *findRequest, PReply],
+	files []cluster.FileRef, probes []manifest.Probe, take func(reply *Reply, origin []int, from, to int),
+) error {
+	p := &probing[Reply, PReply]{net: s.cfg.Net, method: method, probes: probes, take: take}
+	taskOf := make([]int, len(files)) // plus one
+	for i, one := range probes {
+		if taskOf[one.File] == 0 {
+			p.tasks = append(p.tasks, scatter.Task{Sites: scatter.AnyOf(files[one.File].Holders)})
+			p.files, p.indexes = append(p.files, files[one.File]), append(p.indexes, nil)
+			taskOf[one.File] = len(p.tasks)
+		}
+		t := taskOf[one.File] - 1
+		p.indexes[t] = append(p.indexes[t], i)
+		p.tasks[t].Work += probeTime + time.Duration(len(one.Times))*lookupTime
+	}
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	session := s.cfg.Scatter.NewSession(nil)
+	if err := session.Run(ctx, p, p.tasks); err != nil {
+		return err
+	}
+	if p.lost {
+		return cluster.Errorf(cluster.Unavailable, "no holder of a file could read it: %v", session.LastFailure)
+	}
+	return nil
+}
+
+func (p *probing[Reply, PReply]) Request(node cluster.NodeID, tasks []int32) func(context.Context) (*scatter.Reply, error) {
+	var req findRequest
+	var origin []int
+	bounds := []int{0}
+	for k, t := range tasks {
+		req.Files = append(req.Files, p.files[t])
+		for _, i := range p.indexes[t] {
+			one := p.probes[i]
+			one.File = k
+			req.Probes = append(req.Probes, one)
+		}
+		origin = append(origin, p.indexes[t]...)
+		bounds = append(bounds, len(origin))
+	}
+	call := p.method.Prepare(p.net, node, &req)
+	return func(ctx context.Context) (*scatter.Reply, error) {
+		reply, err := call(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return &scatter.Reply{Accept: func(k int) error {
+			p.take(reply, origin, bounds[k], bounds[k+1])
+			return nil
+		}}, nil
+	}
+}
+
+// Withdraw gives up on a file once all its holders have failed. A silent one may still answer.
+func (p *probing[Reply, PReply]) Withdraw(task int32) bool {
+	lost := !p.tasks[task].Running()
+	p.lost = p.lost || lost
+	return lost
+}
