@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,14 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 				t.Fatalf("writing it all again gave %d replays, want %d: %v", result.Replays, want, err)
 			}
 			s.check(s.client.Seal(t.Context()))
+			s.wantStoredCharts()
+			for deadline := time.Now().Add(2 * time.Minute); strings.Contains(s.shardline("status"), "to be rewritten"); {
+				if time.Now().After(deadline) {
+					t.Fatal("the old files were not rewritten")
+				}
+				s.wantStoredCharts()
+				time.Sleep(time.Second)
+			}
 			s.wantStoredCharts()
 		})
 	}

@@ -145,6 +145,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	gs.Counted, gs.Series, gs.HeadPoints, gs.SealedPoints = true, sum.Series, sum.HeadPoints, sum.SealedPoints
 	gs.Files, gs.FileBytes, gs.ShortFiles, gs.MisplacedFiles = sum.Files, sum.FileBytes, sum.ShortFiles, sum.MisplacedFiles
 	s.Moving += sum.MisplacedFiles
+	s.UnfinishedBytes += sum.UnfinishedBytes
 	if sum.ShortFiles > 0 {
 		problem("has %d files short of copies", sum.ShortFiles)
 	}

@@ -27,6 +27,8 @@ type Status struct {
 	ClusterVersion ClusterVersion `json:"cluster_version"`
 	// Problems is empty when every node answers, every group has a leader and everything has all its copies.
 	Problems []string `json:"problems"`
+	// UnfinishedBytes is the size of the files that have yet to be rewritten in the newest format, with tiers.
+	UnfinishedBytes int64 `json:"unfinished_bytes"`
 	// Moving counts the replicas and files that are on their way to other nodes.
 	Moving int64 `json:"moving"`
 	// CertificateExpires is of the node that answers, if it serves HTTPS.

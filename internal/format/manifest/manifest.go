@@ -93,6 +93,8 @@ type Merge struct {
 	MaxPoints int
 	Inputs    []cluster.FileRef
 	Series    []MergeSeries // by Series
+	Format    int           // of the new files
+	Sift      bool          // whether their long runs get tiers
 }
 
 // Listing is the files of one group on one node, in ID order.

@@ -1,6 +1,8 @@
 package slice
 
 import (
+	"cmp"
+
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/vector"
 )
@@ -8,8 +10,11 @@ import (
 // Builder writes a file. Its zero value is ready, and the same points always give the same bytes. It
 // encodes as it goes, so it holds little more than the file.
 type Builder struct {
-	data         []byte
-	ids, entries []byte
+	// Version is the format to write, if not the newest.
+	Version int
+
+	data                []byte
+	ids, entries, tiers []byte
 
 	run    Run
 	step   int64 // between the run's first two points
@@ -58,12 +63,30 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 // Finish returns the file, which the caller then owns, and empties the Builder.
 func (b *Builder) Finish() []byte {
 	b.endRun()
-	header := le.AppendUint16([]byte(magic), version)
-	header = appendUint40(appendUint40(header, len(b.ids)/idSize), len(b.data))
-	copy(b.data, seal(header, 0, 0))
-	data := append(append(append(b.data, b.ids...), b.entries...), make([]byte, vector.Overread)...)
-	b.data, b.ids, b.entries, b.run = nil, b.ids[:0], b.entries[:0], Run{}
+	label := le.AppendUint16([]byte(magic), uint16(b.version()))
+	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
+	data := append(append(append(append(b.data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
+	if b.version() == 1 {
+		copy(data, seal(label, 0, 0))
+	} else {
+		copy(data[len(data)-footerSize:], seal(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
+	}
+	b.data, b.ids, b.entries, b.tiers, b.run = nil, b.ids[:0], b.entries[:0], b.tiers[:0], Run{}
 	return data
+}
+
+func (b *Builder) version() int { return cmp.Or(b.Version, newestVersion()) }
+
+// Grow makes room for a file of so many bytes.
+func (b *Builder) Grow(bytes int) {
+	b.begin()
+	b.data = append(make([]byte, 0, bytes), b.data...)
+}
+
+func (b *Builder) begin() {
+	if b.data == nil && b.version() == 1 {
+		b.data = make([]byte, headerSize)
+	}
 }
 
 func (b *Builder) endLeaf(withNode bool) {
@@ -123,10 +146,7 @@ func (s *shelf) add(data []byte, seed uint32) {
 }
 
 func (b *Builder) endRun() {
-	if b.data == nil {
-		b.data = make([]byte, headerSize)
-	}
-	if b.run.n == 0 {
+	if b.begin(); b.run.n == 0 {
 		return
 	}
 	top := LevelsFor(b.run.n)
@@ -168,6 +188,9 @@ func (b *Builder) addEntry(table int) {
 	var flags byte
 	if b.run.even {
 		flags = flagEven
+	}
+	if b.run.HasTier() {
+		flags, b.tiers = flags|flagTier, b.run.tier.append(b.tiers, b.run.id)
 	}
 	entry := appendUint40(appendUint40(b.entries, table), b.run.n)
 	entry = append(le.AppendUint64(le.AppendUint64(entry, uint64(b.run.first)), uint64(b.run.last)), flags)

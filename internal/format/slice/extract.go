@@ -1,34 +1,73 @@
 package slice
 
-import "github.com/shardline/shardline/internal/base/vector"
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
 
 // Extract returns a file that has only this run, or nil if the run is longer than maxBytes.
 // It decodes nothing, so a damaged unit is as damaged in the new file, and fails when it is read there.
 func (r *Run) Extract(maxBytes int) ([]byte, error) {
-	size := (r.units() + 1) * offsetSize
-	table, err := r.file.bytes(r.table, r.table+size, 0)
-	if err != nil {
+	from, err := r.start()
+	if err != nil || r.table-from > maxBytes {
 		return nil, err
 	}
-	table = table[:size]
-	from := uint40(table)
-	if from < headerSize || from >= r.table {
-		return nil, damaged("table", r.table)
+	size := r.table - from + (r.units()+1)*offsetSize + idSize + entrySize + vector.Overread
+	if r.HasTier() {
+		size += tierSize
+	} else if r.file.version == 1 {
+		size += headerSize
 	}
-	if r.table-from > maxBytes {
-		return nil, nil
-	}
-	units, err := r.file.bytes(from, r.table, 0)
-	if err != nil {
+	b := Builder{Version: r.file.version}
+	b.Grow(size)
+	if err := b.Copy(r, nil); err != nil {
 		return nil, err
 	}
-	b := Builder{run: *r}
-	b.data = make([]byte, headerSize, headerSize+r.table-from+len(table)+idSize+entrySize+vector.Overread)
-	b.data = append(b.data, units[:r.table-from]...)
-	for ; len(table) > 0; table = table[offsetSize:] {
-		b.data = appendUint40(b.data, uint40(table)-from+headerSize)
-	}
-	b.addEntry(r.table - from + headerSize)
-	b.run = Run{}
 	return b.Finish(), nil
+}
+
+// start returns the offset of the run's first byte.
+func (r *Run) start() (int, error) {
+	if r.HasTier() {
+		return r.tier.start(), nil
+	}
+	table, err := r.file.bytes(r.table, r.table+offsetSize, 0)
+	if err != nil {
+		return 0, err
+	}
+	if uint40(table) >= r.table {
+		return 0, damaged("table", r.table)
+	}
+	return uint40(table), nil
+}
+
+// Copy adds a run as it is, after all with lower IDs. If it has no tier it may be given one.
+func (b *Builder) Copy(r *Run, t *Tier) error {
+	from, err := r.start()
+	if err != nil {
+		return err
+	}
+	tableSize := (r.units() + 1) * offsetSize
+	if _, err := r.file.bytes(from, r.table+tableSize, 0); err != nil {
+		return err
+	}
+	b.endRun()
+	b.run, b.data = *r, slices.Grow(b.data, t.Size()+r.table-from+tableSize+idSize+entrySize+vector.Overread)
+	if t != nil {
+		b.run.tier = t.tier
+		b.run.tier.shift(len(b.data))
+		b.data = append(b.data, t.data...)
+	}
+	data, by := r.file.data, len(b.data)-from
+	if r.HasTier() {
+		b.run.tier.shift(by)
+	}
+	b.data = append(b.data, data[from:r.table]...)
+	for table := data[r.table:][:tableSize]; len(table) > 0; table = table[offsetSize:] {
+		b.data = appendUint40(b.data, uint40(table)+by)
+	}
+	b.addEntry(r.table + by)
+	b.run = Run{id: r.id}
+	return nil
 }

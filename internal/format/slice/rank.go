@@ -75,6 +75,9 @@ func (r *Reader) Rank(t int64) (int, error) {
 	if first, held := r.lastTimes(); spans(held, t) {
 		return first + Search(held, t), nil
 	}
+	if r.run.HasTier() {
+		return r.rankByGuide(t)
+	}
 	if r.top == 0 {
 		return r.rankInLeaves(0, t)
 	}

@@ -32,6 +32,8 @@ type Reader struct {
 	glimpse    glimpse
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
+	guide      guidePage
+	sieve      *sieveCache
 }
 
 // glimpse is the run's points [from, to).
@@ -57,6 +59,9 @@ type pageCache struct {
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
 	r.leafKeys, r.lastRanked, r.glimpse.to, r.later = [leafSlots]int{}, -1, 0, nil
+	if r.guide.key = 0; r.sieve != nil {
+		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
+	}
 	for level := 0; level <= r.top; level++ {
 		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
 		if c := r.pages[level]; c != nil {
@@ -80,6 +85,12 @@ func (r *Reader) entry(u unitID) int {
 
 // locate returns the offsets of count units from u on. Nothing vouches for them yet.
 func (r *Reader) locate(u unitID, count int) (from, to int, err error) {
+	switch {
+	case u.level == 0 && r.run.HasTier():
+		return r.locateLeaves(u.index, u.index+count)
+	case u.sums && u.level == 1 && u.index < r.run.tier.headPages:
+		return r.locateInHead(u.index)
+	}
 	at := r.entry(u)
 	b, err := r.run.file.bytes(at, at+(count+1)*offsetSize, r.tableEnd)
 	if err != nil {
@@ -142,6 +153,14 @@ func (r *Reader) PrefetchLater(index int) {
 // toPrefetch returns some bytes of the file, which are the unit's unless it is damaged or not in memory.
 func (r *Reader) toPrefetch(u unitID) []byte {
 	data, at := r.run.file.data, r.entry(u)
+	if t := &r.run.tier; r.run.HasTier() && (u.level == 0 || u.sums && u.level == 1 && u.index < t.headPages) {
+		if r.run.file.has(t.head, t.leaves) {
+			if from, to, _ := r.locate(u, 1); from < to && to <= r.run.table {
+				return data[from:min(to, from+4096)]
+			}
+		}
+		return data[:1]
+	}
 	if ahead := at + 192; u.level == 0 && ahead < len(data) {
 		vector.Prefetch(data[ahead : ahead+1])
 	}
@@ -288,7 +307,7 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	if r.open(&c, u); 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
 		c.ahead = c.b[c.end : 2*c.end+256]
 	}
-	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && at+PageLen*offsetSize < len(r.run.file.data) {
+	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && !r.run.HasTier() && at+PageLen*offsetSize < len(r.run.file.data) {
 		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are
 	}
 	if err := r.check(u, &c, p.decode(&c)); err != nil {

@@ -30,6 +30,12 @@ func LevelsFor(n int) int {
 // unitsAt returns how many pages a level has in a run of n points. Level 0 is the leaves.
 func unitsAt(level, n int) int { return (n-1)>>NodeBits(level+1) + 1 }
 
+// These stand for the level in the seeds of a tier's units.
+const (
+	sieveKind = 14
+	gapsKind  = 15
+)
+
 // unitID names one unit of a run.
 type unitID struct {
 	level, index int
@@ -52,6 +58,7 @@ type Run struct {
 	first, last int64
 	id          uint32
 	even        bool
+	tier        tier
 }
 
 // Len returns the number of points.

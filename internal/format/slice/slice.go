@@ -12,22 +12,26 @@ import (
 	"sort"
 
 	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // ErrDamaged is wrapped by every error that comes from bad bytes in a file.
 var ErrDamaged = errors.New("damaged slice file")
 
 const (
-	magic   = "SHSL"
-	version = 1
+	magic = "SHSL"
+	// Version is the newest format. Version 1 has no tiers, and a header in place of the footer.
+	Version = 2
 
 	headerSize = 20 // magic, version, run count, directory offset, checksum
+	footerSize = 24 // the same with a count of tiers
 	idSize     = 4
 	entrySize  = 31 // table offset, point count, first time, last time, flags, checksum
 	offsetSize = 5
 	crcSize    = 4
 
 	flagEven = 1 // the run's times are evenly spaced
+	flagTier = 2 // the run has a record of its tier
 )
 
 var le = binary.LittleEndian
@@ -53,35 +57,75 @@ func damaged(what string, offset int) error {
 
 // File reads a file in place. Without a Source it is safe for concurrent use.
 type File struct {
-	data      []byte
-	src       Source // nil if all of data is in memory
-	runs      int
-	directory int // the offset of the runs' IDs, which their entries follow
+	data        []byte
+	src         Source // nil if all of data is in memory
+	version     int
+	runs, tiers int
+	directory   int // the offset of the runs' IDs, which their entries follow
 }
 
-// Open checks a file's header in constant time. Other bytes are checked when they are read.
+// Open checks a file's footer or header in constant time. Other bytes are checked when they are read.
 func Open(data []byte) (*File, error) { return OpenFrom(data, nil) }
 
 // OpenFrom is Open for a file that may not be in memory.
 func OpenFrom(data []byte, src Source) (*File, error) {
 	f := &File{data: data, src: src}
-	if len(data) >= headerSize {
-		if _, err := f.bytes(0, headerSize, 0); err != nil {
-			return nil, err
-		}
+	label, err := f.label()
+	if err != nil {
+		return nil, err
 	}
-	if len(data) < headerSize || string(data[:len(magic)]) != magic || !sealed(data[:headerSize], 0) {
-		return nil, damaged("header", 0)
+	f.version, f.runs, f.directory = int(le.Uint16(label[4:])), uint40(label[6:]), uint40(label[11:])
+	if f.version > newestVersion() || (f.version > 1) != (len(label) == footerSize) {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, newestVersion())
 	}
-	if v := le.Uint16(data[4:]); v != version {
-		return nil, fmt.Errorf("slice file has format version %d, and this program reads version %d", v, version)
+	if f.version > 1 {
+		f.tiers = int(le.Uint32(label[16:]))
 	}
-	f.runs, f.directory = uint40(data[6:]), uint40(data[11:])
-	if want := f.directory + f.runs*(idSize+entrySize) + vector.Overread; len(data) != want {
+	if want := f.directory + f.runs*(idSize+entrySize) + f.tiers*tierSize + vector.Overread; len(data) != want {
 		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, len(data), want)
 	}
 	return f, nil
 }
+
+// label returns the footer or, if the file has none, the header. A usual directory comes in with the footer.
+func (f *File) label() ([]byte, error) {
+	const usualDirectory = 6 << 10
+	end := len(f.data)
+	if end < vector.Overread {
+		return nil, damaged("footer", 0)
+	}
+	if _, err := f.bytes(max(0, end-usualDirectory), end-vector.Overread, 0); err != nil {
+		return nil, err
+	}
+	at, size := end-footerSize, footerSize
+	if string(f.data[at:][:len(magic)]) != magic {
+		at, size = 0, headerSize
+	}
+	b, err := f.bytes(at, at+size, 0)
+	if err != nil {
+		return nil, err
+	}
+	if string(b[:len(magic)]) != magic || !sealed(b[:size], 0) {
+		return nil, damaged("header or footer", at)
+	}
+	return b[:size], nil
+}
+
+func newestVersion() int {
+	if cluster.NewestVersion < cluster.SliceFormat2 {
+		return 1
+	}
+	return Version
+}
+
+// Version returns the file's format.
+func (f *File) Version() int { return f.version }
+
+// Len returns the number of runs.
+func (f *File) Len() int { return f.runs }
+
+// RunAt returns the run that has k before it.
+func (f *File) RunAt(k int) (Run, error) { return f.entry(k) }
 
 // Run returns the points of a series. A series that the file lacks is an error.
 func (f *File) Run(id uint32) (Run, error) {
@@ -148,5 +192,21 @@ func (f *File) entry(k int) (Run, error) {
 		r.table+(r.units()+1)*offsetSize > f.directory {
 		return Run{}, damaged("directory entry", at)
 	}
-	return r, nil
+	if b[26]&flagTier != 0 {
+		err = f.findTier(&r)
+	}
+	return r, err
+}
+
+func (f *File) findTier(r *Run) error {
+	at := f.directory + f.runs*(idSize+entrySize)
+	tiers, err := f.bytes(at, at+f.tiers*tierSize, 0)
+	if err != nil {
+		return err
+	}
+	k := sort.Search(f.tiers, func(k int) bool { return le.Uint32(tiers[k*tierSize:]) >= r.id })
+	if k == f.tiers || !r.tier.decode(tiers[k*tierSize:][:tierSize], r) {
+		return damaged("record of a tier", at+k*tierSize)
+	}
+	return nil
 }

@@ -166,8 +166,8 @@ func TestSizes(t *testing.T) {
 }
 
 // sampleFile has every kind of unit and column, and needs no function whose rounding varies by processor.
-func sampleFile(longest int) []byte {
-	var b Builder
+func sampleFile(version, longest int) []byte {
+	b := Builder{Version: version}
 	r := rand.New(rand.NewPCG(5, 6))
 	for id, c := range []struct {
 		times, values string
@@ -187,7 +187,7 @@ func sampleFile(longest int) []byte {
 
 func TestFormatIsFrozen(t *testing.T) {
 	const want = "28809054cf52486f0ded964409cb4a4a31f9cf5e5c3030af6faea1671c41330c"
-	if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(17000))); got != want {
+	if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(1, 17000))); got != want {
 		t.Fatalf("the file's hash is %s, want %s; a new format needs a new version", got, want)
 	}
 }
@@ -227,7 +227,11 @@ func readAll(data []byte) (digest string, failed error) {
 }
 
 func TestEveryByteIsChecked(t *testing.T) {
-	data := sampleFile(16400)
+	checkEveryByte(t, sampleFile(1, 16400), 0)
+	checkEveryByte(t, sampleFile(2, 16400), footerSize)
+}
+
+func checkEveryByte(t *testing.T, data []byte, footer int) {
 	want, err := readAll(data)
 	if err != nil {
 		t.Fatal(err)
@@ -235,7 +239,7 @@ func TestEveryByteIsChecked(t *testing.T) {
 	for i := range data {
 		data[i] ^= 1 << (i % 8)
 		got, err := readAll(data)
-		if padding := i >= len(data)-vector.Overread; padding && got != want || padding == errors.Is(err, ErrDamaged) {
+		if padding := i >= len(data)-vector.Overread && i < len(data)-footer; padding && got != want || padding == errors.Is(err, ErrDamaged) {
 			t.Fatalf("damage at byte %d of %d gives %v", i, len(data), err)
 		}
 		data[i] ^= 1 << (i % 8)
@@ -248,7 +252,7 @@ func TestEveryByteIsChecked(t *testing.T) {
 }
 
 func TestAWholeUnitInTheWrongPlaceIsDamage(t *testing.T) {
-	data := sampleFile(2000)
+	data := sampleFile(Version, 2000)
 	run := openRun(t, data, 0)
 	table := data[run.table:]
 	copy(table, table[offsetSize:3*offsetSize]) // leaf 0 now leads to leaf 1
@@ -259,7 +263,8 @@ func TestAWholeUnitInTheWrongPlaceIsDamage(t *testing.T) {
 
 // FuzzRead reaches the decoders with any bytes, as they run before a unit's checksum is verified.
 func FuzzRead(f *testing.F) {
-	f.Add(sampleFile(600))
+	f.Add(sampleFile(1, 600))
+	f.Add(sampleFile(2, 600))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		defer vector.Limit(vector.AVX512)
 		fast, fastErr := readAll(slices.Clip(data))

@@ -311,8 +311,8 @@ func (z FileID) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -324,6 +324,7 @@ func (z *FileRef) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Holders {
 		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
 	}
+	o = msgp.AppendUint8(o, uint8(z.Stage))
 	return
 }
 
@@ -385,6 +386,18 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0004 uint8
+			zb0004, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Stage")
+				return
+			}
+			z.Stage = Stage(zb0004)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -399,7 +412,7 @@ func (z *FileRef) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *FileRef) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size))
+	s = 1 + z.ID.Msgsize() + msgp.Int64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size)) + msgp.Uint8Size
 	return
 }
 
@@ -908,6 +921,34 @@ func (z *RetentionRule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z RetentionRule) Msgsize() (s int) {
 	s = 1 + 9 + msgp.StringPrefixSize + len(z.Selector) + 10 + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	o = msgp.AppendUint8(o, uint8(z))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Stage) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	{
+		var zb0001 uint8
+		zb0001, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		(*z) = Stage(zb0001)
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Stage) Msgsize() (s int) {
+	s = msgp.Uint8Size
 	return
 }
 

@@ -28,4 +28,15 @@ type FileRef struct {
 	Size     int64
 	Checksum uint64 // xxhash of the whole file
 	Holders  []NodeID
+	Stage    Stage
 }
+
+// Stage says whether a file has yet to be rewritten for its own sake.
+type Stage uint8
+
+// The stages. A file that stays for a while is rewritten in the background until it is Finished.
+const (
+	OldFormat  Stage = iota
+	LacksTiers       // it has long runs, and was written in a hurry
+	Finished
+)

@@ -67,11 +67,45 @@ func appendScannedM4(dst []Point, t []int64, v []float64, edges []int) []Point {
 // differ returns 1 if a > b and 0 if they are equal, without a branch.
 func differ(a, b int) int { return int(uint64(b-a) >> 63) }
 
+// Peak returns a high or a low point between two edges, and as a rule the highest or lowest.
+func (p *Part) Peak(start, end int, high bool) (peak Point) {
+	if p.err != nil {
+		return Point{}
+	}
+	defer p.catch()
+	e := noExtremes()
+	if p.sifting.on {
+		p.sifting.own = p.appendShares(p.sifting.own[:0], start, end, nil)
+		if s := &p.sifting.own[0]; s.sieve != nil {
+			page := s.page(s.from.Page)
+			a, b := s.from.Next, len(page.T)
+			if s.to.Page == s.from.Page {
+				b = s.to.Next
+			}
+			if a >= b {
+				return p.at(p.rankOf(start))
+			}
+			e.add(page.T[a:b], page.V[a:b])
+		}
+	}
+	if e.high.V < e.low.V {
+		e = p.extremes(p.rankOf(start), p.rankOf(end))
+	}
+	if high {
+		return e.high
+	}
+	return e.low
+}
+
 type extremes struct{ first, last, low, high Point }
+
+func noExtremes() extremes {
+	return extremes{Point{T: math.MaxInt64}, Point{T: math.MinInt64}, Point{V: math.Inf(1)}, Point{V: math.Inf(-1)}}
+}
 
 // extremes returns the M4 points of one or more points [i, j).
 func (p *Part) extremes(i, j int) extremes {
-	e := extremes{Point{T: math.MaxInt64}, Point{T: math.MinInt64}, Point{V: math.Inf(1)}, Point{V: math.Inf(-1)}}
+	e := noExtremes()
 	pieces := p.cover(i, j, false)
 	for _, c := range pieces {
 		if c.level > 0 {

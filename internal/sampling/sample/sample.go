@@ -42,6 +42,8 @@ type Part struct {
 	window    window
 	spare     columns // for merging
 	search    search
+	sifting   sifting
+	gaps      slice.GapList
 	triangle  triangle
 	next      Sum
 	farthest  *vector.Farthest
@@ -63,6 +65,7 @@ type group struct {
 	sources     []source
 	start, end  int // in the Part
 	first, last int64
+	sifted      bool // a source has a sieve in use
 }
 
 // span is the points [i, j) of a source.
@@ -80,6 +83,7 @@ func (p *Part) Reset(runs []slice.Run, t []int64, v []float64, first, last int64
 func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v []float64, first, last int64) {
 	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
 	p.splits.forget()
+	p.sifting.on, p.sifting.aim, p.sifting.timed, p.sifting.misses = false, Aim{}, p.sifting.timed[:0], Misses{}
 	p.search.patience, p.search.setback, p.window.start, p.window.end = 0, 0, 0, 0
 	defer p.catch()
 	if p.farthest == nil {
@@ -154,6 +158,9 @@ func (p *Part) Err() error { return p.err }
 // Len returns the number of points.
 func (p *Part) Len() int { return p.n }
 
+// Start returns a time that is not after the first point, and for a whole run is that point's.
+func (p *Part) Start() int64 { return p.groups[0].first }
+
 // groupOf returns the group that holds point i.
 func (p *Part) groupOf(i int) *group {
 	if g := &p.groups[p.lastGroup]; g.start <= i && i < g.end {
@@ -207,6 +214,9 @@ func (p *Part) At(i int) (point Point) {
 
 func (p *Part) at(i int) Point {
 	s := p.spansOf(i, i+1)[0]
+	if s.run.HasTier() && (s.i == 0 || s.j == s.size) {
+		return s.end(s.i > 0)
+	}
 	t, v := s.points(s.i, s.j)
 	return Point{t[0], v[0]}
 }
@@ -292,6 +302,9 @@ func (p *Part) readAhead(edges []int, dense int) {
 	i, j := edges[0], edges[len(edges)-1]
 	bucket := (j - i) / (len(edges) - 1)
 	for _, s := range p.spansOf(i, j) {
+		if s.sieve != nil {
+			continue
+		}
 		if s.tall && bucket > maxScan {
 			s.open().ReadAhead(slice.LevelsFor(bucket), s.i, s.j)
 		}

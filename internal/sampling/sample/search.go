@@ -36,7 +36,8 @@ var errNoCandidate = fmt.Errorf("%w: a value is not finite", slice.ErrDamaged)
 type ahead struct {
 	sum    *Sum
 	i, j   int
-	beyond int // where the bucket after that ends, if known
+	rest   *Sum // if not nil, the bucket has these points too; only where there are sieves
+	beyond int  // where the bucket after that ends, if known
 }
 
 // search is a branch-and-bound search of one bucket. It ends with a shortlist that holds the pick.
@@ -125,7 +126,9 @@ func (p *Part) learn(want precision) {
 	sum := s.next.sum
 	if sum == nil {
 		sum, p.next = &p.next, Sum{}
-		sum.addPieces(p.cover(s.next.i, s.next.j, false))
+		if p.addBetween(sum, s.next.i, s.next.j); s.next.rest != nil {
+			sum.Merge(s.next.rest)
+		}
 	}
 	p.triangle.reset(s.anchor, sum)
 	s.line, s.known = p.triangle.line, perfect
@@ -220,11 +223,7 @@ func (p *Part) openClosed(from int) {
 func (p *Part) visit(rest span, level int) {
 	s := &p.search
 	for rest.i < rest.j && !s.failed {
-		if len(s.list.t) > maxList { // make room, however many points tie
-			best := p.settle()
-			s.clearList()
-			s.add(best)
-		}
+		p.makeRoom()
 		c := rest.head(level)
 		if rest.i = c.j; level > 0 {
 			p.visitNodes(c)
@@ -233,6 +232,15 @@ func (p *Part) visit(rest span, level int) {
 		t, v := c.points(c.i, c.j)
 		s.measure(p.farthest, t, v)
 		s.take(p.farthest, t, v)
+	}
+}
+
+// makeRoom keeps the list short enough for a page more, however many points tie.
+func (p *Part) makeRoom() {
+	if s := &p.search; len(s.list.t) > maxList {
+		best := p.settle()
+		s.clearList()
+		s.add(best)
 	}
 }
 

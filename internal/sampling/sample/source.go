@@ -11,6 +11,7 @@ const maxReaders = 24
 type source struct {
 	run         slice.Run
 	reader      *reader
+	sieve       *slice.Sieve // of the run, if the Part is to use it
 	loose       columns
 	size        int
 	tall        bool  // whether it has a pyramid
@@ -116,6 +117,26 @@ func (s *source) point(i int) Point {
 	return Point{t, v}
 }
 
+// end returns the first or last point of a run with a tier, which takes no read.
+func (s *source) end(last bool) Point {
+	firstT, lastT := s.run.Span()
+	firstV, lastV := s.run.EndValues()
+	if last {
+		return Point{lastT, lastV}
+	}
+	return Point{firstT, firstV}
+}
+
+// readLeaves starts to read the points [i, j) of a source that uses its sieve, if that is cheaper than the several
+// reads of a way through the pyramid. It reports whether it did.
+func (s *source) readLeaves(i, j int) bool {
+	if i, j = max(i, 0), min(j, s.size); s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*ReadBytes {
+		return false
+	}
+	s.open().ReadAhead(0, i, j)
+	return true
+}
+
 func (s *source) time(i int) int64 {
 	t, _ := s.points(i, i+1)
 	return t[0]
@@ -164,11 +185,11 @@ func (s span) head(level int) piece {
 func (p *Part) cover(i, j int, rough bool) []piece {
 	p.pieces = p.pieces[:0]
 	for _, s := range p.spansOf(i, j) {
-		level, lowest := s.levelsFor(s.j-s.i), 0
-		if rough && s.tall {
-			level, lowest = max(level, 1), 1
+		if level := s.levelsFor(s.j - s.i); rough && s.tall {
+			p.addCover(s, max(level, 1), 1)
+		} else {
+			p.addCover(s, level, 0)
 		}
-		p.addCover(s, level, lowest)
 	}
 	return p.pieces
 }

@@ -82,15 +82,44 @@ func (s *Sum) Decode(src []byte) ([]byte, error) {
 	return s.v.Decode(src[size+8:])
 }
 
-// Sum sets dst to the sum of points [i, j). It decodes at most the two leaves that the edges cut.
-func (p *Part) Sum(dst *Sum, i, j int) {
-	defer func() { dst.n = int64(j - i) }() // even after damage
+// Sum sets dst to the sum of the points between two edges.
+func (p *Part) Sum(dst *Sum, start, end int) {
+	defer func() {
+		if p.err != nil {
+			dst.n = int64(max(end-start, 1))
+		}
+	}()
 	if *dst = (Sum{}); p.err != nil {
 		return
 	}
 	defer p.catch()
-	pieces := p.cover(i, j, false)
-	for _, c := range pieces[:min(len(pieces), 8)] { // let the cache misses overlap
+	p.addBetween(dst, start, end)
+}
+
+func (p *Part) addBetween(dst *Sum, start, end int) {
+	if start < 0 || end < 0 { // the edges' leaves come in one read with the rest
+		var buffer [2]share
+		for _, s := range p.appendShares(buffer[:0], start, end, nil) {
+			p.addExactly(dst, p.spanOf(&s))
+		}
+		return
+	}
+	for _, s := range p.spansOf(start, end) {
+		p.addExactly(dst, s)
+	}
+}
+
+// addExactly decodes at most the two leaves that the span's ends cut, unless reading all its leaves takes fewer reads.
+func (p *Part) addExactly(dst *Sum, s span) {
+	level := s.levelsFor(s.j - s.i)
+	if s.j <= s.run.HeadLen() {
+		level = min(level, 1)
+	} else if s.readLeaves(s.i, s.j) {
+		level = 0
+	}
+	p.pieces = p.pieces[:0]
+	p.addCover(s, level, 0)
+	for _, c := range p.pieces[:min(len(p.pieces), 8)] { // let the cache misses overlap
 		switch {
 		case c.level > 0:
 			page, _, _ := c.place()
@@ -99,7 +128,7 @@ func (p *Part) Sum(dst *Sum, i, j int) {
 			c.open().Prefetch(0, c.i/slice.LeafLen)
 		}
 	}
-	dst.addPieces(pieces)
+	dst.addPieces(p.pieces)
 }
 
 func (s *Sum) addPieces(pieces []piece) {

@@ -9,9 +9,39 @@ import (
 // Walk appends LTTB's pick from each bucket [edges[k], edges[k+1]), none of which is empty. The first
 // bucket's anchor is anchor, and the last bucket looks ahead to the mean of after. If after is nil, the
 // last bucket gets no pick and is only looked ahead to, which is cheaper than its Sum.
-func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) (all []Point) {
+func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) []Point {
+	return p.walk(dst, edges, anchor, ending{beyond: after})
+}
+
+// WalkOpen is Walk with no sum after the last bucket, but that bucket goes on with the points of rest.
+func (p *Part) WalkOpen(dst []Point, edges []int, anchor Point, rest *Rounded) (all []Point, sure bool) {
+	n := len(edges) - 1
+	if rest.slack == 0 && p.sifting.on && p.siftsBetween(edges[n-2], edges[n]) {
+		return p.walk(dst, edges, anchor, ending{rest: &rest.sum}), true
+	}
+	var after Rounded
+	p.Sum(after.Reset(), edges[n-1], edges[n])
+	after.Merge(rest)
+	return p.WalkRounded(dst, edges[:n], anchor, &after)
+}
+
+// ending is what follows a walk's last edge: a whole bucket, or the rest of the last one, or nothing that matters.
+type ending struct{ beyond, rest *Sum }
+
+// after returns the bucket that begins at the first of a walk's remaining edges.
+func (e ending) after(edges []int) ahead {
+	switch len(edges) {
+	case 1:
+		return ahead{sum: e.beyond}
+	case 2:
+		return ahead{i: edges[0], j: edges[1], beyond: edges[1], rest: e.rest}
+	}
+	return ahead{i: edges[0], j: edges[1], beyond: edges[2]}
+}
+
+func (p *Part) walk(dst []Point, edges []int, anchor Point, end ending) (all []Point) {
 	buckets := len(edges) - 1
-	if after == nil {
+	if end.beyond == nil {
 		buckets--
 	}
 	all = append(dst, make([]Point, max(buckets, 0))...)
@@ -19,23 +49,43 @@ func (p *Part) Walk(dst []Point, edges []int, anchor Point, after *Sum) (all []P
 		return all
 	}
 	defer p.catch()
+	for picks := all[len(dst):]; len(picks) > 0; {
+		n := p.plainBuckets(edges, len(picks))
+		switch {
+		case n == 0:
+			n = p.sift(picks, edges, anchor, end)
+		case n == len(picks):
+			p.walkPlain(picks, edges, anchor, end)
+		default:
+			p.walkPlain(picks[:n], edges[:n+2], anchor, ending{})
+		}
+		anchor, picks, edges = picks[n-1], picks[n:], edges[n:]
+	}
+	return all
+}
+
+// plainBuckets returns how many of the first n buckets have no sieve, and none in the bucket after them.
+func (p *Part) plainBuckets(edges []int, n int) int {
+	for k := 0; k < n && p.sifting.on; k++ {
+		if p.siftsBetween(edges[k], edges[min(k+2, len(edges)-1)]) {
+			return k
+		}
+	}
+	return n
+}
+
+func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 	p.readAhead(edges, 2000)
-	picks := all[len(dst):]
 	for k := 0; k < len(picks); {
 		n := smallBuckets(edges[k:]) - 1 // the last is only looked ahead to
 		if n > 0 {
 			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
 		} else {
-			next := ahead{sum: after}
-			if k+2 < len(edges) {
-				next = ahead{i: edges[k+1], j: edges[k+2], beyond: edges[min(k+3, len(edges)-1)]}
-			}
-			picks[k], n = p.pick(edges[k], edges[k+1], anchor, next), 1
+			picks[k], n = p.pick(edges[k], edges[k+1], anchor, end.after(edges[k+1:])), 1
 		}
 		k += n
 		anchor = picks[k-1]
 	}
-	return all
 }
 
 // scan fills picks from small buckets, which it decodes whole. There is one more bucket than picks.

@@ -62,6 +62,7 @@ func (w *Worker) buckets(at place) (buckets, error) {
 	}
 	if b.byTime {
 		b.time = timeGrid(w.spec)
+		w.aim(&b, at)
 		return b, nil
 	}
 	after := at.total - at.offset - int64(n)
@@ -69,7 +70,26 @@ func (w *Worker) buckets(at place) (buckets, error) {
 		return b, errMalformed
 	}
 	b.index = countGrid(at.total, w.spec.Points)
+	w.aim(&b, at)
 	return b, nil
+}
+
+// aim tells the Part of the buckets, and how far into them a survey sums.
+func (w *Worker) aim(b *buckets, at place) {
+	var a sample.Aim
+	var passed float64 // the share of the first bucket that lies in earlier pieces
+	if b.byTime {
+		a.Nanos = int64(min(b.time.length, math.MaxInt64))
+		since := uint64(w.spec.clamp(w.Part.Start())-b.time.origin)%b.time.length + b.time.phase
+		passed = float64(since%b.time.length) / float64(b.time.length)
+	} else {
+		a.Points = int(b.index.length / b.index.cells)
+		_, passed = math.Modf(float64(at.offset) * float64(b.index.cells) / float64(b.index.length))
+	}
+	if !at.first {
+		a.Lead = 2 - passed
+	}
+	w.Part.Aim(a)
 }
 
 func (b *buckets) key(i int) int64 {
@@ -125,14 +145,7 @@ func (w *Worker) appendTimeEdges(g grid, from, to int) {
 	low, high := g.cell(w.spec.clamp(w.Part.At(from).T)), g.cell(w.spec.clamp(w.Part.At(to-1).T))
 	if high-low < int64(to-from) {
 		w.times = g.appendStarts(w.times[:0], low, high)
-		known := len(w.edges)
-		ranks := w.Part.AppendRanks(w.edges, w.times)
-		w.edges = ranks[:known]
-		for _, rank := range ranks[known:] {
-			if rank > w.edges[len(w.edges)-1] && rank < to {
-				w.edges = append(w.edges, rank)
-			}
-		}
+		w.edges = w.Part.AppendEdges(w.edges, w.times, to)
 	} else { // there are fewer points than cells, of which there may be 2^63
 		w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], from, to)
 		for i, t := range w.times {

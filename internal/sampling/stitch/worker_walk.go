@@ -75,13 +75,7 @@ func (w *Worker) pickFirst(r *reader) {
 	case startFirst:
 		w.picks = append(w.picks[:0], w.Part.At(0))
 	case startHigh, startLow:
-		w.picks = append(w.Part.AppendM4(w.picks[:0], w.edges[:2]), w.Part.At(0))
-		for _, p := range w.picks {
-			if (p.V > w.picks[0].V) == (kind == startHigh) {
-				w.picks[0] = p
-			}
-		}
-		w.picks = w.picks[:1]
+		w.picks = append(w.picks[:0], w.Part.Peak(w.edges[0], w.edges[1], kind == startHigh))
 	default:
 		anchor := r.point()
 		w.picks = w.picks[:0]
@@ -125,9 +119,14 @@ func (w *Worker) pickUpTo(n int) {
 
 // extend extends w.picks to the first n buckets. It needs no exact sum if the piece holds all of the next one.
 func (w *Worker) extend(anchor sample.Point, n int) {
-	if n < len(w.edges)-2 {
+	switch last := len(w.edges) - 2; {
+	case n < last:
 		w.picks = w.Part.Walk(w.picks, w.edges[len(w.picks):n+2], anchor, nil)
-	} else {
+	case n == last:
+		var sure bool
+		w.picks, sure = w.Part.WalkOpen(w.picks, w.edges[len(w.picks):], anchor, &w.walk.rest)
+		w.walk.doubt = w.walk.doubt || !sure
+	default:
 		w.pick(anchor, n)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sampling/sift"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -33,8 +34,10 @@ type Job struct {
 	Index     uint64
 	Use       space.Use
 	Holders   func(window int64) []cluster.NodeID
-	Copies    int // durable before a file counts as built
-	MaxPoints int // in a file
+	Copies    int  // durable before a file counts as built
+	MaxPoints int  // in a file
+	Format    int  // of slice file; zero for the newest
+	Sift      bool // whether long runs get tiers, which takes several times as long
 }
 
 // Writer builds the files of one job and stores them on their holders.
@@ -55,6 +58,7 @@ type shelf struct {
 // draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
 // kilobytes, so the first points wait in t and v.
 type draft struct {
+	format  int
 	builder *slice.Builder
 	t       []int64
 	v       []float64
@@ -82,7 +86,7 @@ func (d *draft) add(series uint32, t []int64, v []float64) {
 // build returns the builder, with all points so far.
 func (d *draft) build() *slice.Builder {
 	if d.builder == nil {
-		d.builder = new(slice.Builder)
+		d.builder = &slice.Builder{Version: d.format}
 		for _, run := range d.Runs {
 			d.builder.Add(run.Series, d.t[:run.Count], d.v[:run.Count])
 			d.t, d.v = d.t[run.Count:], d.v[run.Count:]
@@ -92,11 +96,22 @@ func (d *draft) build() *slice.Builder {
 }
 
 // finish returns the file's bytes, and completes d.Built.
-func (d *draft) finish() []byte {
-	data := d.build().Finish()
+func (d *draft) finish(ctx context.Context, withTiers bool) (data []byte, err error) {
+	data = d.build().Finish()
+	switch long := slices.ContainsFunc(d.Runs, func(r manifest.RunInfo) bool { return r.Count >= sift.MinPoints }); {
+	case d.format == 1:
+		d.Ref.Stage = cluster.OldFormat
+	case !long:
+		d.Ref.Stage = cluster.Finished
+	case withTiers:
+		d.Ref.Stage = cluster.Finished
+		data, err = sift.File(ctx, data)
+	default:
+		d.Ref.Stage = cluster.LacksTiers
+	}
 	d.builder, d.t, d.v, d.Runs = nil, nil, nil, manifest.JoinRuns(d.Runs)
 	d.Ref.Size, d.Ref.Checksum = int64(len(data)), xxhash.Sum64(data)
-	return data
+	return data, err
 }
 
 // NewWriter starts a job's files.
@@ -130,7 +145,7 @@ func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v 
 	if d == nil {
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
-		d = &draft{Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
+		d = &draft{format: w.job.Format, Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
 		w.open[to] = d
 	}
 	d.add(series, t, v)
@@ -154,8 +169,10 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 			return ctx.Err()
 		}
 		d := w.open[shelves[i]]
-		data := d.finish()
-		err := w.store.save(ctx, d.Ref, data, w.job.Copies, w.job.Use)
+		data, err := d.finish(ctx, w.job.Sift)
+		if err == nil {
+			err = w.store.save(ctx, d.Ref, data, w.job.Copies, w.job.Use)
+		}
 		if err != nil {
 			cancel()
 		}

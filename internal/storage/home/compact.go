@@ -23,6 +23,8 @@ type compactor struct {
 	chore
 	windows   map[int64]*windowWatch
 	due       []int64
+	newest    int64
+	finisher  finisher
 	notBefore atomic.Int64 // a time.Duration
 }
 
@@ -39,12 +41,13 @@ type windowWatch struct {
 func (r *replica) compactionDue() bool {
 	c, now := &r.compactor, r.svc.Runtime.Now()
 	windows, versions := r.state.Unsettled()
+	finishing := r.finishingDue()
 	if len(windows) == 0 {
-		c.windows = nil
-		return false
+		c.windows, c.due = nil, nil
+		return finishing && int64(now) >= c.notBefore.Load()
 	}
 	watches := make(map[int64]*windowWatch, len(windows))
-	newest := r.state.NewestWindow(cluster.WindowOf(r.present(), r.svc.currentLayout().SliceNanos))
+	c.newest = r.state.NewestWindow(cluster.WindowOf(r.present(), r.svc.currentLayout().SliceNanos))
 	c.due = c.due[:0]
 	for _, window := range windows {
 		w := c.windows[window]
@@ -53,7 +56,7 @@ func (r *replica) compactionDue() bool {
 		}
 		// The newest window is quiet only once it has missed its regular seals.
 		quietAfter := r.svc.Tuning.QuietAfter
-		if window == newest {
+		if window == c.newest {
 			quietAfter += 2 * r.svc.Tuning.SealAge
 		}
 		if w.quiet = now-w.changedAt >= quietAfter; w.quiet || !w.checked {
@@ -62,7 +65,7 @@ func (r *replica) compactionDue() bool {
 		watches[window] = w
 	}
 	c.windows = watches
-	return len(c.due) > 0 && int64(now) >= c.notBefore.Load()
+	return (len(c.due) > 0 || finishing) && int64(now) >= c.notBefore.Load()
 }
 
 func (r *replica) compact(ctx context.Context) error {
@@ -76,6 +79,8 @@ func (r *replica) compact(ctx context.Context) error {
 			}
 			continue
 		}
+		// A backfill's files are soon merged again. The others' last long enough to be charted often.
+		merge.Sift = w.quiet || window == r.compactor.newest
 		if err := r.merge(ctx, merge, points); err != nil {
 			return err
 		}
@@ -84,7 +89,9 @@ func (r *replica) compact(ctx context.Context) error {
 		}
 	}
 	if merged == 0 {
-		return nil
+		if finished, err := r.finishLayer(ctx); !finished {
+			return err
+		}
 	}
 	defer r.svc.wake.Notify()
 	return r.cover(ctx, r.state.Stats().Applied)
@@ -93,6 +100,7 @@ func (r *replica) compact(ctx context.Context) error {
 func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64) error {
 	l := r.svc.currentLayout()
 	merge.Holders, merge.Copies, merge.MaxPoints = l.Holders.Of(r.group, merge.Window), l.DurableCopies(), r.svc.Tuning.FilePoints
+	merge.Format = sliceFormat(l)
 	if len(merge.Holders) < merge.Copies {
 		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}

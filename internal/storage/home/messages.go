@@ -35,6 +35,7 @@ type Summary struct {
 	ShortFiles                       int64            // with a holder that is dead, or whose copy is missing or damaged
 	BytesByNode                      []int64          // indexed by NodeID
 	ShortDisks                       []cluster.NodeID // as far as the leader has heard
+	UnfinishedBytes                  int64            // in files that have yet to be rewritten in the newest format, with tiers
 }
 
 // WriteHeader says where a part goes.

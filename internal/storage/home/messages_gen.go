@@ -11,8 +11,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.HeadPoints)
 	o = msgp.AppendInt64(o, z.SealedPoints)
@@ -28,6 +28,7 @@ func (z *Summary) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0002 := range z.ShortDisks {
 		o = msgp.AppendUint32(o, uint32(z.ShortDisks[za0002]))
 	}
+	o = msgp.AppendInt64(o, z.UnfinishedBytes)
 	return
 }
 
@@ -142,6 +143,14 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnfinishedBytes, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnfinishedBytes")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -156,7 +165,7 @@ func (z *Summary) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Summary) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size))
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.BytesByNode) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.ShortDisks) * (msgp.Uint32Size)) + msgp.Int64Size
 	return
 }
 

@@ -78,6 +78,7 @@ type Service struct {
 	deleting sched.Semaphore
 	times    fileTimes
 	wake     sched.Signal // some replica's head wants sealing
+	finishAt atomic.Int64 // a time.Duration: when the node may next start to finish a layer
 	layout   atomic.Pointer[placement.Layout]
 
 	mu       sync.RWMutex

@@ -41,6 +41,9 @@ func (r *replica) summary() *Summary {
 			continue
 		}
 		sum.Files++
+		if f.Ref.Stage != cluster.Finished {
+			sum.UnfinishedBytes += f.Ref.Size
+		}
 		sum.FileBytes += f.Ref.Size
 		sum.SealedPoints += f.Points
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
@@ -91,6 +94,8 @@ func (m *metrics) init(s *Service) {
 		func(r *replica) int64 { return r.state.Stats().HeadPoints })
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
 		func(r *replica) int64 { return r.summary().ShortFiles })
+	gauge("shardline_slice_unfinished_bytes", "Bytes of files that have yet to be rewritten in the newest format, with tiers, in the groups that this node leads.",
+		func(r *replica) int64 { return r.state.UnfinishedBytes() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory in use. At 1, new series are refused.",
 	}, func() (most float64) {

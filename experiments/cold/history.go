@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/sampling/sift"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// history is a series in weekly files.
+type history struct {
+	files                    [][]byte
+	first, last              int64
+	points, bytes, tierBytes int
+	sifting                  time.Duration
+	worker                   stitch.Worker
+}
+
+func store(t []int64, v []float64) *history {
+	h := &history{first: t[0], last: t[len(t)-1], points: len(t)}
+	for len(t) > 0 {
+		n := slice.Search(t, (t[0]/(7*day)+1)*7*day)
+		var b slice.Builder
+		b.Add(1, t[:n], v[:n])
+		data := b.Finish()
+		if began, size := time.Now(), len(data); !*plain {
+			data = must(sift.File(context.Background(), data))
+			h.sifting, h.tierBytes = h.sifting+time.Since(began), h.tierBytes+len(data)-size
+		}
+		h.files, h.bytes, t, v = append(h.files, data), h.bytes+len(data), t[n:], v[n:]
+	}
+	return h
+}
+
+// draw makes a chart with each week as a piece.
+func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
+	var runs []slice.Run
+	var pieces []stitch.Piece
+	for _, data := range h.files {
+		file := must(slice.Open(data))
+		run := must(file.Run(1))
+		first, last := run.Span()
+		if last < spec.Start || first >= spec.End {
+			continue
+		}
+		if cold {
+			*file = file.With(&disk{tally: &cost, cached: make([]bool, len(data)/pageBytes+1)})
+		}
+		runs = append(runs, run)
+		pieces = append(pieces, stitch.Piece{
+			First: max(first, spec.Start), Last: min(last, spec.End-1), Count: int64(run.Len()), Exact: first >= spec.Start && last < spec.End,
+		})
+	}
+	jobs := []stitch.Job{stitch.NewChart(spec, pieces, stitch.Strategy{Way: stitch.WayFor(len(pieces), 200, 16), SpareBytes: 1 << 14})}
+	if spec.GapNanos > 0 {
+		jobs = append(jobs, stitch.NewGaps(spec, pieces))
+	}
+	for len(jobs) > 0 {
+		var round stitch.Round
+		jobs[0].Ask(&round)
+		for _, step := range round.Steps {
+			p, w := pieces[step.Piece], &h.worker
+			w.Part.Reset(runs[step.Piece:step.Piece+1], nil, nil, p.First, p.Last)
+			must(0, jobs[0].Accept(step.Piece, must(w.Answer(nil, spec, step.Question))))
+			m := w.Part.Misses()
+			cost.edge, cost.mean, cost.whole = cost.edge+m.Edge, cost.mean+m.Mean, cost.whole+m.Whole
+		}
+		if len(round.Steps) == 0 {
+			jobs = jobs[1:]
+		}
+	}
+	return cost
+}

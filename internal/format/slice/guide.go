@@ -1,0 +1,121 @@
+package slice
+
+import (
+	"sort"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// A tier's guide has a record for each PageLen leaves: their first time, their offset and their sizes. It takes a
+// quarter of the table's bytes, and lies beside the sieves. Nothing vouches for it but the leaves that it leads to.
+const guideHead = 8 + offsetSize
+
+func (t *tier) guideRecord() int { return guideHead + PageLen*int(t.guideBits)/8 }
+
+// guidePage is a decoded record.
+type guidePage struct {
+	key     int // one more than its index
+	offsets [PageLen + 1]int64
+}
+
+func (r *Reader) guideRecord(index int) ([]byte, error) {
+	t := &r.run.tier
+	at := t.guide + index*t.guideRecord()
+	return r.run.file.bytes(at, at+t.guideRecord(), t.leaves)
+}
+
+// locateLeaves returns the offsets of the leaves [a, b).
+func (r *Reader) locateLeaves(a, b int) (from, to int, err error) {
+	if from, err = r.leafStart(a); err == nil {
+		to, err = r.leafStart(b)
+	}
+	return from, to, err
+}
+
+func (r *Reader) locateInHead(page int) (from, to int, err error) {
+	t := &r.run.tier
+	at := t.guide - 4*(t.headPages+1-page)
+	b, err := r.run.file.bytes(at, at+8, 0)
+	if err != nil {
+		return 0, 0, err
+	}
+	return t.head + int(le.Uint32(b)), t.head + int(le.Uint32(b[4:])), nil
+}
+
+// leafStart returns the offset of a leaf, or of the end of the last.
+func (r *Reader) leafStart(leaf int) (int, error) {
+	t, g := &r.run.tier, &r.guide
+	if leaf == r.firsts[1] {
+		return t.leavesEnd, nil
+	}
+	if at := leaf - (g.key-1)*PageLen; g.key > 0 && uint(at) <= PageLen {
+		return int(g.offsets[at]), nil
+	}
+	b, err := r.guideRecord(leaf / PageLen)
+	if err != nil {
+		return 0, err
+	}
+	g.key, g.offsets[0] = leaf/PageLen+1, int64(t.leaves+uint40(b[8:]))
+	vector.Unpack(g.offsets[1:], b[guideHead:], &vector.Packing{Base: int64(t.leastLeaf), Unit: 1, Width: int(t.guideBits)})
+	at := g.offsets[0]
+	for k := 1; k <= PageLen; k++ {
+		at += g.offsets[k]
+		g.offsets[k] = at
+	}
+	return int(g.offsets[leaf%PageLen]), nil
+}
+
+// guessLeaf returns the leaf that would hold a time of the run if times were even within each record of the guide.
+// An error only makes the guess bad, and is met again.
+func (r *Reader) guessLeaf(t int64) int {
+	const recordLen = PageLen * LeafLen
+	records := unitsAt(1, r.run.n)
+	timeOf := func(k int) int64 {
+		if k < records {
+			if b, err := r.guideRecord(k); err == nil {
+				return int64(le.Uint64(b))
+			}
+		}
+		return r.run.last
+	}
+	k := int(share(r.run.first, t, r.run.last)*float64(r.run.n-1)) / recordLen
+	for tries := 0; tries < 4 && k > 0 && timeOf(k) > t; tries++ {
+		k--
+	}
+	for tries := 0; tries < 4 && k+1 < records && timeOf(k+1) <= t; tries++ {
+		k++
+	}
+	if timeOf(k) > t || timeOf(k+1) < t {
+		k = sort.Search(records-1, func(k int) bool { return timeOf(k+1) > t })
+	}
+	return (k*recordLen + int(share(timeOf(k), t, timeOf(k+1))*float64(min(recordLen, r.run.n-k*recordLen)-1))) / LeafLen
+}
+
+// share returns how far t is on the way from first to last, from 0 to 1.
+func share(first, t, last int64) float64 {
+	return min(1, float64(uint64(t-first))/float64(max(1, uint64(last-first))))
+}
+
+// rankByGuide is Rank for a time within a run that has a tier. It reads only leaves, and those near the right one.
+func (r *Reader) rankByGuide(t int64) (int, error) {
+	low, high := 0, r.firsts[1] // the leaves before low are earlier than t, and those from high on are not
+	index, stride := r.guessLeaf(t), 1
+	r.ReadAhead(0, max(index-1, 0)*LeafLen, min((index+2)*LeafLen, r.run.n))
+	for low < high {
+		times, _, err := r.Leaf(index)
+		switch {
+		case err != nil:
+			return 0, err
+		case t > times[len(times)-1]:
+			low, index = index+1, index+stride
+		case t < times[0]:
+			high, index = index, index-stride
+		default:
+			return index*LeafLen + Search(times, t), nil
+		}
+		if stride *= 2; index < low || index >= high {
+			index = (low + high) / 2
+		}
+	}
+	return min(low*LeafLen, r.run.n), nil
+}

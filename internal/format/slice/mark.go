@@ -1,0 +1,123 @@
+package slice
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// Mark is a bucket's edge in a sieve: a place between two points of the run, given by its rank or by its time.
+type Mark struct {
+	Page  int
+	Block int // in the page. It holds the point before the mark, or at the run's start the first point
+	Next  int // the page's first candidate after the mark
+
+	Rank, Doubt int // how many points are before the mark, give or take Doubt
+	Time        int64
+	Timed       bool // the points before the mark are those earlier than Time
+
+	// T and V are the running sums of the page's offsets from its first time, and from its scaled base.
+	T, V Estimate
+}
+
+// Precedes reports whether a point of the mark's page lies before the mark.
+func (p *SievePage) Precedes(m *Mark, index int32, t int64) bool {
+	if m.Timed {
+		return t < m.Time
+	}
+	return p.first+int(index) < m.Rank
+}
+
+// markRank sets m to the place after the page's first i points.
+func (p *SievePage) markRank(m *Mark, i int) {
+	m.Block, m.Rank, m.Doubt = max(i-1, 0)>>(p.bits%64), p.first+i, 0
+	next, end := p.Start(m.Block), p.Start(m.Block+1)
+	if p.step != 0 {
+		for last := p.start + int64(i-1)*p.step; next < end && p.T[next] <= last; {
+			next++
+		}
+		m.T = p.evenSum(i)
+	} else {
+		for place := int64(i - m.Block<<(p.bits%64)); next < end && p.places[next] < place; {
+			next++
+		}
+	}
+	m.Next = next
+	p.estimate(m)
+}
+
+// markTime sets m to a time in (p.start, p.next].
+func (p *SievePage) markTime(m *Mark, t int64) {
+	if p.step != 0 {
+		p.markRank(m, int(min((t-1-p.start)/p.step+1, int64(p.n))))
+		return
+	}
+	b := max(Search(p.firsts[:p.blocks], t)-1, 0)
+	i, j := p.Covers(b)
+	guess := float64(t-1-p.firsts[b]) * paceOf(j-i, p.firsts[b], p.firsts[b+1])
+	m.Block, m.Rank, m.Doubt = b, min(i+1+int(guess), j), int(p.warps[b])+1
+	next, end := p.Start(b), p.Start(b+1)
+	for next < end && p.T[next] < t {
+		next++
+	}
+	m.Next = next
+	p.estimate(m)
+}
+
+func (p *SievePage) evenSum(i int) Estimate {
+	return Estimate{Sum: float64(i*(i-1)/2) * float64(p.step)}
+}
+
+func (p *SievePage) estimate(m *Mark) {
+	i, j := p.Covers(m.Block)
+	whole := p.n >> (p.bits % 64)
+	if m.V = p.values.at(m.Block, whole, m.Rank-i, j-i, m.Doubt); p.step == 0 {
+		m.T = p.times.at(m.Block, whole, m.Rank-i, j-i, m.Doubt)
+	}
+}
+
+// Offsets estimates the sums of some points' offsets from an origin. Values are scaled.
+type Offsets struct {
+	OriginT int64
+	OriginV float64
+
+	N          float64
+	T, V       float64
+	TErr, VErr float64 // bounds, if each mark's rank is right
+}
+
+// Add adds the page's points from one mark to another. A nil mark is the page's start or end.
+func (p *SievePage) Add(o *Offsets, from, to *Mark) {
+	const rounding = 0x1p-49
+	var t0, v0, t1, v1 Estimate
+	i, j, firstCut, lastCut := p.first, p.first+p.n, -1, p.blocks
+	if from != nil {
+		t0, v0, i, firstCut = from.T, from.V, from.Rank, from.Block
+	}
+	switch {
+	case to != nil:
+		t1, v1, j, lastCut = to.T, to.V, to.Rank, to.Block
+	case p.step != 0:
+		t1, v1 = p.evenSum(p.n), p.values.total(p.blocks)
+	default:
+		t1, v1 = p.times.total(p.blocks), p.values.total(p.blocks)
+	}
+	n := float64(j - i)
+	baseT, baseV := n*vector.Since(p.start, o.OriginT), n*(p.base-o.OriginV)
+	o.N, o.T, o.V = o.N+n, o.T+(baseT+(t1.Sum-t0.Sum)), o.V+(baseV+(v1.Sum-v0.Sum))
+	o.TErr += t0.Err + t1.Err + (math.Abs(baseT)+math.Abs(t0.Sum)+math.Abs(t1.Sum)+math.Abs(o.T))*rounding
+	o.VErr += v0.Err + v1.Err + (math.Abs(baseV)+math.Abs(v0.Sum)+math.Abs(v1.Sum)+math.Abs(o.V))*rounding
+	if len(p.values.wild) > 0 {
+		sum, err := p.values.wildBetween(firstCut, lastCut)
+		o.V, o.VErr = o.V+sum, o.VErr+err
+	}
+	if p.step == 0 && len(p.times.wild) > 0 {
+		sum, err := p.times.wildBetween(firstCut, lastCut)
+		o.T, o.TErr = o.T+sum, o.TErr+err
+	}
+}
+
+// Near returns the offsets that each point adds which may lie on either side of a mark in doubt.
+func (p *SievePage) Near(o *Offsets, m *Mark) (t, v float64) {
+	return vector.Since(p.start, o.OriginT) + m.T.Each, p.base - o.OriginV + m.V.Each
+}

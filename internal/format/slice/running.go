@@ -1,0 +1,202 @@
+package slice
+
+import (
+	"math"
+	"slices"
+)
+
+// running is the running sum of a sieve page's offsets, in time or in value. It is known at the ends of blocks to
+// within a quantum, and inside a block to within that block's miss.
+type running struct {
+	quantum float64
+	ends    [PageBlocks + 1]int64 // in quanta
+	misses  [PageBlocks]int64     // codes for missOf
+	wild    []wildBlock
+}
+
+// wildBlock is what a block adds beyond the running sum. One sentinel would otherwise drown a whole page's sums.
+type wildBlock struct {
+	block     int
+	sum, size float64 // size is the sum of the magnitudes
+}
+
+const (
+	wildSize = 17
+	// wildFactor is how many times farther than usual a wild block's points stray.
+	wildFactor = 1 << 14
+)
+
+// missOf returns a number of quanta: 1/2, 3/4, 1, 3/2, 2, 3 and so on.
+func missOf(code int64) float64 { return math.Float64frombits(uint64(code+2*1022) << 51) }
+
+func missCode(quanta float64) int64 {
+	return max(0, int64((math.Float64bits(quanta)>>51)+1)-2*1022)
+}
+
+// curve returns the shape of the running sum in block b, in quanta. A fraction f into the block it is about
+// start + f*size + f*(f-1)*bend. whole is how many of the page's blocks are not short.
+func (r *running) curve(b, whole int) (start, size, bend float64) {
+	e := &r.ends
+	own := e[b+1] - e[b]
+	var change int64
+	switch {
+	case b > 0 && b+1 < whole:
+		change = e[b+2] - e[b+1] - (e[b] - e[b-1])
+	case b+1 < whole:
+		change = 2 * (e[b+2] - e[b+1] - own)
+	case b > 0 && b < whole:
+		change = 2 * (own - (e[b] - e[b-1]))
+	}
+	return float64(e[b]), float64(own), float64(change) / 4
+}
+
+// Estimate is a running sum at a Mark.
+type Estimate struct {
+	Sum, Err float64 // Err leaves out the doubt about the mark's rank
+	Each     float64 // what one point more adds
+}
+
+// at estimates the sum of all before block b, and of its first c points of count. The true c is within doubt.
+func (r *running) at(b, whole, c, count, doubt int) Estimate {
+	start, size, bend := r.curve(b, whole)
+	each := 1 / float64(count)
+	f, loose := float64(c)*each, float64(doubt)*each
+	return Estimate{
+		Sum:  r.quantum * (start + f*(size+(f-1)*bend)),
+		Err:  r.quantum * (missOf(r.misses[b]) + loose*loose*math.Abs(bend)),
+		Each: r.quantum * (size + (2*f-1)*bend) * each,
+	}
+}
+
+func (r *running) total(blocks int) Estimate {
+	return Estimate{Sum: r.quantum * float64(r.ends[blocks]), Err: r.quantum}
+}
+
+// wildBetween returns what wild blocks add between two marks that cut the blocks from and to.
+func (r *running) wildBetween(from, to int) (sum, err float64) {
+	for _, w := range r.wild {
+		if w.block == from || w.block == to {
+			err += w.size
+		} else if from < w.block && w.block < to {
+			sum, err = sum+w.sum, err+w.size*0x1p-36
+		}
+	}
+	return sum, err
+}
+
+// fit sets r to the running sum of x, which it overwrites. No quantum is finer than least.
+func (r *running) fit(x []float64, blockLen int, least float64) {
+	blocks := (len(x)-1)/blockLen + 1
+	r.tame(x, blockLen)
+	sums, size := make([]float64, 0, blocks), 0.0
+	for block := range slices.Chunk(x, blockLen) {
+		sum := 0.0
+		for _, y := range block {
+			sum, size = sum+y, size+math.Abs(y)
+		}
+		sums = append(sums, sum)
+	}
+	// All roundings here and in at, and those that made x, come to under 2^-40 of size: a sixteenth of a quantum.
+	_, exponent := math.Frexp(max(least, usualBend(sums)/32, size*0x1p-36, 0x1p-1000))
+	r.quantum = math.Ldexp(1, exponent)
+	starts := make([]float64, blocks+1)
+	for b, sum := range sums {
+		starts[b+1] = starts[b] + sum
+		r.ends[b+1] = int64(math.Round(starts[b+1] / r.quantum))
+	}
+	for b := range blocks {
+		block := x[b*blockLen : min(len(x), (b+1)*blockLen)]
+		start, own, bend := r.curve(b, len(x)/blockLen)
+		base, each, scale := starts[b]/r.quantum-start, 1/float64(len(block)), 1/r.quantum
+		sum, miss := 0.0, math.Float64bits(math.Abs(base))
+		for c, y := range block {
+			f := float64(float64(c+1) * each)
+			sum += y
+			miss = max(miss, math.Float64bits(math.Abs(base+float64(sum*scale)-float64(f*(own+float64((f-1)*bend))))))
+		}
+		r.misses[b] = missCode(math.Float64frombits(miss) + 0.125)
+	}
+}
+
+// usualBend returns how far the sum of a block usually lies from the mean of its neighbours' sums.
+func usualBend(sums []float64) float64 {
+	var bends []float64
+	for b := 2; b < len(sums); b++ {
+		if bend := math.Abs(sums[b] - sums[b-1] - sums[b-1] + sums[b-2]); bend > 0 {
+			bends = append(bends, bend)
+		}
+	}
+	return median(bends)
+}
+
+// median sorts x. It is zero for no numbers.
+func median(x []float64) float64 {
+	if slices.Sort(x); len(x) == 0 {
+		return 0
+	}
+	return x[len(x)/2]
+}
+
+// tame sets the wild blocks aside, and gives their points the value of an earlier one.
+func (r *running) tame(x []float64, blockLen int) {
+	var reaches []float64
+	for block := range slices.Chunk(x, blockLen) {
+		var reach uint64
+		for _, y := range block {
+			reach = max(reach, math.Float64bits(math.Abs(y)))
+		}
+		reaches = append(reaches, math.Float64frombits(reach))
+	}
+	limit := wildFactor * median(slices.Clone(reaches))
+	r.wild = r.wild[:0]
+	for b, reach := range reaches {
+		if reach <= limit || limit == 0 {
+			continue
+		}
+		w, usual := wildBlock{block: b}, 0.0
+		if b > 0 {
+			usual = x[b*blockLen-1]
+		}
+		for i := b * blockLen; i < min(len(x), (b+1)*blockLen); i++ {
+			w.sum, w.size, x[i] = w.sum+(x[i]-usual), w.size+math.Abs(x[i]-usual)+math.Abs(usual), usual
+		}
+		w.size *= 1.001
+		r.wild = append(r.wild, w)
+	}
+}
+
+func (r *running) append(b []byte, e *encoder, blocks int) []byte {
+	var sizes [PageBlocks]int64
+	for k := range blocks {
+		sizes[k] = r.ends[k+1] - r.ends[k]
+	}
+	b = append(le.AppendUint16(b, uint16(math.Float64bits(r.quantum)>>52)), byte(len(r.wild)))
+	for _, w := range r.wild {
+		b = appendFloat(appendFloat(append(b, byte(w.block)), w.sum), w.size)
+	}
+	return e.appendIntegers(e.appendIntegers(b, sizes[:blocks]), r.misses[:blocks])
+}
+
+func (r *running) decode(c *cursor, blocks int) bool {
+	head := c.take(3)
+	if head == nil {
+		return false
+	}
+	r.quantum, r.wild = math.Float64frombits(uint64(le.Uint16(head))<<52), r.wild[:0]
+	for w := c.take(int(head[2]) * wildSize); len(w) > 0; w = w[wildSize:] {
+		r.wild = append(r.wild, wildBlock{int(w[0]), float(w[1:]), float(w[9:])})
+	}
+	ends := r.ends[1 : blocks+1]
+	if !c.column(ends, 0) || !c.column(r.misses[:blocks], 0) {
+		return false
+	}
+	var sum int64
+	for k, size := range ends {
+		sum += size
+		ends[k] = sum
+	}
+	return true
+}
+
+func appendFloat(b []byte, x float64) []byte { return le.AppendUint64(b, math.Float64bits(x)) }
+func float(b []byte) float64                 { return math.Float64frombits(le.Uint64(b)) }

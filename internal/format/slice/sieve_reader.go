@@ -1,0 +1,112 @@
+package slice
+
+import (
+	"sort"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+const (
+	sieveSlots = 2
+	// A sieve ends with a row for each page, of its offset and first time, and then the offset of the rows.
+	sieveRow = 12
+)
+
+func (s *Sieve) pages(n int) int     { return (n-1)>>(s.BlockBits+blockBits) + 1 }
+func (s *Sieve) tableSize(n int) int { return s.pages(n)*sieveRow + 4 }
+
+// sieveCache holds a Reader's last pages of a sieve.
+type sieveCache struct {
+	keys  [sieveSlots]int // one more than the offset of the sieve, plus the page's index
+	pages [sieveSlots]SievePage
+	last  *SievePage
+}
+
+// rows returns the sieve's table. Nothing vouches for it yet.
+func (r *Reader) rows(s *Sieve) ([]byte, error) {
+	return r.run.file.bytes(s.to-s.tableSize(r.run.n), s.to, 0)
+}
+
+// SievePage returns a page of one of the run's sieves.
+func (r *Reader) SievePage(s *Sieve, index int) (*SievePage, error) {
+	if c, slot := r.sieve, uint(index)%sieveSlots; c != nil && c.keys[slot] == s.from+index+1 {
+		return &c.pages[slot], nil
+	}
+	return r.decodeSievePage(s, index)
+}
+
+func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
+	if r.sieve == nil {
+		r.sieve = new(sieveCache)
+	}
+	slot := index % sieveSlots
+	p := &r.sieve.pages[slot]
+	r.sieve.keys[slot], r.sieve.last = 0, nil
+	rows, err := r.rows(s)
+	if err != nil {
+		return nil, err
+	}
+	from, to := s.from+int(le.Uint32(rows[index*sieveRow:])), s.from+int(le.Uint32(rows[(index+1)*sieveRow:]))
+	if from+crcSize >= to || to > s.to {
+		return nil, damaged("sieve's table", s.to)
+	}
+	p.bits, p.first = s.BlockBits, index*s.PageLen()
+	p.n = min(s.PageLen(), r.run.n-p.first)
+	c := cursor{end: to - from - crcSize}
+	if c.b, err = r.run.file.bytes(from, to, s.to); err != nil {
+		return nil, err
+	}
+	vector.Prefetch(c.b[to-from : min(2*(to-from), s.to-from)]) // the next page is about as long
+	if !p.decode(&c) || !sealed(c.b[:to-from], s.seed(r.run.id, index)) {
+		return nil, damaged("sieve's page", from)
+	}
+	r.sieve.keys[slot], r.sieve.last = s.from+index+1, p
+	return p, nil
+}
+
+// MarkRank sets m to the place after the run's first i points.
+func (r *Reader) MarkRank(m *Mark, s *Sieve, i int) error {
+	m.Page, m.Timed = max(i-1, 0)>>((s.BlockBits+blockBits)%64), false
+	p, err := r.SievePage(s, m.Page)
+	if err == nil {
+		p.markRank(m, i-p.first)
+	}
+	return err
+}
+
+// MarkTime sets m to a time that is later than the run's first point, and not later than its last.
+func (r *Reader) MarkTime(m *Mark, s *Sieve, t int64) error {
+	if c := r.sieve; c != nil && c.last != nil && c.last.start < t && t <= c.last.next {
+		m.Page = min(c.last.first>>((s.BlockBits+blockBits)%64), s.pages(r.run.n)-1)
+	} else {
+		rows, err := r.rows(s)
+		if err != nil {
+			return err
+		}
+		m.Page = sort.Search(s.pages(r.run.n)-1, func(page int) bool { return int64(le.Uint64(rows[(page+1)*sieveRow+4:])) >= t })
+	}
+	p, err := r.SievePage(s, m.Page)
+	if err != nil {
+		return err
+	}
+	if t <= p.start || t > p.next {
+		return damaged("sieve's table", s.to)
+	}
+	m.Time, m.Timed = t, true
+	p.markTime(m, t)
+	return nil
+}
+
+// ReadSieveAhead starts reading, in one piece, a sieve from the page of point i on, the rest of the tier, and the
+// leaves of the run's first lead points.
+func (r *Reader) ReadSieveAhead(s *Sieve, i, lead int) {
+	t := &r.run.tier
+	skipped := max(0, i-2*s.PageLen()-i/8) // pages differ in size
+	from := s.from + int(float64(s.Size())*float64(skipped)/float64(r.run.n))
+	r.run.file.ahead(from, min(t.leavesEnd, t.leaves+int(float64(lead)*r.run.LeafBytesPerPoint())))
+}
+
+// LeafBytesPerPoint returns the mean size of a point in a run that has a tier.
+func (r *Run) LeafBytesPerPoint() float64 {
+	return float64(r.tier.leavesEnd-r.tier.leaves) / float64(r.n)
+}

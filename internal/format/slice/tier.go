@@ -1,0 +1,117 @@
+package slice
+
+import "math"
+
+const (
+	// MaxSieves is the most sieves that a run has.
+	MaxSieves = 4
+
+	sieveSize = 18                       // points, nanos, size, block bits, reach
+	tierSize  = 56 + MaxSieves*sieveSize // a record in the directory
+)
+
+// Sieve describes a summary of a run from which a chart with large buckets is drawn nearly without the leaves.
+// It serves buckets of at least Points points, and buckets that last at least Nanos.
+type Sieve struct {
+	Points    int
+	Nanos     int64
+	BlockBits uint8
+	Reach     uint8 // unless zero, it does not pay for buckets over this many times as large
+
+	from, to int // its offsets
+}
+
+// Size returns the sieve's bytes.
+func (s *Sieve) Size() int { return s.to - s.from }
+
+// PageLen returns how many points a page covers.
+func (s *Sieve) PageLen() int { return PageBlocks << s.BlockBits }
+
+func (s *Sieve) seed(series uint32, page int) uint32 {
+	return unitID{level: sieveKind, index: page}.seed(series) ^ uint32(s.Points)*0x85ebca6b
+}
+
+// tier says where the summaries before a long run's leaves are, and holds what needs no read.
+type tier struct {
+	sieves            [MaxSieves]Sieve // in the file's order
+	count             int
+	gaps, head, guide int // offsets
+	leaves, leavesEnd int
+	headPages         int   // the pages of level 1 whose exact sums are in the head too
+	leastLeaf         int   // the guide counts leaves' sizes from this
+	guideBits         uint8 // for each
+	firstV, lastV     float64
+	longestGap        uint64
+}
+
+func (t *tier) start() int {
+	if t.count > 0 {
+		return t.sieves[0].from
+	}
+	return t.gaps
+}
+
+// shift moves the tier and its run within a file.
+func (t *tier) shift(by int) {
+	for k := range t.count {
+		t.sieves[k].from, t.sieves[k].to = t.sieves[k].from+by, t.sieves[k].to+by
+	}
+	t.gaps, t.head, t.guide, t.leaves, t.leavesEnd = t.gaps+by, t.head+by, t.guide+by, t.leaves+by, t.leavesEnd+by
+}
+
+func (t *tier) append(b []byte, id uint32) []byte {
+	start := len(b)
+	b = appendUint40(appendUint40(le.AppendUint32(b, id), t.leaves), t.leavesEnd)
+	b = le.AppendUint64(appendFloat(appendFloat(b, t.firstV), t.lastV), t.longestGap)
+	b = le.AppendUint32(le.AppendUint16(b, uint16(t.head-t.gaps)), uint32(t.guide-t.head))
+	b = append(le.AppendUint16(le.AppendUint32(b, uint32(t.headPages)), uint16(t.leastLeaf)), t.guideBits, byte(t.count))
+	for _, s := range t.sieves {
+		b = le.AppendUint32(le.AppendUint64(le.AppendUint32(b, uint32(s.Points)), uint64(s.Nanos)), uint32(s.Size()))
+		b = append(b, s.BlockBits, s.Reach)
+	}
+	return seal(b, start, ^id)
+}
+
+// decode reads the record of a run, and reports whether it is sound.
+func (t *tier) decode(b []byte, r *Run) bool {
+	t.leaves, t.leavesEnd, t.firstV, t.lastV, t.longestGap = uint40(b[4:]), uint40(b[9:]), float(b[14:]), float(b[22:]), le.Uint64(b[30:])
+	t.headPages, t.leastLeaf, t.guideBits, t.count = int(le.Uint32(b[44:])), int(le.Uint16(b[48:])), b[50], int(b[51])
+	if !sealed(b, ^r.id) || t.count > MaxSieves || t.guideBits > 16 {
+		return false
+	}
+	t.guide = t.leaves - unitsAt(1, r.n)*t.guideRecord()
+	t.head = t.guide - int(le.Uint32(b[40:]))
+	t.gaps = t.head - int(le.Uint16(b[38:]))
+	for k, end := t.count-1, t.gaps; k >= 0; k-- {
+		f := b[52+k*sieveSize:]
+		s := Sieve{int(le.Uint32(f)), int64(le.Uint64(f[4:])), f[16], f[17], end - int(le.Uint32(f[12:])), end}
+		if s.BlockBits > MaxBlockBits || s.Size() < s.tableSize(r.n) {
+			return false
+		}
+		t.sieves[k], end = s, s.from
+	}
+	return t.start() >= 0 && t.leaves < t.leavesEnd && t.leavesEnd <= r.table && 4*(t.headPages+1) <= t.guide-t.head
+}
+
+// HasTier reports whether the run has summaries before its leaves.
+func (r *Run) HasTier() bool { return r.tier.leaves > 0 }
+
+// Sieves returns the run's sieves.
+func (r *Run) Sieves() []Sieve { return r.tier.sieves[:r.tier.count] }
+
+// EndValues returns the values of the first and last points of a run with a tier.
+func (r *Run) EndValues() (first, last float64) { return r.tier.firstV, r.tier.lastV }
+
+// LongestGap returns a bound on the time between neighbouring points.
+func (r *Run) LongestGap() uint64 {
+	switch {
+	case r.even:
+		return r.Step()
+	case r.HasTier():
+		return r.tier.longestGap
+	}
+	return math.MaxUint64
+}
+
+// HeadLen returns how many of the first points have their exact sums beside the first leaves.
+func (r *Run) HeadLen() int { return min(r.n, r.tier.headPages*PageLen*LeafLen) }

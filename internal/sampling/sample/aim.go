@@ -1,0 +1,70 @@
+package sample
+
+import "github.com/shardline/shardline/internal/format/slice"
+
+// ReadBytes is how many bytes a disk delivers in the time that one more read takes.
+const ReadBytes = 32 << 10
+
+// Aim describes the buckets of an LTTB chart. It lets a Part use the runs' sieves, and changes no result.
+type Aim struct {
+	Points int     // in a bucket, if the buckets have equal counts
+	Nanos  int64   // in a bucket, if they last equally long
+	Lead   float64 // how many buckets at the Part's start are to be summed exactly
+}
+
+// Misses counts the times that a sieve was not enough, and leaves were read.
+type Misses struct {
+	Edge  int // the pick may lie where an edge cuts a block
+	Mean  int // the next bucket's mean was too vague
+	Whole int // the bucket is too short, or its line too steep
+}
+
+// Total returns all the misses.
+func (m Misses) Total() int { return m.Edge + m.Mean + m.Whole }
+
+// Misses returns the misses since Reset.
+func (p *Part) Misses() Misses { return p.sifting.misses }
+
+// suited returns the coarsest of a run's sieves that serves the buckets, or nil.
+func (a Aim) suited(run *slice.Run) (best *slice.Sieve) {
+	sieves := run.Sieves()
+	for k := range sieves {
+		if s := &sieves[k]; (s.Points <= a.Points || s.Nanos <= a.Nanos) && (best == nil || s.Points > best.Points) {
+			best = s
+		}
+	}
+	if best != nil && best.Reach > 0 && a.pointsIn(run) > float64(best.Points*int(best.Reach)) {
+		return nil
+	}
+	return best
+}
+
+// pointsIn returns about how many points of a run a bucket has.
+func (a Aim) pointsIn(run *slice.Run) float64 {
+	first, last := run.Span()
+	return max(float64(a.Points), float64(a.Nanos)*float64(run.Len())/(float64(uint64(last-first))+1))
+}
+
+// Aim chooses a sieve for each run that has a suitable one, and starts to read them.
+func (p *Part) Aim(a Aim) {
+	p.sifting.aim = a
+	for k := range p.groups {
+		g := &p.groups[k]
+		for i := range g.sources {
+			s := &g.sources[i]
+			// Where runs interleave, finding each edge reads a leaf anyway, unless the times are even.
+			if len(g.sources) > 1 && !s.run.Even() {
+				continue
+			}
+			if s.sieve = a.suited(&s.run); s.sieve == nil {
+				continue
+			}
+			lead := 0
+			if k == 0 && s.from == 0 {
+				lead = int(min(a.Lead*a.pointsIn(&s.run), 2*ReadBytes/s.run.LeafBytesPerPoint())) + slice.LeafLen
+			}
+			s.open().ReadSieveAhead(s.sieve, s.from, lead)
+			g.sifted, p.sifting.on = true, true
+		}
+	}
+}

@@ -1,0 +1,389 @@
+package sample
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
+)
+
+// sifting is a Part's state for drawing from sieves. docs/sieve.md has the proof.
+type sifting struct {
+	on     bool // some source has a sieve in use
+	aim    Aim
+	timed  []timedEdge
+	misses Misses
+
+	own, next []share // of the bucket to pick from, and of the one after it
+	detail    slice.Detail
+	cuts      []cut
+	plain     Sum
+}
+
+// cut is the part of a block that is inside a bucket, when a candidate outside it shows that the pick may be there.
+type cut struct {
+	*share
+	kind  slice.DetailKind
+	rival Point // that candidate
+}
+
+// siftsBetween reports whether any point between two edges is in a group that uses a sieve.
+func (p *Part) siftsBetween(start, end int) bool {
+	for k, last := p.groupAt(start, 0), p.groupAt(end, 1); k <= last; k++ {
+		if p.groups[k].sifted {
+			return true
+		}
+	}
+	return false
+}
+
+// sift fills picks from the first buckets, while they or the ones after them have sieves, and returns how many.
+func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
+	s := &p.sifting
+	s.next = p.appendShares(s.next[:0], edges[0], edges[1], nil)
+	for k := range picks {
+		next := end.after(edges[k+1:])
+		if !p.siftsBetween(edges[k], edges[min(k+2, len(edges)-1)]) {
+			return k
+		}
+		if s.own, s.next = s.next, s.own[:0]; next.sum == nil {
+			s.next = p.appendShares(s.next, next.i, next.j, &s.own[len(s.own)-1])
+		}
+		anchor = p.pickSifted(anchor, next)
+		picks[k] = anchor
+	}
+	return len(picks)
+}
+
+// pickSifted is pick for the bucket whose shares are in p.sifting.
+func (p *Part) pickSifted(anchor Point, next ahead) Point {
+	s := &p.search
+	if s.anchor, s.next = anchor, next; next.sum != nil {
+		p.learn(perfect)
+	} else {
+		p.estimateSifted()
+	}
+	s.clearList()
+	s.closed, s.failed = s.closed[:0], false
+	s.reach, s.floor, s.ceiling = 0, 0, 0
+	p.sifting.cuts = p.sifting.cuts[:0]
+	for k := range p.sifting.own {
+		p.gatherShare(&p.sifting.own[k])
+	}
+	for k := range p.sifting.own {
+		if own := &p.sifting.own[k]; own.sifted {
+			p.findCuts(own)
+		}
+	}
+	p.openCuts()
+	if len(s.list.t) == 0 {
+		must(errNoCandidate)
+	}
+	if s.prune(); len(s.list.t) == 1 {
+		return s.list.at(0)
+	}
+	p.learnSifted()
+	return p.settle()
+}
+
+// learnSifted learns the next bucket's mean exactly.
+func (p *Part) learnSifted() {
+	if p.search.known < perfect {
+		p.sifting.misses.Mean++
+		p.learn(perfect)
+	}
+}
+
+// estimateSifted sets the search's line from the shares of the next bucket.
+func (p *Part) estimateSifted() {
+	s, next := &p.search, p.sifting.next
+	o := slice.Offsets{OriginT: s.anchor.T, OriginV: s.anchor.V * vector.Scale}
+	rest := s.next.rest
+	var loose [2]looseEnd
+	for k := range next {
+		c := &next[k]
+		if c.sifted {
+			c.addTo(&o, &loose)
+			continue
+		}
+		if rest != &p.sifting.plain {
+			if p.sifting.plain = (Sum{}); rest != nil {
+				p.sifting.plain = *rest
+			}
+			rest = &p.sifting.plain
+		}
+		p.addExactly(rest, p.spanOf(c))
+	}
+	if rest != nil && rest.n > 0 {
+		p.triangle.reset(s.anchor, rest)
+		if o.N == 0 && o.TErr == 0 && o.VErr == 0 {
+			s.line, s.known = p.triangle.line, perfect
+			return
+		}
+		t, v := p.triangle.run.Float(), p.triangle.rise.Float(vector.ScaleBits)
+		o.N, o.T, o.V = o.N+float64(rest.n), o.T+t, o.V+v
+		o.TErr, o.VErr = o.TErr+(math.Abs(t)+math.Abs(o.T))*epsilon, o.VErr+(math.Abs(v)+math.Abs(o.V))*epsilon+tiny
+	}
+	s.line, s.known = lineThrough(&o, &loose), fine
+	if math.Abs(s.line.Slope) <= s.line.doubt && s.line.doubt <= math.MaxFloat64 && rest == nil && p.nextIsLevel() {
+		// Any later point of the anchor's value gives the same line, and the same picks.
+		p.next = Sum{}
+		p.next.Add(Point{s.anchor.T + 1, s.anchor.V})
+		s.next.sum = &p.next
+		p.learn(perfect)
+	}
+}
+
+// looseEnd is an edge whose rank is in doubt by some points, each of which would add about t and v to the offsets.
+type looseEnd struct{ points, t, v float64 }
+
+// lineThrough returns the line from the origin to the mean.
+func lineThrough(o *slice.Offsets, loose *[2]looseEnd) line {
+	l := line{Line: vector.Line{T: o.OriginT, V: o.OriginV}, doubt: math.Inf(1)}
+	least := o.T - o.TErr - loose[0].points*math.Abs(loose[0].t) - loose[1].points*math.Abs(loose[1].t)
+	if least < max(o.N, o.T, 1)/2 { // the mean may not follow the anchor, so only exact arithmetic will do
+		return l
+	}
+	l.Slope = o.V / o.T
+	// A point more or less moves the mean off the line only by its own distance from it.
+	off := o.VErr + math.Abs(l.Slope)*o.TErr
+	for _, e := range loose {
+		off += e.points * (math.Abs(e.v-l.Slope*e.t) + (math.Abs(e.v)+math.Abs(l.Slope*e.t))*epsilon)
+	}
+	l.doubt = off*(1.001/least) + math.Abs(l.Slope)*epsilon
+	return l
+}
+
+func (s *share) page(index int) *slice.SievePage {
+	page, err := s.open().SievePage(s.sieve, index)
+	must(err)
+	return page
+}
+
+// marksIn returns those of the share's marks that lie in a page.
+func (s *share) marksIn(index int) (from, to *slice.Mark) {
+	if index == s.from.Page {
+		from = &s.from
+	}
+	if index == s.to.Page {
+		to = &s.to
+	}
+	return from, to
+}
+
+// blocksIn returns a page, and the first and last of its blocks that the share touches.
+func (s *share) blocksIn(index int) (page *slice.SievePage, a, b int) {
+	page = s.page(index)
+	if b = page.Blocks() - 1; index == s.to.Page {
+		b = s.to.Block
+	}
+	if index == s.from.Page {
+		a = s.from.Block
+	}
+	return page, a, b
+}
+
+func (s *share) addTo(o *slice.Offsets, loose *[2]looseEnd) {
+	for index := s.from.Page; index <= s.to.Page; index++ {
+		page := s.page(index)
+		from, to := s.marksIn(index)
+		page.Add(o, from, to)
+		for k, m := range [2]*slice.Mark{from, to} {
+			if m != nil && m.Doubt > 0 {
+				loose[k].points = float64(m.Doubt)
+				loose[k].t, loose[k].v = page.Near(o, m)
+			}
+		}
+	}
+}
+
+// nextIsLevel reports whether the sieves show that the whole next bucket has the anchor's value.
+func (p *Part) nextIsLevel() bool {
+	for k := range p.sifting.next {
+		s := &p.sifting.next[k]
+		for index := s.from.Page; index <= s.to.Page; index++ {
+			if page, a, b := s.blocksIn(index); !page.LevelAt(a, b, p.search.anchor.V) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// serves reports whether the share was sifted for every slope within doubt of the line's.
+func (s *share) serves(l *line, doubt float64) bool {
+	doubt += (math.Abs(l.Slope)+doubt)*epsilon + tiny
+	for index := s.from.Page; index <= s.to.Page; index++ {
+		if page, a, b := s.blocksIn(index); !page.Serves(a, b, l.Slope-doubt, l.Slope+doubt) {
+			return false
+		}
+	}
+	return true
+}
+
+// gatherShare shortlists a share's candidates, or if the sieve does not serve it, any of its points.
+func (p *Part) gatherShare(own *share) {
+	s := &p.search
+	if own.sifted && !own.serves(&s.line, s.line.doubt) {
+		if own.serves(&s.line, 0) || s.line.doubt > math.Abs(s.line.Slope) {
+			p.learnSifted()
+		}
+		own.sifted = own.serves(&s.line, s.line.doubt)
+	}
+	if !own.sifted {
+		if own.sieve != nil {
+			p.sifting.misses.Whole++
+		}
+		p.gatherSpan(p.spanOf(own))
+		return
+	}
+	for index := own.from.Page; index <= own.to.Page; index++ {
+		p.makeRoom()
+		page := own.page(index)
+		a, b := 0, len(page.T)
+		if index == own.from.Page {
+			a = own.from.Next
+		}
+		if index == own.to.Page {
+			b = own.to.Next
+		}
+		p.offer(page.T[a:b], page.V[a:b])
+	}
+}
+
+// gatherSpan searches the leaves, or for many points the pyramid.
+func (p *Part) gatherSpan(all span) {
+	level := all.levelsFor(all.j - all.i)
+	if all.readLeaves(all.i, all.j) {
+		level = 0
+	}
+	p.visit(all, level)
+	p.openClosed(0)
+	p.search.prune()
+}
+
+// offer shortlists those of some points of the bucket that may be the pick. The list must have room.
+func (p *Part) offer(t []int64, v []float64) {
+	if len(t) > 0 {
+		p.search.measure(p.farthest, t, v)
+		p.search.take(p.farthest, t, v)
+		p.search.prune()
+	}
+}
+
+// prune drops from the list the points that the likeliest is proved to beat, and puts that one first.
+func (s *search) prune() {
+	t, v := s.list.t, s.list.v
+	if len(t) < 2 {
+		return
+	}
+	best, bestSince, bestOffset := s.list.at(0), 0.0, 0.0
+	for i := range t {
+		if since, offset := s.line.locate(Point{t[i], v[i]}); i == 0 || math.Abs(offset) > math.Abs(bestOffset) {
+			best, bestSince, bestOffset = Point{t[i], v[i]}, since, offset
+		}
+	}
+	n := 0
+	for i := range t {
+		since, offset := s.line.locate(Point{t[i], v[i]})
+		if t[i] != best.T && !s.line.leads(bestSince, bestOffset, since, offset) {
+			t[n], v[n], n = t[i], v[i], n+1
+		}
+	}
+	t[n], v[n] = t[0], v[0]
+	t[0], v[0] = best.T, best.V
+	s.list.t, s.list.v = t[:n+1], v[:n+1]
+}
+
+// findCuts looks at the candidates that the share's edges cut off from their blocks.
+func (p *Part) findCuts(own *share) {
+	page := own.page(own.from.Page)
+	for k := page.Start(own.from.Block); k < own.from.Next; k++ {
+		p.addCuts(own, 0, Point{page.T[k], page.V[k]})
+	}
+	page = own.page(own.to.Page)
+	for k := own.to.Next; k < page.Start(own.to.Block+1); k++ {
+		p.addCuts(own, slice.Ending, Point{page.T[k], page.V[k]})
+	}
+}
+
+func (p *Part) addCuts(own *share, edge slice.DetailKind, rival Point) {
+	s := &p.search
+	since, offset := s.line.locate(rival)
+	slop := math.Abs(offset)*2*epsilon + s.line.slop(math.Abs(since)*(1+epsilon)+1)
+	if offset+slop >= s.floor {
+		p.sifting.cuts = append(p.sifting.cuts, cut{own, edge, rival})
+	}
+	if slop-offset >= s.floor {
+		p.sifting.cuts = append(p.sifting.cuts, cut{own, edge | slice.Below, rival})
+	}
+}
+
+// openCuts searches each cut that may still hold the pick: in its detail, and only then in leaves.
+func (p *Part) openCuts() {
+	s := &p.search
+	for _, inLeaves := range [2]bool{false, true} {
+		for k := range p.sifting.cuts {
+			c := p.sifting.cuts[k]
+			if c.share == nil || len(s.list.t) > 0 && s.line.beats(s.list.at(0), c.rival) {
+				continue
+			}
+			sameKind := ^slice.DetailKind(0)
+			if inLeaves {
+				p.openLeaves(c)
+				sameKind = slice.Ending
+			} else if !p.openDetail(c) {
+				continue
+			}
+			for i, o := range p.sifting.cuts {
+				if o.share == c.share && (o.kind^c.kind)&sameKind == 0 {
+					p.sifting.cuts[i].share = nil
+				}
+			}
+		}
+	}
+}
+
+func (c cut) mark() *slice.Mark {
+	if c.kind&slice.Ending != 0 {
+		return &c.to
+	}
+	return &c.from
+}
+
+func (p *Part) openDetail(c cut) (found bool) {
+	p.makeRoom()
+	m, d := c.mark(), &p.sifting.detail
+	page := c.page(m.Page)
+	found, err := page.Detail(d, m.Block, c.kind)
+	if must(err); !found {
+		return false
+	}
+	n := 0
+	for n < len(d.T) && page.Precedes(m, d.Index[n], d.T[n]) {
+		n++
+	}
+	if c.kind&slice.Ending != 0 {
+		p.offer(d.T[:n], d.V[:n])
+	} else {
+		p.offer(d.T[n:], d.V[n:])
+	}
+	return true
+}
+
+func (p *Part) openLeaves(c cut) {
+	m := c.mark()
+	i, j := c.page(m.Page).Covers(m.Block)
+	if c.kind&slice.Ending != 0 {
+		c.readLeaves(i, min(j, m.Rank+m.Doubt))
+		j = p.indexOf(c.share, c.end)
+	} else {
+		c.readLeaves(max(i, m.Rank-m.Doubt), j)
+		i = p.indexOf(c.share, c.start)
+	}
+	if i < j {
+		p.sifting.misses.Edge++
+		p.visit(span{c.source, i, j}, 0)
+		p.search.prune()
+	}
+}

@@ -1,0 +1,178 @@
+package sift
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/format/slice"
+)
+
+// Products are wrapped in float64(), which forbids the compiler to fuse them, so every processor writes the same file.
+
+// The two sides from which a line is seen. The lower side is the upper side of the negated values.
+const (
+	above = 0
+	below = 1
+)
+
+// point is a point of the run as one side sees it.
+type point struct {
+	index int
+	t     int64
+	x, y  float64 // its time from the run's start, and its value times the side's sign
+}
+
+// block sums up a block of the run.
+type block struct {
+	peaks      [2]point // for each side, a point that stands far out
+	sumX, sumY float64  // of all the points up to the block's end
+	// Of the trial buckets that start and that end in the block, how many there were, and how many had their pick in it.
+	trials [2]uint8
+	wins   [4]uint8 // by slice.DetailKind
+}
+
+// slopes is a range of slopes, in value per nanosecond.
+type slopes struct{ low, high float64 }
+
+var noSlopes = slopes{math.Inf(1), math.Inf(-1)}
+
+func (s slopes) union(o slopes) slopes { return slopes{min(s.low, o.low), max(s.high, o.high)} }
+
+// seenFrom returns the slopes as a side sees them.
+func (s slopes) seenFrom(side int) slopes {
+	if side == below {
+		return slopes{-s.high, -s.low}
+	}
+	return s
+}
+
+// sketch is a run thinned to two points a block. Charts drawn from it show which slopes and which picks are likely.
+// A wrong guess costs reads, and never exactness.
+type sketch struct {
+	slice.Sieve
+	origin int64
+	n      int
+	blocks []block
+	groups []slopes
+}
+
+func (s *sketch) blockLen() int { return 1 << s.BlockBits }
+
+// width returns how many blocks the smallest bucket has.
+func (s *sketch) width() int { return max(s.Points>>s.BlockBits, 1) }
+
+// add adds the next block.
+func (s *sketch) add(t []int64, v []float64) {
+	var b block
+	for i, y := range v {
+		b.sumX, b.sumY = b.sumX+float64(t[i]-s.origin), b.sumY+y
+	}
+	// A counter's picks stand out from its trend, not from the level.
+	n, trend := len(s.blocks), 0.0
+	meanX, meanY := b.sumX/float64(len(v)), b.sumY/float64(len(v))
+	if n > 0 {
+		earlier := &s.blocks[max(0, n-s.width())]
+		trend = (meanY - earlier.sumY/float64(s.blockLen())) / max(1, meanX-earlier.sumX/float64(s.blockLen()))
+	}
+	var high, low int
+	top, bottom := math.Inf(-1), math.Inf(1)
+	for i, y := range v {
+		if y -= float64(trend * float64(t[i]-t[0])); y > top {
+			top, high = y, i
+		}
+		if y < bottom {
+			bottom, low = y, i
+		}
+	}
+	b.peaks[above] = point{s.n + high, t[high], float64(t[high] - s.origin), v[high]}
+	b.peaks[below] = point{s.n + low, t[low], float64(t[low] - s.origin), -v[low]}
+	s.blocks, s.n = append(s.blocks, b), s.n+len(v)
+}
+
+// trialWidths are the sizes of the trial buckets, in hundredths of the smallest. The next sieve takes over at 300.
+var trialWidths = []int{105, 120, 135, 145, 155, 175, 205, 245, 300}
+
+// guess walks the sketch with buckets of several sizes, from every start.
+func (s *sketch) guess() {
+	s.groups = make([]slopes, (len(s.blocks)-1)/slice.GroupBlocks+1)
+	for k := range s.groups {
+		s.groups[k] = noSlopes
+	}
+	peaks := make([]float64, 0, 4*len(s.blocks))
+	for k := range s.blocks {
+		p := &s.blocks[k].peaks
+		peaks = append(peaks, p[above].x, p[above].y, p[below].x, -p[below].y)
+	}
+	for _, hundredths := range trialWidths {
+		width := (s.Points*hundredths/100 + s.blockLen()/2) >> s.BlockBits
+		for start := 1; start <= width && start+2*width < len(s.blocks); start++ {
+			s.walk(peaks, start, width)
+		}
+	}
+	s.widen()
+}
+
+// walk draws one chart. peaks has the x and y of each block's two peaks.
+func (s *sketch) walk(peaks []float64, start, width int) {
+	anchor := peaks[4*(start-1)+start%2*2:]
+	count := float64(width << s.BlockBits)
+	for b := start; b+2*width < len(s.blocks); b += width {
+		var sumX, sumY float64
+		for k := range s.blocks[b+width : b+2*width] {
+			next := &s.blocks[b+width+k]
+			sumX, sumY = sumX+next.sumX, sumY+next.sumY
+		}
+		slope := (sumY/count - anchor[1]) / max(1, sumX/count-anchor[0])
+		for g := b / slice.GroupBlocks; g <= (b+width-1)/slice.GroupBlocks; g++ {
+			s.groups[g] = s.groups[g].union(slopes{slope, slope})
+		}
+		level := anchor[1] - float64(slope*anchor[0])
+		pick := farthest(peaks[4*b:4*(b+width)], slope, level)
+		anchor = peaks[4*b+2*pick:]
+		var side slice.DetailKind
+		if anchor[1]-float64(slope*anchor[0]) < level {
+			side = slice.Below
+		}
+		first, last := &s.blocks[b], &s.blocks[b+width-1]
+		first.trials[0]++
+		last.trials[1]++
+		switch pick / 2 {
+		case 0:
+			first.wins[side]++
+		case width - 1:
+			last.wins[side|slice.Ending]++
+		}
+	}
+}
+
+// farthest returns which of the pairs of x and y lies about farthest from a line.
+func farthest(pairs []float64, slope, level float64) int {
+	const placeMask = 1<<20 - 1 // these bits of a distance give way to its place, so one maximum finds both
+	var top uint64
+	for k := 0; k+1 < len(pairs); k += 2 {
+		distance := pairs[k+1] - level - float64(slope*pairs[k])
+		top = max(top, math.Float64bits(distance)&(math.MaxInt64&^placeMask)|uint64(placeMask-k/2))
+	}
+	return placeMask - int(top&placeMask)
+}
+
+// widen leaves room for the charts that were not tried.
+func (s *sketch) widen() {
+	seen := append([]slopes(nil), s.groups...)
+	reach := 6*s.width()/slice.GroupBlocks + 1 // of the anchors and means that lie in other runs
+	for g, r := range seen {
+		margin := Margin
+		if fromEnd := min(g, len(seen)-1-g); fromEnd < reach {
+			for _, o := range seen[max(0, g-4*reach):min(len(seen), g+4*reach)] {
+				r = r.union(o).union(slopes{-o.high, -o.low})
+			}
+		}
+		// A level line must lie well inside the range of a flat stretch.
+		size := max(math.Abs(r.low), math.Abs(r.high))
+		pad := float64(margin*(r.high-r.low)) + float64(size*0x1p-20) + 0x1p-120
+		if s.groups[g] = (slopes{float64(float32(r.low - pad)), float64(float32(r.high + pad))}); !(size+pad < math.MaxFloat32) {
+			s.groups[g] = noSlopes
+		}
+	}
+}
+
+var Margin, Price, Prior = 0.15, 3.0, 0.2

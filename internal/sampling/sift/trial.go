@@ -1,0 +1,51 @@
+package sift
+
+import (
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+// trial draws charts from a run and one sieve.
+type trial struct {
+	part  sample.Part
+	edges []int
+	picks []sample.Point
+}
+
+// pays reports whether a sieve is worth keeping, and sets how far it reaches.
+func (t *trial) pays(run *slice.Run, tier *slice.Tier, w *slice.SieveWriter) (bool, error) {
+	sifted, err := runWith(run, tier.With(w))
+	if err != nil {
+		return false, err
+	}
+	// saving returns the disk time that the sieve saves, in bytes, for buckets of so many hundredths of its smallest.
+	saving := func(hundredths int) float64 {
+		points := w.Points * hundredths / 100
+		buckets := float64(run.Len() / points)
+		without := min(float64(tier.LeafBytes()), buckets*readBytes)
+		return without - float64(w.Size()) - float64(buckets*t.misses(sifted, points)*readBytes)
+	}
+	if saving(137)+saving(163) < 2*float64(w.Size()) { // it must save more disk time than it takes room
+		return false, t.part.Err()
+	}
+	if 15*w.Points < run.Len() && saving(450) < 0 {
+		w.Reach = 3
+	}
+	return true, t.part.Err()
+}
+
+// misses returns how many reads of leaves a bucket of so many points needs.
+func (t *trial) misses(run slice.Run, points int) float64 {
+	const batch = 32
+	first, last := run.Span()
+	t.part.Reset([]slice.Run{run}, nil, nil, first, last)
+	t.part.Aim(sample.Aim{Points: points})
+	t.edges, t.picks = t.edges[:0], append(t.picks[:0], t.part.At(0))
+	for i := 1; i < run.Len(); i += points {
+		t.edges = append(t.edges, i)
+	}
+	for edges := t.edges; len(edges) > 2 && t.part.Misses().Total() < len(t.edges)/2; edges = edges[min(batch, len(edges)):] {
+		t.picks = t.part.Walk(t.picks, edges[:min(batch+2, len(edges))], t.picks[len(t.picks)-1], nil)
+	}
+	return float64(t.part.Misses().Total()) / float64(max(len(t.picks)-1, 1))
+}

@@ -1,0 +1,140 @@
+package stitch
+
+import (
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/slicetest"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+	"github.com/shardline/shardline/internal/sampling/sift"
+)
+
+var sieveSeeds = flag.Int("sieve-seeds", 150, "series for each of the eight parts of TestSievesChangeNoPick")
+
+func TestSievesChangeNoPick(t *testing.T) {
+	const parts = 8
+	for part := range parts {
+		t.Run(fmt.Sprint(part), func(t *testing.T) {
+			t.Parallel()
+			var w Worker
+			for seed := range *sieveSeeds {
+				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 2))
+				times, values := siftable(rng, 600+rng.IntN(6000))
+				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)
+			}
+		})
+	}
+}
+
+// FuzzSieves takes each byte of its input as a step in time and a step in value, which makes many ties.
+func FuzzSieves(f *testing.F) {
+	f.Add(uint64(1), []byte("the quick brown fox jumps over the lazy dog"))
+	f.Add(uint64(2), []byte{0x08, 0x08, 0x08, 0x08, 0x08, 0x08, 0x09, 0xf8, 0x07})
+	f.Fuzz(func(t *testing.T, seed uint64, steps []byte) {
+		rng := rand.New(rand.NewPCG(seed, 3))
+		times, values := make([]int64, 600+rng.IntN(1000)), []float64{0}
+		scale, level := math.Ldexp(1+float64(rng.IntN(2))/10, rng.IntN(3)*(rng.IntN(1000)-537)), 0
+		for i, at := 1, 0; i < len(times) && len(steps) > 0; i, at = i+1, at+1+rng.IntN(40)/39 {
+			step := steps[at%len(steps)]
+			level += int(step&15) - 8
+			times[i], values = times[i-1]+1<<(step>>5), append(values, float64(level)*scale)
+			if step&16 != 0 && step&15 == 0 {
+				values[i] = 3e38
+			}
+		}
+		if len(values) == len(times) && !math.IsInf(slices.Max(values)-slices.Min(values), 0) {
+			checkSifted(t, "input", new(Worker), rng, times, values)
+		}
+	})
+}
+
+// siftable draws a series. Most are such that sieves serve, as those are the ones that could mislead.
+func siftable(rng *rand.Rand, n int) ([]int64, []float64) {
+	if rng.IntN(4) == 0 {
+		return awkward.Series(rng, n)
+	}
+	times, values := slicetest.TimeShapes[rng.IntN(6)], slicetest.ValueShapes[rng.IntN(len(slicetest.ValueShapes))]
+	t, v := slicetest.Make(rng, times.Name, values.Name, n)
+	if rng.IntN(2) == 0 { // a coarse walk that sticks, is clipped, and has sentinels
+		grain, ceiling, level := math.Pow(4, float64(rng.IntN(4)-2)), float64(rng.IntN(30)), 0.0
+		sentinel, oneIn := []float64{3e38, -9999, 0}[rng.IntN(3)], 4<<rng.IntN(14)
+		for i := range v {
+			if i/97%7 != 3 {
+				level = level*0.999 + rng.NormFloat64()
+			}
+			if v[i] = min(math.Round(level/grain)*grain, ceiling); rng.IntN(oneIn) == 0 {
+				v[i] = sentinel
+			}
+		}
+	}
+	for gaps := rng.IntN(3) * rng.IntN(6); gaps > 0 && t[0] > 0 && t[n-1] < 1.8e18; gaps-- {
+		for i, gap := rng.IntN(n), (t[1]-t[0])<<rng.IntN(10); i < n; i++ {
+			t[i] += gap
+		}
+	}
+	return t, v
+}
+
+// sifted cuts points into runs, most with sieves for buckets of about so many points, and deals them out to shards.
+func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (all []shard) {
+	shape := slice.Sieve{Points: points, Nanos: int64(min(uint64(t[len(t)-1]-t[0])/uint64(len(t)), 1<<50)) * int64(points)}
+	for i := 0; i < len(t); {
+		j := min(len(t), i+1+rng.IntN(len(t))+600*rng.IntN(4))
+		s := newShard(tb, t[i:j], v[i:j], 1, nil)
+		if rng.IntN(10) == 0 {
+			s = newShard(tb, t[i:j], v[i:j], 2, rng)
+		}
+		for k := range s.runs {
+			if slice.LevelsFor(s.runs[k].Len()) > 0 && rng.IntN(8) > 0 {
+				shape.BlockBits = uint8(rng.IntN(int(math.Log2(float64(points))) + 1))
+				var err error
+				if s.runs[k], err = sift.Run(&s.runs[k], shape); err != nil {
+					tb.Fatal(err)
+				}
+			}
+		}
+		if last := len(all) - 1; last >= 0 && rng.IntN(2) == 0 {
+			all[last].Last, all[last].Count = s.Last, all[last].Count+s.Count
+			all[last].runs, all[last].t, all[last].v = append(all[last].runs, s.runs...), append(all[last].t, s.t...), append(all[last].v, s.v...)
+		} else {
+			all = append(all, s)
+		}
+		i = j
+	}
+	return all
+}
+
+func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []int64, values []float64) {
+	points := 4 + rng.IntN(1<<(2+rng.IntN(6)))
+	all, first, last, n := sifted(t, rng, times, values, points), times[0], times[len(times)-1], len(times)
+	if rng.IntN(5) == 0 {
+		times, values = punch(t, rng, all, times, values)
+	}
+	for range 4 {
+		cut := func() int64 { return int64(rng.Uint64N(uint64(last-first)/4+1)) * rng.Int64N(2) }
+		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[rng.IntN(2)], Start: first + cut(), End: last - cut() + 1, MaxGaps: 1000}
+		share := float64(uint64(spec.End-spec.Start)) / float64(uint64(last-first))
+		spec.Points = max(4, int(share*float64(n/points)/(0.95+2*rng.Float64()*rng.Float64())))
+		spec.GapNanos = int64(min(uint64(last-first)/uint64(n), 1<<50))<<rng.IntN(8) + 1
+		shards, pieces := clip(all, spec)
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(Probe) + 1)), SpareBytes: 1 << 16})
+		drive(t, w, job, spec, shards)
+		gotT, gotV := job.Result(nil, nil)
+		if wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
+			t.Fatalf("%s, %+v:\n got %v\nwant %v", name, spec, gotT, wantT)
+		}
+		gaps := NewGaps(spec, pieces)
+		drive(t, w, gaps, spec, shards)
+		want := reference.Gaps(times, values, spec.Start, spec.End, spec.GapNanos)
+		if got, ok := gaps.Result(); ok != (len(want) <= spec.MaxGaps) || ok && !slices.Equal(got, want) {
+			t.Fatalf("%s, %+v: got gaps %v, %v, want %v", name, spec, got, ok, want)
+		}
+	}
+}
