@@ -13,33 +13,73 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 )
 
-var powersOfTen = [...]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
+// maxDigits always fit in a uint64.
+const maxDigits = 19
+
+var powersOfTen, powersOfFive = func() (tens [maxDigits + 1]float64, fives [maxDigits + 1]uint64) {
+	tens[0], fives[0] = 1, 1
+	for i := 1; i <= maxDigits; i++ {
+		tens[i], fives[i] = 10*tens[i-1], 5*fives[i-1]
+	}
+	return tens, fives
+}()
+
+// quotient returns the float64 nearest mantissa / 10^decimals.
+func quotient(mantissa uint64, decimals int) float64 {
+	if mantissa < 1<<53 { // both numbers are exact, so one division rounds correctly
+		return float64(int64(mantissa)) / powersOfTen[decimals]
+	}
+	// Dividing by the power of five gives at least 62 bits. The last notes any remainder, which breaks a false tie.
+	five := powersOfFive[decimals]
+	up, down := bits.LeadingZeros64(mantissa), bits.LeadingZeros64(five)
+	q, remainder := bits.Div64(mantissa<<up>>2, mantissa<<up<<62, five<<down)
+	return float64(int64(q|min(remainder, 1))) * math.Float64frombits(uint64(1023-62-up+down-decimals)<<52)
+}
+
+// readDigits adds the digits from line[at] on to a number, which may overflow, and returns the place after them.
+func readDigits(line []byte, at int, n uint64) (uint64, int) {
+	for ; at+8 <= len(line); at += 8 {
+		w := binary.LittleEndian.Uint64(line[at:]) ^ '0'*ones
+		if others := (w | (w + 6*ones)) & (0xf0 * ones); others != 0 {
+			count := bits.TrailingZeros64(others) / 8
+			return n*(powersOfFive[count]<<count) + eightDigits(w<<(64-8*count)), at + count
+		}
+		n = 1e8*n + eightDigits(w)
+	}
+	for ; at < len(line) && line[at]-'0' <= 9; at++ {
+		n = 10*n + uint64(line[at]-'0')
+	}
+	return n, at
+}
+
+const ones = 0x0101010101010101
+
+// eightDigits takes a digit in each byte, the first in the lowest.
+func eightDigits(w uint64) uint64 {
+	w = (10*w + w>>8) & 0x00ff00ff00ff00ff
+	w = (100*w + w>>16) & 0x0000ffff0000ffff
+	return (1e4*w + w>>32) & 0xffffffff
+}
 
 // readValue reads the unquoted value at line[start], and returns the place after it. A reason means it is refused.
 func readValue(line []byte, start int) (float64, int, batch.Reason) {
-	// With at most 15 digits both the digits and the power of ten are exact, so one division rounds correctly.
-	at, sign := start, uint64(0)
-	if at < len(line) && line[at] == '-' {
-		at, sign = at+1, 1<<63
+	first, sign := start, uint64(0)
+	if first < len(line) && line[first] == '-' {
+		first, sign = first+1, 1<<63
 	}
-	first, mantissa := at, int64(0)
-	for ; at < len(line) && line[at]-'0' <= 9; at++ {
-		mantissa = 10*mantissa + int64(line[at]-'0')
-	}
+	mantissa, at := readDigits(line, first, 0)
 	digits, decimals := at-first, 0
 	if at < len(line) && line[at] == '.' {
-		at++
-		for first = at; at < len(line) && line[at]-'0' <= 9; at++ {
-			mantissa = 10*mantissa + int64(line[at]-'0')
-		}
+		first = at + 1
+		mantissa, at = readDigits(line, first, mantissa)
 		decimals = at - first
 		digits += decimals
-	} else if at < len(line) && line[at] == 'i' && mantissa != 0 {
+	} else if at < len(line) && line[at] == 'i' && mantissa != 0 && mantissa < 1<<53 {
 		at++
 	}
 	plain := digits > 0 && endsValue(line, at)
-	if plain && digits < len(powersOfTen) {
-		return math.Float64frombits(math.Float64bits(float64(mantissa)/powersOfTen[decimals]) | sign), at, ""
+	if plain && digits <= maxDigits {
+		return math.Float64frombits(math.Float64bits(quotient(mantissa, decimals)) | sign), at, ""
 	}
 	for !endsValue(line, at) {
 		at++
@@ -163,27 +203,8 @@ func (c *clock) parse(text []byte) (int64, error) {
 	return t * c.unit, nil
 }
 
-// parseDigits reads a positive int64, eight digits at a time.
+// parseDigits reads a positive int64.
 func parseDigits(text []byte) (int64, bool) {
-	if len(text) > 19 {
-		return 0, false
-	}
-	const ones = 0x0101010101010101
-	var n uint64
-	for ; len(text) >= 8; text = text[8:] {
-		w := binary.LittleEndian.Uint64(text) ^ '0'*ones
-		if (w|(w+6*ones))&(0xf0*ones) != 0 {
-			return 0, false
-		}
-		w = (10*w + w>>8) & 0x00ff00ff00ff00ff
-		w = (100*w + w>>16) & 0x0000ffff0000ffff
-		n = 1e8*n + (1e4*w+w>>32)&0xffffffff
-	}
-	for _, c := range text {
-		if c-'0' > 9 {
-			return 0, false
-		}
-		n = 10*n + uint64(c-'0')
-	}
-	return int64(n), n <= math.MaxInt64
+	n, end := readDigits(text, 0, 0)
+	return int64(n), end == len(text) && end <= maxDigits && n <= math.MaxInt64
 }

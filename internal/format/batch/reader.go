@@ -42,9 +42,14 @@ type Reader struct {
 	err    error
 }
 
-// Reset starts reading data.
+// Reset starts reading data. With nil it only lets go of the last.
 func (r *Reader) Reset(data []byte) {
 	*r = Reader{Column: Column{Device: r.Device[:0], T: r.spareT(), V: r.V[:0]}, SkipValues: r.SkipValues, names: r.names[:0]}
+	if data == nil {
+		clear(r.names[:cap(r.names)])
+		r.err = ErrDamaged
+		return
+	}
 	if len(data) <= len(magic) || string(data[:len(magic)]) != magic {
 		r.fail("no magic number")
 		return
