@@ -8,6 +8,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
+  absent-version stepped-back
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 consensus=(./internal/replication/consensus)
@@ -23,6 +24,14 @@ choose() {
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
+  absent-version)
+    tests=(./internal/sim/promises -run '^TestVersionRises')
+    set -- replication/control/version.go '.at < fresh {' '.at < fresh && false {'
+    ;;
+  stepped-back)
+    tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
+    set -- node/version.go '.Newest > cfg.Self.Newest' '.Newest > cfg.Self.Newest && false'
+    ;;
   *)
     tests=("${consensus[@]}")
     case $1 in

@@ -33,6 +33,7 @@ type rig struct {
 	deadAfter  time.Duration
 	stopping   bool
 	clients    int
+	releases   map[cluster.NodeID]cluster.Version // that each machine runs; zero is this one
 }
 
 // shape is a cluster's size. The history takes so many windows.
@@ -47,7 +48,7 @@ func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
 
 // simulateShape creates a cluster with thresholds so small that every path runs all the time.
 func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) sim.Result {
-	r := &rig{nodes: map[*sim.Process]*node.Node{}, created: map[cluster.NodeID]bool{}}
+	r := &rig{nodes: map[*sim.Process]*node.Node{}, created: map[cluster.NodeID]bool{}, releases: map[cluster.NodeID]cluster.Version{}}
 	return sim.Simulate(seed, r, func(f *sim.Fleet) {
 		w, rand := f.World, f.World.Rand
 		r.Fleet, r.ledger, r.deadAfter = f, newLedger(f), w.Between(3*time.Second, 15*time.Second)
@@ -83,7 +84,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	topology := r.topologies[m.ID-1]
 	n, err := node.Open(node.Config{
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
-		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID],
+		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: r.logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,
 	})
