@@ -76,6 +76,7 @@ survivors=0
 for name in "${names[@]}"; do
   mutate "$name"
   go build -overlay "$work/overlay.json" ./internal/...
+  go test -overlay "$work/overlay.json" -vet=off -run '^$' "${tests[0]}" >/dev/null # tests that do not build catch nothing
   if SHARDLINE_SEEDS=${SHARDLINE_SEEDS:-1-5000} go test -overlay "$work/overlay.json" -vet=off -failfast "${tests[@]}" >"$work/out" 2>&1; then
     printf '%-18s SURVIVED\n' "$name"
     survivors=$((survivors + 1))

@@ -165,7 +165,7 @@ func replaceFile(path string, data []byte) error {
 		return err
 	}
 	aside, owner := path+"."+rand.Text(), info.Sys().(*syscall.Stat_t)
-	defer os.Remove(aside)
+	defer func() { _ = os.Remove(aside) }() // it is gone after the rename
 	if err := writeNew(aside, data, 0o600); err != nil {
 		return err
 	}

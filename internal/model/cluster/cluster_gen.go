@@ -243,6 +243,92 @@ func (z *Error) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Exception) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Group))
+	o = msgp.AppendInt64(o, z.Window)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Holders)))
+	for za0001 := range z.Holders {
+		o = msgp.AppendUint32(o, uint32(z.Holders[za0001]))
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Exception) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Group")
+				return
+			}
+			z.Group = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Window, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Window")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Holders")
+			return
+		}
+		if cap(z.Holders) >= int(zb0003) {
+			z.Holders = (z.Holders)[:zb0003]
+		} else {
+			z.Holders = make([]NodeID, zb0003)
+		}
+		for za0001 := range z.Holders {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Holders", za0001)
+					return
+				}
+				z.Holders[za0001] = NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Exception) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Holders) * (msgp.Uint32Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z FileID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 3
@@ -955,9 +1041,9 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 9
+	// map header, size 10
 	// string "ClusterID"
-	o = append(o, 0x89, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0x8a, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1003,6 +1089,16 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 		// string "KeepNanos"
 		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
 		o = msgp.AppendInt64(o, z.Retention[za0003].KeepNanos)
+	}
+	// string "Exceptions"
+	o = append(o, 0xaa, 0x45, 0x78, 0x63, 0x65, 0x70, 0x74, 0x69, 0x6f, 0x6e, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Exceptions)))
+	for za0004 := range z.Exceptions {
+		o, err = z.Exceptions[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Exceptions", za0004)
+			return
+		}
 	}
 	// string "ClusterVersion"
 	o = append(o, 0xae, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1141,15 +1237,34 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Exceptions":
+			var zb0006 uint32
+			zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Exceptions")
+				return
+			}
+			if cap(z.Exceptions) >= int(zb0006) {
+				z.Exceptions = (z.Exceptions)[:zb0006]
+			} else {
+				z.Exceptions = make([]Exception, zb0006)
+			}
+			for za0004 := range z.Exceptions {
+				bts, err = z.Exceptions[za0004].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Exceptions", za0004)
+					return
+				}
+			}
 		case "ClusterVersion":
 			{
-				var zb0006 uint16
-				zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+				var zb0007 uint16
+				zb0007, bts, err = msgp.ReadUint16Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "ClusterVersion")
 					return
 				}
-				z.ClusterVersion = Version(zb0006)
+				z.ClusterVersion = Version(zb0007)
 			}
 		case "HoldVersion":
 			z.HoldVersion, bts, err = msgp.ReadBoolBytes(bts)
@@ -1182,6 +1297,10 @@ func (z *Topology) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0003 := range z.Retention {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Retention[za0003].Selector) + 10 + msgp.Int64Size
+	}
+	s += 11 + msgp.ArrayHeaderSize
+	for za0004 := range z.Exceptions {
+		s += z.Exceptions[za0004].Msgsize()
 	}
 	s += 15 + msgp.Uint16Size + 12 + msgp.BoolSize
 	return

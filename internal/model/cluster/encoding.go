@@ -101,7 +101,7 @@ func formerItem(formers []field, list string, i int, item []byte) []byte {
 		}
 		return nil
 	}
-	if fields := split(item); len(fields) > 0 {
+	if fields := split(item); msgp.NextType(item) == msgp.MapType && len(fields) > 0 {
 		for _, former := range formers {
 			if bytes.Equal(valueOf(split(former.value), fields[0].key), fields[0].value) {
 				return former.value

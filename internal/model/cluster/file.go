@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-//msgp:vartuple FileID FileRef
+//msgp:vartuple FileID FileRef Exception
 
 // FileID names a slice file. Job is the log index of the entry that began the job which wrote the
 // file, so no ID is ever used twice.
@@ -40,3 +40,10 @@ const (
 	LacksTiers       // it has long runs, and was written in a hurry
 	Finished
 )
+
+// Exception puts a group's files of one window elsewhere than the rule of placement would, to even out the disks.
+type Exception struct {
+	Group   GroupID
+	Window  int64
+	Holders []NodeID
+}

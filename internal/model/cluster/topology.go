@@ -68,6 +68,7 @@ type Topology struct {
 	Control    Group
 	Groups     []Group
 	Retention  []RetentionRule
+	Exceptions []Exception // by group and window; replace the list rather than change it
 
 	ClusterVersion Version // read it with InUse or Has
 	HoldVersion    bool    // an operator keeps it from rising, so that nodes can go back to an older release

@@ -19,7 +19,8 @@ const (
 //
 // Each group splits the nodes into two sides: one for even windows and one for odd. Within a side, a hash with
 // the window ranks the nodes, and those that already have their share of that window are passed over. The hashes
-// depend on node IDs alone, so a change of members moves few files.
+// depend on node IDs alone, so a change of members moves few files. They know nothing of sizes, so the topology
+// may list exceptions: see Balance.
 //
 // Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {
@@ -34,6 +35,13 @@ type Holders struct {
 		once    sync.Once
 		holders []cluster.NodeID // copies of them for each group
 	}
+	active     []bool // by node
+	exceptions map[place][]cluster.NodeID
+}
+
+type place struct {
+	group  cluster.GroupID
+	window int64
 }
 
 // NewHolders prepares the answers for a topology.
@@ -41,6 +49,13 @@ func NewHolders(t *cluster.Topology) *Holders {
 	h := &Holders{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t)}
 	h.copies = min(cluster.Copies, len(h.nodes))
 	h.spread = h.domain.span(h.nodes)
+	h.active, h.exceptions = make([]bool, len(h.domain)), make(map[place][]cluster.NodeID, len(t.Exceptions))
+	for _, n := range h.nodes {
+		h.active[n] = true
+	}
+	for _, e := range t.Exceptions {
+		h.exceptions[place{e.Group, e.Window}] = e.Holders
+	}
 	return h
 }
 
@@ -51,7 +66,17 @@ func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 	phase := uint64(window) % cycle
 	w := &h.windows[phase]
 	w.once.Do(func() { w.holders = h.place(phase) })
-	return slices.Clone(w.holders[int(group)*h.copies:][:h.copies])
+	usual := w.holders[int(group)*h.copies:][:h.copies]
+	exception, ok := h.exceptions[place{group, window}]
+	if !ok {
+		return slices.Clone(usual)
+	}
+	// The usual holders stand in for those that can no longer serve. They span enough domains, so one always fits.
+	wanted, chosen := slices.Concat(exception, usual), make([]cluster.NodeID, 0, h.copies)
+	for range h.copies {
+		chosen = append(chosen, wanted[slices.IndexFunc(wanted, func(n cluster.NodeID) bool { return h.active[n] && h.fits(chosen, n) })])
+	}
+	return chosen
 }
 
 func (h *Holders) drawSides() {

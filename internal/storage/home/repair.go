@@ -47,3 +47,11 @@ func (s *Service) ping(ctx context.Context, node cluster.NodeID) error {
 	defer cancel()
 	return s.Router.Peers().Ping(ctx, node)
 }
+
+func (s *Service) serveWeights(_ context.Context, req *repair.Group) (*repair.Weights, error) {
+	r, err := s.leader(req.ID)
+	if err != nil {
+		return nil, err
+	}
+	return repair.Weigh(s.currentLayout(), r.state.Files()), nil
+}

@@ -106,6 +106,7 @@ func New(cfg Config) *Service {
 	summaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)
+	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	return s
 }

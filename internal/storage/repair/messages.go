@@ -6,14 +6,15 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Group InventoryRequest Inventory Holders censusRequest censusReply
+//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
-// A group's leader answers InventoryMethod and HoldersMethod, and calls AuditMethod when a holder's files have changed.
+// A group's leader answers InventoryMethod, HoldersMethod and WeighMethod, and calls AuditMethod when a holder's files have changed.
 var (
 	InventoryMethod = rpc.NewMethod[InventoryRequest, Inventory]("repair.Inventory")
 	HoldersMethod   = rpc.NewMethod[Group, Holders]("repair.Holders")
+	WeighMethod     = rpc.NewMethod[Group, Weights]("repair.Weigh")
 	AuditMethod     = rpc.NewMethod[Group, rpc.Empty]("repair.Audit")
 	censusMethod    = rpc.NewMethod[censusRequest, censusReply]("repair.Census")
 )
@@ -41,6 +42,12 @@ type Inventory struct {
 type Holders struct {
 	Nodes   []cluster.NodeID // that the manifest names, sorted
 	Working bool             // a job is making files, and may count on any node
+}
+
+// Weights is the size of a group's files in each window.
+type Weights struct {
+	Windows, Bytes []int64
+	Moving         bool // some are not yet where they belong
 }
 
 type censusRequest struct {

@@ -417,6 +417,100 @@ func (z *InventoryRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
+	for za0001 := range z.Windows {
+		o = msgp.AppendInt64(o, z.Windows[za0001])
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Bytes)))
+	for za0002 := range z.Bytes {
+		o = msgp.AppendInt64(o, z.Bytes[za0002])
+	}
+	o = msgp.AppendBool(o, z.Moving)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows")
+			return
+		}
+		if cap(z.Windows) >= int(zb0002) {
+			z.Windows = (z.Windows)[:zb0002]
+		} else {
+			z.Windows = make([]int64, zb0002)
+		}
+		for za0001 := range z.Windows {
+			z.Windows[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Windows", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Bytes")
+			return
+		}
+		if cap(z.Bytes) >= int(zb0003) {
+			z.Bytes = (z.Bytes)[:zb0003]
+		} else {
+			z.Bytes = make([]int64, zb0003)
+		}
+		for za0002 := range z.Bytes {
+			z.Bytes[za0002], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Bytes", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Moving, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Moving")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Weights) Msgsize() (s int) {
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *censusReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2

@@ -1,0 +1,106 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	// The disks are weighed every weighEvery, or once weighRest for each group and window has passed if that is later.
+	weighEvery, weighRest = 5 * time.Second, 5 * time.Millisecond
+	weighWidth            = 32
+	// settledGrowth is the change between two weighings above which a backfill is under way. It evens out by itself in part.
+	settledGrowth = 0.01
+)
+
+var errUnsettled = errors.New("files are on the move")
+
+// Weigh describes the files of a group. Those that only old snapshots need are about to go, and count as empty.
+func Weigh(layout *placement.Layout, files []state.FileInfo) *Weights {
+	bytes, w := map[int64]int64{}, new(Weights)
+	for _, f := range files {
+		w.Moving = w.Moving || Misplaced(layout, f)
+		size := f.Ref.Size
+		if !f.Live {
+			size = 0
+		}
+		bytes[f.Window] += size
+	}
+	w.Windows = slices.Sorted(maps.Keys(bytes))
+	for _, window := range w.Windows {
+		w.Bytes = append(w.Bytes, bytes[window])
+	}
+	return w
+}
+
+// Balance keeps the disks even while this node leads the control group, until ctx ends. It only commits
+// exceptions to the rule of placement: the groups' Movers do the rest.
+func (a *Auditor) Balance(ctx context.Context) {
+	cfg := a.cfg
+	var before float64
+	for rest := weighEvery; sched.Sleep(ctx, cfg.Runtime, rest) == nil; {
+		t := cfg.Control.Topology()
+		if !cfg.Host.Status(cluster.ControlGroup).Leading || len(t.Nodes) <= cluster.Copies {
+			continue
+		}
+		shares, err := weighAll(ctx, cfg, len(t.Groups))
+		if rest = max(weighEvery, weighRest*time.Duration(len(shares)+len(t.Groups))); err != nil {
+			continue
+		}
+		var total float64
+		for _, s := range shares {
+			total += float64(s.Bytes)
+		}
+		if total <= before*(1+settledGrowth) {
+			commitExceptions(ctx, cfg, t, placement.Balance(t, shares))
+		}
+		before = total
+	}
+}
+
+func weighAll(ctx context.Context, cfg Config, groups int) ([]placement.Share, error) {
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, weighEvery)
+	defer cancel()
+	shares := make([][]placement.Share, groups)
+	err := sched.Each(cfg.Runtime, groups, weighWidth, func(g int) error {
+		group := cluster.GroupID(g)
+		w, err := route.Call(ctx, cfg.Control.Router(), group, WeighMethod, &Group{group})
+		if err != nil {
+			return err
+		}
+		for i := range min(len(w.Windows), len(w.Bytes)) {
+			shares[g] = append(shares[g], placement.Share{Group: group, Window: w.Windows[i], Bytes: w.Bytes[i]})
+		}
+		if w.Moving {
+			return errUnsettled
+		}
+		return nil
+	})
+	return slices.Concat(shares...), err
+}
+
+// commitExceptions changes nothing if the topology is no longer t, which they were planned for.
+func commitExceptions(ctx context.Context, cfg Config, t *cluster.Topology, exceptions []cluster.Exception) {
+	if len(exceptions)+len(t.Exceptions) == 0 || reflect.DeepEqual(exceptions, t.Exceptions) {
+		return
+	}
+	ctx, cancel := cfg.Runtime.WithTimeout(ctx, weighEvery)
+	defer cancel()
+	err := cfg.Control.Edit(ctx, func(next *cluster.Topology) error {
+		if next.Version == t.Version+1 {
+			next.Exceptions = exceptions
+		}
+		return nil
+	})
+	cfg.Log.Info("evening out the disks", "exceptions", len(exceptions), "before", len(t.Exceptions), "error", err)
+}

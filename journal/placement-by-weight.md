@@ -1,0 +1,52 @@
+# Evening out the disks by weight
+
+## The problem
+
+The hashes give each node the same *number* of a window's files, give or take one. The fullest disk still held up to 2.1 times the mean, where
+1.25 was wanted. We had put that down to too few groups. That is one cause of two:
+
+- **Few shares a node.** A share is one group's files for one window. With 256 groups, a node of 1,000 holds ten, and nothing evens them out across windows.
+- **Shares differ in size.** Forty turbines in 32 groups leave some groups empty and give others four. More groups do not help: a turbine cannot be split.
+
+## What we compared
+
+`go run ./experiments/placement` places 90 days of a fleet with the real code. Devices go to groups by their real labels, and each weighs what an hour of it
+encodes to. These are counts, not a cluster. Each cell is the fullest disk over the mean, for `scada` / `mixed`.
+
+| Nodes | Devices | Hashes | With 1,024 groups | Rotation | **Exceptions** | Bytes that those move |
+|---|---|---|---|---|---|---|
+| 16 | 40 | 1.17 / 1.15 | 1.06 / 1.26 | 1.07 / 1.04 | 1.08 / 1.15 | 2% / 0 |
+| 48 | 40 | 1.42 / 1.40 | 1.30 / 1.51 | 1.14 / 1.13 | 1.08 / 1.08 | 6% / 4% |
+| 100 | 40 | 1.73 / 2.16 | 1.74 / 1.77 | 1.34 / 1.33 | 1.08 / 1.08 | 9% / 10% |
+| 100 | 4,000 | 1.16 / 1.17 | 1.09 / 1.07 | 1.05 / 1.05 | 1.08 / 1.08 | 0.4% |
+| 300 | 750 | 1.52 / 1.54 | 1.30 / 1.27 | 1.18 / 1.21 | 1.08 / 1.08 | 4% / 5% |
+| 1,000 | 2,500 | 1.91 / 2.09 | 1.41 / 1.50 | 1.23 / 1.17 | 1.08 / 1.08 | 11% |
+| 1,000 | 40,000 | 1.86 / 1.84 | 1.29 / 1.34 | 1.10 / 1.07 | 1.08 / 1.08 | 10% |
+| 1,000 | 40 | 4.46 / 5.23 | 4.55 / 4.53 | 2.60 / 2.62 | 1.30 / 1.30 | 40% |
+
+- **More groups**, which the docs had advised, miss the target even for the full fleet, cannot be had by an existing cluster, and lengthen every cut.
+- **Rotation** walks each group round the ring of nodes, three a window. It needs no sizes and does better than we had guessed. But one more node shifts the whole ring, so
+  a join moves nearly all data: 1,001 times the newcomer's share, where the hashes move 1.2 to 1.6. So would the upgrade.
+- **Exceptions** keep the hashes. The control leader weighs the shares and lists other holders for a few of them in the topology, and the existing mover does the rest.
+  An upgrade moves only the excess. The list has under 800 entries at 1,000 nodes, and planning it takes 0.13 s.
+
+We did not build placement by each group's leader from reports of free space. All leaders would pick the same empty node at once, and `status` could no longer say from the topology where a file belongs.
+
+## The rule
+
+Above 1.15 times the mean, the fullest node gives shares away until it is at 1.08. The gap lets it rest. A move is chosen for how much it lowers the
+squared loads, of whole disks and within its window. A taker never holds the group's window before or after, so a long chart still reads from many disks, and
+a share is never split, so a device's series stay in one file.
+
+## Over time
+
+For a year, we added and expired a day at a time, and weighed once a day. With 2.5 or more devices a node, the worst day was at 1.13 to 1.20. Moves came to at most 5% of the bytes
+written up to 100 nodes, 11% at 300 and 30% at 1,000. For the full fleet that is under 5 MB/s in the whole cluster.
+
+## What it does not do
+
+- **Few devices on very many nodes.** Forty on 1,000 have 1.6 device-weeks a node, so two is the best possible, and 1.30. As windows fill and expire it then reaches 1.43, and moves over twice what is written.
+  At 300 nodes it is 1.13, and up to 1.28 over the year. A shorter `--slice` makes finer shares.
+- **One window stays uneven**: 1.5 to 1.9 times the mean on 16 nodes with 40 devices, and 3 on 1,000. We had expected the window's term in the choice to help, and it barely does, since so few shares move. Reads choose among
+  three copies, which we did not model.
+- It aims at equal bytes, and does not know the disks' sizes.
