@@ -950,6 +950,76 @@ func (z Position) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Restore) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// map header, size 3
+	// string "Backup"
+	o = append(o, 0x83, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o = msgp.AppendString(o, z.Backup)
+	// string "Run"
+	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+	o = msgp.AppendUint64(o, z.Run)
+	// string "Unfinished"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x66, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Unfinished)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restore) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var field []byte
+	_ = field
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadMapHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		zb0001--
+		field, bts, err = msgp.ReadMapKeyZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err)
+			return
+		}
+		switch msgp.UnsafeString(field) {
+		case "Backup":
+			z.Backup, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Backup")
+				return
+			}
+		case "Run":
+			z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Run")
+				return
+			}
+		case "Unfinished":
+			z.Unfinished, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Unfinished")
+				return
+			}
+		default:
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Restore) Msgsize() (s int) {
+	s = 1 + 7 + msgp.StringPrefixSize + len(z.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z RetentionRule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// map header, size 2
@@ -1041,9 +1111,9 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 10
+	// map header, size 13
 	// string "ClusterID"
-	o = append(o, 0x8a, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0x8d, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1106,6 +1176,33 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "HoldVersion"
 	o = append(o, 0xab, 0x48, 0x6f, 0x6c, 0x64, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
 	o = msgp.AppendBool(o, z.HoldVersion)
+	// string "Suspended"
+	o = append(o, 0xa9, 0x53, 0x75, 0x73, 0x70, 0x65, 0x6e, 0x64, 0x65, 0x64)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Suspended)))
+	for za0005 := range z.Suspended {
+		// map header, size 2
+		// string "Selector"
+		o = append(o, 0x82, 0xa8, 0x53, 0x65, 0x6c, 0x65, 0x63, 0x74, 0x6f, 0x72)
+		o = msgp.AppendString(o, z.Suspended[za0005].Selector)
+		// string "KeepNanos"
+		o = append(o, 0xa9, 0x4b, 0x65, 0x65, 0x70, 0x4e, 0x61, 0x6e, 0x6f, 0x73)
+		o = msgp.AppendInt64(o, z.Suspended[za0005].KeepNanos)
+	}
+	// string "Restore"
+	o = append(o, 0xa7, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x65)
+	// map header, size 3
+	// string "Backup"
+	o = append(o, 0x83, 0xa6, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o = msgp.AppendString(o, z.Restore.Backup)
+	// string "Run"
+	o = append(o, 0xa3, 0x52, 0x75, 0x6e)
+	o = msgp.AppendUint64(o, z.Restore.Run)
+	// string "Unfinished"
+	o = append(o, 0xaa, 0x55, 0x6e, 0x66, 0x69, 0x6e, 0x69, 0x73, 0x68, 0x65, 0x64)
+	o = msgp.AppendBool(o, z.Restore.Unfinished)
+	// string "LastBackup"
+	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
+	o = msgp.AppendInt64(o, z.LastBackup)
 	return
 }
 
@@ -1272,6 +1369,101 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "HoldVersion")
 				return
 			}
+		case "Suspended":
+			var zb0008 uint32
+			zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Suspended")
+				return
+			}
+			if cap(z.Suspended) >= int(zb0008) {
+				z.Suspended = (z.Suspended)[:zb0008]
+			} else {
+				z.Suspended = make([]RetentionRule, zb0008)
+			}
+			for za0005 := range z.Suspended {
+				var zb0009 uint32
+				zb0009, bts, err = msgp.ReadMapHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Suspended", za0005)
+					return
+				}
+				for zb0009 > 0 {
+					zb0009--
+					field, bts, err = msgp.ReadMapKeyZC(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Suspended", za0005)
+						return
+					}
+					switch msgp.UnsafeString(field) {
+					case "Selector":
+						z.Suspended[za0005].Selector, bts, err = msgp.ReadStringBytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Suspended", za0005, "Selector")
+							return
+						}
+					case "KeepNanos":
+						z.Suspended[za0005].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Suspended", za0005, "KeepNanos")
+							return
+						}
+					default:
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err, "Suspended", za0005)
+							return
+						}
+					}
+				}
+			}
+		case "Restore":
+			var zb0010 uint32
+			zb0010, bts, err = msgp.ReadMapHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restore")
+				return
+			}
+			for zb0010 > 0 {
+				zb0010--
+				field, bts, err = msgp.ReadMapKeyZC(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restore")
+					return
+				}
+				switch msgp.UnsafeString(field) {
+				case "Backup":
+					z.Restore.Backup, bts, err = msgp.ReadStringBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restore", "Backup")
+						return
+					}
+				case "Run":
+					z.Restore.Run, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restore", "Run")
+						return
+					}
+				case "Unfinished":
+					z.Restore.Unfinished, bts, err = msgp.ReadBoolBytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restore", "Unfinished")
+						return
+					}
+				default:
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Restore")
+						return
+					}
+				}
+			}
+		case "LastBackup":
+			z.LastBackup, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastBackup")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1302,7 +1494,11 @@ func (z *Topology) Msgsize() (s int) {
 	for za0004 := range z.Exceptions {
 		s += z.Exceptions[za0004].Msgsize()
 	}
-	s += 15 + msgp.Uint16Size + 12 + msgp.BoolSize
+	s += 15 + msgp.Uint16Size + 12 + msgp.BoolSize + 10 + msgp.ArrayHeaderSize
+	for za0005 := range z.Suspended {
+		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
+	}
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size
 	return
 }
 

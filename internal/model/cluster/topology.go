@@ -73,7 +73,18 @@ type Topology struct {
 	ClusterVersion Version // read it with InUse or Has
 	HoldVersion    bool    // an operator keeps it from rising, so that nodes can go back to an older release
 
+	Suspended  []RetentionRule // by a restore, until an operator resumes them
+	Restore    Restore
+	LastBackup int64 // the Unix time of the latest whole backup's snapshot
+
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
+}
+
+// Restore is the latest restore of a whole backup.
+type Restore struct {
+	Backup     string
+	Run        uint64 // the version of the topology that began it
+	Unfinished bool
 }
 
 // Group returns the layout of a home group or of the control group.

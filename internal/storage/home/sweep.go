@@ -23,6 +23,9 @@ type sweeper struct {
 // sweepDue is in no hurry while the index has room, since a sweep visits every series.
 func (r *replica) sweepDue() bool {
 	s := &r.sweeper
+	if r.svc.Control.Topology().Restore.Unfinished { // its series wait for their files
+		return false
+	}
 	return r.state.Stats().Floor != s.floor &&
 		(r.svc.Runtime.Now()-s.sweptAt >= r.svc.Tuning.FloorDelay/4 || r.state.PromisedBytes() > r.indexLimit()*3/4)
 }

@@ -13,6 +13,7 @@ import (
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
 //msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Retain Delete Move
+//msgp:vartuple Adopt Numbered
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -121,6 +122,22 @@ type Move struct{ Files []cluster.FileRef }
 // Forget removes those of the series that are vacant.
 type Forget struct{ Series []uint32 }
 
+// Adopt is one step of a restore. Step 0 defines series, and the later ones add files.
+type Adopt struct {
+	Run     uint64 // names the restore; later ones have higher numbers
+	Step    uint32
+	Series  []Numbered
+	Job     uint64
+	Files   []manifest.Built
+	Lacking bool // some files of the step were missing or damaged
+}
+
+// Numbered is a series with its ID.
+type Numbered struct {
+	ID     uint32
+	Series series.Series
+}
+
 // The kinds are stored, and every replica must make the same of an entry, now and when it replays its log:
 //
 //   - What an entry does never changes. A new meaning takes a new kind, as Retain did.
@@ -138,6 +155,7 @@ const (
 	kindMove
 	kindForget
 
+	kindAdopt  byte = 11
 	kindRetain byte = 12
 	kindDelete byte = 13
 )
@@ -151,6 +169,7 @@ func (*Tidy) kind() byte    { return kindTidy }
 func (*Expire) kind() byte  { return kindExpire }
 func (*Retain) kind() byte  { return kindRetain }
 func (*Delete) kind() byte  { return kindDelete }
+func (*Adopt) kind() byte   { return kindAdopt }
 func (*Move) kind() byte    { return kindMove }
 func (*Forget) kind() byte  { return kindForget }
 
@@ -180,6 +199,8 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Retain)
 	case kindDelete:
 		e = new(Delete)
+	case kindAdopt:
+		e = new(Adopt)
 	case kindMove:
 		e = new(Move)
 	case kindForget:

@@ -129,13 +129,13 @@ func (c *Compact) apply(s *State, _ []byte) *Result {
 	if !s.closeJob(c.Job) {
 		return &Result{Stale: true}
 	}
-	life := Lifetime{From: s.Applied}
+	life := Lifetime{From: s.Applied, Adopted: true}
 	for _, id := range c.Inputs {
 		f := s.manifest.find(id)
 		if f == nil || !f.live() {
 			return &Result{Stale: true}
 		}
-		life.Added = max(life.Added, f.Added)
+		life.Added, life.Adopted = max(life.Added, f.Added), life.Adopted && f.Adopted
 	}
 	for _, id := range c.Inputs {
 		s.manifest.retire(s.manifest.find(id), s.Applied)

@@ -119,6 +119,8 @@ func (s *State) decodeAndPrepare(index uint64, data []byte) (Entry, []byte) {
 type Result struct {
 	// Stale means that the entry was prepared against a state that has since changed, and did nothing.
 	Stale bool
+	// Clash means that an Adopt did not fit what the group has.
+	Clash bool
 	// Receipt is the outcome of a write.
 	Receipt *Receipt
 	// Series are the IDs of the series that a Begin defined.

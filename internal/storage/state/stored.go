@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable
+//msgp:vartuple Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -23,6 +23,14 @@ type Counters struct {
 	HeadPoints    int64
 	HeadBytes     int64 // without spare room
 	LatePoints    int64 // head points that lie between sealed points of their series, past its first few
+	Adoption      Adoption
+}
+
+// Adoption is how far the latest restore has come.
+type Adoption struct {
+	Run   uint64
+	Step  uint32 // the last that was adopted
+	Whole uint32 // all steps up to this one were adopted, and lacked no file
 }
 
 // Lifetime says at which log indexes a file counts.
@@ -30,6 +38,7 @@ type Lifetime struct {
 	From, Until uint64 // Until is zero while the file is live
 	Added       uint64 // the last entry that put any of its points in files
 	Sealed      uint64 // the Seal that added it, if one did
+	Adopted     bool   // all its points came in files of a backup
 }
 
 // Cutoff is a series' earlier cut-off time, in snapshots before version 3. It is no longer used.

@@ -7,6 +7,68 @@ import (
 )
 
 // MarshalMsg implements msgp.Marshaler
+func (z Adoption) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Run)
+	o = msgp.AppendUint32(o, z.Step)
+	o = msgp.AppendUint32(o, z.Whole)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Adoption) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Run, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Step, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Whole, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Whole")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Adoption) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Arrivals) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -231,9 +293,9 @@ func (z *Buried) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "Applied"
-	o = append(o, 0xde, 0x0, 0x11, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = append(o, 0xde, 0x0, 0x12, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Applied)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -283,6 +345,13 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LatePoints"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x74, 0x65, 0x50, 0x6f, 0x69, 0x6e, 0x74, 0x73)
 	o = msgp.AppendInt64(o, z.LatePoints)
+	// string "Adoption"
+	o = append(o, 0xa8, 0x41, 0x64, 0x6f, 0x70, 0x74, 0x69, 0x6f, 0x6e)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint64(o, z.Adoption.Run)
+	o = msgp.AppendUint32(o, z.Adoption.Step)
+	o = msgp.AppendUint32(o, z.Adoption.Whole)
 	return
 }
 
@@ -406,6 +475,46 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LatePoints")
 				return
 			}
+		case "Adoption":
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Adoption")
+				return
+			}
+			for zb0002 > 0 {
+				z.Adoption.Run, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adoption", "Run")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Adoption.Step, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adoption", "Step")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				z.Adoption.Whole, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Adoption", "Whole")
+					return
+				}
+				if zb0002--; zb0002 == 0 {
+					break
+				}
+				for ; zb0002 > 0; zb0002-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -420,7 +529,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
 	return
 }
 
@@ -713,12 +822,13 @@ func (z *Era) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lifetime) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.Until)
 	o = msgp.AppendUint64(o, z.Added)
 	o = msgp.AppendUint64(o, z.Sealed)
+	o = msgp.AppendBool(o, z.Adopted)
 	return
 }
 
@@ -763,6 +873,14 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Adopted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Adopted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -777,7 +895,7 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lifetime) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 
