@@ -35,7 +35,7 @@ type Request struct {
 //
 // Who runs: a flow, which is one client's requests of one class, may start another while the work that it has in flight
 // is under the limit, for cores and for disks, and its class's is under twice that. So small requests never wait for
-// large ones, nor one client for another's flood. Memory is a hard bound, of which a flow may hold half.
+// large ones, nor one client for another's flood. Memory is a hard bound, of which one client may hold three quarters.
 //
 // Who is next: within a class, the flow that holds least, and then the oldest request. Memory goes to the class that
 // would hold least.
@@ -44,13 +44,14 @@ type Request struct {
 //
 // The limits follow the queues that running requests meet: see limit.
 type Limiter struct {
-	rt     sched.Runtime
-	memory int64
+	rt sched.Runtime
 
 	mu        sync.Mutex
+	memory    Memory
 	limits    [resources]limit
 	classes   [classes]class
 	flows     map[Flow]*line
+	clients   map[string]*client
 	bytes     holding
 	waiters   int
 	waitersAt time.Duration // when one last left the queue
@@ -65,12 +66,12 @@ type holding struct {
 // queue counts a class's or a flow's requests.
 type queue struct {
 	work       work // in flight
-	bytes      holding
-	came, left int // of its waiters, ever
+	came, left int  // of its waiters, ever
 }
 
 type class struct {
 	queue
+	bytes     holding
 	lines     []*line // those with waiters
 	queued    time.Duration
 	running   int
@@ -79,17 +80,23 @@ type class struct {
 	refusedAt time.Duration
 }
 
+type client struct {
+	bytes holding
+	flows int
+}
+
 // line is a flow's requests.
 type line struct {
 	queue
 	key     Flow
+	client  *client
 	permits int
 	waiters []*Permit // oldest first
 }
 
 // NewLimiter returns a Limiter for a node of so many cores, whose requests may hold so much memory.
-func NewLimiter(rt sched.Runtime, nodeCores int, memory int64) *Limiter {
-	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, waitersAt: longAgo}
+func NewLimiter(rt sched.Runtime, nodeCores int, memory Memory) *Limiter {
+	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, clients: map[string]*client{}, waitersAt: longAgo}
 	l.limits[cores] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
 	l.limits[disk] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
 	for c := range l.classes {
@@ -100,13 +107,21 @@ func NewLimiter(rt sched.Runtime, nodeCores int, memory int64) *Limiter {
 
 func (r *Request) flow() Flow { return Flow{Client: r.Client, Class: r.Cost.Class()} }
 
+func (l *Limiter) newLine(key Flow) *line {
+	f := &line{key: key, client: l.clients[key.Client]}
+	if f.client == nil {
+		f.client = new(client)
+	}
+	return f
+}
+
 // Check returns ErrOverloaded if Enter would at once, so that a request can be refused before anything is spent on it.
 func (l *Limiter) Check(r Request) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	f := l.flows[r.flow()]
 	if f == nil {
-		f = &line{key: r.flow()}
+		f = l.newLine(r.flow())
 	}
 	c := &l.classes[f.key.Class]
 	if len(f.waiters) == 0 && l.mayStart(f, r.Cost) && l.fits(r.Cost.Bytes) {
@@ -177,7 +192,11 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	}
 	var predicted time.Duration
 	if c.running > 0 {
-		ahead := max(0, min(inClass, (inLine+1)*len(c.lines)-1)) // flows take turns
+		rivals := len(c.lines) // flows take turns, and one that has nothing in flight passes those that have
+		if f.work == (work{}) {
+			rivals = max(1, rivals-c.running)
+		}
+		ahead := max(0, min(inClass, (inLine+1)*rivals-1))
 		predicted = time.Duration(ahead) * max(c.turn, now-c.movedAt) / time.Duration(c.running)
 	}
 	patience := r.Timeout / tuning.WaitShare
@@ -195,25 +214,30 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 
 // stalled reports whether a request waits for memory, and requests that a fault has stopped hold most of it.
 func (l *Limiter) stalled(f *line, bytes int64) bool {
-	return !l.fits(bytes) && 2*l.bytes.stalled > l.bytes.held || !l.fitsFlow(f, bytes) && 2*f.bytes.stalled > f.bytes.held
+	return !l.fits(bytes) && 2*l.bytes.stalled > l.bytes.held || !l.fitsClient(f, bytes) && 2*f.client.bytes.stalled > f.client.bytes.held
 }
 
-func (l *Limiter) fits(bytes int64) bool { return l.bytes.held == 0 || l.bytes.held+bytes <= l.memory }
-
-func (l *Limiter) fitsFlow(f *line, bytes int64) bool {
-	return f.bytes.held == 0 || f.bytes.held+bytes <= l.memory/2
+func (l *Limiter) fits(bytes int64) bool {
+	return fitsIn(l.memory.capacity(l.bytes.held), l.bytes.held, bytes)
 }
 
-// mayStart leaves out the memory of other flows.
+func (l *Limiter) fitsClient(f *line, bytes int64) bool {
+	return fitsIn(l.memory.capacity(l.bytes.held)/4*3, f.client.bytes.held, bytes)
+}
+
+// fitsIn lets a request of any size run when it is nearly alone.
+func fitsIn(capacity, held, bytes int64) bool { return held <= capacity/8 || held+bytes <= capacity }
+
+// mayStart leaves out the memory of other clients.
 func (l *Limiter) mayStart(f *line, cost Cost) bool {
 	c := &l.classes[f.key.Class]
 	for r, amount := range cost.work() {
-		// A request counts as at most the limit, so that one which is larger still leaves room for a second flow's.
+		// One request that is larger than the limit still leaves room for a second flow's.
 		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size || c.work[r] >= 2*size && c.running >= 2) {
 			return false
 		}
 	}
-	return l.fitsFlow(f, cost.Bytes)
+	return l.fitsClient(f, cost.Bytes)
 }
 
 // join puts a Permit in line.
@@ -227,8 +251,9 @@ func (l *Limiter) join(p *Permit) {
 	key := p.req.flow()
 	f, c := l.flows[key], &l.classes[key.Class]
 	if f == nil {
-		f = &line{key: key}
-		l.flows[key] = f
+		f = l.newLine(key)
+		l.flows[key], l.clients[key.Client] = f, f.client
+		f.client.flows++
 	}
 	if len(f.waiters) == 0 {
 		c.lines = append(c.lines, f)
@@ -261,8 +286,13 @@ func (l *Limiter) dequeue(p *Permit) {
 
 // forget is for a Permit that holds nothing any more.
 func (l *Limiter) forget(p *Permit) {
-	if p.line.permits--; p.line.permits == 0 {
+	p.line.permits--
+	if p.line.permits == 0 {
 		delete(l.flows, p.line.key)
+		p.line.client.flows--
+	}
+	if p.line.client.flows == 0 {
+		delete(l.clients, p.line.key.Client)
 	}
 	p.line = nil
 }

@@ -21,9 +21,9 @@ func (l *Limiter) State() State {
 		all.add(l.classes[i].work, 1)
 	}
 	return State{
-		Limit:    Cost{Cores: l.limits[cores].size, Disk: l.limits[disk].size, Bytes: l.memory},
+		Limit:    Cost{Cores: l.limits[cores].size, Disk: l.limits[disk].size, Bytes: l.memory.capacity(l.bytes.held)},
 		InFlight: Cost{Cores: all[cores], Disk: all[disk], Bytes: l.bytes.held},
-		Waiting:  l.waiters, Idle: len(l.flows) == 0 && all == work{} && l.bytes == holding{},
+		Waiting:  l.waiters, Idle: len(l.flows)+len(l.clients) == 0 && all == work{} && l.bytes == holding{},
 	}
 }
 

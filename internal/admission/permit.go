@@ -47,7 +47,7 @@ func (p *Permit) addWork(times int) {
 }
 
 func (p *Permit) setBytes(bytes int64) {
-	for _, h := range []*holding{&p.l.bytes, &p.class().bytes, &p.line.bytes} {
+	for _, h := range []*holding{&p.l.bytes, &p.class().bytes, &p.line.client.bytes} {
 		if h.held += bytes - p.bytes; p.stalled {
 			h.stalled += bytes - p.bytes
 		}
@@ -90,7 +90,7 @@ func (p *Permit) Change(ctx context.Context, cost Cost, beforeWait func()) error
 	kept := false
 	p.update(func() {
 		p.setBytes(0)
-		kept = p.running && cost.Class() == p.Class() && p.l.fits(cost.Bytes) && p.l.fitsFlow(p.line, cost.Bytes)
+		kept = p.running && cost.Class() == p.Class() && p.l.fits(cost.Bytes) && p.l.fitsClient(p.line, cost.Bytes)
 		if !kept {
 			p.stop()
 			return

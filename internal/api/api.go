@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -55,6 +57,10 @@ type Config struct {
 	Guard *Guard
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
+	// Spare lowers that while the heap is short: see admission.Memory.
+	Spare func() int64
+	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
+	Runtime sched.Runtime
 	// SlowQuery is the wait above which a query is logged. The default is one second.
 	SlowQuery time.Duration
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
@@ -79,14 +85,15 @@ func New(cfg Config) http.Handler {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
-	s := &server{Config: cfg, mux: http.NewServeMux(), memory: newAllowance(cfg.MemoryBytes)}
+	s := &server{Config: cfg, mux: http.NewServeMux()}
+	s.memory = admission.NewAllowance(cmp.Or(cfg.Runtime, sched.Real), admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare})
 	s.metrics = newMetrics(s)
-	s.workspaces.most = int(cfg.MemoryBytes / 8)
+	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
 
 	s.route("/health", "GET", probe, s.status(cfg.Health, "pass"))
 	s.route("/ready", "GET", probe, s.status(cfg.Ready, "ready"))
 	s.route("/ping", "GET", probe, s.ping)
-	s.route("/metrics", "GET", reader, mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
+	s.route("/metrics", "GET", reader, s.mount(promhttp.HandlerFor(cfg.Metrics, promhttp.HandlerOpts{})))
 
 	s.route("/write", "POST", writer, s.joined(forInflux(s.writeLines)))
 	s.route("/api/v2/write", "POST", writer, s.joined(forInflux(s.writeLines)))
@@ -99,13 +106,13 @@ func New(cfg Config) http.Handler {
 	s.route("/api/v1/series", "GET", reader, s.listSeries)
 	s.route("/api/v1/labels", "GET", reader, s.listLabels)
 	s.route("/api/v1/labels/{name}/values", "GET", reader, s.listValues)
-	s.route("/query", "", reader, s.joined(mount(cfg.InfluxQL)))
+	s.route("/query", "", reader, s.joined(s.mount(cfg.InfluxQL)))
 
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
 	s.route("/api/v1/admin/delete", "POST", admin, s.joined(s.delete))
-	s.route("/api/v1/admin/", "", admin, mount(cfg.Admin))
-	s.route("/api/", "", anyone, mount(nil))
-	s.route("/", "GET", anyone, mount(cfg.Page))
+	s.route("/api/v1/admin/", "", admin, s.mount(cfg.Admin))
+	s.route("/api/", "", anyone, s.mount(nil))
+	s.route("/", "GET", anyone, s.mount(cfg.Page))
 	return s.mux
 }
 
@@ -113,7 +120,7 @@ type server struct {
 	Config
 
 	mux        *http.ServeMux
-	memory     *allowance
+	memory     *admission.Allowance
 	metrics    *metrics
 	workspaces workspaces
 	exports    exports
@@ -165,12 +172,12 @@ func (s *server) joined(serve handler) handler {
 	}
 }
 
-func mount(h http.Handler) handler {
+func (s *server) mount(h http.Handler) handler {
 	return func(w *response, r *http.Request) error {
 		if h == nil {
 			return failf(http.StatusNotFound, "there is nothing at %.100s", r.URL.Path)
 		}
-		h.ServeHTTP(w, r)
+		h.ServeHTTP(mounted{w, s, r}, r)
 		return nil
 	}
 }

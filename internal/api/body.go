@@ -70,10 +70,10 @@ func (b *body) Read(p []byte) (int, error) {
 }
 
 // evictIfSlow fails the Read in progress if the sender is far behind. Any goroutine may call it.
-func (b *body) evictIfSlow(now time.Time) {
+func (b *body) evictIfSlow() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.waitingSince.IsZero() && b.hurriedLag+now.Sub(b.waitingSince) > hurriedPatience {
+	if !b.waitingSince.IsZero() && b.hurriedLag+time.Since(b.waitingSince) > hurriedPatience {
 		b.w.readWithin(-time.Second)
 	}
 }
@@ -99,7 +99,7 @@ func tooLarge(limit int64) error {
 // input is a request's body, with the memory that the request holds.
 type input struct {
 	io.Reader
-	*lease
+	lease
 
 	gzip *gzip.Reader
 }
@@ -114,7 +114,7 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 		return nil, tooLarge(limit)
 	}
 	b := &body{w: w, r: r.Body}
-	return &input{Reader: &capped{r: b, limit: limit}, lease: s.memory.lease(b)}, nil
+	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{s.memory.Lease(b.evictIfSlow), s.memory}}, nil
 }
 
 // open is openRaw for a body that may be gzipped. The limit applies before and after.
@@ -139,7 +139,7 @@ func (s *server) open(w *response, r *http.Request, limit int64) (*input, error)
 }
 
 func (in *input) close() {
-	in.release()
+	in.TryResize(0)
 	if in.gzip != nil {
 		gzipReaders.Put(in.gzip)
 	}

@@ -36,7 +36,7 @@ type loader struct {
 	server   *server
 	ctx      context.Context
 	sender   write.Sender
-	lease    *lease
+	lease    lease
 	database series.Database
 
 	waiting  []*load // by group; nil if it has no points
@@ -184,7 +184,7 @@ func (l *loader) makeRoom(more int64) error {
 	for l.err == nil {
 		need := l.readerBytes + l.waitingBytes + l.flyingBytes + more
 		switch {
-		case need <= l.lease.held || l.lease.tryResize(need+1<<20) == nil:
+		case need <= l.lease.Held() || l.lease.TryResize(need+1<<20):
 			return nil
 		case l.inFlight > 0:
 			l.land()
@@ -236,7 +236,7 @@ func (l *loader) send(next *load) {
 func (l *loader) land() {
 	done := <-l.landed
 	l.flying[done.group], l.flyingBytes, l.inFlight = false, l.flyingBytes-done.builder.Bytes(), l.inFlight-1
-	l.lease.tryResize(min(l.lease.held, l.readerBytes+l.waitingBytes+l.flyingBytes))
+	l.lease.TryResize(min(l.lease.Held(), l.readerBytes+l.waitingBytes+l.flyingBytes))
 	l.err = cmp.Or(l.err, done.err)
 	l.report.Merge(&done.report)
 	done.builder.Reset()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -140,6 +141,14 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 	}
 	list := slices.AppendSeq([]string{}, maps.Keys(seen))
 	slices.Sort(list)
-	w.json(http.StatusOK, map[string]any{"snapshot": snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit})
+	text, _ := json.Marshal(map[string]any{"snapshot": snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit}) // strings always encode
+	w.Header().Set("Content-Type", "application/json")
+	s.send(w, newStreamSource(func(out io.Writer) {
+		for piece := range slices.Chunk(append(text, '\n'), 128<<10) {
+			if _, err := out.Write(piece); err != nil {
+				return
+			}
+		}
+	}), nil)
 	return nil
 }

@@ -1,19 +1,13 @@
 package api
 
 import (
-	"slices"
-	"sync"
-	"time"
-
 	"github.com/shardline/shardline/internal/api/lineproto"
+	reuse "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 )
 
-const (
-	// keptWorkspaceBytes is the size of the largest that is kept, since a small request would not account for it.
-	keptWorkspaceBytes = 8 << 20
-	keptWorkspaceTime  = 5 * time.Second
-)
+// keptWorkspaceBytes is the size of the largest that is kept, since a small request would not account for it.
+const keptWorkspaceBytes = 8 << 20
 
 // workspace is the memory that a write request reuses.
 type workspace struct {
@@ -23,54 +17,24 @@ type workspace struct {
 	bytes   int // the most that a request has used
 }
 
-// workspaces is a stack of free ones. A sync.Pool would keep one for each core and lose them at each collection,
-// so that requests would mostly get cold or new memory.
-type workspaces struct {
-	most int // bytes in free ones
+// workspaces is the free ones.
+type workspaces struct{ free *reuse.Pool[*workspace] }
 
-	mu     sync.Mutex
-	free   []*workspace
-	bytes  int
-	unused int // the bottom of free that nobody has taken since the last expiry
-	expiry *time.Timer
+func newWorkspaces(bytes int64) workspaces {
+	return workspaces{reuse.NewPool[*workspace](1, int(bytes))}
 }
 
-func (p *workspaces) get() *workspace {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	n := len(p.free) - 1
-	if n < 0 {
-		return new(workspace)
+func (p workspaces) get() *workspace {
+	if ws := p.free.Take(0); ws != nil {
+		return ws
 	}
-	ws := p.free[n]
-	p.free[n], p.free = nil, p.free[:n]
-	p.unused, p.bytes = min(p.unused, n), p.bytes-ws.bytes
-	return ws
+	return new(workspace)
 }
 
-func (p *workspaces) put(ws *workspace) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
+func (p workspaces) put(ws *workspace) {
 	ws.bytes = max(ws.bytes, int(ws.builder.Bytes())+cap(ws.buffer))
-	if ws.bytes > keptWorkspaceBytes || p.bytes+ws.bytes > p.most {
-		return
-	}
-	ws.builder.Reset()
-	p.bytes += ws.bytes
-	if p.free = append(p.free, ws); p.expiry == nil {
-		p.expiry = time.AfterFunc(keptWorkspaceTime, p.expire)
-	}
-}
-
-// expire drops the workspaces that nobody has needed lately, so that an idle node is small.
-func (p *workspaces) expire() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, ws := range p.free[:p.unused] {
-		p.bytes -= ws.bytes
-	}
-	p.free = slices.Delete(p.free, 0, p.unused)
-	if p.unused, p.expiry = len(p.free), nil; p.unused > 0 {
-		p.expiry = time.AfterFunc(keptWorkspaceTime, p.expire)
+	if ws.bytes <= keptWorkspaceBytes {
+		ws.builder.Reset()
+		p.free.Keep(0, ws, ws.bytes)
 	}
 }

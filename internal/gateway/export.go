@@ -14,12 +14,18 @@ import (
 )
 
 const (
-	exportNames  = 64 << 10  // series listed at a time
-	exportSeries = 512       // series planned at a time
-	pagePoints   = 64 << 10  // points in one step, and one call of emit
-	batchPoints  = 512 << 10 // points in one round
+	exportSeries = 512      // series planned at a time
+	pagePoints   = 64 << 10 // points in one step, and one call of emit
 	batchPages   = 4 << 10
 )
+
+// exportSizes returns how many names an export lists at a time, and how many points it fetches in one round. It holds
+// both for as long as its reader takes, so two dozen exports together must fit in a quarter of the memory for queries.
+func exportSizes(memory int64) (names int, points int64) {
+	const nameBytes = 128
+	each := memory / 4 / 24
+	return int(min(max(each/2/nameBytes, 4<<10), 64<<10)), min(max(each/2/stitch.PointBytes, 16<<10), 512<<10)
+}
 
 // Export calls begin with the snapshot's token, and then emit with all raw points of the scope, in pieces,
 // series by series and in time order. It keeps its snapshot alive; scope.Timeout limits each step.
@@ -35,6 +41,7 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 	defer q.end()
 	q.class, q.client = exportClass, q.client+" exports" // what slow readers hold must not count against their charts
 	x := &exporter{q: q, emit: emit}
+	x.batchNames, x.batchPoints = exportSizes(gw.cfg.MemoryBytes)
 	if err := x.step(ctx, q.openSnapshot); err != nil {
 		return err
 	}
@@ -52,8 +59,8 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 	q := x.q
 	for after := (series.Series{}); ; {
 		var names []series.Series
-		err := x.inTurn(ctx, listCost(exportNames), func(ctx context.Context) (err error) {
-			names, err = q.list(ctx, after, exportNames)
+		err := x.inTurn(ctx, listCost(x.batchNames), func(ctx context.Context) (err error) {
+			names, err = q.list(ctx, after, x.batchNames)
 			return err
 		})
 		q.permit.Release()
@@ -68,7 +75,7 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 				return err
 			}
 		}
-		if len(names) < exportNames {
+		if len(names) < x.batchNames {
 			return nil
 		}
 		after = names[len(names)-1]
@@ -81,6 +88,9 @@ type exporter struct {
 	pages  []*stitch.Page // of the next round
 	owners []*plan        // of each page
 	points int64
+
+	batchNames  int
+	batchPoints int64
 }
 
 // step runs f under the timeout, as if the query had just begun.
@@ -131,11 +141,11 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 }
 
 func (x *exporter) exportPiece(ctx context.Context, p *plan, piece int) error {
-	count := p.Segments[piece].Count
-	for from := int64(0); from < count; from += pagePoints {
-		page := &stitch.Page{Piece: piece, From: from, Count: min(pagePoints, count-from)}
+	count, size := p.Segments[piece].Count, min(pagePoints, x.batchPoints)
+	for from := int64(0); from < count; from += size {
+		page := &stitch.Page{Piece: piece, From: from, Count: min(size, count-from)}
 		x.pages, x.owners, x.points = append(x.pages, page), append(x.owners, p), x.points+page.Count
-		if x.points < batchPoints && len(x.pages) < batchPages {
+		if x.points < x.batchPoints && len(x.pages) < batchPages {
 			continue
 		}
 		if err := x.flush(ctx); err != nil {

@@ -53,7 +53,8 @@ type Config struct {
 	Caches      cache.Caches
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
-	MemoryBytes int64 // what all queries together may hold on this node
+	MemoryBytes int64        // what all queries together may hold on this node
+	Spare       func() int64 // see admission.Memory
 	Cores       int
 	Scatter     *scatter.Dispatcher
 }
@@ -83,7 +84,7 @@ func New(cfg Config) *Gateway {
 		rt:      cfg.Runtime,
 		peers:   cfg.Scatter.Peers,
 		costs:   newCosts(),
-		limiter: admission.NewLimiter(cfg.Runtime, cfg.Cores, cfg.MemoryBytes),
+		limiter: admission.NewLimiter(cfg.Runtime, cfg.Cores, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{

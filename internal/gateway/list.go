@@ -77,10 +77,8 @@ func (q *query) listMatches(ctx context.Context, req wire.ResolveRequest, limit 
 		var end series.Series // if cut, some group may have more past this than it sent
 		cut := false
 		for _, g := range groups {
-			for i := range g.Series {
-				some = append(some, g.Series[i].Series)
-			}
-			if last := some[len(some)-1]; len(g.Series) == req.Names && (!cut || series.Compare(last, end) < 0) {
+			some = append(some, g.Names...)
+			if last := some[len(some)-1]; len(g.Names) == req.Names && (!cut || series.Compare(last, end) < 0) {
 				end, cut = last, true
 			}
 		}

@@ -115,7 +115,7 @@ func TestDistanceIsNotOverload(t *testing.T) {
 	w := newWorld(4, 6, 4)
 	w.net.MinDelay, w.net.MaxDelay = 70*time.Millisecond, 72*time.Millisecond
 	w.addWalks("b", 60, 2, 500, 0)
-	w.nodes[0].gateway.limiter = admission.NewLimiter(w.nodes[0].process, 2, 1<<30) // so that memory does not limit it
+	w.nodes[0].gateway.limiter = admission.NewLimiter(w.nodes[0].process, 2, admission.Memory{Most: 1 << 30}) // so that memory does not limit it
 	users := &crowd{req: request("b", 900), count: 300, every: 25 * time.Millisecond, gateways: w.nodes[:1]}
 	w.run(t, func() { w.release(users) })
 	if users.answered != users.count {

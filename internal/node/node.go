@@ -170,7 +170,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
-		Scatter: dispatcher,
+		Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)

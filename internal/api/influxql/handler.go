@@ -6,7 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -22,13 +22,30 @@ import (
 const (
 	maxQueryBytes = 64 << 10
 	maxStatements = 64
-	sendTimeout   = 30 * time.Second // an answer holds its memory until it is sent
 )
 
 // Store is what queries read. *gateway.Gateway is one.
 type Store interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)
+}
+
+// Front is what package api adds to a ResponseWriter.
+type Front interface {
+	// Client names the sender for fair queueing.
+	Client() string
+	// Stream sends what encode writes, and calls release as soon as that is done, however slow the reader is.
+	Stream(encode func(io.Writer), release func())
+}
+
+// plainFront serves where there is none.
+type plainFront struct{ w io.Writer }
+
+func (plainFront) Client() string { return "" }
+
+func (p plainFront) Stream(encode func(io.Writer), release func()) {
+	encode(p.w)
+	release()
 }
 
 // NewHandler returns the handler of GET and POST /query. No statement changes any data.
@@ -54,8 +71,11 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusBadRequest, err.Error())
 		return
 	}
-	client, _, _ := net.SplitHostPort(r.RemoteAddr)
-	s := &session{store: h.store, client: client, database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
+	front, ok := w.(Front)
+	if !ok {
+		front = plainFront{w}
+	}
+	s := &session{store: h.store, client: front.Client(), database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
 	defer s.release()
 
 	var results []result
@@ -68,10 +88,11 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		}
 		results = append(results, result{tables: tables, err: err})
 	}
-	// A writer without deadlines, such as a test's, still gets its answer.
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendTimeout))
 	w.Header().Set("Content-Type", "application/json")
-	writeResults(w, results, unit)
+	front.Stream(func(out io.Writer) { writeResults(out, results, unit) }, func() {
+		results = nil
+		s.release()
+	})
 }
 
 // epochUnits maps the epoch parameter to the unit of times in the answer. Zero means RFC 3339.
@@ -152,6 +173,7 @@ func (s *session) release() {
 			a.Release()
 		}
 	}
+	s.answers = nil
 }
 
 func refuse(format string, args ...any) error {

@@ -4,9 +4,6 @@ package buffers
 
 import (
 	"math/bits"
-	"slices"
-	"sync"
-	"time"
 	"unsafe"
 )
 
@@ -15,26 +12,18 @@ const (
 	largestBits  = 23
 	// steps is the number of sizes between two powers of two, so that at most a quarter is wasted.
 	steps = 4
-
-	mostKept  = 64 << 20
-	trimEvery = 2 * time.Second
 )
 
-// pools is plain stacks. A sync.Pool keeps a private item for each core and is emptied by the collector,
-// so on a large machine it missed most of the time.
-var (
-	mu       sync.Mutex
-	pools    [(largestBits-smallestBits)*steps + 1]pool
-	kept     int  // bytes in all pools
-	trimming bool // a trim is scheduled
-)
+var pool = NewPool[[]byte]((largestBits-smallestBits)*steps+1, 64<<20)
 
-type pool struct {
-	free   [][]byte
-	unused int // the bottom of free that nobody has taken since the last trim
+// Limit sets the most bytes that are kept for reuse.
+func Limit(bytes int) {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.most = bytes
 }
 
-// classOf returns the smallest pool whose buffers hold n bytes, and their size. It fails if none suits.
+// classOf returns the smallest class whose buffers hold n bytes, and their size. It fails if none suits.
 func classOf(n int) (class, size int, ok bool) {
 	if n <= 1<<smallestBits/2 || n > 1<<largestBits {
 		return 0, n, false
@@ -52,55 +41,18 @@ func classOf(n int) (class, size int, ok bool) {
 func Get(n int) []byte {
 	class, size, ok := classOf(n)
 	if ok {
-		if b := pools[class].take(); b != nil {
+		if b := pool.Take(class); b != nil {
 			return b[:n]
 		}
 	}
 	return make([]byte, n, size)
 }
 
-func (p *pool) take() (b []byte) {
-	mu.Lock()
-	defer mu.Unlock()
-	if top := len(p.free) - 1; top >= 0 {
-		b, p.free[top], p.free = p.free[top], nil, p.free[:top]
-		p.unused, kept = min(p.unused, top), kept-cap(b)
-	}
-	return b
-}
-
 // Put gives back a slice that the caller owns and that nothing refers to any more. It need not come from Get.
 func Put(b []byte) {
 	class, size, ok := classOf(cap(b))
-	if !ok || size != cap(b) {
-		return
-	}
-	mu.Lock()
-	defer mu.Unlock()
-	if kept+size > mostKept {
-		return
-	}
-	pools[class].free, kept = append(pools[class].free, b), kept+size
-	if !trimming {
-		trimming = true
-		time.AfterFunc(trimEvery, trim)
-	}
-}
-
-// trim lets go of the buffers that nobody has needed lately, so that an idle node keeps none.
-func trim() {
-	mu.Lock()
-	defer mu.Unlock()
-	for i := range pools {
-		p := &pools[i]
-		for _, b := range p.free[:p.unused] {
-			kept -= cap(b)
-		}
-		p.free = slices.Delete(p.free, 0, p.unused)
-		p.unused = len(p.free)
-	}
-	if trimming = kept > 0; trimming {
-		time.AfterFunc(trimEvery, trim)
+	if ok && size == cap(b) {
+		pool.Keep(class, b, size)
 	}
 }
 

@@ -9,7 +9,7 @@ func TestSizes(t *testing.T) {
 		if size < n || n > 1<<smallestBits && size > n+n/4 {
 			t.Fatalf("%d bytes get a buffer of %d", n, size)
 		}
-		if again, _, _ := classOf(size); ok && (again != class || class >= len(pools) || sizes[class] != 0 && sizes[class] != size) {
+		if again, _, _ := classOf(size); ok && (again != class || class >= len(pool.stacks) || sizes[class] != 0 && sizes[class] != size) {
 			t.Fatalf("%d bytes: class %d of size %d is given back to class %d", n, class, size, again)
 		}
 		if ok {
@@ -23,8 +23,8 @@ func TestSizes(t *testing.T) {
 }
 
 func TestReuseAndTrim(t *testing.T) {
-	trim()
-	trim()
+	pool.trim()
+	pool.trim()
 	first := Get(1 << 20)
 	Put(first)
 	if again := Get(1<<20 - 9); &again[0] != &first[0] {
@@ -34,15 +34,15 @@ func TestReuseAndTrim(t *testing.T) {
 		Put(make([]byte, 1<<20))
 	}
 	keeps := func() int {
-		mu.Lock()
-		defer mu.Unlock()
-		return kept
+		pool.mu.Lock()
+		defer pool.mu.Unlock()
+		return pool.kept
 	}
-	if keeps() > mostKept {
+	if keeps() > pool.most {
 		t.Fatalf("%d bytes are kept", keeps())
 	}
-	trim()
-	if trim(); keeps() != 0 {
+	pool.trim()
+	if pool.trim(); keeps() != 0 {
 		t.Fatalf("%d bytes are kept while idle", keeps())
 	}
 }

@@ -1,19 +1,35 @@
 package tuning
 
+// The ceilings of Queries and Writes are for a node whose store is not full. What they may hold follows the heap.
+const (
+	// HeapShare is the part of --memory that may be live. The rest is for garbage, stacks and the runtime.
+	HeapShare = 0.7
+	// SpareShare divides what is left of that into what queries, or writes, may take more. There are two of them,
+	// and each causes copies on other nodes and in transit.
+	SpareShare = 3
+	// LeastShare divides a ceiling into what may always be held.
+	LeastShare = 4
+)
+
 // Shares divides a node's --memory.
 type Shares struct {
 	Heads   int64 // unsealed points. Together with the index of series they may take twice this
 	Copies  int64 // a gateway's copies of popular runs and heads
-	Queries int64 // plans and answers
-	Writes  int64 // bodies of requests, and what they are parsed into
+	Queries int64 // at most: plans and answers
+	Writes  int64 // at most: bodies of requests, and what they are parsed into
+	Buffers int64 // free ones, kept for reuse
+	// Spare, if set, returns how much more the heap could hold at the latest garbage collection.
+	Spare func() int64
 }
 
-// leastQueries is the budget of one request.
-const leastQueries = 64 << 20
-
-// Split returns the shares of so many bytes.
+// Split returns the shares of so many bytes. With Queries and Writes at their least they add up to three quarters.
 func Split(memory int64) Shares {
-	s := Shares{Heads: memory / 4, Queries: max(memory*5/24, 2*leastQueries), Writes: memory / 5}
-	s.Copies = max(0, memory/3-s.Queries)
-	return s
+	const fixed = 32 << 20 // what any process takes; a small node pays for it with its copies
+	return Shares{
+		Heads:   memory / 4,
+		Copies:  max(0, memory/8-fixed),
+		Queries: max(memory*5/24, min(memory/4, 128<<20)),
+		Writes:  memory / 5,
+		Buffers: min(memory/16, 64<<20),
+	}
 }

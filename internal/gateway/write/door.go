@@ -53,7 +53,7 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 	write func(context.Context, []batch.Part) ([]batch.Outcome, error),
 ) *Door {
 	// A write has its memory before it is parsed, and so before its cost is known.
-	limiter := admission.NewLimiter(rt, cores, math.MaxInt64)
+	limiter := admission.NewLimiter(rt, cores, admission.Memory{})
 	limiter.Register(metrics, "writes")
 	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero
 	return &Door{rt: rt, limiter: limiter, sizes: sizes, write: write}

@@ -5,9 +5,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // MinMemory is the least that a node works in: it leaves room for a query of the full budget.
@@ -31,11 +34,14 @@ func MemoryShare(nodes int) int64 {
 // By default Go collects whenever the heap has doubled. A node's live heap may be 10 MB while each answer
 // allocates as much again, so it would collect all the time. Instead the room for garbage grows while
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
-func LimitMemory(limit int64) {
-	debug.SetMemoryLimit(limit * 9 / 10) // the rest is for what the runtime does not count
+//
+// It returns a function that says how much more the heap could hold at the latest collection.
+func LimitMemory(limit int64) (spare func() int64) {
+	debug.SetMemoryLimit(limit * 7 / 8) // the rest is for what the runtime does not count
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
+	return func() int64 { return int64(tuning.HeapShare*float64(limit)) - p.live.Load() }
 }
 
 const (
@@ -47,6 +53,7 @@ const (
 type pacer struct {
 	room, maxRoom int64 // bytes of garbage between collections
 	last          time.Time
+	live          atomic.Int64 // bytes, as of then
 	quiet         *time.Timer
 }
 
@@ -63,6 +70,7 @@ func (p *pacer) collected() {
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	debug.SetGCPercent(int(max(100, 100*p.room/max(int64(live[0].Value.Uint64()), minRoom))))
+	p.live.Store(int64(live[0].Value.Uint64()))
+	debug.SetGCPercent(int(max(100, 100*p.room/max(p.live.Load(), minRoom))))
 	p.await()
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/shardline/shardline/internal/api/influxql"
 	"github.com/shardline/shardline/internal/api/web"
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 )
@@ -85,7 +84,8 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 }
 
 func (s *server) install(cfg api.Config) {
-	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, tuning.Split(s.cfg.Memory).Writes, s.cfg.SlowQuery
+	cfg.Guard, cfg.MemoryBytes, cfg.SlowQuery = s.credentials.guard, s.shares.Writes, s.cfg.SlowQuery
+	cfg.Spare = s.shares.Spare
 	cfg.SpoolDir = s.cfg.Dir // the temporary directory may be memory
 	cfg.Version, cfg.Log, cfg.Page = s.cfg.Version, s.cfg.Log, web.Handler()
 	inner := api.New(cfg)

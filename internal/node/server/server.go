@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -28,6 +29,7 @@ import (
 
 type server struct {
 	cfg         Config
+	shares      tuning.Shares
 	self        cluster.Node // without its ID
 	transport   *transport.Transport
 	lobby       *lobby
@@ -46,7 +48,9 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	machine.UseCores(cfg.Cores)
-	machine.LimitMemory(cfg.Memory)
+	shares := tuning.Split(cfg.Memory)
+	shares.Spare = machine.LimitMemory(cfg.Memory)
+	buffers.Limit(int(shares.Buffers))
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
 		return err
 	}
@@ -56,7 +60,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer lock.Close()
 
-	s := &server{cfg: cfg, self: self}
+	s := &server{cfg: cfg, shares: shares, self: self}
 	if s.credentials, err = loadCredentials(&cfg); err != nil {
 		return err
 	}
@@ -175,7 +179,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	n, err := node.Open(node.Config{
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: metrics,
 		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
-		Memory: tuning.Split(s.cfg.Memory), DiskReserve: s.cfg.DiskReserve,
+		Memory: s.shares, DiskReserve: s.cfg.DiskReserve,
 	})
 	if err != nil {
 		return false, err

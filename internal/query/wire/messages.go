@@ -96,7 +96,8 @@ type GroupPlan struct {
 	Layout uint64
 	Bill   Bill
 	Files  []cluster.FileRef
-	Series []SeriesPlan // left out when the bill alone is over budget
+	Series []SeriesPlan    // left out when the bill alone is over budget
+	Names  []series.Series // of a listing, in place of Series
 }
 
 // Bill is what some series are charged.

@@ -446,8 +446,8 @@ func (z GroupAt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -467,6 +467,14 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 		o, err = z.Series[za0002].MarshalMsg(o)
 		if err != nil {
 			err = msgp.WrapError(err, "Series", za0002)
+			return
+		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Names)))
+	for za0003 := range z.Names {
+		o, err = z.Names[za0003].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Names", za0003)
 			return
 		}
 	}
@@ -540,6 +548,27 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Names")
+			return
+		}
+		if cap(z.Names) >= int(zb0004) {
+			z.Names = (z.Names)[:zb0004]
+		} else {
+			z.Names = make([]series.Series, zb0004)
+		}
+		for za0003 := range z.Names {
+			bts, err = z.Names[za0003].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Names", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -561,6 +590,10 @@ func (z *GroupPlan) Msgsize() (s int) {
 	s += msgp.ArrayHeaderSize
 	for za0002 := range z.Series {
 		s += z.Series[za0002].Msgsize()
+	}
+	s += msgp.ArrayHeaderSize
+	for za0003 := range z.Names {
+		s += z.Names[za0003].Msgsize()
 	}
 	return
 }

@@ -93,11 +93,8 @@ func (l *listing) finish(count func(ids []uint32) ([]int64, error)) wire.Result 
 	if len(found) > 0 {
 		l.names = wire.SortedSet(append(l.names, found...))
 	}
-	plan := wire.GroupPlan{Series: make([]wire.SeriesPlan, min(len(l.names), l.limit))}
-	for i := range plan.Series {
-		plan.Series[i].Series = l.names[i]
-	}
-	plan.Bill.Series = int64(len(plan.Series))
+	plan := wire.GroupPlan{Names: l.names[:min(len(l.names), l.limit)]}
+	plan.Bill.Series = int64(len(plan.Names))
 	data, _ := plan.MarshalMsg(nil) // cannot fail
 	return wire.Result{Data: data}
 }

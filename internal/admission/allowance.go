@@ -1,0 +1,130 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+)
+
+var (
+	// ErrNoMemory refuses a request because of what others hold.
+	ErrNoMemory = errors.New("this node's memory for requests is full")
+	// ErrTooLarge refuses one that needs more than Allowance.Largest.
+	ErrTooLarge = errors.New("the request needs too much memory")
+)
+
+// Allowance is the memory for requests that are still arriving, and whose cost is not known yet. A request takes it as
+// its bytes come, never on the strength of a header. The more a request holds, the sooner it is turned away, so that
+// a backfill leaves room for live writes, and those for queries.
+type Allowance struct {
+	rt sched.Runtime
+
+	mu     sync.Mutex
+	memory Memory
+	used   int64
+	leases []*Lease      // those that hold any
+	freed  chan struct{} // closed when memory is returned; nil if nobody waits
+}
+
+// NewAllowance returns an Allowance of which nothing is used.
+func NewAllowance(rt sched.Runtime, memory Memory) *Allowance {
+	return &Allowance{rt: rt, memory: memory}
+}
+
+// ceiling returns how full a capacity may get for the sake of a request that holds so much.
+func ceiling(capacity, held int64) int64 {
+	switch {
+	case held <= 256<<10:
+		return capacity
+	case held <= 8<<20:
+		return capacity / 16 * 15
+	default:
+		return capacity / 4 * 3
+	}
+}
+
+// Largest returns the most that a request of about so many bytes may hold.
+func (a *Allowance) Largest(bytes int64) int64 { return ceiling(a.memory.Most, bytes) }
+
+// InUse returns what all requests hold.
+func (a *Allowance) InUse() int64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.used
+}
+
+// Lease is what one request holds. Only that request's goroutine calls its methods.
+type Lease struct {
+	from  *Allowance
+	hurry func()
+	held  int64
+	index int // in from.leases
+}
+
+// Lease returns one that holds nothing. When memory is short, hurry is called from any goroutine: it should end the
+// request if its sender is slow.
+func (a *Allowance) Lease(hurry func()) *Lease { return &Lease{from: a, hurry: hurry} }
+
+// Held returns the bytes that the lease holds.
+func (l *Lease) Held() int64 { return l.held }
+
+// Resize makes the lease hold so many bytes, waiting for them up to the limit.
+func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) error {
+	if bytes > l.from.Largest(bytes) {
+		return ErrTooLarge
+	}
+	rt := l.from.rt
+	deadline := rt.Now() + limit
+	for freed := l.tryResize(bytes); freed != nil; freed = l.tryResize(bytes) {
+		if left := deadline - rt.Now(); left <= 0 || rt.Wait(ctx, freed, left) != nil {
+			return ErrNoMemory
+		}
+	}
+	return nil
+}
+
+// TryResize is Resize without waiting. Shrinking always succeeds.
+func (l *Lease) TryResize(bytes int64) bool { return l.tryResize(bytes) == nil }
+
+// tryResize returns nil on success. Otherwise it hurries the senders, and returns what to wait on.
+func (l *Lease) tryResize(bytes int64) <-chan struct{} {
+	a := l.from
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if bytes > l.held && !a.fits(a.used-l.held, bytes) {
+		for _, other := range a.leases {
+			other.hurry()
+		}
+		if a.freed == nil {
+			a.freed = make(chan struct{})
+		}
+		return a.freed
+	}
+	if bytes < l.held && a.freed != nil {
+		close(a.freed)
+		a.freed = nil
+	}
+	switch last := len(a.leases) - 1; {
+	case l.held == 0 && bytes > 0:
+		l.index, a.leases = last+1, append(a.leases, l)
+	case l.held > 0 && bytes == 0:
+		a.leases[l.index], a.leases[last].index = a.leases[last], l.index
+		a.leases = slices.Delete(a.leases, last, last+1)
+	}
+	a.used, l.held = a.used+bytes-l.held, bytes
+	return nil
+}
+
+// fits reports whether a request may hold so many bytes beside the others'. While the heap is short, one that is nearly
+// alone may still have its ceiling, or it would never be served. So may small ones, which must outlast a large one.
+func (a *Allowance) fits(others, bytes int64) bool {
+	capacity := a.memory.capacity(a.used)
+	if others <= capacity/8 || ceiling(capacity, bytes) == capacity {
+		capacity = a.memory.Most
+	}
+	return others+bytes <= ceiling(capacity, bytes)
+}

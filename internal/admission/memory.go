@@ -1,0 +1,26 @@
+package admission
+
+import "github.com/shardline/shardline/internal/base/tuning"
+
+// Memory is a share of a node's memory.
+//
+// The shares' ceilings add up to more than a node has, since all are rarely full, and no estimate of a request is exact.
+// So a share also follows what the heap really holds.
+type Memory struct {
+	Most int64
+	// Spare, if set, returns how much more the heap could hold at the latest garbage collection. It may be negative.
+	Spare func() int64
+
+	spare, size int64 // as of that collection
+}
+
+// capacity returns what may be held now, given what is. The caller holds the lock that guards held.
+func (m *Memory) capacity(held int64) int64 {
+	if m.Spare == nil {
+		return m.Most
+	}
+	if spare := m.Spare(); spare != m.spare || m.size == 0 {
+		m.spare, m.size = spare, min(max(held+spare/tuning.SpareShare, m.Most/tuning.LeastShare), m.Most)
+	}
+	return m.size
+}

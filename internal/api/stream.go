@@ -1,0 +1,56 @@
+package api
+
+import (
+	"bytes"
+	"io"
+	"iter"
+	"net/http"
+	"runtime"
+)
+
+// mounted is the ResponseWriter of a handler from another package, which finds these methods by their names.
+type mounted struct {
+	*response
+	server  *server
+	request *http.Request
+}
+
+// Client names the sender for fair queueing.
+func (m mounted) Client() string { return clientOf(m.request) }
+
+// Stream sends what encode writes as the body of a 200. However slow the reader is, encode soon runs to its end,
+// and release is then called. A failed write means that the reader has left.
+func (m mounted) Stream(encode func(io.Writer), release func()) {
+	m.server.send(m.response, newStreamSource(encode), release)
+}
+
+// streamSource makes a piece of each write of an encoder, which runs only while a piece is asked for.
+type streamSource struct {
+	pull func() (*bytes.Buffer, bool)
+	stop func()
+}
+
+func newStreamSource(encode func(io.Writer)) *streamSource {
+	s := new(streamSource)
+	s.pull, s.stop = iter.Pull(func(yield func(*bytes.Buffer) bool) { encode(yielder(yield)) })
+	return s
+}
+
+func (s *streamSource) next() *bytes.Buffer {
+	defer runtime.Gosched() // as encodePiece does
+	piece, _ := s.pull()
+	return piece
+}
+
+func (s *streamSource) close() { s.stop() }
+
+type yielder func(*bytes.Buffer) bool
+
+func (yield yielder) Write(p []byte) (int, error) {
+	piece := buffers.get()
+	piece.Write(p)
+	if !yield(piece) {
+		return 0, io.ErrClosedPipe
+	}
+	return len(p), nil
+}
