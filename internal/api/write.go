@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -35,7 +36,7 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, opts.Options)
-	if err := ws.parseLines(r.Context(), in); err != nil {
+	if err := ws.parseLines(r.Context(), in, r.ContentLength); err != nil {
 		return orBadRequest(err, "body")
 	}
 	if opts.allOrNone && report.Refused > 0 {
@@ -47,16 +48,22 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	return s.answerWrite(w, &report)
 }
 
-func (ws *workspace) parseLines(ctx context.Context, in *input) error {
-	const pieceBytes = 128 << 10
-	ws.buffer = ws.buffer[:0]
+// parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
+// stored, and on a tick hundreds are.
+func (ws *workspace) parseLines(ctx context.Context, in *input, sentBytes int64) error {
+	pieceBytes := 128 << 10
+	if sentBytes >= 0 && in.gzip == nil {
+		pieceBytes = int(min(int64(pieceBytes), sentBytes+1))
+	}
+	buffer := recycled.Get(max(pieceBytes, 32<<10))[:0]
+	defer func() { recycled.Put(buffer) }()
 	for ended := false; ; {
 		// The piece grows with a long line, so that the line is not scanned again and again.
-		size := len(ws.buffer) + max(pieceBytes, len(ws.buffer))
+		size := len(buffer) + max(pieceBytes, len(buffer))
 		if err := in.atLeast(ctx, int64(size)+ws.builder.Bytes()); err != nil || ended {
 			return err
 		}
-		data := slices.Grow(ws.buffer, size-len(ws.buffer))
+		data := slices.Grow(buffer, size-len(buffer))
 		for len(data) < size && !ended {
 			n, err := in.Read(data[len(data):size])
 			if ended = errors.Is(err, io.EOF); err != nil && !ended {
@@ -64,7 +71,7 @@ func (ws *workspace) parseLines(ctx context.Context, in *input) error {
 			}
 			data = data[:len(data)+n]
 		}
-		ws.buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])]
+		buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])]
 	}
 }
 

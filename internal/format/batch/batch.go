@@ -8,9 +8,10 @@ import "github.com/shardline/shardline/internal/model/cluster"
 // It holds each of its series once, as a column sorted by time. Equal times stay, in request order.
 // A point's ordinal is its place among all the part's points, counting from zero, column after column.
 type Part struct {
-	Group  cluster.GroupID
-	Points int
-	Data   []byte // drawn in docs/write-batch-format.md
+	Group       cluster.GroupID
+	Points      int
+	First, Last int64  // the times of its earliest and latest point
+	Data        []byte // drawn in docs/write-batch-format.md
 }
 
 // Outcome is what became of a Part. Every point that it does not mention was stored.

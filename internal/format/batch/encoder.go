@@ -11,11 +11,12 @@ import (
 
 // encoder writes one Part's Data.
 type encoder struct {
-	body       []byte
-	headerRoom int // the bytes that body keeps free at its start
-	points     int
-	names      []NameID
-	nameIndex  []uint32 // each of the request's names' place in names
+	body        []byte
+	headerRoom  int // the bytes that body keeps free at its start
+	points      int
+	first, last int64
+	names       []NameID
+	nameIndex   []uint32 // each of the request's names' place in names
 
 	// Those of the previous column.
 	device  []byte
@@ -30,7 +31,7 @@ func (e *encoder) reset(names *dictionary, points int) {
 	room := len(magic) + 1 + binary.MaxVarintLen32*(1+names.len()) + len(names.text)
 	*e = encoder{
 		body: slices.Grow(e.body[:0], room+9*points+points/8)[:room], headerRoom: room,
-		names: e.names[:0], nameIndex: filled(e.nameIndex, names.len()), ownT: e.ownT,
+		names: e.names[:0], nameIndex: filled(e.nameIndex, names.len()), ownT: e.ownT, first: math.MaxInt64, last: math.MinInt64,
 	}
 }
 
@@ -51,6 +52,7 @@ func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, 
 	}
 	if tag&flagTimes != 0 {
 		body, e.t = appendTimes(body, t, e.t), t
+		e.first, e.last = min(e.first, t[0]), max(e.last, t[len(t)-1])
 	}
 	e.body, e.points = packed.AppendValues(body, v), e.points+len(t)
 }

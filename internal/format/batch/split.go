@@ -99,7 +99,8 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 		}
 	}
 	for i := range encoders {
-		parts[i].Points, parts[i].Data = encoders[i].points, encoders[i].finish(&b.names)
+		e := &encoders[i]
+		parts[i].Points, parts[i].First, parts[i].Last, parts[i].Data = e.points, e.first, e.last, e.finish(&b.names)
 	}
 }
 

@@ -22,63 +22,69 @@ type parcel struct {
 	receipt *home.WriteReceipt // from the bundle, once that is done
 }
 
-// bundle is one call that carries the small parts of all the groups that a node seems to lead. It is only a
-// first try: a part that it fails to store goes again alone, under the same ID, and so learns why.
+// bundle is one call that carries small parts for the groups that a node seems to lead, of one request or of all that
+// leave on a tick. It is only a first try: a part that it fails to store goes again alone, under the same ID, and so learns why.
 type bundle struct {
 	to      cluster.NodeID
 	parcels []*parcel
+	request []byte
+	ctx     context.Context //nolint:containedctx // any parcel that stops waiting for the call ends it
 	cancel  context.CancelFunc
 	done    chan struct{}
 }
 
-// post wraps the parts, and sends off those that can travel together.
-func (c *Client) post(ctx context.Context, parts []batch.Part) []parcel {
-	parcels := make([]parcel, len(parts))
-	var bundles []*bundle
+// post wraps the parts, and sends off those that can travel together, now or on the next tick.
+func (c *Client) post(parts []batch.Part) []parcel {
+	parcels, small := make([]parcel, len(parts)), true
 	for i, part := range parts {
 		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
 		parcels[i] = parcel{header: home.WriteHeader{Group: part.Group, ID: id, Points: part.Points}, part: part.Data}
-		if part.Points >= c.cfg.BulkPoints {
-			continue
+		small = small && part.Points < c.cfg.BulkPoints
+	}
+	if small && len(parts) > 0 && unhurried(parts, c.cfg.Runtime.Wall()) && c.board(parcels) || len(parts) == 1 {
+		return parcels
+	}
+	var bundles []*bundle
+	for i := range parcels {
+		if parcels[i].header.Points < c.cfg.BulkPoints {
+			c.bundleFor(&bundles, &parcels[i]).add(&parcels[i])
 		}
-		to := c.cfg.Router.Leader(part.Group)
-		k := slices.IndexFunc(bundles, func(b *bundle) bool { return b.to == to })
-		if k < 0 {
-			k, bundles = len(bundles), append(bundles, &bundle{to: to, done: make(chan struct{})})
-		}
-		bundles[k].parcels = append(bundles[k].parcels, &parcels[i])
 	}
 	for _, b := range bundles {
-		if len(b.parcels) > 1 {
-			ctx, cancel := context.WithCancel(ctx)
-			b.cancel = cancel
-			for _, p := range b.parcels {
-				p.bundle = b
-			}
-			request := b.encode() // now, since the caller may reuse the parts before the call begins
-			c.cfg.Runtime.Go(func() { c.sendBundle(ctx, b, request) })
-		}
+		c.cfg.Runtime.Go(func() { c.sendBundle(b) })
 	}
 	return parcels
 }
 
-func (b *bundle) encode() []byte {
-	size := 0
-	for _, p := range b.parcels {
-		size += p.header.Msgsize() + msgp.BytesPrefixSize + len(p.part)
+// bundleBytes is the size from which a bundle takes no more parts.
+const bundleBytes = 1 << 20
+
+// bundleFor returns the bundle for a parcel's leader, which it adds to the list if need be.
+func (c *Client) bundleFor(bundles *[]*bundle, p *parcel) *bundle {
+	to := c.cfg.Router.Leader(p.header.Group)
+	if k := slices.IndexFunc(*bundles, func(b *bundle) bool { return b.to == to && len(b.request) < bundleBytes }); k >= 0 {
+		return (*bundles)[k]
 	}
-	request := make([]byte, 0, size)
-	for _, p := range b.parcels {
-		request, _ = p.header.MarshalMsg(request)
-		request = msgp.AppendBytes(request, p.part)
-	}
-	return request
+	b := &bundle{to: to, done: make(chan struct{})}
+	b.ctx, b.cancel = context.WithCancel(context.Background())
+	*bundles = append(*bundles, b)
+	return b
 }
 
-func (c *Client) sendBundle(ctx context.Context, b *bundle, request []byte) {
+// add copies the part, since the caller may reuse it before the call begins.
+func (b *bundle) add(p *parcel) {
+	size := p.header.Msgsize() + msgp.BytesPrefixSize + len(p.part)
+	if len(b.request)+size > cap(b.request) {
+		b.request = slices.Grow(b.request, size+len(b.request))
+	}
+	b.request, _ = p.header.MarshalMsg(b.request)
+	b.request, b.parcels, p.bundle = msgp.AppendBytes(b.request, p.part), append(b.parcels, p), b
+}
+
+func (c *Client) sendBundle(b *bundle) {
 	defer close(b.done)
 	defer b.cancel()
-	reply, err := c.cfg.Net.Call(ctx, b.to, home.BundleMethod, request)
+	reply, err := c.cfg.Net.Call(b.ctx, b.to, home.BundleMethod, b.request)
 	for i := 0; i < len(b.parcels) && err == nil; i++ {
 		receipt := new(home.WriteReceipt)
 		if msgp.IsNil(reply) {

@@ -23,7 +23,10 @@ type Config struct {
 }
 
 // Client is a node's way to write to any group.
-type Client struct{ cfg Config }
+type Client struct {
+	cfg      Config
+	platform platform
+}
 
 // New returns a Client.
 func New(cfg Config) *Client { return &Client{cfg: cfg} }
@@ -36,7 +39,7 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 	defer cancel()
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
-	parcels := c.post(ctx, parts)
+	parcels := c.post(parts)
 	err := sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

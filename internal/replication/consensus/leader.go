@@ -9,6 +9,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -23,6 +24,7 @@ type leadership struct {
 	proposals   []*proposal // by index
 	queued      []*proposal // not yet in the log
 	queuedBytes int
+	gathering   *proposal // the first of them, while all can wait for more
 
 	beats    int              // heartbeats still to send before going quiet
 	quiet    time.Duration    // since the last one
@@ -86,18 +88,33 @@ func (r *replica) takesProposals() bool {
 	return r.leading() && r.transferee == 0 && r.changing <= r.applied.Index
 }
 
-func (r *replica) propose(data []byte) *proposal {
+func (r *replica) propose(data []byte, wait time.Duration) *proposal {
 	p := &proposal{data: data, done: make(chan struct{})}
+	if wait == 0 {
+		r.gathering = nil
+	} else if len(r.queued) == 0 {
+		r.gathering = p
+		r.host.spawn(func() { r.endGathering(p, wait) })
+	}
 	r.queued, r.queuedBytes = append(r.queued, p), r.queuedBytes+len(data)
 	r.host.Rouse()
 	return p
+}
+
+func (r *replica) endGathering(first *proposal, after time.Duration) {
+	_ = sched.Sleep(r.host.ctx, r.host.rt, after)
+	r.do(func() {
+		if r.gathering == first {
+			r.gathering = nil
+		}
+	})
 }
 
 // flushProposals appends the queued proposals together, once the entries before them are committed. They
 // then share their messages and fsyncs, which cost more than their bytes. Raft must have nothing ready.
 func (r *replica) flushProposals() {
 	last := r.store.last().Index
-	if len(r.queued) == 0 || !r.takesProposals() || last > r.commit && r.queuedBytes < batchBytes {
+	if len(r.queued) == 0 || !r.takesProposals() || (last > r.commit || r.gathering != nil) && r.queuedBytes < batchBytes {
 		return
 	}
 	entries := make([]*pb.Entry, len(r.queued))

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -9,6 +10,11 @@ import (
 // Propose commits and applies data, and returns its index and Apply's result. On a follower it fails
 // with cluster.NotLeader. After any error the entry may or may not commit.
 func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) (uint64, any, error) {
+	return h.ProposeWithin(ctx, group, data, 0)
+}
+
+// ProposeWithin is Propose for an entry that may wait so long for others, to share their messages and syncs.
+func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []byte, wait time.Duration) (uint64, any, error) {
 	r, err := h.replica(group)
 	var p *proposal
 	for p == nil && err == nil {
@@ -17,7 +23,7 @@ func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) 
 		}
 		running := r.do(func() {
 			if r.takesProposals() {
-				p = r.propose(data)
+				p = r.propose(data, wait)
 			}
 		})
 		if !running {

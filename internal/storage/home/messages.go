@@ -43,6 +43,8 @@ type WriteHeader struct {
 	Group  cluster.GroupID
 	ID     state.WriteID
 	Points int
+	// Unhurried says that others are about to come, and that the part may wait a moment to be logged with them.
+	Unhurried bool
 }
 
 // WriteReceipt is a leader's answer about a part.

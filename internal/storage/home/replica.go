@@ -87,7 +87,12 @@ const stepTimeout = 10 * time.Second
 func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
-	index, result, err := r.svc.Host.Propose(ctx, r.group, state.Encode(entry, rest))
+	return r.proposeWithin(ctx, 0, entry, rest)
+}
+
+// proposeWithin lets the entry wait so long for others, and leaves the deadline to the caller.
+func (r *replica) proposeWithin(ctx context.Context, wait time.Duration, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
+	index, result, err := r.svc.Host.ProposeWithin(ctx, r.group, state.Encode(entry, rest), wait)
 	if err != nil {
 		return 0, nil, err
 	}

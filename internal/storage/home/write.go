@@ -2,6 +2,7 @@ package home
 
 import (
 	"context"
+	"time"
 
 	"github.com/tinylib/msgp/msgp"
 
@@ -23,6 +24,8 @@ const (
 	bulkWindowPoints = 1024
 	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
 	bulkTries = 2
+	// gatherTime is about how far apart the parts arrive that left their gateways on one tick.
+	gatherTime = 2 * time.Millisecond
 )
 
 func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
@@ -126,7 +129,11 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if stale || err != nil {
 		return &state.Result{Stale: true}, err
 	}
-	_, result, err := r.propose(ctx, entry, r.state.Shorten(part, lookups))
+	var wait time.Duration
+	if header.Unhurried {
+		wait = gatherTime
+	}
+	_, result, err := r.proposeWithin(ctx, wait, entry, r.state.Shorten(part, lookups))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
 		r.svc.wake.Notify()
 	}

@@ -18,7 +18,7 @@ import (
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
 type Entry interface {
-	msgp.Marshaler
+	msgp.MarshalSizer
 	msgp.Unmarshaler
 	kind() byte
 	apply(s *State, rest []byte) *Result
@@ -175,7 +175,8 @@ func (*Forget) kind() byte  { return kindForget }
 
 // Encode returns the log entry for e. Only a Write has a rest.
 func Encode(e Entry, rest []byte) []byte {
-	data, _ := e.MarshalMsg([]byte{e.kind()}) // no field can fail to encode
+	data := append(make([]byte, 0, 1+e.Msgsize()+len(rest)), e.kind())
+	data, _ = e.MarshalMsg(data) // no field can fail to encode
 	return append(data, rest...)
 }
 

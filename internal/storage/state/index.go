@@ -171,6 +171,9 @@ type cursor struct {
 	device    *device
 	next      int
 	unordered bool
+
+	warmed *device
+	read   byte // keeps the compiler from dropping the loads of warm
 }
 
 // find returns nil for an unknown series.
@@ -193,6 +196,25 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	}
 	c.next = i + 1
 	return c.device.series[i]
+}
+
+// warm loads a device's records into the processor's cache, and if asked the ends of their heads. Each is a miss, and
+// a loop that does nothing else has many misses in flight at once.
+func (c *cursor) warm(d *device, heads bool) {
+	const mostSeries = 256 // a part is unlikely to have all of a larger device's
+	if d == c.warmed || len(d.series) == 1 || len(d.series) > mostSeries {
+		return
+	}
+	var read byte
+	for _, r := range d.series {
+		read += byte(r.keepFrom) + r.late
+	}
+	for i := 0; heads && i < len(d.series); i++ {
+		if data := d.series[i].head.data; len(data) < cap(data) {
+			read += data[:cap(data)][len(data)]
+		}
+	}
+	c.warmed, c.read = d, read
 }
 
 func (c *cursor) move(x *index, key []byte) {
