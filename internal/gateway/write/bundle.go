@@ -34,14 +34,16 @@ type bundle struct {
 }
 
 // post wraps the parts, and sends off those that can travel together, now or on the next tick.
-func (c *Client) post(parts []batch.Part) []parcel {
-	parcels, small := make([]parcel, len(parts)), true
+func (c *Client) post(parts []batch.Part, onTick bool) []parcel {
+	parcels := make([]parcel, len(parts))
 	for i, part := range parts {
 		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
 		parcels[i] = parcel{header: home.WriteHeader{Group: part.Group, ID: id, Points: part.Points}, part: part.Data}
-		small = small && part.Points < c.cfg.BulkPoints
 	}
-	if small && len(parts) > 0 && unhurried(parts, c.cfg.Runtime.Wall()) && c.board(parcels) || len(parts) == 1 {
+	if onTick {
+		c.board(parcels)
+	}
+	if onTick || len(parts) == 1 {
 		return parcels
 	}
 	var bundles []*bundle

@@ -39,7 +39,12 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 	defer cancel()
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
-	parcels := c.post(parts)
+	onTick := false
+	if c.unhurried(parts) {
+		onTick = c.platform.writes.Add(1) > 1 // a lone sender would wait for nobody
+		defer c.platform.writes.Add(-1)
+	}
+	parcels := c.post(parts, onTick)
 	err := sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

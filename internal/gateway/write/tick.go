@@ -2,7 +2,9 @@ package write
 
 import (
 	"context"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -21,9 +23,12 @@ const (
 	onTime   = 2 * time.Second
 )
 
-func unhurried(parts []batch.Part, now time.Time) bool {
-	first, last := parts[0].First, parts[0].Last
+func (c *Client) unhurried(parts []batch.Part) bool {
+	first, last, now := int64(math.MaxInt64), int64(math.MinInt64), c.cfg.Runtime.Wall()
 	for i := range parts {
+		if parts[i].Points >= c.cfg.BulkPoints {
+			return false
+		}
 		first, last = min(first, parts[i].First), max(last, parts[i].Last)
 	}
 	return first <= now.Add(-buffered).UnixNano() && last >= now.Add(-onTime).UnixNano()
@@ -33,20 +38,14 @@ func unhurried(parts []batch.Part, now time.Time) bool {
 type platform struct {
 	mu      sync.Mutex
 	bundles []*bundle
-	lastAt  time.Duration // when the last unhurried write came
-	used    bool
+	writes  atomic.Int64 // unhurried ones that are under way, on a tick or not
 }
 
-// board puts the parcels in the bundles of the next tick. It returns false if no others are likely to join them.
-func (c *Client) board(parcels []parcel) bool {
-	p, now := &c.platform, c.cfg.Runtime.Now()
+// board puts the parcels in the bundles of the next tick.
+func (c *Client) board(parcels []parcel) {
+	p := &c.platform
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	alone := !p.used || now-p.lastAt > tick
-	p.used, p.lastAt = true, now
-	if alone {
-		return false
-	}
 	if len(p.bundles) == 0 {
 		c.cfg.Runtime.Go(c.depart)
 	}
@@ -55,7 +54,6 @@ func (c *Client) board(parcels []parcel) bool {
 		b := c.bundleFor(&p.bundles, &parcels[i])
 		b.add(&parcels[i])
 	}
-	return true
 }
 
 func (c *Client) depart() {

@@ -1,0 +1,87 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// post writes one point of a device's own, which its sender has kept for some time, and returns how long that took.
+func (r *rig) post(m *sim.Machine, device int, kept time.Duration) time.Duration {
+	var b batch.Builder
+	began := r.World.Now()
+	b.AddColumn(series.NewDevice(map[string]string{"poster": fmt.Sprint(device)}), "posted", []int64{m.Process.Wall().Add(-kept).UnixNano()}, []float64{1}, 1)
+	r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error {
+		outcomes, err := n.Writer.Write(ctx, b.Split(len(r.topologies[0].Groups)))
+		if err == nil && outcomes[0].Replays > 0 {
+			err = errors.New("a post counts as its own replay")
+		}
+		return err
+	}))
+	return r.World.Now() - began
+}
+
+// Posts of many senders share a call, so a leader that fails takes all of them with it.
+func TestPostsOnATickOutlastAnyOneNode(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			gateway, victim, posted := r.Machines[seed%3], r.Machines[(seed+1)%3], int64(0)
+			for device := range 20 {
+				r.every(100*time.Millisecond, func() {
+					r.post(gateway, device, time.Second)
+					posted++
+				})
+			}
+			r.Sleep(time.Second)
+			if seed%2 == 0 {
+				victim.Process.Pause()
+			} else {
+				victim.Kill()
+			}
+			r.Sleep(2 * time.Second)
+			r.stopClients()
+			lines, _, err := r.chart(gateway, chart.Request{
+				Scope: chart.Scope{Selectors: []string{"posted"}, End: math.MaxInt64}, Points: 3, Method: chart.LTTB,
+			})
+			r.Must(err)
+			for _, line := range lines {
+				posted -= line.RawPoints
+			}
+			if posted != 0 {
+				r.World.Failf("%d posts are missing", posted)
+			}
+		})
+	})
+}
+
+func TestOnlyBufferedPostsThatAreOnTimeWaitForATick(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			rate := func(senders int, kept time.Duration) (posts int) {
+				r.stopping = false
+				for device := range senders {
+					r.every(0, func() {
+						r.post(r.Machines[0], device, kept)
+						posts++
+					})
+				}
+				r.Sleep(time.Second)
+				r.stopClients()
+				return posts
+			}
+			lone, fresh, behind, buffered := rate(1, time.Second), rate(8, 0), rate(8, time.Minute), rate(8, time.Second)
+			if min(8*lone, fresh, behind) < 3*buffered/2 {
+				r.World.Failf("8 senders made %d fresh posts, %d from behind and %d buffered ones, and one alone %d", fresh, behind, buffered, lone)
+			}
+		})
+	})
+}
