@@ -1,0 +1,117 @@
+package vector
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// Overwrite is how many bytes Pack may store, to no purpose, after the packed bits.
+const Overwrite = 64
+
+// Decimals sets dst[i] to the k for which v[i] is the float64 nearest k/power, rounded to float32 if narrow. It
+// stops at the first value that has no such k below limit in magnitude, and returns how many it did.
+func Decimals(dst []int64, v []float64, power float64, limit int64, narrow bool) int {
+	if dst = dst[:len(v)]; tier == AVX512 && len(v) > 1 {
+		return decimalsAsm(&dst[0], &v[0], len(v), power, limit, narrow)
+	}
+	for i, x := range v {
+		rounded := math.RoundToEven(x * power)
+		if !(math.Abs(rounded) < float64(limit)) {
+			return i
+		}
+		dst[i] = int64(rounded)
+		back := float64(dst[i]) / power
+		if narrow {
+			back = float64(float32(back))
+		}
+		if math.Float64bits(back) != math.Float64bits(x) {
+			return i
+		}
+	}
+	return len(v)
+}
+
+// Singles is like Decimals for values that a float32 holds. dst gets its bits.
+func Singles(dst []int64, v []float64) int {
+	if dst = dst[:len(v)]; tier == AVX512 && len(v) > 1 {
+		return singlesAsm(&dst[0], &v[0], len(v))
+	}
+	for i, x := range v {
+		if math.Float64bits(float64(float32(x))) != math.Float64bits(x) {
+			return i
+		}
+		dst[i] = int64(math.Float32bits(float32(x)))
+	}
+	return len(v)
+}
+
+// Spread is the least and the greatest of some differences.
+type Spread struct{ Low, High int64 }
+
+// Spreads takes two or more numbers. It bounds how the later ones differ from the first, and from the one before.
+func Spreads(x []int64) (offsets, steps Spread) {
+	if _ = x[1]; tier == AVX512 {
+		offsets.Low, offsets.High, steps.Low, steps.High = spreadsAsm(&x[0], len(x)-1)
+		return offsets, steps
+	}
+	low, high, lowStep, highStep := int64(math.MaxInt64), int64(math.MinInt64), int64(math.MaxInt64), int64(math.MinInt64)
+	first, last := x[0], x[0]
+	for _, y := range x[1:] {
+		low, high = min(low, y-first), max(high, y-first)
+		lowStep, highStep, last = min(lowStep, y-last), max(highStep, y-last), y
+	}
+	return Spread{low, high}, Spread{lowStep, highStep}
+}
+
+// Divisor divides exactly, with no division. It takes a number that is no multiple to more than any multiple's quotient.
+type Divisor struct {
+	inverse uint64 // of the odd part, modulo 2^64
+	twos    int
+}
+
+// NewDivisor takes any unit but zero.
+func NewDivisor(unit uint64) Divisor {
+	twos := bits.TrailingZeros64(unit)
+	odd := unit >> twos
+	inverse := odd
+	for range 5 { // Newton's method doubles the correct bits at each step
+		inverse *= 2 - odd*inverse
+	}
+	return Divisor{inverse, twos}
+}
+
+// Divide returns the quotient of a multiple.
+func (d Divisor) Divide(x uint64) uint64 { return bits.RotateLeft64(x*d.inverse, -d.twos) }
+
+// Fields says how Pack turns a difference into a field.
+type Fields struct {
+	Divisor
+	Stepwise bool // the differences are from the number before, not from the first
+	Low      int64
+	Width    int // valid, and not zero
+}
+
+// Pack writes a field (difference - Low) / unit for each of two or more numbers but the first, as Unpack reads
+// them. It returns the greatest field. If that is wider than Width, what it wrote is arbitrary.
+func Pack(dst []byte, x []int64, f *Fields) (greatest uint64) {
+	if _, _ = x[1], dst[((len(x)-1)*f.Width+7)/8+Overwrite-1]; tier == AVX512 {
+		return packAsm(dst, x, f)
+	}
+	var pending uint64
+	width, used, from := uint(f.Width), uint(0), x[0]
+	for _, y := range x[1:] {
+		field := f.Divide(uint64(y - from - f.Low))
+		if f.Stepwise {
+			from = y
+		}
+		greatest, pending = max(greatest, field), pending|field<<(used%64)
+		if used += width; used >= 64 {
+			binary.LittleEndian.PutUint64(dst, pending)
+			dst, used = dst[8:], used-64
+			pending = field >> (width - used)
+		}
+	}
+	binary.LittleEndian.PutUint64(dst, pending)
+	return greatest
+}

@@ -1,0 +1,46 @@
+//go:build !purego
+
+package vector
+
+// scatter is the inverse of a layout. Fields of 8 bits or more share a byte only with a neighbour, so the bytes of
+// the even fields and those of the odd ones can each be moved in one step. Narrower fields are extracted by narrow.
+type scatter struct {
+	from   [2][64]byte
+	filled [2]uint64
+	shift  [8]uint64
+	narrow uint64
+}
+
+var scatters = func() (all [65]scatter) {
+	for width := 1; width < len(all); width++ {
+		s := &all[width]
+		if width < 8 {
+			s.narrow = (1<<width - 1) * 0x0101010101010101
+		}
+		for k := range 8 {
+			first, last := k*width/8, ((k+1)*width-1)/8
+			s.shift[k] = uint64(k * width % 8)
+			for at := first; at <= last; at++ {
+				s.from[k%2][at] = byte(8*k + at - first)
+				s.filled[k%2] |= 1 << at
+			}
+		}
+	}
+	return all
+}()
+
+func packAsm(dst []byte, x []int64, f *Fields) uint64 {
+	return pack512(&dst[0], &x[0], len(x)-1, f, &scatters[f.Width])
+}
+
+//go:noescape
+func pack512(dst *byte, x *int64, n int, f *Fields, s *scatter) (greatest uint64)
+
+//go:noescape
+func decimalsAsm(dst *int64, v *float64, n int, power float64, limit int64, narrow bool) (done int)
+
+//go:noescape
+func singlesAsm(dst *int64, v *float64, n int) (done int)
+
+//go:noescape
+func spreadsAsm(x *int64, n int) (low, high, lowStep, highStep int64)

@@ -1,0 +1,97 @@
+package compact
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// A column is one or more integers: the first, and how each other differs from the first or from the one before.
+// A difference is low + unit * field. All arithmetic wraps, so every column is lossless.
+const stepwise = 0x80 // in the byte that has the fields' width
+
+func appendColumn(dst []byte, x []int64, from int64) []byte {
+	if dst = appendNumber(dst, x[0]-from); len(x) == 1 {
+		return dst
+	}
+	spread, steps := vector.Spreads(x)
+	var f vector.Fields
+	if uint64(steps.High-steps.Low) < uint64(spread.High-spread.Low) {
+		spread, f.Stepwise = steps, true
+	}
+	f.Low = spread.Low
+	span := uint64(spread.High - spread.Low)
+	if span == 0 {
+		return appendHead(dst, &f)
+	}
+	// A few differences nearly always show the unit that all of them share, and packing proves it.
+	const few = 8
+	for sample := x[:min(len(x), few)]; ; sample = x {
+		unit := commonUnit(sample, &f, span)
+		f.Divisor, f.Width = vector.NewDivisor(unit), vector.ValidWidth(bits.Len64(span/unit))
+		out, size := appendNumber(appendHead(dst, &f), int64(unit)), ((len(x)-1)*f.Width+7)/8
+		out = slices.Grow(out, size+vector.Overwrite)
+		if vector.Pack(out[len(out):cap(out)], x, &f) <= span/unit {
+			return out[:len(out)+size]
+		}
+	}
+}
+
+func appendHead(dst []byte, f *vector.Fields) []byte {
+	head := byte(f.Width)
+	if f.Stepwise {
+		head |= stepwise
+	}
+	return appendNumber(append(dst, head), f.Low)
+}
+
+// commonUnit returns the greatest divisor of unit that also divides the differences, less f.Low.
+func commonUnit(x []int64, f *vector.Fields, unit uint64) uint64 {
+	for i, from := 1, x[0]; i < len(x) && unit > 1; i++ {
+		if unit = gcd(uint64(x[i]-from-f.Low), unit); f.Stepwise {
+			from = x[i]
+		}
+	}
+	return unit
+}
+
+func gcd(a, b uint64) uint64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}
+
+// column reads n integers into the start of dst, which has room for vector.Lanes more. If dst is nil it passes over them.
+func (r *reader) column(dst []int64, n int, from int64) {
+	first := from + r.number()
+	var p vector.Packing
+	var head byte
+	if n > 1 {
+		head = r.byte()
+		if p.Base, p.Width = r.number(), int(head&^stepwise); p.Width > 0 {
+			p.Unit = r.number()
+		}
+	}
+	fields := r.rest
+	if r.take(p.Size(n - 1)); p.Width != vector.ValidWidth(p.Width) {
+		r.fail()
+	}
+	if dst == nil || r.bad {
+		return
+	}
+	if size := p.Size(n - 1); len(fields) < size+vector.Overread {
+		fields = append(make([]byte, 0, size+vector.Overread), fields[:size]...)[:size+vector.Overread]
+	}
+	if dst[0] = first; head&stepwise == 0 {
+		p.Base += first
+	}
+	rest := dst[1:n]
+	if vector.Unpack(rest, fields, &p); head&stepwise != 0 {
+		for i, step := range rest {
+			first += step
+			rest[i] = first
+		}
+	}
+}

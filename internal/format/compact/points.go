@@ -1,0 +1,75 @@
+package compact
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+)
+
+const (
+	// blockLen is how many points share their columns' widths and their values' mode.
+	blockLen = 256
+	// densest is more points than a byte can hold: a block takes 7 bytes or more.
+	densest = blockLen / 4
+)
+
+var blocks = sync.Pool{New: func() any { return new(block) }}
+
+// Points is a run of points, encoded and known to be well formed. Its times count from an origin that it does not hold.
+type Points []byte
+
+// AppendPoints encodes points, in any order and with any bits.
+func AppendPoints(dst []byte, origin int64, t []int64, v []float64) Points {
+	dst = appendCount(dst, len(t))
+	b := blocks.Get().(*block)
+	for len(t) > 0 {
+		n := min(len(t), blockLen)
+		dst = b.appendValues(appendColumn(dst, t[:n], origin), v[:n])
+		origin, t, v = t[n-1], t[n:], v[n:]
+	}
+	blocks.Put(b)
+	return dst
+}
+
+// CutPoints checks the points that data begins with, without decoding them.
+func CutPoints(data []byte) (p Points, rest []byte, err error) {
+	r := reader{rest: data}
+	p = r.points()
+	return p, r.rest, r.err()
+}
+
+func (r *reader) points() Points {
+	all := r.rest
+	for left := r.count(densest); left > 0 && !r.bad; left -= blockLen {
+		r.column(nil, min(left, blockLen), 0)
+		r.values(nil, nil, min(left, blockLen))
+	}
+	if r.bad {
+		return nil
+	}
+	size := len(all) - len(r.rest)
+	return all[:size:size]
+}
+
+// Len returns the number of points.
+func (p Points) Len() int {
+	n, _ := binary.Uvarint(p)
+	return int(n)
+}
+
+// AppendTo decodes the points.
+func (p Points) AppendTo(t []int64, v []float64, origin int64) ([]int64, []float64) {
+	r := reader{rest: p}
+	left := r.count(densest)
+	t, v = slices.Grow(t, left), slices.Grow(v, left)
+	b := blocks.Get().(*block)
+	for ; left > 0; left -= blockLen {
+		n := min(left, blockLen)
+		r.column(b.integers[:], n, origin)
+		t, origin = append(t, b.integers[:n]...), b.integers[n-1]
+		r.values(b, v[len(v):len(v)+n], n)
+		v = v[:len(v)+n]
+	}
+	blocks.Put(b)
+	return t, v
+}
