@@ -47,6 +47,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	for _, evidence := range []string{
 		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
 		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
+		"patched lines compared, lttb-time", "patched lines compared, m4",
 	} {
 		if report.Checked[evidence] == 0 {
 			t.Errorf("the run has no %s", evidence)

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/format/compact"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // Method is a way to choose the points of a chart.
@@ -39,9 +41,10 @@ type ChartRequest struct {
 	Method Method        // LTTB by default
 	Points int           // 1,500 by default
 	Gaps   time.Duration // if positive, also find the gaps between raw points that are longer than this
+	Align  bool          // for M4: move the range on to whole columns that are fixed to the epoch, so that a live chart holds still
 
-	JSON    bool // have the answer sent as JSON, not Arrow
-	Discard bool // read the answer to its end but return only its Cost, as a load generator would
+	JSON, Arrow bool // have the answer sent so, and not in the compact encoding
+	Discard     bool // read the answer to its end but return only its Cost, as a load generator would
 }
 
 type requestBody struct {
@@ -53,6 +56,8 @@ type requestBody struct {
 	Method   Method `json:"method,omitempty"`
 	Points   int    `json:"points,omitempty"`
 	Gaps     int64  `json:"gaps,omitempty"`
+	Align    bool   `json:"align,omitempty"`
+	Held     []byte `json:"held,omitempty"`
 }
 
 func seriesItems(selectors []string, exact []Series) []any {
@@ -66,21 +71,22 @@ func seriesItems(selectors []string, exact []Series) []any {
 	return items
 }
 
-func (r *ChartRequest) call(path string) (*call, error) {
-	body := requestBody{
+const chartPath = "/api/v1/chart"
+
+func (r *ChartRequest) body() *requestBody {
+	body := &requestBody{
 		Series: seriesItems(r.Selectors, r.Series),
-		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps),
+		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
 	}
 	if r.Timeout != 0 {
 		body.Timeout = r.Timeout.String()
 	}
-	c := &call{method: http.MethodPost, path: path, contentType: "application/json", accept: arrowio.ContentType, discards: r.Discard}
-	if r.JSON {
-		c.accept = "application/json"
-	}
-	var err error
-	c.body, err = json.Marshal(body)
-	return c, err
+	return body
+}
+
+func (b *requestBody) call(path, accept string) (*call, error) {
+	body, err := json.Marshal(b)
+	return &call{method: http.MethodPost, path: path, contentType: "application/json", accept: accept, body: body}, err
 }
 
 // Gap is the two raw points on either side of a long silence.
@@ -106,6 +112,7 @@ type Cost struct {
 	Rounds, Requests, Nodes, Hedges int64
 	MovedBytes, ReservedBytes       int64
 	BodyBytes                       int64
+	RequestBytes, Patched           int64 // of a Refresh: its size, and how many lines came as differences
 }
 
 // Chart is a whole answer, sorted by name and then labels.
@@ -117,6 +124,10 @@ type Chart struct {
 	Cost     Cost   `json:"-"`
 
 	columns *columns
+	// What Refresh needs.
+	basis     chart.Basis
+	keys      []uint64 // of each line
+	timesOnly bool
 }
 
 // columns holds the points of all the lines of a chart.
@@ -133,33 +144,35 @@ func (c *Chart) Release() {
 	if c.columns != nil {
 		spareColumns.Put(c.columns)
 	}
-	c.columns, c.Lines = nil, nil
+	c.columns, c.Lines, c.keys = nil, nil, nil
 }
 
 // Chart returns the whole answer or an error, never a part.
 func (c *Client) Chart(ctx context.Context, req *ChartRequest) (*Chart, error) {
-	r, err := c.chart(ctx, req)
+	r, err := c.chart(ctx, req, compact.ContentType)
 	if err != nil {
 		return nil, err
 	}
 	defer r.release()
-	chart := &Chart{Cost: r.cost()}
+	result := &Chart{Cost: r.cost()}
 	switch {
 	case req.Discard:
 	case req.JSON:
-		err = json.Unmarshal(r.body.Bytes(), chart)
+		err = json.Unmarshal(r.body.Bytes(), result)
+	case req.Arrow:
+		err = result.decodeArrow(r.body)
 	default:
-		err = chart.decodeArrow(r.body)
+		err = result.decodeCompact(r.body.Bytes())
 	}
 	if err != nil {
 		return nil, fmt.Errorf("decode the chart from %s: %w", r.node.url, err)
 	}
-	return chart, nil
+	return result, nil
 }
 
-// CopyChart writes the answer to w as the node sent it, once all of it has arrived.
+// CopyChart writes the answer to w as the node sent it, as Arrow or JSON, once all of it has arrived.
 func (c *Client) CopyChart(ctx context.Context, w io.Writer, req *ChartRequest) (Cost, error) {
-	r, err := c.chart(ctx, req)
+	r, err := c.chart(ctx, req, arrowio.ContentType)
 	if err != nil {
 		return Cost{}, err
 	}
@@ -170,11 +183,19 @@ func (c *Client) CopyChart(ctx context.Context, w io.Writer, req *ChartRequest) 
 	return r.cost(), err
 }
 
-func (c *Client) chart(ctx context.Context, req *ChartRequest) (*reply, error) {
-	call, err := req.call("/api/v1/chart")
+// chart asks for the usual format, unless the request names another.
+func (c *Client) chart(ctx context.Context, req *ChartRequest, usual string) (*reply, error) {
+	accept := usual
+	if req.JSON {
+		accept = "application/json"
+	} else if req.Arrow {
+		accept = arrowio.ContentType
+	}
+	call, err := req.body().call(chartPath, accept)
 	if err != nil {
 		return nil, err
 	}
+	call.discards = req.Discard
 	return c.do(ctx, call)
 }
 
@@ -183,18 +204,41 @@ func (r *reply) cost() Cost {
 	return Cost{
 		Node: r.node.url, ServerTiming: h.Get("Server-Timing"), BodyBytes: r.size,
 		RawPoints: headerInt(h, "Raw-Points"), Points: headerInt(h, "Points"),
-		Rounds: headerInt(h, "Rounds"), Requests: headerInt(h, "Requests"),
+		Patched: headerInt(h, "Patched"),
+		Rounds:  headerInt(h, "Rounds"), Requests: headerInt(h, "Requests"),
 		Nodes: headerInt(h, "Nodes"), Hedges: headerInt(h, "Hedges"),
 		MovedBytes: headerInt(h, "Moved-Bytes"), ReservedBytes: headerInt(h, "Reserved-Bytes"),
 	}
 }
 
+// reserve gives the chart columns for so many points.
+func (c *Chart) reserve(points int) {
+	if c.columns, _ = spareColumns.Get().(*columns); cap(c.columns.t) < points {
+		*c.columns = columns{t: make([]int64, 0, points), v: make([]float64, 0, points)}
+	}
+}
+
+func (c *Chart) decodeCompact(body []byte) error {
+	answer, err := compact.Parse(body, 0)
+	if err != nil {
+		return err
+	}
+	total := 0
+	for i := range answer.Lines {
+		total += answer.Lines[i].Points.Len()
+	}
+	c.reserve(total)
+	used := 0
+	c.apply(answer, func(points int) columns {
+		used += points
+		return columns{c.columns.t[used-points : used-points : used], c.columns.v[used-points : used-points : used]}
+	})
+	return nil
+}
+
 func (c *Chart) decodeArrow(body *bytes.Buffer) error {
 	const pointBytes = 16
-	c.columns, _ = spareColumns.Get().(*columns)
-	if most := body.Len() / pointBytes; cap(c.columns.t) < most {
-		*c.columns = columns{t: make([]int64, 0, most), v: make([]float64, 0, most)}
-	}
+	c.reserve(body.Len() / pointBytes)
 	in, err := arrowio.NewReader(body)
 	if err != nil {
 		return err

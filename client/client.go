@@ -106,7 +106,7 @@ func NewTransport(caFile string) (*http.Transport, error) {
 		Proxy:               http.ProxyFromEnvironment,
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     time.Minute,
-		// Arrow columns shrink too little to be worth the time.
+		// Answers shrink too little to be worth the time.
 		DisableCompression: true,
 	}
 	if caFile == "" {

@@ -303,7 +303,7 @@ func TestChartDecodesArrow(t *testing.T) {
 		_ = out.WriteLine(&chart.Line{Series: other.canonical(), RawPoints: 1, T: []int64{3}, V: []float64{4}})
 		_ = out.Close()
 	})
-	got, err := connect(t, Config{}, n).Chart(t.Context(), &ChartRequest{})
+	got, err := connect(t, Config{}, n).Chart(t.Context(), &ChartRequest{Arrow: true})
 	if err != nil {
 		t.Fatal(err)
 	}

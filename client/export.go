@@ -46,7 +46,7 @@ func (c *Client) Export(ctx context.Context, scope Scope) (*Export, error) {
 }
 
 func (e *Export) open() error {
-	call, err := (&ChartRequest{Scope: e.scope}).call("/api/v1/export")
+	call, err := (&ChartRequest{Scope: e.scope}).body().call("/api/v1/export", arrowio.ContentType)
 	if err != nil {
 		return err
 	}

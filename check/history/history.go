@@ -68,6 +68,7 @@ type Question struct {
 	Method     string `json:",omitempty"`
 	Points     int    `json:",omitempty"`
 	Arrow      bool   `json:",omitempty"`
+	Refresh    bool   `json:",omitempty"` // Lines is what an answer makes of the one before
 }
 
 // Asks reports whether the question includes a series.
@@ -117,6 +118,7 @@ type Op struct {
 	Unreachable  []Range   `json:",omitempty"`
 	Snapshot     string    `json:",omitempty"`
 	Digest       string    `json:",omitempty"` // of the body
+	Patched      int       `json:",omitempty"` // how many lines came as differences
 	Lines        []Line    `json:",omitempty"`
 }
 

@@ -23,10 +23,13 @@ const AgingSelector = `{_measurement="aging"}`
 const seriesPerBoard = history.Series(history.Devices * history.Fields)
 
 // naming spells the series of one board. Its label is unique to the run, so runs can share a cluster.
-type naming struct{ measurement, board string }
+type naming struct {
+	measurement, board string
+	viewer             *viewer // if the requests are refreshes
+}
 
 func namingOf(run string, board int) naming {
-	n := naming{"check", fmt.Sprintf("%s-%d", run, board)}
+	n := naming{measurement: "check", board: fmt.Sprintf("%s-%d", run, board)}
 	if history.Aging(board) {
 		n.measurement = "aging"
 	}
@@ -120,6 +123,9 @@ func (n naming) readBody(op *history.Op) []byte {
 	if op.At != "" {
 		request["snapshot"] = op.At
 	}
+	if op.Refresh && len(n.viewer.lines) > 0 {
+		request["held"] = n.viewer.held()
+	}
 	body, err := json.Marshal(request)
 	must(err)
 	return body
@@ -140,11 +146,12 @@ func (n naming) decode(op *history.Op, r reply, body []byte) error {
 	case http.StatusNoContent:
 		return nil
 	case http.StatusOK:
-		digest := sha256.Sum256(body)
-		op.Digest = hex.EncodeToString(digest[:12])
+		op.Digest = digestOf(body)
 		decode := n.decodeJSON
 		if op.Arrow || op.Kind == history.Export {
 			decode = n.decodeArrow
+		} else if op.Refresh {
+			decode = n.decodeCompact
 		}
 		return errors.Join(decode(op, body), checkLines(op))
 	}
@@ -155,6 +162,11 @@ func (n naming) decode(op *history.Op, r reply, body []byte) error {
 		return errors.New("no Retry-After")
 	}
 	return nil
+}
+
+func digestOf(body []byte) string {
+	digest := sha256.Sum256(body)
+	return hex.EncodeToString(digest[:12])
 }
 
 func (n naming) decodeJSON(op *history.Op, body []byte) error {

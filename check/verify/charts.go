@@ -23,6 +23,9 @@ func (b *board) checkCharts() {
 		} else if !op.Whole() {
 			b.Checked["charts compared, "+op.Method]++
 		}
+		if op.Patched > 0 {
+			b.Checked["patched lines compared, "+op.Method] += op.Patched
+		}
 		if !slices.EqualFunc(op.Lines, want, sameLine) {
 			b.fail(Inexact, "%s, %+v, does not follow from the points in %s", describe(op), op.Question, describe(whole))
 		}

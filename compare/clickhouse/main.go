@@ -23,10 +23,10 @@ func main() {
 
 // results is the timings for one range.
 type results struct {
-	class       bench.Class
-	plans       []plan
-	theirs      []rig.Timing // for each plan
-	arrow, json rig.Timing
+	class                bench.Class
+	plans                []plan
+	theirs               []rig.Timing // for each plan
+	compact, arrow, json rig.Timing
 }
 
 func (c *command) Run(ctx context.Context) error {
@@ -76,8 +76,8 @@ func (c *command) measure(ctx context.Context, r *results, ours *rig.Cluster, th
 		}
 		r.theirs[i].Wall, r.theirs[i].CPU = append(r.theirs[i].Wall, wall), append(r.theirs[i].CPU, cpu)
 	}
-	for _, timing := range []*rig.Timing{&r.arrow, &r.json} {
-		windows, err := ours.Measure(ctx, r.class, func(o *bench.Options) { o.JSON = timing == &r.json })
+	for _, timing := range []*rig.Timing{&r.compact, &r.arrow, &r.json} {
+		windows, err := ours.Measure(ctx, r.class, func(o *bench.Options) { o.JSON, o.Arrow = timing == &r.json, timing == &r.arrow })
 		if err != nil {
 			return err
 		}
@@ -123,6 +123,7 @@ func report(all []*results, ours *rig.Cluster, theirs *engine) error {
 		for i, p := range r.plans {
 			row("ClickHouse, "+p.name, r.theirs[i])
 		}
+		row("Shardline, compact", r.compact)
 		row("Shardline, Arrow", r.arrow)
 		row("Shardline, JSON", r.json)
 	}

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"net"
 	"net/http"
@@ -12,9 +13,12 @@ import (
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
+	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
+
+var chartFormats = []string{"application/json", arrowio.ContentType, compact.ContentType}
 
 func (s *server) chart(w *response, r *http.Request) error {
 	var body chartJSON
@@ -24,6 +28,10 @@ func (s *server) chart(w *response, r *http.Request) error {
 	start := time.Now()
 	req, err := body.parse(start)
 	if err != nil {
+		return err
+	}
+	format := cmp.Or(goautoneg.Negotiate(r.Header.Get("Accept"), chartFormats), chartFormats[0])
+	if err := body.parseCompact(req, format); err != nil {
 		return err
 	}
 	querier, err := s.querier(&req.Scope)
@@ -47,15 +55,17 @@ func (s *server) chart(w *response, r *http.Request) error {
 	w.Header().Set("X-Shardline-Time", strconv.FormatInt(start.UnixNano(), 10))
 	points := setCostHeaders(w.Header(), answer, time.Since(start))
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
+	w.Header().Set("Content-Type", format)
 	var pieces source
-	if goautoneg.Negotiate(r.Header.Get("Accept"), []string{"application/json", arrowio.ContentType}) == arrowio.ContentType {
-		w.Header().Set("Content-Type", arrowio.ContentType)
+	switch format {
+	case compact.ContentType:
+		pieces = newCompactSource(w.Header(), &body, req, answer)
+	case arrowio.ContentType:
 		pieces = newArrowSource(answer, req.GapNanos > 0)
-	} else {
-		w.Header().Set("Content-Type", "application/json")
+	default:
 		pieces = &jsonSource{pieces: chartjson.Split(answer, req.GapNanos > 0), width: encoders(int(others))}
 	}
-	if points > smallestCompressed {
+	if points > smallestCompressed && format != compact.ContentType {
 		if c := s.compressorFor(w, r); c != nil {
 			pieces = &compressedSource{from: pieces, compressor: c}
 		}
@@ -95,13 +105,17 @@ func withUnreachable(err error, scope *chart.Scope) error {
 
 // setCostHeaders returns the number of points in the answer.
 func setCostHeaders(h http.Header, answer *chart.Answer, took time.Duration) int64 {
-	var raw, points int64
+	var raw, points, patched int64
 	for i := range answer.Lines {
-		raw, points = raw+answer.Lines[i].RawPoints, points+int64(len(answer.Lines[i].T))
+		raw, points = raw+answer.Lines[i].RawPoints, points+int64(answer.Lines[i].Len())
+		if answer.Lines[i].Patch != nil {
+			patched++
+		}
 	}
 	set := func(name string, n int64) { h[name] = []string{strconv.FormatInt(n, 10)} }
 	set("X-Shardline-Raw-Points", raw)
 	set("X-Shardline-Points", points)
+	set("X-Shardline-Patched", patched)
 	set("X-Shardline-Rounds", int64(answer.Cost.Rounds))
 	set("X-Shardline-Requests", int64(answer.Cost.Requests))
 	set("X-Shardline-Nodes", int64(answer.Cost.Nodes))

@@ -33,6 +33,8 @@ type chartJSON struct {
 	Points scalar `json:"points"`
 	Method string `json:"method"`
 	Gaps   scalar `json:"gaps"`
+	Align  bool   `json:"align"`
+	Held   string `json:"held"`
 }
 
 // scalar is a JSON string, or the text of any other value, so that no nanosecond passes through a float.
@@ -110,6 +112,12 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 		req.Points, err = strconv.Atoi(string(in.Points))
 		if errors.Is(err, strconv.ErrSyntax) || req.Points < fewest {
 			return nil, badField("points", "%s needs an integer of at least %d, and got %.32s", req.Method, fewest, in.Points)
+		}
+	}
+	if in.Align {
+		var ok bool
+		if req.Start, req.End, ok = chart.AlignColumns(req.Start, req.End, req.Points); !ok || req.Method != chart.M4 {
+			return nil, badField("align", "it needs the method m4, and a range that stays within 1677 to 2262")
 		}
 	}
 	if in.Gaps == autoGaps {

@@ -21,6 +21,7 @@ const (
 	dashboardClass class = "dashboard" // up to a few hundred
 	historyClass   class = "history"   // the same, over very many raw points
 	hugeClass      class = "huge"
+	refreshClass   class = "refresh"
 	listingClass   class = "listing"
 	exportClass    class = "export"
 )

@@ -20,6 +20,8 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	}
 	defer q.end()
 	q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
+	q.packed = req.Packed
+	q.follow(req.Held)
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
 	answer, err := q.chart(limited)
@@ -58,11 +60,16 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	spare := spareBytes(bill, q.spec.Method)
-	q.class = classOf(bill, q.spec.Points)
+	cost := chartCost(bill, q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes))
+	if q.holding != nil {
+		cost = q.refreshCost(cost, bill)
+	} else {
+		q.class = classOf(bill, q.spec.Points)
+	}
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
 	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
-	if err := q.reserve(ctx, chartCost(bill, q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes)), dropPlan); err != nil {
+	if err := q.reserve(ctx, cost, dropPlan); err != nil {
 		return nil, err
 	}
 	if waited {

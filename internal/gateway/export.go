@@ -143,7 +143,7 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 func (x *exporter) exportPiece(ctx context.Context, p *plan, piece int) error {
 	count, size := p.Segments[piece].Count, min(pagePoints, x.batchPoints)
 	for from := int64(0); from < count; from += size {
-		page := &stitch.Page{Piece: piece, From: from, Count: min(size, count-from)}
+		page := &stitch.Page{Spec: &x.q.spec, Piece: piece, From: from, Count: min(size, count-from)}
 		x.pages, x.owners, x.points = append(x.pages, page), append(x.owners, p), x.points+page.Count
 		if x.points < x.batchPoints && len(x.pages) < batchPages {
 			continue

@@ -96,15 +96,17 @@ func New(cfg Config) *Gateway {
 
 // query is one request at its gateway. It is for one goroutine.
 type query struct {
-	gw     *Gateway
-	scope  *chart.Scope
-	spec   stitch.Spec
-	topo   *cluster.Topology
-	cut    cluster.Cut
-	client string
-	class  class
-	began  time.Duration
-	nodes  *scatter.Session
+	gw      *Gateway
+	scope   *chart.Scope
+	spec    stitch.Spec
+	topo    *cluster.Topology
+	cut     cluster.Cut
+	client  string
+	packed  bool     // lines may stay encoded
+	holding *holding // nil unless it is a refresh
+	class   class
+	began   time.Duration
+	nodes   *scatter.Session
 
 	kind   uint64
 	cost   admission.Cost // as far as it is known

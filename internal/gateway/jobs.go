@@ -94,6 +94,9 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 				t.First, t.Last = 1, 0
 			}
 		}
+		if step.Span != nil && !step.Span.Exact {
+			t.First, t.Last = step.Span.First, step.Span.Last
+		}
 		req.Tasks = append(req.Tasks, t)
 	}
 	body, _ := req.MarshalMsg(nil) // cannot fail
@@ -101,7 +104,7 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 }
 
 func (s *steps) accept(task int32, data []byte) error {
-	return s.owners[task].job.Accept(s.round.Steps[task].Piece, data)
+	return s.round.Steps[task].Accept(s.owners[task].job, data)
 }
 
 func (s *steps) withdraw(task int32) bool {

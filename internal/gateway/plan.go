@@ -28,6 +28,7 @@ type mention struct{ request, index int }
 type plan struct {
 	*wire.SeriesPlan
 	group   *groupPlan
+	held    *heldPlan // if it is being refreshed
 	pieces  []piece
 	splits  int  // how often it has been split into pieces
 	resplit bool // a piece has no node left, but its segments may
@@ -76,7 +77,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		if len(here) > 0 && here[i] && (!s.AtHome || slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self())) {
 			at = q.withSelf(at)
 		}
-		if n := len(p.pieces); n == 0 || !merge || !q.absorb(&p.pieces[n-1].Sites, at) {
+		if n := len(p.pieces); n == 0 || !merge || p.startsEnd(i) || !q.absorb(&p.pieces[n-1].Sites, at) {
 			p.pieces = append(p.pieces, piece{Sites: at, first: s.First})
 			open.segment, open.run, open.loose = i, run, loose
 		}
@@ -94,6 +95,16 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 			pc.holes = append(pc.holes, p.Holes.In(p.group.Files[pc.runs[k]].ID)...)
 		}
 	}
+}
+
+// startsEnd reports whether a refresh's front ends before segment i, or its tail begins in it. Neither should have to
+// open the files between them, nor go where those lie.
+func (p *plan) startsEnd(i int) bool {
+	if p.held == nil {
+		return false
+	}
+	before, s := &p.Segments[i-1], &p.Segments[i]
+	return before.Last < p.held.TailFrom && (s.Last >= p.held.TailFrom || before.First < p.held.FrontTo && s.First >= p.held.FrontTo)
 }
 
 // sitesOf returns where a segment can be read. No nodes means anywhere.

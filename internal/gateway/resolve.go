@@ -55,8 +55,9 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 	for g, ask := range asks {
 		if req.All || selected[g] || len(ask.Exact) > 0 {
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
+			ask.Since = q.since(ask.Group)
 			members := q.topo.Groups[g].Members()
-			if wantHeads && !slices.Contains(members, q.gw.cfg.Net.Self()) {
+			if wantHeads && ask.Since == 0 && !slices.Contains(members, q.gw.cfg.Net.Self()) {
 				ask.Heads = q.gw.cfg.Caches.Heads.Spans(ask.Group)
 			}
 			req.Groups = append(req.Groups, ask)

@@ -2,6 +2,7 @@
 package chart
 
 import (
+	"encoding/binary"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/series"
@@ -57,6 +58,9 @@ type Request struct {
 	Points int
 	// GapNanos, if positive, asks for the gaps between neighbouring raw points that are longer than this.
 	GapNanos int64
+	// Packed lets the answer's lines be Packed. Held, if not nil, lets them be patches.
+	Packed bool
+	Held   *Held
 }
 
 // Gap is two neighbouring raw points that lie far apart.
@@ -72,6 +76,19 @@ type Line struct {
 	T         []int64
 	V         []float64
 	Gaps      []Gap
+
+	Key    uint64 // names the series in Held, for as long as the cluster has it; zero if the line is empty
+	Packed []byte // if not nil, the points in the compact encoding, in place of T and V
+	Patch  *Patch
+}
+
+// Len returns how many points the line carries.
+func (l *Line) Len() int {
+	packed, _ := binary.Uvarint(l.Packed)
+	if l.Patch != nil {
+		return len(l.T) + len(l.Patch.T)
+	}
+	return len(l.T) + int(packed)
 }
 
 // Cost is what an answer took. It may differ between equal answers.

@@ -167,6 +167,9 @@ type Position struct {
 	Quiet uint64
 }
 
+// OverrideLeap puts an overridden log's term and index beyond any that a lost replica can have reached.
+const OverrideLeap = 1 << 24
+
 // Cut is a snapshot of the whole cluster: one committed log index for each home group.
 type Cut []uint64
 

@@ -83,6 +83,7 @@ type GroupAsk struct {
 	Index uint64
 	Exact []series.Series
 	Heads []HeadSpan // by ID
+	Since uint64     // if not zero, the index that a refresh is from
 }
 
 // HeadSpan asks for a series' unsealed points, and says which of them the gateway has.
@@ -118,6 +119,8 @@ type SeriesPlan struct {
 	Omitted    int
 	OmittedSum uint64
 	Holes      manifest.Holes // what has been deleted from its runs
+	// UnchangedBefore is that of a home.View, if the GroupAsk has Since.
+	UnchangedBefore int64
 }
 
 // Segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points

@@ -3,9 +3,10 @@
 package wire
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -227,8 +228,8 @@ func (z *CopyRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Exact)))
@@ -247,6 +248,7 @@ func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Heads[za0002].First)
 		o = msgp.AppendInt64(o, z.Heads[za0002].Last)
 	}
+	o = msgp.AppendUint64(o, z.Since)
 	return
 }
 
@@ -355,6 +357,14 @@ func (z *GroupAsk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Since, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Since")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -373,7 +383,7 @@ func (z *GroupAsk) Msgsize() (s int) {
 	for za0001 := range z.Exact {
 		s += z.Exact[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size))
+	s += msgp.ArrayHeaderSize + (len(z.Heads) * (15 + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size)) + msgp.Uint64Size
 	return
 }
 
@@ -1399,8 +1409,8 @@ func (z *Segment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 9
+	o = append(o, 0x99)
 	o = msgp.AppendUint32(o, z.ID)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
@@ -1427,6 +1437,7 @@ func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holes")
 		return
 	}
+	o = msgp.AppendInt64(o, z.UnchangedBefore)
 	return
 }
 
@@ -1529,6 +1540,14 @@ func (z *SeriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.UnchangedBefore, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "UnchangedBefore")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1547,7 +1566,7 @@ func (z *SeriesPlan) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize()
+	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -62,7 +62,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			return nil
 		}
 		ask, sel := &req.Groups[i], sel
-		sel.Exact = ask.Exact
+		sel.Exact, sel.Since = ask.Exact, ask.Since
 		var names *listing
 		err := turn.run(ctx, func() error {
 			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
@@ -197,11 +197,15 @@ func (d *describer) add(view *home.View) {
 	}
 	times, values := take(last, true)
 	finish(wire.Segment{}, times, values)
+	if o := view.Outline; o.Count > 0 {
+		d.segments = append(d.segments, wire.Segment{First: o.First, Last: o.Last, Count: o.Count, Exact: true, AtHome: true})
+	}
 
 	if len(d.segments) == firstSegment {
 		return
 	}
 	p := wire.SeriesPlan{ID: view.ID, Series: view.Series, Segments: d.segments[firstSegment:], Runs: d.runs[firstRun:], Loose: loose, Holes: view.Hidden}
+	p.UnchangedBefore = view.UnchangedBefore
 	b := wire.BillFor(d.spec, &p)
 	d.wanted.omit(&p)
 	d.plan.Series = append(d.plan.Series, p)

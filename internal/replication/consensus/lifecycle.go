@@ -16,9 +16,6 @@ import (
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
 
-// overrideLeap puts an overridden log's term and index beyond any that a lost replica can have reached.
-const overrideLeap = 1 << 24
-
 // Create durably stores the first state of a new group, before Start. Every voter must get the same
 // arguments. Only the explicit creation of a cluster may call it. It leaves a known group as it is.
 func (h *Host) Create(group cluster.GroupID, voters []cluster.NodeID, snapshot []byte) error {
@@ -258,7 +255,7 @@ func (r *replica) override(minIndex uint64) (*replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	at := raftlog.Position{Term: r.term + overrideLeap, Index: max(from, minIndex) + overrideLeap}
+	at := raftlog.Position{Term: r.term + cluster.OverrideLeap, Index: max(from, minIndex) + cluster.OverrideLeap}
 	data = r.sm.Snapshot()
 	stored, err := h.storeOrigin(r.group, at, []cluster.NodeID{h.self}, data)
 	if err == nil {

@@ -35,7 +35,7 @@ type walk struct {
 	kind   uint8
 	met    int32 // an index in walked.walks, or -1
 	anchor int64
-	picks  Points
+	picks  columns
 }
 
 // walked is what the gateway knows of a piece whose picks depend on other pieces.
@@ -43,11 +43,11 @@ type walked struct {
 	place             place
 	touched           int // how many buckets; 3 for more
 	firstKey, lastKey int64
-	open              bool   // the last bucket goes on in the next piece
-	doubt             bool   // the sums were too rough to decide one of its picks
-	sums              []byte // from the survey, and after lookAhead for the walks
-	walks             []walk // those without picks have been asked for
-	picks, more       Points // the true picks, in two parts, once it is settled
+	open              bool    // the last bucket goes on in the next piece
+	doubt             bool    // the sums were too rough to decide one of its picks
+	sums              []byte  // from the survey, and after lookAhead for the walks
+	walks             []walk  // those without picks have been asked for
+	picks, more       columns // the true picks, in two parts, once it is settled
 }
 
 // askWalks follows the known walks as far as they lead, and asks for those that are missing.
@@ -115,7 +115,7 @@ func (p *walked) guessedLow() bool {
 func (p *walked) zigzags() bool {
 	const long = 32
 	last := &p.walks[len(p.walks)-1]
-	return len(p.walks) > 1 && last.met < 0 && last.picks.Len() >= long
+	return len(p.walks) > 1 && last.met < 0 && last.picks.len() >= long
 }
 
 // addEntry adds e unless it is there or the list is full. A sure entry is always added first.
@@ -137,7 +137,7 @@ func addEntry(entries []entry, e entry) []entry {
 func (p *walked) find(e entry) *walk {
 	for i := range p.walks {
 		w := &p.walks[i]
-		if w.picks != nil && (w.kind == startFirst || w.kind < startHigh && w.anchor == e.anchor.T) {
+		if w.picks.t != nil && (w.kind == startFirst || w.kind < startHigh && w.anchor == e.anchor.T) {
 			return w
 		}
 	}
@@ -179,7 +179,7 @@ func (p *walked) exitOf(w *walk, sure bool) entry {
 	if w.met >= 0 {
 		w = &p.walks[w.met] // they met before the last bucket, so their last two picks agree
 	}
-	n := w.picks.Len()
+	n := w.picks.len()
 	if p.open {
 		return entry{kind: startRival, sure: sure, anchor: w.picks.at(n - 2), rival: w.picks.at(n - 1)}
 	}
@@ -191,17 +191,17 @@ func (p *walked) settle(w *walk, exit entry) {
 	switch {
 	case p.touched == 1:
 		if !p.open {
-			p.picks = appendPoints(nil, exit.anchor)
+			p.picks = columns{[]int64{exit.anchor.T}, []float64{exit.anchor.V}}
 		}
 		return
 	case w.met >= 0:
 		met := p.walks[w.met].picks
-		p.picks, p.more = w.picks, met[len(w.picks):]
+		p.picks, p.more = w.picks, met.slice(w.picks.len(), met.len())
 	default:
 		p.more = w.picks
 	}
 	if p.open {
-		p.more = p.more.slice(0, p.more.Len()-1)
+		p.more = p.more.slice(0, p.more.len()-1)
 	}
 }
 
@@ -221,7 +221,7 @@ func (p *walked) beginQuestion(r *Round) []byte {
 	var buffer [256]byte
 	marks := buffer[:0]
 	for _, w := range known {
-		marks = appendMarks(marks, p.walks[w].picks)
+		marks = appendMarks(marks, p.walks[w].picks.t)
 	}
 	question := append(p.place.append(r.begin(opWalk)), p.sums...)
 	return append(appendInts(question, len(known), len(marks)), marks...)
@@ -242,19 +242,19 @@ func (p *walked) appendStart(question []byte, e entry) []byte {
 	return question
 }
 
-func (p *walked) acceptWalks(r *reader) {
+func (p *walked) acceptWalks(spec *Spec, r *reader) {
 	asked := len(p.walks)
-	for asked > 0 && p.walks[asked-1].picks == nil {
+	for asked > 0 && p.walks[asked-1].picks.t == nil {
 		asked--
 	}
 	known := p.known(asked)
 	for i := asked; i < len(p.walks); i++ {
 		w, met := &p.walks[i], r.int()
-		w.picks = r.points(r.int())
-		switch n := w.picks.Len(); {
+		w.picks = spec.decode(r.packed())
+		switch n := w.picks.len(); {
 		case met == 0 && n > 0 && (n > 1) == (p.touched > 1):
 			known = append(known, int32(i))
-		case met > 0 && met <= len(known) && n > 0 && n < p.walks[known[met-1]].picks.Len():
+		case met > 0 && met <= len(known) && n > 0 && n < p.walks[known[met-1]].picks.len():
 			w.met = known[met-1]
 		default:
 			r.fail()

@@ -17,11 +17,12 @@ const (
 // place is where a piece lies in its series.
 type place struct {
 	first, last   bool
+	shape         shape
 	offset, total int64 // the points before the piece, and in the series; for lttb only
 }
 
 func (p place) append(dst []byte) []byte {
-	var flags int64
+	flags := int64(p.shape) << 2
 	if p.first {
 		flags |= 1
 	}
@@ -33,7 +34,7 @@ func (p place) append(dst []byte) []byte {
 
 func (r *reader) place() place {
 	flags := r.int64()
-	return place{first: flags&1 != 0, last: flags&2 != 0, offset: r.int64(), total: r.int64()}
+	return place{first: flags&1 != 0, last: flags&2 != 0, shape: shape(flags >> 2), offset: r.int64(), total: r.int64()}
 }
 
 // buckets finds LTTB's buckets in a piece. Indexes count from the piece's first point.
@@ -62,7 +63,13 @@ func (w *Worker) buckets(at place) (buckets, error) {
 	}
 	if b.byTime {
 		b.time = timeGrid(w.spec)
-		w.aim(&b, at)
+		if at.shape == whole { // the few buckets of a refresh are not worth reading a sieve for
+			w.aim(&b, at)
+		}
+		if at.first && at.shape == resumed {
+			w.times = append(w.times[:0], w.spec.cellStart(b.time, b.time.cell(w.spec.clamp(w.Part.At(0).T))+1))
+			b.from = max(b.from, min(w.Part.AppendRanks(w.edges[:0], w.times)[0], b.to))
+		}
 		return b, nil
 	}
 	after := at.total - at.offset - int64(n)
@@ -107,7 +114,7 @@ func (b *buckets) key(i int) int64 {
 // end returns where the piece's share of the bucket of point i ends.
 func (w *Worker) end(b *buckets, i int) int {
 	if i < b.from || i >= b.to {
-		return i + 1
+		return max(i+1, b.from)
 	}
 	cell := b.key(i) - 1
 	switch {

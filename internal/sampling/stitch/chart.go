@@ -1,9 +1,9 @@
 package stitch
 
 import (
-	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
@@ -19,12 +19,22 @@ const (
 	gathering       // each piece's answer is final: m4, a series of one piece, or one that needs no sampling
 )
 
+// shape is what a Chart makes of its pieces. All but the first are for the ends of a Refresh.
+type shape uint8
+
+const (
+	whole   shape = iota
+	sampled       // however few points there are
+	resumed       // likewise, and the first point is the pick of its cell
+	allRaw        // unless there are more than Spec.Points
+)
+
 // Chart is the Job of sampling one series.
 type Chart struct {
 	spec    *Spec
 	pieces  []piece // without those that were counted and found empty
-	lone    bool    // the series was given as one piece
 	phase   phase
+	shape   shape
 	way     Way
 	zigzag  bool  // so one guess is not enough
 	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
@@ -35,19 +45,25 @@ type Chart struct {
 
 type piece struct {
 	Piece
-	number int     // among the pieces given
-	t      []int64 // a final answer
-	v      []float64
+	number int // among the pieces given
+	final  compact.Points
 	*walked
 }
 
 // NewChart returns the Job of sampling a series.
 func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
-	c := &Chart{spec: spec, pieces: make([]piece, len(pieces)), lone: len(pieces) == 1, way: how.Way, spare: how.SpareBytes}
-	for i, p := range pieces {
-		c.pieces[i].Piece, c.pieces[i].number = p, i
-	}
+	c := new(Chart)
+	c.init(spec, pieces, how, whole)
 	return c
+}
+
+func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
+	*c = Chart{spec: spec, pieces: make([]piece, 0, len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes}
+	for i, p := range pieces {
+		if p.Count > 0 {
+			c.pieces = append(c.pieces, piece{Piece: p, number: i})
+		}
+	}
 }
 
 // RawPoints returns the number of points in the series. Until the Job is done it is an upper bound.
@@ -72,9 +88,11 @@ func (c *Chart) Ask(r *Round) {
 		case c.phase == walking:
 			c.inFull, c.settled = true, 0
 			c.askSurveys(r)
+		case c.shape == allRaw:
+			c.gather(r, opRaw)
 		case c.spec.Method == chart.M4 || len(c.pieces) <= 1:
 			c.gather(r, opChart)
-		case c.RawPoints() <= int64(c.spec.Points):
+		case c.shape == whole && c.RawPoints() <= int64(c.spec.Points):
 			c.gather(r, opRaw)
 		case c.phase == starting:
 			c.askCounts(r)
@@ -109,7 +127,7 @@ func (c *Chart) Accept(number int, answer []byte) error {
 	p, r := &c.pieces[piece], &reader{rest: answer}
 	switch c.phase {
 	case gathering:
-		p.Count, p.t, p.v = r.final()
+		p.Count, p.final = r.int64(), r.packed()
 	case counting:
 		p.Count, p.Excess = r.int64(), 0
 	case surveying:
@@ -120,7 +138,7 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		r.sum(&sum)
 	default:
 		c.spare -= len(answer)
-		p.acceptWalks(r)
+		p.acceptWalks(c.spec, r)
 		if c.way != Probe {
 			c.zigzag = c.zigzag || p.zigzags()
 		} else if piece == 1 {
@@ -136,9 +154,14 @@ func (c *Chart) gather(r *Round, op byte) {
 	c.phase = gathering
 	for i := range c.pieces {
 		if op == opRaw {
-			r.add(i, rawWork(c.pieces[i].Count), int(c.pieces[i].Count), appendInts(r.begin(op), 0, math.MaxInt))
+			most := int64(c.spec.Points)
+			if c.shape == allRaw {
+				most = (most-1)/int64(len(c.pieces)) + 1
+			}
+			likely := min(c.pieces[i].Count-c.pieces[i].Excess, most)
+			r.add(i, rawWork(likely), int(likely), appendInts(r.begin(op), 0, most))
 		} else {
-			r.add(i, c.Work(i), c.points(i), r.begin(op))
+			r.add(i, c.Work(i), c.points(i), append(r.begin(op), byte(c.shape)))
 		}
 	}
 }
@@ -147,6 +170,8 @@ func (c *Chart) gather(r *Round, op byte) {
 func (c *Chart) buckets(piece int) float64 {
 	p, share := &c.pieces[piece], 1.0
 	switch {
+	case c.shape != whole:
+		share = float64(uint64(p.Last-p.First)) / float64(uint64(c.spec.End-c.spec.Start))
 	case p.walked != nil && p.place.total > 0:
 		share = float64(p.Count) / float64(p.place.total)
 	case len(c.pieces) > 1:
@@ -189,7 +214,7 @@ func (c *Chart) askSurveys(r *Round) {
 	for i := range c.pieces {
 		p := &c.pieces[i]
 		p.walked = &all[i]
-		p.place = place{first: i == 0, last: i == len(c.pieces)-1}
+		p.place = place{first: i == 0, last: i == len(c.pieces)-1, shape: c.shape}
 		if c.spec.Method == chart.LTTB {
 			p.place.offset, p.place.total = offset, total
 			offset += p.Count
@@ -242,60 +267,62 @@ func (c *Chart) lookAhead() {
 
 // Len returns at least the number of points that Result appends.
 func (c *Chart) Len() (n int) {
-	for i := 0; i < len(c.pieces) && !c.lone; i++ {
+	for i := range c.pieces {
 		if p := &c.pieces[i]; c.phase == gathering {
-			n += len(p.t)
+			n += p.final.Len()
 		} else {
-			n += p.picks.Len() + p.more.Len()
+			n += p.picks.len() + p.more.len()
 		}
 	}
 	return n
 }
 
-// Result returns the chart, once the Job is done. The chart of a single piece lies in its accepted answer.
-// Any other is appended to t and v, which must be empty.
-func (c *Chart) Result(t []int64, v []float64) ([]int64, []float64) {
-	if c.lone {
-		return c.pieces[0].t, c.pieces[0].v
+// Packed returns the chart as a worker encoded it, once the Job is done, or nil if no one worker had all of it.
+func (c *Chart) Packed() compact.Points {
+	if len(c.pieces) != 1 {
+		return nil
 	}
+	return c.pieces[0].final
+}
+
+// Result appends the chart to t and v, which must be empty, once the Job is done.
+func (c *Chart) Result(t []int64, v []float64) ([]int64, []float64) {
 	for i := range c.pieces {
-		p, shared := &c.pieces[i], 0
+		p, from := &c.pieces[i], len(t)
 		if c.phase != gathering {
-			t, v = p.more.AppendTo(p.picks.AppendTo(t, v))
+			t, v = append(append(t, p.picks.t...), p.more.t...), append(append(v, p.picks.v...), p.more.v...)
 			continue
 		}
-		if c.spec.Method == chart.M4 && len(t) > 0 {
-			t, v, shared = mergeColumn(timeGrid(c.spec), t, v, p)
+		if t, v = p.final.AppendTo(t, v, c.spec.origin()); c.spec.Method == chart.M4 && from > 0 {
+			t, v = mergeColumn(timeGrid(c.spec), t, v, from)
 		}
-		t, v = append(t, p.t[shared:]...), append(v, p.v[shared:]...)
 	}
 	return t, v
 }
 
-// mergeColumn appends the next piece's points in the pixel column that t ends in, and reduces that column
-// to its first, last, lowest and highest point again. It returns how many it took.
-func mergeColumn(g grid, t []int64, v []float64, next *piece) ([]int64, []float64, int) {
-	column, first, shared := g.cell(t[len(t)-1]), len(t)-1, 0
+// mergeColumn reduces the pixel column in which two pieces meet, the second from point seam on, to its first,
+// last, lowest and highest point again.
+func mergeColumn(g grid, t []int64, v []float64, seam int) ([]int64, []float64) {
+	column, first, end := g.cell(t[seam-1]), seam-1, seam
 	for first > 0 && g.cell(t[first-1]) == column {
 		first--
 	}
-	for shared < len(next.t) && g.cell(next.t[shared]) == column {
-		shared++
+	for end < len(t) && g.cell(t[end]) == column {
+		end++
 	}
-	t, v = append(t, next.t[:shared]...), append(v, next.v[:shared]...)
 	low, high, kept := first, first, first
-	for i := first; i < len(t); i++ {
+	for i := first; i < end; i++ {
 		if v[i] < v[low] {
 			low = i
 		} else if v[i] > v[high] {
 			high = i
 		}
 	}
-	for i := first; i < len(t); i++ {
-		if i == first || i == low || i == high || i == len(t)-1 {
+	for i := first; i < end; i++ {
+		if i == first || i == low || i == high || i == end-1 {
 			t[kept], v[kept] = t[i], v[i]
 			kept++
 		}
 	}
-	return t[:kept], v[:kept], shared
+	return slices.Delete(t, kept, end), slices.Delete(v, kept, end)
 }

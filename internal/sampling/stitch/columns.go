@@ -1,45 +1,53 @@
 package stitch
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/format/compact"
+	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
-// A final answer is the piece's count, some times and then their values, all in 8 little-endian bytes.
-// Where it starts at a multiple of 8 in memory, the gateway uses its columns in place: copying them
-// once more took 7% of a short dashboard's CPU, all of it while the user waited.
+// Picks travel in the compact encoding. A final answer is the piece's count and then its points, which for a
+// series of one piece are the very bytes that a client gets.
 
-var littleEndian = binary.NativeEndian.Uint16([]byte{1, 0}) == 1
-
-// appendFinal makes room for a final answer of n points.
-func appendFinal(dst []byte, count, n int) (whole, times, values []byte) {
-	dst, room := extend(binary.LittleEndian.AppendUint64(slices.Grow(dst, 8+n*PointBytes), uint64(count)), n)
-	return dst, room[:8*n], room[8*n:]
+// appendFinal writes a final answer of w.times and w.values.
+func (w *Worker) appendFinal(dst []byte) []byte {
+	return compact.AppendPoints(appendInts(dst, w.Part.Len()), w.spec.origin(), w.times, w.values)
 }
 
-func putColumns(times, values []byte, i int, t int64, v float64) {
-	binary.LittleEndian.PutUint64(times[8*i:], uint64(t))
-	binary.LittleEndian.PutUint64(values[8*i:], math.Float64bits(v))
+// setColumns copies w.picks to w.times and w.values.
+func (w *Worker) setColumns() {
+	n := len(w.picks)
+	t, v := slices.Grow(w.times[:0], n)[:n], slices.Grow(w.values[:0], n)[:n]
+	for i, p := range w.picks {
+		t[i], v[i] = p.T, p.V
+	}
+	w.times, w.values = t, v
 }
 
-// final reads a final answer, which must be all that is left. The columns may share its memory.
-func (r *reader) final() (count int64, t []int64, v []float64) {
-	header := r.take(1, 8)
-	if header == nil {
-		return 0, nil, nil
+func (r *reader) packed() compact.Points {
+	p, rest, err := compact.CutPoints(r.rest)
+	if r.rest = rest; err != nil {
+		r.fail()
 	}
-	count, n := int64(binary.LittleEndian.Uint64(header)), len(r.rest)/PointBytes
-	times, values := r.take(n, 8), r.take(n, 8)
-	t, aligned := buffers.As[int64](times)
-	if v, _ = buffers.As[float64](values); aligned && littleEndian {
-		return count, t, v
-	}
-	t, v = make([]int64, n), make([]float64, n)
-	for i := range t {
-		t[i], v[i] = int64(binary.LittleEndian.Uint64(times[8*i:])), math.Float64frombits(binary.LittleEndian.Uint64(values[8*i:]))
-	}
-	return count, t, v
+	return p
+}
+
+// columns is decoded points.
+type columns struct {
+	t []int64
+	v []float64
+}
+
+func (c *columns) len() int { return len(c.t) }
+
+func (c *columns) at(i int) sample.Point { return sample.Point{T: c.t[i], V: c.v[i]} }
+
+func (c *columns) slice(i, j int) columns { return columns{c.t[i:j], c.v[i:j]} }
+
+func (s *Spec) origin() int64 { return compact.Origin(s.Start) }
+
+func (s *Spec) decode(p compact.Points) (c columns) {
+	c.t, c.v = p.AppendTo(nil, nil, s.origin())
+	return c
 }

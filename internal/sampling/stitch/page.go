@@ -2,6 +2,7 @@ package stitch
 
 // Page is the Job of fetching raw points of one piece: at most Count, from its point From on.
 type Page struct {
+	Spec        *Spec
 	Piece       int
 	From, Count int64
 	T           []int64 // the result
@@ -20,6 +21,7 @@ func (p *Page) Ask(r *Round) {
 // Accept implements Job.
 func (p *Page) Accept(_ int, answer []byte) error {
 	r := &reader{rest: answer}
-	_, p.T, p.V = r.final()
+	r.int64()
+	p.T, p.V = r.packed().AppendTo(nil, nil, p.Spec.origin())
 	return r.end()
 }

@@ -43,7 +43,7 @@ type Piece struct {
 
 // Job is the gateway's side of some work on one series.
 type Job interface {
-	// Ask adds the next round's steps, at most one for each piece. A Job that adds none is done.
+	// Ask adds the next round's steps. A Job that adds none is done.
 	// Every step must be accepted before the next call.
 	Ask(r *Round)
 	// Accept takes a Worker's answer, and keeps it.
@@ -56,6 +56,19 @@ type Step struct {
 	Work     int // in units of roughly 50 ns
 	Bytes    int // about the most that the answer will take; only a hint
 	Question []byte
+
+	// A step of a Refresh is about a span of its piece, and is for a Job that knows that span by a number of its own.
+	Span   *Piece
+	For    Job
+	Number int
+}
+
+// Accept gives an answer to the Job that asked.
+func (s *Step) Accept(asker Job, answer []byte) error {
+	if s.For != nil {
+		return s.For.Accept(s.Number, answer)
+	}
+	return asker.Accept(s.Piece, answer)
 }
 
 // Round collects steps. Its zero value is ready.
@@ -72,6 +85,7 @@ const (
 	opSurvey             // sum the first two buckets
 	opWalk               // pick from each bucket
 	opGaps               // find the gaps
+	opFront              // sample the start of the series, for a refresh
 )
 
 // begin returns the start of a question, to be extended and passed to add.
@@ -86,7 +100,9 @@ func (r *Round) begin(op byte) []byte {
 // add adds a step whose answer should have about so many points.
 func (r *Round) add(piece, work, points int, question []byte) {
 	const leastWork, leastBytes = 40, 80
-	r.Steps = append(r.Steps, Step{piece, leastWork + work, leastBytes + points*PointBytes, question[:len(question):len(question)]})
+	r.Steps = append(r.Steps, Step{
+		Piece: piece, Work: leastWork + work, Bytes: leastBytes + points*PointBytes, Question: question[:len(question):len(question)],
+	})
 	r.buf = question[len(question):]
 }
 

@@ -1,6 +1,7 @@
 package stitch
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -109,11 +110,11 @@ func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost 
 		cost.rounds++
 		for _, step := range slices.Backward(r.Steps) {
 			s := &shards[step.Piece]
-			w.Part.ResetCut(s.runs, s.holes, s.t, s.v, s.First, s.Last)
-			offset := step.Piece % 2 // answers are read in place only where they are aligned
-			answer, err := w.Answer(make([]byte, offset), spec, step.Question)
+			span := cmp.Or(step.Span, &s.Piece)
+			w.Part.ResetCut(s.runs, s.holes, s.t, s.v, span.First, span.Last)
+			answer, err := w.Answer(nil, spec, step.Question)
 			if err == nil {
-				err = job.Accept(step.Piece, answer[offset:])
+				err = step.Accept(job, answer)
 			}
 			if err != nil {
 				tb.Fatalf("round %d, piece %d: %v", cost.rounds, step.Piece, err)
@@ -221,7 +222,7 @@ func TestPagesCoverAPiece(t *testing.T) {
 	var gotT []int64
 	var gotV []float64
 	for from := int64(0); from < 40000; from += 9000 {
-		page := &Page{From: from, Count: 9000}
+		page := &Page{Spec: &Spec{}, From: from, Count: 9000}
 		drive(t, new(Worker), page, &Spec{}, shards)
 		gotT, gotV = append(gotT, page.T...), append(gotV, page.V...)
 	}

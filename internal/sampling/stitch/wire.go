@@ -11,10 +11,10 @@ import (
 
 var errMalformed = errors.New("malformed sampling message")
 
-// PointBytes is the size of a point, in memory and between nodes.
+// PointBytes is the size of a point, in memory, and about the most that one takes between nodes.
 const PointBytes = 16
 
-// Points is a run of points as it travels: each is a little-endian time and then its value's bits.
+// Points is a few points as they travel, or unsealed ones: each is a little-endian time and then its value's bits.
 type Points []byte
 
 // Len returns the number of points.
@@ -26,8 +26,6 @@ func (p Points) Time(i int) int64 { return int64(binary.LittleEndian.Uint64(p[i*
 func (p Points) at(i int) sample.Point {
 	return sample.Point{T: p.Time(i), V: math.Float64frombits(binary.LittleEndian.Uint64(p[i*PointBytes+8:]))}
 }
-
-func (p Points) slice(i, j int) Points { return p[i*PointBytes : j*PointBytes] }
 
 // AppendTo appends the points to two columns.
 func (p Points) AppendTo(t []int64, v []float64) ([]int64, []float64) {
@@ -77,6 +75,8 @@ func appendInts[T int | int64](dst []byte, numbers ...T) []byte {
 	return dst
 }
 
+func appendTime(dst []byte, t int64) []byte { return binary.LittleEndian.AppendUint64(dst, uint64(t)) }
+
 func appendFlag(dst []byte, flag bool) []byte {
 	if flag {
 		return append(dst, 1)
@@ -118,6 +118,13 @@ func (r *reader) take(n, size int) []byte {
 }
 
 func (r *reader) points(n int) Points { return r.take(n, PointBytes) }
+
+func (r *reader) time() int64 {
+	if b := r.take(1, 8); b != nil {
+		return int64(binary.LittleEndian.Uint64(b))
+	}
+	return 0
+}
 
 func (r *reader) point() sample.Point {
 	if p := r.points(1); p != nil {

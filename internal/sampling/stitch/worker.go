@@ -17,6 +17,7 @@ type Worker struct {
 	times  []int64
 	values []float64
 	picks  []sample.Point
+	marks  []int64
 	walk   walkScratch
 }
 
@@ -30,7 +31,7 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 	var err error
 	switch byte(r.int()) {
 	case opChart:
-		dst, err = w.chart(dst)
+		dst, err = w.chart(dst, shape(r.int()))
 	case opRaw:
 		from := min(r.int(), w.Part.Len())
 		dst = w.raw(dst, from, from+min(r.int(), w.Part.Len()-from))
@@ -42,6 +43,8 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		dst, err = w.walkFromStarts(dst, r)
 	case opGaps:
 		dst = w.gaps(dst, r.int())
+	case opFront:
+		dst = w.front(dst, r)
 	default:
 		r.fail()
 	}
@@ -55,28 +58,21 @@ func (w *Worker) ScratchBytes() int {
 
 // raw and chart give a final answer.
 func (w *Worker) raw(dst []byte, from, to int) []byte {
-	const batch = 8192
-	dst, times, values := appendFinal(dst, w.Part.Len(), to-from)
-	for i := from; i < to; i += batch {
-		w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], i, min(to, i+batch))
-		for k, t := range w.times {
-			putColumns(times, values, i-from+k, t, w.values[k])
-		}
-	}
-	return dst
+	w.times, w.values = w.Part.AppendPoints(w.times[:0], w.values[:0], from, to)
+	return w.appendFinal(dst)
 }
 
-func (w *Worker) chart(dst []byte) ([]byte, error) {
+func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 	n := w.Part.Len()
 	switch {
-	case n == 0 || w.spec.Method != chart.M4 && n <= w.spec.Points:
+	case n <= 1 || w.spec.Method != chart.M4 && as == whole && n <= w.spec.Points:
 		return w.raw(dst, 0, n), nil
 	case w.spec.Method == chart.M4:
 		w.edges = append(w.edges[:0], 0)
 		w.appendTimeEdges(timeGrid(w.spec), 0, n)
 		w.picks = w.Part.AppendM4(w.picks[:0], w.edges)
 	default:
-		b, err := w.buckets(place{first: true, last: true, total: int64(n)})
+		b, err := w.buckets(place{first: true, last: true, shape: as, total: int64(n)})
 		if err != nil {
 			return dst, err
 		}
@@ -85,11 +81,8 @@ func (w *Worker) chart(dst []byte) ([]byte, error) {
 		w.picks = append(w.picks[:0], w.Part.At(0))
 		w.pickUpTo(len(w.edges) - 1)
 	}
-	dst, times, values := appendFinal(dst, n, len(w.picks))
-	for i, p := range w.picks {
-		putColumns(times, values, i, p.T, p.V)
-	}
-	return dst, nil
+	w.setColumns()
+	return w.appendFinal(dst), nil
 }
 
 // survey answers with the piece's count, how many buckets it touches (3 for more), the keys of its first

@@ -3,6 +3,7 @@ package stitch
 import (
 	"encoding/binary"
 
+	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
@@ -20,9 +21,9 @@ const (
 func nextMark(k int) int { return k + max(1, k/2) }
 
 // appendMarks appends the times by which a Worker knows a walk.
-func appendMarks(dst []byte, picks Points) []byte {
-	for k := 0; k < picks.Len()-1; k = nextMark(k) {
-		dst = append(dst, picks.slice(k, k+1)[:8]...)
+func appendMarks(dst []byte, picks []int64) []byte {
+	for k := 0; k < len(picks)-1; k = nextMark(k) {
+		dst = appendTime(dst, picks[k])
 	}
 	return dst
 }
@@ -60,9 +61,10 @@ func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
 	for len(r.rest) > 0 {
 		w.pickFirst(r)
 		met := w.pickUntilMet(marksEach)
-		dst = appendPoints(appendInts(dst, met, len(w.picks)), w.picks...)
+		w.setColumns()
+		dst = compact.AppendPoints(appendInts(dst, met), w.spec.origin(), w.times, w.values)
 		if met == 0 {
-			s.marks = appendMarks(s.marks, dst[len(dst)-len(w.picks)*PointBytes:])
+			s.marks = appendMarks(s.marks, w.times)
 			s.known++
 		}
 	}

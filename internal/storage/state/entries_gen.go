@@ -3,10 +3,11 @@
 package state
 
 import (
+	"github.com/tinylib/msgp/msgp"
+
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
-	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler

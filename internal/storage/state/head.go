@@ -26,10 +26,11 @@ type head struct {
 // mark ends a stretch of fragments, so that a walk can pass over it.
 type mark struct {
 	walkState
-	first int64 // the stretch's earliest time
+	first  int64 // the stretch's earliest time
+	points int
 }
 
-const markBytes = 2 << 10 // of a stretch, at least
+const markBytes = 512 // of a stretch, at least
 
 func (h *head) empty() bool { return len(h.data) == 0 }
 
@@ -65,13 +66,14 @@ func (h *head) addMark() {
 		h.marks = new([]mark)
 	}
 	w, first := h.walk(math.MinInt64, math.MaxInt64), int64(math.MaxInt64)
+	points := 0
 	if n := len(*h.marks); n > 0 {
 		w.walkState = (*h.marks)[n-1].walkState
 	}
 	for w.marks = nil; w.next(); {
-		first = min(first, w.times.First)
+		first, points = min(first, w.times.First), points+w.times.N
 	}
-	*h.marks = append(*h.marks, mark{w.walkState, first})
+	*h.marks = append(*h.marks, mark{w.walkState, first, points})
 }
 
 // walkState is what the fragments before a place leave for the next.

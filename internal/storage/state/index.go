@@ -2,8 +2,6 @@ package state
 
 import (
 	"cmp"
-	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/model/series"
 	"hash/maphash"
 	"math"
 	"math/bits"
@@ -11,6 +9,9 @@ import (
 	"sort"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // record is all that the group knows of one series.

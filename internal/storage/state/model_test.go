@@ -347,6 +347,7 @@ func (w *world) read() {
 				got = mergeInto(got, around(w.run(r.File.ID, view.ID), view.Hidden.In(r.File.ID)))
 			}
 			got = within(got, view.First, sel.Last)
+			w.checkSince(index, *sel, &view, want)
 		}
 		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) || count != len(want) {
 			w.t.Fatalf("%v at index %d of %d, counted as %d:\n got %v\nwant %v", s, index, w.index, count, got, want)

@@ -17,6 +17,7 @@ type Selection struct {
 	MaxSeries   int               // more matches fail with cluster.OverBudget; zero is no limit
 	NamesOnly   bool              // leave Runs, T and V empty
 	Layout      uint64            // from an earlier Read of this index, on any replica, to get the same Runs, T and V
+	Since       uint64            // if not zero, an earlier index, for View.UnchangedBefore
 }
 
 // Run is a series' points in one file.
@@ -41,6 +42,10 @@ type View struct {
 	Hidden manifest.Holes // what has been erased from Runs
 	// MayBeEmpty is set only with Selection.NamesOnly, if it takes a file to tell whether the series has points in the span.
 	MayBeEmpty bool
+	// Before this time the series has the points that it had at Selection.Since, less perhaps some of the first.
+	UnchangedBefore int64
+	// With Selection.Since, this stands for T and V where they would all come after Runs, to save decoding them.
+	Outline Outline
 }
 
 // Reading is the result of a Read.
@@ -259,6 +264,9 @@ func (rd *reading) fill(views []View, records []*record) {
 			}
 		}
 		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
+		if rd.sel.Since != 0 && rd.compare(view, r, own) {
+			continue
+		}
 		unsealed.aim(view.First, last, rd.index)
 		if !unsealed.of(&r.head).sameTimes {
 			t = slices.Clone(unsealed.t)

@@ -30,6 +30,7 @@ const (
 // claim is what an answer said of one series.
 type claim struct {
 	series     int
+	method     chart.Method
 	start, end int64
 	ackedUntil int64 // earlier points were acknowledged before the question was sent
 	holed      bool  // later points may have come out of order, so nothing says which the answer should have
@@ -59,7 +60,6 @@ type Checks struct {
 // checker keeps a sample of answers during a run, and checks them afterwards, when that disturbs nothing.
 type checker struct {
 	fleet     *fleet.Fleet
-	method    chart.Method
 	points    int
 	perWindow int
 
@@ -162,7 +162,7 @@ func (c *checker) checkWhole(_ context.Context, a claim) error {
 	if int64(len(t)) != a.rawPoints {
 		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, len(t))
 	}
-	if t, v = reference.Chart(c.method, t, v, a.start, a.end, c.points); len(t) != len(a.t) {
+	if t, v = reference.Chart(a.method, t, v, a.start, a.end, c.points); len(t) != len(a.t) {
 		return fmt.Errorf("%d points came, want %d", len(a.t), len(t))
 	}
 	for k := range t {

@@ -89,7 +89,7 @@ func (c *checker) checkByBucket(ctx context.Context, a claim) error {
 	switch {
 	case n != a.rawPoints:
 		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, n)
-	case c.method != chart.LTTB || n <= m || n/m > wholePoints:
+	case a.method != chart.LTTB || n <= m || n/m > wholePoints:
 		return errTooLong
 	case len(a.t) != c.points:
 		return fmt.Errorf("%d points came, want %d", len(a.t), m)

@@ -27,7 +27,7 @@ func mustFleet(t *testing.T, name string, devices int) *fleet.Fleet {
 func honestLine(c *checker, a claim, storedUntil int64) client.Line {
 	t, v := c.fleet.Append(nil, nil, 0, a.start, storedUntil)
 	line := client.Line{Series: publicSeries(c.fleet, 0), RawPoints: int64(len(t))}
-	line.T, line.V = reference.Chart(c.method, t, v, a.start, a.end, c.points)
+	line.T, line.V = reference.Chart(a.method, t, v, a.start, a.end, c.points)
 	return line
 }
 
@@ -57,7 +57,8 @@ func TestCheckerTellsRightFromWrong(t *testing.T) {
 	}
 	for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
 		for _, test := range cases {
-			c := &checker{fleet: f, method: method, points: 100}
+			c := &checker{fleet: f, points: 100}
+			asked.method = method
 			lines := []client.Line{honestLine(c, asked, test.storedUntil)}
 			if test.change != nil {
 				lines = test.change(lines[0])
@@ -72,8 +73,8 @@ func TestCheckerTellsRightFromWrong(t *testing.T) {
 
 func TestCheckByBucketAgreesWithTheWholeReference(t *testing.T) {
 	for _, name := range []string{"scada", "sparse", "flat"} {
-		c := &checker{fleet: mustFleet(t, name, 1), method: chart.LTTB, points: 12}
-		a := claim{start: someTime, end: someTime + int64(day), ackedUntil: someTime + int64(day)}
+		c := &checker{fleet: mustFleet(t, name, 1), points: 12}
+		a := claim{method: chart.LTTB, start: someTime, end: someTime + int64(day), ackedUntil: someTime + int64(day)}
 		line := honestLine(c, a, a.end)
 		a.rawPoints, a.t, a.v = line.RawPoints, line.T, line.V
 		if err := c.checkByBucket(t.Context(), a); err != nil {

@@ -18,9 +18,9 @@ func (a attempt) wait() time.Duration { return a.done.Sub(a.due) }
 
 type opened struct {
 	attempt
-	class, series int
-	burst         bool
-	cost          Cost
+	class, series  int
+	burst, refresh bool
+	cost           Cost
 }
 
 type written struct {
@@ -36,11 +36,15 @@ type Cost struct {
 	Hedges     float64 `json:"hedges"`
 	MovedBytes float64 `json:"moved_bytes"`
 	BodyBytes  float64 `json:"body_bytes"`
+	// Of a refresh: the size of its request, and how many series came as differences.
+	RequestBytes float64 `json:"request_bytes,omitempty"`
+	Patched      float64 `json:"patched,omitempty"`
 }
 
 func (c *Cost) add(o client.Cost) {
 	c.addScaled(Cost{
 		float64(o.RawPoints), float64(o.Nodes), float64(o.Requests), float64(o.Hedges), float64(o.MovedBytes), float64(o.BodyBytes),
+		float64(o.RequestBytes), float64(o.Patched),
 	}, 1)
 }
 
@@ -51,6 +55,8 @@ func (c *Cost) addScaled(o Cost, by float64) {
 	c.Hedges += o.Hedges * by
 	c.MovedBytes += o.MovedBytes * by
 	c.BodyBytes += o.BodyBytes * by
+	c.RequestBytes += o.RequestBytes * by
+	c.Patched += o.Patched * by
 }
 
 // eventLog holds every request of a run.

@@ -40,12 +40,16 @@ type Options struct {
 	Classes     []Class       `group:"Dashboards" name:"class" placeholder:"RANGE[xSERIES][:WEIGHT]" help:"The mix (default: 1h:35,1d:45,7d:10,30d:4,90d:3,90dx200:3, cut to the history)."`
 	Method      chart.Method  `group:"Dashboards" default:"lttb" enum:"lttb,lttb-time,m4" help:"lttb, lttb-time or m4."`
 	Points      int           `group:"Dashboards" default:"1500" help:"Points in each chart."`
-	JSON        bool          `group:"Dashboards" name:"json-answers" help:"Ask for JSON instead of Arrow."`
+	JSON        bool          `group:"Dashboards" name:"json-answers" help:"Ask for JSON instead of the compact encoding."`
+	Arrow       bool          `group:"Dashboards" name:"arrow-answers" help:"Ask for Arrow instead."`
 	Panels      int           `group:"Dashboards" default:"1" help:"Send each dashboard as this many requests at once."`
 	Burst       int           `group:"Dashboards" help:"Open this many more dashboards at the start of each healthy or faulty window."`
 	BurstWithin time.Duration `group:"Dashboards" default:"5s" help:"How long a burst lasts."`
 	Checks      int           `group:"Dashboards" default:"2" help:"Dashboards to check for each class and window."`
 	CheckSeries int           `group:"Dashboards" default:"2" help:"Series of a checked dashboard to hold to the reference."`
+
+	Boards       int           `group:"Live boards" help:"Keep this many distinct boards open beside those, by lttb-time or aligned m4, and refresh them."`
+	RefreshEvery time.Duration `group:"Live boards" default:"10s" help:"How often each is refreshed."`
 
 	StartAt    time.Time     `group:"Schedule" help:"Begin the warm-up at this RFC 3339 time, to line up several generators."`
 	WarmUp     time.Duration `group:"Schedule" default:"5s" help:"Time under load before measuring."`
@@ -103,6 +107,8 @@ func (o *Options) Complete() error {
 		return errors.New("--step-up needs a factor above 1, and a --rate to start from")
 	case oneAtATime && (o.StepUp != 0 || o.Burst > 0) || len(o.Faults) > 0 && (oneAtATime || o.StepUp != 0):
 		return errors.New("--serial, --cold, --step-up and --fault are separate kinds of run, and only the last two take --burst")
+	case o.Boards > 0 && (!o.live() || o.RefreshEvery <= 0):
+		return errors.New("--boards needs live writes, and a positive --refresh-every")
 	case o.NoLoad && o.End.IsZero():
 		return errors.New("--no-load needs --end, to say what is loaded")
 	case o.History == 0 && (!o.live() || o.LoadOnly):

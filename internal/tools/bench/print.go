@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 )
 
@@ -17,7 +18,7 @@ func (r *Report) Err() error {
 		if r.HighestRate > 0 && i == len(r.Windows)-1 {
 			break // the last step is meant to overload the cluster
 		}
-		if failed := w.Dashboards.Errors + w.Writes.Errors; failed > 0 {
+		if failed := w.Dashboards.Errors + w.Refreshes.Errors + w.Writes.Errors; failed > 0 {
 			errs = append(errs, fmt.Errorf("%d requests failed in the window %q", failed, w.Name))
 		}
 	}
@@ -43,9 +44,13 @@ func (r *Report) Print(out io.Writer) {
 func (w *Window) print(out io.Writer) {
 	fmt.Fprintf(out, "\n== %s: %.1f s\n", w.Name, w.Seconds)
 	w.printWaits(out)
+	w.printRefreshes(out)
 	u := w.Usage
 	if w.Dashboards.Count > 0 {
 		fmt.Fprintf(out, "%.1f dashboards/s, %.4f CPU-s each on all nodes\n", float64(w.Dashboards.Count)/w.Seconds, w.CPUPerDashboard)
+	}
+	if w.CPUPerRefresh > 0 {
+		fmt.Fprintf(out, "%.1f refreshes/s, %.3f CPU-ms each on all nodes\n", float64(w.Refreshes.Count)/w.Seconds, 1000*w.CPUPerRefresh)
 	}
 	if w.ReadBytesPerDashboard > 0 {
 		fmt.Fprintf(out, "%.1f MB read from disk for each dashboard\n", w.ReadBytesPerDashboard/1e6)
@@ -65,7 +70,7 @@ func (w *Window) print(out io.Writer) {
 	if u.Refusals > 0 {
 		fmt.Fprintf(out, "%d answers were 5xx, counting those that a retry made good\n", u.Refusals)
 	}
-	for _, first := range []string{w.Dashboards.FirstError, w.Writes.FirstError} {
+	for _, first := range []string{w.Dashboards.FirstError, w.Refreshes.FirstError, w.Writes.FirstError} {
 		if first != "" {
 			fmt.Fprintln(out, "first error:", first)
 		}
@@ -100,4 +105,22 @@ func (w *Window) printWaits(out io.Writer) {
 		fmt.Fprintln(table)
 	}
 	_ = table.Flush() // like the other lines, a failed write has nowhere to be reported
+}
+
+func (w *Window) printRefreshes(out io.Writer) {
+	rows := w.RefreshClasses
+	if len(rows) == 0 {
+		return
+	}
+	if len(rows) > 1 {
+		rows = append(slices.Clip(rows), w.Refreshes)
+	}
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', tabwriter.AlignRight)
+	fmt.Fprintln(table, "refresh\tcount\terrors\tp50 ms\tp99 ms\tmax ms\tseries\tpatched\trequests\tasked kB\tanswer kB\t")
+	for _, v := range rows {
+		c := v.MeanCost
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.1f\t%.1f\t%.1f\t%.0f\t%.1f%%\t%.1f\t%.1f\t%.1f\t\n", v.Name, v.Count, v.Errors, v.P50, v.P99, v.Max,
+			v.MeanSeries, 100*c.Patched/v.MeanSeries, c.Requests, c.RequestBytes/1e3, c.BodyBytes/1e3)
+	}
+	_ = table.Flush() // as above
 }

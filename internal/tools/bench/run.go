@@ -44,7 +44,7 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 		return nil, err
 	}
 	r := &run{Options: o, target: t}
-	r.checker = checker{fleet: o.Fleet, method: o.Method, points: o.Points, perWindow: o.Checks}
+	r.checker = checker{fleet: o.Fleet, points: o.Points, perWindow: o.Checks}
 	err := r.load(ctx)
 	if err == nil && !o.LoadOnly {
 		err = r.measure(ctx)
@@ -173,6 +173,10 @@ func (r *run) measure(ctx context.Context) error {
 			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Traffic: r.Traffic, Every: r.WriteEvery, BatchPoints: r.BatchPoints, log: &r.log,
 		})
 		defer r.feed.Stop()
+	}
+	if r.Boards > 0 {
+		r.announce("open the boards")
+		defer r.keepBoards(ctx)()
 	}
 	began := time.Now()
 	if !r.StartAt.IsZero() {

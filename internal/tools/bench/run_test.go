@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -74,6 +75,20 @@ func TestOnARealCluster(t *testing.T) {
 		report, err := Run(t.Context(), target, posts)
 		if err != nil || report.Err() != nil || report.Checks.Exact == 0 || report.Windows[0].Points == 0 {
 			t.Fatalf("error %v, report %+v", err, report)
+		}
+	})
+
+	t.Run("live boards are patched, exact, and reported apart", func(t *testing.T) {
+		for _, method := range []chart.Method{chart.LTTB, chart.M4} {
+			live := o
+			live.Method, live.Rate, live.Burst, live.Boards, live.RefreshEvery = method, 0, 0, 8, 200*time.Millisecond
+			report, err := Run(t.Context(), target, live)
+			if err != nil || report.Err() != nil || report.Checks.Exact == 0 {
+				t.Fatalf("error %v, report %+v", err, report)
+			}
+			if w := report.Windows[1]; w.Dashboards.Count > 0 || w.Refreshes.MeanCost.Patched == 0 {
+				t.Errorf("%s: want only refreshes, with patches; got %+v", method, w)
+			}
 		}
 	})
 

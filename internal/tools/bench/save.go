@@ -23,7 +23,11 @@ func (l *eventLog) requests(windows []window, classes []Class) (all []request) {
 		}
 	}
 	for _, o := range l.dashboards {
-		add(o.attempt, classes[o.class].String())
+		class := classes[o.class].String()
+		if o.refresh {
+			class = "refresh " + class
+		}
+		add(o.attempt, class)
 	}
 	for _, w := range l.writes {
 		add(w.attempt, "writes")

@@ -29,10 +29,15 @@ type Window struct {
 	Dashboards Views   `json:"dashboards"`
 	Classes    []Views `json:"classes,omitempty"`
 	Burst      Views   `json:"burst,omitzero"` // these are in their classes too
-	// CPUPerDashboard is the CPU-seconds of all nodes, live writes included, for each answered dashboard.
+	// CPUPerDashboard is the CPU-seconds of all nodes, live writes and refreshes included, for each answered dashboard.
 	CPUPerDashboard float64 `json:"cpu_s_per_dashboard,omitempty"`
 	// ReadBytesPerDashboard is what all nodes read from disk for each cold dashboard.
 	ReadBytesPerDashboard float64 `json:"read_bytes_per_dashboard,omitempty"`
+
+	// Refreshes are those of the live boards, and are not among the dashboards.
+	Refreshes      Views   `json:"refreshes,omitzero"`
+	RefreshClasses []Views `json:"refresh_classes,omitempty"`
+	CPUPerRefresh  float64 `json:"cpu_s_per_refresh,omitempty"` // if there were no dashboards
 
 	Writes       Waits   `json:"writes"`
 	Points       int64   `json:"points_written"`
@@ -94,6 +99,15 @@ func summarizeViews(name string, all []opened, keep func(opened) bool) Views {
 	return v
 }
 
+func summarizeClasses(views []opened, classes []Class) (all Views, each []Views) {
+	for k, class := range classes {
+		if v := summarizeViews(class.String(), views, func(o opened) bool { return o.class == k }); v.Count > 0 {
+			each = append(each, v)
+		}
+	}
+	return summarizeViews("all", views, func(opened) bool { return true }), each
+}
+
 // summarize returns the figures of windows[i].
 func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
 	l.mu.Lock()
@@ -101,12 +115,19 @@ func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
 	in := windows[i]
 	w := Window{Name: in.name, Start: in.start, Seconds: in.end.Sub(in.start).Seconds(), Usage: in.usage, Points: in.bulkPoints}
 
-	views := slices.DeleteFunc(slices.Clone(l.dashboards), func(o opened) bool { return windowOf(windows, o.attempt) != i })
-	w.Dashboards = summarizeViews("all", views, func(opened) bool { return true })
-	for k, class := range classes {
-		if v := summarizeViews(class.String(), views, func(o opened) bool { return o.class == k }); v.Count > 0 {
-			w.Classes = append(w.Classes, v)
+	var views, refreshes []opened
+	for _, o := range l.dashboards {
+		switch {
+		case windowOf(windows, o.attempt) != i:
+		case o.refresh:
+			refreshes = append(refreshes, o)
+		default:
+			views = append(views, o)
 		}
+	}
+	w.Dashboards, w.Classes = summarizeClasses(views, classes)
+	if len(refreshes) > 0 {
+		w.Refreshes, w.RefreshClasses = summarizeClasses(refreshes, classes)
 	}
 	if v := summarizeViews("burst", views, func(o opened) bool { return o.burst }); v.Count > 0 {
 		w.Burst = v
@@ -125,7 +146,9 @@ func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
 		}
 	}
 	w.Writes = summarizeWaits(writes)
-	if len(views) == 0 && w.Usage.CPUSeconds > 0 {
+	if len(views) == 0 && len(refreshes) > 0 {
+		w.CPUPerRefresh = w.Usage.CPUSeconds / float64(len(refreshes))
+	} else if len(views) == 0 && w.Usage.CPUSeconds > 0 {
 		w.PointsPerCPU = float64(w.Points) / w.Usage.CPUSeconds
 	}
 	return w

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // patience is how long a viewer waits before it counts a dashboard as failed.
@@ -99,16 +100,11 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 }
 
 func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked bool, panels int) (client.Cost, error) {
-	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, JSON: r.JSON, Discard: !checked}
+	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, JSON: r.JSON, Arrow: r.Arrow, Discard: !checked}
 	req.Selectors, req.Start, req.End = []string{panel.selector(r.Fleet)}, client.Nanos(d.start), client.Nanos(d.end)
 	var claims []claim
 	if checked {
-		for _, i := range panel.series(r.Fleet) {
-			device := i / r.Fleet.Fields()
-			c := claim{series: i, start: d.start, end: d.end, ackedUntil: r.ackedUntil(device)}
-			c.holed = r.Traffic == Posts && flaky(device) && c.ackedUntil < c.end
-			claims = append(claims, c)
-		}
+		claims = r.claimsOf(d, panel, r.Method)
 	}
 	answer, err := r.target.Chart(ctx, req)
 	if err != nil {
@@ -119,6 +115,17 @@ func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked b
 		r.checker.keep(claims, answer.Lines, (r.CheckSeries+panels-1)/panels)
 	}
 	return answer.Cost, nil
+}
+
+// claimsOf returns what an answer must say of each of a panel's series, if it is asked for now.
+func (r *run) claimsOf(d dashboard, panel board, method chart.Method) (claims []claim) {
+	for _, i := range panel.series(r.Fleet) {
+		device := i / r.Fleet.Fields()
+		c := claim{series: i, method: method, start: d.start, end: d.end, ackedUntil: r.ackedUntil(device)}
+		c.holed = r.Traffic == Posts && flaky(device) && c.ackedUntil < c.end
+		claims = append(claims, c)
+	}
+	return claims
 }
 
 // ackedUntil returns the time before which a device's points are known to be stored.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -128,14 +129,14 @@ func (w *workload) drawClass() int {
 	return class
 }
 
+// board returns the board of a rank, at its class's width.
+func (w *workload) board(class int, rank uint64) board {
+	return newBoard(w.fleet, rank, cmp.Or(w.classes[class].Series, widths[rank%uint64(len(widths))]))
+}
+
 // draw returns a dashboard of a class within [first, last).
 func (w *workload) draw(class int, first, last int64, live bool) dashboard {
-	c, rank := w.classes[class], w.ranks.Uint64()
-	width := c.Series
-	if width == 0 {
-		width = widths[rank%uint64(len(widths))]
-	}
-	d := dashboard{class: class, board: newBoard(w.fleet, rank, width)}
+	c, d := w.classes[class], dashboard{class: class, board: w.board(class, w.ranks.Uint64())}
 	if d.start, d.end = c.DrawRange(first, last); live && w.Float64() < liveShare {
 		d.start, d.end = last-(d.end-d.start), last
 	}

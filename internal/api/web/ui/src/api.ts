@@ -1,7 +1,7 @@
-// The node's HTTP API. Charts come as Arrow, whose columns hold nanoseconds exactly and need no parsing.
-import { tableFromIPC } from "@uwdata/flechette";
+// The node's HTTP API.
 import { setClock } from "./clock";
-import type { Line, Series } from "./series";
+import { type Chart, COMPACT_TYPE, describe, readChart } from "./compact";
+import type { Series } from "./series";
 import type { Range } from "./time";
 import { currentToken, replaceToken } from "./token";
 
@@ -17,12 +17,11 @@ export interface Question {
   method: string;
   points: number;
   gaps?: bigint;
+  align?: boolean;
   snapshot?: string;
 }
 
-export interface Answer extends Range {
-  snapshot: string;
-  lines: Line[];
+export interface Answer extends Chart {
   /** From the request to the last byte. */
   millis: number;
   headers: Headers;
@@ -42,23 +41,13 @@ export class Refusal extends Error {
   }
 }
 
-export async function fetchChart(question: Question, signal: AbortSignal): Promise<Answer> {
-  const fields = Object.entries(question)
+/** With a chart that it held before, the node may send only the difference. */
+export async function fetchChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
+  const fields = Object.entries({ ...question, held: held && describe(held) })
     .filter(([, value]) => value !== undefined)
     .map(([key, value]) => `"${key}":${typeof value === "bigint" ? value : JSON.stringify(value)}`);
   const { body, headers, millis } = await send("chart", signal, `{${fields.join(",")}}`);
-  const table = tableFromIPC(body, { useBigIntTimestamp: true, useMap: true });
-  const metadata = (key: string) => table.schema.metadata?.get(key) ?? "";
-  const lines = table.toArray().map((row) => ({
-    name: row.name,
-    labels: row.labels,
-    rawPoints: row.raw_points,
-    t: row.t,
-    v: row.v,
-    gaps: { t: row.gap_t ?? new BigInt64Array(), v: row.gap_v ?? new Float64Array() },
-  }));
-  const [start, end] = [BigInt(metadata("start")), BigInt(metadata("end"))];
-  return { snapshot: metadata("snapshot"), start, end, lines, millis, headers };
+  return { ...readChart(new Uint8Array(body), held), millis, headers };
 }
 
 /** The series that match any selector, or all series if there is none. */
@@ -94,7 +83,7 @@ async function send(path: string, signal: AbortSignal, chart?: string) {
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
     if (chart) {
       headers.set("Content-Type", "application/json");
-      headers.set("Accept", "application/vnd.apache.arrow.stream");
+      headers.set("Accept", COMPACT_TYPE);
     }
     const began = performance.now();
     let response: Response;

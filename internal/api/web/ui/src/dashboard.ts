@@ -143,7 +143,9 @@ export class Dashboard {
     }
     for (const panel of panels) panel.wait(state);
     const questions = panels.map((panel) => questionFor(panel.text, view, range));
-    const answers = askTogether(questions, (question) => fetchChart(question, signal));
+    const answers = askTogether(questions, (question, i) =>
+      fetchChart(question, signal, view.live ? panels[i]!.held : undefined),
+    );
     const progress: Progress = { shown: 0, failed: 0 };
     const shown = panels.map(async (panel, i) => {
       try {
@@ -180,6 +182,8 @@ function questionFor(text: string, view: View, range: Range): Question {
     end: bound(view.to, range.end),
     method: view.live && view.method === "lttb" ? "lttb-time" : view.method,
     points: POINTS,
+    // Columns that slide with the clock would shimmer, and share nothing with the last refresh.
+    align: (view.live > 0 && view.method === "m4") || undefined,
     gaps: clamp(gapThreshold(view.gaps, range.end - range.start)) || undefined,
   };
 }

@@ -2,6 +2,7 @@
 import { formatValue } from "./csv";
 import type { Trace } from "./gaps";
 import type { Frame } from "./paint";
+import { upTo } from "./series";
 import { timeAt, timePosition, type ValueScale } from "./ticks";
 import { DAY, formatTime, MINUTE, type Range, SECOND } from "./time";
 
@@ -16,20 +17,9 @@ export interface Spot {
   top: number;
 }
 
-/** The number of points before t. */
-function rank(trace: Trace, t: bigint): number {
-  let before = 0;
-  for (let end = trace.t.length; before < end; ) {
-    const middle = (before + end) >> 1;
-    if (trace.t[middle]! < t) before = middle + 1;
-    else end = middle;
-  }
-  return before;
-}
-
 /** The point nearest in time to t. There is none if t lies well inside an outage, or well outside the trace. */
 export function pointNear(trace: Trace, t: bigint, range: Range): number | undefined {
-  const after = rank(trace, t);
+  const after = upTo(trace, t - 1n);
   const distance = (i: number) => (trace.t[i]! < t ? t - trace.t[i]! : trace.t[i]! - t);
   const sides = [after - 1, after].filter((i) => i >= 0 && i < trace.t.length);
   const nearest = sides.length === 2 && distance(after) < distance(after - 1) ? after : sides[0];
@@ -58,7 +48,7 @@ export function spotNear(
     };
     const near = pointNear(trace, t, range);
     if (near !== undefined) consider(near);
-    for (let i = rank(trace, from); i < trace.t.length && trace.t[i]! <= to; i++) consider(i);
+    for (let i = upTo(trace, from - 1n); i < trace.t.length && trace.t[i]! <= to; i++) consider(i);
   }
   return spot;
 }

@@ -26,6 +26,8 @@ export interface PanelActions {
 
 export class Panel {
   readonly root = element("section", { className: "panel" });
+  /** The last answer, which a refresh builds on. */
+  held?: Answer;
   paces = new Paces();
   private readonly cost = element("span", { className: "cost" });
   private readonly legend = element("div", { className: "legend" });
@@ -65,6 +67,7 @@ export class Panel {
   }
 
   show(answer: Answer, view: View, method: string): void {
+    this.held = answer;
     this.replace("ready", answer, answer.lines, view);
     const sum = (count: (line: Line) => number) => answer.lines.reduce((sum, line) => sum + count(line), 0);
     const [raw, shown] = [sum((line) => line.rawPoints), sum((line) => line.t.length)];

@@ -8,7 +8,10 @@ const HEAD_START_MS = 250;
  * question's. A panel that fails or is slow must not hold up the rest, so the next one starts without it, and
  * whichever loses the race asks again.
  */
-export function askTogether(questions: Question[], ask: (question: Question) => Promise<Answer>): Promise<Answer>[] {
+export function askTogether(
+  questions: Question[],
+  ask: (question: Question, index: number) => Promise<Answer>,
+): Promise<Answer>[] {
   let first: Answer | undefined;
   let turn: Promise<unknown> = Promise.resolve();
   let announce = () => {};
@@ -16,19 +19,19 @@ export function askTogether(questions: Question[], ask: (question: Question) => 
     announce = resolve;
   });
 
-  const answer = async (question: Question): Promise<Answer> => {
+  const answer = async (question: Question, index: number): Promise<Answer> => {
     if (!first) {
-      const own = await ask(question);
+      const own = await ask(question, index);
       first ??= own;
       announce();
       if (own.snapshot === first.snapshot && own.start === first.start && own.end === first.end) return own;
     }
-    return ask({ ...question, snapshot: first.snapshot, start: first.start, end: first.end });
+    return ask({ ...question, snapshot: first.snapshot, start: first.start, end: first.end }, index);
   };
 
-  return questions.map((question) => {
+  return questions.map((question, index) => {
     const started = Promise.race([turn, announced]);
-    const result = started.then(() => answer(question));
+    const result = started.then(() => answer(question, index));
     const overdue = started.then(() => new Promise((resolve) => setTimeout(resolve, HEAD_START_MS)));
     turn = Promise.race([result.catch(() => {}), overdue]);
     return result;

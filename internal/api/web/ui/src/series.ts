@@ -17,6 +17,17 @@ export interface Line extends Series, Points {
   gaps: Points;
 }
 
+/** The number of points at or before t. */
+export function upTo(points: Points, t: bigint): number {
+  let count = 0;
+  for (let end = points.t.length; count < end; ) {
+    const middle = (count + end) >> 1;
+    if (points.t[middle]! <= t) count = middle + 1;
+    else end = middle;
+  }
+  return count;
+}
+
 const PLAIN = /^[a-zA-Z_]\w*$/;
 /** Words that a selector's parser may take for a number or an operator. */
 const RESERVED = /^(inf|nan|with|and|or|unless|if|ifnot|default|atan2|offset|bool)$/i;

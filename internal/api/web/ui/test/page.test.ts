@@ -3,9 +3,10 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
 import type { Browser, Page, Request } from "playwright-core";
+import { type Chart, COMPACT_TYPE, describe, readChart } from "../src/compact";
 import { findOutages, longestUsual } from "../src/outages";
 import type { Line } from "../src/series";
-import { formatTime, HOUR, parseTime } from "../src/time";
+import { ALL_TIME, formatTime, HOUR, parseTime } from "../src/time";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 const SECOND = 1_000_000_000n;
@@ -479,6 +480,76 @@ test("the page finds the outages that the API's auto does", async () => {
     (await ask("auto")).map((line) => line.gaps.t),
   );
 });
+
+test("a compact answer has the points of JSON, bit for bit", async () => {
+  const kinds = [
+    (i: number) => Math.fround(Math.sin(i)),
+    (i: number) => Math.fround((i % 97) / 10),
+    (i: number) => (i % 3 ? -i / 100 : 3e38),
+  ];
+  await write(
+    cluster,
+    kinds.flatMap((kind, id) => repeat(600, (i) => `kinds,id=${id} x=${kind(i)} ${second(i * i) + BigInt(i ** 3)}`)),
+  );
+  const body = JSON.stringify({
+    series: ['{__name__!="",turbine=""}'],
+    start: String(ALL_TIME.start),
+    end: String(ALL_TIME.end),
+    gaps: "1h",
+  });
+  const ask = (Accept: string) => fetch(`${cluster.url}/api/v1/chart`, { method: "POST", body, headers: { Accept } });
+  const { lines } = readChart(new Uint8Array(await (await ask(COMPACT_TYPE)).arrayBuffer()));
+  const { series } = JSON.parse(
+    (await (await ask("application/json")).text()).replace(/(?<=[[,])\d{19}(?=[\],])/g, '"$&"'),
+  );
+  assert.ok(lines.length > 10);
+  assert.deepEqual(
+    lines.map((line) => [line.name, line.rawPoints, [...line.t].map(String), [...line.v], [...line.gaps.v]]),
+    series.map((s: { name: string; raw_points: number; t: string[]; v: number[]; gaps: { v: number[] }[] }) => [
+      s.name,
+      s.raw_points,
+      s.t,
+      s.v,
+      s.gaps.flatMap((gap) => gap.v),
+    ]),
+  );
+});
+
+for (const method of ["lttb", "m4"]) {
+  pageTest(`a live ${method} view is patched into what a fresh answer has`, async (page) => {
+    const began = BigInt(Date.now() - 70_000) * 1_000_000n;
+    const out = (i: number) => i % 900 > 880;
+    const reading = (i: number) => `live,kind=${method} hum=${(i * i) % 101} ${began + BigInt(i) * 10_000_000n}`;
+    await write(
+      cluster,
+      repeat(20_000, (i) => (out(i) ? "" : reading(i))),
+    );
+    await page.goto(`/#${panel(`hum{kind="${method}"}`)}&from=now-1m&live=1&method=${method}`);
+    let [chart, patches] = [undefined as Chart | undefined, 0];
+    while (patches < 3) {
+      const response = await page.waitForResponse("**/chart");
+      const question = response.request().postDataJSON();
+      if (question.held && !chart) continue;
+      patches += Number(response.headers()["x-shardline-patched"]);
+      if (chart) assert.equal(question.held, describe(chart));
+      chart = readChart(await response.body(), chart);
+      const again = {
+        ...question,
+        held: undefined,
+        start: String(chart.start),
+        end: String(chart.end),
+        snapshot: chart.snapshot,
+      };
+      const fresh = await fetch(`${cluster.url}/api/v1/chart`, {
+        method: "POST",
+        body: JSON.stringify(again),
+        headers: { Accept: COMPACT_TYPE },
+      });
+      assert.deepEqual(chart.lines, readChart(new Uint8Array(await fresh.arrayBuffer())).lines);
+      assert.ok(chart.lines[0]!.gaps.t.length > 0);
+    }
+  });
+}
 
 // This one is last, because it breaks the cluster.
 pageTest("an unavailable answer replaces the chart with the missing ranges", async (page) => {

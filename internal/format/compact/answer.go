@@ -1,0 +1,133 @@
+package compact
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// ContentType names a compact answer in HTTP.
+const ContentType = "application/vnd.shardline.chart"
+
+const magic = "SHC\x01"
+
+// appendBasis writes the start of an answer, which is also the start of what a client says it holds.
+func appendBasis(dst []byte, b *chart.Basis) []byte {
+	dst = appendText(appendText(append(dst, magic...), b.Snapshot), string(b.Method))
+	for _, x := range [...]int64{b.Start, b.End, int64(b.Points), b.GapNanos} {
+		dst = appendNumber(dst, x)
+	}
+	return dst
+}
+
+func (r *reader) basis() chart.Basis {
+	if string(r.take(len(magic))) != magic {
+		r.fail()
+	}
+	return chart.Basis{
+		Snapshot: r.text(), Method: chart.Method(r.text()), Start: r.number(), End: r.number(), Points: int(r.number()), GapNanos: r.number(),
+	}
+}
+
+// Encoder writes an answer a line at a time.
+type Encoder struct {
+	origin  int64
+	gaps    bool
+	patched int // one more than the held line that was patched last
+	t       []int64
+	v       []float64
+}
+
+// AppendHeader begins an answer of so many lines.
+func (e *Encoder) AppendHeader(dst []byte, b *chart.Basis, lines int) []byte {
+	*e = Encoder{origin: Origin(b.Start), gaps: b.GapNanos != 0}
+	return appendCount(appendBasis(dst, b), lines)
+}
+
+// AppendLine adds the next line.
+func (e *Encoder) AppendLine(dst []byte, l *chart.Line) []byte {
+	if p := l.Patch; p != nil {
+		dst, e.patched = appendNumber(dst, int64(p.Of+1-e.patched)), p.Of+1
+	} else {
+		dst = appendSeries(binary.AppendUvarint(append(dst, 0), l.Key), l.Series)
+	}
+	if dst = binary.AppendUvarint(dst, uint64(l.RawPoints)); l.Packed != nil {
+		dst = append(dst, l.Packed...)
+	} else {
+		dst = AppendPoints(dst, e.origin, l.T, l.V)
+	}
+	if p := l.Patch; p != nil {
+		dst = AppendPoints(appendNumber(dst, p.Until-e.origin), p.Until, p.T, p.V)
+	}
+	if !e.gaps {
+		return dst
+	}
+	e.t, e.v = e.t[:0], e.v[:0]
+	for _, g := range l.Gaps {
+		e.t, e.v = append(e.t, g.BeforeT, g.AfterT), append(e.v, g.BeforeV, g.AfterV)
+	}
+	return AppendPoints(dst, e.origin, e.t, e.v)
+}
+
+func appendSeries(dst []byte, s series.Series) []byte {
+	dst = appendCount(appendText(dst, s.Name), strings.Count(s.Device, "\xff")/2)
+	for name, value := range series.Labels(s.Device) {
+		dst = appendText(appendText(dst, name), value)
+	}
+	return dst
+}
+
+// Answer is an answer that is known to be well formed. Its points are still encoded, and share its memory.
+type Answer struct {
+	chart.Basis
+	Lines []Line
+}
+
+// Line is a whole line, or the difference from a held one as chart.Patch describes it.
+type Line struct {
+	Of        int // the held line that it patches, or -1
+	Key       uint64
+	Name      string
+	Labels    map[string]string
+	RawPoints int64
+	Points    Points // from the Origin of the answer's start, like Gaps
+	Until     int64
+	Tail      Points // from Until
+	Gaps      Points // the points before and after each
+}
+
+// Parse reads an answer to a client that holds so many lines. No two patches are of the same one.
+func Parse(data []byte, held int) (*Answer, error) {
+	r := &reader{rest: data}
+	a := &Answer{Basis: r.basis()}
+	const leastLine = 5 // bytes
+	count, patched, used := r.count(1), int64(0), make([]bool, held)
+	a.Lines = make([]Line, 0, min(count, len(data)/leastLine))
+	for len(a.Lines) < count && !r.bad {
+		l := Line{Of: -1}
+		if step := r.number(); step == 0 {
+			l.Key, l.Name, l.Labels = r.uvarint(), r.text(), map[string]string{}
+			for range r.count(1) {
+				name := r.text()
+				l.Labels[name] = r.text()
+			}
+		} else if patched += step; patched < 1 || patched > int64(held) || used[patched-1] {
+			r.fail()
+		} else {
+			l.Of, used[patched-1] = int(patched-1), true
+		}
+		if l.RawPoints, l.Points = int64(r.uvarint()), r.points(); l.Of >= 0 {
+			l.Until, l.Tail = Origin(a.Start)+r.number(), r.points()
+		}
+		if a.GapNanos != 0 {
+			l.Gaps = r.points()
+		}
+		if l.Gaps.Len()%2 != 0 || l.Of >= 0 && l.Points.Len() == 0 {
+			r.fail()
+		}
+		a.Lines = append(a.Lines, l)
+	}
+	return a, r.end()
+}

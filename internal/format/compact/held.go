@@ -1,0 +1,87 @@
+package compact
+
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// MaxMarks is the most marks that a held line may have.
+const MaxMarks = 63
+
+// Any of a line's points will do as marks. Those near its start are where a new walk is looked for to meet it, and
+// those near its end are where one can be resumed, so both thin out as that grows less likely. They count from either end.
+var (
+	frontMarks = [...]int{0, 2, 5, 14, 60, 300}
+	backMarks  = [...]int{300, 20, 3, 2, 0}
+)
+
+// AppendMarks appends the marks of a line whose points have these times.
+func AppendMarks(dst, t []int64) []int64 {
+	next := 0
+	for _, i := range frontMarks {
+		if i == 0 && len(t) > 0 || i < len(t)/2 {
+			dst, next = append(dst, t[i]), i+1
+		}
+	}
+	for _, back := range backMarks {
+		if i := len(t) - 1 - back; i >= next {
+			dst = append(dst, t[i])
+		}
+	}
+	return dst
+}
+
+// AppendHeldHeader begins what a client holds, which is so many lines of an answer.
+func AppendHeldHeader(dst []byte, b *chart.Basis, lines int) []byte {
+	return appendCount(appendBasis(dst, b), lines)
+}
+
+// AppendHeldLine adds the next of them.
+func AppendHeldLine(dst []byte, b *chart.Basis, l *chart.HeldLine) []byte {
+	head := byte(len(l.Marks) << 1)
+	if l.RawPoints {
+		head |= 1
+	}
+	if dst = append(binary.AppendUvarint(dst, l.Key), head); len(l.Marks) == 0 {
+		return dst
+	}
+	var unit uint64
+	for i, t := range l.Marks[1:] {
+		unit = gcd(uint64(t-l.Marks[i]), unit)
+	}
+	dst = appendNumber(appendNumber(dst, l.Marks[0]-Origin(b.Start)), int64(unit))
+	for i, t := range l.Marks[1:] {
+		dst = binary.AppendUvarint(dst, uint64(t-l.Marks[i])/unit)
+	}
+	return dst
+}
+
+// ParseHeld reads what a client holds, of at most maxLines lines. The marks that it returns ascend within the held range.
+func ParseHeld(data []byte, maxLines int) (*chart.Held, error) {
+	r := &reader{rest: data}
+	h := &chart.Held{Basis: r.basis()}
+	count := r.count(1)
+	if count > maxLines || h.Start >= h.End {
+		return nil, ErrMalformed
+	}
+	h.Lines = make([]chart.HeldLine, count)
+	marks := make([]int64, 0, min(len(r.rest), count*(len(frontMarks)+len(backMarks))))
+	for i := range h.Lines {
+		key, head, from := r.uvarint(), r.byte(), len(marks)
+		var t, unit int64
+		for k := range int(head >> 1) {
+			if k == 0 {
+				t, unit = Origin(h.Start)+r.number(), r.number()
+			} else {
+				t += unit * int64(r.uvarint())
+			}
+			if r.bad || k == MaxMarks || t < h.Start || t >= h.End || k > 0 && t <= marks[len(marks)-1] {
+				return nil, ErrMalformed
+			}
+			marks = append(marks, t)
+		}
+		h.Lines[i] = chart.HeldLine{Key: key, RawPoints: head&1 != 0, Marks: marks[from:len(marks):len(marks)]}
+	}
+	return h, r.end()
+}

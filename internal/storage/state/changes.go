@@ -1,0 +1,91 @@
+package state
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/format/packed"
+)
+
+// Outline is how many points a stretch of a series has, and when the first and the last are.
+type Outline struct{ First, Last, Count int64 }
+
+func (o *Outline) add(first, last int64, count int) {
+	if o.Count == 0 {
+		o.First, o.Last = first, last
+	}
+	*o = Outline{min(o.First, first), max(o.Last, last), o.Count + int64(count)}
+}
+
+// compare sets a view's UnchangedBefore, which may be earlier than it need be. runs are all of the record's that
+// reach into the span. It reports whether it has set Outline too, so that no point need be decoded.
+//
+// Points change in three ways, and the state remembers each at least while Since is not below the floor:
+//
+//	written, and still unsealed   the head has each point's index
+//	sealed or loaded in bulk      the file counts from an index after Since, and stays though a merge replaces it
+//	erased                        the tombstone has its index
+//
+// Below the floor, a merged file stands for the newest of its inputs, and the last delete for all tombstones.
+func (rd *reading) compare(view *View, r *record, runs []run) (outlined bool) {
+	since, first := rd.sel.Since, view.First
+	forgotten := since < rd.s.Floor
+	if since > rd.index || forgotten && rd.s.LastDelete > since {
+		view.UnchangedBefore = math.MinInt64
+		return false
+	}
+	outline, before := r.head.outline(first, rd.sel.Last, since, rd.index)
+	outlined = len(r.tombstones) == 0
+	for _, run := range runs {
+		if run.file.mayHavePointsAfter(since, forgotten) {
+			before = min(before, run.First)
+		}
+		outlined = outlined && run.Last < outline.First && !rd.inHead(run.file)
+	}
+	for i := range r.tombstones {
+		// A tombstone after the read's index has taken from the head points that the read still sees.
+		t := &r.tombstones[i]
+		if t.Index > since && t.Last >= first && (t.First > first || t.Index > rd.index) {
+			before = min(before, t.First)
+		}
+	}
+	if view.UnchangedBefore = before; outlined {
+		view.Outline = outline
+	}
+	return outlined
+}
+
+// mayHavePointsAfter reports whether the file may have points that were written after an index. It passes over
+// a merged file unless its inputs may have been forgotten.
+func (f *file) mayHavePointsAfter(index uint64, forgotten bool) bool {
+	if merged := f.Added < f.From; merged {
+		return forgotten && f.Added > index
+	}
+	return f.From > index
+}
+
+// outline is of the points in [first, last] that were written by index upTo. earliestNew is the first time among
+// those written after index since, which is no later than upTo.
+func (h *head) outline(first, last int64, since, upTo uint64) (o Outline, earliestNew int64) {
+	w := h.walk(first, last)
+	for len(w.marks) > 0 && w.marks[0].index <= since && w.marks[0].first >= first && w.marks[0].latest <= last {
+		m := &w.marks[0]
+		o.add(m.first, m.latest, m.points)
+		w.walkState, w.marks = m.walkState, w.marks[1:]
+	}
+	for earliestNew = math.MaxInt64; w.next() && w.index <= upTo; {
+		from, to, count := w.times.First, w.lastTime, w.times.N
+		if from < first || to > last {
+			var block [packed.BlockLen]int64
+			t := w.times.Append(block[:0])
+			i, j := span(t, first, last)
+			if i >= j {
+				continue
+			}
+			from, to, count = t[i], t[j-1], j-i
+		}
+		if o.add(from, to, count); w.index > since {
+			earliestNew = min(earliestNew, from)
+		}
+	}
+	return o, earliestNew
+}

@@ -1,0 +1,84 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// keptWhole is how many boards there are for each that keeps its values, and can be checked. The others keep only
+// times, which is all that a refresh needs.
+const keptWhole = 16
+
+// liveBoard is a dashboard that stays open, and follows the present.
+type liveBoard struct {
+	dashboard
+	length int64
+	whole  bool
+	held   client.Chart
+}
+
+// keepBoards opens the boards, a few at a time, and returns once all are open. Each is then refreshed at its own
+// phase of the period, until stop is called.
+func (r *run) keepBoards(ctx context.Context) (stop func()) {
+	running, cancel := context.WithCancel(ctx)
+	var boards, opening sync.WaitGroup
+	turns := make(chan struct{}, r.Workers)
+	w := newWorkload(r.Fleet, r.Classes)
+	for rank := 0; rank < r.Boards && ctx.Err() == nil; rank++ {
+		b := &liveBoard{whole: w.IntN(keptWhole) == 0 || rank < keptWhole}
+		b.class = w.drawClass()
+		b.board = w.board(b.class, uint64(rank))
+		b.start, b.end = r.Classes[b.class].DrawRange(0, int64(r.Classes[b.class].Range))
+		b.length = b.end - b.start
+		turns <- struct{}{}
+		opening.Add(1)
+		boards.Go(func() {
+			b.due = time.Now()
+			r.refresh(ctx, b)
+			<-turns
+			opening.Done()
+			for b.due = time.Now().Add(rand.N(r.RefreshEvery)); sleepUntil(running, b.due); b.due = b.due.Add(r.RefreshEvery) {
+				r.refresh(ctx, b)
+			}
+		})
+		r.progress(float64(rank+1) / float64(r.Boards))
+	}
+	opening.Wait()
+	return func() {
+		cancel()
+		boards.Wait()
+	}
+}
+
+// refresh brings a board up to when it is due, and logs its wait from then.
+func (r *run) refresh(ctx context.Context, b *liveBoard) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	req := &client.ChartRequest{Method: client.LTTBTime, Points: r.Points, Discard: !b.whole}
+	if r.Method == chart.M4 {
+		req.Method, req.Align = client.M4, true
+	}
+	b.start, b.end = b.due.UnixNano()-b.length, b.due.UnixNano()
+	req.Selectors, req.Start, req.End = []string{b.board.selector(r.Fleet)}, client.Nanos(b.start), client.Nanos(b.end)
+	result := opened{class: b.class, refresh: b.held.Snapshot != "", series: len(b.board.devices) * len(b.board.fields)}
+	var claims []claim
+	if b.whole && r.checker.wants(len(r.Classes)+b.class) {
+		claims = r.claimsOf(b.dashboard, b.board, chart.Method(req.Method))
+	}
+	result.err = r.target.Refresh(ctx, &b.held, req)
+	result.due, result.done = b.due, time.Now()
+	result.cost.add(b.held.Cost)
+	r.log.addDashboard(result)
+	if claims == nil || result.err != nil {
+		return
+	}
+	for i := range claims {
+		claims[i].start, claims[i].end = b.held.Start, b.held.End
+	}
+	r.checker.keep(claims, b.held.Lines, r.CheckSeries)
+}
