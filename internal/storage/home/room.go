@@ -2,7 +2,6 @@ package home
 
 import (
 	"context"
-	"maps"
 	"sync"
 	"time"
 
@@ -97,78 +96,4 @@ func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
 		return state.Spread{}
 	}
 	return r.state.Spread(part, slice, first, last, r.indexLimit())
-}
-
-func sealBytes(windows, runs int) int64 {
-	return int64(windows)*state.FileBytes + int64(runs)*state.SealRunBytes
-}
-
-// scatter is what the head's points far from the present will add to the manifest. A point takes 8 bytes in the
-// head, but alone in its window it becomes a file. Only the leader counts, so a new one starts from zero.
-type scatter struct {
-	mu      sync.Mutex
-	windows map[int64]struct{}
-	runs    int
-	lasting int64                          // of their bytes, those that compaction will not give back
-	sealing struct{ bytes, lasting int64 } // of the seal in progress
-	crowded bool                           // a part waits for a seal
-}
-
-// reserve counts a part, if the manifest has room for it beside the others that await a seal. A device's
-// share is judged by its files, so new windows that are not yet in files may take only a quarter of what is free.
-func (r *replica) reserve(spread *state.Spread) bool {
-	if spread.Runs == 0 {
-		return true
-	}
-	room, series, s := r.indexLimit()*9/8-r.state.IndexBytes(), r.state.SeriesCount(), &r.scatter
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	waiting, lasting := s.sealing.bytes+s.bytes(series), s.sealing.lasting+s.lasting
-	if waiting > 0 && waiting+sealBytes(len(spread.Windows), spread.Runs) > room ||
-		lasting > 0 && spread.Lasting > 0 && lasting+spread.Lasting > spread.Free/4 {
-		s.crowded = true
-		return false
-	}
-	if s.windows == nil {
-		s.windows = map[int64]struct{}{}
-	}
-	maps.Copy(s.windows, spread.Windows)
-	s.runs += spread.Runs
-	s.lasting += spread.Lasting
-	return true
-}
-
-// bytes leaves out one run for each series, which every seal makes.
-func (s *scatter) bytes(series int) int64 {
-	if len(s.windows) <= 1 {
-		return 0
-	}
-	return sealBytes(len(s.windows), min(s.runs, series*(len(s.windows)-1)))
-}
-
-func (s *scatter) askForSeal() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.crowded = true
-}
-
-func (s *scatter) wantsSeal() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.crowded
-}
-
-func (s *scatter) beginSeal(series int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sealing.bytes += s.bytes(series)
-	s.sealing.lasting += s.lasting
-	s.windows, s.runs, s.lasting = nil, 0, 0
-}
-
-// endSeal follows a seal that has succeeded, whose files now count in the manifest.
-func (s *scatter) endSeal() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sealing.bytes, s.sealing.lasting, s.crowded = 0, 0, false
 }

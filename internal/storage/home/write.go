@@ -118,7 +118,7 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	}
 	entry := lookups.Write(header.ID, hits)
 	spread := r.spreadOf(part, lookups)
-	entry.MaxSeries, entry.Fair, entry.NoRoom = r.state.MaxSeries(lookups, r.indexLimit()), true, spread.NoRoom
+	entry.MaxSeries, entry.Fair, entry.NoRoom = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed()), true, spread.NoRoom
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {

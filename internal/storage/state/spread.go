@@ -6,15 +6,17 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Spread is where a part has points far from the present, and which of them the index has no room for.
 type Spread struct {
 	Windows map[int64]struct{}
-	Runs    int      // its series' windows
-	Lasting int64    // the bytes of those that are new, which no compaction gives back
-	Free    int64    // the bytes that the index had left for them
-	NoRoom  []uint32 // ordinals, ascending; the rest leaves these out
+	Runs    int                     // its series' windows
+	Lasting int64                   // the bytes of those that are new, which no compaction gives back
+	Taken   map[series.Device]int64 // the same, by device
+	Free    int64                   // the bytes that the index had left for them
+	NoRoom  []uint32                // ordinals, ascending; the rest leaves these out
 }
 
 // Spread describes the points of a part that lie outside [first, last], for an index of at most limit bytes.
@@ -54,10 +56,21 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread
 			}
 			spread.Windows[in.window] = struct{}{}
 			spread.Runs++
-			spread.Lasting += cost
+			spread.take(reader.Device, cost)
 		}
 	}
 	return spread
+}
+
+func (s *Spread) take(device []byte, bytes int64) {
+	if bytes == 0 {
+		return
+	}
+	if s.Taken == nil {
+		s.Taken = map[series.Device]int64{}
+	}
+	s.Taken[string(device)] += bytes
+	s.Lasting += bytes
 }
 
 // stretch is the places of a column's times that lie in one window.
