@@ -24,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/paged"
 )
 
 // world is real Engines on a simulated network, over a fixed data set.
@@ -227,7 +228,9 @@ type testStore struct{ *testNode }
 
 func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }
 
-func (n testStore) Read(_ context.Context, refs []cluster.FileRef, f func([]*slice.File) error) error {
+func (testStore) Disk() (time.Duration, bool) { return 0, false }
+
+func (n testStore) ReadFor(_ context.Context, _ paged.Task, refs []cluster.FileRef, f func([]*slice.File) error) error {
 	files := make([]*slice.File, len(refs))
 	for i, ref := range refs {
 		if n.damaged || n.w.lost[ref.ID] {

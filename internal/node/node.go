@@ -124,6 +124,7 @@ func Open(cfg Config) (*Node, error) {
 	dispatcher := scatter.New(cfg.Runtime, peers)
 	n.Store, err = holder.Open(holder.Config{
 		Scatter: dispatcher, Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
+		TableBytes: cfg.Memory.Tables,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
@@ -165,7 +166,7 @@ func Open(cfg Config) (*Node, error) {
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
-		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores,
+		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes),
 	})
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,

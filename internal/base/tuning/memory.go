@@ -18,6 +18,8 @@ type Shares struct {
 	Queries int64 // at most: plans and answers
 	Writes  int64 // at most: bodies of requests, and what they are parsed into
 	Buffers int64 // free ones, kept for reuse
+	Tasks   int64 // at most: the scratch memory of tasks that wait for the disk
+	Tables  int64 // at most: the kernel's page tables for mapped files
 	// Spare, if set, returns how much more the heap could hold at the latest garbage collection.
 	Spare func() int64
 }
@@ -30,6 +32,8 @@ func Split(memory int64) Shares {
 		Copies:  max(0, memory/8-fixed),
 		Queries: max(memory*5/24, min(memory/4, 128<<20)),
 		Writes:  memory / 5,
+		Tasks:   memory / 32,
+		Tables:  memory / 32,
 		Buffers: min(memory/16, 64<<20),
 	}
 }

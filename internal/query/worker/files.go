@@ -7,15 +7,24 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/storage/paged"
 )
+
+// coldCopyBytes is the longest run that a node gives away while it is short of cache. Memory then goes further if a
+// run is cached once, by its holder.
+const coldCopyBytes = 64 << 10
 
 func (w *Worker) serveCopy(ctx context.Context, req *wire.CopyRequest) (*wire.CopyReply, error) {
 	reply, room := &wire.CopyReply{Runs: make([][]byte, len(req.Series))}, req.MaxBytes
-	return reply, w.cfg.Store.Read(ctx, []cluster.FileRef{req.File}, func(files []*slice.File) error {
+	longest := room
+	if _, cold := w.cfg.Store.Disk(); cold {
+		longest = coldCopyBytes
+	}
+	return reply, w.cfg.Store.ReadFor(ctx, paged.Chore{Born: w.rt.Now()}, []cluster.FileRef{req.File}, func(files []*slice.File) error {
 		for i, id := range req.Series {
 			run, err := files[0].Run(id)
 			if err == nil {
-				reply.Runs[i], err = run.Extract(room)
+				reply.Runs[i], err = run.Extract(min(room, longest))
 			}
 			if err != nil {
 				return err

@@ -9,7 +9,6 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/base/buffers"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -22,6 +21,8 @@ import (
 const (
 	// threadWork is the least that is worth waking another core for.
 	threadWork = 4 * wire.ChunkWork
+	// TaskBytes is about the scratch memory of an open task.
+	TaskBytes = 512 << 10
 	// keptScratchBytes is the most scratch memory that is worth reusing.
 	keptScratchBytes = 1 << 20
 )
@@ -32,6 +33,7 @@ type workCall struct {
 	worker  *Worker
 	spec    *stitch.Spec
 	turn    *turn
+	crew    crew
 	runsAt  []int // where each task's runs begin, and where the last one's end
 	results []wire.Result
 }
@@ -43,11 +45,17 @@ type chunk struct {
 	out      [][]byte // holds its results' data
 }
 
+// sources is where a chunk's runs are.
+type sources struct {
+	refs  []cluster.FileRef
+	index []uint32      // in the request of each ref, ascending
+	files []*slice.File // of each ref
+	kept  []*cache.Copy // for each of the chunk's runs; nil if it is read from its file
+}
+
+// scratch is large, so only an open task has one.
 type scratch struct {
 	stitch.Worker
-	refs   []cluster.FileRef
-	files  []uint32      // the index in the request of each ref, ascending
-	kept   []*cache.Copy // for each of the chunk's runs; nil if it is read from its file
 	runs   []slice.Run
 	holes  []manifest.Holes // of each run, if any has some
 	ids    []uint32
@@ -55,7 +63,10 @@ type scratch struct {
 	values []float64
 }
 
-var scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+var (
+	sourcesPool = sync.Pool{New: func() any { return new(sources) }}
+	scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+)
 
 // serveWork answers steps, on as many cores as are free.
 func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error) {
@@ -65,30 +76,26 @@ func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error
 	}
 	call.spec, call.turn = call.Spec.Stitch(), w.turnOf(call.Ticket)
 	call.runsAt, call.results = make([]int, len(call.Tasks)+1), make([]wire.Result, len(call.Tasks))
-	var chunks []chunk
+	var chunks []*chunk
 	var total int64
 	for i := range call.Tasks {
 		t := &call.Tasks[i]
 		if n := len(chunks); n == 0 || chunks[n-1].work >= wire.ChunkWork || call.Tasks[i-1].Group != t.Group {
-			chunks = append(chunks, chunk{from: i})
+			chunks = append(chunks, &chunk{from: i})
 		}
-		c := &chunks[len(chunks)-1]
+		c := chunks[len(chunks)-1]
 		c.to, c.work, total = i+1, c.work+int64(t.Work), total+int64(t.Work)
 		call.runsAt[i+1] = call.runsAt[i] + t.Runs
 	}
 	w.cfg.Endpoint.Backlog.Add(total)
-	width := min(w.cfg.Cores, len(chunks), int(total/threadWork)+1)
-	_ = sched.Each(w.rt, len(chunks), width, func(i int) error {
-		defer w.cfg.Endpoint.Backlog.Add(-chunks[i].work)
-		call.runChunk(ctx, &chunks[i])
-		return nil
-	})
+	call.crew.call, call.crew.chunks = call, chunks
+	call.crew.run(ctx, max(1, min(w.cfg.Cores, len(chunks), int(total/threadWork)+1)))
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	r := call.turn.reply(call.results, width)
-	for i := range chunks {
-		r.Buffers = append(r.Buffers, chunks[i].out...)
+	r := call.turn.reply(call.results, call.crew.widest)
+	for _, c := range call.crew.chunks {
+		r.Buffers = append(r.Buffers, c.out...)
 	}
 	return r, nil
 }
@@ -125,38 +132,50 @@ func (call *workCall) runChunk(ctx context.Context, c *chunk) {
 }
 
 func (call *workCall) answer(ctx context.Context, c *chunk) error {
-	s := scratchPool.Get().(*scratch)
-	s.files, s.kept = s.files[:0], s.kept[:0]
+	src := sourcesPool.Get().(*sources)
+	defer sourcesPool.Put(src)
+	call.findSources(c, src)
+	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from}
+	// Files are opened before a core is taken, as they may have to be fetched.
+	err := call.worker.cfg.Store.ReadFor(ctx, sh, src.refs, func(files []*slice.File) error {
+		src.files = files
+		return sh.run(func() error { return call.answerTasks(ctx, sh, src) })
+	})
+	if errors.Is(err, slice.ErrDamaged) {
+		call.worker.cfg.Caches.Runs.Drop(src.kept)
+	}
+	clear(src.kept)
+	src.files = nil
+	return err
+}
+
+func (call *workCall) findSources(c *chunk, src *sources) {
+	src.index, src.kept, src.refs = src.index[:0], src.kept[:0], src.refs[:0]
 	for i := c.from; i < c.to; i++ {
 		for _, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
 			kept := call.worker.cfg.Caches.Runs.Find(&call.Files[file], call.Tasks[i].ID)
-			if s.kept = append(s.kept, kept); kept == nil {
-				s.files = append(s.files, file)
+			if src.kept = append(src.kept, kept); kept == nil {
+				src.index = append(src.index, file)
 			}
 		}
 	}
-	slices.Sort(s.files)
-	s.files, s.refs = slices.Compact(s.files), s.refs[:0]
-	for _, i := range s.files {
-		s.refs = append(s.refs, call.Files[i])
+	slices.Sort(src.index)
+	src.index = slices.Compact(src.index)
+	for _, i := range src.index {
+		src.refs = append(src.refs, call.Files[i])
 	}
-	// Files are opened before a core is taken, as they may have to be fetched.
-	err := call.worker.cfg.Store.Read(ctx, s.refs, func(files []*slice.File) error {
-		return call.turn.run(ctx, func() error {
-			heads, err := call.readHeads(ctx, c, s)
-			for i := c.from; i < c.to && err == nil; i++ {
-				if err = call.load(i, s, s.kept[call.runsAt[i]-call.runsAt[c.from]:], files, heads); err == nil {
-					err = call.answerTask(i, s, c)
-				}
-			}
-			return err
-		})
-	})
-	if errors.Is(err, slice.ErrDamaged) {
-		call.worker.cfg.Caches.Runs.Drop(s.kept)
+}
+
+func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) error {
+	s, c := scratchPool.Get().(*scratch), sh.chunk
+	heads, err := call.readHeads(ctx, c, s)
+	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
+		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
+		if err = call.load(sh.task, s, src, kept, heads); err == nil {
+			err = call.answerTask(sh.task, s, c)
+		}
 	}
 	if err == nil && s.ScratchBytes() <= keptScratchBytes {
-		clear(s.kept)
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Put(s)
 	}
@@ -205,7 +224,7 @@ func (call *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]ho
 }
 
 // load points the worker at task i's piece.
-func (call *workCall) load(i int, s *scratch, kept []*cache.Copy, files []*slice.File, heads []home.View) error {
+func (call *workCall) load(i int, s *scratch, src *sources, kept []*cache.Copy, heads []home.View) error {
 	t := &call.Tasks[i]
 	s.runs, s.holes = s.runs[:0], s.holes[:0]
 	for n, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
@@ -216,10 +235,10 @@ func (call *workCall) load(i int, s *scratch, kept []*cache.Copy, files []*slice
 			s.runs = append(s.runs, kept[n].Run)
 			continue
 		}
-		k, _ := slices.BinarySearch(s.files, file)
-		run, err := files[k].Run(t.ID)
+		k, _ := slices.BinarySearch(src.index, file)
+		run, err := src.files[k].Run(t.ID)
 		if err != nil {
-			return fmt.Errorf("file %v: %w", s.refs[k].ID, err)
+			return fmt.Errorf("file %v: %w", src.refs[k].ID, err)
 		}
 		s.runs = append(s.runs, run)
 	}

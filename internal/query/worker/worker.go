@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/paged"
 )
 
 // Home is what a Worker needs of a home.Service.
@@ -28,7 +29,8 @@ type Home interface {
 
 // Store is what a Worker needs of a holder.Store.
 type Store interface {
-	Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error
+	ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func(files []*slice.File) error) error
+	Disk() (backlog time.Duration, cold bool)
 	Has(id cluster.FileID) bool
 }
 
@@ -43,6 +45,8 @@ type Config struct {
 	Caches   cache.Caches
 	Metrics  prometheus.Registerer
 	Cores    int
+	// Tasks is how many may be open at once: on a core, or parked with their scratch memory until the disk answers.
+	Tasks int
 }
 
 // Worker answers gateways from the replicas and files on its node.
@@ -50,19 +54,23 @@ type Worker struct {
 	cfg   Config
 	rt    sched.Runtime
 	cores *admission.Gate
+	open  *admission.Gate // of tasks
 }
 
 // New returns a Worker that answers all nodes.
 func New(cfg Config) *Worker {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
-	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: newCoreGate(cfg.Runtime, cfg.Cores)}
+	cfg.Tasks = min(max(cfg.Tasks, 4*cfg.Cores), 32*cfg.Cores)
+	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: newCoreGate(cfg.Runtime, cfg.Cores), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
 	}, func() float64 {
 		_, waiters := w.cores.State()
-		return float64(waiters)
+		_, unopened := w.open.State()
+		return float64(waiters + unopened)
 	})
 	cfg.Endpoint.Queued = func() time.Duration { return w.cores.Wait() * time.Duration(cfg.Cores) }
+	cfg.Endpoint.Disk = cfg.Store.Disk
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
 	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)
@@ -71,7 +79,9 @@ func New(cfg Config) *Worker {
 }
 
 // Idle reports whether the worker holds nothing for any query.
-func (w *Worker) Idle() bool { return w.cores.Idle() && w.cfg.Endpoint.Backlog.Load() == 0 }
+func (w *Worker) Idle() bool {
+	return w.cores.Idle() && w.open.Idle() && w.cfg.Endpoint.Backlog.Load() == 0
+}
 
 // newCoreGate runs no more steps than there are cores, so that the process's spare threads are free for
 // writes and heartbeats.

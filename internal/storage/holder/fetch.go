@@ -133,7 +133,7 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 	return nil
 }
 
-func (s *Store) serveChunk(_ context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
+func (s *Store) serveChunk(ctx context.Context, _ cluster.NodeID, data []byte) ([]byte, error) {
 	var req chunkRequest
 	if _, err := req.UnmarshalMsg(data); err != nil {
 		return nil, err
@@ -153,7 +153,7 @@ func (s *Store) serveChunk(_ context.Context, _ cluster.NodeID, data []byte) ([]
 		return nil, err
 	}
 	chunk := make([]byte, req.Bytes)
-	_, err = file.ReadAt(chunk, req.Offset)
+	_, err = s.pager.ReadOnce(ctx, file, chunk, req.Offset)
 	return chunk, cmp.Or(err, file.Close())
 }
 

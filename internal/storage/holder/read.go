@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime/debug"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+	"time"
 
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/paged"
 )
 
 // maxMappings stays well under Linux's default limit of 65,530 for a process.
@@ -19,48 +18,67 @@ const maxMappings = 20_000
 
 // mapping is an open file. Its copy counts as one user for as long as it points to it.
 type mapping struct {
-	file   *slice.File
-	data   []byte
-	mapped bool // else data is on the heap
-	users  int
+	pages *paged.File
+	file  slice.File // with no source
+	used  bool       // since the last sweep
 }
 
-// Read calls f with the open files, fetching from their holders any that are not here. The files, and
-// runs taken from them, are valid only inside f and only on its goroutine. If f fails with
-// slice.ErrDamaged, or a mapped page cannot be read, Read returns an error and the bad copy is replaced.
+// Read is ReadFor a chore.
 func (s *Store) Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error {
-	held := make([]*mapping, len(refs))
+	return s.ReadFor(ctx, paged.Chore{Born: s.cfg.Runtime.Now()}, refs, f)
+}
+
+// ReadFor calls f with the open files, fetching from their holders any that are not here. The files, and
+// runs taken from them, are valid only inside f and only on its goroutine, which is parked while they
+// wait for the disk. If f fails because a copy is damaged or unreadable, that copy is replaced.
+func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func(files []*slice.File) error) error {
+	held := make([]struct {
+		*mapping
+		view paged.View
+		file slice.File
+	}, len(refs))
 	files := make([]*slice.File, len(refs))
+	session := s.pager.Begin(ctx, task)
 	defer func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, m := range held {
-			m.release()
+		session.End()
+		for i := range held {
+			held[i].release()
 		}
 	}()
 	s.mu.Lock()
 	for i := range refs {
 		if c := s.copies[refs[i].ID]; c != nil && c.mapping != nil && !c.damaged {
-			held[i] = c.mapping
-			c.mapping.users++
+			held[i].mapping, c.mapping.used = c.mapping, true
+			c.mapping.pages.Retain()
 		}
 	}
+	s.sweep()
 	s.mu.Unlock()
 	for i := range refs {
-		if held[i] == nil {
+		h := &held[i]
+		if h.mapping == nil {
 			var err error
-			if held[i], err = s.open(ctx, &refs[i]); err != nil {
+			if h.mapping, err = s.open(ctx, session, &refs[i]); err != nil {
 				return err
 			}
 		}
-		files[i] = held[i].file
+		h.view = session.View(h.pages)
+		h.file = h.mapping.file.With(&h.view)
+		files[i] = &h.file
 	}
 	err := catchFault(func() error { return f(files) })
-	if errors.Is(err, slice.ErrDamaged) {
+	if isDamage(err) {
 		s.suspect(refs)
 	}
 	return err
 }
+
+func isDamage(err error) bool {
+	return errors.Is(err, slice.ErrDamaged) || errors.Is(err, paged.ErrUnreadable)
+}
+
+// Disk returns how long the disk needs for the reads that wait, and whether reads have lately missed the cache.
+func (s *Store) Disk() (backlog time.Duration, cold bool) { return s.pager.State() }
 
 // catchFault turns the signal from a mapped page that the disk cannot supply into an error.
 func catchFault(f func() error) (err error) {
@@ -78,7 +96,7 @@ func catchFault(f func() error) (err error) {
 }
 
 // open returns a mapping that the caller must release.
-func (s *Store) open(ctx context.Context, ref *cluster.FileRef) (*mapping, error) {
+func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.FileRef) (*mapping, error) {
 	if !s.Has(ref.ID) && s.stalled() { // another holder will answer sooner
 		return nil, cluster.Errorf(cluster.Unavailable, "slice %v is not here, and the disk has stalled", ref.ID)
 	}
@@ -93,42 +111,33 @@ func (s *Store) open(ctx context.Context, ref *cluster.FileRef) (*mapping, error
 		}
 		// Where no better copy is to be had, a damaged one still serves the parts whose checksums hold.
 		var m *mapping
-		if m, err = s.mapFile(c, ref); err == nil {
+		if m, err = s.mapFile(session, c, ref); err == nil {
 			return s.keep(c, m), nil
+		}
+		if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+			break
 		}
 		s.verify(ctx, c, 0)
 	}
 	return nil, fmt.Errorf("open slice %v: %w", ref.ID, err)
 }
 
-func (s *Store) mapFile(c *localCopy, ref *cluster.FileRef) (*mapping, error) {
-	file, err := s.cfg.FS.Open(s.path(c))
+func (s *Store) mapFile(session *paged.Session, c *localCopy, ref *cluster.FileRef) (*mapping, error) {
+	pages, err := s.pager.Open(s.path(c))
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	if info.Size() != ref.Size || c.checksum != ref.Checksum {
-		return nil, fmt.Errorf("%w: it has %d bytes and is named for checksum %x, want %d and %x",
-			slice.ErrDamaged, info.Size(), c.checksum, ref.Size, ref.Checksum)
-	}
-	m := &mapping{users: 1, mapped: file.Fd() != vfs.InvalidFd}
-	if m.mapped {
-		if m.data, err = unix.Mmap(int(file.Fd()), 0, int(ref.Size), unix.PROT_READ, unix.MAP_SHARED); err != nil {
-			return nil, err
+	m := &mapping{pages: pages, used: true}
+	err = catchFault(func() error {
+		if size := int64(len(pages.Data)); size != ref.Size || c.checksum != ref.Checksum {
+			return fmt.Errorf("%w: it has %d bytes and is named for checksum %x, want %d and %x",
+				slice.ErrDamaged, size, c.checksum, ref.Size, ref.Checksum)
 		}
-		_ = unix.Madvise(m.data, unix.MADV_RANDOM) // a chart reads few of a file's pages
-	} else {
-		m.data = make([]byte, ref.Size)
-		if _, err := file.ReadAt(m.data, 0); err != nil {
-			return nil, err
+		view := session.View(pages)
+		file, err := slice.OpenFrom(pages.Data, &view)
+		if err == nil {
+			m.file = file.With(nil)
 		}
-	}
-	err = catchFault(func() (err error) {
-		m.file, err = slice.Open(m.data)
 		return err
 	})
 	if err != nil {
@@ -142,20 +151,33 @@ func (s *Store) mapFile(c *localCopy, ref *cluster.FileRef) (*mapping, error) {
 func (s *Store) keep(c *localCopy, m *mapping) *mapping {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.copies[c.id] != c || c.mapping != nil || c.damaged {
-		return m
-	}
-	c.mapping = m
-	m.users++
-	s.mapped = append(s.mapped, c)
-	if len(s.mapped) > maxMappings {
-		s.mapped = slices.DeleteFunc(s.mapped, func(c *localCopy) bool { return c.mapping == nil })
-		for len(s.mapped) > maxMappings*9/10 {
-			s.mapped[0].unmap()
-			s.mapped = s.mapped[1:]
-		}
+	if s.copies[c.id] == c && c.mapping == nil && !c.damaged {
+		c.mapping = m
+		m.pages.Retain()
+		s.mapped = append(s.mapped, c)
 	}
 	return m
+}
+
+// sweep closes a few files if too many are open, or their page tables take too much memory. One that was used
+// since its last turn gets another.
+func (s *Store) sweep() {
+	const most = 4 // more than a read opens on average
+	for closed := 0; closed < most && len(s.mapped) > 0; {
+		if len(s.mapped) <= maxMappings && (s.cfg.TableBytes == 0 || s.pager.TableBytes() <= s.cfg.TableBytes) {
+			return
+		}
+		c := s.mapped[0]
+		s.mapped = s.mapped[1:]
+		switch {
+		case c.mapping == nil:
+		case c.mapping.used:
+			c.mapping.used, s.mapped = false, append(s.mapped, c)
+		default:
+			c.unmap()
+			closed++
+		}
+	}
 }
 
 func (c *localCopy) unmap() {
@@ -164,10 +186,7 @@ func (c *localCopy) unmap() {
 }
 
 func (m *mapping) release() {
-	if m == nil {
-		return
-	}
-	if m.users--; m.users == 0 && m.mapped {
-		_ = unix.Munmap(m.data)
+	if m != nil {
+		m.pages.Release()
 	}
 }

@@ -136,8 +136,8 @@ func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64
 	defer func() { _ = file.Close() }()
 	hash := xxhash.New()
 	buf := make([]byte, min(c.size+1, 256<<10))
-	for {
-		n, err := file.Read(buf)
+	for offset := int64(0); ; offset += int64(len(buf)) {
+		n, err := s.pager.ReadOnce(ctx, file, buf, offset)
 		_, _ = hash.Write(buf[:n])
 		if errors.Is(err, io.EOF) {
 			return hash.Sum64(), nil

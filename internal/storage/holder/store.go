@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/storage/paged"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -35,11 +36,14 @@ type Config struct {
 	Space   *space.Disk
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
+	// TableBytes, if set, bounds the memory for the page tables of mapped files.
+	TableBytes int64
 }
 
 // Store is the slice files of one node.
 type Store struct {
-	cfg Config
+	cfg   Config
+	pager *paged.Pager
 
 	merging   sched.Semaphore
 	repairing sched.Semaphore
@@ -75,6 +79,7 @@ const nameFormat = "%d-%d-%d-%x.slice"
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		cfg:       cfg,
+		pager:     paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
 		merging:   sched.NewSemaphore(2),
 		repairing: sched.NewSemaphore(1),
 		damage:    sched.NewSignal(),

@@ -1,0 +1,108 @@
+package worker
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/sched"
+)
+
+// crew is the goroutines that run a call's chunks. It starts with no more than the cores can use. A chunk
+// that has to wait for the disk gives its later tasks back, and adds a goroutine. So a call in memory pays for no
+// concurrency, and one on disk soon has many reads in flight.
+type crew struct {
+	call *workCall
+	done chan struct{}
+
+	mu      sync.Mutex
+	chunks  []*chunk // in the order in which they are taken
+	taken   int
+	running int
+	widest  int
+}
+
+// run returns when all chunks have run.
+func (c *crew) run(ctx context.Context, width int) {
+	rt := c.call.worker.rt
+	c.done, c.running, c.widest = make(chan struct{}), width, width
+	for range width - 1 {
+		rt.Go(func() { c.work(ctx) })
+	}
+	c.work(ctx)
+	_ = rt.Wait(context.Background(), c.done, sched.Forever) // that context never ends
+}
+
+func (c *crew) work(ctx context.Context) {
+	for next := c.take(); next != nil; next = c.take() {
+		c.call.runChunk(ctx, next)
+		c.call.worker.cfg.Endpoint.Backlog.Add(-next.work)
+	}
+}
+
+// take returns nil if the goroutine is to end.
+func (c *crew) take() *chunk {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.taken < len(c.chunks) {
+		c.taken++
+		return c.chunks[c.taken-1]
+	}
+	if c.running--; c.running == 0 {
+		close(c.done)
+	}
+	return nil
+}
+
+// relieve takes a chunk's tasks from one on as chunks of their own, and adds a goroutine if there is work for it.
+func (c *crew) relieve(ctx context.Context, slow *chunk, from int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := from; i < slow.to; i++ {
+		one := &chunk{from: i, to: i + 1, work: int64(c.call.Tasks[i].Work)}
+		c.chunks, slow.work = append(c.chunks, one), slow.work-one.work
+	}
+	slow.to = from
+	if w := c.call.worker; c.taken < len(c.chunks) && c.running < w.cfg.Tasks {
+		c.running++
+		c.widest = max(c.widest, c.running)
+		w.rt.Go(func() { c.work(ctx) })
+	}
+}
+
+// shift is the paged.Task of a chunk.
+type shift struct {
+	call   *workCall
+	ctx    context.Context
+	chunk  *chunk
+	task   int // the one at work
+	onCore bool
+	parked bool // ever
+}
+
+func (s *shift) Place() (admission.Flow, time.Duration) { return s.call.turn.flow, s.call.turn.born }
+
+func (s *shift) Bill(reads int64) { s.call.turn.reads.Add(reads) }
+
+func (s *shift) Park(wait func() error) error {
+	if !s.parked {
+		s.parked = true
+		s.call.crew.relieve(s.ctx, s.chunk, s.task+1)
+	}
+	if s.onCore {
+		return s.call.turn.pause(wait)
+	}
+	return wait()
+}
+
+// run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.
+func (s *shift) run(f func() error) error {
+	t, open := s.call.turn, s.call.worker.open
+	if err := t.acquire(s.ctx, open); err != nil {
+		return err
+	}
+	defer open.Release(t.flow, 1)
+	s.onCore = true
+	return t.run(s.ctx, f)
+}

@@ -1,0 +1,51 @@
+package sim
+
+import (
+	"syscall"
+	"time"
+)
+
+// Reads is how a disk reads. The zero value takes no time, and never fails.
+type Reads struct {
+	// A read waits its turn, takes the disk for the longer of Each and its bytes at BytesPerSecond, and ends
+	// Latency later.
+	Each, Latency  time.Duration
+	BytesPerSecond int64
+	// Evicting makes the page cache forget all that it has, again and again.
+	Evicting bool
+	// Failing is the chance that a read fails or comes short.
+	Failing float64
+	// Count and Bytes are of all reads so far.
+	Count, Bytes int64
+
+	freeAt time.Duration
+}
+
+// Evictions returns a number that changes whenever the page cache has lost pages.
+func (m mount) Evictions() uint64 {
+	if !m.disk.Reads.Evicting {
+		return 0
+	}
+	return uint64(m.disk.world.now)
+}
+
+// read waits as long as reading n bytes takes, and returns how many of them came.
+func (m mount) read(name string, n int) (int, error) {
+	r, w := &m.disk.Reads, m.disk.world
+	r.Count, r.Bytes = r.Count+1, r.Bytes+int64(n)
+	if r.BytesPerSecond > 0 {
+		r.freeAt = max(r.freeAt, w.now) + max(r.Each, time.Duration(int64(n)*int64(time.Second)/r.BytesPerSecond))
+		m.process.Sleep(r.freeAt + r.Latency - w.now)
+		m.awaitStall()
+	}
+	if n > 0 && r.Failing > 0 && w.Chance(r.Failing) {
+		return []int{0, w.Rand.IntN(n)}[w.Rand.IntN(2)], pathError("read", name, syscall.EIO)
+	}
+	return n, nil
+}
+
+func (m mount) awaitStall() {
+	for d := m.disk; d.world.now < d.StallUntil; {
+		m.process.Sleep(min(d.StallUntil-d.world.now, 100*time.Millisecond))
+	}
+}

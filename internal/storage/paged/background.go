@@ -1,0 +1,46 @@
+package paged
+
+import (
+	"context"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/admission"
+)
+
+// Chore is the Task of all that no query does, such as merges and checks for duplicates. Chores share one flow.
+type Chore struct{ Born time.Duration }
+
+// Place implements Task.
+func (c Chore) Place() (admission.Flow, time.Duration) { return admission.Flow{}, c.Born }
+
+// Park implements Task. A chore has no core to give up.
+func (Chore) Park(wait func() error) error { return wait() }
+
+// Bill implements Task.
+func (Chore) Bill(int64) {}
+
+// ReadOnce is file.ReadAt for bytes that no chart has asked for, as in a scrub, a repair or a backup. It takes
+// turns with the charts, and while the cache is short it leaves nothing there.
+func (p *Pager) ReadOnce(ctx context.Context, file vfs.File, dst []byte, offset int64) (n int, err error) {
+	flow := admission.Flow{Class: admission.Cost{Disk: time.Hour}.Class()}
+	if file.Fd() != vfs.InvalidFd {
+		readOnlyWhatIsAsked(file.Fd())
+	}
+	for n < len(dst) && err == nil {
+		part, at := dst[n:min(n+longestRead, len(dst))], offset+int64(n)
+		cost := int64(max(leastCost, len(part)))
+		if err := p.gate.Acquire(ctx, flow, p.rt.Now(), cost); err != nil {
+			return n, err
+		}
+		var got int
+		got, err = file.ReadAt(part, at)
+		p.gate.Release(flow, cost)
+		if _, cold := p.State(); cold && got > 0 && file.Fd() != vfs.InvalidFd {
+			forget(file.Fd(), at, int64(got))
+		}
+		n += got
+	}
+	return n, err
+}

@@ -1,0 +1,44 @@
+package paged
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strconv"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// residency sets the lowest bit of a byte for each page of b that is in the page cache.
+func residency(b, cached []byte) (ok bool) {
+	_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&b[0])), uintptr(len(b)), uintptr(unsafe.Pointer(&cached[0])))
+	return errno == 0
+}
+
+// populate reads mapped pages in one request, and maps them.
+func populate(b []byte) error {
+	_ = unix.Madvise(b, unix.MADV_WILLNEED) // else each page is a request of its own
+	err := unix.Madvise(b, unix.MADV_POPULATE_READ)
+	if err == nil || errors.Is(err, unix.EFAULT) || errors.Is(err, unix.EHWPOISON) {
+		return err
+	}
+	return errNoPopulate // as before Linux 5.14
+}
+
+// evictions returns a number that changes when the kernel takes pages from the page cache, in any cgroup.
+func evictions() uint64 {
+	text, _ := os.ReadFile("/proc/vmstat")
+	_, text, _ = bytes.Cut(text, []byte("\npgsteal_file "))
+	text, _, _ = bytes.Cut(text, []byte("\n"))
+	count, _ := strconv.ParseUint(string(text), 10, 64)
+	return count
+}
+
+// forget drops a part of a file from the page cache, except the pages that are mapped.
+func forget(fd uintptr, offset, length int64) {
+	_ = unix.Fadvise(int(fd), offset, length, unix.FADV_DONTNEED)
+}
+
+// readOnlyWhatIsAsked turns off read-ahead, which may be megabytes that pass the queue.
+func readOnlyWhatIsAsked(fd uintptr) { _ = unix.Fadvise(int(fd), 0, 0, unix.FADV_RANDOM) }
