@@ -16,6 +16,8 @@ type Disk struct {
 	Full, Failing bool
 	// Capacity, if set, is how many bytes the files may have together.
 	Capacity int64
+	// Reads is how ReadAt behaves, which is how slice files are read.
+	Reads Reads
 	// OnSync, if set, sees the path of each sync before it takes effect.
 	OnSync func(path string)
 
@@ -37,7 +39,8 @@ func newDirectory() *inode {
 
 // NewDisk returns an empty disk.
 func (w *World) NewDisk() *Disk {
-	return &Disk{MinSync: 100 * time.Microsecond, MaxSync: 2 * time.Millisecond, world: w, root: newDirectory()}
+	reads := Reads{Each: time.Second / 16_000, BytesPerSecond: 500 << 20, Latency: 300 * time.Microsecond}
+	return &Disk{MinSync: 100 * time.Microsecond, MaxSync: 2 * time.Millisecond, Reads: reads, world: w, root: newDirectory()}
 }
 
 // LosePower drops a random part of what was not synced. No process may be using the disk.

@@ -37,6 +37,8 @@ var faults = []fault{
 	{"stalled disk", false, func(f *Fleet, m *Machine) { m.Disk.StallUntil = f.World.now + f.span() }},
 	{"full disk", false, func(f *Fleet, m *Machine) { f.toggle(&m.Disk.Full) }},
 	{"failing fsync", false, func(f *Fleet, m *Machine) { f.toggle(&m.Disk.Failing) }},
+	{"failing reads", false, (*Fleet).failReads},
+	{"short of cache", false, func(_ *Fleet, m *Machine) { m.Disk.Reads.Evicting = true }},
 	{"empty disk", true, func(f *Fleet, m *Machine) { f.loseData(m, func() { m.Disk = f.World.NewDisk() }) }},
 	{"old disk", true, (*Fleet).rollBack},
 	{"damaged file", true, (*Fleet).damage},
@@ -111,7 +113,7 @@ func (f *Fleet) heal() {
 	f.Network.Heal()
 	f.Network.Loss, f.Network.Repeat, f.Network.Straggler = 0, 0, 0
 	for _, m := range f.Machines {
-		m.Disk.Full, m.Disk.Failing, m.Disk.StallUntil = false, false, 0
+		m.Disk.Full, m.Disk.Failing, m.Disk.StallUntil, m.Disk.Reads.Failing = false, false, 0, 0
 		if m.Process != nil {
 			m.Process.Skew = 0
 		}
@@ -143,6 +145,13 @@ func (f *Fleet) toggle(flag *bool) {
 	*flag = true
 	f.linger()
 	*flag = false
+}
+
+func (f *Fleet) failReads(m *Machine) {
+	reads := &m.Disk.Reads
+	reads.Evicting, reads.Failing = true, []float64{0.1, 1}[f.World.Rand.IntN(2)]
+	f.linger()
+	reads.Failing = 0
 }
 
 func (f *Fleet) outage(m *Machine, meanwhile func()) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -14,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// mount is a process's view of a Disk. Only syncs take time.
+// mount is a process's view of a Disk. Only syncs and ReadAt take time.
 type mount struct {
 	disk    *Disk
 	process *Process
@@ -169,6 +170,12 @@ type file struct {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	came, failure := f.mount.read(f.name, len(p))
+	n, err := f.copyAt(p[:came], offset)
+	return n, cmp.Or(failure, err)
+}
+
+func (f *file) copyAt(p []byte, offset int64) (int, error) {
 	if f.closed {
 		return 0, pathError("read", f.name, fs.ErrClosed)
 	}
@@ -180,7 +187,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (f *file) Read(p []byte) (int, error) {
-	n, err := f.ReadAt(p, f.offset)
+	n, err := f.copyAt(p, f.offset)
 	if f.offset += int64(n); n > 0 {
 		return n, nil
 	}
@@ -215,9 +222,7 @@ func (f *file) Sync() error {
 		d.OnSync(f.name)
 	}
 	f.mount.process.Sleep(w.Between(d.MinSync, d.MaxSync))
-	for w.now < d.StallUntil {
-		f.mount.process.Sleep(min(d.StallUntil-w.now, 100*time.Millisecond))
-	}
+	f.mount.awaitStall()
 	if d.Failing {
 		return pathError("sync", f.name, syscall.EIO)
 	}

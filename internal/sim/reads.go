@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Reads is how a disk reads. The zero value takes no time, and never fails.
+// Reads is how a disk reads.
 type Reads struct {
 	// A read waits its turn, takes the disk for the longer of Each and its bytes at BytesPerSecond, and ends
 	// Latency later.
@@ -33,11 +33,9 @@ func (m mount) Evictions() uint64 {
 func (m mount) read(name string, n int) (int, error) {
 	r, w := &m.disk.Reads, m.disk.world
 	r.Count, r.Bytes = r.Count+1, r.Bytes+int64(n)
-	if r.BytesPerSecond > 0 {
-		r.freeAt = max(r.freeAt, w.now) + max(r.Each, time.Duration(int64(n)*int64(time.Second)/r.BytesPerSecond))
-		m.process.Sleep(r.freeAt + r.Latency - w.now)
-		m.awaitStall()
-	}
+	r.freeAt = max(r.freeAt, w.now) + max(r.Each, time.Duration(int64(n)*int64(time.Second)/r.BytesPerSecond))
+	m.process.Sleep(r.freeAt + r.Latency - w.now)
+	m.awaitStall()
 	if n > 0 && r.Failing > 0 && w.Chance(r.Failing) {
 		return []int{0, w.Rand.IntN(n)}[w.Rand.IntN(2)], pathError("read", name, syscall.EIO)
 	}

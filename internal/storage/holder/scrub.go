@@ -104,28 +104,34 @@ func (s *Store) suspect(refs []cluster.FileRef) {
 	}
 }
 
-// verify reads a whole copy, and marks it if it is damaged. It stays on disk until a good one replaces it.
+// verify reads a whole copy, and marks it if it is damaged. It stays on disk until a good one replaces it, or
+// until the scrub, which has a pace, finds that the error has passed.
 func (s *Store) verify(ctx context.Context, c *localCopy, bytesPerSecond int64) {
 	s.mu.Lock()
 	known := c.damaged
 	s.mu.Unlock()
-	if known || ctx.Err() != nil {
+	if known && bytesPerSecond == 0 || ctx.Err() != nil {
 		return
 	}
 	sum, err := s.checksum(ctx, c, bytesPerSecond)
-	lost := errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO)
-	if !lost && (err != nil || sum == c.checksum) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return // other errors, such as too many open files, say nothing about the copy
 	}
+	damaged := err != nil || sum != c.checksum
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.copies[c.id] == c && !c.damaged {
-		c.damaged = true
-		c.unmap()
-		s.damagedFiles.Inc()
-		s.damage.Notify()
-		s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)
+	if s.copies[c.id] != c || c.damaged == damaged {
+		return
 	}
+	c.damaged = damaged
+	if !damaged {
+		s.cfg.Log.Info("slice file can be read again", "path", s.path(c))
+		return
+	}
+	c.unmap()
+	s.damagedFiles.Inc()
+	s.damage.Notify()
+	s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)
 }
 
 func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64) (uint64, error) {

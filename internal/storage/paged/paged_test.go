@@ -1,0 +1,201 @@
+package paged
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+var content = func() []byte {
+	b := make([]byte, 32<<20+77)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(b)
+	return b
+}()
+
+// task counts how often it is parked.
+type task struct {
+	Chore
+	client string
+	parks  int
+}
+
+func (t *task) Place() (admission.Flow, time.Duration) { return admission.Flow{Client: t.client}, 0 }
+
+func (t *task) Park(wait func() error) error {
+	t.parks++
+	return wait()
+}
+
+func open(t *testing.T, rt sched.Runtime, fs vfs.FS, path string) *File {
+	if err := durable.WriteFile(fs, path, content); err != nil {
+		t.Fatal(err)
+	}
+	f, err := New(rt, fs, prometheus.NewRegistry()).Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f
+}
+
+func (f *File) viewFor(t Task) *View {
+	v := f.pager.Begin(context.Background(), t).View(f)
+	return &v
+}
+
+func need(t *testing.T, v *View, from, to, limit int) {
+	t.Helper()
+	if err := v.Need(from, to, limit); err != nil || !bytes.Equal(v.file.Data[from:to], content[from:to]) {
+		t.Errorf("the bytes from %d to %d are wrong, with error %v", from, to, err)
+	}
+}
+
+func simulate(t *testing.T, run func(p *sim.Process, disk *sim.Disk, f *File)) {
+	w := sim.NewWorld(1)
+	err := w.Run(func() {
+		disk := w.NewDisk()
+		run(w.Main(), disk, open(t, w.Main(), disk.Mount(w.Main()), "/f"))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAnyMixOfRequestsGivesTheFile(t *testing.T) {
+	mix := func(f *File) {
+		r, v := rand.New(rand.NewPCG(1, 2)), f.viewFor(new(task))
+		defer v.session.End()
+		for at := 0; at < len(content); at += r.IntN(40 << 10) {
+			to := min(at+1+r.IntN(1<<r.IntN(21)), len(content))
+			if r.IntN(3) == 0 {
+				v.Ahead(min(at+r.IntN(1<<20), to-1), to)
+			} else {
+				need(t, v, at, to, to+r.IntN(1<<20))
+			}
+		}
+	}
+	simulate(t, func(_ *sim.Process, disk *sim.Disk, f *File) {
+		disk.Reads.Evicting = true
+		mix(f)
+	})
+	path := filepath.Join(t.TempDir(), "f")
+	f := open(t, sched.Real, vfs.Default, path)
+	defer f.Release()
+	evict(t, path)
+	mix(f)
+}
+
+func evict(t *testing.T, path string) {
+	file, err := os.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	forget(file.Fd(), 0, 0)
+	if err := file.Close(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestReadsFitThePattern(t *testing.T) {
+	page := 1 << pageBits
+	for name, c := range map[string]struct {
+		stride       int
+		ahead        bool
+		reads, bytes int
+	}{
+		"scattered":  {1 << 20, false, 16, 16 * page},
+		"in turn":    {400, false, 32 + 8, 17 << 20},
+		"read ahead": {400, true, 32, 16 << 20},
+	} {
+		simulate(t, func(_ *sim.Process, disk *sim.Disk, f *File) {
+			reader := new(task)
+			v := f.viewFor(reader)
+			if c.ahead {
+				v.Ahead(0, 16<<20)
+			}
+			for range 2 { // the second time it is all in memory
+				for at := 0; at+300 < 16<<20; at += c.stride {
+					need(t, v, at, at+300, len(content))
+				}
+			}
+			if r := disk.Reads; int(r.Count) > c.reads || int(r.Bytes) > c.bytes || reader.parks > c.reads {
+				t.Errorf("%s: %d reads of %d bytes, and parked %d times", name, r.Count, r.Bytes, reader.parks)
+			}
+		})
+	}
+}
+
+func TestAShortReadPassesALongQueue(t *testing.T) {
+	simulate(t, func(p *sim.Process, _ *sim.Disk, f *File) {
+		f.viewFor(&task{client: "long"}).Ahead(0, 30<<20)
+		p.Sleep(5 * time.Millisecond)
+		if backlog, cold := f.pager.State(); !cold || backlog < 40*time.Millisecond || backlog > 80*time.Millisecond {
+			t.Errorf("55 ms of reads are left, and the state is %v, %v", backlog, cold)
+		}
+		began := p.Now()
+		need(t, f.viewFor(&task{client: "short"}), 31<<20, 31<<20+300, 0)
+		if took := p.Now() - began; took > 6*time.Millisecond {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestFaultsAreErrors(t *testing.T) {
+	simulate(t, func(p *sim.Process, disk *sim.Disk, f *File) {
+		v := f.viewFor(new(task))
+		need(t, v, 0, 300, 0)
+		disk.Reads.Failing = 1
+		for i := range 8 { // some come short
+			if err := v.Need((i+1)<<20, (i+1)<<20+20_000, 0); !errors.Is(err, ErrUnreadable) {
+				t.Errorf("a failing read gave %v", err)
+			}
+		}
+		disk.Reads.Failing, disk.StallUntil = 0, p.Now()+10*time.Second
+		began := p.Now()
+		for i := range 5 { // only the first has to wait
+			if err := v.Need((i+10)<<20, (i+10)<<20+300, 0); !errors.Is(err, ErrStalled) || p.Now()-began > 2*stallLimit {
+				t.Errorf("a stalled read gave %v after %v", err, p.Now()-began)
+			}
+		}
+		need(t, v, 0, 300, 0)
+		p.Sleep(10 * time.Second)
+		need(t, v, 1<<20, 20<<20, 0)
+	})
+
+	path := filepath.Join(t.TempDir(), "f")
+	f := open(t, sched.Real, vfs.Default, path)
+	if err := os.Truncate(path, 1<<20); err != nil {
+		t.Fatal(err)
+	}
+	if err := f.viewFor(new(task)).Need(2<<20, 2<<20+300, 0); !errors.Is(err, ErrUnreadable) {
+		t.Errorf("a file that was cut short gave %v", err)
+	}
+	f.Release()
+}
+
+func TestPageTablesAreCounted(t *testing.T) {
+	simulate(t, func(_ *sim.Process, _ *sim.Disk, f *File) {
+		v, before := f.viewFor(new(task)), f.pager.TableBytes()
+		for _, page := range []int{0, 100, 511} {
+			need(t, v, page<<pageBits, page<<pageBits+1, 0)
+		}
+		if got := f.pager.TableBytes() - before; got != tableBytes {
+			t.Errorf("three neighbours took %d bytes", got)
+		}
+		if f.Release(); f.pager.TableBytes() != 0 {
+			t.Errorf("%d bytes are left", f.pager.TableBytes())
+		}
+	})
+}
