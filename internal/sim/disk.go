@@ -16,7 +16,7 @@ type Disk struct {
 	Full, Failing bool
 	// Capacity, if set, is how many bytes the files may have together.
 	Capacity int64
-	// Reads is how ReadAt behaves, which is how slice files are read.
+	// Reads is how ReadAt behaves for slice files. The log is read under a lock, where a simulation cannot wait.
 	Reads Reads
 	// OnSync, if set, sees the path of each sync before it takes effect.
 	OnSync func(path string)

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// mount is a process's view of a Disk. Only syncs and ReadAt take time.
+// mount is a process's view of a Disk. Only syncs and reads of slice files take time.
 type mount struct {
 	disk    *Disk
 	process *Process
@@ -170,6 +170,9 @@ type file struct {
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	if !strings.HasSuffix(f.name, ".slice") {
+		return f.copyAt(p, offset)
+	}
 	came, failure := f.mount.read(f.name, len(p))
 	n, err := f.copyAt(p[:came], offset)
 	return n, cmp.Or(failure, err)

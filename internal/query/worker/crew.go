@@ -77,7 +77,7 @@ type shift struct {
 	ctx    context.Context
 	chunk  *chunk
 	task   int // the one at work
-	onCore bool
+	core   core
 	parked bool // ever
 }
 
@@ -90,10 +90,14 @@ func (s *shift) Park(wait func() error) error {
 		s.parked = true
 		s.call.crew.relieve(s.ctx, s.chunk, s.task+1)
 	}
-	if s.onCore {
-		return s.call.turn.pause(wait)
+	if !s.core.held {
+		return wait()
 	}
-	return wait()
+	s.core.leave()
+	if err := wait(); err != nil {
+		return err
+	}
+	return s.core.take(s.ctx)
 }
 
 // run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.
@@ -103,6 +107,5 @@ func (s *shift) run(f func() error) error {
 		return err
 	}
 	defer open.Release(t.flow, 1)
-	s.onCore = true
-	return t.run(s.ctx, f)
+	return s.core.run(s.ctx, f)
 }

@@ -32,35 +32,37 @@ func (t *turn) acquire(ctx context.Context, gate *admission.Gate) error {
 	return err
 }
 
-func (t *turn) takeCore(ctx context.Context) error {
-	err := t.acquire(ctx, t.cores)
-	if err == nil {
-		t.used.Add(-int64(t.rt.Now()))
-	}
+// core is one goroutine's hold on a core.
+type core struct {
+	turn  *turn
+	held  bool
+	since time.Duration
+}
+
+func (c *core) take(ctx context.Context) error {
+	err := c.turn.acquire(ctx, c.turn.cores)
+	c.held, c.since = err == nil, c.turn.rt.Now()
 	return err
 }
 
-func (t *turn) leaveCore() {
-	t.used.Add(int64(t.rt.Now()))
-	t.cores.Release(t.flow, 1)
+func (c *core) leave() {
+	if t := c.turn; c.held {
+		c.held = false
+		t.used.Add(int64(t.rt.Now() - c.since))
+		t.cores.Release(t.flow, 1)
+	}
 }
 
 // run calls f once a core is free, unless ctx ends first.
-func (t *turn) run(ctx context.Context, f func() error) error {
-	if err := t.takeCore(ctx); err != nil {
+func (c *core) run(ctx context.Context, f func() error) error {
+	if err := c.take(ctx); err != nil {
 		return err
 	}
-	defer t.leaveCore() // also when a mapped page cannot be read, which panics
+	defer c.leave() // also when a mapped page cannot be read, which panics
 	return f()
 }
 
-// pause gives up the core that run holds, for as long as wait takes.
-func (t *turn) pause(wait func() error) error {
-	t.leaveCore()
-	err := wait()
-	_ = t.takeCore(context.Background()) // that context never ends
-	return err
-}
+func (t *turn) run(ctx context.Context, f func() error) error { return (&core{turn: t}).run(ctx, f) }
 
 // reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []wire.Result, width int) *wire.Reply {

@@ -66,7 +66,7 @@ func simulate(t *testing.T, run func(p *sim.Process, disk *sim.Disk, f *File)) {
 	w := sim.NewWorld(1)
 	err := w.Run(func() {
 		disk := w.NewDisk()
-		run(w.Main(), disk, open(t, w.Main(), disk.Mount(w.Main()), "/f"))
+		run(w.Main(), disk, open(t, w.Main(), disk.Mount(w.Main()), "/f.slice"))
 	})
 	if err != nil {
 		t.Fatal(err)
