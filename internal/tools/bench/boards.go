@@ -28,7 +28,7 @@ func (r *run) keepBoards(ctx context.Context) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var boards, opening sync.WaitGroup
 	turns := make(chan struct{}, r.Workers)
-	w := newWorkload(r.Fleet, r.Classes)
+	w := newWorkload(r.Fleet, r.Classes, r.Uniform)
 	for rank := 0; rank < r.Boards && ctx.Err() == nil; rank++ {
 		b := &liveBoard{whole: w.IntN(keptWhole) == 0 || rank < keptWhole}
 		b.class = w.drawClass()

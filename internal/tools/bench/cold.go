@@ -13,7 +13,7 @@ import (
 
 // measureCold gives each dashboard a window of its own, on nodes that have just started with nothing cached.
 func (r *run) measureCold(ctx context.Context) error {
-	w := newWorkload(r.Fleet, r.Classes)
+	w := newWorkload(r.Fleet, r.Classes, r.Uniform)
 	for class, c := range r.Classes {
 		for range r.Cold {
 			if err := r.chill(ctx); err != nil {

@@ -39,6 +39,8 @@ type Options struct {
 	Rate        float64       `group:"Dashboards" default:"70" help:"Dashboards a second, opened at random moments. 0 measures only writes."`
 	Classes     []Class       `group:"Dashboards" name:"class" placeholder:"RANGE[xSERIES][:WEIGHT]" help:"The mix (default: 1h:35,1d:45,7d:10,30d:4,90d:3,90dx200:3, cut to the history)."`
 	Method      chart.Method  `group:"Dashboards" default:"lttb" enum:"lttb,lttb-time,m4" help:"lttb, lttb-time or m4."`
+	Gaps        bool          `group:"Dashboards" help:"Also ask for the gaps that are wider than one point, as the page does."`
+	Uniform     bool          `group:"Dashboards" help:"Make every board as likely as any other."`
 	Points      int           `group:"Dashboards" default:"1500" help:"Points in each chart."`
 	JSON        bool          `group:"Dashboards" name:"json-answers" help:"Ask for JSON instead of the compact encoding."`
 	Arrow       bool          `group:"Dashboards" name:"arrow-answers" help:"Ask for Arrow instead."`

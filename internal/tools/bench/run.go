@@ -253,7 +253,7 @@ func (r *run) stepUp(ctx context.Context, began time.Time) error {
 
 // measureSerial gives each class the cluster to itself, which tells what one dashboard costs.
 func (r *run) measureSerial(ctx context.Context) error {
-	w := newWorkload(r.Fleet, r.Classes)
+	w := newWorkload(r.Fleet, r.Classes, r.Uniform)
 	for class, c := range r.Classes {
 		openFor := func(length time.Duration) {
 			for began := time.Now(); time.Since(began) < length && ctx.Err() == nil; {

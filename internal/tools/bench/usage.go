@@ -15,10 +15,11 @@ const scrapeTimeout = 2 * time.Second
 
 // nodeUsage is what a node's process has used since it started.
 type nodeUsage struct {
-	answered      bool
-	started       float64 // tells a restart
-	cpuSeconds    float64
-	residentBytes float64
+	answered         bool
+	started          float64 // tells a restart
+	cpuSeconds       float64
+	residentBytes    float64
+	reads, readBytes float64
 }
 
 // usage is the counters at one moment.
@@ -37,6 +38,8 @@ type Usage struct {
 	NodesUnmeasured  int       `json:"nodes_unmeasured"` // gave no metrics at the start or at the end
 	ResidentBytes    float64   `json:"resident_bytes"`   // at the end
 	MaxResidentBytes float64   `json:"max_node_resident_bytes"`
+	Reads            float64   `json:"reads"` // of slice files, that missed the page cache
+	ReadBytes        float64   `json:"read_bytes"`
 	Refusals         int64     `json:"refusals"` // 5xx answers, also those that a retry made good
 	GeneratorCPUSecs float64   `json:"generator_cpu_s"`
 }
@@ -82,6 +85,10 @@ func (t *Target) scrape(ctx context.Context, url string) (n nodeUsage) {
 			n.cpuSeconds, n.answered = value, true
 		case name == "process_resident_memory_bytes":
 			n.residentBytes = value
+		case name == "shardline_slice_reads_total":
+			n.reads = value
+		case name == "shardline_slice_read_bytes_total":
+			n.readBytes = value
 		case name == "process_start_time_seconds":
 			n.started = value
 		}
@@ -104,8 +111,9 @@ func (u usage) since(before usage) Usage {
 			continue
 		}
 		if n.started != was.started || n.cpuSeconds < was.cpuSeconds {
-			was.cpuSeconds = 0
+			was = nodeUsage{}
 		}
+		d.Reads, d.ReadBytes = d.Reads+n.reads-was.reads, d.ReadBytes+n.readBytes-was.readBytes
 		d.NodeCPUSeconds[i] = n.cpuSeconds - was.cpuSeconds
 		d.CPUSeconds += d.NodeCPUSeconds[i]
 		if d.NodeCPUSeconds[i] > d.NodeCPUSeconds[d.BusiestNode] {

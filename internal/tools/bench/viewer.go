@@ -36,7 +36,7 @@ func (r *run) draw(w *workload, class int, due time.Time) dashboard {
 // answered. It returns when all have been, or when outer ends.
 func (r *run) arrive(ctx, outer context.Context, perSecond float64) {
 	var open sync.WaitGroup
-	w := newWorkload(r.Fleet, r.Classes)
+	w := newWorkload(r.Fleet, r.Classes, r.Uniform)
 	for due := time.Now(); perSecond > 0; {
 		due = due.Add(time.Duration(w.ExpFloat64() / perSecond * 1e9))
 		d := r.draw(w, w.drawClass(), due)
@@ -51,7 +51,7 @@ func (r *run) arrive(ctx, outer context.Context, perSecond float64) {
 // burst opens the burst's dashboards from now on, and returns when all are answered.
 func (r *run) burst(ctx context.Context) {
 	var open sync.WaitGroup
-	w, began := newWorkload(r.Fleet, r.Classes), time.Now()
+	w, began := newWorkload(r.Fleet, r.Classes, r.Uniform), time.Now()
 	for range r.Burst {
 		d := r.draw(w, w.drawClass(), began.Add(rand.N(r.BurstWithin+1)))
 		d.burst = true
@@ -102,6 +102,9 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked bool, panels int) (client.Cost, error) {
 	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, JSON: r.JSON, Arrow: r.Arrow, Discard: !checked}
 	req.Selectors, req.Start, req.End = []string{panel.selector(r.Fleet)}, client.Nanos(d.start), client.Nanos(d.end)
+	if r.Gaps {
+		req.Gaps = time.Duration(chart.VisibleGap(d.start, d.end, r.Points))
+	}
 	var claims []claim
 	if checked {
 		claims = r.claimsOf(d, panel, r.Method)

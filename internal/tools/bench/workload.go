@@ -110,13 +110,17 @@ type workload struct {
 	*rand.Rand
 	fleet   *fleet.Fleet
 	classes []Class
-	ranks   *rand.Zipf
+	rank    func() uint64 // of a board
 }
 
 // newWorkload draws its own seed, so that a cluster never sees a range twice, even across runs.
-func newWorkload(f *fleet.Fleet, classes []Class) *workload {
+func newWorkload(f *fleet.Fleet, classes []Class, uniform bool) *workload {
 	random := rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	return &workload{Rand: random, fleet: f, classes: classes, ranks: rand.NewZipf(random, zipfSkew, 1, boardCount-1)}
+	w := &workload{Rand: random, fleet: f, classes: classes, rank: rand.NewZipf(random, zipfSkew, 1, boardCount-1).Uint64}
+	if uniform {
+		w.rank = func() uint64 { return random.Uint64N(boardCount) }
+	}
+	return w
 }
 
 func (w *workload) drawClass() int {
@@ -136,7 +140,7 @@ func (w *workload) board(class int, rank uint64) board {
 
 // draw returns a dashboard of a class within [first, last).
 func (w *workload) draw(class int, first, last int64, live bool) dashboard {
-	c, d := w.classes[class], dashboard{class: class, board: w.board(class, w.ranks.Uint64())}
+	c, d := w.classes[class], dashboard{class: class, board: w.board(class, w.rank())}
 	if d.start, d.end = c.DrawRange(first, last); live && w.Float64() < liveShare {
 		d.start, d.end = last-(d.end-d.start), last
 	}
