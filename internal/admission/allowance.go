@@ -95,7 +95,7 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 	a := l.from
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if bytes > l.held && !a.fits(a.used-l.held, bytes) {
+	if bytes > l.held && !a.fits(l, bytes) {
 		for _, other := range a.leases {
 			other.hurry()
 		}
@@ -119,12 +119,16 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 	return nil
 }
 
-// fits reports whether a request may hold so many bytes beside the others'. While the heap is short, one that is nearly
-// alone may still have its ceiling, or it would never be served. So may small ones, which must outlast a large one.
-func (a *Allowance) fits(others, bytes int64) bool {
-	capacity := a.memory.capacity(a.used)
-	if others <= capacity/8 || ceiling(capacity, bytes) == capacity {
-		capacity = a.memory.Most
+// fits reports whether a lease may grow to so many bytes. While the heap is short, the largest lease is left out of the
+// count. Otherwise it would never be served, or would keep all others out.
+func (a *Allowance) fits(l *Lease, bytes int64) bool {
+	used, room := a.used-l.held+bytes, ceiling(a.memory.capacity(a.used), bytes)
+	if used <= room {
+		return true
 	}
-	return others+bytes <= ceiling(capacity, bytes)
+	largest := bytes
+	for _, other := range a.leases {
+		largest = max(largest, other.held)
+	}
+	return used-largest <= room/2 && used <= a.Largest(bytes)
 }

@@ -35,10 +35,10 @@ type Request struct {
 //
 // Who runs: a flow, which is one client's requests of one class, may start another while the work that it has in flight
 // is under the limit, for cores and for disks, and its class's is under twice that. So small requests never wait for
-// large ones, nor one client for another's flood. Memory is a hard bound, of which one client may hold three quarters.
+// large ones, nor one client for another's flood. Memory is a hard bound, of which one client may hold half.
 //
-// Who is next: within a class, the flow that holds least, and then the oldest request. Memory goes to the class that
-// would hold least.
+// Who is next: within a class, the flow that holds least, and then the oldest request. Classes that wait for memory
+// get equal amounts of it.
 //
 // Who is refused: a request whose wait, past and predicted, is over its share of its timeout.
 //
@@ -52,6 +52,8 @@ type Limiter struct {
 	classes   [classes]class
 	flows     map[Flow]*line
 	clients   map[string]*client
+	top       *client // one that holds most, or did
+	served    int64   // what the class that last got memory had got before
 	bytes     holding
 	waiters   int
 	waitersAt time.Duration // when one last left the queue
@@ -71,7 +73,7 @@ type queue struct {
 
 type class struct {
 	queue
-	bytes     holding
+	served    int64   // bytes, on the scale of Limiter.served
 	lines     []*line // those with waiters
 	queued    time.Duration
 	running   int
@@ -96,7 +98,7 @@ type line struct {
 
 // NewLimiter returns a Limiter for a node of so many cores, whose requests may hold so much memory.
 func NewLimiter(rt sched.Runtime, nodeCores int, memory Memory) *Limiter {
-	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, clients: map[string]*client{}, waitersAt: longAgo}
+	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, clients: map[string]*client{}, top: new(client), waitersAt: longAgo}
 	l.limits[cores] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
 	l.limits[disk] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
 	for c := range l.classes {
@@ -190,17 +192,17 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	if r.Patient || l.stalled(f, r.Cost.Bytes) || c.work.most()+c.queued+r.Cost.work().most() < tuning.LeastOverload && l.fits(r.Cost.Bytes) {
 		return nil
 	}
+	rivals := len(c.lines) // flows take turns, and one that has nothing in flight passes those that have
+	if f.work == (work{}) {
+		rivals = max(1, rivals-c.running)
+	}
+	ahead := max(0, min(inClass, (inLine+1)*rivals-1))
 	var predicted time.Duration
 	if c.running > 0 {
-		rivals := len(c.lines) // flows take turns, and one that has nothing in flight passes those that have
-		if f.work == (work{}) {
-			rivals = max(1, rivals-c.running)
-		}
-		ahead := max(0, min(inClass, (inLine+1)*rivals-1))
 		predicted = time.Duration(ahead) * max(c.turn, now-c.movedAt) / time.Duration(c.running)
 	}
 	patience := r.Timeout / tuning.WaitShare
-	if now-c.refusedAt < tuning.Calm {
+	if now-c.refusedAt < tuning.Calm && (ahead > 0 || f.work != work{}) {
 		patience /= 2
 	} else {
 		predicted -= predicted / 3 // it is rough, and a burst gets the benefit of the doubt
@@ -217,12 +219,14 @@ func (l *Limiter) stalled(f *line, bytes int64) bool {
 	return !l.fits(bytes) && 2*l.bytes.stalled > l.bytes.held || !l.fitsClient(f, bytes) && 2*f.client.bytes.stalled > f.client.bytes.held
 }
 
+// fits leaves out what one client holds beyond its half, as it may after the capacity has shrunk.
 func (l *Limiter) fits(bytes int64) bool {
-	return fitsIn(l.memory.capacity(l.bytes.held), l.bytes.held, bytes)
+	capacity := l.memory.capacity(l.bytes.held)
+	return fitsIn(capacity, l.bytes.held-max(0, l.top.bytes.held-capacity/2), bytes) && fitsIn(l.memory.Most, l.bytes.held, bytes)
 }
 
 func (l *Limiter) fitsClient(f *line, bytes int64) bool {
-	return fitsIn(l.memory.capacity(l.bytes.held)/4*3, f.client.bytes.held, bytes)
+	return fitsIn(l.memory.capacity(l.bytes.held)/2, f.client.bytes.held, bytes)
 }
 
 // fitsIn lets a request of any size run when it is nearly alone.
@@ -301,6 +305,8 @@ func (l *Limiter) forget(p *Permit) {
 func (l *Limiter) grant() {
 	for p := l.next(); p != nil && l.fits(p.req.Cost.Bytes); p = l.next() {
 		l.dequeue(p)
+		c := p.class()
+		l.served, c.served = max(l.served, c.served), c.served+p.req.Cost.Bytes
 		p.start()
 		if p.granted != nil {
 			close(p.granted)
@@ -321,8 +327,14 @@ func (l *Limiter) next() (next *Permit) {
 		if best == nil {
 			continue
 		}
-		if bytes := c.bytes.held + best.waiters[0].req.Cost.Bytes; bytes < least {
-			next, least = best.waiters[0], bytes
+		p := best.waiters[0]
+		bytes := p.req.Cost.Bytes
+		if bytes <= l.memory.Most/256 && l.fits(bytes) { // it delays nobody
+			return p
+		}
+		c.served = max(c.served, l.served-bytes) // no credit for the time that it asked for none
+		if c.served+bytes < least {
+			next, least = p, c.served+bytes
 		}
 	}
 	return next

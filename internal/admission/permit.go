@@ -47,12 +47,15 @@ func (p *Permit) addWork(times int) {
 }
 
 func (p *Permit) setBytes(bytes int64) {
-	for _, h := range []*holding{&p.l.bytes, &p.class().bytes, &p.line.client.bytes} {
+	for _, h := range []*holding{&p.l.bytes, &p.line.client.bytes} {
 		if h.held += bytes - p.bytes; p.stalled {
 			h.stalled += bytes - p.bytes
 		}
 	}
 	p.bytes = bytes
+	if p.line.client.bytes.held > p.l.top.bytes.held {
+		p.l.top = p.line.client
+	}
 }
 
 // stop gives back the cores and disks.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,7 +42,8 @@ func encodingTime(points int) time.Duration {
 func kindOf(q *query) uint64 {
 	h := uint64(q.spec.Points)<<8 ^ uint64(bits.Len64(uint64(q.spec.End-q.spec.Start))) ^ uint64(len(q.scope.Exact))<<44
 	h = h*31 + xxhash.Sum64String(string(q.class)+string(q.spec.Method))
-	for _, text := range q.scope.Selectors {
+	h = h*31 + uint64(q.limit)<<8 + uint64(q.scope.Reduce.Others)
+	for _, text := range slices.Concat(q.scope.Selectors, q.scope.Reduce.Keep) {
 		h = h*31 + xxhash.Sum64String(text)
 	}
 	if len(q.scope.Exact) > 0 {

@@ -105,6 +105,7 @@ type query struct {
 	packed  bool     // lines may stay encoded
 	holding *holding // nil unless it is a refresh
 	class   class
+	limit   int // of a listing
 	began   time.Duration
 	nodes   *scatter.Session
 

@@ -22,19 +22,22 @@ func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (s
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
 	defer q.end()
-	q.class = listingClass
+	q.class, q.limit = listingClass, limit
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
 	if err := q.admit(limited); err != nil {
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
-	if err := q.reserve(limited, listCost(limit), nil); err != nil {
-		return "", nil, gw.metrics.failed(ctx, err)
+	if q.cost.Bytes == 0 { // no listing like it has been seen
+		if err := q.reserve(limited, listCost(limit), nil); err != nil {
+			return "", nil, gw.metrics.failed(ctx, err)
+		}
 	}
 	found, err := q.list(limited, series.Series{}, limit)
 	if err != nil {
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
+	gw.costs.correct(q.kind, listCost(min(limit, 2*len(found)+1024)))
 	q.learn()
 	q.permit.Finish()
 	gw.metrics.answered(q)

@@ -166,7 +166,7 @@ func Open(cfg Config) (*Node, error) {
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
-		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes),
+		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
 	})
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,

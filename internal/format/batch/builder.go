@@ -84,7 +84,7 @@ func (b *Builder) Add(name NameID, t int64, v float64) {
 
 // AddFields adds a point of each name to the current line, all at one time.
 func (b *Builder) AddFields(names []NameID, t int64, v []float64) {
-	at, pieces, times, values := uint32(len(b.t)), b.pieces, b.t, b.v
+	at, pieces, times, values := uint32(len(b.t)), roomFor(b.pieces, len(names)), roomFor(b.t, len(names)), roomFor(b.v, len(names))
 	for i, name := range names {
 		pieces, times, values = append(pieces, piece{name, at, at + 1}), append(times, t), append(values, v[i])
 		at++

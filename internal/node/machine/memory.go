@@ -37,11 +37,12 @@ func MemoryShare(nodes int) int64 {
 //
 // It returns a function that says how much more the heap could hold at the latest collection.
 func LimitMemory(limit int64) (spare func() int64) {
-	debug.SetMemoryLimit(limit * 7 / 8) // the rest is for what the runtime does not count
+	heap, live := tuning.Heap(limit)
+	debug.SetMemoryLimit(heap)
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
-	return func() int64 { return int64(tuning.HeapShare*float64(limit)) - p.live.Load() }
+	return func() int64 { return live - p.live.Load() }
 }
 
 const (

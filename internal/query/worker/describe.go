@@ -63,6 +63,11 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		}
 		ask, sel := &req.Groups[i], sel
 		sel.Exact, sel.Since = ask.Exact, ask.Since
+		if req.Names > 0 {
+			if err := w.scans.Acquire(ctx, turn.flow, turn.born, 1); err != nil {
+				return err
+			}
+		}
 		var names *listing
 		err := turn.run(ctx, func() error {
 			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
@@ -78,6 +83,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			}
 			return nil
 		})
+		if req.Names > 0 {
+			w.scans.Release(turn.flow, 1)
+		}
 		if names != nil { // it may wait for other nodes, so it holds no core
 			results[i] = names.finish(func(ids []uint32) ([]int64, error) {
 				return w.cfg.Home.Count(ctx, ask.Group, ask.Index, ids, sel.First, sel.Last)

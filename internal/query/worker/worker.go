@@ -47,6 +47,7 @@ type Config struct {
 	Cores    int
 	// Tasks is how many may be open at once: on a core, or parked with their scratch memory until the disk answers.
 	Tasks int
+	Scans int // groups whose series may be listed at once, as each takes memory
 }
 
 // Worker answers gateways from the replicas and files on its node.
@@ -55,6 +56,7 @@ type Worker struct {
 	rt    sched.Runtime
 	cores *admission.Gate
 	open  *admission.Gate // of tasks
+	scans *admission.Gate
 }
 
 // New returns a Worker that answers all nodes.
@@ -62,6 +64,7 @@ func New(cfg Config) *Worker {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.Tasks = min(max(cfg.Tasks, 4*cfg.Cores), 32*cfg.Cores)
 	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: newCoreGate(cfg.Runtime, cfg.Cores), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
+	w.scans = admission.NewGate(cfg.Runtime, int64(cmp.Or(cfg.Scans, cfg.Cores)))
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
 	}, func() float64 {
