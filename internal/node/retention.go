@@ -13,8 +13,11 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// maxRetentionRules bounds the work for each new series.
-const maxRetentionRules = 100
+const (
+	// maxRetentionRules bounds the work for each new series.
+	maxRetentionRules = 100
+	retentionWait     = 2 * time.Second
+)
 
 // Retention returns the committed rules.
 func (n *Node) Retention(ctx context.Context) ([]admin.RetentionRule, error) {
@@ -42,6 +45,12 @@ func (n *Node) ChangeRetention(ctx context.Context, change admin.RetentionChange
 		}
 		return err
 	})
+	if err == nil {
+		// A write that follows must meet the new rules. A group that does not answer takes them up when it is back.
+		brief, cancel := n.Home.Runtime.WithTimeout(ctx, retentionWait)
+		defer cancel()
+		_ = n.Home.AwaitRetention(brief)
+	}
 	return retentionOf(n.Control.Topology()), err
 }
 

@@ -37,6 +37,10 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 	// A group keeps receipts for longer than this, so a part that is sent again never counts as its own replay.
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
 	defer cancel()
+	known, err := c.recentCut(ctx)
+	if err != nil {
+		return nil, cluster.AsError(err)
+	}
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
 	onTick := false
@@ -44,8 +48,8 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 		onTick = c.platform.writes.Add(1) > 1 // a lone sender would wait for nobody
 		defer c.platform.writes.Add(-1)
 	}
-	parcels := c.post(parts, onTick)
-	err := sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
+	parcels := c.post(parts, known, onTick)
+	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {
 			return err
@@ -62,4 +66,12 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 		return nil, cluster.AsError(err)
 	}
 	return outcomes, nil
+}
+
+// recentCut returns a cut from before the present, and seldom more than a heartbeat before.
+func (c *Client) recentCut(ctx context.Context) (cluster.Cut, error) {
+	if known := c.cfg.Control.KnownCut(); len(known) > 0 && c.cfg.Control.InContact() {
+		return known, nil
+	}
+	return c.cfg.Control.ReadCut(ctx)
 }

@@ -56,7 +56,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		r.homeTuning = home.Tuning{
 			SealPoints: 32 << rand.IntN(5), SealAge: w.Between(time.Second, 20*time.Second), BulkPoints: bulkPoints,
 			FilePoints: 128 << rand.IntN(6), QuietAfter: w.Between(time.Second, 5*time.Second),
-			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), BulkJobs: 2,
+			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), BulkJobs: 2, DeleteSeries: 1 + int(seed%4),
 		}
 		size := draw(w)
 		members := make([]cluster.Node, size.nodes)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -15,13 +16,23 @@ import (
 // expirer turns the topology's retention rules into times in the log.
 type expirer struct {
 	chore
-	logged []cluster.RetentionRule
-	at     time.Duration
-	term   uint64
+	logged  []cluster.RetentionRule
+	at      time.Duration
+	term    uint64
+	inForce atomic.Uint64 // a version of the topology whose rules are in the log
 }
 
 func (r *replica) expiryDue() bool {
-	e, rules := &r.expirer, r.svc.Control.Topology().Retention
+	topology := r.svc.Control.Topology()
+	due := r.rulesDue(topology.Retention)
+	if !due {
+		r.expirer.inForce.Store(topology.Version)
+	}
+	return due
+}
+
+func (r *replica) rulesDue(rules []cluster.RetentionRule) bool {
+	e := &r.expirer
 	if len(rules) == 0 {
 		return len(r.state.Rules()) > 0
 	}
@@ -59,7 +70,34 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	r.expirer.logged, r.expirer.at, r.expirer.term = topology.Retention, r.svc.Runtime.Now(), r.state.Stats().Term
-	return r.cover(ctx, index)
+	if err := r.cover(ctx, index); err != nil {
+		return err
+	}
+	r.expirer.inForce.Store(topology.Version)
+	return nil
+}
+
+// AwaitRetention returns once every group applies the rules that this node knows, or later ones.
+func (s *Service) AwaitRetention(ctx context.Context) error {
+	t := s.Control.Topology()
+	return sched.Each(s.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
+		_, err := callLeader(ctx, s, cluster.GroupID(g), retentionMethod, &position{cluster.GroupID(g), t.Version})
+		return err
+	})
+}
+
+// serveRetention takes a version of the topology for an index.
+func (s *Service) serveRetention(ctx context.Context, req *position) (*rpc.Empty, error) {
+	for {
+		r, err := s.leader(req.Group)
+		if err != nil || r.expirer.inForce.Load() >= req.Index {
+			return &rpc.Empty{}, err
+		}
+		s.wake.Notify()
+		if err := sched.Sleep(ctx, s.Runtime, 20*time.Millisecond); err != nil {
+			return nil, err
+		}
+	}
 }
 
 // agreedTime returns the latest time that a majority of the group's clocks have reached, so that one

@@ -20,11 +20,12 @@ const WriteMethod = "home.Write"
 const BundleMethod = "home.WriteBundle"
 
 var (
-	sealMethod    = rpc.NewMethod[position, cluster.Position]("home.Seal")
-	holdMethod    = rpc.NewMethod[position, rpc.Empty]("home.Hold")
-	deleteMethod  = rpc.NewMethod[deleteRequest, deleteReply]("home.Delete")
-	summaryMethod = rpc.NewMethod[position, Summary]("home.Summary")
-	clockMethod   = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
+	sealMethod      = rpc.NewMethod[position, cluster.Position]("home.Seal")
+	holdMethod      = rpc.NewMethod[position, rpc.Empty]("home.Hold")
+	retentionMethod = rpc.NewMethod[position, rpc.Empty]("home.Retention")
+	deleteMethod    = rpc.NewMethod[deleteRequest, deleteReply]("home.Delete")
+	summaryMethod   = rpc.NewMethod[position, Summary]("home.Summary")
+	clockMethod     = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 )
 
 // Summary is the size and health of one group.
@@ -45,6 +46,7 @@ type WriteHeader struct {
 	Points int
 	// Unhurried says that others are about to come, and that the part may wait a moment to be logged with them.
 	Unhurried bool
+	Sent      uint64 // see state.Write
 }
 
 // WriteReceipt is a leader's answer about a part.

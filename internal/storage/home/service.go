@@ -102,6 +102,7 @@ func New(cfg Config) *Service {
 	cfg.Net.Handle(BundleMethod, s.serveBundle)
 	sealMethod.Handle(cfg.Net, s.serveSeal)
 	holdMethod.Handle(cfg.Net, s.serveHold)
+	retentionMethod.Handle(cfg.Net, s.serveRetention)
 	deleteMethod.Handle(cfg.Net, s.serveDelete)
 	summaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)

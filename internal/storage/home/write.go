@@ -97,6 +97,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		if !result.Stale {
 			return &WriteReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
 		}
+		if r.state.Stats().MayUndoErasure(header.Sent) {
+			return nil, cluster.Errorf(cluster.Overloaded, "the write took too long to reach group %d", r.group)
+		}
 		s.metrics.staleWrites.Inc()
 	}
 }
@@ -117,6 +120,7 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 		}
 	}
 	entry := lookups.Write(header.ID, hits)
+	entry.Sent = header.Sent
 	spread := r.spreadOf(part, lookups)
 	entry.MaxSeries, entry.Fair, entry.NoRoom = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed()), true, spread.NoRoom
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {

@@ -30,7 +30,7 @@ type Column struct {
 // stores nothing. ids are the series of the part's columns. The result is nil if w's check is stale.
 func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	columns := make([]Column, 0, len(ids))
-	commit := &Bulk{Checked: w.Checked, Receipt: Receipt{ID: w.ID}}
+	commit := &Bulk{Checked: w.Checked, Sent: w.Sent, Receipt: Receipt{ID: w.ID}}
 	sv := w.sieve(&commit.Receipt)
 	var (
 		reader batch.Reader
@@ -64,7 +64,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	if first := s.receipts.find(b.Receipt.ID); first != nil {
 		return &Result{Receipt: first}
 	}
-	if !open || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
+	if !open || s.MayUndoErasure(b.Sent) || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
 		return &Result{Stale: true}
 	}
 	for _, built := range b.Files {

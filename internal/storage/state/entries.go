@@ -51,6 +51,8 @@ type Write struct {
 	Fair bool
 	// NoRoom are the points in new windows that the leader found no room for.
 	NoRoom []uint32
+	// Sent is one more than an index that was committed before the part was first sent. Zero is unknown.
+	Sent uint64
 }
 
 // Begin opens a job, whose files are named by this entry's index. A Seal, Bulk or Compact closes it.
@@ -73,6 +75,7 @@ type Bulk struct {
 	Checked uint64
 	Files   []manifest.Built
 	Receipt Receipt
+	Sent    uint64 // as in Write
 }
 
 // Compact replaces files with others that hold the same unexpired points.

@@ -256,8 +256,8 @@ func (z *Begin) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendUint64(o, z.Checked)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Files)))
@@ -273,6 +273,7 @@ func (z *Bulk) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Receipt")
 		return
 	}
+	o = msgp.AppendUint64(o, z.Sent)
 	return
 }
 
@@ -330,6 +331,14 @@ func (z *Bulk) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -348,7 +357,7 @@ func (z *Bulk) Msgsize() (s int) {
 	for za0001 := range z.Files {
 		s += z.Files[za0001].Msgsize()
 	}
-	s += z.Receipt.Msgsize()
+	s += z.Receipt.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -1441,8 +1450,8 @@ func (z *Tidy) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	// array header, size 2
 	o = append(o, 0x92)
 	o = msgp.AppendUint64(o, z.ID.High)
@@ -1462,6 +1471,7 @@ func (z *Write) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.NoRoom {
 		o = msgp.AppendUint32(o, z.NoRoom[za0003])
 	}
+	o = msgp.AppendUint64(o, z.Sent)
 	return
 }
 
@@ -1595,6 +1605,14 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Sent, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Sent")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1609,7 +1627,7 @@ func (z *Write) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Write) Msgsize() (s int) {
-	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NoRoom) * (msgp.Uint32Size))
+	s = 1 + 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Replays) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Conflicts) * (msgp.Uint32Size)) + msgp.IntSize + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.NoRoom) * (msgp.Uint32Size)) + msgp.Uint64Size
 	return
 }
 

@@ -92,3 +92,9 @@ func (rs *receipts) forget(floor uint64) {
 		rs.order[0], rs.order = nil, rs.order[1:]
 	}
 }
+
+// MayUndoErasure reports whether a part that has no receipt could have been stored once, and then erased. That
+// takes a copy so late that the floor has passed the time when it was sent. sent is Write.Sent.
+func (c Counters) MayUndoErasure(sent uint64) bool {
+	return sent != 0 && sent <= min(c.Floor, c.LastErasure)
+}

@@ -85,7 +85,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if s.LastErasure > w.Checked && len(w.Replays)+len(w.Conflicts) > 0 { // the points that it found may be gone
 		return &Result{Stale: true}
 	}
-	if s.LastForget > w.Checked && s.namesForgotten(part) {
+	if s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
 		return &Result{Stale: true}
 	}
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})

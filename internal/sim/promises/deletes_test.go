@@ -1,0 +1,183 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+	"github.com/shardline/shardline/internal/sim/sheet"
+)
+
+func TestDeletes(t *testing.T) {
+	const quick = 30
+	totals := sim.Seeds(t, quick, tormentDeletes)
+	for _, name := range []string{"deletes", "deletes that failed", "repeated deletes", "sheets read", "fault at home.Delete", "fault at holder.Merge"} {
+		if totals["seeds"] >= quick && totals[name] == 0 {
+			t.Errorf("the simulation no longer reaches any %s", name)
+		}
+	}
+}
+
+func TestDeletesRepeat(t *testing.T) { sim.Repeats(t, 2, tormentDeletes) }
+
+func tormentDeletes(seed uint64) sim.Result {
+	return simulate(seed, []int{1, 3, 3, 3, 4, 5}, func(r *rig) {
+		w, op, e := r.World, operator{rig: r}, &editors{rig: r}
+		for range 4 {
+			r.every(w.Between(50*time.Millisecond, time.Second), e.act)
+		}
+		r.every(w.Between(time.Second, 10*time.Second), op.act)
+		r.Torment(sim.Plan{
+			For: 25 * time.Second, LoseData: len(r.Machines) > 1,
+			Moments: []string{"home.Delete", "holder.Ranks", "home.Write", "holder.Pull", ".slice", "holder.Merge", ".checkpoint", "control.Propose"},
+		})
+		r.stopClients()
+		r.Await(recoveryLimit, op.finish)
+		r.Await(recoveryLimit, r.settled)
+		for _, s := range e.sheets {
+			r.Must(e.look(s, 0))
+			r.Must(s.Judge(s.ops))
+		}
+		r.Await(recoveryLimit, e.purged)
+	})
+}
+
+// sheetOps keeps the search for an order short.
+const sheetOps = 60
+
+// editors are clients that write, delete and read the newest sheet.
+type editors struct {
+	*rig
+	sheets []*edited
+}
+
+type edited struct {
+	sheet.Sheet
+	begun   int
+	ops     []sheet.Op
+	writes  []sheet.Write
+	deletes []sheet.Delete
+}
+
+func (e *editors) act() {
+	w := e.World
+	if n := len(e.sheets); n == 0 || e.sheets[n-1].begun >= sheetOps {
+		width := []int{1, 3, 8, 20}[w.Rand.IntN(4)] // the wider ones make bulk writes
+		step := w.Between(time.Second, history/time.Duration(sheet.Blocks*width))
+		e.sheets = append(e.sheets, &edited{Sheet: sheet.Sheet{Name: fmt.Sprint(n), Base: sim.Epoch.Add(-history).UnixNano(), Step: int64(step), Width: width}})
+	}
+	s := e.sheets[len(e.sheets)-1]
+	s.begun++
+	switch choice := w.Rand.IntN(12); {
+	case choice == 0 && len(s.writes) > 0:
+		e.store(s, s.writes[w.Rand.IntN(len(s.writes))])
+	case choice == 1 && len(s.deletes) > 0:
+		e.Counts["repeated deletes"]++
+		e.delete(s, s.deletes[w.Rand.IntN(len(s.deletes))])
+	case choice < 6:
+		s.writes = append(s.writes, sheet.NewWrite(w.Rand, uint8(s.begun)))
+		e.store(s, s.writes[len(s.writes)-1])
+	case choice < 8:
+		s.deletes = append(s.deletes, sheet.NewDelete(w.Rand, fmt.Sprint(s.Name, "-", s.begun)))
+		e.delete(s, s.deletes[len(s.deletes)-1])
+	default:
+		_ = e.look(s, []time.Duration{0, w.Between(0, time.Second), w.Between(0, e.homeTuning.FloorDelay/2)}[w.Rand.IntN(3)])
+	}
+}
+
+// try records one try of a request.
+func (e *editors) try(s *edited, name string, op sheet.Op, send func(context.Context, *node.Node, *sheet.Op) error) {
+	op.Call = int64(e.World.Now())
+	answer := op // the request may go on after the client has left
+	err := e.on(e.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return send(ctx, n, &answer) })
+	if e.tally(name, err); err == nil {
+		op = answer
+	}
+	op.Return, op.Answered = int64(e.World.Now()), err == nil
+	s.ops = append(s.ops, op)
+}
+
+func (e *editors) store(s *edited, write sheet.Write) {
+	var builder batch.Builder
+	for field := range sheet.Fields {
+		if t, v := s.Column(write.Tags(), field); len(t) > 0 {
+			name := s.Series(write.Device, field)
+			builder.AddColumn(name.Device, name.Name, t, v, 0)
+		}
+	}
+	e.try(s, "writes", sheet.Op{Write: &write}, func(ctx context.Context, n *node.Node, op *sheet.Op) error {
+		outcomes, err := n.Writer.Write(ctx, builder.Split(len(e.topologies[0].Groups)))
+		if err == nil {
+			op.Replays, op.Conflicts = outcomes[0].Replays, len(outcomes[0].Conflicts)
+		}
+		return err
+	})
+}
+
+func (e *editors) delete(s *edited, d sheet.Delete) {
+	e.try(s, "deletes", sheet.Op{Delete: &d}, func(ctx context.Context, n *node.Node, op *sheet.Op) error {
+		done, err := n.Home.Delete(ctx, s.Request(d), nil)
+		op.Deleted = [2]int{int(done.Series), int(done.Points)}
+		return err
+	})
+}
+
+// look draws a chart of a fresh snapshot. After a pause it reads that snapshot's raw points, and lists its series.
+func (e *editors) look(s *edited, pause time.Duration) (err error) {
+	req, op := s.NewChart(e.World.Rand), sheet.Op{Call: int64(e.World.Now()), Answered: true}
+	defer func() {
+		if !cluster.Is(err, cluster.SnapshotExpired) || e.World.Now()-time.Duration(op.Call) < e.homeTuning.FloorDelay {
+			e.tally("sheets read", err)
+		}
+	}()
+	req.Timeout = requestLimit
+	lines, token, err := e.chart(e.Any(), req)
+	if err != nil {
+		return err
+	}
+	op.Return, req.Snapshot = int64(e.World.Now()), token
+	e.Sleep(pause)
+	whole := req
+	whole.Start, whole.End, whole.Method, whole.Points = math.MinInt64, math.MaxInt64, chart.LTTB, sheet.Blocks*s.Width
+	raw, _, err := e.chart(e.Any(), whole)
+	if err != nil {
+		return err
+	}
+	tags, err := s.Decode(raw)
+	e.Must(err)
+	op.Read = &tags
+	s.ops = append(s.ops, op)
+	var listed []series.Series
+	err = e.on(e.Any(), 2*requestLimit, func(ctx context.Context, n *node.Node) (err error) {
+		_, listed, err = n.Query.Series(ctx, &req.Scope, 100)
+		return err
+	})
+	if err == nil {
+		e.Must(s.CheckAnswers(&tags, &req, lines, listed))
+	}
+	return err
+}
+
+// purged returns nil once the files hold no deleted point.
+func (e *editors) purged() error {
+	e.Sleep(time.Second)
+	return e.on(e.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		left, err := n.Home.Delete(ctx, &chart.Deletion{Selectors: []string{`{sheet!=""}`}, Start: math.MinInt64, End: math.MaxInt64, DryRun: true}, nil)
+		var stored int64
+		for _, g := range n.Status(ctx).Replicas {
+			stored += g.HeadPoints + g.SealedPoints
+		}
+		if err == nil && stored != left.Points {
+			return fmt.Errorf("%d points are stored, and %d can be read", stored, left.Points)
+		}
+		return err
+	})
+}
