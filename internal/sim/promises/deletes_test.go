@@ -50,9 +50,6 @@ func tormentDeletes(seed uint64) sim.Result {
 	})
 }
 
-// sheetOps keeps the search for an order short.
-const sheetOps = 60
-
 // editors are clients that write, delete and read the newest sheet.
 type editors struct {
 	*rig
@@ -61,15 +58,15 @@ type editors struct {
 
 type edited struct {
 	sheet.Sheet
-	begun   int
-	ops     []sheet.Op
-	writes  []sheet.Write
-	deletes []sheet.Delete
+	begun, unanswered int
+	ops               []sheet.Op
+	writes            []sheet.Write
+	deletes           []sheet.Delete
 }
 
 func (e *editors) act() {
 	w := e.World
-	if n := len(e.sheets); n == 0 || e.sheets[n-1].begun >= sheetOps {
+	if n := len(e.sheets); n == 0 || sheet.Full(e.sheets[n-1].begun, e.sheets[n-1].unanswered) {
 		width := []int{1, 3, 8, 20}[w.Rand.IntN(4)] // the wider ones make bulk writes
 		step := w.Between(time.Second, history/time.Duration(sheet.Blocks*width))
 		e.sheets = append(e.sheets, &edited{Sheet: sheet.Sheet{Name: fmt.Sprint(n), Base: sim.Epoch.Add(-history).UnixNano(), Step: int64(step), Width: width}})
@@ -98,8 +95,11 @@ func (e *editors) try(s *edited, name string, op sheet.Op, send func(context.Con
 	op.Call = int64(e.World.Now())
 	answer := op // the request may go on after the client has left
 	err := e.on(e.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return send(ctx, n, &answer) })
-	if e.tally(name, err); err == nil {
+	e.tally(name, err)
+	if err == nil {
 		op = answer
+	} else {
+		s.unanswered++
 	}
 	op.Return, op.Answered = int64(e.World.Now()), err == nil
 	s.ops = append(s.ops, op)

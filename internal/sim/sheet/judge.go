@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/anishathalye/porcupine"
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
@@ -25,6 +26,10 @@ type Op struct {
 	// Read is the raw points of a snapshot that was taken between Call and Return, though perhaps read much later.
 	Read *[Devices]Tags `json:",omitempty"`
 }
+
+// Full reports whether a sheet that has had so many requests should get no more. The search for an order grows
+// with their number, and far faster with the number that were not answered.
+func Full(requests, unanswered int) bool { return requests >= 60 || unanswered >= 5 }
 
 // Judge returns an error unless, for each device, one order of the requests explains all their answers. In it each
 // try of a write takes effect at most once, and each delete at most once however often it was sent.
@@ -48,6 +53,7 @@ func (s *Sheet) Judge(ops []Op) error {
 		}
 		model := porcupine.Model{
 			Init: func() any { return Tags{} },
+			Hash: func(state any) uint64 { tags := state.(Tags); return xxhash.Sum64(tags[:]) },
 			Step: func(state, op, _ any) (bool, any) { return s.step(device, state.(Tags), op.(*Op)) },
 		}
 		if !porcupine.CheckOperations(model, history) {
