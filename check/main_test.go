@@ -45,6 +45,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	report := verify.History(h, true)
 	t.Log("\n", report)
 	for _, evidence := range []string{
+		"deletes", "snapshots put in order with deletes",
 		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
 		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
 		"patched lines compared, lttb-time", "patched lines compared, m4",

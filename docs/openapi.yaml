@@ -192,6 +192,20 @@ paths:
       responses:
         "204": {description: Sealed.}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/delete:
+    post:
+      operationId: delete
+      summary: Delete the points of some series in a range, or count them
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DeleteRequest"}}}
+      responses:
+        "200":
+          description: What was deleted. As NDJSON, a line a second; the last has no progress, and may be an Error.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Deleted"}}
+            application/x-ndjson: {schema: {$ref: "#/components/schemas/Deleted"}}
+        default: {$ref: "#/components/responses/Error"}
   /health:
     get:
       operationId: health
@@ -281,6 +295,25 @@ components:
         end: {$ref: "#/components/schemas/Time"}
         snapshot: {type: string, description: "From an earlier answer, within 30 s."}
         timeout: {type: string, default: 5s}
+    DeleteRequest:
+      type: object
+      required: [series]
+      properties:
+        series:
+          type: array
+          minItems: 1
+          items: {oneOf: [{type: string, description: A Prometheus selector.}, {$ref: "#/components/schemas/Series"}]}
+        start: {$ref: "#/components/schemas/Time"}
+        end: {$ref: "#/components/schemas/Time"}
+        dry_run: {type: boolean, default: false}
+        id: {type: string, maxLength: 256, description: One ID deletes from each device at most once.}
+    Deleted:
+      type: object
+      required: [series, points]
+      properties:
+        series: {type: integer, format: int64}
+        points: {type: integer, format: int64}
+        progress: {type: number, minimum: 0, maximum: 1}
     ChartRequest:
       allOf:
         - $ref: "#/components/schemas/ExportRequest"

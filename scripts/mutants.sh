@@ -9,8 +9,11 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
+  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
+  delete-cursor delete-new-series relaxed-rule late-copy
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
+deletes=(./internal/sim/promises -run '^TestDeletes$')
 consensus=(./internal/replication/consensus)
 
 # choose NAME sets the file, the text to replace, its replacement, and the tests that must then fail.
@@ -31,6 +34,32 @@ choose() {
   stepped-back)
     tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
     set -- node/version.go '.Newest > cfg.Self.Newest' '.Newest > cfg.Self.Newest && false'
+    ;;
+  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | buried-* | lookup-doubt)
+    tests=("${deletes[@]}")
+    case $1 in
+    delete-id) set -- storage/home/delete.go 'if d.ID != "" {' 'if false {' ;;
+    delete-cut-wait) set -- storage/home/delete.go '[]cluster.Position{reply.Position}' 'nil' ;;
+    delete-holes) set -- gateway/jobs.go 'Holes: pc.holes' 'Holes: nil' ;;
+    erased-replay) set -- storage/state/write.go 's.LastErasure > w.Checked' 'false' ;;
+    erased-bulk) set -- storage/state/bulk.go 's.LastErasure > b.Checked' 'false' ;;
+    merge-as-of) set -- storage/state/tombstone.go 'if f.Added == f.From {' 'if true {' ;;
+    buried-seal)
+      tests=(./internal/storage/state)
+      set -- storage/state/seal.go 'max(s.LastSeal, s.LastBurial)' 's.LastSeal'
+      ;;
+    buried-reads) set -- storage/state/tombstone.go 'if written <= index {' 'if written == 0 {' ;;
+    lookup-doubt) set -- query/worker/list.go 'counts[at] > 0' 'counts[at] >= 0' ;;
+    esac
+    ;;
+  delete-cursor | delete-new-series | relaxed-rule | late-copy)
+    tests=(./internal/storage/state ./internal/storage/home)
+    case $1 in
+    delete-cursor) set -- storage/state/delete.go 'done.Done || done.Next != e.From ||' '' ;;
+    delete-new-series) set -- storage/state/delete.go 'r.id > e.Newest' 'false' ;;
+    relaxed-rule) set -- storage/state/retention.go 'erasers[r.keepFrom].erase(r)' '' ;;
+    late-copy) set -- storage/state/receipts.go 'sent != 0 &&' 'false &&' ;;
+    esac
     ;;
   *)
     tests=("${consensus[@]}")

@@ -4,7 +4,11 @@
 // that respects real time exists for the whole history if one exists for each board.
 package history
 
-import "math"
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/sim/sheet"
+)
 
 const (
 	// Devices is the number of devices on a board.
@@ -57,6 +61,11 @@ const (
 	Chart  Kind = "chart"
 	Export Kind = "export"
 	Seal   Kind = "seal"
+
+	// These are about a sheet, not a board.
+	SheetWrite Kind = "sheet-write"
+	SheetRead  Kind = "sheet-read"
+	Delete     Kind = "delete"
 )
 
 // Question is what a chart or an export asks, but for the snapshot.
@@ -107,6 +116,10 @@ type Op struct {
 	Final bool   `json:",omitempty"` // a read after all faults and writes have ended
 	// Probes is a read that failed, and did not list what this one asks for as unreachable.
 	Probes int `json:",omitempty"`
+
+	Sheet     *sheet.Sheet `json:",omitempty"`
+	Edit      *sheet.Op    `json:",omitempty"` // a read has the times of the chart that took its snapshot
+	Disagrees string       `json:",omitempty"` // how the answers about one snapshot of a sheet do
 
 	Status       int       // zero if no whole answer came
 	Error        string    `json:",omitempty"`

@@ -151,9 +151,14 @@ func (c *Client) roundTrip(ctx context.Context, n *node, method, path string, he
 	return reply{response.StatusCode, response.Header}, answer, err
 }
 
-// send posts a request to a node, and records op with the answer.
-func (c *Client) send(n *node, names naming, op *history.Op, path string, header http.Header, body []byte) {
-	if op.Batch != 0 || op.Kind == history.Seal {
+// decoder fills in an answer, and reports what is wrong with its form.
+type decoder interface {
+	decode(op *history.Op, r reply, body []byte) error
+}
+
+// send posts a request to a node, or gets it if it has a query string, and records op with the answer.
+func (c *Client) send(n *node, names decoder, op *history.Op, path string, header http.Header, body []byte) {
+	if op.Batch != 0 || op.Edit != nil || op.Kind == history.Seal {
 		c.writing.RLock()
 		defer c.writing.RUnlock()
 	}
@@ -163,10 +168,14 @@ func (c *Client) send(n *node, names naming, op *history.Op, path string, header
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
+	method := http.MethodPost
+	if strings.Contains(path, "?") {
+		method = http.MethodGet
+	}
 	op.ID, op.Node = int(c.lastOp.Add(1)), n.id
 	n.open.Add(1)
 	op.Call = c.Record.Now()
-	response, answer, err := c.roundTrip(ctx, n, http.MethodPost, path, header, body)
+	response, answer, err := c.roundTrip(ctx, n, method, path, header, body)
 	op.Return = c.Record.Now()
 	n.open.Add(-1)
 	if err != nil {

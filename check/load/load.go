@@ -25,6 +25,7 @@ type Load struct {
 
 	mu     sync.Mutex
 	boards []*board
+	sheets []*edited
 	light  []*board // those that are cheap to read whole; the last is live
 }
 
@@ -38,6 +39,7 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, 4*gap, 100, func(ctx context.Context) { l.look(ctx, l.someBoard()) })
 	l.every(ctx, 80*gap, 20, func(ctx context.Context) { l.follow(ctx, l.someBoard()) })
 	l.every(ctx, 800*gap, 1, l.backfill)
+	l.every(ctx, 10*gap, 4, l.editSheet)
 	l.every(ctx, 2*time.Second, 1, l.seal)
 	l.tasks.Wait()
 	return l
@@ -104,6 +106,13 @@ func (l *Load) Finish(ctx context.Context) error {
 		for !n.retired.Load() && l.client.Readiness(ctx, n.id) != http.StatusOK {
 			if !sleep(ctx, 100*time.Millisecond) {
 				return fmt.Errorf("node %d did not become ready", n.id)
+			}
+		}
+	}
+	for _, s := range l.sheets {
+		for !l.lookAtSheet(ctx, s, 0) {
+			if !sleep(ctx, 200*time.Millisecond) {
+				return fmt.Errorf("sheet %s could not be read", s.Name)
 			}
 		}
 	}

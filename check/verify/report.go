@@ -34,6 +34,8 @@ const (
 	Elections   Rule = "an overload causes an election"
 	Memory      Rule = "a node passes its memory limit"
 	Expiry      Rule = "retention is not as set"
+	Deletes     Rule = "no serial order explains the deletes"
+	Erased      Rule = "answers about deleted points disagree"
 	Form        Rule = "an answer is malformed"
 	Unfinished  Rule = "a board could not be read at the end"
 )

@@ -35,13 +35,15 @@ func History(h *history.History, faultsKnown bool) *Report {
 	r := &Report{Checked: map[string]int{}, Broken: map[Rule][]string{}}
 	ops := slices.SortedFunc(slices.Values(h.Ops), func(a, b *history.Op) int { return cmp.Compare(a.Call, b.Call) })
 	checkErrors(r, ops)
-	checkTokens(r, ops)
+	checkSheets(r, ops)
+	onBoards := slices.DeleteFunc(slices.Clone(ops), func(op *history.Op) bool { return op.Sheet != nil })
+	checkTokens(r, onBoards)
 	checkUnreachable(r, ops, h.Faults)
 	checkOverloads(r, ops, h.Faults)
 	if faultsKnown {
 		checkService(r, ops, h.Faults)
 	}
-	boards := split(r, h, ops)
+	boards := split(r, h, onBoards)
 	if len(boards) == 0 {
 		r.fail(Unfinished, "the history has no board")
 	}

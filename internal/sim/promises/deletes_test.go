@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -31,8 +32,8 @@ func TestDeletesRepeat(t *testing.T) { sim.Repeats(t, 2, tormentDeletes) }
 func tormentDeletes(seed uint64) sim.Result {
 	return simulate(seed, []int{1, 3, 3, 3, 4, 5}, func(r *rig) {
 		w, op, e := r.World, operator{rig: r}, &editors{rig: r}
-		for range 4 {
-			r.every(w.Between(50*time.Millisecond, time.Second), e.act)
+		for range 3 {
+			r.every(w.Between(200*time.Millisecond, 2*time.Second), e.burst)
 		}
 		r.every(w.Between(time.Second, 10*time.Second), op.act)
 		r.Torment(sim.Plan{
@@ -62,6 +63,16 @@ type edited struct {
 	ops               []sheet.Op
 	writes            []sheet.Write
 	deletes           []sheet.Delete
+}
+
+// burst sends some requests within a few milliseconds, so that each can meet another half way.
+func (e *editors) burst() {
+	n, spread := 1+e.World.Rand.IntN(4), e.World.Between(time.Millisecond, 20*time.Millisecond)
+	_ = sched.Each(e.World.Main(), n, n, func(int) error {
+		e.Sleep(e.World.Between(0, spread))
+		e.act()
+		return nil
+	})
 }
 
 func (e *editors) act() {

@@ -123,3 +123,39 @@ func TestAPositionIsQuietBackToTheLastNewLabel(t *testing.T) {
 		}
 	}
 }
+
+// A write is all at once for its device, so a delete must not take one of its points and leave another.
+func TestDeleteIsStaleOnceItsDeviceHasANewSeries(t *testing.T) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(1, 1, 5).Data))
+	target := &Target{Selectors: []series.Selector{{}}, Last: 9, Where: func(series.Series) bool { return true }}
+	devices, _ := s.Devices(target, "")
+	entry, _ := s.PlanDelete(target, devices, 1)
+	entry.Sealed = []int64{0}
+	s.Apply(2, 1, Encode(&Write{ID: WriteID{Low: 2}}, fleetPart(1, 2, 6).Data))
+	if !s.Apply(3, 1, Encode(entry, nil)).(*Result).Stale {
+		t.Error("the delete was applied to half of a write")
+	}
+}
+
+// A pin holds one era of retention, however many pass and however many series they cut.
+func TestRetentionHistoryDoesNotGrowWithSeries(t *testing.T) {
+	s := New(0)
+	s.Apply(1, 1, Encode(&Write{}, fleetPart(100, 20, 5000).Data))
+	before, index := s.IndexBytes(), uint64(1)
+	apply := func(e Entry) {
+		index++
+		s.Apply(index, 1, Encode(e, nil))
+	}
+	for minute := range int64(480) {
+		apply(&Retain{Rules: []Rule{{"s1", minute}, {"", 2 * minute}}})
+	}
+	if grown := s.IndexBytes() - before; grown <= 0 || grown > 480*300 {
+		t.Errorf("480 eras are counted as %d bytes", grown)
+	}
+	apply(&Tidy{Floor: index, Pin: []uint64{101}})
+	reading, _, err := s.Read(101, &Selection{IDs: []uint32{0, 1}, Last: math.MaxInt64})
+	if err != nil || len(s.eras) != 1 || reading.Views[0].First != 198 || reading.Views[1].First != 99 {
+		t.Errorf("%d eras are kept, and the pin reads %+v: %v", len(s.eras), reading, err)
+	}
+}

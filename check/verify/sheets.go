@@ -1,0 +1,39 @@
+package verify
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/check/history"
+	"github.com/shardline/shardline/internal/sim/sheet"
+)
+
+// checkSheets judges the series that deletes take points from.
+func checkSheets(r *Report, ops []*history.Op) {
+	sheets, edits := map[string]*sheet.Sheet{}, map[string][]sheet.Op{}
+	for _, op := range ops {
+		if op.Disagrees != "" {
+			r.fail(Erased, "%s: %s", describe(op), op.Disagrees)
+		}
+		if op.Edit == nil {
+			continue
+		}
+		edit := *op.Edit
+		if edit.Read == nil {
+			edit.Call, edit.Return = op.Call, op.Return
+		}
+		switch {
+		case edit.Read != nil:
+			r.Checked["snapshots put in order with deletes"]++
+		case edit.Delete != nil && edit.Answered:
+			r.Checked["deletes"]++
+			r.Checked["points deleted"] += edit.Deleted[1]
+		}
+		sheets[op.Sheet.Name], edits[op.Sheet.Name] = op.Sheet, append(edits[op.Sheet.Name], edit)
+	}
+	for _, name := range slices.Sorted(maps.Keys(sheets)) {
+		if err := sheets[name].Judge(edits[name]); err != nil {
+			r.fail(Deletes, "%v", err)
+		}
+	}
+}

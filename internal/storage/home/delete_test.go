@@ -1,0 +1,98 @@
+package home_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+func (r *rig) delete(d chart.Deletion) chart.Deleted {
+	if d.End == 0 {
+		d.Start, d.End = math.MinInt64, math.MaxInt64
+	}
+	done, err := r.Home.Delete(context.Background(), &d, nil)
+	r.must(err)
+	return done
+}
+
+func (r *rig) pointsLeft() int64 {
+	return r.delete(chart.Deletion{Selectors: []string{""}, DryRun: true}).Points
+}
+
+// A connection can hold a call for minutes, and deliver it after the gateway has long had its answer to a repeat.
+func TestLateCopyOfAWriteBringsNothingBack(t *testing.T) {
+	for _, points := range []int{1, 40_000} { // through the log, and straight into files
+		onOneNode(t, func(r *rig) {
+			times := make([]int64, points)
+			for i := range times {
+				times[i] = r.now() - int64(points-i)
+			}
+			var b batch.Builder
+			b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f", times, make([]float64, points), 1)
+			header := home.WriteHeader{ID: state.WriteID{Low: 1}, Points: points, Sent: r.Control.KnownCut()[0] + 1}
+			send := func() error {
+				request, _ := header.MarshalMsg(nil)
+				_, err := r.Home.Net.Call(context.Background(), 1, home.WriteMethod, append(request, b.Split(1)[0].Data...))
+				return err
+			}
+			r.must(send())
+			r.require(r.delete(chart.Deletion{Selectors: []string{"f"}}).Points == int64(points), "the write was not deleted")
+			r.must(send())
+			r.process.Sleep(5 * time.Minute)
+			err := send()
+			r.require(cluster.Is(err, cluster.Overloaded) && r.pointsLeft() == 0, "the late copy got %v, and %d points are back", err, r.pointsLeft())
+			r.store(line{"a", 1, r.now()})
+		})
+	}
+}
+
+func TestDeleteFreesFilesAndSeries(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		summary := func() *home.Summary {
+			s, err := r.Home.Summary(context.Background(), 0)
+			r.must(err)
+			return s
+		}
+		start := r.now()
+		for second := range int64(10) {
+			var lines []line
+			for device := range 600 {
+				lines = append(lines, line{fmt.Sprint(device), 2, start + second*1e9})
+			}
+			r.store(lines...)
+		}
+		r.must(r.Home.Seal(context.Background()))
+		part := r.delete(chart.Deletion{Selectors: []string{`{id!="7"}`}, Start: start + 2e9, End: start + 5e9})
+		r.require(part.Series == 1198 && part.Points == 3*1198, "deleted %+v", part)
+		r.process.Sleep(10 * time.Second)
+		r.require(summary().SealedPoints == 12000-part.Points, "the files still hold %d points", summary().SealedPoints)
+
+		r.delete(chart.Deletion{Selectors: []string{"f0", "f1"}})
+		r.process.Sleep(3 * time.Minute)
+		s := summary()
+		r.require(s.Series == 0 && s.FileBytes == 0, "left: %+v", s)
+	})
+}
+
+func TestOneIDDeletesOnce(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		d, at := chart.Deletion{Selectors: []string{"f0"}, ID: "x", Digest: 1}, r.now()
+		r.store(line{"a", 1, at})
+		first := r.delete(d)
+		r.store(line{"a", 1, at}, line{"newer", 1, at})
+		r.process.Sleep(time.Hour)
+		r.require(r.delete(d) == first && first.Points == 1 && r.pointsLeft() == 2, "a repeat left %d points", r.pointsLeft())
+		d.Digest, d.End = 2, at+1
+		_, err := r.Home.Delete(context.Background(), &d, nil)
+		r.require(cluster.Is(err, cluster.BadRequest), "another request with the ID got %v", err)
+	})
+}
