@@ -85,6 +85,13 @@ func (l *ledger) mayExpire(s *slot) bool {
 	return s.t < sim.Epoch.Add(l.World.Now()+slices.Max(skews)-keep).UnixNano()
 }
 
+// mayRecur reports whether the slot can have expired and then been written again. That takes a majority of
+// clocks that go back.
+func (l *ledger) mayRecur(s *slot) bool {
+	jumps := l.Counts["clock jump"]
+	return l.mayExpire(s) && (jumps > 1 || jumps > 0 && l.oneClock)
+}
+
 // offer records a point that is about to be sent.
 func (l *ledger) offer(w *write, k key, value float64) *slot {
 	s := l.byKey[k]
@@ -98,10 +105,12 @@ func (l *ledger) offer(w *write, k key, value float64) *slot {
 
 // holds records that a client was told the slot's value at the given time.
 func (l *ledger) holds(s *slot, value float64, at time.Duration) {
-	if !slices.ContainsFunc(s.offers, func(o offer) bool { return same(o.value, value) && o.write.began <= at && !o.refused }) {
+	if !slices.ContainsFunc(s.offers, func(o offer) bool {
+		return same(o.value, value) && o.write.began <= at && (!o.refused || l.mayRecur(s))
+	}) {
 		l.World.Failf("%v holds %v, which was never sent, or was refused", s, value)
 	}
-	if s.winner != nil && !same(*s.winner, value) {
+	if s.winner != nil && !same(*s.winner, value) && !l.mayRecur(s) {
 		l.World.Failf("%v has had two values: %v and %v", s, *s.winner, value)
 	}
 	s.winner, s.visibleAt = &value, min(s.visibleAt, at)
@@ -117,7 +126,7 @@ func (l *ledger) conflicts(s *slot, value float64) {
 			rivals++
 		}
 	}
-	if rivals == 0 || s.winner != nil && same(*s.winner, value) {
+	if rivals == 0 || s.winner != nil && same(*s.winner, value) && !l.mayRecur(s) {
 		l.World.Failf("%v was refused as a conflict at %v, which has no other value", value, s)
 	}
 	s.visibleAt = min(s.visibleAt, l.World.Now())

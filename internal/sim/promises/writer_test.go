@@ -94,7 +94,7 @@ func (r *rig) write(m *sim.Machine, points []point) error {
 				r.Counts["conflicts"]++
 				l.conflicts(s, value)
 			default:
-				if s.visibleAt < began {
+				if s.visibleAt < began && !l.mayRecur(s) {
 					least++
 				}
 				if s.onlyWriter(value) == nil {

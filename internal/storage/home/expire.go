@@ -48,7 +48,7 @@ func (r *replica) rulesDue(rules []cluster.RetentionRule) bool {
 func (r *replica) expire(ctx context.Context) error {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	now, err := r.agreedTime(ctx)
+	now, err := r.askClocks(ctx)
 	if err != nil {
 		return err
 	}
@@ -57,14 +57,7 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	topology := r.svc.Control.Topology()
-	var entry state.Retain
-	for _, rule := range topology.Retention {
-		keepFrom := int64(math.MinInt64)
-		if rule.KeepNanos > 0 && now >= math.MinInt64+rule.KeepNanos {
-			keepFrom = now - rule.KeepNanos
-		}
-		entry.Rules = append(entry.Rules, state.Rule{Selector: rule.Selector, KeepFrom: keepFrom})
-	}
+	entry := state.Retain{Rules: now.cutoffs(topology.Retention, r.state.Rules())}
 	index, _, err := r.propose(ctx, &entry, nil)
 	if err != nil {
 		return err
@@ -100,9 +93,29 @@ func (s *Service) serveRetention(ctx context.Context, req *position) (*rpc.Empty
 	}
 }
 
-// agreedTime returns the latest time that a majority of the group's clocks have reached, so that one
-// clock that jumps ahead deletes nothing.
-func (r *replica) agreedTime(ctx context.Context) (int64, error) {
+// agreedTime is what a group's clocks say: a majority have reached earliest, and a majority have not passed latest.
+type agreedTime struct{ earliest, latest int64 }
+
+// cutoffs moves a rule's cut-off from where it is only as far as a majority of the clocks require. So one clock
+// that jumps ahead deletes nothing, and one that falls behind makes no expired time writable.
+func (now agreedTime) cutoffs(rules []cluster.RetentionRule, logged []state.Rule) (cutoffs []state.Rule) {
+	for _, rule := range rules {
+		before := func(t int64) int64 {
+			if rule.KeepNanos == 0 || t < math.MinInt64+rule.KeepNanos {
+				return math.MinInt64
+			}
+			return t - rule.KeepNanos
+		}
+		next := state.Rule{Selector: rule.Selector, KeepFrom: before(now.earliest), KeepNanos: rule.KeepNanos}
+		if i := slices.IndexFunc(logged, func(r state.Rule) bool { return r.Selector == rule.Selector && r.KeepNanos == rule.KeepNanos }); i >= 0 {
+			next.KeepFrom = min(max(logged[i].KeepFrom, next.KeepFrom), before(now.latest))
+		}
+		cutoffs = append(cutoffs, next)
+	}
+	return cutoffs
+}
+
+func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
 	defer cancel()
 	voters := r.svc.Host.Status(r.group).Voters
@@ -117,9 +130,10 @@ func (r *replica) agreedTime(ctx context.Context) (int64, error) {
 	})
 	slices.Sort(times)
 	if len(times) == 0 || times[(len(times)-1)/2] == math.MinInt64 {
-		return 0, cluster.Errorf(cluster.Unavailable, "too few replicas told the time: %v", err)
+		return agreedTime{}, cluster.Errorf(cluster.Unavailable, "too few replicas told the time: %v", err)
 	}
-	return times[(len(times)-1)/2], nil
+	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
+	return agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}, nil
 }
 
 func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {

@@ -94,8 +94,9 @@ type Tidy struct {
 
 // Rule keeps the points from KeepFrom on, of the series that Selector matches. An empty Selector matches all.
 type Rule struct {
-	Selector string
-	KeepFrom int64
+	Selector  string
+	KeepFrom  int64
+	KeepNanos int64 // what KeepFrom was worked out from; only leaders read it
 }
 
 // Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once

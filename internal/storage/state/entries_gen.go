@@ -3,11 +3,10 @@
 package state
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
@@ -672,10 +671,11 @@ func (z *Expire) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Rules[za0001].Selector)
 		o = msgp.AppendInt64(o, z.Rules[za0001].KeepFrom)
+		o = msgp.AppendInt64(o, z.Rules[za0001].KeepNanos)
 	}
 	return
 }
@@ -724,6 +724,14 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Rules[za0001].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rules", za0001, "KeepNanos")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -752,7 +760,7 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Expire) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rules {
-		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size
+		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size + msgp.Int64Size
 	}
 	return
 }
@@ -1114,10 +1122,11 @@ func (z *Retain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
-		// array header, size 2
-		o = append(o, 0x92)
+		// array header, size 3
+		o = append(o, 0x93)
 		o = msgp.AppendString(o, z.Rules[za0001].Selector)
 		o = msgp.AppendInt64(o, z.Rules[za0001].KeepFrom)
+		o = msgp.AppendInt64(o, z.Rules[za0001].KeepNanos)
 	}
 	return
 }
@@ -1166,6 +1175,14 @@ func (z *Retain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				if zb0003--; zb0003 == 0 {
 					break
 				}
+				z.Rules[za0001].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Rules", za0001, "KeepNanos")
+					return
+				}
+				if zb0003--; zb0003 == 0 {
+					break
+				}
 				for ; zb0003 > 0; zb0003-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
@@ -1194,7 +1211,7 @@ func (z *Retain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Retain) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rules {
-		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size
+		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size + msgp.Int64Size
 	}
 	return
 }
@@ -1202,10 +1219,11 @@ func (z *Retain) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Selector)
 	o = msgp.AppendInt64(o, z.KeepFrom)
+	o = msgp.AppendInt64(o, z.KeepNanos)
 	return
 }
 
@@ -1234,6 +1252,14 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "KeepNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1248,7 +1274,7 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Rule) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Selector) + msgp.Int64Size
+	s = 1 + msgp.StringPrefixSize + len(z.Selector) + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -51,7 +51,7 @@ func (w *world) expire() {
 	someTime := func() int64 { return w.rng.Int64N(testSpan/2) + (w.now-testSpan/2)*w.rng.Int64N(2) - testSpan/4 }
 	if w.oldRelease {
 		from := someTime()
-		w.apply(&Expire{Rules: []Rule{{`power`, math.MinInt64}, {"", from}}}, nil)
+		w.apply(&Expire{Rules: []Rule{{Selector: `power`, KeepFrom: math.MinInt64}, {Selector: "", KeepFrom: from}}}, nil)
 		for _, s := range testSeries {
 			if s.Name == "wind" {
 				w.expires[s] = append(w.expires[s], expiry{w.index, max(from, w.keepFrom(s, w.index))})
@@ -62,7 +62,7 @@ func (w *world) expire() {
 	var entry Retain
 	for _, selector := range []string{`power`, `{turbine="T1"}`, ""} {
 		if w.rng.IntN(3) > 0 {
-			entry.Rules = append(entry.Rules, Rule{selector, someTime()})
+			entry.Rules = append(entry.Rules, Rule{Selector: selector, KeepFrom: someTime()})
 		}
 	}
 	w.apply(&entry, nil)

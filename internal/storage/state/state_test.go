@@ -148,7 +148,7 @@ func TestRetentionHistoryDoesNotGrowWithSeries(t *testing.T) {
 		s.Apply(index, 1, Encode(e, nil))
 	}
 	for minute := range int64(480) {
-		apply(&Retain{Rules: []Rule{{"s1", minute}, {"", 2 * minute}}})
+		apply(&Retain{Rules: []Rule{{Selector: "s1", KeepFrom: minute}, {Selector: "", KeepFrom: 2 * minute}}})
 	}
 	if grown := s.IndexBytes() - before; grown <= 0 || grown > 480*300 {
 		t.Errorf("480 eras are counted as %d bytes", grown)

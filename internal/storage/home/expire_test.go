@@ -1,0 +1,26 @@
+package home
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+func TestCutoffMovesOnlyWithAMajorityOfClocks(t *testing.T) {
+	logged := []state.Rule{{KeepFrom: 90, KeepNanos: 10}}
+	for name, c := range map[string]struct {
+		now        agreedTime
+		keep, want int64
+	}{
+		"time passes":            {agreedTime{101, 102}, 10, 91},
+		"one clock is ahead":     {agreedTime{101, 999}, 10, 91},
+		"one clock is behind":    {agreedTime{5, 101}, 10, 90},
+		"most clocks were ahead": {agreedTime{50, 51}, 10, 41},
+		"the rule is relaxed":    {agreedTime{101, 999}, 20, 81},
+	} {
+		if got := c.now.cutoffs([]cluster.RetentionRule{{KeepNanos: c.keep}}, logged)[0].KeepFrom; got != c.want {
+			t.Errorf("%s: got %d, want %d", name, got, c.want)
+		}
+	}
+}
