@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 var (
@@ -35,10 +36,12 @@ func NewAllowance(rt sched.Runtime, memory Memory) *Allowance {
 	return &Allowance{rt: rt, memory: memory}
 }
 
+const smallLease = 256 << 10
+
 // ceiling returns how full a capacity may get for the sake of a request that holds so much.
 func ceiling(capacity, held int64) int64 {
 	switch {
-	case held <= 256<<10:
+	case held <= smallLease:
 		return capacity
 	case held <= 8<<20:
 		return capacity / 16 * 15
@@ -80,9 +83,11 @@ func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) er
 	rt := l.from.rt
 	deadline := rt.Now() + limit
 	for freed := l.tryResize(bytes); freed != nil; freed = l.tryResize(bytes) {
-		if left := deadline - rt.Now(); left <= 0 || rt.Wait(ctx, freed, left) != nil {
+		left := deadline - rt.Now()
+		if left <= 0 || ctx.Err() != nil {
 			return ErrNoMemory
 		}
+		_ = rt.Wait(ctx, freed, min(left, tuning.HedgeAfter)) // the end of a collection wakes nobody
 	}
 	return nil
 }
@@ -123,6 +128,9 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 // count. Otherwise it would never be served, or would keep all others out.
 func (a *Allowance) fits(l *Lease, bytes int64) bool {
 	used, room := a.used-l.held+bytes, ceiling(a.memory.capacity(a.used), bytes)
+	if a.memory.halted && bytes > smallLease {
+		return false
+	}
 	if used <= room {
 		return true
 	}

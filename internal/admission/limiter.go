@@ -117,6 +117,12 @@ func (l *Limiter) newLine(key Flow) *line {
 	return f
 }
 
+// pause is the time between two looks at a waiter.
+func (r *Request) pause() time.Duration {
+	const looks = 16 // within the time that it may wait
+	return min(r.Timeout/tuning.WaitShare, tuning.LongestRetry)/looks + time.Millisecond
+}
+
 // Check returns ErrOverloaded if Enter would at once, so that a request can be refused before anything is spent on it.
 func (l *Limiter) Check(r Request) error {
 	l.mu.Lock()
@@ -144,7 +150,6 @@ func (l *Limiter) Enter(ctx context.Context, r Request, beforeWait func()) (*Per
 
 // wait queues a Permit that holds nothing. After an error it still holds nothing.
 func (p *Permit) wait(ctx context.Context, beforeWait func()) error {
-	const looks = 8 // at the queue, within the time that a request may wait
 	l := p.l
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -167,13 +172,13 @@ func (p *Permit) wait(ctx context.Context, beforeWait func()) error {
 			l.grant()
 			return err
 		}
-		pause := max(tuning.HedgeAfter, min(p.req.Timeout/tuning.WaitShare, tuning.LongestRetry)/looks)
 		l.mu.Unlock()
 		if beforeWait != nil {
 			beforeWait()
 			beforeWait = nil
 		}
-		l.sleep(ctx, granted, pause)
+		l.sleep(ctx, granted, p.req.pause())
+		l.grant() // the heap may have room again
 		if p.running {
 			return nil
 		}
@@ -207,7 +212,7 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	} else {
 		predicted -= predicted / 3 // it is rough, and a burst gets the benefit of the doubt
 	}
-	if now-r.Began+predicted <= patience {
+	if now-r.Began+max(predicted, r.pause()) <= patience {
 		return nil
 	}
 	c.refusedAt = now
@@ -222,8 +227,14 @@ func (l *Limiter) stalled(f *line, bytes int64) bool {
 // fits leaves out what one client holds beyond its half, as it may after the capacity has shrunk.
 func (l *Limiter) fits(bytes int64) bool {
 	capacity := l.memory.capacity(l.bytes.held)
+	if l.memory.halted && !l.slight(bytes) {
+		return false
+	}
 	return fitsIn(capacity, l.bytes.held-max(0, l.top.bytes.held-capacity/2), bytes) && fitsIn(l.memory.Most, l.bytes.held, bytes)
 }
+
+// slight reports whether so much memory is too little to matter to others.
+func (l *Limiter) slight(bytes int64) bool { return bytes <= l.memory.Most/256 }
 
 func (l *Limiter) fitsClient(f *line, bytes int64) bool {
 	return fitsIn(l.memory.capacity(l.bytes.held)/2, f.client.bytes.held, bytes)
@@ -329,7 +340,7 @@ func (l *Limiter) next() (next *Permit) {
 		}
 		p := best.waiters[0]
 		bytes := p.req.Cost.Bytes
-		if bytes <= l.memory.Most/256 && l.fits(bytes) { // it delays nobody
+		if l.slight(bytes) && l.fits(bytes) {
 			return p
 		}
 		c.served = max(c.served, l.served-bytes) // no credit for the time that it asked for none

@@ -7,11 +7,11 @@ import "github.com/shardline/shardline/internal/base/tuning"
 // The shares' ceilings add up to more than a node has, since all are rarely full, and no estimate of a request is exact.
 // So a share also follows what the heap really holds.
 type Memory struct {
-	Most int64
-	// Spare, if set, returns how much more the heap could hold at the latest garbage collection. It may be negative.
-	Spare func() int64
+	Most  int64
+	Spare tuning.Spare // may be nil
 
-	spare, size int64 // as of that collection
+	halted      bool  // the collector was behind at the latest call of capacity
+	spare, size int64 // as of the latest collection
 }
 
 // capacity returns what may be held now, given what is. The caller holds the lock that guards held.
@@ -19,7 +19,9 @@ func (m *Memory) capacity(held int64) int64 {
 	if m.Spare == nil {
 		return m.Most
 	}
-	if spare := m.Spare(); spare != m.spare || m.size == 0 {
+	var spare int64
+	spare, m.halted = m.Spare()
+	if spare != m.spare || m.size == 0 {
 		m.spare, m.size = spare, min(max(held+spare/tuning.SpareShare, m.Most/tuning.LeastShare), m.Most)
 	}
 	return m.size

@@ -114,13 +114,20 @@ func (p *Permit) Change(ctx context.Context, cost Cost, beforeWait func()) error
 func (p *Permit) Queued(forCores, forDisk time.Duration) {
 	p.update(func() {
 		p.queued = work{cores: p.queued[cores] + forCores, disk: max(p.queued[disk], forDisk)}
-		for r, cost := range p.req.Cost.work() {
-			// A flood's first requests take long to end, and the limit does not wait for that.
-			if limit := &p.l.limits[r]; p.running && cost > 0 && p.queued[r] > limit.target(cost) {
-				limit.trim(max(p.beside[r], p.l.busiest()[r]), p.l.rt.Now())
-			}
-		}
+		p.heed(p.queued)
 	})
+}
+
+// Meets says that the nodes which the request is waiting for have so long a queue.
+func (p *Permit) Meets(wait time.Duration) { p.update(func() { p.heed(work{cores: wait}) }) }
+
+// heed stops the growth of what is in flight. A flood's first requests take long to end, and the limit cannot wait for that.
+func (p *Permit) heed(waits work) {
+	for r, cost := range p.req.Cost.work() {
+		if limit := &p.l.limits[r]; p.running && cost > 0 && waits[r] > limit.target(cost) {
+			limit.trim(max(p.line.work[r], p.beside[r]/2, p.l.busiest()[r]/2), p.l.rt.Now())
+		}
+	}
 }
 
 // Crowded reports whether requests of this one's class are waiting.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -58,7 +59,7 @@ type Config struct {
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
 	// Spare lowers that while the heap is short: see admission.Memory.
-	Spare func() int64
+	Spare tuning.Spare
 	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
 	Runtime sched.Runtime
 	// SlowQuery is the wait above which a query is logged. The default is one second.

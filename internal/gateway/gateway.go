@@ -17,6 +17,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -54,7 +55,7 @@ type Config struct {
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 	MemoryBytes int64        // what all queries together may hold on this node
-	Spare       func() int64 // see admission.Memory
+	Spare       tuning.Spare // see admission.Memory
 	Cores       int
 	Scatter     *scatter.Dispatcher
 }

@@ -85,6 +85,7 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 type observer struct{ q *query }
 
 func (o observer) Queued(cores, disk time.Duration) { o.q.permit.Queued(cores, disk) }
+func (o observer) Meets(wait time.Duration)         { o.q.permit.Meets(wait) }
 func (o observer) Stalled()                         { o.q.permit.Stall() }
 func (o observer) Crowded() bool                    { return o.q.permit.Crowded() }
 func (o observer) Moved(cause string)               { o.q.gw.metrics.hedges.WithLabelValues(cause).Inc() }

@@ -19,9 +19,12 @@ type Shares struct {
 	Tasks   int64 // at most: the scratch memory of tasks that wait for the disk
 	Tables  int64 // at most: the kernel's page tables for mapped files
 	Scans   int   // groups whose series may be listed at once
-	// Spare, if set, returns how much more the heap could hold at the latest garbage collection.
-	Spare func() int64
+	Spare   Spare // may be nil
 }
+
+// Spare returns how much more the heap could hold at the latest garbage collection, which may be negative. behind says
+// that a collection is running and has fallen behind, so that nothing large may start.
+type Spare func() (bytes int64, behind bool)
 
 // Heap returns the size that the garbage collector keeps a node within, and how much of that may be live. The rest of
 // --memory is for what is allocated while a collection runs, and the rest of the heap for garbage and free spans.

@@ -103,9 +103,10 @@ func (t *Table) peer(id cluster.NodeID) *peer {
 
 // Status is what the table knows of a node.
 type Status struct {
-	Health Health
-	Wait   time.Duration // about how long new work would wait there, for cores and disk
-	Cold   bool
+	Health   Health
+	Wait     time.Duration // about how long new work would wait there, for cores and disk
+	CoreWait time.Duration // the part of that which it has reported for its cores
+	Cold     bool
 }
 
 // Status also has a node that is down pinged now and then, so that no request pays to find it back.
@@ -118,6 +119,9 @@ func (t *Table) Status(id cluster.NodeID) Status {
 		p.load, p.reported = own, now
 	}
 	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold}
+	if now-p.reported <= tuning.ReportLife {
+		s.CoreWait = t.PerCore(p.load.Work)
+	}
 	if p.verdict != Healthy {
 		t.ping(id, p, now)
 	} else if missed || now < p.shunnedTil {

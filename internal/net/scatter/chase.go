@@ -13,6 +13,9 @@ import (
 func (r *round) chase(now time.Duration) {
 	d := r.s.d
 	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
+	if now-r.began > tuning.QueueTarget {
+		r.reportQueues()
+	}
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
 	for _, c := range r.open { // hedges are appended, and wait for the next look
 		age, late := now-c.sent, c.late+2*lag
@@ -34,6 +37,15 @@ func (r *round) chase(now time.Duration) {
 			r.hedge(c, reach{worst: liveness.Healthy, wait: idle})
 		}
 	}
+}
+
+// reportQueues counts the calls that have been answered too, as the round will at its end.
+func (r *round) reportQueues() {
+	waits := slices.Clone(r.queued)
+	for _, c := range r.open {
+		waits = append(waits, r.s.d.Peers.Status(c.node).CoreWait)
+	}
+	r.s.observer.Meets(congestion(waits))
 }
 
 // hedge sends a late call's tasks to other copies as well. The first answer wins.

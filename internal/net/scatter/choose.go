@@ -29,6 +29,8 @@ func (s *Sites) NearNodes() []cluster.NodeID { return s.Nodes[:s.Near] }
 type Observer interface {
 	// Queued says how long a round waited behind others' work, and how long the disks' queues were.
 	Queued(cores, disk time.Duration)
+	// Meets says how long the queues are at the nodes that a round is still waiting for.
+	Meets(wait time.Duration)
 	// Stalled says that no live node is working for the round: it waits for a node or a file that is lost.
 	Stalled()
 	// Moved says that a call's tasks went to other nodes, because it was "late", "stuck", "silent" or "failed".
@@ -59,6 +61,7 @@ func (d *Dispatcher) NewSession(observer Observer) *Session {
 type unobserved struct{}
 
 func (unobserved) Queued(_, _ time.Duration) {}
+func (unobserved) Meets(time.Duration)       {}
 func (unobserved) Stalled()                  {}
 func (unobserved) Moved(string)              {}
 func (unobserved) Crowded() bool             { return false }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
@@ -34,15 +35,34 @@ func MemoryShare(nodes int) int64 {
 // By default Go collects whenever the heap has doubled. A node's live heap may be 10 MB while each answer
 // allocates as much again, so it would collect all the time. Instead the room for garbage grows while
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
-//
-// It returns a function that says how much more the heap could hold at the latest collection.
-func LimitMemory(limit int64) (spare func() int64) {
+func LimitMemory(limit int64) tuning.Spare {
 	heap, live := tuning.Heap(limit)
 	debug.SetMemoryLimit(heap)
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
-	return func() int64 { return live - p.live.Load() }
+	o := &overrun{above: live, by: (limit - heap) / 8}
+	return func() (int64, bool) { return live - p.live.Load(), o.check() }
+}
+
+// overrun tells when the heap has grown well past the collector's goal. Most of it holds no pointers, so a goroutine that
+// allocates is hardly slowed by its share of the marking, and on a busy machine a collection can take 100 ms.
+type overrun struct {
+	above, by int64
+
+	due    atomic.Int64 // when to look again
+	behind atomic.Bool
+}
+
+func (o *overrun) check() bool {
+	due, now := o.due.Load(), int64(sched.Real.Now())
+	if now >= due && o.due.CompareAndSwap(due, now+int64(2*time.Millisecond)) {
+		heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+		metrics.Read(heap)
+		used, goal := int64(heap[0].Value.Uint64()), int64(heap[1].Value.Uint64())
+		o.behind.Store(used > max(o.above, goal)+o.by)
+	}
+	return o.behind.Load()
 }
 
 const (
