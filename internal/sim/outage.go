@@ -37,3 +37,9 @@ var Outages = []Outage{
 	{"slow disk", func(m *Machine) { m.Disk.MinSync, m.Disk.MaxSync = 400*time.Millisecond, 500*time.Millisecond }},
 	{"full disk", func(m *Machine) { m.Disk.Full = true }},
 }
+
+// ReadOutages are the ways in which a machine can fail to read its slice files, and nothing else.
+var ReadOutages = []Outage{
+	{"unreadable disk", func(m *Machine) { m.Disk.Reads.Failing = 1 }},
+	{"slow reads", func(m *Machine) { m.Disk.Reads.Latency = 400 * time.Millisecond }},
+}

@@ -1,9 +1,12 @@
 package promises
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -14,6 +17,34 @@ func TestOneOutageStopsNothing(t *testing.T) {
 			sim.Seeds(t, 4, func(seed uint64) sim.Result {
 				return simulate(seed, []int{3, 4, 6}, func(r *rig) { rideOut(r, outage) })
 			})
+		})
+	}
+}
+
+// The same holds when the points are in files, and no node can keep those in memory.
+func TestOneOutageStopsNothingOnColdFiles(t *testing.T) {
+	for _, outage := range slices.Concat(sim.Outages, sim.ReadOutages) {
+		t.Run(outage.Name, func(t *testing.T) {
+			totals := sim.Seeds(t, 3, func(seed uint64) sim.Result {
+				return simulate(seed, []int{3, 4, 6}, func(r *rig) {
+					for range 20 {
+						r.writeSome()
+					}
+					if err := r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }); err != nil {
+						r.World.Failf("seal: %v", err)
+					}
+					for _, m := range r.Machines {
+						m.Disk.Reads.Evicting = true
+					}
+					rideOut(r, outage)
+					for _, m := range r.Machines {
+						r.Counts["disk reads"] += int(m.Disk.Reads.Count)
+					}
+				})
+			})
+			if totals["disk reads"] < 100 {
+				t.Errorf("only %d reads went to a disk", totals["disk reads"])
+			}
 		})
 	}
 }
