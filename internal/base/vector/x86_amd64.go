@@ -194,3 +194,6 @@ func indexAsm(x *NodeIndex, nodes *byte) bool
 
 //go:noescape
 func binadeAsm(v *float64, n int, top uint64) (sum, union uint64)
+
+//go:noescape
+func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)

@@ -26,36 +26,48 @@ type Detail struct {
 	V     []float64
 }
 
+// A detail is three streams of steps from point to point: in index, in value and, if times are uneven, in time.
+const streams = 3
+
+// shortDetail is the most steps that a stream codes in the page's usual way. A longer one says how it is coded.
+const shortDetail = 4
+
 // detailCode is how a page's details turn points into small numbers.
 type detailCode struct {
-	mode  mode  // zero if no value is a decimal
-	shift uint8 // the low bits that are zero in every value
-	unit  int64 // divides all differences of time
-	pace  int64 // the usual time between points, in 256ths of a unit
+	mode   mode           // zero if no value is a decimal
+	shift  uint8          // the low bits that are zero in every value
+	orders [streams]uint8 // of the code for short streams
+	unit   int64          // divides all differences of time
+	pace   int64          // the usual time between points, in 256ths of a unit
+	even   bool
+	power  float64 // of the mode
 }
 
-const detailCodeSize = 18
+const detailCodeSize = 18 + streams
 
 func (d *detailCode) append(b []byte) []byte {
-	return le.AppendUint64(le.AppendUint64(append(b, byte(d.mode), d.shift), uint64(d.unit)), uint64(d.pace))
+	b = le.AppendUint64(le.AppendUint64(append(b, byte(d.mode), d.shift), uint64(d.unit)), uint64(d.pace))
+	return append(b, d.orders[:]...)
 }
 
-func (d *detailCode) decode(b []byte) {
-	*d = detailCode{mode(b[0]), b[1] % 64, int64(le.Uint64(b[2:])), int64(le.Uint64(b[10:]))}
+func (d *detailCode) decode(b []byte, step int64) {
+	*d = detailCode{mode(b[0]), b[1] % 64, [streams]uint8(b[18:]), int64(le.Uint64(b[2:])), int64(le.Uint64(b[10:])), step != 0, mode(b[0]).power()}
 }
 
-func (d *detailCode) fit(t []int64, v []float64, blockLen int) {
-	*d = detailCode{mode: guessMode(v), unit: 1}
+func (d *detailCode) fit(t []int64, v []float64, blockLen int, step int64) {
+	*d = detailCode{mode: guessMode(v), unit: step, pace: 256, even: step != 0}
 	for i := 0; i < len(v) && d.mode != 0; i += len(v)/64 + 1 {
 		d.mode, _ = d.mode.widen(v[i])
 	}
+	d.power = d.mode.power()
 	used := uint64(1) << 63
 	for _, x := range v {
 		used |= math.Float64bits(x)
 	}
-	if d.shift = uint8(bits.TrailingZeros64(used)); len(t) > 1 {
-		d.unit = commonUnit(t)
+	if d.shift = uint8(bits.TrailingZeros64(used)); d.even {
+		return
 	}
+	d.unit = commonUnit(t)
 	var paces []float64
 	for i := blockLen; i < len(t); i += blockLen {
 		paces = append(paces, float64((t[i]-t[i-blockLen])/d.unit)*256/float64(blockLen))
@@ -68,7 +80,7 @@ func (d *detailCode) key(v float64, raw bool) (k int64, ok bool) {
 	if raw {
 		return int64(math.Float64bits(v)) >> d.shift, true
 	}
-	if k, ok = d.mode.integer(v, d.mode.power()); !ok || d.mode == 0 {
+	if k, ok = d.mode.integer(v, d.power); !ok || d.mode == 0 {
 		return 0, false
 	}
 	return k, true
@@ -83,36 +95,51 @@ type blockStart struct {
 	v     float64 // of its first candidate
 }
 
-// appendDetail writes the points of t and v that have the given indexes. No points take no bytes.
-func (d *detailCode) appendDetail(b []byte, from blockStart, t []int64, v []float64, indexes []int32) []byte {
-	if len(indexes) == 0 {
-		return b
-	}
-	raw := false
+// detailSteps is a detail of one or more points, before it is coded.
+type detailSteps struct {
+	raw   bool // the values' keys are their bits
+	first uint64
+	n     int
+	steps [streams][MaxDetail]uint64
+}
+
+func (s *detailSteps) streams() [streams][]uint64 {
+	return [streams][]uint64{s.steps[0][1:s.n], s.steps[1][:s.n], s.steps[2][:s.n]}
+}
+
+// stepsOf sets s to the points of t and v that have the given indexes.
+func (d *detailCode) stepsOf(s *detailSteps, from blockStart, t []int64, v []float64, indexes []int32) *detailSteps {
+	s.raw, s.first, s.n = false, uint64(indexes[0]-from.index), len(indexes)
 	for _, i := range indexes {
 		_, ok := d.key(v[i], false)
-		raw = raw || !ok
+		s.raw = s.raw || !ok
 	}
-	var steps [3][MaxDetail]uint64
-	lastKey, _ := d.key(from.v, raw)
+	lastKey, _ := d.key(from.v, s.raw)
 	last := from.index
 	for k, i := range indexes {
-		key, _ := d.key(v[i], raw)
-		steps[0][k] = uint64(i - last - 1)
-		steps[1][k] = zigzag(key - lastKey)
-		steps[2][k] = zigzag((t[i]-t[last])/d.unit - d.expected(i-last))
+		key, _ := d.key(v[i], s.raw)
+		s.steps[0][k], s.steps[1][k], s.steps[2][k] = uint64(i-last-1), zigzag(key-lastKey), 0
+		if !d.even {
+			s.steps[2][k] = zigzag((t[i]-t[last])/d.unit - d.expected(i-last))
+		}
 		last, lastKey = i, key
 	}
-	n, head := len(indexes), uint64(len(indexes)-1)<<1
-	if raw {
+	return s
+}
+
+func (d *detailCode) appendDetail(b []byte, s *detailSteps) []byte {
+	head := uint64(s.n-1) << 1
+	if s.raw {
 		head |= 1
 	}
 	w := bitWriter{b: b}
-	w.number(head, 3)
-	w.number(uint64(indexes[0]-from.index), 5)
-	w.numbers(steps[0][1:n])
-	w.numbers(steps[1][:n])
-	w.numbers(steps[2][:n])
+	w.number(head, 2)
+	w.number(s.first, 5)
+	for k, steps := range s.streams() {
+		if k < 2 || !d.even {
+			w.numbers(steps, uint(d.orders[k]))
+		}
+	}
 	return w.finish()
 }
 
@@ -123,7 +150,7 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 	}
 	r, n, raw := bitReader{b: b[:len(b)+8], end: 8 * uint(len(b))}, 0, false
 	if len(b) > 0 {
-		head := r.number(3)
+		head := r.number(2)
 		n, raw = int(min(head>>1, MaxDetail-1))+1, head&1 != 0
 	}
 	indexes, t, v := dst.Index[:n], dst.T[:n], dst.V[:n]
@@ -131,13 +158,13 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 		return true
 	}
 	indexes[0] = from.index + int32(r.number(5))
-	r.numbers(t[1:])
+	r.numbers(t[1:], d.orders[0])
 	for k := 1; k < n; k++ {
 		indexes[k] = indexes[k-1] + int32(t[k]) + 1
 	}
-	r.numbers(t)
+	r.numbers(t, d.orders[1])
 	key, _ := d.key(from.v, raw)
-	power := d.mode.power()
+	power := d.power
 	for k, step := range t {
 		switch key += unzigzag(uint64(step)); {
 		case raw:
@@ -148,118 +175,13 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 			v[k] = float64(key) / power
 		}
 	}
-	r.numbers(t)
+	if clear(t); !d.even {
+		r.numbers(t, d.orders[2])
+	}
 	last, at := from.index, from.t
 	for k, i := range indexes {
 		at += (unzigzag(uint64(t[k])) + d.expected(i-last)) * d.unit
 		t[k], last = at, i
 	}
 	return r.at <= r.end
-}
-
-// bitWriter writes numbers in the exponential Golomb code, in which an outlier costs only its own bits.
-type bitWriter struct {
-	b       []byte
-	pending uint64
-	used    uint
-}
-
-func (w *bitWriter) put(x uint64, width uint) {
-	for ; width > 32; width -= 32 {
-		w.put(x, 32)
-		x >>= 32
-	}
-	w.pending |= x & (1<<width - 1) << w.used
-	for w.used += width; w.used >= 8; w.used -= 8 {
-		w.b, w.pending = append(w.b, byte(w.pending)), w.pending>>8
-	}
-}
-
-// number writes how many bits x has beyond its low k, as so many zeros and a one, and then x less any such top bit.
-func (w *bitWriter) number(x uint64, k uint) {
-	more := uint(bits.Len64(x >> k))
-	w.put(0, more)
-	w.put(1, 1)
-	w.put(x, k+max(more, 1)-1)
-}
-
-// numbers writes zero if all of x are, and otherwise one more than the best k, and x.
-func (w *bitWriter) numbers(x []uint64) {
-	var lengths [65]int
-	longest := 0
-	for _, y := range x {
-		lengths[bits.Len64(y)]++
-		longest = max(longest, bits.Len64(y))
-	}
-	best, least := -1, math.MaxInt
-	for k := range longest {
-		size := 0
-		for length, count := range lengths[:longest+1] {
-			size += count * (k + max(2*(length-k), 1))
-		}
-		if size < least {
-			best, least = k, size
-		}
-	}
-	w.number(uint64(best+1), 2)
-	for i := 0; i < len(x) && best >= 0; i++ {
-		w.number(x[i], uint(best))
-	}
-}
-
-func (w *bitWriter) finish() []byte {
-	w.put(0, -w.used%8)
-	return w.b
-}
-
-// bitReader reads zeros once it has passed the end.
-type bitReader struct {
-	b       []byte
-	at, end uint
-}
-
-// peek returns at least 57 bits.
-func (r *bitReader) peek() uint64 {
-	if r.at > r.end {
-		return 0
-	}
-	return le.Uint64(r.b[r.at/8:]) >> (r.at % 8)
-}
-
-func (r *bitReader) get(width uint) uint64 {
-	x := r.peek() & (1<<width - 1)
-	r.at += width
-	return x
-}
-
-func (r *bitReader) number(k uint) uint64 {
-	var more uint
-	if r.peek()&math.MaxUint32 == 0 {
-		more, r.at = 32, r.at+32
-	}
-	zeros := uint(bits.TrailingZeros64(r.peek() | 1<<33))
-	more, r.at = more+zeros, r.at+zeros+1
-	width := min(k+max(more, 1)-1, 63)
-	low := r.get(min(width, 32))
-	return low | r.get(max(width, 32)-32)<<32 | uint64(min(more, 1))<<width
-}
-
-func (r *bitReader) numbers(dst []int64) {
-	k := uint(r.number(2))
-	if k == 0 {
-		clear(dst)
-		return
-	}
-	k = (k - 1) % 64
-	for i := range dst {
-		word := r.peek()
-		more := uint(bits.TrailingZeros64(word))
-		width := k + max(more, 1) - 1
-		if more+width >= 56 {
-			dst[i] = int64(r.number(k))
-			continue
-		}
-		dst[i] = int64(word>>((more+1)%64)&(1<<(width%64)-1) | uint64(min(more, 1))<<(width%64))
-		r.at += more + 1 + width
-	}
 }

@@ -31,7 +31,7 @@ func (r *Reader) Gaps(l *GapList, nanos uint64) (ok bool, err error) {
 	if l.Gaps, l.Others = l.Gaps[:0], r.run.LongestGap(); l.Others <= nanos || !r.run.HasTier() {
 		return l.Others <= nanos, nil
 	}
-	b, err := r.run.file.bytes(t.gaps, t.head, 0)
+	b, err := r.run.bytes(t.gaps, t.head, 0)
 	if err != nil {
 		return false, err
 	}

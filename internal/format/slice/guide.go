@@ -21,7 +21,7 @@ type guidePage struct {
 func (r *Reader) guideRecord(index int) ([]byte, error) {
 	t := &r.run.tier
 	at := t.guide + index*t.guideRecord()
-	return r.run.file.bytes(at, at+t.guideRecord(), t.leaves)
+	return r.run.bytes(at, at+t.guideRecord(), t.leaves)
 }
 
 // locateLeaves returns the offsets of the leaves [a, b).
@@ -35,7 +35,7 @@ func (r *Reader) locateLeaves(a, b int) (from, to int, err error) {
 func (r *Reader) locateInHead(page int) (from, to int, err error) {
 	t := &r.run.tier
 	at := t.guide - 4*(t.headPages+1-page)
-	b, err := r.run.file.bytes(at, at+8, 0)
+	b, err := r.run.bytes(at, at+8, 0)
 	if err != nil {
 		return 0, 0, err
 	}

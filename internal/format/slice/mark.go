@@ -10,7 +10,10 @@ import (
 type Mark struct {
 	Page  int
 	Block int // in the page. It holds the point before the mark, or at the run's start the first point
-	Next  int // the page's first candidate after the mark
+	// The block's candidates are [First, End) of the page's. Those before Next are before the mark, and are all
+	// those that are earlier than Until.
+	First, Next, End int
+	Until            int64
 
 	Rank, Doubt int // how many points are before the mark, give or take Doubt
 	Time        int64
@@ -28,21 +31,39 @@ func (p *SievePage) Precedes(m *Mark, index int32, t int64) bool {
 	return p.first+int(index) < m.Rank
 }
 
+// place sets the mark's candidates, given its block and Until. Marks mostly come in order, and close together.
+func (p *SievePage) place(m *Mark) {
+	first, next := p.firstOf(m.Block), p.next+1
+	if m.Block+1 < p.blocks {
+		next = p.firstOf(m.Block + 1)
+	}
+	from := p.placed
+	if from > 0 && p.T[from-1] >= first || from+vector.RankWindow < len(p.T) && p.T[from+vector.RankWindow-1] < next {
+		from = Search(p.T, first)
+	}
+	a, b, c := vector.Ranks((*[vector.RankWindow]int64)(p.T[from:from+vector.RankWindow]), first, m.Until, next)
+	if m.First, m.Next, m.End = from+a, from+b, from+c; c == vector.RankWindow {
+		m.First, m.Next, m.End = Search(p.T, first), Search(p.T, m.Until), Search(p.T, next)
+	}
+	p.placed = m.First
+}
+
 // markRank sets m to the place after the page's first i points.
 func (p *SievePage) markRank(m *Mark, i int) {
 	m.Block, m.Rank, m.Doubt = max(i-1, 0)>>(p.bits%64), p.first+i, 0
-	next, end := p.Start(m.Block), p.Start(m.Block+1)
 	if p.step != 0 {
-		for last := p.start + int64(i-1)*p.step; next < end && p.T[next] <= last; {
-			next++
-		}
-		m.T = p.evenSum(i)
-	} else {
-		for place := int64(i - m.Block<<(p.bits%64)); next < end && p.places[next] < place; {
-			next++
-		}
+		m.Until, m.T = p.start+int64(i-1)*p.step+1, p.evenSum(i)
+		p.place(m)
+		p.estimate(m)
+		return
 	}
-	m.Next = next
+	from, to := p.Covers(m.Block)
+	m.Until = p.firsts[m.Block]
+	p.place(m)
+	first, pace := m.Until, paceOf(to-from, m.Until, p.firsts[m.Block+1])
+	for ; m.Next < m.End && from+guessPlace(p.T[m.Next]-first, pace)+int(p.places[m.Next]) < m.Rank; m.Next++ {
+		m.Until = p.T[m.Next] + 1
+	}
 	p.estimate(m)
 }
 
@@ -52,16 +73,22 @@ func (p *SievePage) markTime(m *Mark, t int64) {
 		p.markRank(m, int(min((t-1-p.start)/p.step+1, int64(p.n))))
 		return
 	}
-	b := max(Search(p.firsts[:p.blocks], t)-1, 0)
+	b := p.blockBefore(t)
 	i, j := p.Covers(b)
 	guess := float64(t-1-p.firsts[b]) * paceOf(j-i, p.firsts[b], p.firsts[b+1])
 	m.Block, m.Rank, m.Doubt = b, min(i+1+int(guess), j), int(p.warps[b])+1
-	next, end := p.Start(b), p.Start(b+1)
-	for next < end && p.T[next] < t {
-		next++
-	}
-	m.Next = next
+	m.Until = t
+	p.place(m)
 	p.estimate(m)
+}
+
+// blockBefore returns the last block that starts before a time of an uneven page.
+func (p *SievePage) blockBefore(t int64) int {
+	b := min(int(float64(t-p.start)*p.blockPace), p.blocks-1)
+	if b >= 0 && p.firsts[b] < t && t <= p.firsts[b+1] {
+		return b
+	}
+	return max(Search(p.firsts[:p.blocks], t)-1, 0)
 }
 
 func (p *SievePage) evenSum(i int) Estimate {

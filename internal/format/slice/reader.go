@@ -71,6 +71,9 @@ func (r *Reader) Reset(run *Run) {
 	r.tableEnd = run.table + (2*r.firsts[r.top+1]-r.firsts[1]+1)*offsetSize
 }
 
+// Decoded returns how many leaves Leaf has ever decoded.
+func (r *Reader) Decoded() int { return r.leafClock }
+
 // Levels returns the height of the run's pyramid, which is zero for a short run.
 func (r *Reader) Levels() int { return r.top }
 
@@ -109,7 +112,7 @@ func (r *Reader) open(c *cursor, u unitID) {
 	if r.err = err; from+crcSize >= to || to > r.run.table {
 		return
 	}
-	b, err := r.run.file.bytes(from, to, r.run.table)
+	b, err := r.run.bytes(from, to, r.run.table)
 	if r.err = err; err == nil {
 		c.b, c.end = b, to-from-crcSize
 	}
@@ -154,7 +157,7 @@ func (r *Reader) PrefetchLater(index int) {
 func (r *Reader) toPrefetch(u unitID) []byte {
 	data, at := r.run.file.data, r.entry(u)
 	if t := &r.run.tier; r.run.HasTier() && (u.level == 0 || u.sums && u.level == 1 && u.index < t.headPages) {
-		if r.run.file.has(t.head, t.leaves) {
+		if r.run.file.has(r.run.place(t.head, t.leaves)) {
 			if from, to, _ := r.locate(u, 1); from < to && to <= r.run.table {
 				return data[from:min(to, from+4096)]
 			}
@@ -178,7 +181,7 @@ func (r *Reader) ReadAhead(level, i, j int) {
 	if first := i >> NodeBits(level+1); level <= r.top && r.run.file.src != nil {
 		from, to, _ := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
 		if from < to && to <= r.run.table {
-			r.run.file.ahead(from, to)
+			r.run.file.ahead(r.run.place(from, to))
 		}
 	}
 }

@@ -54,6 +54,7 @@ func (u unitID) seed(series uint32) uint32 {
 type Run struct {
 	file        *File
 	table       int // the offset of the units' offsets
+	from        int // about the offset of its first leaf
 	n           int
 	first, last int64
 	id          uint32

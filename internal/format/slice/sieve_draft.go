@@ -14,12 +14,24 @@ type SieveDraft struct {
 	Next int64 // the time of the point after them, or of the run's last
 	// Slopes has a range for each GroupBlocks blocks, in value per nanosecond. Low above High serves no slope.
 	Slopes     []Slopes
-	Candidates []int32 // ascending, and at most MaxPageCandidates
+	Candidates []int32 // ascending, and at most MaxGroupCandidates in a group
 	Details    []DetailDraft
 }
 
-// Slopes is a range of slopes.
+// Slopes is a range of slopes, as SlopesAround gives it.
 type Slopes struct{ Low, High float32 }
+
+// SlopesAround returns a range that can be stored and is about as wide or wider. Each end has 16 bits.
+func SlopesAround(low, high float64) Slopes {
+	up := func(x float64) float32 {
+		bits := math.Float32bits(float32(x))
+		if x > 0 {
+			bits += math.MaxUint16
+		}
+		return math.Float32frombits(bits &^ math.MaxUint16)
+	}
+	return Slopes{-up(-low), up(high)}
+}
 
 // DetailDraft is a detail of a block that has a candidate. Drafts are in order of block and kind.
 type DetailDraft struct {
@@ -32,6 +44,10 @@ type DetailDraft struct {
 // SieveWriter encodes one sieve of a run, page by page.
 type SieveWriter struct {
 	Sieve
+	// Lead is how many of the run's first points are copied after the sieve, along with the rest of the tier. That
+	// lets a sieve that does not lie beside them come in one read with them too.
+	Lead int
+
 	id          uint32
 	data, table []byte
 	pages       int
@@ -39,6 +55,7 @@ type SieveWriter struct {
 	encoder encoder
 	sums    running
 	x       []float64
+	steps   detailSteps
 }
 
 // NewSieveWriter starts a sieve of the run.
@@ -60,7 +77,7 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	b := le.AppendUint64(le.AppendUint64(le.AppendUint64(w.data, uint64(d.T[0])), uint64(d.Next)), uint64(step))
 	b = le.AppendUint16(appendFloat(b, base), uint16(len(d.Candidates)))
 	for _, s := range d.Slopes {
-		b = le.AppendUint32(le.AppendUint32(b, math.Float32bits(s.Low)), math.Float32bits(s.High))
+		b = le.AppendUint32(b, math.Float32bits(s.Low)>>16|math.Float32bits(s.High)&^math.MaxUint16)
 	}
 	b = append(b, levelBlocks(d.V, blockLen)...)
 	w.x = slices.Grow(w.x[:0], len(d.V))[:len(d.V)]
@@ -72,7 +89,7 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	if !even {
 		b = w.appendUnevenTimes(b, d, blocks)
 	}
-	b = w.appendCandidates(w.appendDetails(b, d), d, blocks, even)
+	b = w.appendCandidates(w.appendDetails(b, d, step), d, even)
 	w.table = le.AppendUint64(le.AppendUint32(w.table, uint32(start)), uint64(d.T[0]))
 	w.data = seal(b, start, w.seed(w.id, w.pages))
 	w.pages++
@@ -93,10 +110,8 @@ func (w *SieveWriter) appendUnevenTimes(b []byte, d *SieveDraft, blocks int) []b
 	blockLen := 1 << w.BlockBits
 	var firsts, warps [PageBlocks]int64
 	for k := range blocks {
-		t, next := d.T[k*blockLen:], d.Next
-		if len(t) > blockLen {
-			t, next = t[:blockLen], t[blockLen]
-		}
+		count, next := d.block(k*blockLen, blockLen)
+		t := d.T[k*blockLen:][:count]
 		pace, warp := paceOf(len(t), t[0], next), uint64(0)
 		for i, at := range t {
 			warp = max(warp, math.Float64bits(math.Abs(float64(float64(at-t[0])*pace)-float64(i))))
@@ -111,21 +126,49 @@ func (w *SieveWriter) appendUnevenTimes(b []byte, d *SieveDraft, blocks int) []b
 	return w.encoder.appendIntegers(w.encoder.appendIntegers(b, firsts[:blocks]), warps[:blocks])
 }
 
+// block returns the length of the block that begins with a point, and the time that follows it.
+func (d *SieveDraft) block(first, blockLen int) (count int, next int64) {
+	if first+blockLen < len(d.T) {
+		return blockLen, d.T[first+blockLen]
+	}
+	return len(d.T) - first, d.Next
+}
+
+// guessPlace returns the index in a block that a time from its start suggests.
+func guessPlace(since int64, pace float64) int { return int(float64(float64(since)*pace) + 0.5) }
+
 // paceOf returns a block's points per nanosecond.
 func paceOf(count int, first, next int64) float64 {
 	return float64(count) / float64(max(next-first, 1))
 }
 
-func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft) []byte {
+func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft, step int64) []byte {
 	const listed = 2 // about the bytes of a detail's key and end
-	var code detailCode
-	var keys, ends []int64
-	var data []byte
-	code.fit(d.T, d.V, 1<<w.BlockBits)
-	for _, detail := range d.Details {
+	startOf := func(detail *DetailDraft) blockStart {
 		first := int32(detail.Block << w.BlockBits)
 		k, _ := slices.BinarySearch(d.Candidates, first)
-		more := code.appendDetail(data, blockStart{first, d.T[first], d.V[d.Candidates[k]]}, d.T, d.V, detail.Points)
+		return blockStart{first, d.T[first], d.V[d.Candidates[k]]}
+	}
+	var code detailCode
+	var usual [streams]lengths
+	code.fit(d.T, d.V, 1<<w.BlockBits, step)
+	for k := range d.Details {
+		if detail := &d.Details[k]; len(detail.Points) > 0 && len(detail.Points) <= 2*shortDetail {
+			for s, steps := range code.stepsOf(&w.steps, startOf(detail), d.T, d.V, detail.Points).streams() {
+				usual[s].add(steps)
+			}
+		}
+	}
+	for s := range usual {
+		code.orders[s] = uint8(max(usual[s].best(), 0))
+	}
+	var keys, ends []int64
+	var data []byte
+	for k := range d.Details {
+		detail, more := &d.Details[k], data
+		if len(detail.Points) > 0 {
+			more = code.appendDetail(data, code.stepsOf(&w.steps, startOf(detail), d.T, d.V, detail.Points))
+		}
 		if len(more)-len(data)+listed <= detail.Worth {
 			data = more
 			keys, ends = append(keys, int64(detail.Block*detailKinds+int(detail.Kind))), append(ends, int64(len(data)))
@@ -137,21 +180,19 @@ func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft) []byte {
 	return append(w.encoder.appendIntegers(w.encoder.appendIntegers(code.append(b), keys), ends), data...)
 }
 
-func (w *SieveWriter) appendCandidates(b []byte, d *SieveDraft, blocks int, even bool) []byte {
-	n := len(d.Candidates)
+func (w *SieveWriter) appendCandidates(b []byte, d *SieveDraft, even bool) []byte {
+	n, blockLen := len(d.Candidates), 1<<w.BlockBits
 	if n == 0 {
 		return b
 	}
 	t, v, places := make([]int64, n), make([]float64, n), make([]int64, n)
-	var ends [PageBlocks]int64
 	for k, i := range d.Candidates {
-		t[k], v[k], places[k] = d.T[i], d.V[i], int64(i)&(1<<w.BlockBits-1)
-		ends[i>>w.BlockBits]++
+		first := int(i) &^ (blockLen - 1)
+		count, next := d.block(first, blockLen)
+		t[k], v[k] = d.T[i], d.V[i]
+		places[k] = int64(int(i) - first - guessPlace(t[k]-d.T[first], paceOf(count, d.T[first], next)))
 	}
-	for k := 1; k < blocks; k++ {
-		ends[k] += ends[k-1]
-	}
-	if b = w.encoder.appendIntegers(b, ends[:blocks]); !even {
+	if !even {
 		b = w.encoder.appendIntegers(b, places)
 	}
 	return w.encoder.appendPoints(b, t, v)

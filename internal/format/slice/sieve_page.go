@@ -16,8 +16,10 @@ const (
 	GroupBlocks = 1 << groupBits
 	// PageBlocks is how many blocks a page of a sieve has. The last may have fewer.
 	PageBlocks = 1 << blockBits
-	// MaxPageCandidates is the most candidates that it has.
-	MaxPageCandidates = maxColumn
+	// MaxGroupCandidates is the most candidates that a group of blocks has.
+	MaxGroupCandidates = 24 * GroupBlocks
+	// MaxSievedTime bounds the magnitude of the times in a run with sieves, so that none of their arithmetic overflows.
+	MaxSievedTime = 1 << 62
 	// MaxBlockBits bounds Sieve.BlockBits.
 	MaxBlockBits = 11
 
@@ -37,14 +39,15 @@ type SievePage struct {
 	base        float64
 	slopes      [PageBlocks / GroupBlocks]struct{ low, high float64 } // scaled
 	level       [PageBlocks / 8]byte
-	starts      [PageBlocks + 1]int64 // of each block's candidates
 	values      running
+	placed      int // the First of the last mark
 
 	// These are for uneven times.
-	times  running
-	firsts [PageBlocks + 1]int64 // each block's first time
-	warps  [PageBlocks]int64     // how many points a guess at a rank from those can be off, less one
-	places []int64               // each candidate's index in its block
+	times     running
+	blockPace float64               // blocks per nanosecond
+	firsts    [PageBlocks + 1]int64 // each block's first time
+	warps     [PageBlocks]int64     // how many points a guess at a rank from those can be off, less one
+	places    []int64               // how far each candidate's index in its block is from that guess
 
 	code       detailCode
 	keys, ends []int64
@@ -54,8 +57,12 @@ type SievePage struct {
 // Blocks returns the number of blocks.
 func (p *SievePage) Blocks() int { return p.blocks }
 
-// Start returns the index in T and V of block b's first candidate. Start(Blocks()) is len(T).
-func (p *SievePage) Start(b int) int { return int(p.starts[b]) }
+func (p *SievePage) firstOf(b int) int64 {
+	if p.step == 0 {
+		return p.firsts[b]
+	}
+	return p.start + int64(b<<(p.bits%64))*p.step
+}
 
 // Covers returns the indexes [i, j) of block b's points in the run.
 func (p *SievePage) Covers(b int) (i, j int) {
@@ -81,14 +88,19 @@ func (p *SievePage) LevelAt(a, b int, v float64) bool {
 		}
 	}
 	// Each such block has the value before it, so a candidate of any of them, or of such neighbours, tells it.
-	for a > 0 && p.Start(a) == p.Start(b+1) && p.level[(a-1)/8]>>((a-1)%8)&1 != 0 {
+	k := len(p.T) - 1
+	if b+1 < p.blocks {
+		k = Search(p.T, p.firstOf(b+1)) - 1
+	}
+	for k >= 0 && a > 0 && p.T[k] < p.firstOf(a) && p.level[(a-1)/8]>>((a-1)%8)&1 != 0 {
 		a--
 	}
-	return p.Start(a) < p.Start(b+1) && p.V[p.Start(a)] == v
+	return k >= 0 && p.T[k] >= p.firstOf(a) && p.V[k] == v
 }
 
-// Detail decodes a block's detail into dst. found is false if the page has none of that kind.
-func (p *SievePage) Detail(dst *Detail, b int, kind DetailKind) (found bool, err error) {
+// Detail decodes a detail of a mark's block into dst. found is false if the page has none of that kind.
+func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, err error) {
+	b, candidate := m.Block, m.First
 	key := int64(b*detailKinds + int(kind))
 	k := Search(p.keys, key)
 	if k == len(p.keys) || p.keys[k] != key {
@@ -98,18 +110,18 @@ func (p *SievePage) Detail(dst *Detail, b int, kind DetailKind) (found bool, err
 	if k > 0 {
 		from = p.ends[k-1]
 	}
-	start := blockStart{index: int32(b << p.bits), t: p.firsts[b]}
-	if p.step != 0 {
-		start.t = p.start + int64(start.index)*p.step
-	}
-	if from < 0 || from > to || to > int64(len(p.details)) || p.Start(b) >= len(p.V) {
+	start := blockStart{index: int32(b << p.bits), t: p.firstOf(b)}
+	if from < 0 || from > to || to > int64(len(p.details)) || candidate >= len(p.T) {
 		return false, damaged("detail", p.first)
 	}
-	if start.v = p.V[p.Start(b)]; !p.code.decodeDetail(dst, p.details[from:to], start) {
+	if start.v = p.V[candidate]; !p.code.decodeDetail(dst, p.details[from:to], start) {
 		return false, damaged("detail", p.first)
 	}
 	return true, nil
 }
+
+// endOfTime follows a page's candidates, for vector.Ranks.
+var endOfTime = [vector.RankWindow]int64(slices.Repeat([]int64{math.MaxInt64}, vector.RankWindow))
 
 // resized returns n numbers with the room that vector.Unpack needs.
 func resized[T any](x []T, n int) []T { return slices.Grow(x[:0], n+vector.Lanes)[:n] }
@@ -118,16 +130,16 @@ func resized[T any](x []T, n int) []T { return slices.Grow(x[:0], n+vector.Lanes
 func (p *SievePage) decode(c *cursor) bool {
 	p.blocks = (p.n-1)>>p.bits + 1
 	groups := (p.blocks-1)>>groupBits + 1
-	head := c.take(sieveHeadSize + 8*groups + 1)
+	head := c.take(sieveHeadSize + 4*groups + 1)
 	if head == nil {
 		return false
 	}
 	p.start, p.next, p.step = int64(le.Uint64(head)), int64(le.Uint64(head[8:])), int64(le.Uint64(head[16:]))
 	p.base = float(head[24:]) * vector.Scale
 	for k := range groups {
-		s := head[sieveHeadSize+8*k:]
-		p.slopes[k].low = float64(math.Float32frombits(le.Uint32(s))) * vector.Scale
-		p.slopes[k].high = float64(math.Float32frombits(le.Uint32(s[4:]))) * vector.Scale
+		s := le.Uint32(head[sieveHeadSize+4*k:])
+		p.slopes[k].low = float64(math.Float32frombits(s<<16)) * vector.Scale
+		p.slopes[k].high = float64(math.Float32frombits(s&^math.MaxUint16)) * vector.Scale
 	}
 	clear(p.level[:])
 	copy(p.level[:], c.take(int(head[len(head)-1])))
@@ -138,7 +150,7 @@ func (p *SievePage) decode(c *cursor) bool {
 		if !p.times.decode(c, p.blocks) || !c.column(p.firsts[:p.blocks], 0) || !c.column(p.warps[:p.blocks], 0) {
 			return false
 		}
-		p.firsts[p.blocks] = p.next
+		p.firsts[p.blocks], p.blockPace = p.next, paceOf(p.n, p.start, p.next)/float64(int(1)<<p.bits)
 	}
 	return p.decodeDetails(c) && p.decodeCandidates(c, int(le.Uint16(head[32:])))
 }
@@ -157,25 +169,20 @@ func (p *SievePage) decodeDetails(c *cursor) bool {
 	if code == nil || !c.column(p.keys, 0) || !c.column(p.ends, 0) || uint64(p.ends[n-1]) > uint64(c.end-c.at) {
 		return false
 	}
-	p.code.decode(code)
+	p.code.decode(code, p.step)
 	p.details = resized(p.details, int(p.ends[n-1]))
 	copy(p.details, c.take(len(p.details)))
 	return true
 }
 
 func (p *SievePage) decodeCandidates(c *cursor, n int) bool {
-	if n > MaxPageCandidates {
+	if n > MaxGroupCandidates*PageBlocks/GroupBlocks {
 		return false
 	}
-	if p.T, p.V = resized(p.T, n), resized(p.V, n); n == 0 {
-		clear(p.starts[:])
-		return c.at == c.end
-	}
-	if !c.column(p.starts[1:p.blocks+1], 0) || p.Start(p.blocks) != n {
+	p.T, p.V, p.places, p.placed = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n), resized(p.places, n), 0
+	if n > 0 && (p.step == 0 && !c.column(p.places, 0) || !c.points(p.T, p.V)) {
 		return false
 	}
-	if p.places = resized(p.places, n); p.step == 0 && !c.column(p.places, 0) {
-		return false
-	}
-	return c.points(p.T, p.V)
+	*(*[vector.RankWindow]int64)(p.T[n : n+vector.RankWindow]) = endOfTime
+	return c.at == c.end
 }

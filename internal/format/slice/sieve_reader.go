@@ -96,17 +96,3 @@ func (r *Reader) MarkTime(m *Mark, s *Sieve, t int64) error {
 	p.markTime(m, t)
 	return nil
 }
-
-// ReadSieveAhead starts reading, in one piece, a sieve from the page of point i on, the rest of the tier, and the
-// leaves of the run's first lead points.
-func (r *Reader) ReadSieveAhead(s *Sieve, i, lead int) {
-	t := &r.run.tier
-	skipped := max(0, i-2*s.PageLen()-i/8) // pages differ in size
-	from := s.from + int(float64(s.Size())*float64(skipped)/float64(r.run.n))
-	r.run.file.ahead(from, min(t.leavesEnd, t.leaves+int(float64(lead)*r.run.LeafBytesPerPoint())))
-}
-
-// LeafBytesPerPoint returns the mean size of a point in a run that has a tier.
-func (r *Run) LeafBytesPerPoint() float64 {
-	return float64(r.tier.leavesEnd-r.tier.leaves) / float64(r.n)
-}

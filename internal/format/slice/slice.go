@@ -30,6 +30,8 @@ const (
 	offsetSize = 5
 	crcSize    = 4
 
+	usualPointSize = 3
+
 	flagEven = 1 // the run's times are evenly spaced
 	flagTier = 2 // the run has a record of its tier
 )
@@ -194,6 +196,12 @@ func (f *File) entry(k int) (Run, error) {
 	}
 	if b[26]&flagTier != 0 {
 		err = f.findTier(&r)
+		r.from = r.tier.leaves
+	} else if k > 0 && f.has(at-entrySize, at) { // it begins where the run before it ends
+		before := Run{table: uint40(f.data[at-entrySize:]), n: uint40(f.data[at-entrySize+offsetSize:])}
+		r.from = min(before.table+(before.units()+1)*offsetSize, r.table)
+	} else if k > 0 {
+		r.from = max(0, r.table-usualPointSize*r.n)
 	}
 	return r, err
 }

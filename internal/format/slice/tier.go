@@ -6,7 +6,7 @@ const (
 	// MaxSieves is the most sieves that a run has.
 	MaxSieves = 4
 
-	sieveSize = 18                       // points, nanos, size, block bits, reach
+	sieveSize = 22                       // points, nanos, size, copied, block bits, reach
 	tierSize  = 56 + MaxSieves*sieveSize // a record in the directory
 )
 
@@ -19,6 +19,7 @@ type Sieve struct {
 	Reach     uint8 // unless zero, it does not pay for buckets over this many times as large
 
 	from, to int // its offsets
+	copied   int // how many bytes after it are a copy of those from the tier's gaps on
 }
 
 // Size returns the sieve's bytes.
@@ -42,6 +43,9 @@ type tier struct {
 	guideBits         uint8 // for each
 	firstV, lastV     float64
 	longestGap        uint64
+
+	// While a sieve with a copy is in use, the bytes from gaps to copyEnd are read this far back.
+	copyEnd, copyShift int
 }
 
 func (t *tier) start() int {
@@ -67,7 +71,7 @@ func (t *tier) append(b []byte, id uint32) []byte {
 	b = append(le.AppendUint16(le.AppendUint32(b, uint32(t.headPages)), uint16(t.leastLeaf)), t.guideBits, byte(t.count))
 	for _, s := range t.sieves {
 		b = le.AppendUint32(le.AppendUint64(le.AppendUint32(b, uint32(s.Points)), uint64(s.Nanos)), uint32(s.Size()))
-		b = append(b, s.BlockBits, s.Reach)
+		b = append(le.AppendUint32(b, uint32(s.copied)), s.BlockBits, s.Reach)
 	}
 	return seal(b, start, ^id)
 }
@@ -84,7 +88,9 @@ func (t *tier) decode(b []byte, r *Run) bool {
 	t.gaps = t.head - int(le.Uint16(b[38:]))
 	for k, end := t.count-1, t.gaps; k >= 0; k-- {
 		f := b[52+k*sieveSize:]
-		s := Sieve{int(le.Uint32(f)), int64(le.Uint64(f[4:])), f[16], f[17], end - int(le.Uint32(f[12:])), end}
+		s := Sieve{Points: int(le.Uint32(f)), Nanos: int64(le.Uint64(f[4:])), copied: int(le.Uint32(f[16:])), BlockBits: f[20], Reach: f[21]}
+		s.to = end - s.copied
+		s.from = s.to - int(le.Uint32(f[12:]))
 		if s.BlockBits > MaxBlockBits || s.Size() < s.tableSize(r.n) {
 			return false
 		}
@@ -98,6 +104,25 @@ func (r *Run) HasTier() bool { return r.tier.leaves > 0 }
 
 // Sieves returns the run's sieves.
 func (r *Run) Sieves() []Sieve { return r.tier.sieves[:r.tier.count] }
+
+// Use has the run read the copy that goes with a sieve, if there is one, in place of the original.
+func (r *Run) Use(s *Sieve) {
+	r.tier.copyEnd, r.tier.copyShift = r.tier.gaps+s.copied, r.tier.gaps-s.to
+}
+
+// place returns where to read the bytes [from, to).
+func (r *Run) place(from, to int) (int, int) {
+	if t := &r.tier; to <= t.copyEnd && from >= t.gaps {
+		return from - t.copyShift, to - t.copyShift
+	}
+	return from, to
+}
+
+// bytes is File.bytes for a part of the run that may have a copy.
+func (r *Run) bytes(from, to, limit int) ([]byte, error) {
+	from, to = r.place(from, to)
+	return r.file.bytes(from, to, limit)
+}
 
 // EndValues returns the values of the first and last points of a run with a tier.
 func (r *Run) EndValues() (first, last float64) { return r.tier.firstV, r.tier.lastV }

@@ -15,23 +15,29 @@ const (
 
 // Tier is the summaries of a run, ready to be written before its leaves.
 type Tier struct {
-	tier // with offsets into data
-	data []byte
+	tier     // with offsets into data
+	data     []byte
+	leafData []byte // the run's leaves
+	n        int
 }
 
 // NewTier returns a tier for a run that has a pyramid, with no sieve so far.
 func (r *Run) NewTier() (*Tier, error) {
 	reader := r.reader()
 	defer readers.Put(reader)
-	t := new(Tier)
+	t := &Tier{n: r.n}
 	if err := t.addGaps(reader); err != nil {
 		return nil, err
 	}
 	if err := t.addHead(reader); err != nil {
 		return nil, err
 	}
-	err := t.addGuide(reader)
-	return t, err
+	if err := t.addGuide(reader); err != nil {
+		return nil, err
+	}
+	from, _ := r.start() // it has just been read
+	t.leafData = r.file.data[from:][:t.LeafBytes()]
+	return t, nil
 }
 
 // With returns the tier with sieves before it. A chart's first read goes on from its sieve to the first leaves,
@@ -42,7 +48,10 @@ func (t *Tier) With(sieves ...*SieveWriter) *Tier {
 		with.sieves[k] = w.Sieve
 		with.sieves[k].from = len(with.data)
 		with.data = append(with.data, w.finish()...)
-		with.sieves[k].to = len(with.data)
+		if with.sieves[k].to = len(with.data); w.Lead > 0 && k+1 < len(sieves) {
+			with.data = append(append(with.data, t.data...), t.leafData[:t.LeafBytes()*min(w.Lead, t.n)/t.n]...)
+			with.sieves[k].copied = len(with.data) - with.sieves[k].to
+		}
 	}
 	with.shift(len(with.data))
 	with.count, with.data = len(sieves), append(with.data, t.data...)

@@ -2,9 +2,6 @@ package sample
 
 import "github.com/shardline/shardline/internal/format/slice"
 
-// ReadBytes is how many bytes a disk delivers in the time that one more read takes.
-const ReadBytes = 32 << 10
-
 // Aim describes the buckets of an LTTB chart. It lets a Part use the runs' sieves, and changes no result.
 type Aim struct {
 	Points int     // in a bucket, if the buckets have equal counts
@@ -33,37 +30,52 @@ func (a Aim) suited(run *slice.Run) (best *slice.Sieve) {
 			best = s
 		}
 	}
-	if best != nil && best.Reach > 0 && a.pointsIn(run) > float64(best.Points*int(best.Reach)) {
+	first, last := run.Span()
+	if best != nil && best.Reach > 0 && a.pointsIn(run.Len(), first, last) > float64(best.Points*int(best.Reach)) {
 		return nil
 	}
 	return best
 }
 
-// pointsIn returns about how many points of a run a bucket has.
-func (a Aim) pointsIn(run *slice.Run) float64 {
-	first, last := run.Span()
-	return max(float64(a.Points), float64(a.Nanos)*float64(run.Len())/(float64(uint64(last-first))+1))
+// pointsIn returns about how many points a bucket has, where n of them lie between two times.
+func (a Aim) pointsIn(n int, first, last int64) float64 {
+	return max(float64(a.Points), float64(a.Nanos)*float64(n)/(float64(uint64(last-first))+1))
 }
 
-// Aim chooses a sieve for each run that has a suitable one, and starts to read them.
-func (p *Part) Aim(a Aim) {
-	p.sifting.aim = a
+// AimColumns starts to read what M4 is sure to need, for columns that last so long.
+func (p *Part) AimColumns(nanos int64) {
 	for k := range p.groups {
 		g := &p.groups[k]
 		for i := range g.sources {
 			s := &g.sources[i]
+			s.readAhead(s.from, s.to, Aim{Nanos: nanos}.pointsIn(g.end-g.start, g.first, g.last), 1)
+		}
+	}
+}
+
+// Aim chooses a sieve for each run that has a suitable one, and starts to read what a walk is sure to need.
+func (p *Part) Aim(a Aim) {
+	p.sifting.aim = a
+	for k := range p.groups {
+		g := &p.groups[k]
+		bucket := a.pointsIn(g.end-g.start, g.first, g.last)
+		for i := range g.sources {
+			s := &g.sources[i]
 			// Where runs interleave, finding each edge reads a leaf anyway, unless the times are even.
-			if len(g.sources) > 1 && !s.run.Even() {
-				continue
+			if len(g.sources) == 1 || s.run.Even() {
+				s.sieve = a.suited(&s.run)
 			}
-			if s.sieve = a.suited(&s.run); s.sieve == nil {
+			if s.sieve == nil {
+				s.readAhead(s.from, s.to, bucket, s.likelyMisses(a.Nanos > 0 || len(g.sources) > 1))
 				continue
 			}
 			lead := 0
 			if k == 0 && s.from == 0 {
-				lead = int(min(a.Lead*a.pointsIn(&s.run), 2*ReadBytes/s.run.LeafBytesPerPoint())) + slice.LeafLen
+				lead = int(min(a.Lead*bucket, 2*slice.ReadBytes/s.run.LeafBytesPerPoint())) + slice.LeafLen
 			}
-			s.open().ReadSieveAhead(s.sieve, s.from, lead)
+			s.run.Use(s.sieve)
+			s.reader.owner = nil
+			s.run.ReadSieveAhead(s.sieve, s.from, s.to, lead)
 			g.sifted, p.sifting.on = true, true
 		}
 	}

@@ -183,11 +183,16 @@ func (p *Part) appendShare(dst []share, src *source, start, end int, last *share
 		p.mark(&s.from, src, start)
 	}
 	p.mark(&s.to, src, end)
-	apart := s.from.Block != s.to.Block || s.from.Page != s.to.Page
-	long := s.to.Rank-s.to.Doubt-s.from.Rank-s.from.Doubt >= src.sieve.Points ||
-		start < 0 && end < 0 && s.to.Time-s.from.Time >= src.sieve.Nanos
-	s.sifted = apart && long || start == 0 || end == src.size
+	s.sifted = s.isServed()
 	return dst
+}
+
+// isServed reports whether the points between the share's marks are a bucket that its sieve was made for.
+func (s *share) isServed() bool {
+	apart := s.from.Block != s.to.Block || s.from.Page != s.to.Page
+	long := s.to.Rank-s.to.Doubt-s.from.Rank-s.from.Doubt >= s.sieve.Points ||
+		s.start < 0 && s.end < 0 && s.to.Time-s.from.Time >= s.sieve.Nanos
+	return apart && long || s.start == 0 || s.end == s.size
 }
 
 func (p *Part) mark(m *slice.Mark, s *source, end int) {

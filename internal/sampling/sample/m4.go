@@ -17,7 +17,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 		return all
 	}
 	defer p.catch()
-	p.readAhead(edges, 6000) // every edge's leaf is opened
+	p.readAhead(edges, 1) // every edge's leaf is opened
 	for len(edges) > 1 {
 		n := smallBuckets(edges)
 		if n == 0 {

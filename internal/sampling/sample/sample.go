@@ -115,6 +115,9 @@ func (p *Part) addSource(s source, first, last int64) {
 	p.sources = append(p.sources, s)
 	added := &p.sources[len(p.sources)-1]
 	added.reader = p.reader(0)
+	if !s.isLoose() && !s.run.ReadWholeAhead(0) && first > s.first && last < s.last {
+		added.open().ReadTimesAhead(first, last)
+	}
 	if first > s.first {
 		s.from, s.first = added.rank(first), first
 	}
@@ -289,27 +292,5 @@ func (p *Part) prefetch(level, i int) {
 func (p *Part) prefetchLater(i int) {
 	if g := p.groupOf(i); len(g.sources) == 1 && g.sources[0].tall {
 		g.sources[0].open().PrefetchLater((g.sources[0].from + i - g.start) / slice.LeafLen)
-	}
-}
-
-// readAhead starts reading from disk what a pass over the buckets is sure to need. It needs nearly every
-// leaf if the buckets hold at most dense points.
-func (p *Part) readAhead(edges []int, dense int) {
-	const fewest = 8192 // points, for a hint to be worth working out
-	if len(edges) < 4 || edges[len(edges)-1]-edges[0] < fewest {
-		return
-	}
-	i, j := edges[0], edges[len(edges)-1]
-	bucket := (j - i) / (len(edges) - 1)
-	for _, s := range p.spansOf(i, j) {
-		if s.sieve != nil {
-			continue
-		}
-		if s.tall && bucket > maxScan {
-			s.open().ReadAhead(slice.LevelsFor(bucket), s.i, s.j)
-		}
-		if s.tall && bucket <= dense {
-			s.open().ReadAhead(0, s.i, s.j)
-		}
 	}
 }

@@ -41,7 +41,13 @@ func (p *Part) siftsBetween(start, end int) bool {
 func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 	s := &p.sifting
 	s.next = p.appendShares(s.next[:0], edges[0], edges[1], nil)
-	for k := range picks {
+	for k := 0; k < len(picks); k++ {
+		if len(s.next) == 1 && s.next[0].sifted {
+			own := s.next[0]
+			if n := p.siftQuickly(picks[k:], edges[k:], anchor, &own); n > 0 {
+				k, anchor, s.next = k+n, picks[k+n-1], append(s.next[:0], own)
+			}
+		}
 		next := end.after(edges[k+1:])
 		if !p.siftsBetween(edges[k], edges[min(k+2, len(edges)-1)]) {
 			return k
@@ -238,16 +244,18 @@ func (p *Part) gatherShare(own *share) {
 		return
 	}
 	for index := own.from.Page; index <= own.to.Page; index++ {
-		p.makeRoom()
-		page := own.page(index)
-		a, b := 0, len(page.T)
+		a, b := 0, len(own.page(index).T)
 		if index == own.from.Page {
 			a = own.from.Next
 		}
 		if index == own.to.Page {
 			b = own.to.Next
 		}
-		p.offer(page.T[a:b], page.V[a:b])
+		for ; a < b; a += slice.MaxDetail {
+			p.makeRoom() // which may decode other pages
+			page, end := own.page(index), min(b, a+slice.MaxDetail)
+			p.offer(page.T[a:end], page.V[a:end])
+		}
 	}
 }
 
@@ -298,11 +306,11 @@ func (s *search) prune() {
 // findCuts looks at the candidates that the share's edges cut off from their blocks.
 func (p *Part) findCuts(own *share) {
 	page := own.page(own.from.Page)
-	for k := page.Start(own.from.Block); k < own.from.Next; k++ {
+	for k := own.from.First; k < own.from.Next; k++ {
 		p.addCuts(own, 0, Point{page.T[k], page.V[k]})
 	}
 	page = own.page(own.to.Page)
-	for k := own.to.Next; k < page.Start(own.to.Block+1); k++ {
+	for k := own.to.Next; k < own.to.End; k++ {
 		p.addCuts(own, slice.Ending, Point{page.T[k], page.V[k]})
 	}
 }
@@ -355,7 +363,7 @@ func (p *Part) openDetail(c cut) (found bool) {
 	p.makeRoom()
 	m, d := c.mark(), &p.sifting.detail
 	page := c.page(m.Page)
-	found, err := page.Detail(d, m.Block, c.kind)
+	found, err := page.Detail(d, m, c.kind)
 	if must(err); !found {
 		return false
 	}

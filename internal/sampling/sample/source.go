@@ -14,6 +14,7 @@ type source struct {
 	sieve       *slice.Sieve // of the run, if the Part is to use it
 	loose       columns
 	size        int
+	streamed    bool  // its leaves have been asked for
 	tall        bool  // whether it has a pyramid
 	from, to    int   // the points that are in the Part
 	first, last int64 // bounds on their times
@@ -130,7 +131,7 @@ func (s *source) end(last bool) Point {
 // readLeaves starts to read the points [i, j) of a source that uses its sieve, if that is cheaper than the several
 // reads of a way through the pyramid. It reports whether it did.
 func (s *source) readLeaves(i, j int) bool {
-	if i, j = max(i, 0), min(j, s.size); s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*ReadBytes {
+	if i, j = max(i, 0), min(j, s.size); s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*slice.ReadBytes {
 		return false
 	}
 	s.open().ReadAhead(0, i, j)

@@ -75,12 +75,16 @@ func (p *Part) plainBuckets(edges []int, n int) int {
 }
 
 func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
-	p.readAhead(edges, 2000)
+	var pace pacer
+	p.readAhead(edges, 0.25)
 	for k := 0; k < len(picks); {
 		n := smallBuckets(edges[k:]) - 1 // the last is only looked ahead to
 		if n > 0 {
 			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
 		} else {
+			if k%patientMisses == 0 {
+				pace.look(p, k, edges[k:])
+			}
 			picks[k], n = p.pick(edges[k], edges[k+1], anchor, end.after(edges[k+1:])), 1
 		}
 		k += n

@@ -11,6 +11,11 @@ const (
 	// epsilon covers sixteen roundings, and tiny every underflow.
 	epsilon = 0x1p-49
 	tiny    = 0x1p-1000
+
+	// bytePrice is how many bytes of disk time a byte of detail must save in each chart, as it also takes room.
+	bytePrice = 3
+	// priorWins is how often a detail is taken to hold the pick beyond what the trials saw.
+	priorWins = 0.15
 )
 
 // keeper decides which points of a page a sieve keeps. docs/sieve.md says why no other can be a pick.
@@ -46,11 +51,10 @@ func (k *keeper) page(first int, t []int64, v []float64, next int64) *slice.Siev
 	groupLen := slice.GroupBlocks << k.BlockBits
 	for from := 0; from < len(t); from += groupLen {
 		r, candidates, details := k.groups[(first+from)/groupLen], len(d.Candidates), len(d.Details)
-		for i := from; i < min(len(t), from+groupLen) && r.low <= r.high; i += k.blockLen() {
+		for i := from; i < min(len(t), from+groupLen) && r.low <= r.high && len(d.Candidates)-candidates <= slice.MaxGroupCandidates; i += k.blockLen() {
 			k.block(i, min(len(t), i+k.blockLen()), r)
 		}
-		// On a smooth curve most points can win. A group may take up what the groups before it left, and a little more.
-		if room := slice.MaxPageCandidates * (from/groupLen + 5) / (slice.PageBlocks/slice.GroupBlocks + 4); len(d.Candidates) > room {
+		if len(d.Candidates)-candidates > slice.MaxGroupCandidates { // on a smooth curve most points can win
 			r, d.Candidates, d.Details = noSlopes, d.Candidates[:candidates], d.Details[:details]
 		}
 		d.Slopes = append(d.Slopes, slice.Slopes{Low: float32(r.low), High: float32(r.high)})
@@ -235,9 +239,9 @@ func (k *keeper) offer(kind slice.DetailKind, points []int32, share float64) {
 		}
 	}
 	b := &k.blocks[k.blockIndex()]
-	chance := (float64(b.wins[kind]) + Prior) / float64(b.trials[kind/slice.Ending]+1)
+	chance := (float64(b.wins[kind]) + priorWins) / float64(b.trials[kind/slice.Ending]+1)
 	edges := float64(k.blockLen()) / (1.5 * float64(k.Points)) // that a chart has in the block
-	worth := int(chance * share * edges * readBytes / Price)
+	worth := int(chance * share * edges * readBytes / bytePrice)
 	if points = k.arena[from:]; len(points) <= min(slice.MaxDetail, 64*worth) {
 		k.draft.Details = append(k.draft.Details, slice.DetailDraft{Block: int(k.start) >> k.BlockBits, Kind: kind, Points: points, Worth: worth})
 	}

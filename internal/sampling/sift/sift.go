@@ -11,23 +11,23 @@ import (
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
-	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
 const (
 	// MinPoints is the length of the shortest run that gets a tier. A shorter one is read whole in one go.
 	MinPoints = 16 << 10
 
-	readBytes = sample.ReadBytes
+	readBytes = slice.ReadBytes
 	// month is a little less than a bucket of 30 days on a wide screen. Other sieves' buckets differ by powers of three.
 	month = int64(20 * time.Minute)
 	// A sieve's smallest bucket has at least fewestPoints. If it lasts less than month, it has at least manyPoints,
 	// as its bytes then come on top of those of all the usual sieves.
 	fewestPoints, manyPoints = 100, 1200
-	fewestBuckets            = 12
+	fewestBuckets            = 12 // in a run
+	fewestBlocks             = 14 // in a bucket
+	// A run that has two sieves gets none for buckets longer than this. The last one serves those.
+	longest = 9 * month
 )
-
-var Blocks = 11
 
 // File returns a slice file with a tier for each long run. If none lacks one, that is the same file.
 func File(ctx context.Context, data []byte) ([]byte, error) {
@@ -73,6 +73,7 @@ func Run(run *slice.Run, shapes ...slice.Sieve) (slice.Run, error) {
 	for k := 0; k < len(shapes) && err == nil; k++ {
 		var w *slice.SieveWriter
 		if w, err = s.sieve(run, shapes[k], math.MaxInt); w != nil {
+			w.Lead = w.Points
 			sieves = append(sieves, w)
 		}
 	}
@@ -108,10 +109,10 @@ type sifter struct {
 func shapes(run *slice.Run) (all []slice.Sieve) {
 	first, last := run.Span()
 	pace := float64(run.Len()-1) / float64(uint64(last-first))
-	for nanos := month / 3; nanos < math.MaxInt64/3 && len(all) < slice.MaxSieves; nanos *= 3 {
+	for nanos := month / 3; nanos < math.MaxInt64/3 && (len(all) < 2 || nanos <= longest); nanos *= 3 {
 		points := int(min(0.97*pace*float64(nanos), math.MaxInt32))
 		if points >= fewestPoints && (nanos >= month || points >= manyPoints) && points <= run.Len()/fewestBuckets {
-			all = append(all, slice.Sieve{Points: points, Nanos: nanos, BlockBits: uint8(min(bits.Len(uint(points/Blocks))-1, slice.MaxBlockBits))})
+			all = append(all, slice.Sieve{Points: points, Nanos: nanos, BlockBits: uint8(min(bits.Len(uint(points/fewestBlocks))-1, slice.MaxBlockBits))})
 		}
 	}
 	return all
@@ -128,7 +129,7 @@ func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) 
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		w, err := s.sieve(run, shape, tier.LeafBytes()/3)
+		w, err := s.sieve(run, shape, int(run.BytesPerPoint()*float64(run.Len()))/2)
 		pays := false
 		if w != nil {
 			pays, err = s.trial.pays(run, tier, w)
@@ -137,6 +138,9 @@ func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) 
 			return nil, err
 		}
 		if pays {
+			if w.Nanos == month {
+				w.Lead = min(3*w.Points, int(2*readBytes/run.BytesPerPoint()))
+			}
 			sieves = append(sieves, w)
 		}
 	}
@@ -152,7 +156,7 @@ func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) 
 func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.SieveWriter, err error) {
 	const largest = 0x1p500
 	first, last := run.Span()
-	if uint64(last-first) >= 1<<62 {
+	if first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
 		return nil, nil
 	}
 	s.sketch = sketch{Sieve: shape, origin: first, blocks: s.sketch.blocks[:0]}

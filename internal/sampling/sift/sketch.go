@@ -2,7 +2,10 @@ package sift
 
 import (
 	"math"
+	"slices"
 
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -24,7 +27,7 @@ type point struct {
 // block sums up a block of the run.
 type block struct {
 	peaks      [2]point // for each side, a point that stands far out
-	sumX, sumY float64  // of all the points up to the block's end
+	sumX, sumY float64
 	// Of the trial buckets that start and that end in the block, how many there were, and how many had their pick in it.
 	trials [2]uint8
 	wins   [4]uint8 // by slice.DetailKind
@@ -49,10 +52,11 @@ func (s slopes) seenFrom(side int) slopes {
 // A wrong guess costs reads, and never exactness.
 type sketch struct {
 	slice.Sieve
-	origin int64
-	n      int
-	blocks []block
-	groups []slopes
+	origin  int64
+	n       int
+	blocks  []block
+	groups  []slopes
+	heights []float64 // scratch
 }
 
 func (s *sketch) blockLen() int { return 1 << s.BlockBits }
@@ -63,9 +67,12 @@ func (s *sketch) width() int { return max(s.Points>>s.BlockBits, 1) }
 // add adds the next block.
 func (s *sketch) add(t []int64, v []float64) {
 	var b block
+	wrapped, sums := int64(0), [4]float64{}
 	for i, y := range v {
-		b.sumX, b.sumY = b.sumX+float64(t[i]-s.origin), b.sumY+y
+		wrapped, sums[i%4] = wrapped+t[i], sums[i%4]+y
 	}
+	b.sumX = exact.SumRising(t, wrapped).Sub(exact.Mul64(s.origin, int64(len(t)))).Float()
+	b.sumY = sums[0] + sums[1] + sums[2] + sums[3]
 	// A counter's picks stand out from its trend, not from the level.
 	n, trend := len(s.blocks), 0.0
 	meanX, meanY := b.sumX/float64(len(v)), b.sumY/float64(len(v))
@@ -73,16 +80,11 @@ func (s *sketch) add(t []int64, v []float64) {
 		earlier := &s.blocks[max(0, n-s.width())]
 		trend = (meanY - earlier.sumY/float64(s.blockLen())) / max(1, meanX-earlier.sumX/float64(s.blockLen()))
 	}
-	var high, low int
-	top, bottom := math.Inf(-1), math.Inf(1)
+	s.heights = slices.Grow(s.heights[:0], len(v))[:len(v)]
 	for i, y := range v {
-		if y -= float64(trend * float64(t[i]-t[0])); y > top {
-			top, high = y, i
-		}
-		if y < bottom {
-			bottom, low = y, i
-		}
+		s.heights[i] = y - float64(trend*float64(t[i]-t[0]))
 	}
+	low, high := vector.Extremes(s.heights)
 	b.peaks[above] = point{s.n + high, t[high], float64(t[high] - s.origin), v[high]}
 	b.peaks[below] = point{s.n + low, t[low], float64(t[low] - s.origin), -v[low]}
 	s.blocks, s.n = append(s.blocks, b), s.n+len(v)
@@ -157,10 +159,10 @@ func farthest(pairs []float64, slope, level float64) int {
 
 // widen leaves room for the charts that were not tried.
 func (s *sketch) widen() {
-	seen := append([]slopes(nil), s.groups...)
+	const margin = 0.1 // of the range, at each end
+	seen := slices.Clone(s.groups)
 	reach := 6*s.width()/slice.GroupBlocks + 1 // of the anchors and means that lie in other runs
 	for g, r := range seen {
-		margin := Margin
 		if fromEnd := min(g, len(seen)-1-g); fromEnd < reach {
 			for _, o := range seen[max(0, g-4*reach):min(len(seen), g+4*reach)] {
 				r = r.union(o).union(slopes{-o.high, -o.low})
@@ -169,10 +171,9 @@ func (s *sketch) widen() {
 		// A level line must lie well inside the range of a flat stretch.
 		size := max(math.Abs(r.low), math.Abs(r.high))
 		pad := float64(margin*(r.high-r.low)) + float64(size*0x1p-20) + 0x1p-120
-		if s.groups[g] = (slopes{float64(float32(r.low - pad)), float64(float32(r.high + pad))}); !(size+pad < math.MaxFloat32) {
-			s.groups[g] = noSlopes
+		if s.groups[g] = noSlopes; size+pad < math.MaxFloat32/2 {
+			stored := slice.SlopesAround(r.low-pad, r.high+pad)
+			s.groups[g] = slopes{float64(stored.Low), float64(stored.High)}
 		}
 	}
 }
-
-var Margin, Price, Prior = 0.15, 3.0, 0.2

@@ -22,8 +22,8 @@ func (t *trial) pays(run *slice.Run, tier *slice.Tier, w *slice.SieveWriter) (bo
 	saving := func(hundredths int) float64 {
 		points := w.Points * hundredths / 100
 		buckets := float64(run.Len() / points)
-		without := min(float64(tier.LeafBytes()), buckets*readBytes)
-		return without - float64(w.Size()) - float64(buckets*t.misses(sifted, points)*readBytes)
+		without := min(run.BytesPerPoint()*float64(run.Len()), buckets*readBytes)
+		return without - float64(w.Size()) - float64(buckets*t.cost(sifted, points))
 	}
 	if saving(137)+saving(163) < 2*float64(w.Size()) { // it must save more disk time than it takes room
 		return false, t.part.Err()
@@ -34,8 +34,8 @@ func (t *trial) pays(run *slice.Run, tier *slice.Tier, w *slice.SieveWriter) (bo
 	return true, t.part.Err()
 }
 
-// misses returns how many reads of leaves a bucket of so many points needs.
-func (t *trial) misses(run slice.Run, points int) float64 {
+// cost returns the disk time, in bytes, of the leaves that a bucket of so many points needs.
+func (t *trial) cost(run slice.Run, points int) float64 {
 	const batch = 32
 	first, last := run.Span()
 	t.part.Reset([]slice.Run{run}, nil, nil, first, last)
@@ -47,5 +47,6 @@ func (t *trial) misses(run slice.Run, points int) float64 {
 	for edges := t.edges; len(edges) > 2 && t.part.Misses().Total() < len(t.edges)/2; edges = edges[min(batch, len(edges)):] {
 		t.picks = t.part.Walk(t.picks, edges[:min(batch+2, len(edges))], t.picks[len(t.picks)-1], nil)
 	}
-	return float64(t.part.Misses().Total()) / float64(max(len(t.picks)-1, 1))
+	m, whole := t.part.Misses(), min(float64(float64(points)*run.LeafBytesPerPoint()), 4*readBytes)
+	return (float64(m.Total()*readBytes) + float64(float64(m.Mean+m.Whole)*whole)) / float64(max(len(t.picks)-1, 1))
 }

@@ -95,7 +95,7 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 			if slice.LevelsFor(s.runs[k].Len()) > 0 && rng.IntN(8) > 0 {
 				shape.BlockBits = uint8(rng.IntN(int(math.Log2(float64(points))) + 1))
 				var err error
-				if s.runs[k], err = sift.Run(&s.runs[k], shape); err != nil {
+				if s.runs[k], err = sift.Run(&s.runs[k], shape, slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits}); err != nil {
 					tb.Fatal(err)
 				}
 			}

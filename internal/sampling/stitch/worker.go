@@ -2,6 +2,7 @@ package stitch
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -69,6 +70,7 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 		return w.raw(dst, 0, n), nil
 	case w.spec.Method == chart.M4:
 		w.edges = append(w.edges[:0], 0)
+		w.Part.AimColumns(int64(min(uint64(w.spec.End-w.spec.Start)/uint64(w.spec.Points), math.MaxInt64)))
 		w.appendTimeEdges(timeGrid(w.spec), 0, n)
 		w.picks = w.Part.AppendM4(w.picks[:0], w.edges)
 	default:

@@ -1,0 +1,67 @@
+package slice
+
+// ReadBytes is how many bytes a disk delivers in the time that one more read takes.
+const ReadBytes = 32 << 10
+
+// The methods here start reads, and wait for none but those that tell them offsets. They change no result, and leave
+// any error to the reads that follow.
+
+// BytesPerPoint returns about the size of a point, with its share of the pyramid. It takes no read.
+func (r *Run) BytesPerPoint() float64 { return float64(r.table-r.from) / float64(r.n) }
+
+// LeafBytesPerPoint returns the mean size of a point in the leaves of a run that has a tier.
+func (r *Run) LeafBytesPerPoint() float64 {
+	return float64(r.tier.leavesEnd-r.tier.leaves) / float64(r.n)
+}
+
+// ReadWholeAhead starts reading all of the run but its sieves, unless that costs more than one read beyond the
+// given share of it. It reports whether it did. A part of a run takes two reads or more, one after the other.
+func (r *Run) ReadWholeAhead(share float64) bool {
+	from := r.from
+	if r.HasTier() {
+		from = r.tier.gaps
+	}
+	if float64(r.table-from)*(1-share) > ReadBytes {
+		return false
+	}
+	if r.file.src != nil {
+		r.file.ahead(from, r.table+(r.units()+1)*offsetSize)
+	}
+	return true
+}
+
+// ReadTimesAhead starts reading the leaves between two times, if those take about one read and can be found without
+// the pyramid. Ranking the times would otherwise read the two ends first, each on its own.
+func (r *Reader) ReadTimesAhead(first, last int64) {
+	const most = 16 * ReadBytes
+	run := &r.run
+	if !run.HasTier() || run.even || run.file.src == nil ||
+		share(run.first, run.first+(last-first), run.last)*float64(run.tier.leavesEnd-run.from) > most {
+		return
+	}
+	if a, b := r.guessLeaf(first), r.guessLeaf(last); a <= b && float64((b-a)*LeafLen)*run.BytesPerPoint() < 2*most {
+		r.ReadAhead(0, max(a-1, 0)*LeafLen, min((b+2)*LeafLen, run.n))
+	}
+}
+
+// ReadSieveAhead starts reading the pages of a sieve for the points [i, j), the rest of the tier, and the leaves of
+// the run's first lead points. Those are one read if little lies between them.
+func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
+	offset := func(i int) int { return s.from + int(float64(s.Size())*float64(min(max(i, 0), r.n))/float64(r.n)) }
+	margin := s.PageLen() + min(i, r.n-i)/16 // pages differ in size
+	from := offset(i - margin)
+	margin = s.PageLen() + min(j, r.n-j)/16
+	if to, rows := offset(j+margin), s.to-s.tableSize(r.n); rows-to > ReadBytes {
+		r.file.ahead(from, to)
+		from = rows
+	}
+	end := min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
+	switch {
+	case s.copied > 0:
+		end = s.to + min(s.copied, end-r.tier.gaps)
+	case r.tier.gaps-s.to > ReadBytes:
+		r.file.ahead(from, s.to)
+		from = r.tier.gaps
+	}
+	r.file.ahead(from, end)
+}

@@ -1,0 +1,80 @@
+package sample
+
+import "github.com/shardline/shardline/internal/format/slice"
+
+// Where no sieve serves, a chart either streams a run's leaves, or reads its pyramid and then single leaves. The choice
+// is by disk time, and changes only what is read ahead.
+
+const (
+	// missBytes is the disk time of reading one leaf.
+	missBytes = slice.ReadBytes + 4<<10
+	// patientMisses is how many leaves a walk reads singly before it judges by their rate.
+	patientMisses = 4
+)
+
+// likelyMisses guesses how many leaves a search of the pyramid opens for each bucket. If ranked, the edges need ranks.
+func (s *source) likelyMisses(ranked bool) float64 {
+	switch {
+	case ranked && !s.run.Even():
+		return 1
+	case s.run.HasTier() && len(s.run.Sieves()) < 2: // its picks are too hard for a sieve to hold
+		return 0.7
+	}
+	return 0.25
+}
+
+// readAhead starts reading what a pass over the source's points [i, j) is sure to need.
+func (s *source) readAhead(i, j int, bucket, misses float64) {
+	if s.isLoose() || s.streamed || s.sieve != nil {
+		return
+	}
+	scanned := bucket <= maxScan
+	s.streamed = scanned || bucket*s.run.BytesPerPoint() <= misses*missBytes
+	share := float64(j-i) / float64(s.size)
+	if scanned && s.tall {
+		share *= 0.8 // the pyramid is of no use
+	}
+	if s.streamed && s.run.ReadWholeAhead(share) {
+		return
+	}
+	if s.streamed {
+		s.open().ReadAhead(0, i, j)
+	}
+	if !scanned {
+		s.open().ReadAhead(max(1, slice.LevelsFor(int(bucket))), i, j)
+	}
+	s.streamed = s.streamed && i <= s.from+1 && j >= s.to-1
+}
+
+// readAhead is the same for the Part's buckets between some edges.
+func (p *Part) readAhead(edges []int, misses float64) {
+	if len(edges) < 4 {
+		return
+	}
+	i, j := edges[0], edges[len(edges)-1]
+	for _, s := range p.spansOf(i, j) {
+		s.readAhead(s.i, s.j, float64(j-i)/float64(len(edges)-1), misses)
+	}
+}
+
+// pacer notices that a walk opens so many leaves that streaming the rest is cheaper.
+type pacer struct {
+	begun  bool
+	leaves int // that had been decoded at the last look
+	from   int // the bucket then
+}
+
+// look is told of the edges that are left after bucket k.
+func (c *pacer) look(p *Part, k int, edges []int) {
+	leaves := 0
+	for _, r := range p.readers {
+		leaves += r.Decoded()
+	}
+	if c.begun && leaves-c.leaves < patientMisses {
+		return
+	}
+	if c.begun {
+		p.readAhead(edges, float64(leaves-c.leaves)/float64(k-c.from))
+	}
+	*c = pacer{true, leaves, k}
+}
