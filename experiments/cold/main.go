@@ -109,9 +109,13 @@ func measure(s source) row {
 			for k, x := range []int{cold.bytes / 1000, cold.reads, cold.edge, cold.mean, cold.whole} {
 				sum[k] += float64(x) / float64(*charts)
 			}
-			began := time.Now()
-			h.draw(spec, false)
-			took = append(took, time.Since(began))
+			least := time.Hour // of a few tries, as the machine may be busy
+			for range 9 {
+				began := time.Now()
+				h.draw(spec, false)
+				least = min(least, time.Since(began))
+			}
+			took = append(took, least)
 		}
 		slices.Sort(took)
 		sum[5] = float64(took[len(took)/2]) / float64(*points)
