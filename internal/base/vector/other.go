@@ -24,14 +24,4 @@ func packAsm([]byte, []int64, *Fields) uint64                          { panic("
 func decimalsAsm(*int64, *float64, int, float64, int64, bool) int      { panic("unreachable") }
 func singlesAsm(*int64, *float64, int) int                             { panic("unreachable") }
 func spreadsAsm(*int64, int) (int64, int64, int64, int64)              { panic("unreachable") }
-func unpackAsm([]int64, []byte, *Packing)                              { panic("unreachable") }
-func checksumAsm([]byte) uint32                                        { panic("unreachable") }
-func momentsAsm([]int64, []float64) (int64, float64, float64)          { panic("unreachable") }
-func extremesAsm([]float64) (int, int)                                 { panic("unreachable") }
-func residualsAsm(*Ramp, *float64, *int64, *float64, int) int          { panic("unreachable") }
-func (*Walk) runAsm([]int32) int                                       { panic("unreachable") }
-func (*Farthest) findAsm([]int64, []float64, *Line, float64) int       { panic("unreachable") }
-func listNearAsm(*Farthest, int) int                                   { panic("unreachable") }
-func indexAsm(*NodeIndex, *byte) bool                                  { panic("unreachable") }
-func binadeAsm(*float64, int, uint64) (uint64, uint64)                 { panic("unreachable") }
 func ranksAsm(*[RankWindow]int64, int64, int64, int64) (int, int, int) { panic("unreachable") }
