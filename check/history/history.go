@@ -6,6 +6,7 @@ package history
 
 import (
 	"math"
+	"time"
 
 	"github.com/shardline/shardline/internal/sim/sheet"
 )
@@ -56,11 +57,14 @@ type Kind string
 
 // The kinds of request.
 const (
-	Write  Kind = "write"
-	Bulk   Kind = "bulk"
-	Chart  Kind = "chart"
-	Export Kind = "export"
-	Seal   Kind = "seal"
+	Write    Kind = "write"
+	Bulk     Kind = "bulk"
+	Chart    Kind = "chart"
+	Export   Kind = "export"
+	Lookup   Kind = "look-up" // its Lines have no points
+	InfluxQL Kind = "influxql"
+	Remote   Kind = "remote" // only of a batch: its requests are of kind Write
+	Seal     Kind = "seal"
 
 	// These are about a sheet, not a board.
 	SheetWrite Kind = "sheet-write"
@@ -72,12 +76,13 @@ const (
 type Question struct {
 	Kind       Kind
 	Board      int
-	Objects    uint16 `json:",omitempty"` // a bit for each series named as an object; zero selects the board
-	Start, End int64  `json:",omitempty"`
-	Method     string `json:",omitempty"`
-	Points     int    `json:",omitempty"`
-	Arrow      bool   `json:",omitempty"`
-	Refresh    bool   `json:",omitempty"` // Lines is what an answer makes of the one before
+	Objects    uint16        `json:",omitempty"` // a bit for each series named as an object; zero selects the board
+	Start, End int64         `json:",omitempty"`
+	Method     string        `json:",omitempty"`
+	Points     int           `json:",omitempty"`
+	Arrow      bool          `json:",omitempty"`
+	Gaps       time.Duration `json:",omitempty"`
+	Refresh    bool          `json:",omitempty"` // Lines is what an answer makes of the one before
 }
 
 // Asks reports whether the question includes a series.
@@ -85,10 +90,17 @@ func (q Question) Asks(s Series) bool { return q.Objects == 0 || q.Objects>>s&1 
 
 // Line is one series of an answer. S is negative for a series that is not on the board.
 type Line struct {
-	S   Series
-	Raw int64
-	T   []int64
-	V   []float64
+	S    Series
+	Raw  int64
+	T    []int64
+	V    []float64
+	Gaps []Gap `json:",omitempty"`
+}
+
+// Gap is two neighbouring points that lie far apart.
+type Gap struct {
+	T [2]int64
+	V [2]float64
 }
 
 // Refusal is a point that a write's answer refuses.
@@ -142,7 +154,7 @@ func (o *Op) Acknowledged() bool {
 
 // Whole reports whether the answer holds every point of the board.
 func (o *Op) Whole() bool {
-	if o.Status != 200 || o.Objects != 0 || o.Start != math.MinInt64 || o.End != math.MaxInt64 {
+	if o.Status != 200 || o.Kind == Lookup || o.Objects != 0 || o.Start != math.MinInt64 || o.End != math.MaxInt64 {
 		return false
 	}
 	for _, line := range o.Lines {

@@ -105,7 +105,7 @@ func (b *board) remember(batches *[]*history.Batch, batch *history.Batch) {
 func numberLines(points []history.Point, kind history.Kind) {
 	line := 0
 	for i, p := range points {
-		if i == 0 || kind == history.Bulk || p.T != points[i-1].T || p.S != points[i-1].S+history.Devices {
+		if i == 0 || kind != history.Write || p.T != points[i-1].T || p.S != points[i-1].S+history.Devices {
 			line++
 		}
 		points[i].Line = line

@@ -73,6 +73,12 @@ func (c *Client) Withdraw(id int) (resume func()) {
 	return func() { n.retired.Store(false) }
 }
 
+// Spare stops using a node until resume is called.
+func (c *Client) Spare(id int) (resume func()) {
+	c.Retire(id)
+	return func() { c.all()[id].retired.Store(false) }
+}
+
 // HoldWrites waits for the writes and seals in progress, and keeps back new ones.
 func (c *Client) HoldWrites() (resume func()) {
 	c.writing.Lock()

@@ -38,6 +38,7 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, gap, 200, l.someWrite)
 	l.every(ctx, 4*gap, 100, func(ctx context.Context) { l.look(ctx, l.someBoard()) })
 	l.every(ctx, 80*gap, 20, func(ctx context.Context) { l.follow(ctx, l.someBoard()) })
+	l.every(ctx, 20*gap, 50, func(ctx context.Context) { l.sideDoors(ctx, l.someBoard()) })
 	l.every(ctx, 800*gap, 1, l.backfill)
 	l.every(ctx, 10*gap, 4, l.editSheet)
 	l.every(ctx, 2*time.Second, 1, l.seal)

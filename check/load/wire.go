@@ -120,6 +120,9 @@ func (n naming) readBody(op *history.Op) []byte {
 	if op.Kind == history.Chart {
 		request["method"], request["points"] = op.Method, op.Points
 	}
+	if op.Gaps > 0 {
+		request["gaps"] = op.Gaps.String()
+	}
 	if op.At != "" {
 		request["snapshot"] = op.At
 	}
@@ -134,6 +137,9 @@ func (n naming) readBody(op *history.Op) []byte {
 // decode fills in an answer, and reports what is wrong with its form.
 func (n naming) decode(op *history.Op, r reply, body []byte) error {
 	op.Status = r.status
+	if op.Kind == history.InfluxQL {
+		return n.decodeInfluxQL(op, body)
+	}
 	if op.Batch != 0 {
 		var err error
 		if op.Replays, err = strconv.Atoi(r.header.Get("X-Shardline-Replays")); err != nil {
@@ -152,6 +158,8 @@ func (n naming) decode(op *history.Op, r reply, body []byte) error {
 			decode = n.decodeArrow
 		} else if op.Refresh {
 			decode = n.decodeCompact
+		} else if op.Kind == history.Lookup {
+			decode = n.decodeLookup
 		}
 		return errors.Join(decode(op, body), checkLines(op))
 	}
@@ -175,9 +183,10 @@ func (n naming) decodeJSON(op *history.Op, body []byte) error {
 		Start, End int64
 		Series     []struct {
 			object
-			Raw int64 `json:"raw_points"`
-			T   []int64
-			V   []float64
+			Raw  int64 `json:"raw_points"`
+			T    []int64
+			V    []float64
+			Gaps []history.Gap
 		}
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
@@ -185,7 +194,7 @@ func (n naming) decodeJSON(op *history.Op, body []byte) error {
 	}
 	op.Snapshot = answer.Snapshot
 	for _, s := range answer.Series {
-		op.Lines = append(op.Lines, history.Line{S: n.find(s.object), Raw: s.Raw, T: s.T, V: s.V})
+		op.Lines = append(op.Lines, history.Line{S: n.find(s.object), Raw: s.Raw, T: s.T, V: s.V, Gaps: s.Gaps})
 	}
 	if answer.Start != op.Start || answer.End != op.End {
 		return fmt.Errorf("the range is [%d, %d)", answer.Start, answer.End)

@@ -34,9 +34,12 @@ func (l *Load) prepare(b *board, kind history.Kind, points, contested []history.
 		slices.SortStableFunc(batch.Points, func(x, y history.Point) int { return cmp.Compare(x.S, y.S) })
 	}
 	numberLines(batch.Points, kind)
-	if kind == history.Bulk {
+	switch kind {
+	case history.Bulk:
 		r.body = b.arrow(batch.Points)
-	} else {
+	case history.Remote:
+		r.body = b.remoteWrite(batch.Points)
+	default:
 		r.body = b.lineProtocol(batch.Points)
 	}
 	l.client.Record.Batch(batch)
@@ -52,6 +55,11 @@ func (l *Load) attempt(r request) bool {
 	if r.kind == history.Bulk {
 		path = "/api/v1/bulk"
 		header.Set("Content-Type", arrowio.ContentType)
+	}
+	if r.kind == history.Remote {
+		path, op.Kind, op.Method = "/api/v1/write", history.Write, string(history.Remote)
+		header.Set("Content-Type", "application/x-protobuf")
+		header.Set("Content-Encoding", "snappy")
 	}
 	l.client.send(l.client.pick(), r.board.naming, op, path, header, r.body)
 	return op.Acknowledged()

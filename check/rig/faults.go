@@ -49,6 +49,8 @@ var faults = []fault{
 	{"abandoned", 0, overload((*load.Flood).Abandoned), direct},
 	{"slow-readers", 0, overload((*load.Flood).SlowReaders), direct},
 	{"backfill", 0, overload((*load.Flood).Backfill), direct},
+	{"crowd-and-pause", 1, overloadWithout((*load.Flood).Crowd, syscall.SIGSTOP), direct},
+	{"flood-and-kill", 1, overloadWithout((*load.Flood).Ordinary, syscall.SIGKILL), direct},
 	{"kill", 1, (*strike).crash, always},
 	{"pause", 1, (*strike).pause, always},
 	{"cut-off", 1, (*strike).split, withCuts},

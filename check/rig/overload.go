@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/shardline/shardline/check/load"
@@ -41,18 +42,42 @@ func overload(flood func(*load.Flood)) func(*strike) error {
 	}
 }
 
+// overloadWithout is overload with a node that stops in the middle of the flood. Clients keep away from that node, so
+// that every request is held to the rules.
+func overloadWithout(flood func(*load.Flood), signal syscall.Signal) func(*strike) error {
+	const after = 6 * time.Second // half of it measures the capacity
+	return func(s *strike) error {
+		defer s.Client.Spare(s.Nodes[0])()
+		s.sleep(settling)
+		err := overload(func(f *load.Flood) {
+			timer := time.AfterFunc(after, func() { s.signal(signal, s.Nodes...) })
+			defer timer.Stop()
+			flood(f)
+		})(s)
+		if signal == syscall.SIGKILL {
+			return errors.Join(err, s.down(0, nil))
+		}
+		s.signal(syscall.SIGCONT, s.Nodes...)
+		return err
+	}
+}
+
 // confine gives the nodes some cores, and this program others.
 func (c *Cluster) confine(nodes, own []int) error {
 	err := pin(os.Getpid(), own)
 	for _, i := range c.members {
-		err = errors.Join(err, pin(c.nodes[i].process.Pid, nodes))
+		select {
+		case <-c.nodes[i].ended:
+		default:
+			err = errors.Join(err, pin(c.nodes[i].process.Pid, nodes))
+		}
 	}
 	return err
 }
 
 func (s *strike) elections() (int, error) {
 	total := 0
-	for _, i := range s.members {
+	for _, i := range s.spared {
 		won, err := s.Client.Metric(s.ctx, i, "shardline_raft_elections_total")
 		if err != nil {
 			return 0, err

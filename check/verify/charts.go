@@ -20,8 +20,13 @@ func (b *board) checkCharts() {
 		want := expected(op.Question, whole.Lines)
 		if op.Kind == history.Export {
 			b.Checked["exports compared"]++
+		} else if op.Kind == history.Lookup {
+			b.Checked["look-ups compared"]++
 		} else if !op.Whole() {
 			b.Checked["charts compared, "+op.Method]++
+		}
+		for _, line := range op.Lines {
+			b.Checked["gaps compared"] += len(line.Gaps)
 		}
 		if op.Patched > 0 {
 			b.Checked["patched lines compared, "+op.Method] += op.Patched
@@ -43,6 +48,14 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 		if !q.Asks(s) || line.Raw == 0 && q.Objects == 0 {
 			continue
 		}
+		if q.Kind == history.Lookup {
+			line = history.Line{S: s}
+		}
+		if q.Gaps > 0 {
+			for _, g := range reference.Gaps(line.T, line.V, q.Start, q.End, int64(q.Gaps)) {
+				line.Gaps = append(line.Gaps, history.Gap{T: [2]int64{g.BeforeT, g.AfterT}, V: [2]float64{g.BeforeV, g.AfterV}})
+			}
+		}
 		if q.Kind == history.Chart {
 			line.T, line.V = reference.Chart(chart.Method(q.Method), line.T, line.V, q.Start, q.End, q.Points)
 		}
@@ -53,7 +66,8 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 
 func sameLine(a, b history.Line) bool {
 	sameBits := func(x, y float64) bool { return math.Float64bits(x) == math.Float64bits(y) }
-	return a.S == b.S && a.Raw == b.Raw && slices.Equal(a.T, b.T) && slices.EqualFunc(a.V, b.V, sameBits)
+	return a.S == b.S && a.Raw == b.Raw && slices.Equal(a.T, b.T) && slices.EqualFunc(a.V, b.V, sameBits) &&
+		slices.EqualFunc(a.Gaps, b.Gaps, func(x, y history.Gap) bool { return x.T == y.T && slices.EqualFunc(x.V[:], y.V[:], sameBits) })
 }
 
 // checkTokens requires that a token lasts 30 s, and that one question at one snapshot has one body.

@@ -29,7 +29,7 @@ func (b *board) checkOrder(writes []*write) {
 	explained := false // a plainer rule has been broken, and would come up again as a cycle
 	for _, op := range b.reads {
 		whole := b.wholes[op.Snapshot]
-		if op.At != "" {
+		if op.At != "" || whole == nil && op.Kind == history.Lookup { // a look-up has no counts
 			continue
 		} else if whole == nil {
 			b.checkCounts(op)

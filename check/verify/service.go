@@ -19,6 +19,12 @@ func checkErrors(r *Report, ops []*history.Op) {
 		if op.Kind == history.Seal && op.Status == 204 {
 			r.Checked["seals"]++
 		}
+		if op.Kind == history.InfluxQL && op.Status == 200 {
+			r.Checked["reads in InfluxQL"]++
+		}
+		if op.Method == string(history.Remote) && op.Acknowledged() {
+			r.Checked["remote writes"]++
+		}
 		allowed := op.Status == 0 || op.Status == 200 || op.Acknowledged() ||
 			op.Status == 410 && op.Code == "snapshot_expired" && op.At != "" ||
 			op.Status == 503 && (op.Code == "unavailable" || op.Code == "overloaded")
