@@ -22,6 +22,6 @@ echo "if the check fails, its record and the nodes' logs stay in $work/run" >&2
 go run ./check local --previous "$work/old" --binary "$work/new" --dir "$work/run" --tls \
   --fault kill,rolling-upgrade,empty-disk,kill-all "$@"
 
-echo "slice files, by the format in their header:"
-find "$work/run" -name '*.slice' -exec od -An -j4 -N2 -tu2 {} \; | sort | uniq -c
+echo "slice files, by format:" # only those of format 1 begin with the magic
+find "$work/run" -name '*.slice' -exec od -An -N4 -tx1 {} \; | awk '{ print "format", ($0 ~ "53 48 53 4c" ? 1 : 2) }' | sort | uniq -c
 rm -rf "$work"

@@ -34,6 +34,7 @@ type Service struct {
 type sighting struct {
 	node cluster.Node
 	at   time.Duration
+	term uint64 // of the control group
 }
 
 // NewService returns a Service that answers other nodes.
@@ -115,8 +116,9 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	if err != nil {
 		return nil, err
 	}
+	seen := sighting{h.Node, s.cfg.Runtime.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term}
 	s.mu.Lock()
-	s.heard[h.Node.ID] = sighting{h.Node, s.cfg.Runtime.Now()}
+	s.heard[h.Node.ID] = seen
 	s.mu.Unlock()
 	if known := t.Node(h.Node.ID); revised(known, h.Node) != known {
 		s.wake.Notify()

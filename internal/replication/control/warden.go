@@ -41,7 +41,7 @@ func (s *Service) Run(ctx context.Context) {
 		s.client.Learn(t)
 		s.remindSilentNode(ctx, t, s.noteAbsent(t))
 		next := t.Next()
-		reviewed := s.review(next)
+		reviewed := s.review(next, term)
 		if !reviewed && t.Version == balanced {
 			continue
 		}
@@ -113,7 +113,7 @@ func revised(known, told cluster.Node) cluster.Node {
 }
 
 // review updates the nodes and the cluster's version from the heartbeats, and reports whether any changed.
-func (s *Service) review(t *cluster.Topology) (changed bool) {
+func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now, limit := s.cfg.Runtime.Now(), s.deadAfter(t)
@@ -121,7 +121,7 @@ func (s *Service) review(t *cluster.Topology) (changed bool) {
 		seen, ok := s.heard[n.ID]
 		if ok && now-seen.at < limit/2 {
 			t.Nodes[i] = revised(n, seen.node)
-			if seen.at < s.since { // it may have told another leader of an older release since
+			if seen.term != term { // it may have told another leader of an older release since
 				t.Nodes[i].Newest = n.Newest
 			}
 		} else if n.State == cluster.Active && now-max(seen.at, s.since) > limit {
