@@ -20,7 +20,7 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	}
 	defer q.end()
 	q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
-	q.packed = req.Packed
+	q.packed, q.neighbours = req.Packed, req.Neighbours
 	q.follow(req.Held)
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
@@ -43,7 +43,7 @@ func check(req *chart.Request) error {
 	case len(req.Selectors)+len(req.Exact) == 0:
 		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
 	case len(req.Exact) > wire.MaxSeries:
-		return wire.TooManySeries()
+		return wire.TooManySeries(wire.MaxSeries)
 	}
 	return nil
 }
@@ -68,7 +68,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
-	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
+	dropPlan := func() { groups, waited, q.resolved, q.replies, q.sides = nil, true, nil, nil, nil }
 	if err := q.reserve(ctx, cost, dropPlan); err != nil {
 		return nil, err
 	}
@@ -79,6 +79,9 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 
 	held, err := q.sample(ctx, plansOf(groups), spare)
+	if err == nil {
+		err = q.addNeighbours(ctx, held)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -96,5 +99,8 @@ func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
 		return nil, wire.Bill{}, err
 	}
 	total, err := q.price(groups)
+	if err == nil && q.neighbours {
+		err = q.planSides(ctx, &total)
+	}
 	return groups, total, err
 }

@@ -122,6 +122,9 @@ type query struct {
 	report    *holderReport // of their files; nil until the query is in trouble
 	replies   [][]byte      // which its jobs refer to
 	mentions  int           // counts the work requests that it has encoded
+
+	neighbours bool
+	sides      []side // where those lie
 }
 
 // begin checks a scope and counts the query as open. The caller must call end.

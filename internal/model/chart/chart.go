@@ -61,6 +61,8 @@ type Request struct {
 	// Packed lets the answer's lines be Packed. Held, if not nil, lets them be patches.
 	Packed bool
 	Held   *Held
+	// Neighbours asks for each line's Before and After. A selector then also brings series that have only a Before.
+	Neighbours bool
 }
 
 // Gap is two neighbouring raw points that lie far apart.
@@ -76,6 +78,8 @@ type Line struct {
 	T         []int64
 	V         []float64
 	Gaps      []Gap
+	// The nearest raw point on each side of the range, if it was asked for and there is one.
+	Before, After *Point
 
 	Key    uint64 // names the series in Held, for as long as the cluster has it; zero if the line is empty
 	Packed []byte // if not nil, the points in the compact encoding, in place of T and V

@@ -14,7 +14,7 @@ const (
 
 // Add adds another bill.
 func (b *Bill) Add(o Bill) {
-	*b = Bill{b.Series + o.Series, b.RawPoints + o.RawPoints, b.Bytes + o.Bytes, b.FixedBytes + o.FixedBytes}
+	*b = Bill{b.Series + o.Series, b.RawPoints + o.RawPoints, b.Bytes + o.Bytes, b.FixedBytes + o.FixedBytes, b.Windows + o.Windows}
 }
 
 // Size counts the series' points and slices.
@@ -44,7 +44,7 @@ func OverBudget(needed int64, format string, args ...any) *cluster.Error {
 	return err
 }
 
-// TooManySeries refuses a request for more than MaxSeries.
-func TooManySeries() error {
-	return OverBudget((MaxSeries+1)*SeriesBytes, "the request names more than %d series; a few hundred at a time would fit", MaxSeries)
+// TooManySeries refuses a request for more series than a limit that the budget sets.
+func TooManySeries(limit int) error {
+	return OverBudget(int64(chart.BudgetBytes+chart.BudgetBytes/limit), "the request names more than %d series; a few hundred at a time would fit", limit)
 }

@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
-//msgp:vartuple HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
+//msgp:vartuple Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
 //msgp:replace cluster.GroupID with:uint32
 
 const (
@@ -40,11 +40,20 @@ type Ticket struct {
 
 // Spec is a stitch.Spec.
 type Spec struct {
-	Method     string
-	Start, End int64
-	Points     int
-	GapNanos   int64
-	MaxGaps    int
+	Method      string
+	Start, End  int64
+	Points      int
+	GapNanos    int64
+	MaxGaps     int
+	Aggregation *Aggregation
+}
+
+// Aggregation is a chart.Aggregation.
+type Aggregation struct {
+	Functions     uint8
+	Every, Offset int64
+	Edges         []int64
+	Unrounded     bool
 }
 
 type replyHeader struct {
@@ -99,6 +108,7 @@ type GroupPlan struct {
 	Files  []cluster.FileRef
 	Series []SeriesPlan    // left out when the bill alone is over budget
 	Names  []series.Series // of a listing, in place of Series
+	Packed []byte          `msg:",zerocopy"` // of an aggregate, in place of Series: see PlanPacker
 }
 
 // Bill is what some series are charged.
@@ -107,6 +117,7 @@ type Bill struct {
 	RawPoints  int64 // at most
 	Bytes      int64
 	FixedBytes int64 // the part of Bytes that fewer points would not save
+	Windows    int64 // of an aggregate, at most
 }
 
 type SeriesPlan struct {

@@ -3,21 +3,117 @@
 package wire
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/tinylib/msgp/msgp"
 )
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Aggregation) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint8(o, z.Functions)
+	o = msgp.AppendInt64(o, z.Every)
+	o = msgp.AppendInt64(o, z.Offset)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
+	for za0001 := range z.Edges {
+		o = msgp.AppendInt64(o, z.Edges[za0001])
+	}
+	o = msgp.AppendBool(o, z.Unrounded)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Aggregation) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Functions, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Functions")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Every, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Every")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Offset, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Offset")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Edges")
+			return
+		}
+		if cap(z.Edges) >= int(zb0002) {
+			z.Edges = (z.Edges)[:zb0002]
+		} else {
+			z.Edges = make([]int64, zb0002)
+		}
+		for za0001 := range z.Edges {
+			z.Edges[za0001], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Edges", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Unrounded, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Unrounded")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Aggregation) Msgsize() (s int) {
+	s = 1 + msgp.Uint8Size + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize + (len(z.Edges) * (msgp.Int64Size)) + msgp.BoolSize
+	return
+}
 
 // MarshalMsg implements msgp.Marshaler
 func (z *Bill) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.RawPoints)
 	o = msgp.AppendInt64(o, z.Bytes)
 	o = msgp.AppendInt64(o, z.FixedBytes)
+	o = msgp.AppendInt64(o, z.Windows)
 	return
 }
 
@@ -62,6 +158,14 @@ func (z *Bill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Windows, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Windows")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -76,7 +180,7 @@ func (z *Bill) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Bill) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 
@@ -456,8 +560,8 @@ func (z GroupAt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.Layout)
 	o, err = z.Bill.MarshalMsg(o)
 	if err != nil {
@@ -488,6 +592,7 @@ func (z *GroupPlan) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendBytes(o, z.Packed)
 	return
 }
 
@@ -579,6 +684,14 @@ func (z *GroupPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Packed, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Packed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -605,6 +718,7 @@ func (z *GroupPlan) Msgsize() (s int) {
 	for za0003 := range z.Names {
 		s += z.Names[za0003].Msgsize()
 	}
+	s += msgp.BytesPrefixSize + len(z.Packed)
 	return
 }
 
@@ -1573,14 +1687,23 @@ func (z *SeriesPlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.Method)
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendInt64(o, z.End)
 	o = msgp.AppendInt(o, z.Points)
 	o = msgp.AppendInt64(o, z.GapNanos)
 	o = msgp.AppendInt(o, z.MaxGaps)
+	if z.Aggregation == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Aggregation.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Aggregation")
+			return
+		}
+	}
 	return
 }
 
@@ -1641,6 +1764,25 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Aggregation = nil
+		} else {
+			if z.Aggregation == nil {
+				z.Aggregation = new(Aggregation)
+			}
+			bts, err = z.Aggregation.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Aggregation")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1656,6 +1798,11 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Spec) Msgsize() (s int) {
 	s = 1 + msgp.StringPrefixSize + len(z.Method) + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.Int64Size + msgp.IntSize
+	if z.Aggregation == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Aggregation.Msgsize()
+	}
 	return
 }
 

@@ -34,6 +34,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
 	}
+	if of := d.spec.Aggregation; of != nil {
+		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, of.Single() && of.Functions == chart.SetOf(chart.Last)
+	}
 	if req.All {
 		sel.Selectors = []series.Selector{{}}
 	}
@@ -73,11 +76,13 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
 			switch {
 			case cluster.Is(err, cluster.OverBudget):
-				results[i].Err = cluster.AsError(wire.TooManySeries())
+				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
 			case req.Names > 0:
 				names = newListing(&req, reading.Views)
+			case d.spec.Aggregation != nil:
+				results[i].Data = d.describePacked(reading)
 			default:
 				results[i].Data = d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
 			}
@@ -223,7 +228,7 @@ func (d *describer) add(view *home.View) {
 
 // sealedApart reports whether a series' few runs are all on the same nodes, none of which has its head.
 func (d *describer) sealedApart(view *home.View) bool {
-	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 {
+	if len(view.Runs) == 0 || len(view.Runs) > 16 || d.spec.Method == chart.M4 || d.spec.Aggregation != nil {
 		return false
 	}
 	holders := view.Runs[0].File.Holders

@@ -20,6 +20,8 @@ type Spec struct {
 	Points     int
 	GapNanos   int64
 	MaxGaps    int // in one series
+
+	Aggregation *chart.Aggregation // in place of a Method
 }
 
 // Last returns the last time that the request is about. No end can lie past the last nanosecond, so raw points
@@ -79,13 +81,14 @@ type Round struct {
 
 // The first byte of a question.
 const (
-	opChart  byte = iota // sample the piece as if it were the series
-	opRaw                // send a run of raw points
-	opCount              // count the points
-	opSurvey             // sum the first two buckets
-	opWalk               // pick from each bucket
-	opGaps               // find the gaps
-	opFront              // sample the start of the series, for a refresh
+	opChart     byte = iota // sample the piece as if it were the series
+	opRaw                   // send a run of raw points
+	opCount                 // count the points
+	opSurvey                // sum the first two buckets
+	opWalk                  // pick from each bucket
+	opGaps                  // find the gaps
+	opFront                 // sample the start of the series, for a refresh
+	opAggregate             // sum up each window
 )
 
 // begin returns the start of a question, to be extended and passed to add.

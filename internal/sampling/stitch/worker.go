@@ -42,6 +42,8 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		dst, err = w.survey(dst, r.place(), r.flag())
 	case opWalk:
 		dst, err = w.walkFromStarts(dst, r)
+	case opAggregate:
+		dst = w.aggregate(dst)
 	case opGaps:
 		dst = w.gaps(dst, r.int())
 	case opFront:

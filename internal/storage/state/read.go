@@ -18,6 +18,7 @@ type Selection struct {
 	NamesOnly   bool              // leave Runs, T and V empty
 	Layout      uint64            // from an earlier Read of this index, on any replica, to get the same Runs, T and V
 	Since       uint64            // if not zero, an earlier index, for View.UnchangedBefore
+	OnlyLast    bool              // lets each View begin as late as still includes its last point
 }
 
 // Run is a series' points in one file.
@@ -239,16 +240,19 @@ func (rd *reading) visible(r *record, of run) []bool {
 
 func (rd *reading) fill(views []View, records []*record) {
 	var (
-		last     = rd.sel.Last
-		own      []run
-		runs     []Run
-		unsealed selection
-		t        []int64 // its times, for good
+		last             = rd.sel.Last
+		own              []run
+		runs             []Run
+		unsealed, newest selection
+		t                []int64 // its times, for good
 	)
 	for i, r := range records {
 		view := &views[i]
 		if view.First > last {
 			continue
+		}
+		if rd.sel.OnlyLast {
+			view.First = rd.latestKnown(r, view.First, &newest)
 		}
 		own = r.appendRuns(own[:0], view.First, last)
 		if len(own) > cap(runs) {

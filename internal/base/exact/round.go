@@ -1,0 +1,59 @@
+package exact
+
+import (
+	"math"
+	"math/bits"
+)
+
+// Quotient returns the float64 nearest to the total divided by a positive n, the even one on a tie. It is infinite
+// if that lies beyond the range of float64.
+func (s *Total) Quotient(n int64) float64 {
+	first, limbs := s.Limbs()
+	if len(limbs) == 0 {
+		return 0
+	}
+	sign := limbs[len(limbs)-1]>>63 | 1
+	var digits [numLimbs]uint64 // of the magnitude
+	var borrow int64
+	for i, limb := range limbs {
+		x := sign*limb + borrow
+		digits[i], borrow = uint64(x&limbMask), x>>limbBits
+	}
+
+	// Long division, until the quotient has three digits. Its last counts units of digit at.
+	var q [3]uint64
+	var rest uint64
+	at := len(limbs)
+	for q[0] == 0 {
+		var digit uint64
+		if at--; at >= 0 {
+			digit = digits[at]
+		}
+		q[0], q[1] = q[1], q[2]
+		q[2], rest = bits.Div64(rest>>(64-limbBits), rest<<limbBits|digit, uint64(n))
+	}
+	for _, digit := range digits[:max(at, 0)] {
+		rest |= digit
+	}
+	spare := bits.LeadingZeros64(q[0]) - (64 - limbBits)
+	hi, lo := q[0]<<12|q[1]>>40, q[1]<<24|q[2]>>28
+	hi, lo = hi<<spare|lo>>(64-spare), lo<<spare
+	x := nearest(hi, rest|lo|q[2]&(1<<28-1) != 0, (first+at+2)*limbBits-12-spare)
+	return math.Copysign(x, float64(sign))
+}
+
+// nearest rounds m * 2^(e-1074), or a little more if inexact. The top bit of m is set.
+func nearest(m uint64, inexact bool, e int) float64 {
+	drop := max(64-53, -e)
+	if drop > 64 {
+		return 0
+	}
+	kept, dropped, half := m>>drop, m&(1<<drop-1), uint64(1)<<(drop-1)
+	if dropped > half || dropped == half && (inexact || kept&1 == 1) {
+		kept++
+	}
+	if e+drop > 2046 {
+		return math.Inf(1)
+	}
+	return math.Float64frombits(min(uint64(e+drop)<<52+kept, math.Float64bits(math.Inf(1))))
+}

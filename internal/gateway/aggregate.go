@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+const aggregateClass class = "aggregate"
+
+// Aggregate returns the whole answer or an error.
+func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
+	if err := checkAggregate(req); err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	q, err := gw.begin(&req.Scope)
+	if err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	defer q.end()
+	q.class, q.spec.Aggregation = aggregateClass, &req.Aggregation
+	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
+	defer cancel()
+	answer, err := q.aggregate(limited)
+	if err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	gw.metrics.answered(q)
+	return answer, nil
+}
+
+func checkAggregate(req *chart.AggregateRequest) error {
+	switch {
+	case req.Functions == 0 || req.Functions&^chart.AllFunctions != 0:
+		return cluster.Errorf(cluster.BadRequest, "functions: name at least one")
+	case req.Every < 0 || req.Offset < 0 || req.Offset >= max(req.Every, 1) || !slices.IsSorted(req.Edges):
+		return cluster.Errorf(cluster.BadRequest, "every: must be positive")
+	case len(req.Selectors)+len(req.Exact) == 0:
+		return cluster.Errorf(cluster.BadRequest, "series: name at least one")
+	}
+	return nil
+}
+
+func (q *query) aggregate(ctx context.Context) (*chart.Aggregates, error) {
+	if err := q.admit(ctx); err != nil {
+		return nil, err
+	}
+	groups, bill, err := q.planAggregate(ctx)
+	if err != nil {
+		if cluster.Is(err, cluster.OverBudget) {
+			q.learn()
+		}
+		return nil, err
+	}
+	waited := false
+	dropPlan := func() { groups, waited, q.resolved, q.replies = nil, true, nil, nil }
+	if err := q.reserve(ctx, aggregateCost(bill, q.spec.Aggregation), dropPlan); err != nil {
+		return nil, err
+	}
+	if waited {
+		if groups, bill, err = q.planAggregate(ctx); err != nil {
+			return nil, err
+		}
+	}
+	answer, err := q.summarize(ctx, groups, bill)
+	if err != nil {
+		return nil, err
+	}
+	answer.Rows = withExactRows(answer.Rows, q.scope.Exact)
+	answer.Release = sync.OnceFunc(q.handOver(bill.Bytes, encodingTime(encodedPoints(bill, q.spec.Aggregation))))
+	answer.Snapshot, answer.Cost = q.token(), q.spent()
+	return answer, nil
+}
+
+// encodedPoints returns how many points of a chart take as long to send as an aggregate.
+func encodedPoints(b wire.Bill, of *chart.Aggregation) int {
+	return int(b.Windows*of.WindowBytes()/stitch.PointBytes + 16*b.Series)
+}
+
+func aggregateCost(b wire.Bill, of *chart.Aggregation) admission.Cost {
+	work := wire.WorkTime(stitch.AggregateWork(b.Windows, b.RawPoints))
+	return admission.Cost{Cores: requestTime + time.Duration(encodedPoints(b, of))*pointTime + work, Bytes: max(b.Bytes, wire.SeriesBytes)}
+}
+
+// planAggregate returns packed plans, or refuses an aggregate that is over budget.
+func (q *query) planAggregate(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
+	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
+	total := wire.Bill{Bytes: int64(len(q.scope.Exact)) * wire.RowBytes}
+	for _, g := range groups {
+		total.Add(g.Bill)
+	}
+	if err != nil || total.Bytes <= chart.BudgetBytes {
+		return groups, total, err
+	}
+	advice := "longer windows or a shorter range"
+	if fit := total.Series * chart.BudgetBytes / total.Bytes; fit > 0 {
+		advice = fmt.Sprintf("about %d of the series at a time, or %s,", fit, advice)
+	}
+	return nil, total, wire.OverBudget(total.Bytes, "%d series with up to %d windows in all need %.1f MiB, and a request may use %d MiB; %s would fit",
+		total.Series, total.Windows, float64(total.Bytes)/(1<<20), chart.BudgetBytes>>20, advice)
+}
+
+// withExactRows sorts rows, and adds an empty one for each exact series that has none.
+func withExactRows(rows []chart.Row, exact []series.Series) []chart.Row {
+	for _, s := range exact {
+		rows = append(rows, chart.Row{Series: s})
+	}
+	slices.SortFunc(rows, func(a, b chart.Row) int {
+		if order := series.Compare(a.Series, b.Series); order != 0 {
+			return order
+		}
+		return int(b.To - a.To)
+	})
+	return slices.CompactFunc(rows, func(a, b chart.Row) bool { return a.Series == b.Series })
+}

@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// side is the time before a chart's range, or after it. Its nearest points are an aggregate: the last, or the first.
+type side struct {
+	nearest    chart.Function
+	start, end int64
+	groups     []*groupPlan
+	bill       wire.Bill
+}
+
+// aside runs f on a query about one side, which has this one's snapshot, permit and nodes.
+func (q *query) aside(s *side, f func(*query) error) error {
+	scope, sub := *q.scope, *q
+	scope.Start, scope.End = s.start, s.end
+	sub.scope, sub.holding, sub.replies, sub.resolved, sub.report = &scope, nil, nil, s.groups, nil
+	sub.spec = stitch.Spec{Start: s.start, End: s.end, Aggregation: &chart.Aggregation{Functions: chart.SetOf(s.nearest)}}
+	err := f(&sub)
+	q.used, q.reads, q.movedBytes = sub.used, sub.reads, sub.movedBytes
+	return err
+}
+
+// planSides plans the search for a chart's neighbours, and adds that to its bill.
+func (q *query) planSides(ctx context.Context, bill *wire.Bill) error {
+	q.sides = slices.DeleteFunc([]side{
+		{nearest: chart.Last, start: math.MinInt64, end: q.spec.Start},
+		{nearest: chart.First, start: q.spec.End, end: math.MaxInt64},
+	}, func(s side) bool { return s.start >= s.end })
+	lines := bill.Series
+	for i := range q.sides {
+		s := &q.sides[i]
+		err := q.aside(s, func(sub *query) (err error) {
+			s.groups, s.bill, err = sub.planAggregate(ctx)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		if bill.Bytes += s.bill.Bytes; s.nearest == chart.Last {
+			bill.Bytes += wire.SeriesBytes * max(0, s.bill.Series-lines)
+		}
+	}
+	if bill.Bytes > chart.BudgetBytes {
+		return wire.OverBudget(bill.Bytes, "with its neighbours the chart needs %.1f MiB, and a request may use %d MiB; fewer series or points would fit",
+			float64(bill.Bytes)/(1<<20), chart.BudgetBytes>>20)
+	}
+	return nil
+}
+
+// addNeighbours gives sorted lines their neighbours, and adds the series that have only earlier points.
+func (q *query) addNeighbours(ctx context.Context, out *lineBuffers) error {
+	for i := range q.sides {
+		s := &q.sides[i]
+		var found *chart.Aggregates
+		err := q.aside(s, func(sub *query) (err error) {
+			found, err = sub.summarize(ctx, s.groups, s.bill)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		sorted, points := len(out.lines), make([]chart.Point, len(found.Rows))
+		for k, row := range found.Rows {
+			points[k] = found.At(found.Functions, int(row.From)).Results[s.nearest]
+			at, ok := slices.BinarySearchFunc(out.lines[:sorted], row.Series, func(l chart.Line, s series.Series) int {
+				return series.Compare(l.Series, s)
+			})
+			switch {
+			case ok && s.nearest == chart.First:
+				out.lines[at].After = &points[k]
+			case ok:
+				out.lines[at].Before = &points[k]
+			case s.nearest == chart.Last:
+				out.lines, out.bytes = append(out.lines, chart.Line{Series: row.Series, Before: &points[k]}), out.bytes+wire.SeriesBytes
+			}
+		}
+		out.lines = withExact(out.lines, nil)
+	}
+	return nil
+}

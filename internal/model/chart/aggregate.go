@@ -1,0 +1,250 @@
+package chart
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Function is something to know about the points of a window.
+type Function uint8
+
+// The functions, in the order of an answer's columns. Those from Min on select a stored point.
+const (
+	Count Function = iota
+	Sum
+	Mean
+	Min
+	Max
+	First
+	Last
+	numFunctions
+)
+
+var functionNames = [numFunctions]string{"count", "sum", "mean", "min", "max", "first", "last"}
+
+func (f Function) String() string { return functionNames[f] }
+
+// Selects reports whether the function's result is a stored point, and so has a time.
+func (f Function) Selects() bool { return f >= Min }
+
+// ParseFunction undoes String.
+func ParseFunction(name string) (Function, bool) {
+	i := slices.Index(functionNames[:], name)
+	return Function(i), i >= 0
+}
+
+// Functions is a set.
+type Functions uint8
+
+// AllFunctions has every function.
+const AllFunctions Functions = 1<<numFunctions - 1
+
+// SetOf returns the set of some functions.
+func SetOf(some ...Function) (set Functions) {
+	for _, f := range some {
+		set |= 1 << f
+	}
+	return set
+}
+
+// Has reports whether f is in the set.
+func (s Functions) Has(f Function) bool { return s>>f&1 != 0 }
+
+// Adds reports whether the set needs the sum of the values.
+func (s Functions) Adds() bool { return s.Has(Sum) || s.Has(Mean) }
+
+// All yields the set's functions in order.
+func (s Functions) All() iter.Seq[Function] {
+	return func(yield func(Function) bool) {
+		for f := range numFunctions {
+			if s.Has(f) && !yield(f) {
+				return
+			}
+		}
+	}
+}
+
+// Windows divides time. Its zero value is one window.
+type Windows struct {
+	Every, Offset int64   // windows begin at Offset + k*Every, where 0 <= Offset < Every
+	Edges         []int64 // or else at these ascending times, which suits a calendar
+}
+
+// Single reports whether all time is one window.
+func (w *Windows) Single() bool { return w.Every == 0 && len(w.Edges) == 0 }
+
+// Of returns the first and last time of the window that holds t, as far as int64 reaches.
+func (w *Windows) Of(t int64) (first, last int64) {
+	first, last = math.MinInt64, math.MaxInt64
+	if w.Every == 0 {
+		i := w.edgesUpTo(t)
+		if i > 0 {
+			first = w.Edges[i-1]
+		}
+		if i < len(w.Edges) {
+			last = w.Edges[i] - 1
+		}
+		return first, last
+	}
+	past := t % w.Every
+	past += w.Every & (past >> 63)
+	past -= w.Offset
+	past += w.Every & (past >> 63)
+	if t-past <= t {
+		first = t - past
+	}
+	if left := w.Every - 1 - past; t+left >= t {
+		last = t + left
+	}
+	return first, last
+}
+
+func (w *Windows) edgesUpTo(t int64) int {
+	i, found := slices.BinarySearch(w.Edges, t)
+	if found {
+		i++
+	}
+	return i
+}
+
+// Touched returns how many windows [first, last] reaches into, or limit if that is fewer.
+func (w *Windows) Touched(first, last, limit int64) int64 {
+	if w.Every == 0 {
+		return min(int64(w.edgesUpTo(last)-w.edgesUpTo(first))+1, limit)
+	}
+	_, end := w.Of(first)
+	if end >= last {
+		return min(1, limit)
+	}
+	return min(int64(min(uint64(last-end-1)/uint64(w.Every), math.MaxInt64-2))+2, limit)
+}
+
+// Aggregation says what to work out for each series.
+type Aggregation struct {
+	Windows
+	Functions Functions
+	// Unrounded asks for Table.Totals in place of the values of Sum and Mean, so that series can be merged.
+	Unrounded bool
+}
+
+// OnlyEnds reports whether no point matters but the first and last of the range.
+func (a *Aggregation) OnlyEnds() bool { return a.Single() && a.Functions&^SetOf(First, Last) == 0 }
+
+// WindowBytes returns what a window takes in a Table, and about that between nodes.
+func (a *Aggregation) WindowBytes() int64 {
+	size := int64(8)
+	for f := range a.Functions.All() {
+		if size += 8; f.Selects() {
+			size += 8
+		}
+	}
+	if a.Unrounded && a.Functions.Adds() {
+		size += 24 // on ordinary data
+	}
+	return size
+}
+
+// AggregateRequest asks for the aggregates of each series in a Scope.
+type AggregateRequest struct {
+	Scope
+	Aggregation
+}
+
+// Point is a stored point.
+type Point struct {
+	T int64
+	V float64
+}
+
+// Window is what is known of the points in one window.
+type Window struct {
+	T       int64 // its start, or the range's if that is later
+	Count   int64
+	Results [numFunctions]Point // Sum and Mean have no time, and a Sum beyond float64 is infinite
+}
+
+// Merge adds the count and the selected points of the same window in another piece or series. Where two
+// series share the first or last time, the greater value wins.
+func (w *Window) Merge(o *Window) {
+	w.Count += o.Count
+	for f := Min; f < numFunctions; f++ {
+		if a, b := w.Results[f], o.Results[f]; w.Count == o.Count || f.prefers(b, a) {
+			w.Results[f] = b
+		}
+	}
+}
+
+func (f Function) prefers(a, to Point) bool {
+	if f == Min || f == Max {
+		return a.V == to.V && a.T < to.T || a.V != to.V && a.V < to.V == (f == Min)
+	}
+	return a.T == to.T && a.V > to.V || a.T != to.T && a.T < to.T == (f == First)
+}
+
+// Table is windows in columns. Only those of its Aggregation's functions are filled.
+type Table struct {
+	T, Count []int64
+	Values   [numFunctions][]float64
+	Times    [numFunctions][]int64
+	// Totals is each window's encoded exact.Total in turn, and TotalAt says where it begins.
+	Totals  []byte
+	TotalAt []int32
+}
+
+// Grow makes room for so many more windows.
+func (t *Table) Grow(functions Functions, n int) {
+	t.T = slices.Grow(t.T, n)
+	for f := range functions.All() {
+		if f == Count {
+			t.Count = slices.Grow(t.Count, n)
+		} else if t.Values[f] = slices.Grow(t.Values[f], n); f.Selects() {
+			t.Times[f] = slices.Grow(t.Times[f], n)
+		}
+	}
+}
+
+// Append adds a window.
+func (t *Table) Append(functions Functions, w *Window) {
+	t.T = append(t.T, w.T)
+	for f := range functions.All() {
+		if f == Count {
+			t.Count = append(t.Count, w.Count)
+		} else if t.Values[f] = append(t.Values[f], w.Results[f].V); f.Selects() {
+			t.Times[f] = append(t.Times[f], w.Results[f].T)
+		}
+	}
+}
+
+// At returns window i. Its Count is 1 if the table has none.
+func (t *Table) At(functions Functions, i int) Window {
+	w := Window{T: t.T[i], Count: 1}
+	for f := range functions.All() {
+		if f == Count {
+			w.Count = t.Count[i]
+		} else if w.Results[f].V = t.Values[f][i]; f.Selects() {
+			w.Results[f].T = t.Times[f][i]
+		}
+	}
+	return w
+}
+
+// Row is a series, and its windows [From, To) of a Table, in time order.
+type Row struct {
+	Series   series.Series
+	From, To int32
+}
+
+// Aggregates answers an AggregateRequest. All series share one Table, as there may be very many with one window each.
+type Aggregates struct {
+	Snapshot   string
+	Start, End int64
+	Functions  Functions
+	Rows       []Row // sorted by series.Compare
+	Table
+	Cost Cost
+	// Release must be called once the answer is sent. It frees its budget.
+	Release func()
+}
