@@ -48,7 +48,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"deletes", "snapshots put in order with deletes",
 		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
 		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
-		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared",
+		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared",
 		"patched lines compared, lttb-time", "patched lines compared, m4",
 	} {
 		if report.Checked[evidence] == 0 {

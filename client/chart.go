@@ -42,6 +42,8 @@ type ChartRequest struct {
 	Points int           // 1,500 by default
 	Gaps   time.Duration // if positive, also find the gaps between raw points that are longer than this
 	Align  bool          // for M4: move the range on to whole columns that are fixed to the epoch, so that a live chart holds still
+	// Neighbours asks for each line's Before and After. A selector then also brings series that have only a Before.
+	Neighbours bool
 
 	JSON, Arrow bool // have the answer sent so, and not in the compact encoding
 	Discard     bool // read the answer to its end but return only its Cost, as a load generator would
@@ -58,6 +60,10 @@ type requestBody struct {
 	Gaps     int64  `json:"gaps,omitempty"`
 	Align    bool   `json:"align,omitempty"`
 	Held     []byte `json:"held,omitempty"`
+
+	Neighbours bool       `json:"neighbours,omitempty"`
+	Every      int64      `json:"every,omitempty"`
+	Functions  []Function `json:"functions,omitempty"`
 }
 
 func seriesItems(selectors []string, exact []Series) []any {
@@ -77,6 +83,7 @@ func (r *ChartRequest) body() *requestBody {
 	body := &requestBody{
 		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
+		Neighbours: r.Neighbours,
 	}
 	if r.Timeout != 0 {
 		body.Timeout = r.Timeout.String()
@@ -95,6 +102,12 @@ type Gap struct {
 	V [2]float64 `json:"v"`
 }
 
+// Point is a stored point.
+type Point struct {
+	T int64   `json:"t"`
+	V float64 `json:"v"`
+}
+
 // Line is the chart of one series.
 type Line struct {
 	Series
@@ -102,6 +115,9 @@ type Line struct {
 	T         []int64   `json:"t"`          // Unix nanoseconds
 	V         []float64 `json:"v"`
 	Gaps      []Gap     `json:"gaps,omitempty"`
+	// The nearest raw point on each side of the range, if it was asked for and there is one.
+	Before *Point `json:"before,omitempty"`
+	After  *Point `json:"after,omitempty"`
 }
 
 // Cost is what an answer took. It may differ between equal answers.
@@ -253,6 +269,7 @@ func (c *Chart) decodeArrow(body *bytes.Buffer) error {
 		}
 		t, v = append(t, row.T...), append(v, row.V...)
 		line := Line{Series: publicSeries(row.Series), RawPoints: row.RawPoints, T: t[:len(t):len(t)], V: v[:len(v):len(v)]}
+		line.Before, line.After = (*Point)(row.Before), (*Point)(row.After)
 		for _, g := range row.Gaps {
 			line.Gaps = append(line.Gaps, Gap{T: [2]int64{g.BeforeT, g.AfterT}, V: [2]float64{g.BeforeV, g.AfterV}})
 		}

@@ -308,8 +308,8 @@ func TestChartDecodesArrow(t *testing.T) {
 		t.Fatal(err)
 	}
 	want := []Line{
-		{power, 7, []int64{1, 8}, []float64{0.5, 2}, []Gap{{[2]int64{2, 8}, [2]float64{1, 2}}}},
-		{other, 1, []int64{3}, []float64{4}, nil},
+		{power, 7, []int64{1, 8}, []float64{0.5, 2}, []Gap{{[2]int64{2, 8}, [2]float64{1, 2}}}, nil, nil},
+		{other, 1, []int64{3}, []float64{4}, nil, nil, nil},
 	}
 	if !reflect.DeepEqual(got.Lines, want) || got.Snapshot != "s" || got.Start != -1 || got.Cost.Rounds != 3 {
 		t.Errorf("got %+v", got)

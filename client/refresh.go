@@ -92,7 +92,7 @@ func (c *Chart) apply(answer *compact.Answer, room func(points int) columns) {
 			into := room(in.Points.Len())
 			l.T, l.V = in.Points.AppendTo(into.t, into.v, origin)
 		}
-		l.RawPoints = in.RawPoints
+		l.RawPoints, l.Before, l.After = in.RawPoints, (*Point)(in.Before), (*Point)(in.After)
 		for edges, k := decode(in.Gaps, origin), 0; k < len(edges.v); k += 2 {
 			l.Gaps = append(l.Gaps, Gap{T: [2]int64(edges.t[k:]), V: [2]float64(edges.v[k:])})
 		}

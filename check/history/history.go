@@ -8,6 +8,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sim/sheet"
 )
 
@@ -66,6 +67,8 @@ const (
 	Remote   Kind = "remote" // only of a batch: its requests are of kind Write
 	Seal     Kind = "seal"
 
+	Aggregate Kind = "aggregate"
+
 	// These are about a sheet, not a board.
 	SheetWrite Kind = "sheet-write"
 	SheetRead  Kind = "sheet-read"
@@ -83,6 +86,10 @@ type Question struct {
 	Arrow      bool          `json:",omitempty"`
 	Gaps       time.Duration `json:",omitempty"`
 	Refresh    bool          `json:",omitempty"` // Lines is what an answer makes of the one before
+
+	Neighbours bool            `json:",omitempty"`
+	Functions  chart.Functions `json:",omitempty"`
+	Every      int64           `json:",omitempty"`
 }
 
 // Asks reports whether the question includes a series.
@@ -95,6 +102,9 @@ type Line struct {
 	T    []int64
 	V    []float64
 	Gaps []Gap `json:",omitempty"`
+
+	Before, After *chart.Point `json:",omitempty"`
+	Windows       *chart.Table `json:",omitempty"` // of an aggregate, in place of all the above
 }
 
 // Gap is two neighbouring points that lie far apart.

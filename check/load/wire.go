@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -123,6 +124,12 @@ func (n naming) readBody(op *history.Op) []byte {
 	if op.Gaps > 0 {
 		request["gaps"] = op.Gaps.String()
 	}
+	if op.Neighbours {
+		request["neighbours"] = true
+	}
+	if op.Kind == history.Aggregate {
+		addAggregation(request, op.Question)
+	}
 	if op.At != "" {
 		request["snapshot"] = op.At
 	}
@@ -160,6 +167,8 @@ func (n naming) decode(op *history.Op, r reply, body []byte) error {
 			decode = n.decodeCompact
 		} else if op.Kind == history.Lookup {
 			decode = n.decodeLookup
+		} else if op.Kind == history.Aggregate {
+			decode = n.decodeAggregates
 		}
 		return errors.Join(decode(op, body), checkLines(op))
 	}
@@ -187,6 +196,8 @@ func (n naming) decodeJSON(op *history.Op, body []byte) error {
 			T    []int64
 			V    []float64
 			Gaps []history.Gap
+
+			Before, After *chart.Point
 		}
 	}
 	if err := json.Unmarshal(body, &answer); err != nil {
@@ -194,7 +205,7 @@ func (n naming) decodeJSON(op *history.Op, body []byte) error {
 	}
 	op.Snapshot = answer.Snapshot
 	for _, s := range answer.Series {
-		op.Lines = append(op.Lines, history.Line{S: n.find(s.object), Raw: s.Raw, T: s.T, V: s.V, Gaps: s.Gaps})
+		op.Lines = append(op.Lines, history.Line{S: n.find(s.object), Raw: s.Raw, T: s.T, V: s.V, Gaps: s.Gaps, Before: s.Before, After: s.After})
 	}
 	if answer.Start != op.Start || answer.End != op.End {
 		return fmt.Errorf("the range is [%d, %d)", answer.Start, answer.End)

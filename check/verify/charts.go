@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -22,6 +23,10 @@ func (b *board) checkCharts() {
 			b.Checked["exports compared"]++
 		} else if op.Kind == history.Lookup {
 			b.Checked["look-ups compared"]++
+		} else if op.Kind == history.Aggregate {
+			b.Checked["aggregates compared"]++
+		} else if op.Neighbours {
+			b.Checked["neighbours compared"]++
 		} else if !op.Whole() {
 			b.Checked["charts compared, "+op.Method]++
 		}
@@ -43,9 +48,11 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 		line := history.Line{S: s}
 		if i := slices.IndexFunc(raw, func(l history.Line) bool { return l.S == s }); i >= 0 {
 			line.T, line.V = reference.Clip(raw[i].T, raw[i].V, q.Start, q.End)
-			line.Raw = int64(len(line.T))
+			if line.Raw = int64(len(line.T)); q.Neighbours {
+				line.Before, line.After = reference.Neighbours(raw[i].T, raw[i].V, q.Start, q.End)
+			}
 		}
-		if !q.Asks(s) || line.Raw == 0 && q.Objects == 0 {
+		if !q.Asks(s) || line.Raw == 0 && line.Before == nil && q.Objects == 0 {
 			continue
 		}
 		if q.Kind == history.Lookup {
@@ -59,6 +66,13 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 		if q.Kind == history.Chart {
 			line.T, line.V = reference.Chart(chart.Method(q.Method), line.T, line.V, q.Start, q.End, q.Points)
 		}
+		if q.Kind == history.Aggregate {
+			table := new(chart.Table)
+			for _, w := range reference.Aggregate(line.T, line.V, q.Start, q.End, q.Every) {
+				table.Append(q.Functions, &w)
+			}
+			line = history.Line{S: s, Windows: table}
+		}
 		lines = append(lines, line)
 	}
 	return lines
@@ -67,7 +81,8 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 func sameLine(a, b history.Line) bool {
 	sameBits := func(x, y float64) bool { return math.Float64bits(x) == math.Float64bits(y) }
 	return a.S == b.S && a.Raw == b.Raw && slices.Equal(a.T, b.T) && slices.EqualFunc(a.V, b.V, sameBits) &&
-		slices.EqualFunc(a.Gaps, b.Gaps, func(x, y history.Gap) bool { return x.T == y.T && slices.EqualFunc(x.V[:], y.V[:], sameBits) })
+		slices.EqualFunc(a.Gaps, b.Gaps, func(x, y history.Gap) bool { return x.T == y.T && slices.EqualFunc(x.V[:], y.V[:], sameBits) }) &&
+		fmt.Sprint(a.Before, a.After, a.Windows) == fmt.Sprint(b.Before, b.After, b.Windows) // the text of a number has all its bits
 }
 
 // checkTokens requires that a token lasts 30 s, and that one question at one snapshot has one body.
@@ -93,7 +108,7 @@ func checkTokens(r *Report, ops []*history.Op) {
 		key := asked{op.Question, op.Snapshot}
 		if earlier := first[key]; earlier == nil {
 			first[key] = op
-		} else if op.Kind == history.Chart {
+		} else if op.Kind != history.Export {
 			r.Checked["bodies compared at one token"]++
 			if op.Call-earlier.Call > life/2 {
 				r.Checked["bodies compared after 15 s or more"]++

@@ -79,10 +79,10 @@ func checkUnreachable(r *Report, ops []*history.Op, faults []*history.Fault) {
 	byID := map[int]*history.Op{}
 	for _, op := range ops {
 		byID[op.ID] = op
-		if op.Code == "unavailable" && (op.Kind == history.Chart || op.Kind == history.Export) {
+		if op.Code == "unavailable" && (op.Kind == history.Chart || op.Kind == history.Export || op.Kind == history.Aggregate) {
 			r.Checked["lists of unreachable ranges"]++
 			outside := func(u history.Range) bool {
-				return u.Start >= u.End || u.Start < op.Start || u.End > op.End || u.S >= 0 && !op.Asks(u.S)
+				return u.Start >= u.End || !op.Neighbours && (u.Start < op.Start || u.End > op.End) || u.S >= 0 && !op.Asks(u.S)
 			}
 			if len(op.Unreachable) == 0 || slices.ContainsFunc(op.Unreachable, outside) {
 				r.fail(Unreachable, "%s, %+v, lists %+v", describe(op), op.Question, op.Unreachable)

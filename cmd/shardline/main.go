@@ -22,10 +22,11 @@ type commands struct {
 	Version versionCommand `cmd:"" help:"Print the version."`
 
 	// Moving data.
-	Import importCommand `cmd:"" help:"Load CSV, TSV, Excel, line protocol, Parquet, or an export."`
-	Export exportCommand `cmd:"" help:"Write raw points at one snapshot, as a backup or to check a chart."`
-	Query  queryCommand  `cmd:"" help:"Print charts as a table, CSV, JSON or Arrow, or draw them in the terminal."`
-	Series seriesCommand `cmd:"" help:"List series, label names or label values."`
+	Import    importCommand    `cmd:"" help:"Load CSV, TSV, Excel, line protocol, Parquet, or an export."`
+	Export    exportCommand    `cmd:"" help:"Write raw points at one snapshot, as a backup or to check a chart."`
+	Query     queryCommand     `cmd:"" help:"Print charts as a table, CSV, JSON or Arrow, or draw them in the terminal."`
+	Aggregate aggregateCommand `cmd:"" help:"Print exact counts, sums, means, extremes or last values, by window or in all."`
+	Series    seriesCommand    `cmd:"" help:"List series, label names or label values."`
 
 	// Trying and measuring.
 	Demo  demoCommand  `cmd:"" help:"Start a cluster with made-up wind turbines, and serve their charts."`

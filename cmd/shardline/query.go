@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -20,13 +19,14 @@ type queryCommand struct {
 	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
 	connectFlags
 	rangeFlags
-	Points   int           `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
-	Method   string        `enum:"lttb,lttb-time,m4" default:"lttb" help:"lttb, lttb-time or m4."`
-	Format   string        `short:"f" enum:"table,csv,json,arrow,chart" default:"table" env:"-" help:"table, csv, json, arrow or chart."`
-	Gaps     longDuration  `placeholder:"DURATION" help:"Also find silences longer than this. A chart is not drawn across them."`
-	Snapshot string        `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
-	Timeout  time.Duration `placeholder:"5s" help:"How long the cluster may try to reach the data."`
-	Timezone zoneFlag      `placeholder:"ZONE" help:"The zone in which to show times (default: UTC)."`
+	Points     int           `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
+	Method     string        `enum:"lttb,lttb-time,m4" default:"lttb" help:"lttb, lttb-time or m4."`
+	Format     string        `short:"f" enum:"table,csv,json,arrow,chart" default:"table" env:"-" help:"table, csv, json, arrow or chart."`
+	Gaps       longDuration  `placeholder:"DURATION" help:"Also find silences longer than this. A chart is not drawn across them."`
+	Neighbours bool          `help:"Also give the nearest point on each side of the range, except in CSV or a chart."`
+	Snapshot   string        `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
+	Timeout    time.Duration `placeholder:"5s" help:"How long the cluster may try to reach the data."`
+	Timezone   zoneFlag      `placeholder:"ZONE" help:"The zone in which to show times (default: UTC)."`
 }
 
 func (*queryCommand) Help() string {
@@ -46,8 +46,8 @@ func (c *queryCommand) Run(ctx context.Context) error {
 }
 
 func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error {
-	if c.Format == "arrow" && term.IsTerminal(int(os.Stdout.Fd())) {
-		return errors.New("the Arrow format is binary: redirect it to a file or a pipe")
+	if err := checkArrowOutput(c.Format); err != nil {
+		return err
 	}
 	width := terminalWidth()
 	req := &client.ChartRequest{
@@ -56,6 +56,7 @@ func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error 
 			Start: cmp.Or(c.Start.Time, client.Nanos(math.MinInt64)), End: cmp.Or(c.End.Time, client.Nanos(math.MaxInt64)),
 		},
 		Method: client.Method(c.Method), Points: c.Points, Gaps: time.Duration(c.Gaps), JSON: c.Format == "json",
+		Neighbours: c.Neighbours && c.Format != "csv" && c.Format != "chart",
 	}
 	// These need a range that fits the data, since they divide it.
 	if (c.Start.Time == "" || c.End.Time == "") && req.Method != client.LTTB || c.Format == "chart" {
@@ -77,7 +78,7 @@ func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error 
 		return err
 	}
 	if len(answer.Lines) == 0 {
-		fmt.Fprintln(os.Stderr, "No series matches and has points in this range. `shardline series` lists them.")
+		fmt.Fprintln(os.Stderr, noMatches)
 	} else if c.Format != "csv" {
 		fmt.Fprintf(os.Stderr, "%s of %s in %v, at snapshot %s\n", humanize.Comma(answer.Cost.Points),
 			quantity(answer.Cost.RawPoints, "point"), took, answer.Snapshot)

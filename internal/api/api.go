@@ -25,6 +25,7 @@ import (
 // Querier reads points. *gateway.Gateway is one.
 type Querier interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
+	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
 	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)
 	Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
 		emit func(s series.Series, t []int64, v []float64) error) error
@@ -103,6 +104,7 @@ func New(cfg Config) http.Handler {
 	s.route("/api/v1/bulk", "POST", writer, s.joined(s.writeBulk))
 
 	s.route("/api/v1/chart", "POST", reader, s.chart)
+	s.route("/api/v1/aggregate", "POST", reader, s.aggregate)
 	s.route("/api/v1/export", "POST", reader, s.export)
 	s.route("/api/v1/series", "GET", reader, s.listSeries)
 	s.route("/api/v1/labels", "GET", reader, s.listLabels)

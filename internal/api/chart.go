@@ -116,15 +116,20 @@ func setCostHeaders(h http.Header, answer *chart.Answer, took time.Duration) int
 	set("X-Shardline-Raw-Points", raw)
 	set("X-Shardline-Points", points)
 	set("X-Shardline-Patched", patched)
-	set("X-Shardline-Rounds", int64(answer.Cost.Rounds))
-	set("X-Shardline-Requests", int64(answer.Cost.Requests))
-	set("X-Shardline-Nodes", int64(answer.Cost.Nodes))
-	set("X-Shardline-Hedges", int64(answer.Cost.Hedges))
-	set("X-Shardline-Moved-Bytes", answer.Cost.MovedBytes)
-	set("X-Shardline-Reserved-Bytes", answer.Cost.ReservedBytes)
-	h.Set("X-Shardline-Snapshot", answer.Snapshot)
-	h.Set("Server-Timing", fmt.Sprintf("query;dur=%.3f", took.Seconds()*1000))
+	setSpentHeaders(h, answer.Snapshot, answer.Cost, took)
 	return points
+}
+
+func setSpentHeaders(h http.Header, snapshot string, cost chart.Cost, took time.Duration) {
+	set := func(name string, n int64) { h[name] = []string{strconv.FormatInt(n, 10)} }
+	set("X-Shardline-Rounds", int64(cost.Rounds))
+	set("X-Shardline-Requests", int64(cost.Requests))
+	set("X-Shardline-Nodes", int64(cost.Nodes))
+	set("X-Shardline-Hedges", int64(cost.Hedges))
+	set("X-Shardline-Moved-Bytes", cost.MovedBytes)
+	set("X-Shardline-Reserved-Bytes", cost.ReservedBytes)
+	h.Set("X-Shardline-Snapshot", snapshot)
+	h.Set("Server-Timing", fmt.Sprintf("query;dur=%.3f", took.Seconds()*1000))
 }
 
 // observeChart counts a chart's wait, and logs it if it was long.

@@ -44,6 +44,7 @@ type compactSource struct {
 	encoder compact.Encoder
 	first   *bytes.Buffer
 	lines   []chart.Line
+	answer  *chart.Answer
 }
 
 // newCompactSource sets the length of an answer that is one piece, which saves a write.
@@ -54,7 +55,7 @@ func newCompactSource(h http.Header, in *chartJSON, req *chart.Request, answer *
 	if in.Gaps == autoGaps {
 		basis.GapNanos = -1
 	}
-	s, b := &compactSource{lines: answer.Lines}, buffers.get()
+	s, b := &compactSource{lines: answer.Lines, answer: answer}, buffers.get()
 	b.Write(s.encoder.AppendHeader(b.AvailableBuffer(), &basis, len(answer.Lines)))
 	if s.first = s.fill(b); len(s.lines) == 0 {
 		h.Set("Content-Length", strconv.Itoa(b.Len()))
@@ -66,6 +67,9 @@ func (s *compactSource) fill(b *bytes.Buffer) *bytes.Buffer {
 	data := b.Bytes()
 	for ; len(s.lines) > 0 && len(data) < compactPieceBytes; s.lines = s.lines[1:] {
 		data = s.encoder.AppendLine(data, &s.lines[0])
+	}
+	if len(s.lines) == 0 && s.answer.Neighbours {
+		data = s.encoder.AppendNeighbours(data, s.answer.Lines)
 	}
 	*b = *bytes.NewBuffer(data)
 	return b

@@ -35,6 +35,8 @@ type chartJSON struct {
 	Gaps   scalar `json:"gaps"`
 	Align  bool   `json:"align"`
 	Held   string `json:"held"`
+
+	Neighbours bool `json:"neighbours"`
 }
 
 // scalar is a JSON string, or the text of any other value, so that no nanosecond passes through a float.
@@ -102,7 +104,7 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	case in.End == "":
 		return nil, badField("end", "it is missing")
 	}
-	req := &chart.Request{Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints}
+	req := &chart.Request{Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints, Neighbours: in.Neighbours}
 	fewest, ok := fewestPoints[req.Method]
 	if !ok {
 		return nil, badField("method", "%.32q is not one of lttb, lttb-time and m4", in.Method)
@@ -123,12 +125,7 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	if in.Gaps == autoGaps {
 		req.GapNanos = chart.VisibleGap(req.Start, req.End, req.Points)
 	} else if in.Gaps != "" {
-		if req.GapNanos, err = strconv.ParseInt(string(in.Gaps), 10, 64); err != nil {
-			var d time.Duration
-			d, err = chart.ParseDuration(string(in.Gaps))
-			req.GapNanos = int64(d)
-		}
-		if err != nil || req.GapNanos <= 0 {
+		if req.GapNanos, err = parseNanos(in.Gaps); err != nil {
 			return nil, badField("gaps", "%.32q is not \"auto\", a positive duration such as \"10m\", or an integer of nanoseconds", in.Gaps)
 		}
 	}

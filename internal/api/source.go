@@ -87,7 +87,7 @@ type arrowSource struct {
 func newArrowSource(answer *chart.Answer, gaps bool) *arrowSource {
 	s := &arrowSource{lines: answer.Lines}
 	s.writer = arrowio.NewWriter(&s.sink, arrowio.Header{
-		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Chart: true, Gaps: gaps,
+		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Chart: true, Gaps: gaps, Neighbours: answer.Neighbours,
 	})
 	return s
 }

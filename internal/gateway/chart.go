@@ -90,7 +90,9 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		wire.Recycle(held.buffers)
 		sent()
 	})
-	return &chart.Answer{Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Cost: q.spent(), Release: release}, nil
+	return &chart.Answer{
+		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(), Release: release,
+	}, nil
 }
 
 func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {

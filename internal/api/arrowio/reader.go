@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -53,7 +54,13 @@ func NewBoundedReader(r io.Reader, reserve func(bytes int64) error) (*Reader, er
 	for i := range in.index {
 		in.index[i] = -1
 	}
-	for at, field := range schema.Fields() {
+	columns := schema.Fields()
+	plain := len(columns) - len(neighbourFields)
+	neighbours := plain > 0 && slices.EqualFunc(columns[plain:], neighbourFields, arrow.Field.Equal)
+	if neighbours {
+		columns = columns[:plain]
+	}
+	for at, field := range columns {
 		if err := in.placeField(at, field); err != nil {
 			return nil, err
 		}
@@ -63,7 +70,7 @@ func NewBoundedReader(r io.Reader, reserve func(bytes int64) error) (*Reader, er
 			return nil, fmt.Errorf("the Arrow schema has no column %q", fields[c].Name)
 		}
 	}
-	in.Header = Header{Chart: in.index[colRawPoints] >= 0, Gaps: in.index[colGapT] >= 0 && in.index[colGapV] >= 0}
+	in.Header = Header{Chart: in.index[colRawPoints] >= 0, Gaps: in.index[colGapT] >= 0 && in.index[colGapV] >= 0, Neighbours: neighbours}
 	in.Header.Snapshot, _ = schema.Metadata().GetValue("snapshot")
 	in.Header.Start, in.Header.End = metadataInt(schema, "start"), metadataInt(schema, "end")
 	return in, nil
@@ -120,6 +127,10 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 		for t, v := items(r, &r.times, colGapT), items(r, &r.values, colGapV); len(t) > 0; t, v = t[2:], v[2:] {
 			line.Gaps = append(line.Gaps, chart.Gap{BeforeT: t[0], AfterT: t[1], BeforeV: v[0], AfterV: v[1]})
 		}
+	}
+	if r.Header.Neighbours {
+		columns := r.batch.Columns()[int(r.batch.NumCols())-len(neighbourFields):]
+		line.Before, line.After = pointAt(columns, r.row), pointAt(columns[2:], r.row)
 	}
 	if err := r.readSeries(); err != nil {
 		line.Series = series.Series{}

@@ -9,9 +9,11 @@
 //	raw_points  int64                      charts only
 //	gap_t       list<timestamp[ns, UTC]>   charts with gaps only: before, after, before, after...
 //	gap_v       list<float64>              likewise
+//	before_t    timestamp[ns, UTC]         charts with neighbours only, like before_v, after_t and after_v
 package arrowio
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/apache/arrow-go/v18/arrow"
@@ -26,6 +28,7 @@ type Header struct {
 	Start, End int64
 	Chart      bool // rows have raw_points
 	Gaps       bool // rows of a chart have gap_t and gap_v
+	Neighbours bool // they have before_t, before_v, after_t and after_v
 }
 
 // The columns, in the order written.
@@ -69,5 +72,8 @@ func (h Header) columns() int {
 func (h Header) schema() *arrow.Schema {
 	metadata := arrow.NewMetadata([]string{"snapshot", "start", "end"},
 		[]string{h.Snapshot, strconv.FormatInt(h.Start, 10), strconv.FormatInt(h.End, 10)})
+	if h.Neighbours {
+		return arrow.NewSchema(slices.Concat(fields[:h.columns()], neighbourFields), &metadata)
+	}
 	return arrow.NewSchema(fields[:h.columns()], &metadata)
 }

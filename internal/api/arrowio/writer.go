@@ -25,6 +25,7 @@ const (
 // Writer writes a stream. It keeps none of the slices that it is given.
 type Writer struct {
 	ipc    *ipc.Writer
+	header Header
 	schema *arrow.Schema
 	*pending
 }
@@ -36,13 +37,14 @@ type pending struct {
 	t, gapT                        lists[int64]
 	v, gapV                        lists[float64]
 	rawPoints                      []int64
+	before, after                  []*chart.Point
 }
 
 var pendingPool = sync.Pool{New: func() any { return new(pending) }}
 
 // NewWriter returns a Writer. It writes nothing yet.
 func NewWriter(w io.Writer, h Header) *Writer {
-	out := &Writer{schema: h.schema(), pending: pendingPool.Get().(*pending)}
+	out := &Writer{header: h, schema: h.schema(), pending: pendingPool.Get().(*pending)}
 	out.ipc = ipc.NewWriter(w, ipc.WithSchema(out.schema))
 	out.reset()
 	return out
@@ -64,12 +66,8 @@ func (w *Writer) WritePoints(s series.Series, t []int64, v []float64) error {
 
 // WriteLine writes one row.
 func (w *Writer) WriteLine(line *chart.Line) error {
-	w.names.add([]byte(line.Series.Name))
-	for name, value := range series.Labels(line.Series.Device) {
-		w.labelNames.add([]byte(name))
-		w.labelValues.add([]byte(value))
-	}
-	w.labelOffsets = append(w.labelOffsets, int32(w.labelNames.len()))
+	w.addSeries(line.Series)
+	w.before, w.after = append(w.before, line.Before), append(w.after, line.After)
 	w.t.add(line.T)
 	w.v.add(line.V)
 	w.rawPoints = append(w.rawPoints, line.RawPoints)
@@ -91,20 +89,21 @@ func (w *Writer) Flush() error {
 	if rows == 0 {
 		return nil
 	}
-	labelType := fields[colLabels].Type.(*arrow.MapType)
-	pairs := newData(labelType.Elem(), w.labelNames.len(), nil, text(&w.labelNames), text(&w.labelValues))
 	data := [columnCount]arrow.ArrayData{
 		colName:      text(&w.names),
-		colLabels:    newData(labelType, rows, [][]byte{arrow.GetBytes(w.labelOffsets)}, pairs),
+		colLabels:    w.labels(),
 		colT:         list(timeList, &w.t),
 		colV:         list(valueList, &w.v),
 		colRawPoints: newData(arrow.PrimitiveTypes.Int64, rows, [][]byte{arrow.GetBytes(w.rawPoints)}),
 		colGapT:      list(timeList, &w.gapT),
 		colGapV:      list(valueList, &w.gapV),
 	}
-	columns := make([]arrow.Array, w.schema.NumFields())
+	columns := make([]arrow.Array, w.header.columns())
 	for i := range columns {
 		columns[i] = array.MakeFromData(data[i])
+	}
+	if w.header.Neighbours {
+		columns = appendPointColumns(appendPointColumns(columns, w.before), w.after)
 	}
 	defer w.reset()
 	return w.ipc.Write(array.NewRecordBatch(w.schema, columns, int64(rows)))
@@ -129,6 +128,22 @@ func (p *pending) reset() {
 		l.reset()
 	}
 	p.labelOffsets, p.rawPoints = append(p.labelOffsets[:0], 0), p.rawPoints[:0]
+	p.before, p.after = p.before[:0], p.after[:0]
+}
+
+func (p *pending) addSeries(s series.Series) {
+	p.names.add([]byte(s.Name))
+	for name, value := range series.Labels(s.Device) {
+		p.labelNames.add([]byte(name))
+		p.labelValues.add([]byte(value))
+	}
+	p.labelOffsets = append(p.labelOffsets, int32(p.labelNames.len()))
+}
+
+func (p *pending) labels() arrow.ArrayData {
+	typ := fields[colLabels].Type.(*arrow.MapType)
+	pairs := newData(typ.Elem(), p.labelNames.len(), nil, text(&p.labelNames), text(&p.labelValues))
+	return newData(typ, p.names.len(), [][]byte{arrow.GetBytes(p.labelOffsets)}, pairs)
 }
 
 // lists is Arrow's layout of lists and of strings. Unlike the library's builders it keeps its memory

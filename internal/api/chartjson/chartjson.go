@@ -1,4 +1,4 @@
-// Package chartjson writes a chart answer as JSON, in pieces that can be encoded at the same time.
+// Package chartjson writes answers as JSON. A chart comes in pieces that can be encoded at the same time.
 package chartjson
 
 import (
@@ -45,10 +45,7 @@ func Split(answer *chart.Answer, gaps bool) []Piece {
 func (p Piece) Append(dst []byte) []byte {
 	a := p.answer
 	if p.from == (place{}) {
-		dst = appendString(append(dst, `{"snapshot":`...), a.Snapshot)
-		dst = strconv.AppendInt(append(dst, `,"start":`...), a.Start, 10)
-		dst = strconv.AppendInt(append(dst, `,"end":`...), a.End, 10)
-		dst = append(dst, `,"series":[`...)
+		dst = appendHeader(dst, a.Snapshot, a.Start, a.End)
 	}
 	for at := p.from; at != p.to; {
 		next, end := place{line: at.line + 1}, items(&a.Lines[at.line])
@@ -72,6 +69,10 @@ func (p Piece) appendLine(dst []byte, line *chart.Line, from, to int) []byte {
 	if from == 0 {
 		dst = AppendSeries(append(dst, '{'), line.Series)
 		dst = strconv.AppendInt(append(dst, `,"raw_points":`...), line.RawPoints, 10)
+		if p.answer.Neighbours {
+			dst = appendPoint(append(dst, `,"before":`...), line.Before)
+			dst = appendPoint(append(dst, `,"after":`...), line.After)
+		}
 		dst = append(dst, `,"t":[`...)
 	}
 	dst = appendList(dst, line.T, from, to, appendTimes)
@@ -100,6 +101,14 @@ func appendList[T any](dst []byte, list []T, from, to int, each func([]byte, []T
 		dst = dst[:len(dst)-1]
 	}
 	return dst
+}
+
+func appendPoint(dst []byte, p *chart.Point) []byte {
+	if p == nil {
+		return append(dst, "null"...)
+	}
+	dst = appendValues(append(appendTimes(append(dst, `{"t":`...), []int64{p.T}), `"v":`...), []float64{p.V})
+	return append(dst[:len(dst)-1], '}')
 }
 
 func appendGaps(dst []byte, gaps []chart.Gap) []byte {

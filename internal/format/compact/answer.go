@@ -71,6 +71,31 @@ func (e *Encoder) AppendLine(dst []byte, l *chart.Line) []byte {
 	return AppendPoints(dst, e.origin, e.t, e.v)
 }
 
+// AppendNeighbours ends an answer that was asked for them. Each line has two lists of at most one point.
+func (e *Encoder) AppendNeighbours(dst []byte, lines []chart.Line) []byte {
+	for i := range lines {
+		for _, p := range [...]*chart.Point{lines[i].Before, lines[i].After} {
+			if e.t, e.v = e.t[:0], e.v[:0]; p != nil {
+				e.t, e.v = append(e.t, p.T), append(e.v, p.V)
+			}
+			dst = AppendPoints(dst, e.origin, e.t, e.v)
+		}
+	}
+	return dst
+}
+
+func (r *reader) neighbour(origin int64) *chart.Point {
+	p := r.points()
+	if p.Len() > 1 {
+		r.fail()
+	}
+	if r.bad || p.Len() == 0 {
+		return nil
+	}
+	t, v := p.AppendTo(nil, nil, origin)
+	return &chart.Point{T: t[0], V: v[0]}
+}
+
 func appendSeries(dst []byte, s series.Series) []byte {
 	dst = appendCount(appendText(dst, s.Name), strings.Count(s.Device, "\xff")/2)
 	for name, value := range series.Labels(s.Device) {
@@ -96,6 +121,8 @@ type Line struct {
 	Until     int64
 	Tail      Points // from Until
 	Gaps      Points // the points before and after each
+
+	Before, After *chart.Point
 }
 
 // Parse reads an answer to a client that holds so many lines. No two patches are of the same one.
@@ -128,6 +155,11 @@ func Parse(data []byte, held int) (*Answer, error) {
 			r.fail()
 		}
 		a.Lines = append(a.Lines, l)
+	}
+	if len(r.rest) > 0 {
+		for i := range a.Lines {
+			a.Lines[i].Before, a.Lines[i].After = r.neighbour(Origin(a.Start)), r.neighbour(Origin(a.Start))
+		}
 	}
 	return a, r.end()
 }

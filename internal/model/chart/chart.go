@@ -106,6 +106,7 @@ type Answer struct {
 	Snapshot   string
 	Start, End int64
 	Lines      []Line
+	Neighbours bool // were asked for
 	Cost       Cost
 	// Release must be called once the answer is sent. It frees its budget and its buffers.
 	Release func()

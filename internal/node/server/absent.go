@@ -49,3 +49,7 @@ func (a absent) Delete(ctx context.Context, _ *chart.Deletion, _ func(chart.Dele
 func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) }
 
 func (a absent) Check(write.Sender) error { return nil }
+
+func (a absent) Aggregate(_ context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
+	return nil, a.failure(&req.Scope)
+}

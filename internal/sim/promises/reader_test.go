@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -80,6 +81,7 @@ func (r *rig) raw(m *sim.Machine, token string) ([]chart.Line, error) {
 // The ledger checks those, and the reference checks the chart.
 func (r *rig) read(first, second *sim.Machine, pause time.Duration) error {
 	w, req, began := r.World, r.newChart(), r.World.Now()
+	req.Neighbours = w.Chance(0.2)
 	lines, token, err := r.chart(first, req)
 	if r.tally("charts", err); err != nil {
 		return err
@@ -98,6 +100,9 @@ func (r *rig) read(first, second *sim.Machine, pause time.Duration) error {
 	if want := r.expected(req, raw); !slices.EqualFunc(lines, want, sameLine) {
 		w.Failf("the chart %+v is\n%v, but the reference gives\n%v", req, lines, want)
 	}
+	if w.Chance(0.3) {
+		r.checkAggregates(first, token, raw)
+	}
 	return nil
 }
 
@@ -108,10 +113,13 @@ func (r *rig) expected(req chart.Request, raw []chart.Line) (lines []chart.Line)
 			all = raw[i]
 		}
 		inRange, _ := reference.Clip(all.T, all.V, req.Start, req.End)
-		if !slices.Contains(req.Exact, s) && (req.Selectors == nil || len(inRange) == 0) {
+		line := chart.Line{Series: s, RawPoints: int64(len(inRange))}
+		if req.Neighbours {
+			line.Before, line.After = reference.Neighbours(all.T, all.V, req.Start, req.End)
+		}
+		if !slices.Contains(req.Exact, s) && (req.Selectors == nil || len(inRange) == 0 && line.Before == nil) {
 			continue
 		}
-		line := chart.Line{Series: s, RawPoints: int64(len(inRange))}
 		if line.T, line.V = reference.Chart(req.Method, all.T, all.V, req.Start, req.End, req.Points); req.GapNanos > 0 {
 			line.Gaps = reference.Gaps(all.T, all.V, req.Start, req.End, req.GapNanos)
 		}
@@ -122,7 +130,8 @@ func (r *rig) expected(req chart.Request, raw []chart.Line) (lines []chart.Line)
 
 func sameLine(a, b chart.Line) bool {
 	return a.Series == b.Series && a.RawPoints == b.RawPoints && slices.Equal(a.T, b.T) &&
-		slices.EqualFunc(a.V, b.V, same) && slices.Equal(a.Gaps, b.Gaps)
+		slices.EqualFunc(a.V, b.V, same) && slices.Equal(a.Gaps, b.Gaps) &&
+		awkward.SamePoint(a.Before, b.Before) && awkward.SamePoint(a.After, b.After)
 }
 
 func (r *rig) readSome() {

@@ -92,6 +92,11 @@ func Table(w io.Writer, lines []client.Line, zone *time.Location) error {
 		for k, v := range line.V {
 			fmt.Fprintf(out, "  %-*s  %s\n", width, times[k], appendValue(nil, v))
 		}
+		for side, p := range []*client.Point{line.Before, line.After} {
+			if p != nil {
+				fmt.Fprintf(out, "  %s the range: %s  %s\n", []string{"before", "after"}[side], appendTime(nil, p.T, zone), appendValue(nil, p.V))
+			}
+		}
 		for _, gap := range line.Gaps {
 			fmt.Fprintf(out, "  no points between %s and %s\n", appendTime(nil, gap.T[0], zone), appendTime(nil, gap.T[1], zone))
 		}

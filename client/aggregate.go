@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"math"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/arrowio"
+)
+
+// Function is something to know about the points of a window.
+type Function string
+
+// The functions. Sum and Mean are the exact number, rounded once. Min and Max choose the earliest point on a tie.
+const (
+	Count Function = "count"
+	Sum   Function = "sum"
+	Mean  Function = "mean"
+	Min   Function = "min"
+	Max   Function = "max"
+	First Function = "first"
+	Last  Function = "last"
+)
+
+// AggregateRequest asks for functions of each series in a Scope, whose range is all time by default.
+type AggregateRequest struct {
+	Scope
+	Every     time.Duration // the length of the windows, which count from the epoch; 0 makes the range one window
+	Functions []Function
+}
+
+// Windows is the windows of one series that have points. A function that was not asked for is nil.
+type Windows struct {
+	Series
+	T      []int64   `json:"t"` // each window's start, or the range's if that is later
+	Count  []int64   `json:"count,omitempty"`
+	Sum    Sums      `json:"sum,omitempty"`
+	Mean   []float64 `json:"mean,omitempty"`
+	Min    []float64 `json:"min,omitempty"`
+	MinT   []int64   `json:"min_t,omitempty"`
+	Max    []float64 `json:"max,omitempty"`
+	MaxT   []int64   `json:"max_t,omitempty"`
+	First  []float64 `json:"first,omitempty"`
+	FirstT []int64   `json:"first_t,omitempty"`
+	Last   []float64 `json:"last,omitempty"`
+	LastT  []int64   `json:"last_t,omitempty"`
+}
+
+// Sums has a NaN for each sum that lies beyond float64.
+type Sums []float64
+
+// UnmarshalJSON reads null as NaN.
+func (s *Sums) UnmarshalJSON(text []byte) error {
+	var sums []*float64
+	err := json.Unmarshal(text, &sums)
+	*s = make(Sums, len(sums))
+	for i, sum := range sums {
+		if (*s)[i] = math.NaN(); sum != nil {
+			(*s)[i] = *sum
+		}
+	}
+	return err
+}
+
+// Aggregates is a whole answer, sorted by name and then labels.
+type Aggregates struct {
+	Snapshot string    `json:"snapshot"`
+	Start    int64     `json:"start"`
+	End      int64     `json:"end"`
+	Series   []Windows `json:"series"`
+	Cost     Cost      `json:"-"`
+}
+
+// Aggregate returns the whole answer or an error, never a part.
+func (c *Client) Aggregate(ctx context.Context, req *AggregateRequest) (*Aggregates, error) {
+	r, err := c.aggregate(ctx, req, "application/json")
+	if err != nil {
+		return nil, err
+	}
+	defer r.release()
+	result := &Aggregates{Cost: r.cost()}
+	if err := json.Unmarshal(r.body.Bytes(), result); err != nil {
+		return nil, fmt.Errorf("decode the aggregates from %s: %w", r.node.url, err)
+	}
+	return result, nil
+}
+
+// CopyAggregates writes the answer to w as the node sent it, as Arrow or else JSON, once all of it has arrived.
+func (c *Client) CopyAggregates(ctx context.Context, w io.Writer, req *AggregateRequest, asArrow bool) (Cost, error) {
+	accept := "application/json"
+	if asArrow {
+		accept = arrowio.ContentType
+	}
+	r, err := c.aggregate(ctx, req, accept)
+	if err != nil {
+		return Cost{}, err
+	}
+	defer r.release()
+	_, err = r.body.WriteTo(w)
+	return r.cost(), err
+}
+
+func (c *Client) aggregate(ctx context.Context, req *AggregateRequest, accept string) (*reply, error) {
+	body := (&ChartRequest{Scope: req.Scope}).body()
+	body.Every, body.Functions = int64(req.Every), req.Functions
+	call, err := body.call("/api/v1/aggregate", accept)
+	if err != nil {
+		return nil, err
+	}
+	return c.do(ctx, call)
+}

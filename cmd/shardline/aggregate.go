@@ -1,0 +1,78 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/tools/render"
+)
+
+type aggregateCommand struct {
+	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
+	connectFlags
+	rangeFlags
+	Every     longDuration      `placeholder:"DURATION" help:"The length of the windows, which count from 1970 in UTC (default: one window)."`
+	Functions []client.Function `enum:"count,sum,mean,min,max,first,last" default:"count,mean,min,max,last" help:"Any of ${enum}."`
+	Format    string            `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`
+	Snapshot  string            `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
+	Timeout   time.Duration     `placeholder:"5s" help:"How long the cluster may try to reach the data."`
+	Timezone  zoneFlag          `placeholder:"ZONE" help:"The zone in which to show times (default: UTC)."`
+}
+
+func (*aggregateCommand) Help() string {
+	return `Examples:
+
+  shardline aggregate '{site="north"}' --functions last
+  shardline aggregate power --start now-1d --every 10m --functions mean,max -f csv > day.csv`
+}
+
+func (c *aggregateCommand) Run(ctx context.Context) error {
+	cluster, err := c.dial(lookupRetry)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	return explain(c.aggregate(ctx, cluster))
+}
+
+func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client) error {
+	if err := checkArrowOutput(c.Format); err != nil {
+		return err
+	}
+	req := &client.AggregateRequest{
+		Scope: client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Timeout: c.Timeout},
+		Every: time.Duration(c.Every), Functions: c.Functions,
+	}
+	if c.Format == "json" || c.Format == "arrow" {
+		_, err := cluster.CopyAggregates(ctx, os.Stdout, req, c.Format == "arrow")
+		return err
+	}
+	answer, err := cluster.Aggregate(ctx, req)
+	if err != nil {
+		return err
+	}
+	if len(answer.Series) == 0 {
+		fmt.Fprintln(os.Stderr, noMatches)
+	}
+	write := render.AggregateTable
+	if c.Format == "csv" {
+		write = render.AggregateCSV
+	}
+	return write(os.Stdout, answer, c.Functions, cmp.Or(c.Timezone.zone, time.UTC))
+}
+
+const noMatches = "No series matches and has points in this range. `shardline series` lists them."
+
+func checkArrowOutput(format string) error {
+	if format == "arrow" && term.IsTerminal(int(os.Stdout.Fd())) {
+		return errors.New("the Arrow format is binary: redirect it to a file or a pipe")
+	}
+	return nil
+}

@@ -1,0 +1,82 @@
+package arrowio
+
+import (
+	"io"
+	"math"
+
+	"github.com/apache/arrow-go/v18/arrow"
+	"github.com/apache/arrow-go/v18/arrow/array"
+	"github.com/apache/arrow-go/v18/arrow/bitutil"
+	"github.com/apache/arrow-go/v18/arrow/ipc"
+	"github.com/apache/arrow-go/v18/arrow/memory"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// WriteAggregates writes a row for each series: its name, its labels, and a list for each member of the JSON answer.
+func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
+	metadata := Header{Snapshot: a.Snapshot, Start: a.Start, End: a.End}.schema().Metadata()
+	described, _ := aggregateColumns(a, nil)
+	schema := arrow.NewSchema(described, &metadata)
+	out := ipc.NewWriter(w, ipc.WithSchema(schema))
+	for rest := a.Rows; len(rest) > 0; {
+		n := 0
+		for windows := int32(0); n < min(len(rest), batchRows) && windows < batchPoints; n++ {
+			windows += rest[n].To - rest[n].From
+		}
+		_, columns := aggregateColumns(a, rest[:n])
+		if err := out.Write(array.NewRecordBatch(schema, columns, int64(n))); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return out.Close()
+}
+
+func aggregateColumns(a *chart.Aggregates, rows []chart.Row) (described []arrow.Field, columns []arrow.Array) {
+	add := func(name string, data arrow.ArrayData) {
+		described, columns = append(described, arrow.Field{Name: name, Type: data.DataType()}), append(columns, array.MakeFromData(data))
+	}
+	var names pending
+	names.reset()
+	for _, row := range rows {
+		names.addSeries(row.Series)
+	}
+	add(fields[colName].Name, text(&names.names))
+	add(fields[colLabels].Name, names.labels())
+	add("t", list(timeList, gather(a.T, rows)))
+	for f := range a.Functions.All() {
+		if f == chart.Count {
+			add(f.String(), list(arrow.ListOf(arrow.PrimitiveTypes.Int64), gather(a.Count, rows)))
+			continue
+		}
+		values := gather(a.Values[f], rows)
+		finite := withNulls(valueList.Elem(), values.items, func(i int) bool { return !math.IsInf(values.items[i], 0) })
+		add(f.String(), newData(valueList, len(rows), [][]byte{arrow.GetBytes(values.offsets)}, finite))
+		if f.Selects() {
+			add(f.String()+"_t", list(timeList, gather(a.Times[f], rows)))
+		}
+	}
+	return described, columns
+}
+
+func gather[T int64 | float64](column []T, rows []chart.Row) *lists[T] {
+	l := new(lists[T])
+	l.reset()
+	for _, row := range rows {
+		l.add(column[row.From:row.To])
+	}
+	return l
+}
+
+func withNulls[T int64 | float64](typ arrow.DataType, items []T, valid func(i int) bool) arrow.ArrayData {
+	bits, nulls := make([]byte, (len(items)+7)/8), 0
+	for i := range items {
+		if valid(i) {
+			bitutil.SetBit(bits, i)
+		} else {
+			nulls++
+		}
+	}
+	return array.NewData(typ, len(items), []*memory.Buffer{memory.NewBufferBytes(bits), memory.NewBufferBytes(arrow.GetBytes(items))}, nil, nulls, 0)
+}

@@ -1,0 +1,85 @@
+package chartjson
+
+import (
+	"io"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// flushBytes is about how much text is written at a time.
+const flushBytes = 128 << 10
+
+type aggregateWriter struct {
+	to   io.Writer
+	text []byte
+	err  error
+}
+
+// WriteAggregates writes an answer. It stops at the first error.
+func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
+	out := &aggregateWriter{to: w, text: appendHeader(nil, a.Snapshot, a.Start, a.End)}
+	functions := slices.Collect(a.Functions.All())
+	for i := 0; i < len(a.Rows) && out.err == nil; i++ {
+		row := &a.Rows[i]
+		if i > 0 {
+			out.text = append(out.text, ',')
+		}
+		out.text = AppendSeries(append(out.text, '{'), row.Series)
+		writeColumn(out, "t", "", a.T[row.From:row.To], appendTimes)
+		for _, f := range functions {
+			if f == chart.Count {
+				writeColumn(out, f.String(), "", a.Count[row.From:row.To], appendTimes)
+				continue
+			}
+			writeColumn(out, f.String(), "", a.Values[f][row.From:row.To], appendValuesOrNull)
+			if f.Selects() {
+				writeColumn(out, f.String(), "_t", a.Times[f][row.From:row.To], appendTimes)
+			}
+		}
+		out.text = append(out.text, '}')
+		out.flush(flushBytes)
+	}
+	out.text = append(out.text, "]}\n"...)
+	out.flush(0)
+	return out.err
+}
+
+func (w *aggregateWriter) flush(least int) {
+	if len(w.text) < least {
+		return
+	}
+	if w.err == nil {
+		_, w.err = w.to.Write(w.text)
+	}
+	w.text = w.text[:0]
+}
+
+func writeColumn[T any](w *aggregateWriter, name, suffix string, items []T, each func([]byte, []T) []byte) {
+	const step = 4096
+	w.text = append(append(append(append(w.text, `,"`...), name...), suffix...), `":[`...)
+	for from := 0; from < len(items); from += step {
+		w.text = appendList(w.text, items, from, from+step, each)
+		w.flush(flushBytes)
+	}
+	w.text = append(w.text, ']')
+}
+
+func appendValuesOrNull(dst []byte, values []float64) []byte {
+	for {
+		i := slices.IndexFunc(values, func(v float64) bool { return math.IsInf(v, 0) })
+		if i < 0 {
+			return appendValues(dst, values)
+		}
+		dst, values = append(appendValues(dst, values[:i]), "null,"...), values[i+1:]
+	}
+}
+
+func appendHeader(dst []byte, snapshot string, start, end int64) []byte {
+	dst = appendString(append(dst, `{"snapshot":`...), snapshot)
+	dst = strconv.AppendInt(append(dst, `,"start":`...), start, 10)
+	dst = strconv.AppendInt(append(dst, `,"end":`...), end, 10)
+	return append(dst, `,"series":[`...)
+}

@@ -1,0 +1,46 @@
+package promises
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// checkAggregates holds some aggregates of a snapshot to its raw points.
+func (r *rig) checkAggregates(m *sim.Machine, token string, raw []chart.Line) {
+	w, req := r.World, chart.AggregateRequest{Scope: r.newChart().Scope}
+	req.Snapshot, req.Selectors, req.Exact = token, nil, r.ledger.series
+	req.Functions = []chart.Functions{chart.AllFunctions, chart.SetOf(chart.Last), chart.SetOf(chart.First)}[w.Rand.IntN(3)]
+	if w.Chance(0.4) {
+		req.Every = int64(w.Between(time.Second, history))
+	}
+	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
+		got, err := n.Query.Aggregate(ctx, &req)
+		if err != nil {
+			return err
+		}
+		defer got.Release()
+		if len(got.Rows) != len(req.Exact) {
+			w.Failf("the aggregates %+v have %d series", req, len(got.Rows))
+		}
+		for _, row := range got.Rows {
+			var all chart.Line
+			if i := slices.IndexFunc(raw, func(l chart.Line) bool { return l.Series == row.Series }); i >= 0 {
+				all = raw[i]
+			}
+			if want := reference.Aggregate(all.T, all.V, req.Start, req.End, req.Every); !awkward.SameWindows(got, row, want) {
+				w.Failf("the aggregates %+v of %v are wrong: the reference gives %v", req, row.Series, want)
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		r.Counts["aggregates checked"]++
+	}
+}
