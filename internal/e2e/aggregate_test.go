@@ -15,9 +15,9 @@ import (
 
 func TestAggregatesAndNeighbours(t *testing.T) {
 	s := newSite(t, 3)
-	s.shardline("import", s.save("a.lp", "m,id=1 a=1e16 1000\nm,id=1 a=1 2000\nm,id=1 a=-1e16 3000\nm,id=1 b=1.5e308 1000\nm,id=1 b=1.5e308 1001\n"))
+	s.shardline("import", s.save("a.lp", "m,id=1 a=1e16 1000\nm,id=1 a=1 2000\nm,id=1 a=-1e16 3000\nm,id=1 b=1.5e308 1000\nm,id=1 b=1.5e308 1001\n"), "--epoch", "ns")
 	s.check(s.client.Seal(t.Context()))
-	s.shardline("import", s.save("b.lp", "m,id=1 a=7 12000\nm,id=1 a=7 13000\n"))
+	s.shardline("import", s.save("b.lp", "m,id=1 a=7 12000\nm,id=1 a=7 13000\n"), "--epoch", "ns")
 
 	req := &client.AggregateRequest{Scope: client.Scope{Selectors: []string{`{id="1"}`}}, Every: 10 * time.Microsecond}
 	req.Functions = []client.Function{client.Max, client.Count, client.Sum, client.Mean}
