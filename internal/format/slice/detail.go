@@ -21,9 +21,22 @@ const (
 
 // Detail is some points of one block, in time order.
 type Detail struct {
-	Index []int32 // in the page
-	T     []int64
-	V     []float64
+	T []int64
+	V []float64
+
+	level   bool // all have the first value, and V is not yet filled
+	indexes [MaxDetail]int32
+	t       [MaxDetail]int64
+	v       [MaxDetail]float64
+}
+
+// keep keeps the points [a, b). Of points that have one value, only the first and last can be a pick.
+func (d *Detail) keep(a, b int) {
+	if d.level && b-a > 0 {
+		d.t[0], d.t[1], d.v[1] = d.t[a], d.t[b-1], d.v[0]
+		a, b = 0, min(b-a, 2)
+	}
+	d.T, d.V = d.t[a:b], d.v[a:b]
 }
 
 // A detail is three streams of steps from point to point: in index, in value and, if times are uneven, in time.
@@ -145,27 +158,28 @@ func (d *detailCode) appendDetail(b []byte, s *detailSteps) []byte {
 
 // decodeDetail reads b, which has eight more bytes after its end.
 func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
-	if dst.T == nil {
-		*dst = Detail{make([]int32, MaxDetail), make([]int64, MaxDetail), make([]float64, MaxDetail)}
-	}
 	r, n, raw := bitReader{b: b[:len(b)+8], end: 8 * uint(len(b))}, 0, false
 	if len(b) > 0 {
 		head := r.number(2)
 		n, raw = int(min(head>>1, MaxDetail-1))+1, head&1 != 0
 	}
-	indexes, t, v := dst.Index[:n], dst.T[:n], dst.V[:n]
-	if dst.Index, dst.T, dst.V = indexes, t, v; n == 0 {
+	indexes, t, v := dst.indexes[:n], dst.t[:n], dst.v[:n]
+	if dst.T, dst.V = t, v; n == 0 {
 		return true
 	}
-	indexes[0] = from.index + int32(r.number(5))
+	index := from.index + int32(r.number(5))
+	t[0] = -1
 	r.numbers(t[1:], d.orders[0])
-	for k := 1; k < n; k++ {
-		indexes[k] = indexes[k-1] + int32(t[k]) + 1
+	for k, step := range t {
+		index += int32(step) + 1
+		indexes[k] = index
 	}
-	r.numbers(t, d.orders[1])
+	if dst.level = !r.numbers(t, d.orders[1]); dst.level {
+		v = v[:1]
+	}
 	key, _ := d.key(from.v, raw)
 	power := d.power
-	for k, step := range t {
+	for k, step := range t[:len(v)] {
 		switch key += unzigzag(uint64(step)); {
 		case raw:
 			v[k] = math.Float64frombits(uint64(key) << d.shift)
@@ -175,9 +189,13 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 			v[k] = float64(key) / power
 		}
 	}
-	if clear(t); !d.even {
-		r.numbers(t, d.orders[2])
+	if d.even {
+		for k, i := range indexes {
+			t[k] = from.t + int64(i-from.index)*d.unit
+		}
+		return r.at <= r.end
 	}
+	r.numbers(t, d.orders[2])
 	last, at := from.index, from.t
 	for k, i := range indexes {
 		at += (unzigzag(uint64(t[k])) + d.expected(i-last)) * d.unit

@@ -126,14 +126,15 @@ func (r *bitReader) longNumber(k uint) uint64 {
 	return low | r.get(max(width, 32)-32)<<32 | uint64(min(more, 1))<<width
 }
 
-func (r *bitReader) numbers(dst []int64, usual uint8) {
+// numbers returns false if they were written as all zero.
+func (r *bitReader) numbers(dst []int64, usual uint8) bool {
 	k := uint(usual) + 1
 	if len(dst) > shortDetail {
 		k = uint(r.number(2))
 	}
 	if k == 0 {
 		clear(dst)
-		return
+		return false
 	}
 	// This is number with the bits kept in a register, as each load would wait for the length of the number before.
 	k = (k - 1) % 64
@@ -156,4 +157,5 @@ func (r *bitReader) numbers(dst []int64, usual uint8) {
 		word, at, left = word>>(size%64), at+size, left-size
 	}
 	r.at = at
+	return true
 }

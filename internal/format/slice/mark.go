@@ -23,14 +23,6 @@ type Mark struct {
 	T, V Estimate
 }
 
-// Precedes reports whether a point of the mark's page lies before the mark.
-func (p *SievePage) Precedes(m *Mark, index int32, t int64) bool {
-	if m.Timed {
-		return t < m.Time
-	}
-	return p.first+int(index) < m.Rank
-}
-
 // place sets the mark's candidates, given its block and Until. Marks mostly come in order, and close together.
 func (p *SievePage) place(m *Mark) {
 	first, next := p.firstOf(m.Block), p.next+1

@@ -3,6 +3,7 @@ package slice
 import (
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/shardline/shardline/internal/base/vector"
 )
@@ -98,7 +99,8 @@ func (p *SievePage) LevelAt(a, b int, v float64) bool {
 	return k >= 0 && p.T[k] >= p.firstOf(a) && p.V[k] == v
 }
 
-// Detail decodes a detail of a mark's block into dst. found is false if the page has none of that kind.
+// Detail decodes into dst what a detail of a mark's block has inside the bucket.
+// found is false if the page has none of that kind.
 func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, err error) {
 	b, candidate := m.Block, m.First
 	key := int64(b*detailKinds + int(kind))
@@ -116,6 +118,14 @@ func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, e
 	}
 	if start.v = p.V[candidate]; !p.code.decodeDetail(dst, p.details[from:to], start) {
 		return false, damaged("detail", p.first)
+	}
+	n := sort.Search(len(dst.T), func(k int) bool {
+		return m.Timed && dst.T[k] >= m.Time || !m.Timed && p.first+int(dst.indexes[k]) >= m.Rank
+	})
+	if kind&Ending != 0 {
+		dst.keep(0, n)
+	} else {
+		dst.keep(n, len(dst.T))
 	}
 	return true, nil
 }

@@ -30,9 +30,9 @@ func (s *source) readAhead(i, j int, bucket, misses float64) {
 	}
 	scanned := bucket <= maxScan
 	s.streamed = scanned || bucket*s.run.BytesPerPoint() <= misses*missBytes
-	share := float64(j-i) / float64(s.size)
+	share := 0.95 * float64(j-i) / float64(s.size) // the exact sums are of little use
 	if scanned && s.tall {
-		share *= 0.8 // the pyramid is of no use
+		share *= 0.85 // and so is the pyramid
 	}
 	if s.streamed && s.run.ReadWholeAhead(share) {
 		return

@@ -2,6 +2,9 @@ package sample
 
 import "github.com/shardline/shardline/internal/format/slice"
 
+// fewestSifted is how many buckets it takes for part of a run to be drawn from a sieve. Those at its ends need leaves anyway.
+const fewestSifted = 4
+
 // Aim describes the buckets of an LTTB chart. It lets a Part use the runs' sieves, and changes no result.
 type Aim struct {
 	Points int     // in a bucket, if the buckets have equal counts
@@ -62,7 +65,8 @@ func (p *Part) Aim(a Aim) {
 		for i := range g.sources {
 			s := &g.sources[i]
 			// Where runs interleave, finding each edge reads a leaf anyway, unless the times are even.
-			if len(g.sources) == 1 || s.run.Even() {
+			whole := s.to-s.from == s.size
+			if (len(g.sources) == 1 || s.run.Even()) && (whole || float64(s.to-s.from) > fewestSifted*bucket) {
 				s.sieve = a.suited(&s.run)
 			}
 			if s.sieve == nil {

@@ -39,6 +39,7 @@ type Part struct {
 	spans     []span
 	pieces    []piece
 	ranks     []int
+	others    manifest.Holes
 	window    window
 	spare     columns // for merging
 	search    search
@@ -92,12 +93,19 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 	for k := range runs {
 		s := source{run: runs[k], size: runs[k].Len(), tall: slice.LevelsFor(runs[k].Len()) > 0}
 		s.first, s.last = s.run.Span()
-		if len(holes) == 0 {
-			p.addSource(s, first, last)
-			continue
+		var own, others manifest.Holes
+		if len(holes) > 0 {
+			own = holes[k]
 		}
-		for from, to := range holes[k].Around(first, last) {
-			p.addSource(s, from, to)
+		if len(s.run.Sieves()) > 0 {
+			others = p.otherSpans(runs, k, t)
+		}
+		for from, to := range own.Around(first, last) {
+			if len(others) == 0 {
+				p.addSource(s, from, to)
+			} else {
+				p.addApart(s, others, from, to)
+			}
 		}
 	}
 	if len(t) > 0 {

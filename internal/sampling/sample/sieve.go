@@ -15,9 +15,10 @@ type sifting struct {
 	misses Misses
 
 	own, next []share // of the bucket to pick from, and of the one after it
-	detail    slice.Detail
+	detail    *slice.Detail
 	cuts      []cut
 	plain     Sum
+	refined   bool // the line no longer comes from the sieves
 }
 
 // cut is the part of a block that is inside a bucket, when a candidate outside it shows that the pick may be there.
@@ -69,6 +70,7 @@ func (p *Part) pickSifted(anchor Point, next ahead) Point {
 	} else {
 		p.estimateSifted()
 	}
+	p.sifting.refined = false
 	s.clearList()
 	s.closed, s.failed = s.closed[:0], false
 	s.reach, s.floor, s.ceiling = 0, 0, 0
@@ -85,19 +87,36 @@ func (p *Part) pickSifted(anchor Point, next ahead) Point {
 	if len(s.list.t) == 0 {
 		must(errNoCandidate)
 	}
-	if s.prune(); len(s.list.t) == 1 {
+	if s.prune(); len(s.list.t) > 1 {
+		p.refine()
+		s.prune()
+	}
+	if len(s.list.t) == 1 {
 		return s.list.at(0)
 	}
-	p.learnSifted()
 	return p.settle()
 }
 
-// learnSifted learns the next bucket's mean exactly.
-func (p *Part) learnSifted() {
-	if p.search.known < perfect {
-		p.sifting.misses.Mean++
-		p.learn(perfect)
+// refine learns the next bucket's mean from its points, or if those take many reads, from its exact sums.
+func (p *Part) refine() {
+	s := &p.search
+	if s.known == perfect || p.sifting.refined {
+		return
 	}
+	p.sifting.refined = true
+	p.sifting.misses.Mean++
+	m := mean{origin: s.anchor.T}
+	for k := range p.sifting.next {
+		rest := p.spanOf(&p.sifting.next[k])
+		if s.next.rest != nil || !rest.readLeaves(rest.i, rest.j) {
+			p.learn(perfect)
+			return
+		}
+		for m.n += float64(rest.j - rest.i); rest.i < rest.j; rest.i = rest.chunkEnd(rest.i, rest.j) {
+			m.addPoints(rest.points(rest.i, rest.chunkEnd(rest.i, rest.j)))
+		}
+	}
+	s.line = m.line(s.anchor)
 }
 
 // estimateSifted sets the search's line from the shares of the next bucket.
@@ -232,7 +251,7 @@ func (p *Part) gatherShare(own *share) {
 	s := &p.search
 	if own.sifted && !own.serves(&s.line, s.line.doubt) {
 		if own.serves(&s.line, 0) || s.line.doubt > math.Abs(s.line.Slope) {
-			p.learnSifted()
+			p.refine()
 		}
 		own.sifted = own.serves(&s.line, s.line.doubt)
 	}
@@ -361,21 +380,16 @@ func (c cut) mark() *slice.Mark {
 
 func (p *Part) openDetail(c cut) (found bool) {
 	p.makeRoom()
-	m, d := c.mark(), &p.sifting.detail
+	if p.sifting.detail == nil {
+		p.sifting.detail = new(slice.Detail)
+	}
+	m, d := c.mark(), p.sifting.detail
 	page := c.page(m.Page)
 	found, err := page.Detail(d, m, c.kind)
 	if must(err); !found {
 		return false
 	}
-	n := 0
-	for n < len(d.T) && page.Precedes(m, d.Index[n], d.T[n]) {
-		n++
-	}
-	if c.kind&slice.Ending != 0 {
-		p.offer(d.T[:n], d.V[:n])
-	} else {
-		p.offer(d.T[n:], d.V[n:])
-	}
+	p.offer(d.T, d.V)
 	return true
 }
 

@@ -88,8 +88,15 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 	for i := 0; i < len(t); {
 		j := min(len(t), i+1+rng.IntN(len(t))+600*rng.IntN(4))
 		s := newShard(tb, t[i:j], v[i:j], 1, nil)
-		if rng.IntN(10) == 0 {
+		switch from, to := i+rng.IntN(j-i), i+rng.IntN(j-i); rng.IntN(10) {
+		case 0:
 			s = newShard(tb, t[i:j], v[i:j], 2, rng)
+		case 1, 2: // some points came late
+			if to = min(to, from+200); i < from && from < to {
+				late := newShard(tb, t[from:to], v[from:to], 1, rng)
+				s.runs = newShard(tb, slices.Concat(t[i:from], t[to:j]), slices.Concat(v[i:from], v[to:j]), 1, nil).runs
+				s.runs, s.t, s.v = append(s.runs, late.runs...), late.t, late.v
+			}
 		}
 		for k := range s.runs {
 			if slice.LevelsFor(s.runs[k].Len()) > 0 && rng.IntN(8) > 0 {
