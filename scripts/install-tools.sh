@@ -18,6 +18,8 @@ need make make
 need gcc gcc
 need "${CHROMIUM:-chromium}" chromium
 need influx influxdb-client
+need influxd influxdb
+need firefox-esr firefox-esr
 need shellcheck shellcheck
 need pyflakes3 pyflakes3
 if ((${#packages[@]})); then

@@ -23,9 +23,15 @@ type table struct {
 	Columns []string          `json:"columns"`
 	Rows    [][]any           `json:"values,omitempty"`
 
-	t    []int64
-	v    []float64 // NaN stands for null
-	zone *time.Location
+	t     []int64
+	cells []cells // of the other columns
+	zone  *time.Location
+}
+
+// cells is a column of numbers or of tags. NaN and "" stand for null.
+type cells struct {
+	v    []float64
+	text []string
 }
 
 func writeError(w http.ResponseWriter, status int, message string) {
@@ -86,14 +92,27 @@ func (tb *table) appendJSON(b []byte, unit time.Duration) []byte {
 		} else {
 			b = append(time.Unix(0, t).In(tb.zone).AppendFormat(append(b, '"'), time.RFC3339Nano), '"')
 		}
-		b = append(appendValue(append(b, ','), tb.v[i]), ']')
+		for _, c := range tb.cells {
+			b = c.appendCell(append(b, ','), i)
+		}
+		b = append(b, ']')
 	}
 	return append(b, "]}"...)
 }
 
+func (c cells) appendCell(b []byte, row int) []byte {
+	switch {
+	case c.text == nil:
+		return appendValue(b, c.v[row])
+	case c.text[row] == "":
+		return append(b, "null"...)
+	}
+	return append(b, marshal(c.text[row])...)
+}
+
 func appendValue(b []byte, v float64) []byte {
 	switch size := math.Abs(v); {
-	case math.IsNaN(v):
+	case math.IsNaN(v) || math.IsInf(v, 0):
 		return append(b, "null"...)
 	case v == 0 && math.Signbit(v):
 		return append(b, "-0.0"...)

@@ -34,7 +34,7 @@ func parseGrouping(dimensions ql.Dimensions) (grouping, error) {
 		case *ql.RegexLiteral:
 			g.patterns = append(g.patterns, e.Val)
 		default:
-			return g, refuse("GROUP BY %.200s is not supported: group by tags only, and %s", e.String(), usage)
+			return g, refuse("GROUP BY %.200s is not supported: a sample takes only tags, and an aggregate also time()", e.String())
 		}
 	}
 	return g, nil

@@ -27,6 +27,7 @@ const (
 // Store is what queries read. *gateway.Gateway is one.
 type Store interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
+	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
 	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)
 }
 
@@ -61,7 +62,8 @@ type session struct {
 	policy   string
 	now      time.Time
 	snapshot string
-	answers  []*chart.Answer
+	releases []func() // of the answers that its tables refer to
+	cells    int      // in those tables
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -168,12 +170,10 @@ func (s *session) run(ctx context.Context, statement ql.Statement) ([]table, err
 }
 
 func (s *session) release() {
-	for _, a := range s.answers {
-		if a.Release != nil {
-			a.Release()
-		}
+	for _, release := range s.releases {
+		release()
 	}
-	s.answers = nil
+	s.releases = nil
 }
 
 func refuse(format string, args ...any) error {

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -94,6 +95,26 @@ func (s *fakeStore) Chart(ctx context.Context, req *chart.Request) (*chart.Answe
 	return answer, nil
 }
 
+func (s *fakeStore) Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
+	token, found, err := s.Series(ctx, &req.Scope, len(s.series))
+	if err != nil {
+		return nil, err
+	}
+	s.borrowed++
+	answer := &chart.Aggregates{Snapshot: token, Functions: req.Functions, Release: func() { s.borrowed-- }}
+	for _, one := range found {
+		from := int32(len(answer.T))
+		for _, w := range reference.Aggregate(s.t, s.v, req.Start, req.End, req.Every) {
+			var total exact.Total
+			total.Add(w.Results[chart.Sum].V)
+			answer.Append(req.Functions, &w)
+			answer.TotalAt, answer.Totals = append(answer.TotalAt, int32(len(answer.Totals))), total.Append(answer.Totals)
+		}
+		answer.Rows = append(answer.Rows, chart.Row{Series: one, From: from, To: int32(len(answer.T))})
+	}
+	return answer, nil
+}
+
 // ask posts a query as Grafana does.
 func ask(s *fakeStore, params, q string) (int, string) {
 	r := httptest.NewRequest(http.MethodPost, "/query?"+params, strings.NewReader(url.Values{"q": {q}}.Encode()))
@@ -148,6 +169,10 @@ func TestAnswers(t *testing.T) {
 
 		`SELECT lttb("power", 4) FROM "scada" WHERE ("turbine"::tag =~ /T1/) AND ` + timeFilter + ` GROUP BY "turbine"::tag fill(null)`: `scadamap[turbine:T1] [[1 0] [3 5] [52 <nil>] [102 -3] [104 4]] scadamap[turbine:T10] [[1 0] [3 5] [52 <nil>] [102 -3] [104 4]]`,
 
+		`SELECT mean("power") FROM "scada" WHERE ` + timeFilter + ` GROUP BY time(50s) fill(null)`: `scada [[0 2] [50 <nil>] [100 0.625]]`,
+		`SELECT count(*), max(wind) * 2 FROM scada`:                                                `scada [[0 16 8 10]]`,
+		`SELECT * FROM scada WHERE site = 'south' ORDER BY time DESC LIMIT 1`:                      `scada [[104 4 south T10 <nil>]]`,
+
 		`SELECT m4(wind, 1) FROM scada WHERE ` + timeFilter + ` fill(none)`:              `scada [[1 0] [3 5] [102 -3] [104 4]]`,
 		`SELECT lttb_time(wind, 4, 1h) FROM scada WHERE time > 1s AND time < 4s`:         `scada [[2 1] [3 5]]`,
 		`SELECT lttb(wind) FROM scada WHERE time >= 3s AND time <= 102s`:                 `scada [[3 5] [4 2] [52 <nil>] [101 0.5] [102 -3]]`,
@@ -181,7 +206,11 @@ func TestWireFormat(t *testing.T) {
 
 func TestOutsideTheSubset(t *testing.T) {
 	for q, want := range map[string]string{
-		`SELECT mean("value") FROM "scada" WHERE time > 0 GROUP BY time(1m) fill(null)`: "mean() is not supported",
+		`SELECT median(wind) FROM scada`:                                                 "median() is not supported",
+		`SELECT mean(wind) FROM scada GROUP BY time(1ms)`:                                "fill(none)",
+		`SELECT mean(wind) FROM scada GROUP BY time(0s)`:                                 "positive duration",
+		`SELECT mean(wind) FROM scada WHERE time > 0 GROUP BY time(1s) tz('Asia/Tokyo')`: "choose longer ones",
+		`SELECT count(distinct(wind)) FROM scada`:                                        "one field",
 		`SELECT lttb(power) FROM scada`:                                                  `add GROUP BY "site"`,
 		`SELECT lttb(wind) FROM scada GROUP BY time(1m)`:                                 "GROUP BY time(1m) is not supported",
 		`SELECT lttb(wind) * 2 FROM scada`:                                               "is not supported",
@@ -202,8 +231,8 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SHOW SERIES WHERE a =~ /` + strings.Repeat(`x{1000}`, 3000) + `/`:               "too costly",
 		`SELECT wind FROM scada GROUP BY ` + strings.Repeat(`/\/x{1000}/, `, 2000) + `a`: "once compiled",
 		`SELECT m4(wind) FROM scada`:                                                     "need its start",
-		`SELECT wind, power FROM scada`:                                                  "the only one",
-		`SELECT * FROM scada`:                                                            "is not supported",
+		`SELECT wind, max(power) FROM scada`:                                             "has no function",
+		`SELECT * FROM scada GROUP BY time(1m)`:                                          "needs an aggregate",
 		`CREATE DATABASE x WITH DURATION 1d`:                                             "is not supported",
 		`SELEKT`:                                                                         "error parsing query",
 		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`:      "alternatives",
@@ -264,6 +293,7 @@ func TestPatternsKeepTheirMeaning(t *testing.T) {
 
 func FuzzQuery(f *testing.F) {
 	f.Add(`SELECT m4(/p/, 2, 3s), lttb(wind) FROM /./ WHERE (site = 'north' OR turbine !~ /0/) AND time > 1s GROUP BY * ORDER BY time DESC LIMIT 3`)
+	f.Add(`SELECT mean(*), last(wind) / count(power) FROM scada WHERE time < 200s GROUP BY time(7s, -1s), * fill(linear) LIMIT 9 tz('Europe/Oslo')`)
 	f.Add(`SHOW TAG VALUES ON farm FROM scada WITH KEY IN (site, turbine) WHERE time < now() LIMIT 1 OFFSET 1`)
 	f.Fuzz(func(t *testing.T, q string) {
 		s := newFakeStore()

@@ -14,9 +14,7 @@ import (
 )
 
 const (
-	// maxRawPoints is the most points of one series that a SELECT without a function returns.
-	maxRawPoints = 10_000
-	maxFields    = 64
+	maxFields = 64
 	// fieldTag tells apart the tables of a statement that selects several fields.
 	fieldTag = "_field"
 	usage    = `write SELECT lttb("field", 1500), or likewise lttb_time or m4`
@@ -24,29 +22,24 @@ const (
 
 var methods = map[string]chart.Method{"lttb": chart.LTTB, "lttb_time": chart.LTTBTime, "m4": chart.M4}
 
-// field is one item of a SELECT list.
+// field is one item of a SELECT list of samples.
 type field struct {
 	names   filter
 	many    bool // names is a pattern
 	column  string
 	method  chart.Method
 	points  int
-	raw     bool
 	longGap time.Duration // 0 to judge from the range and the data
 }
 
 func parseField(f *ql.Field) (field, error) {
-	if ref, ok := f.Expr.(*ql.VarRef); ok {
-		names, _, err := fieldNames(ref)
-		return field{names: names, column: f.Name(), method: chart.LTTB, points: maxRawPoints, raw: true}, err
-	}
 	call, ok := f.Expr.(*ql.Call)
 	if !ok {
 		return field{}, refuse("SELECT %.200s is not supported: %s", f.Expr.String(), usage)
 	}
 	out := field{column: f.Name(), method: methods[call.Name], points: chart.DefaultPoints}
 	if out.method == "" {
-		return out, refuse("%s() is not supported, because Shardline returns only stored points: %s", call.Name, usage)
+		return out, refuse("%s() is not supported beside a sample: %s", call.Name, usage)
 	}
 	if len(call.Args) == 0 || len(call.Args) > 3 {
 		return out, refuse("%s takes a field, and optionally a number of points and a gap length: %s", call.Name, usage)
@@ -87,22 +80,14 @@ func fieldNames(e ql.Expr) (names filter, many bool, err error) {
 }
 
 func parseSelect(st *ql.SelectStatement) ([]field, grouping, error) {
-	switch {
-	case st.Target != nil:
-		return nil, grouping{}, refuse("SELECT INTO is not supported")
-	case st.Fill != ql.NullFill && st.Fill != ql.NoFill:
-		return nil, grouping{}, refuse("only fill(null) and fill(none) are supported, because Shardline returns only stored points")
-	case len(st.Fields) > maxFields:
-		return nil, grouping{}, refuse("SELECT has %d fields, and the limit is %d", len(st.Fields), maxFields)
+	if st.Fill != ql.NullFill && st.Fill != ql.NoFill {
+		return nil, grouping{}, refuse("a sample takes only fill(null) and fill(none), because it has only stored points")
 	}
 	var fields []field
 	for _, item := range st.Fields {
 		f, err := parseField(item)
 		if err != nil {
 			return nil, grouping{}, err
-		}
-		if f.raw && len(st.Fields) > 1 {
-			return nil, grouping{}, refuse("a field without a function must be the only one selected: %s", usage)
 		}
 		fields = append(fields, f)
 	}
@@ -111,11 +96,29 @@ func parseSelect(st *ql.SelectStatement) ([]field, grouping, error) {
 }
 
 func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]table, error) {
-	fields, groups, err := parseSelect(st)
+	switch {
+	case st.Target != nil:
+		return nil, refuse("SELECT INTO is not supported")
+	case len(st.Fields) > maxFields:
+		return nil, refuse("SELECT has %d fields, and the limit is %d", len(st.Fields), maxFields)
+	}
+	sel, err := s.choose(ctx, clauses{policy: policyChoice{name: s.policy}, from: st.Sources, where: st.Condition, zone: st.Location})
 	if err != nil {
 		return nil, err
 	}
-	sel, err := s.choose(ctx, clauses{policy: policyChoice{name: s.policy}, from: st.Sources, where: st.Condition, zone: st.Location})
+	if slices.ContainsFunc(st.Fields, isSample) {
+		return s.selectSamples(ctx, st, sel)
+	}
+	return s.selectTables(ctx, st, sel)
+}
+
+func isSample(f *ql.Field) bool {
+	call, ok := f.Expr.(*ql.Call)
+	return ok && methods[call.Name] != ""
+}
+
+func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel selection) ([]table, error) {
+	fields, groups, err := parseSelect(st)
 	if err != nil {
 		return nil, err
 	}
@@ -141,12 +144,12 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 			if f.many || len(fields) > 1 {
 				t.Tags[fieldTag] = g.Series.Name
 			}
-			t.t, t.v = withNulls(g.Line)
+			times, values := withNulls(g.Line)
 			if !st.TimeAscending() {
-				slices.Reverse(t.t)
-				slices.Reverse(t.v)
+				slices.Reverse(times)
+				slices.Reverse(values)
 			}
-			if t.t, t.v = page(t.t, st.Offset, st.Limit), page(t.v, st.Offset, st.Limit); len(t.t) > 0 {
+			if t.t, t.cells = page(times, st.Offset, st.Limit), []cells{{v: page(values, st.Offset, st.Limit)}}; len(t.t) > 0 {
 				tables = append(tables, t)
 			}
 		}
@@ -170,20 +173,16 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 		return nil, err
 	}
 	req := &chart.Request{Scope: *scope, Method: f.method, Points: f.points}
-	if nulls && !f.raw {
+	if nulls {
 		req.GapNanos = cmp.Or(int64(f.longGap), visibleGap(sel, s.now, f.points))
 	}
 	answer, err := s.store.Chart(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	s.answers, s.snapshot = append(s.answers, answer), answer.Snapshot
+	s.releases, s.snapshot = append(s.releases, answer.Release), answer.Snapshot
 	for i := range answer.Lines {
 		line := &answer.Lines[i]
-		if f.raw && line.RawPoints > maxRawPoints {
-			return nil, refuse("%s has %d points in this range, and the limit without a function is %d: %s",
-				line.Series, line.RawPoints, maxRawPoints, usage)
-		}
 		if f.longGap == 0 {
 			line.KeepOutages()
 		}

@@ -1,0 +1,213 @@
+package influxql
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// summary is the windows of one series.
+type summary struct {
+	chart.Row
+	in *chart.Aggregates
+}
+
+// aggregation is a SELECT of aggregates in progress.
+type aggregation struct {
+	*tableSelect
+	windows chart.Windows
+	fill    filling
+}
+
+func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table, error) {
+	a := &aggregation{tableSelect: q, fill: fillingOf(q.st)}
+	if q.interval.every > 0 && q.sel.end == math.MaxInt64 {
+		q.sel.end = s.now.UnixNano() + 1
+	}
+	needs := map[string]chart.Functions{}
+	for _, in := range q.list.inputs {
+		needs[in.name] |= in.needs()
+	}
+	start, err := a.zonedStart(ctx, slices.Sorted(maps.Keys(needs)))
+	if err != nil || start >= q.sel.end {
+		return nil, err
+	}
+	if a.windows, err = q.interval.windows(start, q.sel.end, q.st.Location); err != nil {
+		return nil, err
+	}
+	names := map[chart.Functions][]string{}
+	for _, name := range slices.Sorted(maps.Keys(needs)) {
+		names[needs[name]] = append(names[needs[name]], name)
+	}
+	var found []summary
+	for _, functions := range slices.Sorted(maps.Keys(names)) {
+		some, err := s.aggregate(ctx, q.sel, names[functions], chart.Aggregation{Windows: a.windows, Functions: functions, Unrounded: true})
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, some...)
+	}
+	return tabulate(q, found, func(m summary) series.Series { return m.Series }, a.columns)
+}
+
+// zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time.
+func (a *aggregation) zonedStart(ctx context.Context, names []string) (int64, error) {
+	if a.sel.start > math.MinInt64 || a.interval.every == 0 || a.st.Location == nil {
+		return a.sel.start, nil
+	}
+	found, err := a.session.aggregate(ctx, a.sel, names, chart.Aggregation{Functions: chart.SetOf(chart.First)})
+	start := a.sel.end
+	for _, m := range found {
+		start = min(start, m.in.Times[chart.First][m.From])
+	}
+	return start, err
+}
+
+func (s *session) aggregate(ctx context.Context, sel selection, names []string, of chart.Aggregation) ([]summary, error) {
+	sel.labels = sel.labels.and(oneOf(names))
+	scope, err := s.scope(sel)
+	if scope == nil {
+		return nil, err
+	}
+	answer, err := s.store.Aggregate(ctx, &chart.AggregateRequest{Scope: *scope, Aggregation: of})
+	if err != nil {
+		return nil, err
+	}
+	s.releases, s.snapshot = append(s.releases, answer.Release), answer.Snapshot
+	found := make([]summary, len(answer.Rows))
+	for i, row := range answer.Rows {
+		found[i] = summary{row, answer}
+	}
+	return found, nil
+}
+
+// columns returns the times and the inputs of one group.
+func (a *aggregation) columns(group []summary) (t []int64, inputs []cells, err error) {
+	byName := map[string][]summary{}
+	for _, m := range group {
+		byName[m.Series.Name] = append(byName[m.Series.Name], m)
+	}
+	all := make([]points, len(a.list.inputs))
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		var wanted []int
+		for i, in := range a.list.inputs {
+			if in.name == name {
+				wanted = append(wanted, i)
+			}
+		}
+		mergeWindows(byName[name], func(w *chart.Window, total *exact.Total) {
+			for _, i := range wanted {
+				at, v := a.result(a.list.inputs[i], w, total)
+				all[i].t, all[i].v = append(all[i].t, at), append(all[i].v, v)
+			}
+		})
+	}
+	for i := range all {
+		if all[i], err = a.rows(all[i], a.list.inputs[i]); err != nil {
+			return nil, nil, err
+		}
+		t = append(t, all[i].t...)
+	}
+	slices.Sort(t)
+	if t = slices.Compact(t); a.descending {
+		slices.Reverse(t)
+	}
+	if err := a.session.spend(len(t), len(all)); err != nil {
+		return nil, nil, err
+	}
+	for i, p := range all {
+		absent := whole(a.fill.number, a.list.inputs[i].function == chart.Count.String())
+		inputs = append(inputs, cells{v: p.at(t, a.descending, absent)})
+	}
+	return t, inputs, nil
+}
+
+// mergeWindows visits in time order the windows of some series of one answer, as if they were one series.
+func mergeWindows(all []summary, visit func(*chart.Window, *exact.Total)) {
+	in := all[0].in
+	var order []int32
+	for _, m := range all {
+		for i := m.From; i < m.To; i++ {
+			order = append(order, i)
+		}
+	}
+	slices.SortFunc(order, func(a, b int32) int { return cmp.Or(cmp.Compare(in.T[a], in.T[b]), cmp.Compare(a, b)) })
+	var merged chart.Window
+	var total, part exact.Total
+	for k, i := range order {
+		w := in.At(in.Functions, int(i))
+		if merged.T = w.T; in.Functions.Adds() {
+			_, _ = part.Decode(in.Totals[in.TotalAt[i]:]) // this process encoded it
+			total.Merge(&part)
+		}
+		if merged.Merge(&w); k+1 == len(order) || in.T[order[k+1]] != w.T {
+			visit(&merged, &total)
+			merged, total = chart.Window{}, exact.Total{}
+		}
+	}
+}
+
+// result returns an input's value in a window, and its time. A lone selector with no windows has its point's.
+func (a *aggregation) result(in input, w *chart.Window, total *exact.Total) (t int64, v float64) {
+	f, stored := chart.ParseFunction(in.function)
+	switch {
+	case !stored:
+		v = w.Results[chart.Max].V - w.Results[chart.Min].V
+	case f == chart.Count:
+		v = float64(w.Count)
+	case f == chart.Sum:
+		v = total.Quotient(1)
+	case f == chart.Mean:
+		v = total.Quotient(w.Count)
+	default:
+		v = w.Results[f].V
+	}
+	switch {
+	case !a.windows.Single():
+		t, _ = a.windows.Of(w.T)
+	case stored && f.Selects() && len(a.list.inputs) == 1:
+		t = w.Results[f].T
+	case a.sel.start > math.MinInt64:
+		t = a.sel.start
+	}
+	return t, v
+}
+
+// rows puts an input in the statement's order, fills it, and applies LIMIT and OFFSET, which count for each input.
+func (a *aggregation) rows(p points, in input) (points, error) {
+	if len(p.t) == 0 {
+		return p, nil
+	}
+	first := a.sel.start
+	if first == math.MinInt64 {
+		first = p.t[0]
+	}
+	if a.descending {
+		slices.Reverse(p.t)
+		slices.Reverse(p.v)
+	}
+	if !a.windows.Single() && a.fill.option != ql.NoFill {
+		if n := a.windows.Touched(first, a.sel.end-1, maxCells+1); n > int64(maxCells-a.session.cells) {
+			return p, errTooManyCells
+		}
+		t := windowStarts(&a.windows, first, a.sel.end-1)
+		if a.descending {
+			slices.Reverse(t)
+		}
+		p = points{t, p.at(t, a.descending, math.NaN())}
+		a.fill.apply(p.t, p.v, int64(a.interval.every), in.function == chart.Count.String())
+	}
+	kept := points{page(p.t, a.st.Offset, a.st.Limit), page(p.v, a.st.Offset, a.st.Limit)}
+	if dropped := len(p.t) - len(kept.t); dropped > 0 { // they were work too
+		return points{slices.Clone(kept.t), slices.Clone(kept.v)}, a.session.spend(dropped, 1)
+	}
+	return kept, nil
+}

@@ -1,0 +1,74 @@
+package influxql
+
+import (
+	"context"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// maxColumns bounds a table once * and patterns are expanded.
+const maxColumns = 1024
+
+// schema is the fields and tag keys of a statement's sources. It lets the parser's library expand wildcards.
+type schema struct {
+	fields map[string]ql.DataType
+	tags   map[string]struct{}
+}
+
+func (s schema) FieldDimensions(*ql.Measurement) (map[string]ql.DataType, map[string]struct{}, error) {
+	return s.fields, s.tags, nil
+}
+
+func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
+	if _, isTag := s.tags[name]; isTag && s.fields[name] == ql.Unknown {
+		return ql.Tag
+	}
+	return ql.Float
+}
+
+// expand returns the statement with its wildcards and patterns spelt out, and each name typed as a field or a tag.
+// As in InfluxDB, neither depends on WHERE, so a panel's columns stay the same.
+func (s *session) expand(ctx context.Context, st *ql.SelectStatement) (*ql.SelectStatement, error) {
+	known := schema{fields: map[string]ql.DataType{}, tags: map[string]struct{}{}}
+	st.RewriteTimeFields()
+	if st.HasWildcard() || st.IsRawQuery && len(st.Fields) > 1 {
+		sources, err := s.sourceFilter(clauses{policy: policyChoice{name: s.policy}, from: st.Sources})
+		if err != nil {
+			return nil, err
+		}
+		found, err := s.list(ctx, selection{sources, math.MinInt64, math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
+		if err != nil {
+			return nil, err
+		}
+		for _, one := range found {
+			known.fields[one.Name] = ql.Float
+			for key := range tags(one.Device) {
+				known.tags[key] = struct{}{}
+			}
+		}
+	}
+	st, err := st.RewriteFields(known)
+	switch {
+	case err != nil:
+		return nil, refuse("%v", err)
+	case len(st.Fields) > maxColumns:
+		return nil, refuse("SELECT expands to %d columns, and the limit is %d", len(st.Fields), maxColumns)
+	}
+	return st, nil
+}
+
+// oneOf selects the series that have any of some names.
+func oneOf(names []string) filter {
+	quoted := slices.Clone(names)
+	for i, name := range names {
+		quoted[i] = regexp.QuoteMeta(name)
+	}
+	return matcher(series.NameLabel, "=~", strings.Join(quoted, "|"))
+}

@@ -1,0 +1,87 @@
+package influxql
+
+import (
+	"math"
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// points is one input of one group. NaN stands for null.
+type points struct {
+	t []int64
+	v []float64
+}
+
+// filling is what a statement puts where a window has no points.
+type filling struct {
+	option ql.FillOption
+	number float64 // NaN but for fill(number)
+}
+
+func fillingOf(st *ql.SelectStatement) filling {
+	f := filling{st.Fill, math.NaN()}
+	switch v := st.FillValue.(type) {
+	case int64:
+		f.number = float64(v)
+	case float64:
+		f.number = v
+	}
+	return f
+}
+
+// windowStarts returns the start of each window that [first, last] reaches into.
+func windowStarts(w *chart.Windows, first, last int64) []int64 {
+	start, end := w.Of(first)
+	starts := []int64{start}
+	for end < last {
+		start, end = w.Of(end + 1)
+		starts = append(starts, start)
+	}
+	return starts
+}
+
+// at returns the values at some times, which go in the points' direction. Other times get the default.
+func (p points) at(times []int64, descending bool, absent float64) []float64 {
+	values := slices.Repeat([]float64{absent}, len(times))
+	k := 0
+	for i, t := range times {
+		for k < len(p.t) && p.t[k] != t && p.t[k] < t != descending {
+			k++
+		}
+		if k < len(p.t) && p.t[k] == t {
+			values[i] = p.v[k]
+		}
+	}
+	return values
+}
+
+// apply fills the nulls of an input whose windows begin at t. Counts stay whole numbers.
+func (f filling) apply(t []int64, v []float64, every int64, counts bool) {
+	before := -1
+	for i := range v {
+		switch {
+		case !math.IsNaN(v[i]):
+			for k := before + 1; k < i && before >= 0 && f.option == ql.LinearFill; k++ {
+				slope := (v[i] - v[before]) / float64(t[i]/every-t[before]/every)
+				v[k] = whole(slope*float64(t[k]/every-t[before]/every)+v[before], counts)
+			}
+			before = i
+		case f.option == ql.PreviousFill && before >= 0:
+			v[i] = v[before]
+		case f.option == ql.NullFill && counts:
+			v[i] = 0
+		default:
+			v[i] = whole(f.number, counts)
+		}
+	}
+}
+
+func whole(v float64, counts bool) float64 {
+	if counts {
+		return math.Trunc(v) + 0 // not -0
+	}
+	return v
+}

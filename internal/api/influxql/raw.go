@@ -1,0 +1,157 @@
+package influxql
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+const (
+	// maxRawPoints is the most points of one series that a SELECT without a function reads.
+	maxRawPoints = 10_000
+	// maxRawLimit is the most rows that LIMIT and OFFSET may reach on a longer series.
+	maxRawLimit = maxRawPoints / 4
+)
+
+func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error) {
+	if q.interval.every > 0 {
+		return nil, refuse(`GROUP BY time() needs an aggregate, such as mean("field")`)
+	}
+	if q.st.Fill != ql.NullFill && q.st.Fill != ql.NoFill {
+		return nil, refuse(`fill() needs an aggregate, such as mean("field")`)
+	}
+	var names []string
+	for _, in := range q.list.inputs {
+		if !in.tag {
+			names = append(names, in.name)
+		}
+	}
+	if len(names) == 0 {
+		return nil, nil
+	}
+	read := s.rawLines
+	if q.st.Limit == 1 && q.st.Offset == 0 {
+		read = s.endPoints
+	}
+	lines, err := read(ctx, q, names)
+	if err != nil {
+		return nil, err
+	}
+	return tabulate(q, lines, func(l chart.Line) series.Series { return l.Series }, q.join)
+}
+
+// endPoints returns the one point of each series that can be in the first row.
+func (s *session) endPoints(ctx context.Context, q *tableSelect, names []string) ([]chart.Line, error) {
+	end := chart.First
+	if q.descending {
+		end = chart.Last
+	}
+	found, err := s.aggregate(ctx, q.sel, names, chart.Aggregation{Functions: chart.SetOf(end)})
+	lines := make([]chart.Line, len(found))
+	for i, m := range found {
+		lines[i] = chart.Line{Series: m.Series, T: m.in.Times[end][m.From:m.To], V: m.in.Values[end][m.From:m.To]}
+	}
+	return lines, err
+}
+
+// rawLines returns at least the points of each series that LIMIT can reach.
+func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) ([]chart.Line, error) {
+	sel := q.sel
+	sel.labels = sel.labels.and(oneOf(names))
+	scope, err := s.scope(sel)
+	if scope == nil {
+		return nil, err
+	}
+	reach, points := 0, maxRawPoints
+	if q.st.Limit > 0 && q.st.Limit <= maxRawLimit && q.st.Offset <= maxRawLimit-q.st.Limit {
+		reach = q.st.Limit + q.st.Offset
+		points = min(max(64*reach, 512), maxRawPoints)
+	}
+	answer, err := s.store.Chart(ctx, &chart.Request{Scope: *scope, Method: chart.LTTB, Points: points})
+	if err != nil {
+		return nil, err
+	}
+	s.releases, s.snapshot = append(s.releases, answer.Release), answer.Snapshot
+	for i := range answer.Lines {
+		line, narrow := &answer.Lines[i], *scope
+		if line.RawPoints > int64(points) && reach == 0 {
+			return nil, refuse("%s has %d points in this range, and the limit without a function is %d: add a LIMIT of up to %d, use an aggregate, or %s",
+				line.Series, line.RawPoints, maxRawPoints, maxRawLimit, usage)
+		}
+		// A sample's picks are stored points, so the range can close in on the last or first of them.
+		narrow.Selectors, narrow.Exact, narrow.Snapshot = nil, []series.Series{line.Series}, answer.Snapshot
+		for line.RawPoints > int64(points) {
+			if q.descending {
+				narrow.Start = line.T[len(line.T)-reach]
+			} else {
+				narrow.End = line.T[reach-1] + 1
+			}
+			closer, err := s.store.Chart(ctx, &chart.Request{Scope: narrow, Method: chart.LTTB, Points: points})
+			if err != nil {
+				return nil, err
+			}
+			got := &closer.Lines[0]
+			line.RawPoints, line.T, line.V = got.RawPoints, slices.Clone(got.T), slices.Clone(got.V)
+			closer.Release()
+		}
+	}
+	return answer.Lines, nil
+}
+
+// join returns a row for each time at which a device of the group has a point.
+func (q *tableSelect) join(group []chart.Line) (t []int64, inputs []cells, err error) {
+	type row struct {
+		t      int64
+		device int // the first of its lines
+	}
+	slices.SortStableFunc(group, func(a, b chart.Line) int {
+		return series.Compare(series.Series{Device: a.Series.Device}, series.Series{Device: b.Series.Device})
+	})
+	order := func(a, b row) int {
+		if q.descending {
+			a, b = b, a
+		}
+		return cmp.Or(cmp.Compare(a.t, b.t), cmp.Compare(a.device, b.device))
+	}
+	var rows []row
+	devices := make([]int, len(group))
+	for i, line := range group {
+		if devices[i] = i; i > 0 && line.Series.Device == group[i-1].Series.Device {
+			devices[i] = devices[i-1]
+		}
+		for _, at := range line.T {
+			rows = append(rows, row{at, devices[i]})
+		}
+	}
+	slices.SortFunc(rows, order)
+	rows = page(slices.Compact(rows), q.st.Offset, q.st.Limit)
+	if err := q.session.spend(len(rows), len(q.list.inputs)); err != nil {
+		return nil, nil, err
+	}
+	inputs, places := make([]cells, len(q.list.inputs)), map[string]int{}
+	for i, in := range q.list.inputs {
+		if !in.tag {
+			inputs[i].v, places[in.name] = nulls(len(rows)), i
+			continue
+		}
+		for _, r := range rows {
+			inputs[i].text = append(inputs[i].text, series.Value(group[r.device].Series.Device, in.name))
+		}
+	}
+	for i, line := range group {
+		for k, at := range line.T {
+			if r, ok := slices.BinarySearchFunc(rows, row{at, devices[i]}, order); ok {
+				inputs[places[line.Series.Name]].v[r] = line.V[k]
+			}
+		}
+	}
+	for _, r := range rows {
+		t = append(t, r.t)
+	}
+	return t, inputs, nil
+}
