@@ -105,6 +105,24 @@ paths:
             application/vnd.apache.arrow.stream: *binary
         "503": {$ref: "#/components/responses/TryAgain"}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/aggregate:
+    post:
+      operationId: aggregate
+      summary: Work out exact functions of each window of series, at one snapshot
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/AggregateRequest"}
+            example: {series: [power], start: now-1d, every: 10m, functions: [count, mean, max]}
+      responses:
+        "200":
+          description: The whole answer.
+          content:
+            application/json: {schema: {$ref: "#/components/schemas/Aggregates"}}
+            application/vnd.apache.arrow.stream: *binary
+        "503": {$ref: "#/components/responses/TryAgain"}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/export:
     post:
       operationId: export
@@ -322,6 +340,7 @@ components:
           properties:
             points: {type: integer, minimum: 1, default: 1500}
             method: {type: string, enum: [lttb, lttb-time, m4], default: lttb}
+            neighbours: {type: boolean, default: false, description: Also give the nearest raw point on each side of the range.}
             gaps:
               description: List the gaps that are longer than this duration, or this many nanoseconds. `auto` lists those that are outages at the series' own pace.
               oneOf: [{type: string}, {type: integer, format: int64}]
@@ -349,6 +368,46 @@ components:
                 properties:
                   raw_points: {type: integer, format: int64}
                   gaps: {type: array, description: The raw points before and after each gap., items: {$ref: "#/components/schemas/Points"}}
+                  before: {$ref: "#/components/schemas/Neighbour"}
+                  after: {$ref: "#/components/schemas/Neighbour"}
+    Neighbour: {type: object, nullable: true, required: [t, v], properties: {t: {$ref: "#/components/schemas/Nanos"}, v: {type: number, format: double}}}
+    AggregateRequest:
+      allOf:
+        - $ref: "#/components/schemas/ExportRequest"
+        - type: object
+          required: [functions]
+          properties:
+            functions: {type: array, minItems: 1, items: {type: string, enum: [count, sum, mean, min, max, first, last]}}
+            every:
+              description: The length of the windows, as a duration or in nanoseconds. Without it the range is one window.
+              oneOf: [{type: string}, {type: integer, format: int64}]
+    Aggregates:
+      type: object
+      required: [snapshot, start, end, series]
+      properties:
+        snapshot: {type: string}
+        start: {$ref: "#/components/schemas/Nanos"}
+        end: {$ref: "#/components/schemas/Nanos"}
+        series:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Series"
+              - type: object
+                required: [t]
+                properties:
+                  t: &times {type: array, items: {$ref: "#/components/schemas/Nanos"}}
+                  count: {type: array, items: {type: integer, format: int64}}
+                  sum: {type: array, items: {type: number, nullable: true, format: double}}
+                  mean: &values {type: array, items: {type: number, format: double}}
+                  min: *values
+                  min_t: *times
+                  max: *values
+                  max_t: *times
+                  first: *values
+                  first_t: *times
+                  last: *values
+                  last_t: *times
     Error:
       type: object
       required: [code, message]

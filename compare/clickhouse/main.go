@@ -14,7 +14,9 @@ import (
 )
 
 type command struct {
-	rig.Flags `embed:""`
+	rig.Flags  `embed:""`
+	Aggregates bool   `help:"Time aggregates of the whole history instead, also on VictoriaMetrics."`
+	Victoria   string `default:"victoria-metrics" help:"The VictoriaMetrics program."`
 }
 
 func main() {
@@ -46,6 +48,9 @@ func (c *command) Run(ctx context.Context) error {
 	}
 	if _, err := theirs.run("TSV", "SELECT sum(series), sum(toUnixTimestamp64Nano(ts)), sum(value) FROM points"); err != nil {
 		return fmt.Errorf("warm the page cache: %w", err)
+	}
+	if c.Aggregates {
+		return c.compareAggregates(ctx, ours, theirs)
 	}
 	var all []*results
 	for _, class := range c.Classes() {

@@ -6,14 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"slices"
-	"strconv"
 	"time"
 
-	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/compare/rig"
-	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
@@ -129,29 +125,9 @@ func (c *command) start(ctx context.Context, nodes int, dir string) (target *ben
 		target, err = c.StartNodes(ctx, nodes, dir)
 		return target, target.Close, err
 	}
-	port := c.Port
-	if port == 0 {
-		if port, err = local.FreePorts(1); err != nil {
-			return nil, nil, err
-		}
-	}
-	address := "127.0.0.1:" + strconv.Itoa(port)
-	if target, err = bench.Connect(client.Config{URLs: []string{address}}); err != nil {
+	peer, err := rig.StartVictoria(ctx, c.Peer, dir, c.Port)
+	if err != nil {
 		return nil, nil, err
 	}
-	peer := exec.CommandContext(ctx, c.Peer, "-storageDataPath", dir, "-httpListenAddr", address, "-loggerLevel", "ERROR")
-	peer.Stderr = os.Stderr
-	if err := peer.Start(); err != nil {
-		return nil, nil, err
-	}
-	stop = func() {
-		target.Close()
-		_ = peer.Process.Kill() // its data is thrown away
-		_ = peer.Wait()
-	}
-	if err := target.Health(ctx); err != nil {
-		stop()
-		return nil, nil, err
-	}
-	return target, stop, nil
+	return peer.Target, peer.Stop, nil
 }

@@ -132,7 +132,12 @@ func editorStatement(rng *rand.Rand) string {
 		}
 		if rng.IntN(4) == 0 {
 			during = pick(rng, during, "time < now()")
+			// Without windows, InfluxDB takes any one of the series that share the first or last time.
+			if list := strings.Join(columns, ""); strings.Contains(list, "first") || strings.Contains(list, "last") {
+				groups = []string{"turbine"}
+			}
 		} else {
+			// Where the clocks change at the edge of a window of 2 or 3 hours, InfluxDB makes rows that overlap.
 			groups = append(groups, "time("+pick(rng, "20m", "1h", "1h", "6h", "1d", "1d", "1w")+pick(rng, "", "", "", ", 5m", ", -7m")+")")
 			fill = pick(rng, "", " fill(null)", " fill(none)", " fill(0)", " fill(-1.5)", " fill(previous)", " fill(linear)")
 		}

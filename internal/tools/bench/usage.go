@@ -126,6 +126,13 @@ func (u usage) since(before usage) Usage {
 	return d
 }
 
+// CPUSeconds returns what the nodes used while f ran.
+func (t *Target) CPUSeconds(ctx context.Context, f func()) float64 {
+	before := t.usage(ctx)
+	f()
+	return t.usage(ctx).since(before).CPUSeconds
+}
+
 // WaitIdle waits, for two minutes at most, until the nodes have finished compacting and copying.
 // It returns the CPU-seconds that this took.
 func (t *Target) WaitIdle(ctx context.Context) (cpuSeconds float64, err error) {
