@@ -82,8 +82,8 @@ func (s *server) delete(w *response, r *http.Request) error {
 		if d.DryRun {
 			return s.Delete(r.Context(), d, progress)
 		}
-		log := s.Log.With("what", "delete", "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors, "exact", fmt.Sprintf("%.2000s", fmt.Sprint(d.Exact)),
-			"start", d.Start, "end", d.End)
+		log := s.Log.With("what", "delete", "from", r.RemoteAddr, "id", d.ID, "selectors", d.Selectors,
+			"exact", len(d.Exact), "first_exact", d.Exact[:min(len(d.Exact), 3)], "start", d.Start, "end", d.End)
 		log.Info("administrative change asked for")
 		done, err := s.Delete(r.Context(), d, progress)
 		if err != nil {

@@ -23,19 +23,21 @@ type compactor struct {
 	chore
 	windows   map[int64]*windowWatch
 	due       []int64
+	wasteful  []int64
 	newest    int64
 	finisher  finisher
 	notBefore atomic.Int64 // a time.Duration
 }
 
-// holdOff starts no merge for a while. Any goroutine may call it.
-func (c *compactor) holdOff(until time.Duration) { c.notBefore.Store(int64(until)) }
+// holdRewrites rewrites no single file for a while. Any goroutine may call it.
+func (c *compactor) holdRewrites(until time.Duration) { c.notBefore.Store(int64(until)) }
 
 type windowWatch struct {
 	version   uint64
 	changedAt time.Duration
 	checked   bool // this version needs no merge until the window is quiet
 	quiet     bool
+	wasteful  bool // this version needs no merge, but has a file to purge
 }
 
 func (r *replica) compactionDue() bool {
@@ -43,12 +45,12 @@ func (r *replica) compactionDue() bool {
 	windows, versions := r.state.Unsettled()
 	finishing := r.finishingDue()
 	if len(windows) == 0 {
-		c.windows, c.due = nil, nil
-		return finishing && int64(now) >= c.notBefore.Load()
+		c.windows, c.due, c.wasteful = nil, nil, nil
+		return finishing
 	}
 	watches := make(map[int64]*windowWatch, len(windows))
 	c.newest = r.state.NewestWindow(cluster.WindowOf(r.present(), r.svc.currentLayout().SliceNanos))
-	c.due = c.due[:0]
+	c.due, c.wasteful = c.due[:0], c.wasteful[:0]
 	for _, window := range windows {
 		w := c.windows[window]
 		if w == nil || w.version != versions[window] {
@@ -59,13 +61,17 @@ func (r *replica) compactionDue() bool {
 		if window == c.newest {
 			quietAfter += 2 * r.svc.Tuning.SealAge
 		}
-		if w.quiet = now-w.changedAt >= quietAfter; w.quiet || !w.checked {
+		w.quiet = now-w.changedAt >= quietAfter
+		switch {
+		case w.wasteful:
+			c.wasteful = append(c.wasteful, window)
+		case w.quiet || !w.checked:
 			c.due = append(c.due, window)
 		}
 		watches[window] = w
 	}
 	c.windows = watches
-	return (len(c.due) > 0 || finishing) && int64(now) >= c.notBefore.Load()
+	return len(c.due) > 0 || finishing || r.purgeDue()
 }
 
 func (r *replica) compact(ctx context.Context) error {
@@ -79,6 +85,10 @@ func (r *replica) compact(ctx context.Context) error {
 			}
 			continue
 		}
+		if len(merge.Inputs) == 1 {
+			w.wasteful, r.compactor.wasteful = true, append(r.compactor.wasteful, window)
+			continue
+		}
 		// A backfill's files are soon merged again. The others' last long enough to be charted often.
 		merge.Sift = w.quiet || window == r.compactor.newest
 		if err := r.merge(ctx, merge, points); err != nil {
@@ -88,10 +98,12 @@ func (r *replica) compact(ctx context.Context) error {
 			break
 		}
 	}
-	if merged == 0 {
-		if finished, err := r.finishLayer(ctx); !finished {
-			return err
-		}
+	rewritten, err := r.purge(ctx)
+	if merged == 0 && len(r.compactor.wasteful) == 0 {
+		rewritten, err = r.finishLayer(ctx)
+	}
+	if err != nil || merged == 0 && !rewritten {
+		return err
 	}
 	defer r.svc.wake.Notify()
 	return r.cover(ctx, r.state.Stats().Applied)

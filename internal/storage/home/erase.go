@@ -58,9 +58,6 @@ func (e *erasure) run(ctx context.Context) error {
 		if err := e.batch(ctx); err != nil {
 			return err
 		}
-		if !e.req.DryRun && len(e.devices) > 0 {
-			e.compactor.holdOff(e.svc.Runtime.Now() + deleteCallTime) // the next batch may be in the same files
-		}
 	}
 }
 
@@ -108,6 +105,9 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 	}
 	if !e.req.DryRun {
 		entry.ID, entry.Digest, entry.From = e.req.ID, e.req.Digest, e.done.Next
+		if !entry.Done { // the next batch may be in the same files
+			e.compactor.holdRewrites(e.svc.Runtime.Now() + deleteCallTime)
+		}
 		_, _, err = e.propose(ctx, entry, nil)
 		return err
 	}

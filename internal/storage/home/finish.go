@@ -36,15 +36,26 @@ func (r *replica) finishingDue() bool {
 	return f.more && int64(now) >= r.svc.finishAt.Load() && sliceFormat(r.svc.currentLayout()) > 1
 }
 
-// finishLayer rewrites one layer, if it is the node's turn. A node's groups rewrite one at a time, and then all rest
-// for as long again, so rewriting takes about half a core of each node, and a like share of its disk.
+// takeRewriteTurn returns the function that ends the turn, or nil. A node's groups rewrite one at a time, and then all
+// rest for as long again, so rewriting takes about half a core of each node, and a like share of its disk.
+func (s *Service) takeRewriteTurn() (end func()) {
+	began, turn := s.Runtime.Now(), s.finishAt.Load()
+	if int64(began) < turn || !s.finishAt.CompareAndSwap(turn, math.MaxInt64) {
+		return nil
+	}
+	return func() { s.finishAt.Store(int64(2*s.Runtime.Now() - began)) }
+}
+
+// finishLayer rewrites one layer, if it is the node's turn.
 func (r *replica) finishLayer(ctx context.Context) (finished bool, err error) {
-	c, rt := &r.compactor, r.svc.Runtime
-	began, turn := rt.Now(), r.svc.finishAt.Load()
-	if !r.finishingDue() || int64(began) < turn || !r.svc.finishAt.CompareAndSwap(turn, math.MaxInt64) {
+	if !r.finishingDue() {
 		return false, nil
 	}
-	defer func() { r.svc.finishAt.Store(int64(2*rt.Now() - began)) }()
+	c, end := &r.compactor, r.svc.takeRewriteTurn()
+	if end == nil {
+		return false, nil
+	}
+	defer end()
 	holders := r.svc.currentLayout().Holders
 	merge, points := r.state.PlanFinish(c.finisher.aged, func(window int64) bool {
 		w := c.windows[window]
