@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,16 +22,23 @@ type operatorFlags struct {
 	CACert string   `name:"ca-cert" type:"path" help:"Trust this certificate instead of the system's."`
 }
 
+func (f *operatorFlags) urls() []string {
+	urls := slices.Clone(f.URL)
+	for i, url := range urls {
+		if !strings.Contains(url, "://") {
+			urls[i] = "http://" + url
+		}
+	}
+	return urls
+}
+
 func (f *operatorFlags) connect(ctx context.Context) (*admin.Client, error) {
 	transport, err := client.NewTransport(f.CACert)
 	if err != nil {
 		return nil, err
 	}
 	failures := errors.New("no node answers")
-	for _, url := range f.URL {
-		if !strings.Contains(url, "://") {
-			url = "http://" + url
-		}
+	for _, url := range f.urls() {
 		node := &admin.Client{URL: url, Token: f.Token, HTTP: &http.Client{Transport: transport}}
 		brief, cancel := context.WithTimeout(ctx, 3*time.Second)
 		err := node.Listening(brief)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -17,6 +18,7 @@ type retentionCommand struct {
 	Match  *string `env:"-" placeholder:"SELECTOR" help:"The series that the rule is for (default: all that no other rule matches)."`
 	Keep   string  `env:"-" xor:"change" placeholder:"DURATION" help:"Keep their points this long, such as 90d, or forever."`
 	Delete bool    `env:"-" xor:"change" help:"Delete the rule."`
+	Resume bool    `env:"-" xor:"change" help:"Apply the rules that a restore has suspended."`
 	Yes    bool    `env:"-" help:"Go ahead even if that deletes stored points."`
 }
 
@@ -38,6 +40,9 @@ func (c *retentionCommand) change() (*admin.RetentionChange, error) {
 		change.Selector = strings.TrimSpace(*c.Match)
 	}
 	switch {
+	case c.Resume:
+		change.Resume = true
+		return change, nil
 	case c.Match != nil && change.Selector == "":
 		return nil, errors.New("--match is blank: give a selector, or leave it out to mean all series that no other rule matches")
 	case c.Keep == "" && !c.Delete && c.Match != nil:
@@ -89,8 +94,9 @@ func (c *retentionCommand) Run(ctx context.Context, parent *adminCommand) error 
 	if err != nil {
 		return err
 	}
-	if len(rules) == 0 || rules[len(rules)-1].Selector != "" {
-		rules = append(rules, admin.RetentionRule{})
+	inForce := slices.DeleteFunc(slices.Clone(rules), func(r admin.RetentionRule) bool { return r.Suspended })
+	if n := len(inForce); n == 0 || inForce[n-1].Selector != "" {
+		rules = slices.Insert(rules, n, admin.RetentionRule{})
 	}
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "KEEP\tSERIES")
@@ -98,6 +104,9 @@ func (c *retentionCommand) Run(ctx context.Context, parent *adminCommand) error 
 		keep := "forever"
 		if r.Keep > 0 {
 			keep = longDuration(r.Keep).String()
+		}
+		if r.Suspended {
+			keep += " (suspended)"
 		}
 		fmt.Fprintf(w, "%s\t%s\n", keep, cmp.Or(r.Selector, "(the rest)"))
 	}

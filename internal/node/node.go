@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -42,6 +43,7 @@ import (
 const (
 	LogDir   = "log"
 	SliceDir = "slices"
+	spoolDir = "restoring"
 )
 
 // StopGrace is how long requests in progress get when a node stops or is removed.
@@ -56,8 +58,10 @@ type Config struct {
 	Net     rpc.Network
 	FS      vfs.FS
 	Dir     string
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	// BackupFS, if set, has the directories that backups go to, in place of FS.
+	BackupFS vfs.FS
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
 
 	// Topology is any committed layout of the cluster. The disk's copy is used if it is newer.
 	Topology *cluster.Topology
@@ -87,6 +91,7 @@ type Node struct {
 	Door    *write.Door // Writer, for clients
 	Repair  *repair.Auditor
 	Query   *gateway.Gateway
+	Backups *backup.Service
 
 	cfg      Config
 	opened   atomic.Bool // Host and Control are set
@@ -173,6 +178,7 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
 		Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
+	n.Backups = n.newBackups(peers, disk, endpoint)
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)
 	return n, nil

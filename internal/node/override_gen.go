@@ -3,8 +3,9 @@
 package node
 
 import (
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // MarshalMsg implements msgp.Marshaler

@@ -30,6 +30,9 @@ func retentionOf(t *cluster.Topology) []admin.RetentionRule {
 	for i, r := range t.Retention {
 		rules[i] = admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos)}
 	}
+	for _, r := range t.Suspended {
+		rules = append(rules, admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos), Suspended: true})
+	}
 	return rules
 }
 
@@ -39,6 +42,10 @@ func (n *Node) ChangeRetention(ctx context.Context, change admin.RetentionChange
 		return nil, err
 	}
 	err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
+		if change.Resume {
+			t.Retention, t.Suspended = t.ResumedRules(), nil
+			return nil
+		}
 		changed, err := ruleList(t.Retention).with(change)
 		if err == nil {
 			t.Retention = changed
@@ -61,11 +68,16 @@ func (n *Node) PreviewRetention(ctx context.Context, change admin.RetentionChang
 	if err != nil {
 		return loss, err
 	}
-	changed, err := rules.with(change)
-	if err != nil {
-		return loss, err
+	now := n.Home.Runtime.Wall().UnixNano()
+	losses := ruleList(n.Control.Topology().ResumedRules()).expired(now)
+	if !change.Resume {
+		changed, err := rules.with(change)
+		if err != nil {
+			return loss, err
+		}
+		losses = rules.losses(changed, strings.TrimSpace(change.Selector), now)
 	}
-	for _, d := range rules.losses(changed, strings.TrimSpace(change.Selector), n.Home.Runtime.Wall().UnixNano()) {
+	for _, d := range losses {
 		counted, err := n.Home.Delete(ctx, &d, nil)
 		if err != nil {
 			return loss, err
@@ -79,6 +91,8 @@ func (n *Node) PreviewRetention(ctx context.Context, change admin.RetentionChang
 func (n *Node) checkedRules(ctx context.Context, change admin.RetentionChange) (ruleList, error) {
 	selector := strings.TrimSpace(change.Selector)
 	switch {
+	case change.Suspended || change.Resume && change != admin.RetentionChange{Resume: true}:
+		return nil, cluster.Errorf(cluster.BadRequest, "resume goes with no other field, and only a restore suspends rules")
 	case change.Keep < 0:
 		return nil, cluster.Errorf(cluster.BadRequest, "keep_ns is negative")
 	case selector == "" && change.Selector != "":
@@ -150,6 +164,20 @@ func (l ruleList) checkReached(at int) error {
 	}
 	return cluster.Errorf(cluster.BadRequest, "the rule for %s would never apply: all its series match %s, and the first rule "+
 		"that matches decides. Set narrower rules before wider ones", name, strings.Join(earlier, " or "))
+}
+
+// expired returns dry runs that count all that the rules do not keep now.
+func (l ruleList) expired(now int64) (losses []chart.Deletion) {
+	var earlier []string
+	for _, r := range l {
+		if r.KeepNanos > 0 {
+			losses = append(losses, chart.Deletion{
+				Selectors: []string{r.Selector}, Except: slices.Clone(earlier), Start: math.MinInt64, End: now - r.KeepNanos, DryRun: true,
+			})
+		}
+		earlier = append(earlier, r.Selector)
+	}
+	return losses
 }
 
 // losses returns dry runs that count what would expire now if the rule with a selector were changed. That is,

@@ -88,6 +88,9 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 
 func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.Status {
 	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, ClusterVersion: versionOf(t), Retention: retentionOf(t), Problems: []string{}}
+	if t.Restore.Unfinished {
+		s.Problems = append(s.Problems, "the restore of backup "+t.Restore.Backup+" is unfinished")
+	}
 	for i, m := range t.Nodes {
 		ns := admin.NodeStatus{ID: uint32(m.ID), Name: m.Name, HTTP: m.HTTP, Addr: m.Addr, Domain: m.Domain, State: m.State.String()}
 		if i < len(silences) {

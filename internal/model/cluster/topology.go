@@ -182,3 +182,18 @@ func (c Cut) Covers(positions []Position) bool {
 	}
 	return true
 }
+
+// ResumedRules returns the retention rules as they would be with the suspended ones, which give way to any set since.
+func (t *Topology) ResumedRules() []RetentionRule {
+	rules := slices.Clone(t.Retention)
+	for _, old := range t.Suspended {
+		if !slices.ContainsFunc(t.Retention, func(r RetentionRule) bool { return r.Selector == old.Selector }) {
+			rules = append(rules, old)
+		}
+	}
+	if at := slices.IndexFunc(rules, func(r RetentionRule) bool { return r.Selector == "" }); at >= 0 { // it goes last
+		rest := rules[at]
+		rules = append(slices.Delete(rules, at, at+1), rest)
+	}
+	return rules
+}

@@ -32,3 +32,11 @@ func (t *Topology) Common() Version {
 	}
 	return max(common, t.InUse())
 }
+
+// SliceFormat returns the newest format of slice files that every member can read.
+func (t *Topology) SliceFormat() int {
+	if t.Has(SliceFormat2) {
+		return 2
+	}
+	return 1
+}

@@ -72,6 +72,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 		return c, n.ChangeNode(ctx, c)
 	}))
 	mux.Handle("POST "+admin.OverridePath, change(s.cfg.Log, "override", n.Override))
+	mux.Handle("POST "+admin.BackupPath, s.serveBackups(n))
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{

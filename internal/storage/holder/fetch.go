@@ -80,6 +80,11 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, 
 		defer s.repairing.Release()
 		rate = repairBytesPerSecond
 	}
+	return s.ifAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, rate) })
+}
+
+// ifAbsent runs store, with the file's ID claimed and its room set aside, unless a sound copy is here.
+func (s *Store) ifAbsent(ctx context.Context, ref *cluster.FileRef, use space.Use, store func() error) error {
 	release, err := s.claim(ctx, ref.ID)
 	if err != nil {
 		return err
@@ -93,13 +98,17 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, 
 		return err
 	}
 	defer giveBack()
+	return store()
+}
+
+func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, rate int64) error {
 	s.mu.Lock()
 	offered := s.offers[ref.ID]
 	s.mu.Unlock()
 	if offered != nil {
 		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
 	}
-	err = errors.New("no other node holds it")
+	err := errors.New("no other node holds it")
 	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue

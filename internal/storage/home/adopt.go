@@ -16,6 +16,12 @@ import (
 // seriesPerEntry keeps an entry that defines series small.
 const seriesPerEntry = 4096
 
+// Leads succeeds if this node leads the group.
+func (s *Service) Leads(group cluster.GroupID) error {
+	_, err := s.leader(group)
+	return err
+}
+
 // Files returns a group's manifest, with the files that pins keep.
 func (s *Service) Files(group cluster.GroupID) ([]state.FileInfo, error) {
 	r, err := s.leader(group)

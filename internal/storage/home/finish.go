@@ -5,8 +5,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -19,21 +17,13 @@ type finisher struct {
 	more   bool          // there may be some from before aged
 }
 
-// sliceFormat returns the newest format that every node can read.
-func sliceFormat(l *placement.Layout) int {
-	if l.Has(cluster.SliceFormat2) {
-		return 2
-	}
-	return 1
-}
-
 func (r *replica) finishingDue() bool {
 	f, now := &r.compactor.finisher, r.svc.Runtime.Now()
 	if now >= f.lookAt {
 		f.lookAt, f.aged, f.seen = now+2*r.svc.Tuning.QuietAfter, f.seen, r.state.Stats().Applied
 		f.more = r.state.UnfinishedBytes() > 0
 	}
-	return f.more && int64(now) >= r.svc.finishAt.Load() && sliceFormat(r.svc.currentLayout()) > 1
+	return f.more && int64(now) >= r.svc.finishAt.Load() && r.svc.currentLayout().SliceFormat() > 1
 }
 
 // takeRewriteTurn returns the function that ends the turn, or nil. A node's groups rewrite one at a time, and then all

@@ -57,7 +57,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 ) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
-		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints, Format: sliceFormat(l),
+		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints, Format: l.SliceFormat(),
 		Holders: func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
 	})
 	add = func(col state.Column) error {

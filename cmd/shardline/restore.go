@@ -1,0 +1,55 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/shardline/shardline/internal/model/backups"
+)
+
+type restoreCommand struct {
+	From   string   `env:"-" placeholder:"DEST" help:"The store: file:///DIR, which all nodes must share, or s3://BUCKET/PREFIX."`
+	Backup string   `env:"-" placeholder:"ID" help:"Which backup (default: the newest)."`
+	Match  []string `env:"-" sep:"none" placeholder:"SELECTOR" help:"Bring back only these series, into a live cluster, overwriting nothing."`
+	rangeFlags
+	Abandon bool `env:"-" help:"Give up a restore that is unfinished. The cluster keeps the points that it has."`
+	storeFlags
+}
+
+func (*restoreCommand) Help() string {
+	return `The cluster may have any size. A restore that was cut short goes on when it is run again.
+
+Examples:
+
+  shardline restore --from s3://backups/shardline
+  shardline restore --from file:///mnt/backups --match 'power{turbine="T7"}' --start 2026-03-01 --end 2026-03-02`
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	if (c.From == "") != c.Abandon {
+		return errors.New("give either --from or --abandon")
+	}
+	began := time.Now()
+	result, err := c.act(ctx, c.From, backups.Request{
+		Action: backups.Restore, Backup: c.Backup, Selectors: c.Match, Start: string(c.Start.Time), End: string(c.End.Time), Abandon: c.Abandon,
+	})
+	if err != nil || c.Abandon {
+		return err
+	}
+	if p := result.Points; len(c.Match) > 0 || p.Different > 0 {
+		fmt.Printf("Brought back %s. %s were there already, and %s have other values now, which stay.\n",
+			quantity(p.Restored, "point"), humanize.Comma(p.Present), humanize.Comma(p.Different))
+	}
+	if len(c.Match) > 0 {
+		return problemsOf(result, "all other points are back")
+	}
+	if err := problemsOf(result, "all other points are restored. Mend that and run this again, or keep what is there with --abandon"); err != nil {
+		return err
+	}
+	fmt.Printf("Restored backup %s: %s.\n", result.Backups[0].ID, moved(result, began))
+	return nil
+}

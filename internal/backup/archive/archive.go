@@ -1,0 +1,117 @@
+// Package archive is the format of backups in a store, and the rules by which they share it.
+//
+//	backups/ID.json                          a Catalogue; written last, so a backup with one is whole
+//	data/CLUSTER/GROUP/JOB-SEQ-CHECKSUM.slice   a slice file; JOB is 0 for unsealed points
+//	data/CLUSTER/GROUP/CHECKSUM.image           an Image: the group's series, and which points of which files count
+//	leases/KIND-ID-NONCE-COUNT               who is at work; see Lease
+//
+// Objects under data never change, and backups share them.
+package archive
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"regexp"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+const dataDir = "data"
+
+// ownKey matches what a prune may delete. Anything else in the store is left alone.
+var ownKey = regexp.MustCompile(`^(` + dataDir + `/[0-9a-f]{16}/\d+/(\d+-\d+-[0-9a-f]{16}\.slice|[0-9a-f]{16}\.image)|` +
+	store.Incoming + `/[0-9a-f]{16}\.part)$`)
+
+// GroupDir returns where the objects of one group of a cluster lie.
+func GroupDir(clusterID uint64, group cluster.GroupID) string {
+	return fmt.Sprintf("%s/%016x/%d", dataDir, clusterID, group)
+}
+
+// Blob is an object whose contents are known.
+type Blob struct {
+	Key      string
+	Size     int64
+	Checksum uint64 // xxhash
+}
+
+// SliceBlob returns the object of a slice file.
+func SliceBlob(clusterID uint64, ref *cluster.FileRef) Blob {
+	return Blob{fmt.Sprintf("%s/%d-%d-%016x.slice", GroupDir(clusterID, ref.ID.Group), ref.ID.Job, ref.ID.Seq, ref.Checksum), ref.Size, ref.Checksum}
+}
+
+// ImageBlob returns the object of a group's image.
+func ImageBlob(clusterID uint64, group cluster.GroupID, size int64, checksum uint64) Blob {
+	return Blob{fmt.Sprintf("%s/%016x.image", GroupDir(clusterID, group), checksum), size, checksum}
+}
+
+// Damage says that an object is missing or wrong.
+type Damage struct{ Key, What string }
+
+func (d *Damage) Error() string { return d.Key + " " + d.What }
+
+// IsDamage tells a Damage from a failure to reach the store.
+func IsDamage(err error) bool { return AsDamage(err) != nil }
+
+// AsDamage returns the Damage inside an error, or nil.
+func AsDamage(err error) *Damage {
+	damage, _ := errors.AsType[*Damage](err)
+	return damage
+}
+
+// Checked passes on a blob's bytes. If they are wrong it holds back the last of them, and fails with a Damage.
+func (b Blob) Checked(r io.Reader) io.Reader { return &checker{blob: b, r: r, hash: xxhash.New()} }
+
+type checker struct {
+	blob Blob
+	r    io.Reader
+	hash *xxhash.Digest
+	read int64
+}
+
+func (c *checker) Read(p []byte) (int, error) {
+	n, err := c.r.Read(p)
+	_, _ = c.hash.Write(p[:n])
+	switch c.read += int64(n); {
+	case c.read > c.blob.Size:
+		return 0, &Damage{c.blob.Key, fmt.Sprintf("has more than its %d bytes", c.blob.Size)}
+	case c.read < c.blob.Size && err == io.EOF: //nolint:errorlint // a wrapped one is a broken connection
+		return 0, &Damage{c.blob.Key, fmt.Sprintf("has %d of its %d bytes", c.read, c.blob.Size)}
+	case c.read == c.blob.Size && c.hash.Sum64() != c.blob.Checksum:
+		return 0, &Damage{c.blob.Key, fmt.Sprintf("is damaged: its checksum is %016x", c.hash.Sum64())}
+	}
+	return n, err
+}
+
+// Copy writes a blob to w, and checks it.
+func (b Blob) Copy(ctx context.Context, from store.Store, w io.Writer) error {
+	body, err := from.Get(ctx, b.Key)
+	if errors.Is(err, fs.ErrNotExist) {
+		return &Damage{b.Key, "is missing"}
+	}
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(w, b.Checked(body))
+	return err
+}
+
+// Read returns a blob's bytes, checked.
+func (b Blob) Read(ctx context.Context, from store.Store) ([]byte, error) {
+	var data bytes.Buffer
+	data.Grow(int(min(b.Size, 64<<20))) // the size is not to be trusted before the bytes have come
+	err := b.Copy(ctx, from, &data)
+	return data.Bytes(), err
+}
+
+// Put stores an object that is in memory.
+func Put(ctx context.Context, to store.Store, key string, data []byte) error {
+	return to.Put(ctx, key, int64(len(data)), bytes.NewReader(data))
+}

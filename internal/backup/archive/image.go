@@ -1,0 +1,140 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// imageMagic, which ends in the format's version, is followed by the Image in MessagePack.
+const imageMagic = "SLBI\x01"
+
+// Encode returns the image's object, and its entry in a catalogue.
+func (m *Image) Encode() ([]byte, Group) {
+	data, _ := m.MarshalMsg([]byte(imageMagic)) // no field can fail to encode
+	g := Group{ImageBytes: int64(len(data)), ImageChecksum: xxhash.Sum64(data), Series: int64(len(m.Series)), Files: int64(len(m.Files))}
+	for i := range m.Files {
+		g.Bytes += m.Files[i].Ref.Size
+	}
+	return data, g
+}
+
+// Shape is the layout of the cluster that an image is from.
+type Shape struct {
+	Group      cluster.GroupID
+	Groups     int
+	SliceNanos int64
+}
+
+// Shape returns the shape of one of the backup's images.
+func (c *Catalogue) Shape(group cluster.GroupID) Shape {
+	return Shape{group, len(c.Groups), int64(c.Slice)}
+}
+
+// ReadImage fails with a Damage if the image is missing or wrong.
+func ReadImage(ctx context.Context, from store.Store, blob Blob, shape Shape) (*Image, error) {
+	data, err := blob.Read(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	m, err := DecodeImage(data, shape)
+	if err != nil {
+		return nil, &Damage{blob.Key, "cannot be read: " + err.Error()}
+	}
+	return m, nil
+}
+
+// DecodeImage checks all that a restore puts in a group's log.
+func DecodeImage(data []byte, shape Shape) (*Image, error) {
+	body, ok := bytes.CutPrefix(data, []byte(imageMagic))
+	if !ok {
+		return nil, errors.New("it is no image, or is from a later release")
+	}
+	// Skipping first shows that every list is as long as it says, before any is given memory.
+	if _, err := msgp.Skip(body); err != nil {
+		return nil, err
+	}
+	m := new(Image)
+	if _, err := m.UnmarshalMsg(body); err != nil {
+		return nil, err
+	}
+	names := make(map[series.Series]bool, len(m.Series))
+	for i := range m.Series {
+		s := &m.Series[i]
+		if i > 0 && s.ID <= m.Series[i-1].ID || names[s.Name] || !s.sound(shape) {
+			return nil, fmt.Errorf("series %d is malformed", s.ID)
+		}
+		names[s.Name] = true
+	}
+	ids := make(map[cluster.FileID]bool, len(m.Files))
+	for i := range m.Files {
+		f := &m.Files[i]
+		if ids[f.Ref.ID] || !m.soundFile(f, shape) {
+			return nil, fmt.Errorf("file %v is malformed", f.Ref.ID)
+		}
+		ids[f.Ref.ID] = true
+	}
+	return m, nil
+}
+
+func (s *Series) sound(shape Shape) bool {
+	labels := map[string]string{}
+	for name, value := range series.Labels(s.Name.Device) {
+		labels[name] = value
+	}
+	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || cluster.HomeOf(s.Name.Device, shape.Groups) != shape.Group {
+		return false
+	}
+	for i, h := range s.Hidden {
+		if h.First > h.Last || i > 0 && h.File == s.Hidden[i-1].File && h.First <= s.Hidden[i-1].Last {
+			return false
+		}
+	}
+	return true
+}
+
+func (m *Image) soundFile(f *File, shape Shape) bool {
+	next := uint64(0)
+	for _, run := range f.Runs {
+		rest := m.SeriesOf(&run)
+		if len(rest) == 0 || uint64(run.Series) < next || run.Count == 0 || run.First > run.Last ||
+			f.Whole && (cluster.WindowOf(run.First, shape.SliceNanos) != f.Window || cluster.WindowOf(run.Last, shape.SliceNanos) != f.Window) {
+			return false
+		}
+		next = uint64(run.Series) + uint64(run.More) + 1
+	}
+	return len(f.Runs) > 0 && f.Ref.Size > 0 && f.Ref.ID.Group == shape.Group
+}
+
+// SeriesOf returns the series that share a run, or none if the image lacks any of them.
+func (m *Image) SeriesOf(run *manifest.RunInfo) []Series {
+	from, _ := slices.BinarySearchFunc(m.Series, run.Series, func(s Series, id uint32) int { return cmp.Compare(s.ID, id) })
+	rest := m.Series[from:]
+	if int(run.More) >= len(rest) || rest[0].ID != run.Series || rest[run.More].ID-run.Series != run.More {
+		return nil
+	}
+	return rest[:run.More+1]
+}
+
+// Describe says which points a file has, for an operator who has lost it.
+func (m *Image) Describe(f *File) string {
+	first, last, count := int64(math.MaxInt64), int64(math.MinInt64), 0
+	for _, run := range f.Runs {
+		first, last, count = min(first, run.First), max(last, run.Last), count+int(run.More)+1
+	}
+	format := func(t int64) string { return time.Unix(0, t).UTC().Format(time.RFC3339Nano) }
+	return fmt.Sprintf("it has points from %s to %s of %d series, such as %s", format(first), format(last), count, m.SeriesOf(&f.Runs[0])[0].Name)
+}

@@ -1,0 +1,43 @@
+package archive
+
+import (
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+//go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
+//msgp:vartuple Image Series File Group
+
+// Image is one group at one log index. Its points are those of its files' runs, less each series' expired and
+// deleted ones. An image says nothing of indexes or holders, so that of a group that has not changed is stored once.
+type Image struct {
+	Series []Series // by ID
+	Files  []File   // by window, and then by ID
+}
+
+// Series is a series that may have points.
+type Series struct {
+	ID       uint32
+	Name     series.Series
+	KeepFrom int64          // earlier points have expired
+	Hidden   manifest.Holes // these have been deleted
+}
+
+// File is a slice file, with those of its runs that have points left.
+type File struct {
+	Ref    cluster.FileRef // without holders
+	Window int64
+	Runs   []manifest.RunInfo
+	// Whole says that all its points count and lie in Window, so that a cluster can use it as it is.
+	Whole bool
+}
+
+// Group names a group's image, and says how much that lists.
+type Group struct {
+	ImageBytes    int64  `json:"image_bytes"`
+	ImageChecksum uint64 `json:"image_checksum,string"`
+	Series        int64  `json:"series"`
+	Files         int64  `json:"files"`
+	Bytes         int64  `json:"bytes"`
+}

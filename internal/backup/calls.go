@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+const (
+	// patience is how long something may keep failing. It outlasts the wait for replaced files to leave a disk.
+	patience = 90 * time.Second
+	// briefly bounds a call that moves little.
+	briefly    = 30 * time.Second
+	watchEvery = 250 * time.Millisecond
+)
+
+// isFinal reports whether trying again cannot help.
+func isFinal(err error) bool {
+	return cluster.Is(err, cluster.BadRequest) || cluster.Is(err, cluster.SnapshotExpired)
+}
+
+// notHere marks a failure that asking another node would not mend, though waiting may.
+func notHere(err error) error {
+	if err == nil || isFinal(err) || cluster.Is(err, cluster.NotLeader) {
+		return err
+	}
+	return cluster.Errorf(cluster.Overloaded, "%v", err)
+}
+
+// asLeader keeps a leader's own trouble from being taken for a change of leader.
+func asLeader[Req, Reply any](serve func(context.Context, *Req) (*Reply, error)) func(context.Context, *Req) (*Reply, error) {
+	return func(ctx context.Context, req *Req) (*Reply, error) {
+		reply, err := serve(ctx, req)
+		return reply, notHere(err)
+	}
+}
+
+// persist repeats try until it succeeds, fails for good, or has been failing for too long.
+func (s *Service) persist(ctx context.Context, try func() error) error {
+	err := try()
+	for pause, since := 100*time.Millisecond, s.Runtime.Now(); err != nil && !isFinal(err); pause = min(2*pause, 3*time.Second) {
+		if s.Runtime.Now()-since > patience || sched.Sleep(ctx, s.Runtime, pause) != nil {
+			break
+		}
+		s.Log.Debug("a step of a backup or restore is tried again", "error", err)
+		err = try()
+	}
+	return notHere(err)
+}
+
+// persistBriefly is persist for work that should end soon.
+func (s *Service) persistBriefly(ctx context.Context, try func(context.Context) error) error {
+	return s.persist(ctx, func() error {
+		limited, cancel := s.Runtime.WithTimeout(ctx, briefly)
+		defer cancel()
+		return try(limited)
+	})
+}
+
+// call waits for as long as the node lives, since moving a file may take any time.
+func call[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
+	node cluster.NodeID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
+) (*Reply, error) {
+	watched, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if since := s.Runtime.Now(); node != s.Net.Self() {
+		s.Runtime.Go(func() {
+			for sched.Sleep(watched, s.Runtime, watchEvery) == nil && s.Peers.Await(node, since) != liveness.Down {
+			}
+			cancel()
+		})
+	}
+	reply, err := method.Call(watched, s.Net, node, req)
+	if err != nil && watched.Err() != nil && ctx.Err() == nil {
+		return nil, cluster.Errorf(cluster.Unavailable, "%s does not answer", s.Control.Topology().Node(node).Name)
+	}
+	return reply, err
+}
+
+// callLeader runs a method on a group's leader, whoever that becomes. It must be safe to repeat.
+func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
+	group cluster.GroupID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
+) (reply *Reply, _ error) {
+	err := s.persist(ctx, func() (err error) {
+		tries := 0
+		reply, err = route.ToLeader(ctx, s.Control.Router(), group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
+			reply, err := call(ctx, s, leader, method, req)
+			if tries++; err != nil && tries > 2*cluster.Copies && ctx.Err() == nil && !isFinal(err) { // persist judges how long to search
+				return nil, cluster.Errorf(cluster.Overloaded, "no leader answers: %v", err)
+			}
+			return reply, err
+		})
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", route.Name(group), err)
+	}
+	return reply, nil
+}
+
+// each runs f for every index at once, and stops the action at the first failure.
+func (a *action) each(n int, f func(i int) error) error {
+	return sched.Each(a.Runtime, n, n, func(i int) error {
+		err := f(i)
+		if err != nil {
+			a.stop(err)
+		}
+		return err
+	})
+}
+
+// checkNodes fails if a node cannot use the store. One that does not answer is checked when it is first given work.
+func (a *action) checkNodes(ctx context.Context) error {
+	ctx, cancel := a.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	nodes := a.Control.Topology().Nodes
+	return a.each(len(nodes), func(i int) error {
+		if nodes[i].State == cluster.Removed || nodes[i].State == cluster.Dead {
+			return nil
+		}
+		if _, err := call(ctx, a.Service, nodes[i].ID, checkMethod, &a.ticket); isFinal(err) {
+			return err
+		}
+		return nil
+	})
+}
+
+// transferLimit bounds the move of one file, for the case that the store stalls.
+func transferLimit(size, busyRate int64) time.Duration {
+	slowest := max(min(256<<10, busyRate/(4*streams)), 1)
+	return time.Minute + time.Duration(size/slowest)*time.Second
+}

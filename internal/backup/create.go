@@ -1,0 +1,128 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// create adds a backup to the store.
+func (a *action) create(ctx context.Context) error {
+	a.begin("starting")
+	id, lease, err := a.claimStore(ctx)
+	if lease != nil {
+		defer lease.Release()
+	}
+	if err != nil {
+		return err
+	}
+	var cut cluster.Cut
+	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+		cut, err = a.Control.ReadCut(ctx)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	t := a.Control.Topology()
+	if t.Restore.Unfinished {
+		return cluster.Errorf(cluster.BadRequest, "the cluster has only part of backup %s: finish or abandon that restore first", t.Restore.Backup)
+	}
+	a.Runtime.Go(func() { a.stop(a.Home.KeepHolding(ctx, cut, true)) })
+	c := &archive.Catalogue{
+		ID: id, ClusterID: t.ClusterID, Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
+	}
+	for _, rule := range t.ResumedRules() {
+		c.Retention = append(c.Retention, archive.Rule(rule))
+	}
+	a.begin("uploading")
+	if err := (&uploads{action: a, cut: cut, entries: c.Groups, stored: map[cluster.FileID]bool{}}).run(ctx); err != nil {
+		return err
+	}
+	c.Version = a.Control.Topology().InUse()
+	return a.publish(ctx, c, lease)
+}
+
+// claimStore returns once all nodes can use the store, and no prune will delete what they find there.
+func (a *action) claimStore(ctx context.Context) (id string, lease *archive.Lease, _ error) {
+	limited, cancel := a.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	earlier, err := archive.IDs(limited, a.store)
+	if err == nil && a.req.Attempt != "" {
+		err = archive.Evict(limited, a.store, a.req.Attempt)
+	}
+	if err != nil {
+		return "", nil, notHere(err)
+	}
+	id = archive.NewID(a.Runtime.Wall(), a.Runtime.Rand(), earlier)
+	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = id })
+	err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+		lease, err = archive.TakeLease(ctx, a.store, a.Runtime, archive.Use, id)
+		return err
+	})
+	if err != nil {
+		return "", lease, err
+	}
+	a.Runtime.Go(func() { a.stop(lease.Keep(ctx)) })
+	a.ticket.Witness, a.ticket.ClusterID = lease.Name(), a.Control.Topology().ClusterID
+	err = a.checkNodes(ctx)
+	for sweeping := true; sweeping && err == nil; {
+		err = a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+			sweeping, err = lease.Rivals(ctx, archive.Sweep)
+			return err
+		})
+		if sweeping && err == nil {
+			a.begin("waiting for a prune")
+			err = sched.Sleep(ctx, a.Runtime, time.Second)
+		}
+	}
+	return id, lease, err
+}
+
+// publish stores the catalogue, and leaves it only if no sweep can have run since the backup began.
+func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archive.Lease) error {
+	data, err := c.Encode()
+	if err != nil {
+		return err
+	}
+	key := archive.CatalogueKey(c.ID)
+	renew := func() error {
+		var lost error
+		err := a.persistBriefly(ctx, func(ctx context.Context) error {
+			if lost = lease.Renew(ctx); archive.Lost(lost) {
+				return nil
+			}
+			return lost
+		})
+		return cmp.Or(err, lost)
+	}
+	if err := renew(); err != nil {
+		return err
+	}
+	err = a.persistBriefly(ctx, func(ctx context.Context) error { return archive.Put(ctx, a.store, key, data) })
+	if err == nil {
+		err = renew()
+	}
+	if err != nil {
+		limited, cancel := a.Runtime.WithTimeout(context.WithoutCancel(ctx), briefly)
+		defer cancel()
+		return errors.Join(err, a.store.Delete(limited, key))
+	}
+	a.update(func(_ *backups.Progress, r *backups.Result) { r.Backups = append(r.Backups, c.Summary()) })
+	limited, cancel := a.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	err = a.Control.Edit(limited, func(t *cluster.Topology) error {
+		t.LastBackup = c.Taken.Unix()
+		return nil
+	})
+	if err != nil {
+		a.note("The backup is whole, but the cluster's metrics do not show it: %v", err)
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+const (
+	// seriesPerRead keeps a read from holding up its group's writes.
+	seriesPerRead = 256
+	// loosePoints is how many unsealed points go in one object.
+	loosePoints = 1 << 20
+)
+
+// serveDescribe stores a group's image and unsealed points, and returns its files that the store lacks.
+func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*describeReply, error) {
+	to, err := s.storeOf(ctx, &req.Ticket)
+	if err == nil {
+		err = s.describing.Acquire(ctx, s.Runtime)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer s.describing.Release()
+	if err := s.Home.Leads(req.Group); err != nil { // only the leader is sure to catch up soon
+		return nil, err
+	}
+	listed, err := to.List(ctx, archive.GroupDir(req.Ticket.ClusterID, req.Group))
+	if err != nil {
+		return nil, err
+	}
+	d := &describer{Service: s, req: req, to: to, sizes: map[string]int64{}, files: map[cluster.FileID]*archive.File{}}
+	for _, o := range listed {
+		d.sizes[o.Key] = o.Size
+	}
+	if err := d.readSeries(ctx); err != nil {
+		return nil, err
+	}
+	if err := d.listFiles(); err != nil {
+		return nil, err
+	}
+	var data []byte
+	data, d.reply.Entry = d.image.Encode()
+	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, d.reply.Entry.ImageBytes, d.reply.Entry.ImageChecksum)
+	return &d.reply, d.put(ctx, blob, data)
+}
+
+// describer makes the image of one group.
+type describer struct {
+	*Service
+	req   *describeRequest
+	to    store.Store
+	sizes map[string]int64 // of the objects that the store has
+	files map[cluster.FileID]*archive.File
+	image archive.Image
+	reply describeReply
+
+	loose       *slice.Builder // nil while it has no points
+	looseRuns   []manifest.RunInfo
+	loosePoints int
+}
+
+func (d *describer) has(blob archive.Blob) bool {
+	return !d.req.Recheck && d.sizes[blob.Key] == blob.Size
+}
+
+func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) error {
+	if d.has(blob) {
+		return nil
+	}
+	ctx, cancel := d.Runtime.WithTimeout(ctx, transferLimit(blob.Size, d.req.Ticket.BusyRate))
+	defer cancel()
+	d.reply.Uploaded.Files++
+	d.reply.Uploaded.Bytes += blob.Size
+	return archive.Put(ctx, d.to, blob.Key, data)
+}
+
+func (d *describer) readSeries(ctx context.Context) error {
+	sel := home.Selection{Selectors: []series.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true}
+	all, err := d.Home.Read(ctx, d.req.Group, d.req.Index, &sel)
+	if err != nil {
+		return err
+	}
+	for some := range slices.Chunk(all.Views, seriesPerRead) {
+		began := d.Runtime.Now()
+		sel = home.Selection{First: sel.First, Last: sel.Last, Layout: all.Layout}
+		for i := range some {
+			sel.IDs = append(sel.IDs, some[i].ID)
+		}
+		reading, err := d.Home.Read(ctx, d.req.Group, d.req.Index, &sel)
+		if err != nil {
+			return err
+		}
+		for i := range reading.Views {
+			d.add(&reading.Views[i])
+		}
+		if err := d.pacer.yield(ctx, 0, d.req.Ticket.BusyRate, d.Runtime.Now()-began); err != nil {
+			return err
+		}
+		if d.loosePoints >= loosePoints {
+			if err := d.flushLoose(ctx); err != nil {
+				return err
+			}
+		}
+	}
+	return d.flushLoose(ctx)
+}
+
+func (d *describer) add(view *home.View) {
+	kept := archive.Series{ID: view.ID, Name: view.Series, KeepFrom: math.MinInt64, Hidden: view.Hidden}
+	for _, run := range view.Runs {
+		f := d.files[run.File.ID]
+		if f == nil {
+			f = &archive.File{Ref: *run.File, Whole: true}
+			d.files[run.File.ID] = f
+		}
+		f.Runs = append(f.Runs, manifest.RunInfo{Series: view.ID, Count: uint32(run.Count), First: run.First, Last: run.Last})
+		f.Whole = f.Whole && run.First >= view.First && view.Hidden.In(run.File.ID) == nil
+		if run.First < view.First {
+			kept.KeepFrom = view.First
+		}
+	}
+	if n := len(view.T); n > 0 {
+		if d.loose == nil {
+			d.loose = &slice.Builder{Version: d.Control.Topology().SliceFormat()}
+		}
+		d.loose.Add(view.ID, view.T, view.V)
+		d.looseRuns = append(d.looseRuns, manifest.RunInfo{Series: view.ID, Count: uint32(n), First: view.T[0], Last: view.T[n-1]})
+		d.loosePoints += n
+	}
+	d.image.Series = append(d.image.Series, kept)
+}
+
+// flushLoose stores the unsealed points so far as a slice file that belongs to no job and no window.
+func (d *describer) flushLoose(ctx context.Context) error {
+	if d.loose == nil {
+		return nil
+	}
+	data := d.loose.Finish()
+	id := cluster.FileID{Group: d.req.Group, Seq: uint32(len(d.image.Files))}
+	f := archive.File{Ref: cluster.FileRef{ID: id, Size: int64(len(data)), Checksum: xxhash.Sum64(data)}, Runs: manifest.JoinRuns(d.looseRuns)}
+	d.image.Files, d.loose, d.looseRuns, d.loosePoints = append(d.image.Files, f), nil, nil, 0
+	return d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref), data)
+}
+
+// listFiles adds the sealed files to the image.
+func (d *describer) listFiles() error {
+	infos, err := d.Home.Files(d.req.Group)
+	if err != nil {
+		return err
+	}
+	for _, info := range infos {
+		f := d.files[info.Ref.ID]
+		if f == nil {
+			continue
+		}
+		delete(d.files, info.Ref.ID)
+		var points int64
+		for _, run := range f.Runs {
+			points += int64(run.Count)
+		}
+		f.Ref.Holders, f.Window, f.Runs, f.Whole = nil, info.Window, manifest.JoinRuns(f.Runs), f.Whole && points == info.Points
+		d.image.Files = append(d.image.Files, *f)
+		if !d.has(archive.SliceBlob(d.req.Ticket.ClusterID, info.Ref)) {
+			d.reply.Missing = append(d.reply.Missing, *info.Ref)
+		}
+	}
+	if len(d.files) > 0 {
+		return fmt.Errorf("%d files of the snapshot have just left the manifest", len(d.files))
+	}
+	slices.SortFunc(d.image.Files, func(a, b archive.File) int {
+		return cmp.Or(cmp.Compare(a.Window, b.Window), cluster.CompareFileIDs(a.Ref.ID, b.Ref.ID))
+	})
+	return nil
+}

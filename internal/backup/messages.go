@@ -1,0 +1,84 @@
+package backup
+
+import (
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple ticket describeRequest describeReply uploadRequest tally stepRequest stepReply loadRequest loadReply
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+var (
+	checkMethod    = rpc.NewMethod[ticket, rpc.Empty]("backup.Check")
+	describeMethod = rpc.NewMethod[describeRequest, describeReply]("backup.Describe")
+	uploadMethod   = rpc.NewMethod[uploadRequest, tally]("backup.Upload")
+	prepareMethod  = rpc.NewMethod[stepRequest, rpc.Empty]("backup.Prepare")
+	stepMethod     = rpc.NewMethod[stepRequest, stepReply]("backup.Step")
+	loadMethod     = rpc.NewMethod[loadRequest, loadReply]("backup.Load")
+)
+
+// ticket lets a node join in an action.
+type ticket struct {
+	Store     backups.Location
+	Witness   string // begins a key that the node must see in the store
+	ClusterID uint64 // that the objects are from
+	BusyRate  int64
+}
+
+// tally counts files that were moved.
+type tally struct{ Files, Bytes int64 }
+
+type describeRequest struct {
+	Ticket  ticket
+	Group   cluster.GroupID
+	Index   uint64
+	Recheck bool
+}
+
+type describeReply struct {
+	Entry    archive.Group
+	Uploaded tally
+	Missing  []cluster.FileRef // from the store
+}
+
+type uploadRequest struct {
+	Ticket  ticket
+	File    cluster.FileRef
+	Recheck bool
+}
+
+// stepRequest asks for a step of restoring or verifying one image. Step 0 only makes the plan.
+type stepRequest struct {
+	Ticket     ticket
+	Leader     cluster.GroupID // whose leader does it
+	Group      cluster.GroupID // in the backup, like the next three
+	Groups     int
+	SliceNanos int64
+	Entry      archive.Group
+	Step       uint32
+
+	Verify      bool
+	Run         uint64   // of a restore that may adopt files, or zero
+	Selectors   []string // none is all
+	First, Last int64
+}
+
+type stepReply struct {
+	Steps      uint32
+	TotalBytes int64
+	Done       tally
+	Points     backups.Points
+	Problems   []string
+}
+
+type loadRequest struct {
+	Ticket ticket
+	Source cluster.FileRef // in the backup
+	File   cluster.FileRef // its Holders are the nodes to pull from, or none for the store
+}
+
+type loadReply struct{ Damage string }

@@ -1,0 +1,251 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"sync/atomic"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+func (a *action) restore(ctx context.Context) error {
+	steps, err := a.selection()
+	if err != nil {
+		return err
+	}
+	c, release, err := a.openBackup(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	if len(steps.Selectors) > 0 {
+		return a.restorePoints(ctx, c, steps)
+	}
+	return a.restoreAll(ctx, c, steps)
+}
+
+// selection checks which points the request asks for.
+func (a *action) selection() (steps stepRequest, err error) {
+	req, now := a.req, a.Runtime.Wall()
+	steps = stepRequest{Selectors: req.Selectors, First: math.MinInt64, Last: math.MaxInt64}
+	if len(req.Selectors) == 0 && req.Start+req.End != "" {
+		return steps, cluster.Errorf(cluster.BadRequest, "a range needs a selector")
+	}
+	if _, err := parseSelectors(req.Selectors); err != nil {
+		return steps, err
+	}
+	if req.Start != "" {
+		if steps.First, err = chart.ParseTime(req.Start, now); err != nil {
+			return steps, cluster.Errorf(cluster.BadRequest, "start: %v", err)
+		}
+	}
+	if req.End == "" {
+		return steps, nil
+	}
+	end, err := chart.ParseTime(req.End, now)
+	if err != nil {
+		return steps, cluster.Errorf(cluster.BadRequest, "end: %v", err)
+	}
+	if end <= steps.First {
+		return steps, cluster.Errorf(cluster.BadRequest, "end: it must be after start")
+	}
+	steps.Last = end - 1
+	return steps, nil
+}
+
+func parseSelectors(texts []string) ([]series.Selector, error) {
+	const most = 100
+	if len(texts) > most {
+		return nil, cluster.Errorf(cluster.BadRequest, "series: there may be %d selectors", most)
+	}
+	selectors := make([]series.Selector, len(texts))
+	for i, text := range texts {
+		var err error
+		if selectors[i], err = series.ParseSelector(text); err != nil {
+			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+		}
+	}
+	return selectors, nil
+}
+
+// restorePoints runs a restore's steps, and judges what became of the points that they wrote.
+func (a *action) restorePoints(ctx context.Context, c *archive.Catalogue, steps stepRequest) error {
+	if err := a.runSteps(ctx, "restoring", c, steps); err != nil {
+		return err
+	}
+	if n := a.result.Points.TooOld; n > 0 {
+		a.result.AddProblems(fmt.Sprintf("%d points are older than the retention rules allow", n))
+	}
+	if n := a.result.Points.NoRoom; n > 0 {
+		a.result.AddProblems(fmt.Sprintf("the index has no room for %d points: raise --memory or add nodes", n))
+	}
+	return nil
+}
+
+func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps stepRequest) error {
+	var run cluster.Restore
+	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+		run, err = a.claimCluster(ctx, c)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = strconv.FormatUint(run.Run, 10) })
+	t := a.Control.Topology()
+	if len(t.Suspended) > 0 {
+		a.note("Retention is suspended, or old points would expire at once. `shardline admin retention` shows the rules, and --resume applies them.")
+	}
+	if !run.Unfinished { // the node that was asked first got this far
+		return nil
+	}
+	switch {
+	case len(t.Groups) != len(c.Groups):
+		a.note("The backup has %d groups and the cluster %d, so every point was written anew. With --groups %[1]d, a cluster copies whole files, which is faster.",
+			len(c.Groups), len(t.Groups))
+	case t.Has(c.Version) && t.SliceNanos == int64(c.Slice):
+		steps.Run = run.Run
+	}
+	err = a.each(len(t.Groups), func(g int) error {
+		_, err := callLeader(ctx, a.Service, cluster.GroupID(g), prepareMethod, &stepRequest{Leader: cluster.GroupID(g)})
+		return err
+	})
+	if err == nil {
+		err = a.restorePoints(ctx, c, steps)
+	}
+	if err != nil || a.result.ProblemCount > 0 {
+		return err
+	}
+	return a.endRestore(ctx, run.Run)
+}
+
+func (s *Service) servePrepare(ctx context.Context, req *stepRequest) (*rpc.Empty, error) {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, briefly)
+	defer cancel()
+	return &rpc.Empty{}, s.Home.AwaitNoRules(ctx, req.Leader)
+}
+
+// claimCluster gives an empty cluster the backup's settings, or finds that a restore of it has begun there.
+func (a *action) claimCluster(ctx context.Context, c *archive.Catalogue) (cluster.Restore, error) {
+	if _, err := a.Control.ReadCut(ctx); err != nil {
+		return cluster.Restore{}, err
+	}
+	before := a.Control.Topology().Restore
+	begun := func(r cluster.Restore) bool {
+		return r.Backup == c.ID && (r.Unfinished || a.req.Attempt == strconv.FormatUint(r.Run, 10))
+	}
+	if begun(before) {
+		return before, nil
+	}
+	if before.Unfinished {
+		return before, cluster.Errorf(cluster.BadRequest,
+			"the restore of backup %[1]s into this cluster is unfinished: go on with --backup %[1]s, or give it up with --abandon", before.Backup)
+	}
+	switch has, err := a.HasPoints(ctx); {
+	case err != nil:
+		return before, err
+	case has:
+		return before, cluster.Errorf(cluster.BadRequest, "the cluster is not empty. To bring points back into a live cluster, name them with --match")
+	}
+	slice, err := a.chooseSlice(ctx, c)
+	if err != nil {
+		return before, err
+	}
+	err = a.Control.Edit(ctx, func(t *cluster.Topology) error {
+		if t.Restore == before {
+			t.Restore = cluster.Restore{Backup: c.ID, Run: t.Version, Unfinished: true}
+			t.SliceNanos, t.Suspended = slice, nil
+			for _, rule := range c.Retention {
+				t.Suspended = append(t.Suspended, cluster.RetentionRule(rule))
+			}
+			t.Suspended, t.Retention = t.ResumedRules(), nil
+		}
+		return nil
+	})
+	run := a.Control.Topology().Restore
+	if err == nil && !begun(run) {
+		err = fmt.Errorf("another restore, of backup %s, has just begun", run.Backup)
+	}
+	return run, err
+}
+
+// chooseSlice takes the backup's length of a window, unless the cluster still has files of deleted points in its own.
+func (a *action) chooseSlice(ctx context.Context, c *archive.Catalogue) (int64, error) {
+	t := a.Control.Topology()
+	var used atomic.Bool
+	err := sched.Each(a.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
+		summary, err := a.Home.Summary(ctx, cluster.GroupID(g))
+		if err == nil && summary.Series > 0 {
+			used.Store(true)
+		}
+		return err
+	})
+	if used.Load() {
+		return t.SliceNanos, err
+	}
+	return int64(c.Slice), err
+}
+
+func (a *action) endRestore(ctx context.Context, run uint64) error {
+	return a.persistBriefly(ctx, func(ctx context.Context) error {
+		return a.Control.Edit(ctx, func(t *cluster.Topology) error {
+			t.Restore.Unfinished = t.Restore.Unfinished && t.Restore.Run != run
+			return nil
+		})
+	})
+}
+
+// abandon leaves the cluster with what it has.
+func (a *action) abandon(ctx context.Context) error {
+	if _, err := a.Control.ReadCut(ctx); err != nil {
+		return err
+	}
+	run := a.Control.Topology().Restore
+	if !run.Unfinished {
+		return cluster.Errorf(cluster.BadRequest, "no restore is unfinished")
+	}
+	a.note("The restore of backup %s is given up. The cluster keeps the points that it has.", run.Backup)
+	return a.Control.Edit(ctx, func(t *cluster.Topology) error {
+		if t.Restore == run {
+			t.Restore = cluster.Restore{}
+		}
+		return nil
+	})
+}
+
+// runSteps takes all groups of a backup through their steps at once.
+func (a *action) runSteps(ctx context.Context, phase string, c *archive.Catalogue, common stepRequest) error {
+	a.begin(phase)
+	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
+	leaders := len(a.Control.Topology().Groups)
+	err := a.each(len(c.Groups), func(g int) error {
+		req := common
+		req.Leader, req.Group, req.Entry = cluster.GroupID(g%leaders), cluster.GroupID(g), c.Groups[g]
+		for ; ; req.Step++ {
+			reply, err := callLeader(ctx, a.Service, req.Leader, stepMethod, &req)
+			if err != nil {
+				return err
+			}
+			a.update(func(p *backups.Progress, r *backups.Result) {
+				p.Total, p.Done = p.Total+reply.TotalBytes, p.Done+reply.Done.Bytes
+				r.Files, r.Bytes = r.Files+reply.Done.Files, r.Bytes+reply.Done.Bytes
+				r.Points.Add(reply.Points)
+				r.AddProblems(reply.Problems...)
+			})
+			if req.Step >= reply.Steps {
+				return nil
+			}
+		}
+	})
+	slices.Sort(a.result.Problems)
+	return err
+}

@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"io"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+const (
+	// writePoints is large enough that the parts of a write go straight into files.
+	writePoints  = 1 << 20
+	decodePoints = 64 << 10
+)
+
+// rewrite writes a file's points as a client would, so that it overwrites nothing and suits any cluster.
+func (st *step) rewrite(ctx context.Context, _ int, f *archive.File) error {
+	if err := st.rewriting.Acquire(ctx, st.Runtime); err != nil {
+		return err
+	}
+	defer st.rewriting.Release()
+	data, release, err := st.Spool.hold(st.Runtime.Rand(), f.Ref.Size, func(w io.Writer) error {
+		return st.download(ctx, &st.req.Ticket, st.blobOf(f), w)
+	})
+	if err != nil {
+		return err
+	}
+	defer release()
+	w := &rewriter{step: st, source: f}
+	if w.file, err = slice.Open(data); err != nil {
+		return w.unreadable(err)
+	}
+	for i := range f.Runs {
+		for _, one := range st.plan.image.SeriesOf(&f.Runs[i]) {
+			if err := w.add(ctx, &one); err != nil {
+				return err
+			}
+		}
+	}
+	return w.flush(ctx)
+}
+
+type rewriter struct {
+	*step
+	source  *archive.File
+	file    *slice.File
+	part    sample.Part
+	t       []int64
+	v       []float64
+	builder batch.Builder
+}
+
+func (w *rewriter) unreadable(err error) error {
+	return &archive.Damage{Key: w.blobOf(w.source).Key, What: "cannot be read: " + err.Error()}
+}
+
+func (w *rewriter) add(ctx context.Context, one *archive.Series) error {
+	first := max(w.req.First, one.KeepFrom)
+	if first > w.req.Last || !w.plan.wants(one.Name) {
+		return nil
+	}
+	run, err := w.file.Run(one.ID)
+	if err != nil {
+		return w.unreadable(err)
+	}
+	w.part.ResetCut([]slice.Run{run}, []manifest.Holes{one.Hidden.In(w.source.Ref.ID)}, nil, nil, first, w.req.Last)
+	for i := 0; i < w.part.Len(); i += decodePoints {
+		w.t, w.v = w.part.AppendPoints(w.t[:0], w.v[:0], i, min(i+decodePoints, w.part.Len()))
+		if w.part.Err() != nil {
+			break
+		}
+		w.builder.AddColumn(one.Name.Device, one.Name.Name, w.t, w.v, 0)
+		if w.builder.Points() < writePoints {
+			continue
+		}
+		if err := w.flush(ctx); err != nil {
+			return err
+		}
+	}
+	if err := w.part.Err(); err != nil {
+		return w.unreadable(err)
+	}
+	return nil
+}
+
+func (w *rewriter) flush(ctx context.Context) error {
+	if w.builder.Points() == 0 {
+		return nil
+	}
+	began, points := w.Runtime.Now(), backups.Points{Restored: int64(w.builder.Points())}
+	parts := w.builder.Split(len(w.Control.Topology().Groups))
+	w.builder.Reset()
+	var outcomes []batch.Outcome
+	err := w.persist(ctx, func() (err error) {
+		began = w.Runtime.Now()
+		outcomes, err = w.Write(ctx, parts)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for _, o := range outcomes {
+		points.Add(backups.Points{
+			Present: int64(o.Replays), Different: int64(len(o.Conflicts)), TooOld: int64(len(o.TooOld)), NoRoom: int64(len(o.NoRoom)),
+		})
+	}
+	points.Restored -= points.Present + points.Different + points.TooOld + points.NoRoom
+	w.mu.Lock()
+	w.reply.Points.Add(points)
+	w.mu.Unlock()
+	return w.pacer.yield(ctx, 0, w.req.Ticket.BusyRate, w.Runtime.Now()-began)
+}

@@ -1,0 +1,212 @@
+// Package backup makes, checks, prunes and restores backups of a whole cluster.
+//
+// The node that is asked runs an action, and remembers nothing: if it fails, another can be asked, and finds in the
+// store or in the groups what has been done. Group leaders describe and restore their groups, and files move between
+// the store and the nodes that hold them.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+// Config is what a Service runs on.
+type Config struct {
+	Runtime sched.Runtime
+	Net     rpc.Network
+	Peers   *liveness.Table
+	Control *control.Client
+	Home    *home.Service
+	Files   *holder.Store
+	Spool   Spool
+	Log     *slog.Logger
+	Metrics prometheus.Registerer
+
+	Open      func(backups.Location) (store.Store, error)
+	Write     func(context.Context, []batch.Part) ([]batch.Outcome, error)
+	HasPoints func(context.Context) (bool, error)
+	Busy      func() bool // whether queries are at work on this node now
+}
+
+// streams is how many files a node moves at once in each direction. It takes several to keep a disk or a link busy.
+const streams = 8
+
+// Service is one node's part in backups.
+type Service struct {
+	Config
+	pacer pacer
+	// These bound the memory and the bandwidth that all actions together take.
+	describing, uploading, downloading, accepting, pulling, rewriting sched.Semaphore
+
+	sentBytes, readBytes prometheus.Counter
+
+	mu     sync.Mutex
+	stores map[ticket]store.Store
+	plans  map[string]*plan
+}
+
+// New returns a Service that answers other nodes.
+func New(cfg Config) *Service {
+	s := &Service{
+		Config: cfg, pacer: pacer{rt: cfg.Runtime, busy: cfg.Busy},
+		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(streams),
+		downloading: sched.NewSemaphore(streams), accepting: sched.NewSemaphore(streams), pulling: sched.NewSemaphore(streams),
+		rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
+		stores:    map[ticket]store.Store{}, plans: map[string]*plan{},
+	}
+	cfg.Spool.clear()
+	s.registerMetrics()
+	checkMethod.Handle(cfg.Net, func(ctx context.Context, t *ticket) (*rpc.Empty, error) {
+		_, err := s.storeOf(ctx, t)
+		return &rpc.Empty{}, err
+	})
+	describeMethod.Handle(cfg.Net, asLeader(s.serveDescribe))
+	prepareMethod.Handle(cfg.Net, asLeader(s.servePrepare))
+	stepMethod.Handle(cfg.Net, asLeader(s.serveStep))
+	uploadMethod.Handle(cfg.Net, s.serveUpload)
+	loadMethod.Handle(cfg.Net, s.serveLoad)
+	return s
+}
+
+func (s *Service) registerMetrics() {
+	with := promauto.With(s.Metrics)
+	s.sentBytes = with.NewCounter(prometheus.CounterOpts{
+		Name: "shardline_backup_sent_bytes_total", Help: "Bytes of slice files that this node has put in stores of backups.",
+	})
+	s.readBytes = with.NewCounter(prometheus.CounterOpts{
+		Name: "shardline_backup_read_bytes_total", Help: "Bytes of slice files that this node has read from stores of backups.",
+	})
+	gauge := func(name, help string, of func(*cluster.Topology) int64) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(s.Control.Topology())) })
+	}
+	gauge("shardline_backup_last_success_timestamp_seconds", "When the cluster's latest whole backup took its snapshot, or 0.",
+		func(t *cluster.Topology) int64 { return t.LastBackup })
+	gauge("shardline_retention_suspended_rules", "Retention rules that a restore has left suspended.",
+		func(t *cluster.Topology) int64 { return int64(len(t.Suspended)) })
+	gauge("shardline_restore_unfinished", "1 while the cluster has only part of a backup.", func(t *cluster.Topology) int64 {
+		if t.Restore.Unfinished {
+			return 1
+		}
+		return 0
+	})
+}
+
+// storeOf opens a ticket's store, and the first time makes sure that it is the one that the other nodes use.
+func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
+	s.mu.Lock()
+	opened := s.stores[*t]
+	s.mu.Unlock()
+	if opened != nil {
+		return opened, nil
+	}
+	opened, err := s.Open(t.Store)
+	if err != nil {
+		return nil, err
+	}
+	name := s.Control.Topology().Node(s.Net.Self()).Name
+	switch shared, err := archive.Sees(ctx, opened, t.Witness); {
+	case err != nil:
+		return nil, fmt.Errorf("%s: %w", name, err)
+	case !shared:
+		return nil, cluster.Errorf(cluster.BadRequest, "%s does not share %s with the other nodes: it must be the same place on all of them", name, t.Store)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	const mostActions = 16
+	if len(s.stores) >= mostActions {
+		clear(s.stores)
+	}
+	s.stores[*t] = opened
+	return opened, nil
+}
+
+// Do runs an action to its end, or until ctx ends, and calls report as it goes. If it fails with
+// cluster.Unavailable, another node may succeed.
+func (s *Service) Do(ctx context.Context, req *backups.Request, report func(backups.Progress)) (*backups.Result, error) {
+	if req.BusyRate < 0 {
+		return nil, cluster.Errorf(cluster.BadRequest, "busy_rate is negative")
+	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	a := &action{Service: s, req: req, stop: stop, report: report, result: backups.Result{Backups: []backups.Summary{}}}
+	a.ticket = ticket{Store: req.Store, BusyRate: cmp.Or(req.BusyRate, backups.DefaultBusyRate)}
+	run := map[backups.Action]func(context.Context) error{
+		backups.Create: a.create, backups.List: a.list, backups.Verify: a.verify, backups.Prune: a.prune, backups.Restore: a.restore,
+	}[req.Action]
+	var err error
+	switch {
+	case run == nil:
+		return nil, cluster.Errorf(cluster.BadRequest, "action is %.40q, want create, list, verify, prune or restore", req.Action)
+	case req.Action == backups.Restore && req.Abandon:
+		run = a.abandon
+	default:
+		if a.store, err = s.Open(req.Store); err != nil {
+			return nil, err
+		}
+	}
+	s.Runtime.Go(func() { a.stopWhenCutOff(ctx) })
+	if err := run(ctx); err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	return &a.result, nil
+}
+
+// action is one request, on the node that runs it.
+type action struct {
+	*Service
+	req    *backups.Request
+	store  store.Store
+	ticket ticket
+	stop   context.CancelCauseFunc // fails the action
+	report func(backups.Progress)
+
+	mu       sync.Mutex
+	progress backups.Progress
+	result   backups.Result
+}
+
+// update changes the progress or the result.
+func (a *action) update(change func(*backups.Progress, *backups.Result)) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	change(&a.progress, &a.result)
+	a.report(a.progress)
+}
+
+func (a *action) begin(phase string) {
+	a.update(func(p *backups.Progress, _ *backups.Result) { p.Phase, p.Done, p.Total = phase, 0, 0 })
+}
+
+func (a *action) note(format string, args ...any) {
+	a.update(func(_ *backups.Progress, r *backups.Result) { r.Notes = append(r.Notes, fmt.Sprintf(format, args...)) })
+}
+
+func (a *action) stopWhenCutOff(ctx context.Context) {
+	for missed := 0; sched.Sleep(ctx, a.Runtime, time.Second) == nil; {
+		if missed++; a.Control.InContact() {
+			missed = 0
+		}
+		if missed > 5 {
+			a.stop(cluster.Errorf(cluster.Unavailable, "this node has lost touch with the control group"))
+		}
+	}
+}

@@ -1,0 +1,53 @@
+package backups
+
+import (
+	"cmp"
+	"log/slog"
+)
+
+//go:generate go tool msgp -file location.go -o location_gen.go -io=false -tests=false
+//msgp:vartuple Location Points
+
+// Location is a directory or a place in an S3 store. It prints without its credentials.
+type Location struct {
+	URL      string `json:"url"` // file:///DIR or s3://BUCKET/PREFIX
+	Endpoint string `json:"endpoint,omitempty"`
+	Region   string `json:"region,omitempty"`
+
+	KeyID  string `json:"access_key_id,omitempty"`
+	Secret string `json:"secret_access_key,omitempty"`
+	Token  string `json:"session_token,omitempty"`
+}
+
+func (l Location) String() string { return l.URL }
+
+// LogValue implements slog.LogValuer.
+func (l Location) LogValue() slog.Value { return slog.StringValue(l.URL) }
+
+// WithEnvironment fills in what an S3 location lacks from the variables that AWS's own tools read.
+func (l Location) WithEnvironment(getenv func(string) string) Location {
+	l.Endpoint = cmp.Or(l.Endpoint, getenv("AWS_ENDPOINT_URL_S3"), getenv("AWS_ENDPOINT_URL"))
+	l.Region = cmp.Or(l.Region, getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION"))
+	if l.KeyID == "" {
+		l.KeyID, l.Secret, l.Token = getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY"), getenv("AWS_SESSION_TOKEN")
+	}
+	return l
+}
+
+// Points counts what became of the points that a restore wrote.
+type Points struct {
+	Restored  int64 `json:"restored"`
+	Present   int64 `json:"present"`   // they were stored already
+	Different int64 `json:"different"` // their times have other values, which stay
+	TooOld    int64 `json:"too_old"`
+	NoRoom    int64 `json:"no_room"`
+}
+
+// Add adds to the counts.
+func (p *Points) Add(more Points) {
+	p.Restored += more.Restored
+	p.Present += more.Present
+	p.Different += more.Different
+	p.TooOld += more.TooOld
+	p.NoRoom += more.NoRoom
+}

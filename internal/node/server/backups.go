@@ -1,0 +1,93 @@
+package server
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+)
+
+// serveBackups runs an action for as long as its client listens.
+func (s *server) serveBackups(n *node.Node) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		req, err := readBackupRequest(w, r)
+		if err != nil {
+			fail(w, cluster.Errorf(cluster.BadRequest, "body: %v", err))
+			return
+		}
+		var progress atomic.Pointer[backups.Progress]
+		progress.Store(&backups.Progress{Phase: "starting", Backup: req.Backup, Attempt: req.Attempt})
+		ended := make(chan admin.BackupNews, 1)
+		go func() {
+			result, err := n.Backups.Do(r.Context(), req, func(p backups.Progress) { progress.Store(&p) })
+			s.logBackups(r.RemoteAddr, req, result, err)
+			last := admin.BackupNews{Result: result}
+			if err != nil {
+				last.Error = &admin.Error{Code: string(cluster.AsError(err).Code), Message: err.Error()}
+			}
+			ended <- last
+		}()
+		w.Header().Set("Content-Type", "application/x-ndjson")
+		news := admin.BackupNews{Nodes: httpAddresses(n.Control.Topology())}
+		for {
+			news.Progress = *progress.Load()
+			_ = json.NewEncoder(w).Encode(news) // a client that has left ends the action
+			_ = http.NewResponseController(w).Flush()
+			if news.Result != nil || news.Error != nil {
+				return
+			}
+			select {
+			case news = <-ended:
+			case <-time.After(admin.NewsEvery):
+				news = admin.BackupNews{}
+			}
+		}
+	}
+}
+
+func readBackupRequest(w http.ResponseWriter, r *http.Request) (*backups.Request, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, maxAdminBytes)) // to its end, so that the server watches the connection
+	if err != nil {
+		return nil, err
+	}
+	req, decoder := new(backups.Request), json.NewDecoder(bytes.NewReader(body))
+	decoder.DisallowUnknownFields()
+	err = decoder.Decode(req)
+	req.Store = req.Store.WithEnvironment(os.Getenv)
+	return req, err
+}
+
+// logBackups leaves out the store of a request that was refused, as its URL may hold a password.
+func (s *server) logBackups(from string, req *backups.Request, result *backups.Result, err error) {
+	log := s.cfg.Log.With("what", "backups", "action", req.Action, "from", from)
+	switch {
+	case err != nil:
+		log.Warn("administrative change failed", "error", err)
+	case req.Abandon:
+		log.Info("administrative change", "abandon", true)
+	case req.Action != backups.List && !req.DryRun:
+		var ids []string
+		for _, b := range result.Backups {
+			ids = append(ids, b.ID)
+		}
+		log.Info("administrative change", "store", req.Store, "backups", ids, "series", req.Selectors, "start", req.Start, "end", req.End,
+			"files", result.Files, "bytes", result.Bytes, "problems", result.ProblemCount)
+	}
+}
+
+func httpAddresses(t *cluster.Topology) (addresses []string) {
+	for _, m := range t.Nodes {
+		if m.State == cluster.Active && m.HTTP != "" {
+			addresses = append(addresses, m.HTTP)
+		}
+	}
+	return addresses
+}

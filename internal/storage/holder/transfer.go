@@ -1,0 +1,40 @@
+package holder
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/shardline/shardline/internal/base/uncached"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
+)
+
+// OpenUncached returns the bytes of this node's copy, unchecked, and leaves the page cache as it is.
+func (s *Store) OpenUncached(id cluster.FileID) (io.ReadCloser, error) {
+	s.mu.Lock()
+	c := s.copies[id]
+	sound := c != nil && !c.damaged
+	s.mu.Unlock()
+	if !sound {
+		return nil, fmt.Errorf("this node has no sound copy of slice %v", id)
+	}
+	file, err := s.cfg.FS.Open(s.path(c))
+	if err != nil {
+		return nil, err
+	}
+	return uncached.NewReader(file), nil
+}
+
+// Doubt has a copy checked, and replaced if it is damaged.
+func (s *Store) Doubt(ref *cluster.FileRef) { s.suspect([]cluster.FileRef{*ref}) }
+
+// Accept durably stores a file of an open job, with the bytes that fill writes.
+func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.Writer) error) error {
+	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, fill) })
+}
+
+// Fetch pulls a file of an open job from the nodes that ref names, as fast as they send it.
+func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) error {
+	return s.fetch(ctx, ref, space.Backfill, false)
+}
