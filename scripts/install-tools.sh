@@ -20,6 +20,7 @@ need "${CHROMIUM:-chromium}" chromium
 need influx influxdb-client
 need influxd influxdb
 need firefox-esr firefox-esr
+need promtool prometheus
 need shellcheck shellcheck
 need pyflakes3 pyflakes3
 if ((${#packages[@]})); then
@@ -39,6 +40,8 @@ ln -sf "$golangci" "$tools/bin/"
 if command -v micromamba >/dev/null; then
   "$tools/python/bin/python" -c 'import pyarrow' 2>/dev/null ||
     micromamba create -q -y -p "$tools/python" -c conda-forge pyarrow
+  [[ -x $tools/seaweedfs/bin/weed ]] || micromamba create -q -y -p "$tools/seaweedfs" -c conda-forge seaweedfs
+  ln -sf "$tools/seaweedfs/bin/weed" "$tools/bin/"
 fi
 
 npm --prefix internal/api/web/ui ci --ignore-scripts

@@ -26,9 +26,9 @@ func (n *Node) Retention(ctx context.Context) ([]admin.RetentionRule, error) {
 }
 
 func retentionOf(t *cluster.Topology) []admin.RetentionRule {
-	rules := make([]admin.RetentionRule, len(t.Retention))
-	for i, r := range t.Retention {
-		rules[i] = admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos)}
+	rules := []admin.RetentionRule{}
+	for _, r := range t.Retention {
+		rules = append(rules, admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos)})
 	}
 	for _, r := range t.Suspended {
 		rules = append(rules, admin.RetentionRule{Selector: r.Selector, Keep: time.Duration(r.KeepNanos), Suspended: true})

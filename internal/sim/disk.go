@@ -27,8 +27,9 @@ type Disk struct {
 
 // inode is a file, or a directory if entries is set.
 type inode struct {
-	data   []byte
-	synced int // bytes of data
+	data    []byte
+	synced  int // bytes of data
+	created time.Duration
 
 	entries, syncedEntries map[string]*inode
 }

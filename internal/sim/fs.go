@@ -53,7 +53,7 @@ func (m mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	dir[base] = new(inode)
+	dir[base] = &inode{created: m.disk.world.now}
 	return m.Open(name)
 }
 
@@ -244,19 +244,20 @@ func (*file) Preallocate(int64, int64) error { return nil }
 func (*file) Prefetch(int64, int64) error    { return nil }
 func (*file) Fd() uintptr                    { return vfs.InvalidFd }
 func (f *file) Stat() (vfs.FileInfo, error) {
-	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.entries != nil}, nil
+	return fileInfo{path.Base(f.name), int64(len(f.inode.data)), f.inode.entries != nil, f.inode.created}, nil
 }
 
 type fileInfo struct {
-	name string
-	size int64
-	dir  bool
+	name    string
+	size    int64
+	dir     bool
+	created time.Duration
 }
 
 func (i fileInfo) Name() string         { return i.name }
 func (i fileInfo) Size() int64          { return i.size }
 func (i fileInfo) IsDir() bool          { return i.dir }
 func (fileInfo) Mode() fs.FileMode      { return 0o644 }
-func (fileInfo) ModTime() time.Time     { return Epoch }
+func (i fileInfo) ModTime() time.Time   { return Epoch.Add(i.created) }
 func (fileInfo) Sys() any               { return nil }
 func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

@@ -81,7 +81,7 @@ func (c *checker) Read(p []byte) (int, error) {
 	switch c.read += int64(n); {
 	case c.read > c.blob.Size:
 		return 0, &Damage{c.blob.Key, fmt.Sprintf("has more than its %d bytes", c.blob.Size)}
-	case c.read < c.blob.Size && err == io.EOF: //nolint:errorlint // a wrapped one is a broken connection
+	case c.read < c.blob.Size && err == io.EOF: // a wrapped one is a broken connection
 		return 0, &Damage{c.blob.Key, fmt.Sprintf("has %d of its %d bytes", c.read, c.blob.Size)}
 	case c.read == c.blob.Size && c.hash.Sum64() != c.blob.Checksum:
 		return 0, &Damage{c.blob.Key, fmt.Sprintf("is damaged: its checksum is %016x", c.hash.Sum64())}

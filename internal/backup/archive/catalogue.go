@@ -57,6 +57,7 @@ func CatalogueKey(id string) string { return catalogueDir + "/" + id + ".json" }
 
 // NewID returns an ID that sorts after the given ones, whatever the clock says.
 func NewID(now time.Time, random uint64, earlier []string) string {
+	now = now.Truncate(time.Millisecond)
 	for _, id := range earlier {
 		at, _ := time.Parse(idLayout, id[:len(idLayout)]) // one that is no time has no say
 		if next := at.Add(time.Millisecond); next.After(now) {

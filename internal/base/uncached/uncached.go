@@ -68,8 +68,10 @@ func Fill(file vfs.File, source io.Reader) (written int64, err error) {
 	bypass(file, true)
 	for err == nil {
 		n := 0
-		for more := 0; n < ChunkBytes && err == nil; n += more {
+		for n < ChunkBytes && err == nil {
+			var more int
 			more, err = source.Read(buffer[n:])
+			n += more
 		}
 		if err != nil && !errors.Is(err, io.EOF) {
 			return written, err

@@ -62,7 +62,7 @@ func (c *Cluster) StartNode(i int) error {
 		return ours && (strings.HasPrefix(name, "TLS_") || name == "ADVERTISE" || c.opts.Token == "" && strings.Contains(name, "TOKEN"))
 	})
 	if !c.opts.Outlive {
-		cmd.SysProcAttr = dieWithParent()
+		cmd.SysProcAttr = DieWithParent()
 	}
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("start node %d: %w", i, err)

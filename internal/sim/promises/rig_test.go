@@ -31,6 +31,7 @@ type rig struct {
 	logTuning  consensus.Tuning
 	homeTuning home.Tuning
 	deadAfter  time.Duration
+	backups    *sim.Disk // all machines share it
 	stopping   bool
 	clients    int
 	releases   map[cluster.NodeID]cluster.Version // that each machine runs; zero is this one
@@ -59,6 +60,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), BulkJobs: 2, DeleteSeries: 1 + int(seed%4),
 		}
 		size := draw(w)
+		r.backups = w.NewDisk()
 		members := make([]cluster.Node, size.nodes)
 		r.ledger.oneClock = len(members) == 1
 		for i := range members {
@@ -83,7 +85,7 @@ func member(id cluster.NodeID) cluster.Node {
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	topology := r.topologies[m.ID-1]
 	n, err := node.Open(node.Config{
-		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
+		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", BackupFS: r.backups.Mount(m.Process), Log: m.Log, Metrics: prometheus.NewRegistry(),
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
 		LogTuning: r.logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,

@@ -1,0 +1,118 @@
+package store_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/backup/store/s3test"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/uncached"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+func open(t *testing.T, at backups.Location) store.Store {
+	s, err := store.Open(at, vfs.Default, sched.Real)
+	check(t, err)
+	return s
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestDirectory(t *testing.T) {
+	checkStore(t, open(t, backups.Location{URL: "file://" + t.TempDir() + "/new%20dir"}))
+}
+
+func TestBucket(t *testing.T) {
+	at := s3test.Start(t)
+	checkStore(t, open(t, at))
+
+	wrongSecret, wrongBucket := at, at
+	wrongSecret.Secret, wrongBucket.URL = "not-the-secret", "s3://no-such-bucket"
+	for _, wrong := range []backups.Location{wrongSecret, wrongBucket} {
+		if _, err := open(t, wrong).List(t.Context(), "a"); !cluster.Is(err, cluster.BadRequest) || strings.Contains(err.Error(), wrong.Secret) {
+			t.Errorf("listing %v: %v", wrong, err)
+		}
+	}
+}
+
+func checkStore(t *testing.T, s store.Store) {
+	ctx, random := t.Context(), rand.NewChaCha8([32]byte{})
+	list := func(dir string) (got []string) {
+		objects, err := s.List(ctx, dir)
+		check(t, err)
+		for _, o := range objects {
+			got = append(got, fmt.Sprint(o.Key, " ", o.Size))
+		}
+		return got
+	}
+	var want, keys []string
+	for i, size := range []int{1, 4095, 4096, 4097, uncached.ChunkBytes, 2*uncached.ChunkBytes + 4096, 3*uncached.ChunkBytes - 1} {
+		key, data := fmt.Sprint("a/b/", i), make([]byte, size)
+		_, _ = random.Read(data)
+		check(t, s.Put(ctx, key, int64(size), iotest.HalfReader(bytes.NewReader(data))))
+		body, err := s.Get(ctx, key)
+		check(t, err)
+		got, err := io.ReadAll(body)
+		if check(t, errors.Join(err, body.Close())); !bytes.Equal(got, data) {
+			t.Errorf("an object of %d bytes came back changed", size)
+		}
+		want, keys = append(want, fmt.Sprint(key, " ", size)), append(keys, key)
+	}
+	check(t, s.Put(ctx, "ab/c", 1, strings.NewReader("x")))
+
+	// A body that fails leaves nothing, and replaces nothing, also if only its last byte is lacking.
+	broken := errors.New("the body broke")
+	for _, key := range []string{"a/new", keys[0]} {
+		body := io.MultiReader(bytes.NewReader(make([]byte, 200_000)), iotest.ErrReader(broken))
+		if err := s.Put(ctx, key, 200_001, body); !errors.Is(err, broken) {
+			t.Errorf("a broken body gave: %v", err)
+		}
+	}
+	if got := list("a"); !slices.Equal(got, want) {
+		t.Errorf("listed %q, want %q", got, want)
+	}
+	if _, err := s.Get(ctx, "a/new"); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("a missing object gave: %v", err)
+	}
+	cancelled, cancel := context.WithCancel(ctx)
+	cancel()
+	if _, err := s.List(cancelled, "a"); err == nil {
+		t.Error("a listing that was cancelled passed for whole")
+	}
+	check(t, s.Delete(ctx, append(keys, "a/new")...))
+	if got := slices.Concat(list("a"), list("none"), list("ab")); !slices.Equal(got, []string{"ab/c 1"}) {
+		t.Errorf("after deleting, listed %q", got)
+	}
+}
+
+// Open makes no request, so these reach no address.
+func TestBadLocationsAreRefusedWithoutRepeatingSecrets(t *testing.T) {
+	for _, at := range []backups.Location{
+		{URL: "/tmp/x"}, {URL: "file://relative/x"}, {URL: "file:x"}, {URL: "s3://"}, {URL: "s3://key:hunter2@bucket"}, {URL: "s3://bucket?secret=hunter2"},
+		{URL: "s3://key:hunter2/x@bucket"}, {URL: "s3://bucket"}, {URL: "s3://bucket", KeyID: "key"},
+		{URL: "s3://bucket", KeyID: "key", Secret: "hunter2", Endpoint: "127.0.0.1:1"},
+		{URL: "s3://bucket", KeyID: "key", Secret: "hunter2", Endpoint: "http://key:hunter2@127.0.0.1:1"},
+	} {
+		if _, err := store.Open(at, vfs.NewMem(), sched.Real); !cluster.Is(err, cluster.BadRequest) || strings.Contains(err.Error(), "hunter2") {
+			t.Errorf("%s at %q: %v", at.URL, at.Endpoint, err)
+		}
+	}
+}
