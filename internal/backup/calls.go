@@ -131,8 +131,8 @@ func (a *action) checkNodes(ctx context.Context) error {
 	})
 }
 
-// transferLimit bounds the move of one file, for the case that the store stalls.
-func transferLimit(size, busyRate int64) time.Duration {
-	slowest := max(min(256<<10, busyRate/(4*streams)), 1)
-	return time.Minute + time.Duration(size/slowest)*time.Second
+// transferLimit bounds the move of an object that is not paced, for the case that the store stalls.
+func transferLimit(size int64) time.Duration {
+	const slowest = 128 << 10 // bytes a second
+	return stallLimit + time.Duration(size/slowest)*time.Second
 }

@@ -81,7 +81,7 @@ func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) err
 	if d.has(blob) {
 		return nil
 	}
-	ctx, cancel := d.Runtime.WithTimeout(ctx, transferLimit(blob.Size, d.req.Ticket.BusyRate))
+	ctx, cancel := d.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
 	defer cancel()
 	d.reply.Uploaded.Files++
 	d.reply.Uploaded.Bytes += blob.Size

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -16,6 +17,8 @@ const (
 	restFactor = 3
 	// paceBytes is the least that is worth a look at the clock.
 	paceBytes = 256 << 10
+	// stallLimit ends a transfer that has stopped of itself.
+	stallLimit = time.Minute
 )
 
 // pacer makes all of a node's transfers yield to its queries. On an idle node it does nothing.
@@ -49,7 +52,7 @@ func (p *pacer) yield(ctx context.Context, bytes, rate int64, took time.Duration
 
 // pacedReader reads from a disk, whose time counts too.
 type pacedReader struct {
-	meter
+	*meter
 	r io.Reader
 }
 
@@ -63,7 +66,7 @@ func (p *pacedReader) Read(b []byte) (int, error) {
 }
 
 type pacedWriter struct {
-	meter
+	*meter
 	w io.Writer
 }
 
@@ -82,6 +85,25 @@ type meter struct {
 	rate  int64
 	bytes int64
 	took  time.Duration
+
+	moves atomic.Int64 // odd while it yields
+}
+
+// begin starts a transfer, whose context ends if it stalls.
+func (p *pacer) begin(ctx context.Context, rate int64) (_ context.Context, _ *meter, end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	m := &meter{ctx: ctx, pacer: p, rate: rate}
+	p.rt.Go(func() {
+		defer cancel()
+		for seen := int64(0); sched.Sleep(ctx, p.rt, stallLimit) == nil; {
+			moves := m.moves.Load()
+			if moves == seen && moves%2 == 0 {
+				return
+			}
+			seen = moves
+		}
+	})
+	return ctx, m, cancel
 }
 
 func (m *meter) count(bytes int, took time.Duration) error {
@@ -96,5 +118,7 @@ func (m *meter) count(bytes int, took time.Duration) error {
 func (m *meter) settle() error {
 	bytes, took := m.bytes, m.took
 	m.bytes, m.took = 0, 0
+	m.moves.Add(1)
+	defer m.moves.Add(1)
 	return m.pacer.yield(m.ctx, bytes, m.rate, took)
 }

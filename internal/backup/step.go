@@ -96,7 +96,7 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 		return nil, err
 	}
 	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, req.Entry.ImageBytes, req.Entry.ImageChecksum)
-	limited, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size, req.Ticket.BusyRate))
+	limited, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
 	defer cancel()
 	image, err := archive.ReadImage(limited, from, blob, archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos})
 	if err != nil {
@@ -221,9 +221,9 @@ func (s *Service) download(ctx context.Context, t *ticket, blob archive.Blob, w 
 		return err
 	}
 	defer s.downloading.Release()
-	ctx, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size, t.BusyRate))
-	defer cancel()
-	paced := &pacedWriter{meter{ctx: ctx, pacer: &s.pacer, rate: t.BusyRate}, w}
+	ctx, m, end := s.pacer.begin(ctx, t.BusyRate)
+	defer end()
+	paced := &pacedWriter{m, w}
 	if err := blob.Copy(ctx, from, paced); err != nil {
 		return err
 	}

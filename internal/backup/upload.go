@@ -168,14 +168,14 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 			return &tally{}, err
 		}
 	}
-	file, err := s.Files.OpenUncached(req.File.ID)
+	file, err := s.Files.OpenUncached(ctx, req.File.ID)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	ctx, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size, req.Ticket.BusyRate))
-	defer cancel()
-	paced := &pacedReader{meter{ctx: ctx, pacer: &s.pacer, rate: req.Ticket.BusyRate}, file}
+	ctx, m, end := s.pacer.begin(ctx, req.Ticket.BusyRate)
+	defer end()
+	paced := &pacedReader{m, file}
 	if err := to.Put(ctx, blob.Key, blob.Size, blob.Checked(paced)); err != nil {
 		if archive.IsDamage(err) {
 			s.Files.Doubt(&req.File)

@@ -10,8 +10,9 @@ import (
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
-// OpenUncached returns the bytes of this node's copy, unchecked, and leaves the page cache as it is.
-func (s *Store) OpenUncached(id cluster.FileID) (io.ReadCloser, error) {
+// OpenUncached returns the bytes of this node's copy, unchecked, in turns with the charts. It neither adds to the page cache
+// nor takes from it.
+func (s *Store) OpenUncached(ctx context.Context, id cluster.FileID) (io.ReadCloser, error) {
 	s.mu.Lock()
 	c := s.copies[id]
 	sound := c != nil && !c.damaged
@@ -23,7 +24,7 @@ func (s *Store) OpenUncached(id cluster.FileID) (io.ReadCloser, error) {
 	if err != nil {
 		return nil, err
 	}
-	return uncached.NewReader(file), nil
+	return uncached.NewReader(s.pager.InTurns(ctx, file)), nil
 }
 
 // Doubt has a copy checked, and replaced if it is damaged.

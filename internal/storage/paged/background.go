@@ -24,23 +24,39 @@ func (Chore) Bill(int64) {}
 // ReadOnce is file.ReadAt for bytes that no chart has asked for, as in a scrub, a repair or a backup. It takes
 // turns with the charts, and while the cache is short it leaves nothing there.
 func (p *Pager) ReadOnce(ctx context.Context, file vfs.File, dst []byte, offset int64) (n int, err error) {
-	flow := admission.Flow{Class: admission.Cost{Disk: time.Hour}.Class()}
 	if file.Fd() != vfs.InvalidFd {
 		readOnlyWhatIsAsked(file.Fd())
 	}
 	for n < len(dst) && err == nil {
 		part, at := dst[n:min(n+longestRead, len(dst))], offset+int64(n)
-		cost := int64(max(leastCost, len(part)))
-		if err := p.gate.Acquire(ctx, flow, p.rt.Now(), cost); err != nil {
-			return n, err
-		}
 		var got int
-		got, err = file.ReadAt(part, at)
-		p.gate.Release(flow, cost)
+		got, err = p.inTurn(ctx, part, func(part []byte) (int, error) { return file.ReadAt(part, at) })
 		if _, cold := p.State(); cold && got > 0 && file.Fd() != vfs.InvalidFd {
 			forget(file.Fd(), at, int64(got))
 		}
 		n += got
 	}
 	return n, err
+}
+
+func (p *Pager) inTurn(ctx context.Context, dst []byte, read func([]byte) (int, error)) (int, error) {
+	flow, cost := admission.Flow{Class: admission.Cost{Disk: time.Hour}.Class()}, int64(max(leastCost, len(dst)))
+	if err := p.gate.Acquire(ctx, flow, p.rt.Now(), cost); err != nil {
+		return 0, err
+	}
+	defer p.gate.Release(flow, cost)
+	return read(dst)
+}
+
+// InTurns returns a file whose Read takes turns with the charts.
+func (p *Pager) InTurns(ctx context.Context, file vfs.File) vfs.File { return turnTaker{file, ctx, p} }
+
+type turnTaker struct {
+	vfs.File
+	ctx   context.Context
+	pager *Pager
+}
+
+func (t turnTaker) Read(dst []byte) (int, error) {
+	return t.pager.inTurn(t.ctx, dst[:min(len(dst), longestRead)], t.File.Read)
 }
