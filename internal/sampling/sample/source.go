@@ -9,15 +9,16 @@ const maxReaders = 24
 
 // source is a run, a stretch of one between holes, or the loose points. Its indexes count from its own first point.
 type source struct {
-	run         slice.Run
-	reader      *reader
-	sieve       *slice.Sieve // of the run, if the Part is to use it
-	loose       columns
-	size        int
-	streamed    bool  // its leaves have been asked for
-	tall        bool  // whether it has a pyramid
-	from, to    int   // the points that are in the Part
-	first, last int64 // bounds on their times
+	run              slice.Run
+	reader           *reader
+	sieve            *slice.Sieve // of the run, if the Part is to use it
+	loose            columns
+	size             int
+	missed, missedTo int   // how often its sieve has needed leaves, and the last point that it did
+	streamed         bool  // its leaves have been asked for
+	tall             bool  // whether it has a pyramid
+	from, to         int   // the points that are in the Part
+	first, last      int64 // bounds on their times
 }
 
 type reader struct {
@@ -133,6 +134,13 @@ func (s *source) end(last bool) Point {
 func (s *source) readLeaves(i, j int) bool {
 	if i, j = max(i, 0), min(j, s.size); s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*slice.ReadBytes {
 		return false
+	}
+	if i > s.missedTo+slice.LeafLen {
+		s.missed++
+	}
+	// The writer's trial charts may have been unlike this one.
+	if s.missedTo = j; s.missed > patientMisses && float64(s.missed-patientMisses/2)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
+		j = max(j, s.to)
 	}
 	s.open().ReadAhead(0, i, j)
 	return true

@@ -26,11 +26,12 @@ type point struct {
 
 // block sums up a block of the run.
 type block struct {
+	first      int64    // its first time
 	peaks      [2]point // for each side, a point that stands far out
 	sumX, sumY float64
 	// Of the trial buckets that start and that end in the block, how many there were, and how many had their pick in it.
-	trials [2]uint8
-	wins   [4]uint8 // by slice.DetailKind
+	trials [2]uint16
+	wins   [4]uint16 // by slice.DetailKind
 }
 
 // slopes is a range of slopes, in value per nanosecond.
@@ -66,7 +67,7 @@ func (s *sketch) width() int { return max(s.Points>>s.BlockBits, 1) }
 
 // add adds the next block.
 func (s *sketch) add(t []int64, v []float64) {
-	var b block
+	b := block{first: t[0]}
 	wrapped, sums := int64(0), [4]float64{}
 	for i, y := range v {
 		wrapped, sums[i%4] = wrapped+t[i], sums[i%4]+y
@@ -104,24 +105,56 @@ func (s *sketch) guess() {
 		p := &s.blocks[k].peaks
 		peaks = append(peaks, p[above].x, p[above].y, p[below].x, -p[below].y)
 	}
-	for _, hundredths := range trialWidths {
+	ends := make([]int, len(s.blocks)) // of the bucket that starts with each block
+	walkAll := func(starts int) {
+		for start := 1; start <= starts && start < len(ends); start++ {
+			s.walk(peaks, ends, start)
+		}
+	}
+	byTime := s.isIrregular()
+	for k, hundredths := range trialWidths {
 		width := (s.Points*hundredths/100 + s.blockLen()/2) >> s.BlockBits
-		for start := 1; start <= width && start+2*width < len(s.blocks); start++ {
-			s.walk(peaks, start, width)
+		for b := range ends {
+			ends[b] = b + width
+		}
+		if walkAll(width); byTime && k%2 == 0 {
+			s.endsByTime(ends, s.Nanos/100*int64(hundredths))
+			walkAll(width)
 		}
 	}
 	s.widen()
 }
 
+// isIrregular reports whether buckets of equal time differ much from buckets of equal count.
+func (s *sketch) isIrregular() bool {
+	usual, unusual := float64(s.Nanos)/float64(s.Points)*float64(s.blockLen()), 0
+	for b := 1; b < len(s.blocks); b++ {
+		if lasts := float64(s.blocks[b].first - s.blocks[b-1].first); lasts < 0.6*usual || lasts > 1.5*usual {
+			unusual++
+		}
+	}
+	return unusual > len(s.blocks)/16
+}
+
+func (s *sketch) endsByTime(ends []int, nanos int64) {
+	end := 0
+	for b := range ends {
+		for end = max(end, b+1); end < len(ends) && s.blocks[end].first-s.blocks[b].first < nanos; {
+			end++
+		}
+		ends[b] = end
+	}
+}
+
 // walk draws one chart. peaks has the x and y of each block's two peaks.
-func (s *sketch) walk(peaks []float64, start, width int) {
+func (s *sketch) walk(peaks []float64, ends []int, start int) {
 	anchor := peaks[4*(start-1)+start%2*2:]
-	count := float64(width << s.BlockBits)
-	for b := start; b+2*width < len(s.blocks); b += width {
+	for b := start; b < ends[b] && ends[b] < len(ends) && ends[ends[b]] < len(ends); b = ends[b] {
+		width, following := ends[b]-b, s.blocks[ends[b]:ends[ends[b]]]
+		count := float64(len(following) << s.BlockBits)
 		var sumX, sumY float64
-		for k := range s.blocks[b+width : b+2*width] {
-			next := &s.blocks[b+width+k]
-			sumX, sumY = sumX+next.sumX, sumY+next.sumY
+		for k := range following {
+			sumX, sumY = sumX+following[k].sumX, sumY+following[k].sumY
 		}
 		slope := (sumY/count - anchor[1]) / max(1, sumX/count-anchor[0])
 		for g := b / slice.GroupBlocks; g <= (b+width-1)/slice.GroupBlocks; g++ {
