@@ -8,6 +8,8 @@ import "github.com/shardline/shardline/internal/format/slice"
 const (
 	// missBytes is the disk time of reading one leaf.
 	missBytes = slice.ReadBytes + 4<<10
+	// fewPages is how many pages of a pyramid take as long to read as one alone does.
+	fewPages = 16
 	// patientMisses is how many leaves a walk reads singly before it judges by their rate.
 	patientMisses = 4
 )
@@ -40,8 +42,11 @@ func (s *source) readAhead(i, j int, bucket, misses float64) {
 	if s.streamed {
 		s.open().ReadAhead(0, i, j)
 	}
-	if !scanned {
-		s.open().ReadAhead(max(1, slice.LevelsFor(int(bucket))), i, j)
+	// A lower level is opened at every edge, so all of it is cheaper while a bucket has only a few pages of it.
+	for level := max(1, slice.LevelsFor(int(bucket))); level > 0 && !scanned; level-- {
+		if s.open().ReadAhead(level, i, j); bucket > fewPages*float64(int(1)<<slice.NodeBits(level)) {
+			break
+		}
 	}
 	s.streamed = s.streamed && i <= s.from+1 && j >= s.to-1
 }

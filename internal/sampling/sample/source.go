@@ -139,7 +139,7 @@ func (s *source) readLeaves(i, j int) bool {
 		s.missed++
 	}
 	// The writer's trial charts may have been unlike this one.
-	if s.missedTo = j; s.missed > patientMisses && float64(s.missed-patientMisses/2)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
+	if s.missedTo = j; float64(s.missed-patientMisses)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
 		j = max(j, s.to)
 	}
 	s.open().ReadAhead(0, i, j)

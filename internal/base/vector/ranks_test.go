@@ -1,0 +1,30 @@
+package vector
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestRanks(t *testing.T) {
+	defer Limit(AVX512)
+	r := rand.New(rand.NewPCG(1, 2))
+	for round := range 2000 {
+		Limit(Tier(round % 3))
+		var x [RankWindow]int64
+		for i := range x {
+			x[i] = int64(r.Uint64()) >> (round % 64)
+		}
+		slices.Sort(x[:])
+		limits := [3]int64{x[r.IntN(len(x))], x[r.IntN(len(x))] + 1, []int64{math.MinInt64, 0, math.MaxInt64}[r.IntN(3)]}
+		var got, want [3]int
+		got[0], got[1], got[2] = Ranks(&x, limits[0], limits[1], limits[2])
+		for k, limit := range limits {
+			want[k], _ = slices.BinarySearch(x[:], limit)
+		}
+		if got != want {
+			t.Fatalf("ranks of %v in %v are %v, want %v", limits, x, got, want)
+		}
+	}
+}
