@@ -2,6 +2,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,15 +15,17 @@ import (
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
-// series is how many there are. Each line protocol request has one point of each.
+// series is how many there are, but for live posts. A collector's request has one point of each.
 const series = 12_000
 
 type command struct {
 	rig.Setup `embed:""`
-	Peer      string       `default:"victoria-metrics" help:"The VictoriaMetrics program."`
-	History   bench.Length `default:"2h" help:"How much data to send by line protocol: 54 million points an hour."`
-	Workers   int          `default:"8" help:"Requests in flight."`
-	Only      []string     `default:"peer,backfill,bulk" enum:"peer,backfill,bulk" help:"What to measure."`
+	Peer      string        `default:"victoria-metrics" help:"The VictoriaMetrics program."`
+	History   bench.Length  `default:"2h" help:"How much data to send by line protocol: 54 million points an hour."`
+	Workers   int           `default:"8" help:"Requests in flight."`
+	Turbines  int           `default:"4000" help:"How many turbines post, at 75 points a second each."`
+	Duration  time.Duration `default:"5m" help:"For how long they post."`
+	Only      []string      `default:"peer,backfill,bulk,posts,threaded" enum:"peer,backfill,bulk,posts,threaded" help:"What to measure."`
 }
 
 func main() { rig.Main("Measure ingest in points per CPU-second of all nodes.", &command{}) }
@@ -32,7 +35,8 @@ type trial struct {
 	nodes   int // 0 for the peer
 	fleet   string
 	devices int
-	order   bench.Order // "" for bulk
+	order   bench.Order // "" for bulk, or for live posts
+	posts   bool
 
 	perCPU, perSecond, p99 rig.Rounds
 }
@@ -47,6 +51,12 @@ func (c *command) trials() []*trial {
 	for _, nodes := range []int{0, 1, rig.Copies} {
 		add("peer", trial{nodes: nodes, fleet: "wide", devices: series / 60, order: bench.Oldest})
 		add("peer", trial{nodes: nodes, fleet: "thin", devices: series, order: bench.Oldest})
+	}
+	for _, nodes := range []int{0, 1, rig.Copies} {
+		add("posts", trial{nodes: nodes, fleet: "mixed", devices: c.Turbines, posts: true})
+	}
+	for _, order := range []bench.Order{bench.Oldest, bench.Threaded} {
+		add("threaded", trial{nodes: rig.Copies, fleet: "mixed", devices: series / 60, posts: true, order: order})
 	}
 	for _, order := range []bench.Order{bench.Newest, bench.Shuffled, bench.Threaded} {
 		add("backfill", trial{nodes: rig.Copies, fleet: "wide", devices: series / 60, order: order})
@@ -73,7 +83,7 @@ func (c *command) Run(ctx context.Context) error {
 	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Trial | M points per CPU-s | M points/s | Acknowledgement p99, ms |\n|---|---|---|---|\n")
 	for _, t := range trials {
 		p99 := ""
-		if t.order != "" {
+		if t.order != "" || t.posts {
 			p99 = t.p99.String()
 		}
 		fmt.Printf("| %s | %s | %s | %s |\n", t, t.perCPU, t.perSecond, p99)
@@ -83,6 +93,9 @@ func (c *command) Run(ctx context.Context) error {
 
 func (t *trial) String() string {
 	system := map[int]string{0: "VictoriaMetrics", 1: "Shardline, 1 node", rig.Copies: "Shardline, 3 copies"}[t.nodes]
+	if t.posts {
+		return fmt.Sprintf("%s, posts, %s", system, cmp.Or(t.order, "live"))
+	}
 	if t.order == "" {
 		return system + ", bulk"
 	}
@@ -93,7 +106,12 @@ func (t *trial) String() string {
 func (c *command) measure(ctx context.Context, t *trial) (err error) {
 	o := bench.DefaultOptions()
 	o.History, o.Lines, o.Workers, o.LoadOnly, o.NoSeal = c.History, t.order, c.Workers, true, t.nodes == 0
-	if t.order == "" {
+	switch {
+	case t.posts && t.order == "":
+		o.Traffic, o.History, o.LoadOnly, o.Rate, o.WarmUp, o.Duration = bench.Posts, 0, false, 0, 15*time.Second, c.Duration
+	case t.posts:
+		o.Traffic, o.Workers = bench.Posts, 8*c.Workers
+	case t.order == "":
 		o.History = bench.Length(21 * 24 * time.Hour)
 	}
 	if o.Fleet, err = fleet.New(t.fleet, t.devices, o.Seed); err != nil {
@@ -110,6 +128,9 @@ func (c *command) measure(ctx context.Context, t *trial) (err error) {
 	}
 	defer stop()
 	report, err := bench.Run(ctx, target, o)
+	if err == nil {
+		err = report.Err()
+	}
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/shardline/shardline/internal/format/packed"
 )
@@ -40,6 +41,24 @@ type Reader struct {
 	plain  bool
 	names  [][]byte
 	err    error
+}
+
+var readers = sync.Pool{New: func() any { return &Reader{SkipValues: true} }}
+
+// Scan returns a Reader of data that skips values, and reuses an earlier one's memory. Close gives it back.
+func Scan(data []byte) *Reader {
+	r, _ := readers.Get().(*Reader)
+	r.Reset(data)
+	return r
+}
+
+// Close ends the use of a Reader from Scan.
+func (r *Reader) Close() {
+	const keptTimes = 4 << 10
+	r.Reset(nil)
+	if cap(r.T) <= keptTimes {
+		readers.Put(r)
+	}
 }
 
 // Reset starts reading data. With nil it only lets go of the last.

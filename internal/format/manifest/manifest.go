@@ -95,6 +95,7 @@ type Merge struct {
 	Series    []MergeSeries // by Series
 	Format    int           // of the new files
 	Sift      bool          // whether their long runs get tiers
+	Long      bool          // it may take hours
 }
 
 // Listing is the files of one group on one node, in ID order.

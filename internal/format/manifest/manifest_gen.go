@@ -223,8 +223,8 @@ func (z Hit) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendInt64(o, z.Window)
@@ -252,6 +252,7 @@ func (z *Merge) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt(o, z.Format)
 	o = msgp.AppendBool(o, z.Sift)
+	o = msgp.AppendBool(o, z.Long)
 	return
 }
 
@@ -391,6 +392,14 @@ func (z *Merge) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Long, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Long")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -413,7 +422,7 @@ func (z *Merge) Msgsize() (s int) {
 	for za0003 := range z.Series {
 		s += z.Series[za0003].Msgsize()
 	}
-	s += msgp.IntSize + msgp.BoolSize
+	s += msgp.IntSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 

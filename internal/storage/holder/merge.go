@@ -33,6 +33,12 @@ func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built,
 }
 
 func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply, error) {
+	if m.Long {
+		if err := s.mergingLong.Acquire(ctx, s.cfg.Runtime); err != nil {
+			return nil, err
+		}
+		defer s.mergingLong.Release()
+	}
 	if err := s.merging.Acquire(ctx, s.cfg.Runtime); err != nil {
 		return nil, err
 	}

@@ -45,9 +45,10 @@ type Store struct {
 	cfg   Config
 	pager *paged.Pager
 
-	merging   sched.Semaphore
-	repairing sched.Semaphore
-	damage    sched.Signal
+	merging     sched.Semaphore
+	mergingLong sched.Semaphore // one fewer, so that short merges go on
+	repairing   sched.Semaphore
+	damage      sched.Signal
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
@@ -78,15 +79,16 @@ const nameFormat = "%d-%d-%d-%x.slice"
 // Open lists the files in cfg.Dir and starts answering other nodes.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		cfg:       cfg,
-		pager:     paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
-		merging:   sched.NewSemaphore(2),
-		repairing: sched.NewSemaphore(1),
-		damage:    sched.NewSignal(),
-		copies:    map[cluster.FileID]*localCopy{},
-		busy:      map[cluster.FileID]chan struct{}{},
-		offers:    map[cluster.FileID][]byte{},
-		syncing:   map[cluster.FileID]time.Duration{},
+		cfg:         cfg,
+		pager:       paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
+		merging:     sched.NewSemaphore(2),
+		mergingLong: sched.NewSemaphore(1),
+		repairing:   sched.NewSemaphore(1),
+		damage:      sched.NewSignal(),
+		copies:      map[cluster.FileID]*localCopy{},
+		busy:        map[cluster.FileID]chan struct{}{},
+		offers:      map[cluster.FileID][]byte{},
+		syncing:     map[cluster.FileID]time.Duration{},
 	}
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list slice files in %s: %w", cfg.Dir, err)

@@ -26,6 +26,7 @@ type compactor struct {
 	wasteful  []int64
 	newest    int64
 	finisher  finisher
+	long      longMerge
 	notBefore atomic.Int64 // a time.Duration
 }
 
@@ -43,7 +44,7 @@ type windowWatch struct {
 func (r *replica) compactionDue() bool {
 	c, now := &r.compactor, r.svc.Runtime.Now()
 	windows, versions := r.state.Unsettled()
-	finishing := r.finishingDue()
+	finishing := r.finishingDue() && !c.long.busy()
 	if len(windows) == 0 {
 		c.windows, c.due, c.wasteful = nil, nil, nil
 		return finishing
@@ -78,9 +79,10 @@ func (r *replica) compact(ctx context.Context) error {
 	merged := 0
 	for _, window := range r.compactor.due {
 		w := r.compactor.windows[window]
-		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.svc.Tuning.FilePoints))
+		after := r.compactor.long.inputsUpTo(window)
+		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.svc.Tuning.FilePoints), after)
 		if merge == nil {
-			if w.checked = true; w.quiet {
+			if w.checked = true; w.quiet && after == 0 {
 				r.state.Settle(window, w.version)
 			}
 			continue
@@ -91,6 +93,9 @@ func (r *replica) compact(ctx context.Context) error {
 		}
 		// A backfill's files are soon merged again. The others' last long enough to be charted often.
 		merge.Sift = w.quiet || window == r.compactor.newest
+		if r.startLongMerge(ctx, merge, points) {
+			continue
+		}
 		if err := r.merge(ctx, merge, points); err != nil {
 			return err
 		}
@@ -99,7 +104,7 @@ func (r *replica) compact(ctx context.Context) error {
 		}
 	}
 	rewritten, err := r.purge(ctx)
-	if merged == 0 && len(r.compactor.wasteful) == 0 {
+	if merged == 0 && len(r.compactor.wasteful) == 0 && !r.compactor.long.busy() {
 		rewritten, err = r.finishLayer(ctx)
 	}
 	if err != nil || merged == 0 && !rewritten {

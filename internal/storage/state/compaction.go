@@ -61,10 +61,13 @@ func (s *State) Settle(window int64, version uint64) {
 // PlanCompaction returns the merge that a window needs next, with its Inputs and Series filled in and the
 // number of its points, or nil. A quiet window is worth more work than one that is still being written:
 // its small files are joined, up to filePoints, even if they share no series.
-func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*manifest.Merge, int64) {
-	chosen := s.chooseMerge(window, false, quiet, filePoints)
+//
+// While a merge of the window is under way, after is an index from when it was planned, and only the files of
+// later jobs are considered.
+func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64, after uint64) (*manifest.Merge, int64) {
+	chosen := s.chooseMerge(window, false, quiet, filePoints, after)
 	if chosen == nil {
-		chosen = s.chooseMerge(window, true, quiet, filePoints)
+		chosen = s.chooseMerge(window, true, quiet, filePoints, after)
 	}
 	if chosen == nil {
 		return nil, 0
@@ -74,14 +77,14 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64) (*man
 
 // chooseMerge looks either at the files that lie ahead of the present or at the others. A run that joined both
 // would have the live points inside it.
-func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64) []*layer {
+func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64, after uint64) []*layer {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	layers := map[uint64]*layer{}
 	var wasted *layer
 	dead := new(layer)
 	for _, f := range s.manifest.byWindow[window] {
-		if !f.live() || s.isAhead(f.runs.First) != ahead {
+		if !f.live() || s.isAhead(f.runs.First) != ahead || f.ref.ID.Job < after {
 			continue
 		}
 		l := layers[f.ref.ID.Job]
@@ -186,31 +189,44 @@ func smallLayers(layers map[uint64]*layer, filePoints int64) (small []*layer) {
 	return small
 }
 
-// chooseLayers picks neighbours to merge. A point is rewritten only when its layer grows by a fixed
-// factor, threefold in a busy window and by a quarter in a quiet one, or when nothing else can bring the
-// count down to MaxRuns.
-func chooseLayers(stack []*layer, quiet bool) []*layer {
-	if len(stack) <= MaxRuns && !quiet {
-		return nil
-	}
-	var best, smallestPair []*layer
-	for i := range stack {
+// chooseLayers picks neighbours to merge, if there are more than MaxRuns. In a quiet window it first looks for the
+// longest stretch that is a quarter more than its largest layer.
+func chooseLayers(stack []*layer, quiet bool) (best []*layer) {
+	for i := 0; quiet && i < len(stack); i++ {
 		var sum, largest int64
 		for j := i; j < len(stack); j++ {
 			sum, largest = sum+stack[j].points, max(largest, stack[j].points)
-			grows := sum >= 3*largest || quiet && 4*sum >= 5*largest
-			if grows && j+1-i > len(best) {
+			if 4*sum >= 5*largest && j+1-i > len(best) {
 				best = stack[i : j+1]
-			}
-			if j == i+1 && (smallestPair == nil || sum < smallestPair[0].points+smallestPair[1].points) {
-				smallestPair = stack[i : j+1]
 			}
 		}
 	}
 	if best == nil && len(stack) > MaxRuns {
-		return smallestPair
+		return snowball(stack)
 	}
 	return best
+}
+
+// snowball begins with the smallest pair of neighbours, and takes in each next one that is at most a quarter larger
+// than all that it has. That comes within a quarter of the fewest rewrites that MaxRuns allows.
+func snowball(stack []*layer) []*layer {
+	from := 0
+	for i := range len(stack) - 1 {
+		if stack[i].points+stack[i+1].points < stack[from].points+stack[from+1].points {
+			from = i
+		}
+	}
+	to, sum := from+2, stack[from].points+stack[from+1].points
+	for {
+		switch {
+		case from > 0 && 4*stack[from-1].points <= 5*sum:
+			from, sum = from-1, sum+stack[from-1].points
+		case to < len(stack) && 4*stack[to].points <= 5*sum:
+			to, sum = to+1, sum+stack[to].points
+		default:
+			return stack[from:to]
+		}
+	}
 }
 
 // planMerge lists each series' inputs without the lock, as that takes long in a large group.

@@ -53,9 +53,10 @@ func (s *State) Lookups(part []byte, known func(cluster.FileID) *manifest.TimeSe
 // lateLookups considers only the files with points that were sealed or imported after index since.
 func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *manifest.TimeSet) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
-	reader, at := batch.Reader{SkipValues: true}, cursor{}
+	reader, at := batch.Scan(part), cursor{}
+	defer reader.Close()
 	longestName, dearestDevice := 0, int64(0)
-	for reader.Reset(part); reader.Next(); l.Columns++ {
+	for ; reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
 			clear(l.absent)
@@ -69,7 +70,7 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 			continue
 		}
 		if r := at.find(&s.index, col); r != nil && col.T[0] <= r.device.sealedLast {
-			l.addColumn(r, &reader, since)
+			l.addColumn(r, reader, since)
 		}
 	}
 	l.labelBytes += reader.NameBytes()

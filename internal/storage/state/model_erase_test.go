@@ -143,7 +143,7 @@ func (w *world) purge() {
 	w.apply(&Retain{}, nil)
 	windows, _ := w.s.Unsettled()
 	for _, window := range windows {
-		for merge, _ := w.s.PlanCompaction(window, false, 40); merge != nil; merge, _ = w.s.PlanCompaction(window, false, 40) {
+		for merge, _ := w.s.PlanCompaction(window, false, 40, 0); merge != nil; merge, _ = w.s.PlanCompaction(window, false, 40, 0) {
 			w.merge(merge)
 			w.step()
 			w.step()

@@ -249,7 +249,7 @@ func (w *world) seal() {
 }
 
 func (w *world) compact() {
-	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0, 40)
+	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0, 40, 0)
 	if merge != nil {
 		w.merge(merge)
 	}

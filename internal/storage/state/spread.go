@@ -28,12 +28,13 @@ func (s *State) Spread(part []byte, sliceNanos, first, last, limit int64) Spread
 	defer s.mu.RUnlock()
 	var (
 		spread = Spread{Windows: map[int64]struct{}{}, Free: limit - s.index.bytes - s.manifest.bytes}
-		reader = batch.Reader{SkipValues: true}
+		reader = batch.Scan(part)
 		at     cursor
 		far    []stretch // of the column at hand
 		held   holding   // by the device at hand
 	)
-	for reader.Reset(part); reader.Next(); {
+	defer reader.Close()
+	for reader.Next() {
 		if reader.NewTimes {
 			far = appendFar(far[:0], reader.T, sliceNanos, first, last)
 		}

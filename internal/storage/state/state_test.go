@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -62,12 +63,22 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 
 // A week of seals must keep few layers without rewriting each point often.
 func TestCompactionBoundsLayersAndRewrites(t *testing.T) {
+	for every, most := range map[time.Duration]float64{10 * time.Minute: 4.6, 3 * time.Minute: 6, time.Minute: 8} {
+		ratio := rewrites(t, int(7*24*time.Hour/every))
+		t.Logf("with a seal every %v, each point was rewritten %.1f times", every, ratio)
+		if ratio > most {
+			t.Errorf("want at most %v", most)
+		}
+	}
+}
+
+func rewrites(t *testing.T, seals int) float64 {
 	rng := rand.New(rand.NewPCG(1, 0))
 	var (
 		stack              []*layer
 		written, rewritten int64
 	)
-	for range 1008 {
+	for range seals {
 		l := &layer{points: 900 + rng.Int64N(200)}
 		stack, written = append(stack, l), written+l.points
 		for chosen := chooseLayers(stack, false); chosen != nil; chosen = chooseLayers(stack, false) {
@@ -81,11 +92,7 @@ func TestCompactionBoundsLayersAndRewrites(t *testing.T) {
 			t.Fatalf("%d layers", len(stack))
 		}
 	}
-	ratio := float64(rewritten) / float64(written)
-	t.Logf("each point was rewritten %.1f times", ratio)
-	if ratio > 6 {
-		t.Errorf("each point was rewritten %.1f times, want at most 6", ratio)
-	}
+	return float64(rewritten) / float64(written)
 }
 
 func FuzzRestore(f *testing.F) {
