@@ -33,6 +33,8 @@ type Client struct {
 	Record *history.Recorder
 	Token  string
 	TLS    *tls.Config
+	// Earlier is set while the nodes run a release from before deletes, refreshes, aggregates and neighbours.
+	Earlier atomic.Bool
 
 	lastOp  atomic.Int64
 	writing sync.RWMutex // read-locked by each write and seal

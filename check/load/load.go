@@ -37,13 +37,22 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, boardLife, 1, l.nextBoard)
 	l.every(ctx, gap, 200, l.someWrite)
 	l.every(ctx, 4*gap, 100, func(ctx context.Context) { l.look(ctx, l.someBoard()) })
-	l.every(ctx, 80*gap, 20, func(ctx context.Context) { l.follow(ctx, l.someBoard()) })
+	l.every(ctx, 80*gap, 20, l.ifCurrent(func(ctx context.Context) { l.follow(ctx, l.someBoard()) }))
 	l.every(ctx, 20*gap, 50, func(ctx context.Context) { l.sideDoors(ctx, l.someBoard()) })
 	l.every(ctx, 800*gap, 1, l.backfill)
-	l.every(ctx, 10*gap, 4, l.editSheet)
+	l.every(ctx, 10*gap, 4, l.ifCurrent(l.editSheet))
 	l.every(ctx, 2*time.Second, 1, l.seal)
 	l.tasks.Wait()
 	return l
+}
+
+// ifCurrent leaves out a task that an earlier release does not offer.
+func (l *Load) ifCurrent(task func(context.Context)) func(context.Context) {
+	return func(ctx context.Context) {
+		if !l.client.Earlier.Load() {
+			task(ctx)
+		}
+	}
 }
 
 // every starts a task at random intervals of the given mean, unless limit of them are running.

@@ -46,7 +46,9 @@ func (l *Load) look(ctx context.Context, b *board) {
 		}
 	}
 	again(b.question())
-	again(b.besideChart())
+	if !l.client.Earlier.Load() {
+		again(b.besideChart())
+	}
 	first.Lines = nil
 	l.tasks.Go(func() {
 		if sleep(ctx, time.Duration(first.Call-l.client.Record.Now())+rand.N(tokenUse)) {

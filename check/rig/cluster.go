@@ -66,6 +66,7 @@ type node struct {
 // Start creates a cluster. Even if it fails, the caller must call Stop.
 func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recorder) error {
 	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record}, map[int]attachment{}
+	c.Client.Earlier.Store(opts.From != "")
 	c.binary = cmp.Or(opts.From, opts.Previous, opts.Binary)
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
 	if opts.TLS {

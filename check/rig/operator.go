@@ -117,5 +117,6 @@ func (s *strike) override() error {
 func (s *strike) upgrade() error {
 	s.end(syscall.SIGTERM, s.Nodes...)
 	s.binary = s.opts.Binary
+	s.Client.Earlier.Store(false)
 	return s.start(s.Nodes...)
 }
