@@ -75,5 +75,5 @@ We had expected an even spread over all nodes to even out the disks too. Over 13
 | 1,024 | 23 | 1.30 / 1.28 / 1.18 | 801, 2,486 (each a quarter of the size) |
 
 A window has only 768 copies to give to 1,000 nodes, so with the default the recent days cannot spread evenly, whatever
-the rule. A fleet that fills 1,000 nodes should be created with `--groups 1024`. The default stays at 256 because each
+the rule. [Exceptions](placement-by-weight.md) now even out the disks. For the reads, a fleet that fills 1,000 nodes should be created with `--groups 1024`. The default stays at 256 because each
 group adds to every cut and token, and to the requests of a selector that names no label.

@@ -38,6 +38,19 @@ Above 1.15 times the mean, the fullest node gives shares away until it is at 1.0
 squared loads, of whole disks and within its window. A taker never holds the group's window before or after, so a long chart still reads from many disks, and
 a share is never split, so a device's series stay in one file.
 
+## On running clusters
+
+Forty devices with 13 windows of 30 minutes, loaded by `bench` into `shardline up`, one run each. One round of 3 to 37 exceptions sufficed, within 25 s of the load's end.
+
+| Nodes | Fleet | After the load | After balancing |
+|---|---|---|---|
+| 16 | `scada` | 1.16 | 1.07 |
+| 16 | `mixed` | 1.24 | 1.08 |
+| 48 | `scada` | 1.36 | 1.08 |
+| 48 | `mixed` | 1.57 | 1.07 |
+
+The `mixed` figures are of the files on disk after 3 minutes, and the `scada` figures from `status` after 70 s. Until files that were moved or rewritten are deleted, the disks are less even: 1.65 at 25 s in the last row.
+
 ## Over time
 
 For a year, we added and expired a day at a time, and weighed once a day. With 2.5 or more devices a node, the worst day was at 1.13 to 1.20. Moves came to at most 5% of the bytes
