@@ -11,6 +11,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
+  sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -50,6 +51,18 @@ choose() {
       ;;
     buried-reads) set -- storage/state/tombstone.go 'if written <= index {' 'if written == 0 {' ;;
     lookup-doubt) set -- query/worker/list.go 'counts[at] > 0' 'counts[at] >= 0' ;;
+    esac
+    ;;
+  sieve-*)
+    tests=(./internal/sampling/sift ./internal/sampling/stitch -run 'TestTheTop|TestSieves')
+    case $1 in
+    sieve-hemmed) set -- sampling/sift/keep.go ' && after.t-before.t <= k.Nanos' '' ;;
+    sieve-window) set -- sampling/sift/keep.go 'p.index >= first+k.Points ||' 'p.index >= first+k.Points*3/2 ||' ;;
+    sieve-miss) set -- format/slice/running.go 'missOf(r.misses[b]) +' 'missOf(r.misses[b])/2 +' ;;
+    sieve-warp) set -- format/slice/mark.go 'int(p.warps[b])+1' '0' ;;
+    sieve-slopes) set -- sampling/sample/sieve.go '!page.Serves(a' 'false && !page.Serves(a' ;;
+    sieve-short) set -- sampling/sample/edges.go 'apart && long ||' 'apart && (long || true) ||' ;;
+    sieve-level) set -- format/slice/sieve_page.go 'p.V[k] == v' 'true' ;;
     esac
     ;;
   delete-cursor | delete-new-series | relaxed-rule | late-copy)

@@ -12,23 +12,27 @@ type bitWriter struct {
 	used    uint
 }
 
+// put writes the low bits of x, at most 32.
 func (w *bitWriter) put(x uint64, width uint) {
-	for ; width > 32; width -= 32 {
-		w.put(x, 32)
-		x >>= 32
-	}
-	w.pending |= x & (1<<width - 1) << w.used
-	for w.used += width; w.used >= 8; w.used -= 8 {
-		w.b, w.pending = append(w.b, byte(w.pending)), w.pending>>8
+	w.pending |= x & (1<<(width%64) - 1) << (w.used % 64)
+	if w.used += width; w.used >= 32 {
+		w.b, w.pending, w.used = le.AppendUint32(w.b, uint32(w.pending)), w.pending>>32, w.used-32
 	}
 }
 
 // number writes how many bits x has beyond its low k, as so many zeros and a one, and then x less any such top bit.
 func (w *bitWriter) number(x uint64, k uint) {
-	more := uint(bits.Len64(x >> k))
-	w.put(0, more)
+	more := uint(bits.Len64(x >> (k % 64)))
+	width := k + max(more, 1) - 1
+	if more+width < 32 {
+		w.put((x<<1|1)<<(more%64), more+1+width)
+		return
+	}
+	w.put(0, more/2)
+	w.put(0, more-more/2)
 	w.put(1, 1)
-	w.put(x, k+max(more, 1)-1)
+	w.put(x, width/2)
+	w.put(x>>(width/2), width-width/2)
 }
 
 // lengths counts numbers by how many bits they have.
@@ -79,8 +83,7 @@ func (w *bitWriter) numbers(x []uint64, usual uint) {
 }
 
 func (w *bitWriter) finish() []byte {
-	w.put(0, -w.used%8)
-	return w.b
+	return le.AppendUint32(w.b, uint32(w.pending))[:len(w.b)+int(w.used+7)/8]
 }
 
 // bitReader reads zeros once it has passed the end.

@@ -26,14 +26,14 @@ type keeper struct {
 	first int // the page's first point in the run
 
 	// These are of one block, and one side.
-	side              int
-	start             int32 // in the page
-	x, y              []float64
-	unbeatenAfter     []int32 // by a later point of the block, at the greatest slope; descending
-	unbeatenBefore    []int32 // by an earlier one, at the least slope
-	hull, kept, other []int32
-	details           [4][]int32
-	arena             []int32 // holds the drafts' points
+	side           int
+	start          int32 // in the page
+	x, y           []float64
+	unbeatenAfter  []int32 // by a later point of the block, at the greatest slope; descending
+	unbeatenBefore []int32 // by an earlier one, at the least slope
+	hull, kept     []int32
+	details        [4][]int32
+	arena          []int32 // holds the drafts' points
 }
 
 // height returns bounds on how high a point is above the line of a slope through the origin.

@@ -14,6 +14,7 @@ const (
 	// A merge is given up, and tried on another holder, when it is slower than this.
 	mergeTimeout      = 30 * time.Second
 	mergeTimePerPoint = time.Microsecond
+	siftTimePerPoint  = 3 * time.Microsecond
 	// compactionsPerTurn lets the chore end now and then, so that it sees which windows have changed.
 	compactionsPerTurn = 64
 )
@@ -122,7 +123,11 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}
 	_, err := r.runJob(ctx, "compact", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
-		ctx, cancel := r.svc.Runtime.WithTimeout(ctx, mergeTimeout+time.Duration(points)*mergeTimePerPoint)
+		perPoint := mergeTimePerPoint
+		if merge.Sift {
+			perPoint += siftTimePerPoint
+		}
+		ctx, cancel := r.svc.Runtime.WithTimeout(ctx, mergeTimeout+time.Duration(points)*perPoint)
 		defer cancel()
 		merge.Job = job
 		entry := &state.Compact{Job: job}
