@@ -121,6 +121,7 @@ type query struct {
 	resolved  []*groupPlan  // those with series, in the latest resolve
 	report    *holderReport // of their files; nil until the query is in trouble
 	replies   [][]byte      // which its jobs refer to
+	pieces    []piece       // scratch
 	mentions  int           // counts the work requests that it has encoded
 
 	neighbours bool

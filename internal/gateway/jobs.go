@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync"
 
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -17,7 +18,27 @@ type steps struct {
 	ctx    context.Context
 	round  stitch.Round
 	owners []owner          // of each step
+	tasks  []scatter.Task   // likewise
 	req    wire.WorkRequest // reused
+}
+
+var spareSteps = sync.Pool{New: func() any { return new(steps) }}
+
+// reset empties the round, and lets go of what it refers to.
+func (s *steps) reset() {
+	clear(s.round.Steps)
+	clear(s.owners)
+	clear(s.tasks)
+	s.round.Steps, s.owners, s.tasks = s.round.Steps[:0], s.owners[:0], s.tasks[:0]
+}
+
+func (s *steps) release() {
+	const mostKept = 2048
+	if s.reset(); cap(s.tasks) <= mostKept {
+		clear(s.req.Tasks[:cap(s.req.Tasks)])
+		s.q, s.ctx = nil, nil
+		spareSteps.Put(s)
+	}
 }
 
 type owner struct {
@@ -28,10 +49,12 @@ type owner struct {
 // runJobs runs the plans' jobs to their end, all in the same rounds. When a plan must be split again it
 // calls restart, which replaces the plan's pieces and jobs.
 func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) error {
-	s := &steps{q: q, ctx: ctx}
-	var tasks []scatter.Task
+	s := spareSteps.Get().(*steps)
+	defer s.release()
+	s.q, s.ctx = q, ctx
 	for {
-		s.round.Steps, s.owners, tasks = s.round.Steps[:0], s.owners[:0], tasks[:0]
+		s.reset()
+		tasks := s.tasks
 		q.nodes.Refresh()
 		for i := range plans {
 			p := &plans[i]
@@ -51,7 +74,7 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 			}
 			p.active = still
 		}
-		if len(tasks) == 0 {
+		if s.tasks = tasks; len(tasks) == 0 {
 			return nil
 		}
 		err := q.runRound(ctx, s, tasks)
@@ -99,8 +122,7 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 		}
 		req.Tasks = append(req.Tasks, t)
 	}
-	body, _ := req.MarshalMsg(nil) // cannot fail
-	return wire.WorkMethod, body
+	return wire.WorkMethod, wire.Encode(req)
 }
 
 func (s *steps) accept(task int32, data []byte) error {

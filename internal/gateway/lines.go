@@ -57,7 +57,7 @@ func (q *query) collectPatches(out *lineBuffers, plans []plan) (failed []*plan) 
 		}
 		line := chart.Line{Series: p.Series, Key: q.keyOf(p)}
 		p.held.patch.Of = p.held.index
-		if !p.jobs[0].(*stitch.Refresh).Result(&line, &p.held.patch) {
+		if !p.held.job.Result(&line, &p.held.patch) {
 			failed = append(failed, p)
 			continue
 		}
@@ -78,10 +78,10 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 	}
 	points, packedBytes := 0, 0
 	for i := range plans {
-		job, ok := plans[i].jobs[0].(*stitch.Chart)
-		if !ok {
+		if plans[i].held != nil {
 			continue
 		}
+		job := plans[i].jobs[0].(*stitch.Chart)
 		if packed := packedOf(job); packed != nil {
 			packedBytes += len(packed)
 		} else {
@@ -92,8 +92,11 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 	t, v := out.columns(points)
 	for i := range plans {
 		p := &plans[i]
-		job, ok := p.jobs[0].(*stitch.Chart)
-		if !ok || job.RawPoints() == 0 {
+		if p.held != nil {
+			continue
+		}
+		job := p.jobs[0].(*stitch.Chart)
+		if job.RawPoints() == 0 {
 			continue
 		}
 		line := chart.Line{Series: p.Series, Key: q.keyOf(p), RawPoints: job.RawPoints()}
@@ -106,6 +109,7 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 			t, v = t[n:n], v[n:n]
 		}
 		if len(p.jobs) > 1 {
+			var ok bool
 			if line.Gaps, ok = p.jobs[1].(*stitch.Gaps).Result(); !ok {
 				return wire.OverBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
 					p.Series, q.spec.MaxGaps, time.Duration(q.spec.GapNanos))

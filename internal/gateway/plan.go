@@ -65,7 +65,7 @@ func plansOf(groups []*groupPlan) []plan {
 // read by itself, because every boundary between pieces costs steps, and often a round.
 // here says, if it is not empty, of which segments this node has all runs.
 func (q *query) splitPieces(p *plan, merge bool, here []bool) {
-	p.pieces, p.splits, p.resplit = nil, p.splits+1, false
+	p.pieces, p.splits, p.resplit = q.pieces[:0], p.splits+1, false
 	var open struct{ segment, run, loose int } // where the last piece begins
 	run, loose := 0, 0
 	for i := range p.Segments {
@@ -86,6 +86,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		pc.last, pc.atHome = s.Last, pc.atHome || s.AtHome
 		pc.segments, pc.runs, pc.loose = p.Segments[open.segment:i+1], p.Runs[open.run:run], p.Loose[open.loose:loose]
 	}
+	q.pieces, p.pieces = p.pieces, slices.Clone(p.pieces)
 	for i := range p.pieces {
 		pc := &p.pieces[i]
 		if pc.Nodes == nil { // all its points came with the plan

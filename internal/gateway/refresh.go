@@ -53,8 +53,10 @@ func (q *query) keyOf(p *plan) uint64 {
 // heldPlan is a plan's held line.
 type heldPlan struct {
 	stitch.Change
-	index int // in holding.lines
-	patch chart.Patch
+	index  int // in holding.lines
+	job    stitch.Refresh
+	active [1]stitch.Job
+	patch  chart.Patch
 }
 
 // matchHeld finds the plans that can be refreshed.

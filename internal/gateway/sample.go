@@ -61,12 +61,12 @@ func (s *sampler) start(p *plan) {
 		s.here = q.visit(s.here, p)
 	}
 	q.splitPieces(p, p.splits < mergedSplits, s.here)
+	s.shapes = p.shapes(s.shapes[:0])
 	if p.held != nil {
-		p.jobs = append(p.jobs[:0], stitch.NewRefresh(&q.spec, p.shapes(make([]stitch.Piece, 0, len(p.pieces))), p.held.Change))
-		p.active = slices.Clone(p.jobs)
+		p.held.job.Start(&q.spec, s.shapes, p.held.Change)
+		p.jobs, p.active = nil, append(p.held.active[:0], &p.held.job)
 		return
 	}
-	s.shapes = p.shapes(s.shapes[:0])
 	job := stitch.NewChart(&q.spec, s.shapes, stitch.Strategy{
 		Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series,
 	})

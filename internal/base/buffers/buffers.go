@@ -14,6 +14,9 @@ const (
 	steps = 4
 )
 
+// Smallest is the size of the smallest buffer that is reused.
+const Smallest = 1 << smallestBits
+
 var pool = NewPool[[]byte]((largestBits-smallestBits)*steps+1, 64<<20)
 
 // Limit sets the most bytes that are kept for reuse.

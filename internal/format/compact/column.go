@@ -82,7 +82,8 @@ func (r *reader) column(dst []int64, n int, from int64) {
 		return
 	}
 	if size := p.Size(n - 1); len(fields) < size+vector.Overread {
-		fields = append(make([]byte, 0, size+vector.Overread), fields[:size]...)[:size+vector.Overread]
+		copy(r.block.padded[:], fields[:size])
+		fields = r.block.padded[:]
 	}
 	if dst[0] = first; head&stepwise == 0 {
 		p.Base += first

@@ -42,7 +42,7 @@ func (r *reader) points() Points {
 	all := r.rest
 	for left := r.count(densest); left > 0 && !r.bad; left -= blockLen {
 		r.column(nil, min(left, blockLen), 0)
-		r.values(nil, nil, min(left, blockLen))
+		r.values(nil, min(left, blockLen))
 	}
 	if r.bad {
 		return nil
@@ -63,11 +63,12 @@ func (p Points) AppendTo(t []int64, v []float64, origin int64) ([]int64, []float
 	left := r.count(densest)
 	t, v = slices.Grow(t, left), slices.Grow(v, left)
 	b := blocks.Get().(*block)
+	r.block = b
 	for ; left > 0; left -= blockLen {
 		n := min(left, blockLen)
 		r.column(b.integers[:], n, origin)
 		t, origin = append(t, b.integers[:n]...), b.integers[n-1]
-		r.values(b, v[len(v):len(v)+n], n)
+		r.values(v[len(v):len(v)+n], n)
 		v = v[:len(v)+n]
 	}
 	blocks.Put(b)

@@ -37,8 +37,9 @@ func appendText(dst []byte, text string) []byte { return append(appendCount(dst,
 
 // reader decodes a message. After a failure it returns zeros.
 type reader struct {
-	rest []byte
-	bad  bool
+	rest  []byte
+	bad   bool
+	block *block // nil unless points are being decoded
 }
 
 func (r *reader) fail() { r.rest, r.bad = nil, true }

@@ -83,10 +83,11 @@ func guessMode(v []float64) mode {
 	return modeBits
 }
 
-// block is scratch space for one block's values.
+// block is scratch space for one block.
 type block struct {
 	integers, odd [blockLen + vector.Lanes]int64
 	bitmap        [blockLen / 8]byte
+	padded        [8*blockLen + vector.Overread]byte // fields that end too near the end of a message to be unpacked there
 }
 
 // split divides the values between b.integers and b.odd, and returns how many are odd.
@@ -137,9 +138,9 @@ func (b *block) appendSplit(dst []byte, m mode, n, odd int) []byte {
 	return appendColumn(appendColumn(dst, b.integers[:n-odd], 0), b.odd[:odd], 0)
 }
 
-// values reads n values into dst. If b is nil it passes over them.
-func (r *reader) values(b *block, dst []float64, n int) {
-	m, odd := mode(r.byte()), 0
+// values reads n values into dst. If the reader has no block it passes over them.
+func (r *reader) values(dst []float64, n int) {
+	b, m, odd := r.block, mode(r.byte()), 0
 	var bitmap []byte
 	if m&modeOdd != 0 {
 		bitmap = r.take((n + 7) / 8)

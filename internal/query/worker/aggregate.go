@@ -11,7 +11,8 @@ import (
 // describePacked returns the encoded GroupPlan of an aggregate.
 func (d *describer) describePacked(reading *home.Reading) []byte {
 	of, plan := d.spec.Aggregation, wire.GroupPlan{Layout: reading.Layout}
-	d.plan.Files, d.files, d.travel = d.plan.Files[:0], nil, d.req.Travel
+	clear(d.files)
+	d.plan.Files, d.travel = d.plan.Files[:0], d.req.Travel
 	var packer wire.PlanPacker
 	var ends endPicker
 	for i := range reading.Views {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -29,7 +30,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if _, err := req.UnmarshalMsg(data); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 	}
-	d := describer{spec: req.Spec.Stitch(), req: &req}
+	d := describers.Get().(*describer)
+	defer d.release()
+	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
@@ -59,6 +62,8 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	width := 1 // plans share a describer; a listing may go through millions of series
 	if req.Names > 0 {
 		width = w.cfg.Cores
+	} else {
+		sel.Room = &d.room
 	}
 	err := sched.Each(w.rt, len(req.Groups), width, func(i int) error {
 		if results[i].Err != nil {
@@ -126,12 +131,25 @@ type describer struct {
 	runs     []uint32
 	travel   int
 	wanted   wantedHeads
+	room     home.Room
+}
+
+var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}
+
+func (d *describer) release() {
+	const seriesBytes, segmentBytes = 200, 50
+	if d.room.Bytes()+seriesBytes*cap(d.plan.Series)+segmentBytes*cap(d.segments) <= keptScratchBytes {
+		d.req, d.wanted = nil, wantedHeads{}
+		clear(d.plan.Series[:cap(d.plan.Series)])
+		describers.Put(d)
+	}
 }
 
 // describe returns an encoded groupPlan.
 func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, replicas []cluster.NodeID) []byte {
 	d.plan = wire.GroupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
-	d.replicas, d.files, d.segments, d.runs, d.travel = replicas, nil, d.segments[:0], d.runs[:0], d.req.Travel
+	clear(d.files)
+	d.replicas, d.segments, d.runs, d.travel = replicas, d.segments[:0], d.runs[:0], d.req.Travel
 	d.wanted = wantedHeads{heads, wantedTravel * d.req.Travel}
 	for i := range reading.Views {
 		d.add(&reading.Views[i])
@@ -139,8 +157,7 @@ func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, repli
 	if d.bytes > chart.BudgetBytes {
 		d.plan.Files, d.plan.Series = nil, nil
 	}
-	data, _ := d.plan.MarshalMsg(nil) // cannot fail
-	return data
+	return wire.Encode(&d.plan)
 }
 
 // add splits a series into segments, and bills it.
@@ -239,9 +256,6 @@ func (d *describer) sealedApart(view *home.View) bool {
 func (d *describer) file(ref *cluster.FileRef) uint32 {
 	i, ok := d.files[ref.ID]
 	if !ok {
-		if d.files == nil {
-			d.files = map[cluster.FileID]uint32{}
-		}
 		i = uint32(len(d.plan.Files))
 		d.files[ref.ID], d.plan.Files = i, append(d.plan.Files, *ref)
 	}

@@ -58,6 +58,7 @@ type scratch struct {
 	stitch.Worker
 	runs   []slice.Run
 	holes  []manifest.Holes // of each run, if any has some
+	room   home.Room
 	ids    []uint32
 	times  []int64
 	values []float64
@@ -175,7 +176,7 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 			err = call.answerTask(sh.task, s, c)
 		}
 	}
-	if err == nil && s.ScratchBytes() <= keptScratchBytes {
+	if err == nil && s.ScratchBytes()+s.room.Bytes() <= keptScratchBytes {
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Put(s)
 	}
@@ -204,7 +205,7 @@ func (call *workCall) answerTask(i int, s *scratch, c *chunk) error {
 // readHeads returns the unsealed points that a chunk needs from this node's replica.
 func (call *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]home.View, error) {
 	at := call.Groups[call.Tasks[c.from].Group]
-	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout}
+	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, Room: &s.room}
 	for i := c.from; i < c.to; i++ {
 		if t := &call.Tasks[i]; t.AtHome {
 			sel.IDs, sel.First, sel.Last = append(sel.IDs, t.ID), min(sel.First, t.First), max(sel.Last, t.Last)

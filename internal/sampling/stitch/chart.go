@@ -58,7 +58,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 }
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
-	*c = Chart{spec: spec, pieces: make([]piece, 0, len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes}
+	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes}
 	for i, p := range pieces {
 		if p.Count > 0 {
 			c.pieces = append(c.pieces, piece{Piece: p, number: i})

@@ -3,6 +3,7 @@ package stitch
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
@@ -48,6 +49,13 @@ func (c *columns) slice(i, j int) columns { return columns{c.t[i:j], c.v[i:j]} }
 func (s *Spec) origin() int64 { return compact.Origin(s.Start) }
 
 func (s *Spec) decode(p compact.Points) (c columns) {
-	c.t, c.v = p.AppendTo(nil, nil, s.origin())
+	c.t, c.v = emptyColumns(p.Len())
+	c.t, c.v = p.AppendTo(c.t, c.v, s.origin())
 	return c
+}
+
+// emptyColumns returns room for n points, in one allocation.
+func emptyColumns(n int) ([]int64, []float64) {
+	both := make([]float64, 2*n)
+	return vector.Bits(both)[:0:n], both[n:n]
 }

@@ -107,7 +107,13 @@ type Refresh struct {
 	further *Chart // of the front, where that leaves the first piece
 	tries   int
 	running []stretch
-	room    [3]stretch
+
+	// The usual refresh needs no more memory than this.
+	room struct {
+		running [3]stretch
+		pieces  [4]Piece
+		tail    [1]piece
+	}
 
 	asked, failed bool
 }
@@ -119,14 +125,15 @@ type stretch struct {
 	pieces []Piece
 }
 
-// NewRefresh returns the Job of refreshing a series. It keeps pieces.
-func NewRefresh(spec *Spec, pieces []Piece, c Change) *Refresh {
-	f := &Refresh{spec: spec, pieces: pieces, change: c}
+// Start begins the Job, or begins it again.
+func (f *Refresh) Start(spec *Spec, pieces []Piece, c Change) {
+	*f = Refresh{spec: spec, change: c}
+	f.pieces, f.tail.pieces = append(f.room.pieces[:0], pieces...), f.room.tail[:0]
 	f.front = front{Refresh: f}
-	f.running = append(f.room[:0], stretch{job: &f.front, pieces: pieces})
-	tail := f.clip(c.TailFrom, spec.Last())
+	f.running = append(f.room.running[:0], stretch{job: &f.front, pieces: f.pieces})
+	tail := f.clip(f.pieces[len(pieces):], c.TailFrom, spec.Last())
 	if f.failed = len(tail.pieces) == 0; f.failed {
-		return f
+		return
 	}
 	if spec.GapNanos > 0 {
 		f.gaps = NewGaps(spec, tail.pieces)
@@ -141,13 +148,13 @@ func NewRefresh(spec *Spec, pieces []Piece, c Change) *Refresh {
 	f.tail.init(spec, tail.pieces, strategyFor(tail), shape)
 	tail.job = &f.tail
 	f.running = append(f.running, tail)
-	return f
 }
 
 func strategyFor(s stretch) Strategy { return Strategy{Way: WayFor(len(s.pieces), 1, 1)} }
 
-// clip returns the pieces' share of [first, last].
-func (f *Refresh) clip(first, last int64) (s stretch) {
+// clip returns the pieces' share of [first, last], which it appends to an empty list.
+func (f *Refresh) clip(into []Piece, first, last int64) (s stretch) {
+	s.pieces = into
 	for i, p := range f.pieces {
 		if p.Last < first {
 			s.first = i + 1
@@ -238,7 +245,7 @@ func (f *Refresh) goFurther() {
 		}
 		limit = s.cellStart(g, g.cell(marks[min(next+1, len(marks)-1)])+sureCells)
 	}
-	more := f.clip(s.Start, limit-1)
+	more := f.clip(nil, s.Start, limit-1)
 	f.further, f.tries = new(Chart), f.tries+1
 	f.further.init(s, more.pieces, strategyFor(more), sampled)
 	more.job = f.further
@@ -263,7 +270,7 @@ func (f *Refresh) Result(line *chart.Line, patch *chart.Patch) bool {
 	for i := range f.pieces {
 		raw += f.pieces[i].Count
 	}
-	t, v := f.tail.Result(nil, nil)
+	t, v := f.tail.Result(emptyColumns(f.tail.Len()))
 	if !f.tailHolds(t) || t[0] < f.front.t[len(f.front.t)-1] || s.Method != chart.M4 && f.change.RawPoints != (raw <= int64(s.Points)) {
 		return false
 	}

@@ -94,7 +94,8 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 		if !ok || len(pieces) == 0 {
 			continue
 		}
-		job := NewRefresh(spec, pieces, change)
+		job := new(Refresh)
+		job.Start(spec, pieces, change)
 		drive(t, &w, job, spec, shards)
 		var got chart.Line
 		if !job.Result(&got, new(chart.Patch)) {

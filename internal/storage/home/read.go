@@ -11,6 +11,7 @@ import (
 // The question and the answer of a Read.
 type (
 	Selection = state.Selection
+	Room      = state.Room
 	Reading   = state.Reading
 	View      = state.View
 	Run       = state.Run

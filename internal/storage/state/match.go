@@ -51,6 +51,9 @@ func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher)
 			}
 			continue
 		}
+		if byName != nil && len(m.OneOf) >= nameCount { // looking the values up would take longer than trying each series
+			continue
+		}
 		for _, value := range m.OneOf {
 			count += int(x.labelled(m.Label, value).count)
 		}

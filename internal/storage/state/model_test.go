@@ -62,6 +62,7 @@ type world struct {
 	expires    map[series.Series][]expiry
 	oldRelease bool // it logs Expire, and no Delete
 	pins       []uint64
+	room       Room
 	layouts    map[uint64]uint64 // an index, and the layout of some read of it
 }
 
@@ -320,6 +321,9 @@ func (w *world) read() {
 	}
 	first := w.rng.Int64N(testSpan) - testSpan/2
 	sel := &Selection{Exact: testSeries, First: first, Last: first + w.rng.Int64N(3*testSpan)>>w.rng.IntN(2)>>(6*w.rng.IntN(2)), Layout: w.layouts[index]}
+	if index%2 == 0 {
+		sel.Room = &w.room
+	}
 	reading, unsealing, err := w.s.Read(index, sel)
 	if err != nil {
 		w.t.Fatal(err)

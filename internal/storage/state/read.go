@@ -1,6 +1,8 @@
 package state
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -19,6 +21,7 @@ type Selection struct {
 	Layout      uint64            // from an earlier Read of this index, on any replica, to get the same Runs, T and V
 	Since       uint64            // if not zero, an earlier index, for View.UnchangedBefore
 	OnlyLast    bool              // lets each View begin as late as still includes its last point
+	Room        *Room             // if not nil, the views lie in it, and last only until the next Read that is given it
 }
 
 // Run is a series' points in one file.
@@ -239,12 +242,13 @@ func (rd *reading) visible(r *record, of run) []bool {
 }
 
 func (rd *reading) fill(views []View, records []*record) {
+	room := cmp.Or(rd.sel.Room, new(Room))
+	room.t, room.v, room.runs, room.unsealed.shape = room.t[:0], room.v[:0], room.runs[:0], math.MaxUint64
 	var (
-		last             = rd.sel.Last
-		own              []run
-		runs             []Run
-		unsealed, newest selection
-		t                []int64 // its times, for good
+		last     = rd.sel.Last
+		unsealed = &room.unsealed
+		newest   selection
+		t        []int64 // its times, for good
 	)
 	for i, r := range records {
 		view := &views[i]
@@ -254,10 +258,9 @@ func (rd *reading) fill(views []View, records []*record) {
 		if rd.sel.OnlyLast {
 			view.First = rd.latestKnown(r, view.First, &newest)
 		}
-		own = r.appendRuns(own[:0], view.First, last)
-		if len(own) > cap(runs) {
-			runs = make([]Run, 0, len(own)*min(len(records)-i, 64))
-		}
+		room.own = r.appendRuns(room.own[:0], view.First, last)
+		own := room.own
+		runs := spare(&room.runs, len(own))
 		for _, run := range own {
 			switch {
 			case len(r.tombstones) > 0 && !r.shows(run, view.First, last, rd.index):
@@ -267,16 +270,16 @@ func (rd *reading) fill(views []View, records []*record) {
 				rd.unsealing.add(i, r.id, run.file, rd.visible(r, run))
 			}
 		}
-		view.Runs, runs = slices.Clip(runs), runs[len(runs):]
+		view.Runs = slices.Clip(runs)
 		if rd.sel.Since != 0 && rd.compare(view, r, own) {
 			continue
 		}
 		unsealed.aim(view.First, last, rd.index)
 		if !unsealed.of(&r.head).sameTimes {
-			t = slices.Clone(unsealed.t)
+			t = append(spare(&room.t, len(unsealed.t)), unsealed.t...)
 		}
 		if len(unsealed.t) > 0 {
-			view.T, view.V = t, slices.Clone(unsealed.v)
+			view.T, view.V = t, append(spare(&room.v, len(unsealed.v)), unsealed.v...)
 		}
 		if len(r.tombstones) > 0 {
 			rd.applyTombstones(view, r, own)
