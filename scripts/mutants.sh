@@ -12,6 +12,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level
+  sweep-lease backup-holes adopt-twice adopt-clash pin reserve
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -28,6 +29,22 @@ choose() {
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
+  sweep-lease | backup-holes | adopt-*)
+    tests=(./internal/sim/promises -run '^TestBackups$')
+    case $1 in
+    sweep-lease) set -- backup/archive/prune.go 'used || err != nil' 'used && err != nil' ;;
+    backup-holes) set -- backup/describe.go 'view.Hidden.In(run.File.ID) == nil' 'true' ;;
+    adopt-twice) set -- storage/state/adopt.go 'done.Step = e.Step' 'done.Step = 0' ;;
+    adopt-clash) set -- storage/state/adopt.go 'if slices.ContainsFunc(e.Files, s.clashes) {' 'if slices.ContainsFunc(e.Files, s.clashes) && false {' ;;
+    esac
+    ;;
+  pin | reserve)
+    tests=(./internal/storage/home -run 'Export|Disk')
+    case $1 in
+    pin) set -- storage/home/floor.go 'Pin: pin,' 'Pin: pin[:0],' ;;
+    reserve) set -- storage/space/watch.go 'if len(short) == 0 ||' 'if true ||' ;;
+    esac
+    ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')
     set -- replication/control/version.go '.at < fresh {' '.at < fresh && false {'

@@ -26,11 +26,11 @@ type exportCommand struct {
 }
 
 func (*exportCommand) Help() string {
-	return `Writes raw points, all at one snapshot. import restores either Arrow form exactly. Keep backups as arrow-zstd, which has a checksum.
+	return `Writes raw points, all at one snapshot. import restores either Arrow form exactly. Only arrow-zstd has a checksum.
 
 Examples:
 
-  shardline export -o backup.arrows.zst
+  shardline export -o points.arrows.zst
   shardline export 'power{turbine="T7"}' --start now-7d -o power.csv
   shardline export --url http://old:8400 | shardline import - --url http://new:8400`
 }

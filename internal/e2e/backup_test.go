@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"io"
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
@@ -82,8 +81,7 @@ func TestBackupToADirectory(t *testing.T) {
 			fresh := openSite(t, local.Options{Nodes: c.nodes, Groups: c.groups, Dir: t.TempDir()})
 			fresh.wantText(fresh.shardline(append([]string{"restore", "--from", to}, c.backup...)...), "Retention is suspended")
 			fresh.wantPoints(fresh.export(fresh.client, nil), c.want)
-			metrics := string(must(io.ReadAll(must(http.Get(fresh.URLs()[0] + "/metrics")).Body))) //nolint:bodyclose // it is read to its end
-			if adopted := strings.Contains(metrics, `kind="restore"`); c.nodes == 2 && !adopted || c.nodes == 1 && adopted {
+			if adopted := strings.Contains(fresh.metrics(0), `kind="restore"`); c.nodes == 2 && !adopted || c.nodes == 1 && adopted {
 				t.Errorf("with %d groups, files were adopted: %v", c.groups, adopted)
 			}
 			fresh.fails("not empty", "restore", "--from", to)

@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
 )
 
 // newMetrics returns a registry for one run of the node, as its parts register anew each time.
@@ -24,6 +25,19 @@ func (s *server) newMetrics() *prometheus.Registry {
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_topology_version", Help: "The newest version of the topology that this node knows.",
 	}, func() float64 { return float64(s.lobby.topology().Version) })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_groups", Help: "Raft groups in the cluster, with the control group.",
+	}, func() float64 { return float64(len(s.lobby.topology().Groups) + 1) })
+	flag := func(name, help string, is func(*node.Node) bool) {
+		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 {
+			if n := s.node.Load(); n != nil && is(n) {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("shardline_node_open", "0 while this node has no cluster, or its disk has failed.", func(*node.Node) bool { return true })
+	flag("shardline_node_ready", "1 while /ready says so.", func(n *node.Node) bool { return n.Ready() == nil })
 	for _, state := range []cluster.NodeState{cluster.Active, cluster.Dead, cluster.Draining} {
 		with.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "shardline_nodes", Help: "Members of the cluster.", ConstLabels: prometheus.Labels{"state": state.String()},

@@ -66,6 +66,9 @@ func NewClient(cfg Config) *Client {
 		Runtime: cfg.Runtime, Net: cfg.Net, Peers: cfg.Peers, Topology: c.Topology, Status: cfg.Host.Status, Rouse: cfg.Host.Rouse,
 	})
 	c.cfg.Net = c.router.Network()
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_peer_detours", Help: "Nodes that this one reaches only through others.",
+	}, func() float64 { return float64(c.router.Detours()) })
 	c.reads.rt, c.reads.run = cfg.Runtime, c.read
 	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
 	c.edits.rt, c.edits.run = cfg.Runtime, c.edit

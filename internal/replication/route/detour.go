@@ -48,6 +48,18 @@ func (d detouring) Call(ctx context.Context, to cluster.NodeID, method string, r
 	return d.router.callVia(ctx, via, to, method, request)
 }
 
+// Detours returns how many nodes this one reaches only through others.
+func (r *Router) Detours() (n int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, via := range r.paths {
+		if via != 0 {
+			n++
+		}
+	}
+	return n
+}
+
 // callVia calls directly if via is zero.
 func (r *Router) callVia(ctx context.Context, via, to cluster.NodeID, method string, request []byte) ([]byte, error) {
 	if via == 0 {

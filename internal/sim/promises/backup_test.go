@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -233,6 +234,13 @@ func (b *backedUp) restore(r *rig) {
 			}
 		})
 	}
+	if w.Chance(0.4) {
+		r.every(w.Between(time.Millisecond, 200*time.Millisecond), func() {
+			if req.Attempt != "" && !done {
+				b.writeAgain(r)
+			}
+		})
+	}
 	r.Torment(sim.Plan{For: 8 * time.Second, Moments: []string{"backup.Step", "backup.Load", ".slice", "control.Propose", "home.Write"}})
 	r.stopClients()
 	r.Await(recoveryLimit, func() error {
@@ -255,4 +263,19 @@ func (b *backedUp) restore(r *rig) {
 	} else {
 		r.Counts["restores by point"]++
 	}
+}
+
+// writeAgain sends one of the backup's points, as a sender may while the restore runs.
+func (b *backedUp) writeAgain(r *rig) {
+	if len(b.lines) == 0 {
+		return
+	}
+	var builder batch.Builder
+	line := b.lines[r.World.Rand.IntN(len(b.lines))]
+	i := r.World.Rand.IntN(len(line.T))
+	builder.AddColumn(line.Series.Device, line.Series.Name, line.T[i:i+1], line.V[i:i+1], 0)
+	_ = r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Writer.Write(ctx, builder.Split(len(r.topologies[0].Groups)))
+		return err
+	})
 }
