@@ -11,7 +11,7 @@ import (
 // With small whole numbers, and slopes in sixty-fourths, the heights are exact and often tie.
 func TestTheTopOfEveryBucketIsKept(t *testing.T) {
 	checked := 0
-	for seed := range uint64(150) {
+	for seed := range uint64(400) {
 		r := rand.New(rand.NewPCG(seed, 1))
 		times, values := make([]int64, 200+r.IntN(50)), []float64{0}
 		for i := 1; i < len(times); i++ {
@@ -23,8 +23,9 @@ func TestTheTopOfEveryBucketIsKept(t *testing.T) {
 		for i := 0; i < len(times); i += s.blockLen() {
 			s.add(times[i:min(len(times), i+s.blockLen())], values[i:min(len(times), i+s.blockLen())])
 		}
-		low := float64(r.IntN(64)-48) / 64
-		served := slopes{low, low + float64(r.IntN(64))/64}
+		steepest := 2 << r.IntN(6)
+		low := float64(r.IntN(steepest)-steepest*3/4) / 64
+		served := slopes{low, low + float64(r.IntN(steepest))/64}
 		s.groups = slices.Repeat([]slopes{served}, len(s.blocks))
 		for b := range s.blocks { // so that every detail is worth having
 			s.blocks[b].wins = [4]uint16{100, 100, 100, 100}
@@ -34,7 +35,7 @@ func TestTheTopOfEveryBucketIsKept(t *testing.T) {
 		for range 2000 {
 			i := r.IntN(len(times))
 			j := min(len(times), i+1+r.IntN(2*shape.Points))
-			slope := min(served.high, low+float64(r.IntN(64))/64)
+			slope := min(served.high, low+float64(r.IntN(steepest))/64)
 			if c.serves(i, j) {
 				c.check(i, j, slope, slice.DetailKind(r.IntN(2)))
 				checked++
