@@ -28,14 +28,14 @@ func (k kind) rounded(v float64) float64 { return float64(v*scales[k&lastKind]) 
 
 // kindOf returns a kind that gives back every value bit for bit.
 func kindOf(values []float64) kind {
-	other, last, largest := single, decimal+2, 0.0 // a longer decimal is rarely a float32, and no shorter than one
+	other, last, sizeBits := single, decimal+2, uint64(0) // a longer decimal is rarely a float32, and no shorter than one
 	for _, v := range values {
 		if float64(float32(v)) != v {
 			other, last = double, lastKind
 		}
-		largest = max(largest, math.Abs(v))
+		sizeBits = max(sizeBits, math.Float64bits(v)&^(1<<63))
 	}
-	k := decimal
+	k, largest := decimal, math.Float64frombits(sizeBits)
 	for _, v := range values {
 		for math.Float64bits(k.rounded(v)/scales[k&lastKind]) != math.Float64bits(v) {
 			if k++; k > last || largest*scales[k&lastKind] >= maxInteger {
@@ -121,12 +121,13 @@ func ReadValues(dst []float64, src []byte, n int) []float64 {
 	dst, v := extend(dst, n)
 	for len(v) > 0 {
 		block := v[:min(len(v), BlockLen)]
-		src, v = src[readBlock(block, src):], v[len(block):]
+		src, v = src[ReadBlock(block, src):], v[len(block):]
 	}
 	return dst
 }
 
-func readBlock(v []float64, src []byte) (size int) {
+// ReadBlock fills v from one block, which ValuesSize must have accepted, and returns its size.
+func ReadBlock(v []float64, src []byte) (size int) {
 	k, width := kind(src[0]&lastKind), widthOf(src[0]>>4)
 	w := int(width)
 	switch k {

@@ -30,7 +30,10 @@ type mark struct {
 	points int
 }
 
-const markBytes = 512 // of a stretch, at least
+const (
+	markBytes = 512           // of a stretch, at least
+	longHead  = 4 * markBytes // a large fleet's heads are sealed before they have so many bytes
+)
 
 func (h *head) empty() bool { return len(h.data) == 0 }
 
@@ -53,15 +56,16 @@ func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int
 	if h.index = index; n == 0 || last > h.last {
 		h.last = last
 	}
-	if n/markBytes != (n+bytes)/markBytes {
-		h.addMark()
+	if n/markBytes != (n+bytes)/markBytes && n+bytes >= longHead {
+		h.addMarks()
 	}
 	return bytes
 }
 
 func withRoom(data []byte, room int) []byte { return append(slices.Grow([]byte(nil), room), data...) }
 
-func (h *head) addMark() {
+// addMarks marks the fragments that follow the last mark.
+func (h *head) addMarks() {
 	if h.marks == nil {
 		h.marks = new([]mark)
 	}
@@ -70,10 +74,14 @@ func (h *head) addMark() {
 	if n := len(*h.marks); n > 0 {
 		w.walkState = (*h.marks)[n-1].walkState
 	}
-	for w.marks = nil; w.next(); {
+	w.marks = nil
+	for from := w.at; w.next(); {
 		first, points = min(first, w.times.First), points+w.times.N
+		if w.at-from >= markBytes || w.at == len(h.data) {
+			*h.marks = append(*h.marks, mark{w.walkState, first, points})
+			from, first, points = w.at, math.MaxInt64, 0
+		}
 	}
-	*h.marks = append(*h.marks, mark{w.walkState, first, points})
 }
 
 // walkState is what the fragments before a place leave for the next.
@@ -91,6 +99,7 @@ type walk struct {
 	walkState
 
 	// The fragment at hand.
+	start    int
 	times    packed.Times
 	lastTime int64
 	values   []byte // and what follows them
@@ -128,6 +137,7 @@ func (w *walk) next() bool {
 		if w.at == 0 || w.lastTime > w.latest {
 			w.latest = w.lastTime
 		}
+		w.start = w.at
 		w.at, w.index = w.at+indexSize+timesSize+valuesSize, w.index+step
 		if w.lastTime >= w.first && w.times.First <= w.last {
 			return true

@@ -47,19 +47,29 @@ func (e *Seal) prepare(s *State) {
 		return
 	}
 	plan := sealPlan{&Arrivals{Job: e.Job}, make([]walkState, len(s.index.series))}
-	sealed, shape := writtenBy(e.Job), uint64(0)
+	var (
+		sealed = writtenBy(e.Job)
+		shape  uint64 // of the last head that was walked
+		end    walkState
+		known  layout
+	)
 	sealed.indexed = true
 	for i, r := range s.index.series {
+		if r.head.empty() {
+			continue
+		}
+		if r.head.shape == shape {
+			plan.kept[i] = walkState{known.endIn(&r.head), end.index, end.latest}
+			continue
+		}
+		shape, end = r.head.shape, walkState{}
+		known.reset()
 		w, late := r.head.walk(math.MinInt64, math.MaxInt64), false
 		list := arrivalList{Arrivals: plan.arrivals, from: len(plan.arrivals.Data), previous: e.Job}
 		for w.next() && w.index <= e.Job {
-			plan.kept[i], late = w.walkState, late || w.late
-			if r.head.shape != shape && !late {
-				list.add(w.index, w.times.N)
-			}
-		}
-		if plan.kept[i].at == 0 || r.head.shape == shape {
-			continue
+			end, late = w.walkState, late || w.late
+			known.note(&w)
+			list.add(w.index, w.times.N)
 		}
 		if late {
 			list.clear()
@@ -67,8 +77,10 @@ func (e *Seal) prepare(s *State) {
 				list.add(index, 1)
 			}
 		}
-		list.end(r.id)
-		shape = r.head.shape
+		if end.at > 0 {
+			list.end(r.id)
+		}
+		plan.kept[i] = end
 	}
 	plan.arrivals.Data = slices.Clone(plan.arrivals.Data) // without spare room
 	s.sealPlan = plan

@@ -20,7 +20,8 @@ type selection struct {
 	index     []uint64
 	sameTimes bool // t and index are those of the head before
 
-	shape uint64
+	shape  uint64
+	layout layout
 	// The points of the fragments that reach into the span, as they came.
 	cameT     []int64
 	cameV     []float64
@@ -51,8 +52,14 @@ func (s *selection) aim(first, last int64, upTo uint64) {
 
 func (s *selection) of(h *head) *selection {
 	s.sameTimes, s.shape, s.cameV = h.shape == s.shape, h.shape, s.cameV[:0]
+	if s.sameTimes && s.layout.end >= 0 {
+		s.cameV = s.layout.appendValues(s.cameV, h, len(s.cameT))
+		s.v = pick(s, s.cameV, &s.sortedV)
+		return s
+	}
 	if !s.sameTimes {
 		s.cameT, s.cameIndex = s.cameT[:0], s.cameIndex[:0]
+		s.layout.reset()
 	}
 	late := false
 	for w := h.walk(s.first, s.last); h.last >= s.first && w.next() && w.index <= s.upTo; {
@@ -60,6 +67,7 @@ func (s *selection) of(h *head) *selection {
 		if s.sameTimes {
 			continue
 		}
+		s.layout.note(&w)
 		s.cameT, late = w.times.Append(s.cameT), late || w.late
 		for s.indexed && len(s.cameIndex) < len(s.cameT) {
 			s.cameIndex = append(s.cameIndex, w.index)
@@ -107,4 +115,46 @@ func pick[T any](s *selection, came []T, sorted *[]T) []T {
 		(*sorted)[i] = came[k.v]
 	}
 	return *sorted
+}
+
+// layout is where the values lie in the first fragments of a head. It holds for all heads of that shape, which can
+// then be read without their times.
+type layout struct {
+	fragments []fragmentLayout
+	end       int // in the head that was walked, or -1 if the walk passed over some fragment
+}
+
+type fragmentLayout struct{ beforeValues, points uint16 }
+
+func (l *layout) reset() { l.fragments, l.end = l.fragments[:0], 0 }
+
+// note adds the fragment at hand.
+func (l *layout) note(w *walk) {
+	if w.start != l.end {
+		l.end = -1
+		return
+	}
+	l.fragments = append(l.fragments, fragmentLayout{uint16(len(w.data) - len(w.values) - w.start), uint16(w.times.N)})
+	l.end = w.at
+}
+
+// endIn returns where the fragments end in another head.
+func (l *layout) endIn(h *head) (at int) {
+	for _, f := range l.fragments {
+		at += int(f.beforeValues)
+		at += packed.ValuesSize(h.data[at:], int(f.points))
+	}
+	return at
+}
+
+// appendValues appends the values that the fragments have in another head.
+func (l *layout) appendValues(v []float64, h *head, points int) []float64 {
+	v = slices.Grow(v, points)
+	data := h.data
+	for _, f := range l.fragments {
+		n := len(v)
+		v, data = v[:n+int(f.points)], data[f.beforeValues:]
+		data = data[packed.ReadBlock(v[n:], data):]
+	}
+	return v
 }
