@@ -43,7 +43,8 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 	}
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
-	onTick := false
+	began, onTick := c.cfg.Runtime.Now(), false
+	defer func() { c.platform.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
 	if c.unhurried(parts) {
 		onTick = c.platform.writes.Add(1) > 1 // a lone sender would wait for nobody
 		defer c.platform.writes.Add(-1)

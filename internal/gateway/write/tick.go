@@ -19,8 +19,11 @@ const (
 	tick = 25 * time.Millisecond
 	// A write is in no hurry if its sender has itself kept a point for buffered, and is not behind by more than onTime.
 	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
-	buffered = 16 * tick
+	buffered = 400 * time.Millisecond
 	onTime   = 2 * time.Second
+	// While writes take as long as slow anyway, none is in a hurry. Otherwise a cluster that had fallen behind would
+	// lose the saving just when it needs it.
+	slow = 250 * time.Millisecond
 )
 
 func (c *Client) unhurried(parts []batch.Part) bool {
@@ -31,13 +34,14 @@ func (c *Client) unhurried(parts []batch.Part) bool {
 		}
 		first, last = min(first, parts[i].First), max(last, parts[i].Last)
 	}
-	return first <= now.Add(-buffered).UnixNano() && last >= now.Add(-onTime).UnixNano()
+	return time.Duration(c.platform.took.Load()) >= slow || first <= now.Add(-buffered).UnixNano() && last >= now.Add(-onTime).UnixNano()
 }
 
 // platform is where bundles wait for the next tick.
 type platform struct {
 	mu      sync.Mutex
 	bundles []*bundle
+	took    atomic.Int64 // by the last write that ended, for each of its parts
 	writes  atomic.Int64 // unhurried ones that are under way, on a tick or not
 }
 
