@@ -178,9 +178,22 @@ func (r *Reader) toPrefetch(u unitID) []byte {
 // ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
 // their leaves. It waits only for their offsets, and leaves any error to the reads that follow.
 func (r *Reader) ReadAhead(level, i, j int) {
-	if first := i >> NodeBits(level+1); level <= r.top && r.run.file.src != nil {
-		from, to, _ := r.locate(unitID{level: level, index: first}, unitsAt(level, j)-first)
-		if from < to && to <= r.run.table {
+	r.readUnitsAhead(unitID{level: level, index: i >> NodeBits(level+1)}, j)
+}
+
+// ReadSumsAhead is ReadAhead for the exact sums of a level's pages. Those in a tier's head are left out.
+func (r *Reader) ReadSumsAhead(level, i, j int) {
+	first := i >> NodeBits(level+1)
+	if level == 1 {
+		first = max(first, r.run.tier.headPages)
+	}
+	r.readUnitsAhead(unitID{level, first, true}, j)
+}
+
+// readUnitsAhead reads from a unit up to the one of its kind that covers point j-1.
+func (r *Reader) readUnitsAhead(u unitID, j int) {
+	if count := unitsAt(u.level, j) - u.index; count > 0 && u.level <= r.top && r.run.file.src != nil {
+		if from, to, _ := r.locate(u, count); from < to && to <= r.run.table {
 			r.run.file.ahead(r.run.place(from, to))
 		}
 	}

@@ -105,8 +105,12 @@ func noExtremes() extremes {
 
 // extremes returns the M4 points of one or more points [i, j).
 func (p *Part) extremes(i, j int) extremes {
+	return extremesOf(p.cover(i, j, false), j-i >= minGlimpsed)
+}
+
+// extremesOf takes a cover. With glimpse it avoids decoding the edges' leaves.
+func extremesOf(pieces []piece, glimpse bool) extremes {
 	e := noExtremes()
-	pieces := p.cover(i, j, false)
 	for _, c := range pieces {
 		if c.level > 0 {
 			page, a, b := c.nodes()
@@ -115,7 +119,7 @@ func (p *Part) extremes(i, j int) extremes {
 		}
 	}
 	for _, c := range pieces {
-		if c.level == 0 && (j-i < minGlimpsed || !c.tall || !e.addEndsOnly(c.span)) {
+		if c.level == 0 && (!glimpse || !c.tall || !e.addEndsOnly(c.span)) {
 			e.add(c.points(c.i, c.j))
 		}
 	}

@@ -2,31 +2,49 @@ package sample
 
 import (
 	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // PrepareSummaries starts reading from disk what Summarize is sure to need for each bucket [edges[k], edges[k+1]).
-func (p *Part) PrepareSummaries(edges []int) {
-	if p.err == nil {
-		defer p.catch()
-		p.readAhead(edges, 6000) // every edge's leaf is opened
+func (p *Part) PrepareSummaries(edges []int, functions chart.Functions) {
+	if p.err != nil || len(edges) < 4 || functions == chart.SetOf(chart.Count) {
+		return
+	}
+	defer p.catch()
+	p.readAhead(edges, 1) // every edge's leaf is opened
+	i, j := edges[0], edges[len(edges)-1]
+	bucket := (j - i) / (len(edges) - 1)
+	for _, s := range p.spansOf(i, j) {
+		for level := s.levelsFor(bucket); level > 0 && functions.Adds() && bucket <= fewPages<<slice.NodeBits(level+1); level-- {
+			s.open().ReadSumsAhead(level, s.i, s.j)
+		}
 	}
 }
 
-// Summarize sets the count and the selected points of w to those of one or more points [i, j). If the functions
-// need it, it returns their total, which the next call overwrites.
-func (p *Part) Summarize(w *chart.Window, functions chart.Functions, i, j int) (total *exact.Total) {
+// Summarize sets the count and the selected points of w to those of the first bucket of edges, which has points.
+// If the functions need it, it returns their total, which the next call overwrites.
+func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int) (total *exact.Total) {
+	i, j := edges[0], edges[1]
 	w.Count, total = int64(j-i), &p.next.v
-	if p.err != nil {
+	if p.err != nil || functions == chart.SetOf(chart.Count) {
 		return total
 	}
 	defer p.catch()
-	if functions.Adds() { // first, so that the extremes find the edges' leaves decoded
-		p.next = Sum{}
-		p.addBetween(&p.next, i, j)
+	if j-i > slice.LeafLen && len(edges) > 3 {
+		p.prefetch(0, edges[3]-1)
 	}
-	if functions.Has(chart.Min) || functions.Has(chart.Max) {
-		e := p.extremes(i, j)
+	ranks := functions.Has(chart.Min) || functions.Has(chart.Max)
+	var pieces []piece
+	if ranks || functions.Adds() {
+		pieces = p.cover(i, j, false)
+	}
+	if functions.Adds() {
+		*total = exact.Total{}
+		addValues(total, pieces)
+	}
+	if ranks {
+		e := extremesOf(pieces, j-i >= minGlimpsed && !functions.Adds()) // a sum has decoded those leaves
 		w.Results[chart.Min], w.Results[chart.Max] = chart.Point(e.low), chart.Point(e.high)
 		w.Results[chart.First], w.Results[chart.Last] = chart.Point(e.first), chart.Point(e.last)
 		return total
@@ -38,4 +56,18 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, i, j int) (
 		w.Results[chart.Last] = chart.Point(p.at(j - 1))
 	}
 	return total
+}
+
+func addValues(total *exact.Total, pieces []piece) {
+	for _, c := range pieces {
+		if c.level == 0 {
+			_, v := c.points(c.i, c.j)
+			total.AddAll(v)
+			continue
+		}
+		page, a, b := c.place()
+		sums, err := c.open().Sums(c.level, page)
+		must(err)
+		sums.AddTo(new(exact.Int128), total, a, b)
+	}
 }

@@ -144,14 +144,14 @@ func (w *Worker) aggregate(dst []byte) []byte {
 		return dst
 	}
 	w.findWindows()
-	w.Part.PrepareSummaries(w.edges)
+	w.Part.PrepareSummaries(w.edges, of.Functions)
 	for k, start := range w.times {
 		i, j := w.edges[k], w.edges[k+1]
 		if i >= j {
 			continue
 		}
 		window := chart.Window{T: max(start, w.spec.Start)}
-		total := w.Part.Summarize(&window, of.Functions, i, j)
+		total := w.Part.Summarize(&window, of.Functions, w.edges[k:])
 		if shared := of.Unrounded || i == 0 || j == n; !shared || !of.Functions.Adds() {
 			round(&window, of.Functions, total)
 			total = nil
