@@ -1,7 +1,7 @@
 // The node's HTTP API.
 import { setClock } from "./clock";
 import { type Chart, COMPACT_TYPE, describe, readChart } from "./compact";
-import type { Series } from "./series";
+import { type Series, selectorOf } from "./series";
 import type { Range } from "./time";
 import { currentToken, replaceToken } from "./token";
 
@@ -18,6 +18,7 @@ export interface Question {
   points: number;
   gaps?: bigint;
   align?: boolean;
+  neighbours?: boolean;
   snapshot?: string;
 }
 
@@ -39,15 +40,46 @@ export class Refusal extends Error {
   ) {
     super(message);
   }
+
+  /** Whether the same request may succeed in a while. An empty code is a proxy's answer. */
+  get passing(): boolean {
+    return ["", "no_answer", "unavailable", "overloaded", "snapshot_expired"].includes(this.code);
+  }
 }
+
+/** How long the page waits before it asks again for what it could not get. */
+export const RETRY_SECONDS = 3;
+
+export const mayPass = (error: unknown) => error instanceof Refusal && error.passing;
 
 /** With a chart that it held before, the node may send only the difference. */
 export async function fetchChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
-  const fields = Object.entries({ ...question, held: held && describe(held) })
+  const { body, headers, millis } = await send("chart", signal, encode({ ...question, held: held && describe(held) }));
+  return { ...readChart(new Uint8Array(body), held), millis, headers };
+}
+
+export const FIGURES = ["last", "min", "max", "mean"] as const;
+export type Figures = Record<(typeof FIGURES)[number], number>;
+
+/** The figures of all raw points that a chart samples, by selector. */
+export async function fetchFigures(series: string[], { start, end, snapshot }: Chart, signal: AbortSignal) {
+  type Row = { name: string; labels: Record<string, string> } & Record<keyof Figures, [number]>;
+  const { body } = await send("aggregate", signal, encode({ series, start, end, snapshot, functions: FIGURES }));
+  const rows: Row[] = JSON.parse(new TextDecoder().decode(body)).series;
+  return new Map(
+    rows.map(({ name, labels, last: [last], min: [min], max: [max], mean: [mean] }): [string, Figures] => [
+      selectorOf({ name, labels: new Map(Object.entries(labels)) }),
+      { last, min, max, mean },
+    ]),
+  );
+}
+
+/** JSON, with bigints as numbers. */
+function encode(question: object): string {
+  const fields = Object.entries(question)
     .filter(([, value]) => value !== undefined)
     .map(([key, value]) => `"${key}":${typeof value === "bigint" ? value : JSON.stringify(value)}`);
-  const { body, headers, millis } = await send("chart", signal, `{${fields.join(",")}}`);
-  return { ...readChart(new Uint8Array(body), held), millis, headers };
+  return `{${fields.join(",")}}`;
 }
 
 /** The series that match any selector, or all series if there is none. */
@@ -77,21 +109,21 @@ async function lookUp<T>(path: string, selectors: string[], signal: AbortSignal,
   return JSON.parse(new TextDecoder().decode((await send(`${path}?${query}`, signal)).body));
 }
 
-async function send(path: string, signal: AbortSignal, chart?: string) {
+async function send(path: string, signal: AbortSignal, question?: string) {
   for (;;) {
     const token = currentToken();
     const headers = new Headers(token ? { Authorization: `Bearer ${token}` } : {});
-    if (chart) {
+    if (question) {
       headers.set("Content-Type", "application/json");
-      headers.set("Accept", COMPACT_TYPE);
+      headers.set("Accept", path === "chart" ? COMPACT_TYPE : "application/json");
     }
     const began = performance.now();
     let response: Response;
     let body: ArrayBuffer;
     try {
       response = await fetch(`api/v1/${path}`, {
-        method: chart ? "POST" : "GET",
-        body: chart,
+        method: question ? "POST" : "GET",
+        body: question,
         headers,
         signal: AbortSignal.any([signal, AbortSignal.timeout(PATIENCE_MS)]),
       });

@@ -48,6 +48,12 @@ export function readChart(body: Uint8Array, held?: Chart): Chart {
     chart.keys.push(held!.keys[patched]!);
     chart.lines.push({ ...old, rawPoints, ...points, gaps: join(kept, readGaps()) });
   }
+  const neighbour = () => {
+    const { t, v } = reader.points(origin);
+    return t.length > 0 ? { t: t[0]!, v: v[0]! } : undefined;
+  };
+  const asked = reader.at < body.length;
+  for (const line of chart.lines) [line.before, line.after] = asked ? [neighbour(), neighbour()] : [];
   return chart;
 }
 

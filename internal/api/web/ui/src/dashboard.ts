@@ -1,5 +1,5 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
-import { fetchChart, fetchClock, type Question } from "./api";
+import { fetchChart, fetchClock, mayPass, type Question, RETRY_SECONDS, Refusal } from "./api";
 import { dateOf, now } from "./clock";
 import { exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId, messageOf } from "./dom";
@@ -10,6 +10,7 @@ import { Search } from "./search";
 import { type Series, splitSelectors } from "./series";
 import { type Progress, statusLine } from "./status";
 import { clamp, HOUR, parseRelative, type Range } from "./time";
+import { offerSignIn } from "./token";
 import { Toolbar } from "./toolbar";
 import { formatView, parseView, pinned, resolve, type View } from "./view";
 
@@ -22,6 +23,9 @@ export class Dashboard {
   private range?: Range;
   private loading = new AbortController();
   private nextRefresh = 0;
+  private overdue?: () => void;
+  /** How often it has looked in vain for something to show. */
+  private suggestions = 0;
 
   private readonly toolbar = new Toolbar(
     {
@@ -52,22 +56,59 @@ export class Dashboard {
   async start(): Promise<void> {
     addEventListener("popstate", () => this.follow());
     document.addEventListener("visibilitychange", () => {
-      if (this.view.live && !document.hidden) this.load("loading");
+      if (this.overdue && !document.hidden) this.overdue();
+      else if (this.view.live && !document.hidden) this.load("loading");
     });
+    offerSignIn(() => this.begin());
+    await this.begin();
+  }
+
+  private async begin(): Promise<void> {
     this.search.run();
     await fetchClock();
     if (location.hash.length > 1) return this.follow();
     this.toolbar.show(this.view);
-    const { signal } = this.loading;
+    await this.suggest();
+  }
+
+  /** Finds something to show, and keeps looking until there is something or the user has chosen. */
+  private async suggest(): Promise<void> {
+    const signal = this.restart();
     try {
       const panels = await suggestPanels(signal);
       const extent = await extentOf(panels, signal);
       const when = extent && extent.end < now() - HOUR ? pinned(extent) : { live: 5 };
-      if (panels.length > 0) history.replaceState(null, "", formatView({ ...this.view, panels, ...when }));
-      this.follow();
+      if (panels.length > 0) {
+        history.replaceState(null, "", formatView({ ...this.view, panels, ...when }));
+        if (this.suggestions > 0) this.search.run();
+        return this.follow();
+      }
+      notify("");
+      byId("welcome").hidden = false;
     } catch (error) {
-      if (!signal.aborted) notify(messageOf(error));
+      if (signal.aborted) return;
+      notify(messageOf(error));
+      if (!mayPass(error)) return;
     }
+    this.suggestions++;
+    this.later(RETRY_SECONDS, () => this.suggest());
+  }
+
+  /** Cancels whatever is under way or planned, and returns the signal of what comes next. */
+  private restart(): AbortSignal {
+    this.loading.abort();
+    this.loading = new AbortController();
+    clearTimeout(this.nextRefresh);
+    this.overdue = undefined;
+    return this.loading.signal;
+  }
+
+  /** A hidden tab does nothing until it is seen again. */
+  private later(seconds: number, work: () => void): void {
+    this.nextRefresh = window.setTimeout(() => {
+      if (!document.hidden) work();
+      else if (!this.view.live) this.overdue = work;
+    }, seconds * 1000);
   }
 
   private change(settings: Partial<View>): void {
@@ -127,10 +168,7 @@ export class Dashboard {
   /** Cancels whatever is under way, and charts every panel on a fresh snapshot. */
   private async load(state: "loading" | "refreshing"): Promise<void> {
     const { view, panels } = this;
-    this.loading.abort();
-    this.loading = new AbortController();
-    const { signal } = this.loading;
-    clearTimeout(this.nextRefresh);
+    const signal = this.restart();
     notify("");
     if (state === "loading") byId("status").textContent = "";
     let range: Range;
@@ -143,30 +181,45 @@ export class Dashboard {
     }
     for (const panel of panels) panel.wait(state);
     const questions = panels.map((panel) => questionFor(panel.text, view, range));
-    const answers = askTogether(questions, (question, i) =>
-      fetchChart(question, signal, view.live ? panels[i]!.held : undefined),
-    );
-    const progress: Progress = { shown: 0, failed: 0 };
+    const answers = askTogether(questions, (question, i) => {
+      const ask = (neighbours: boolean) =>
+        fetchChart({ ...question, neighbours }, signal, view.live ? panels[i]!.held : undefined);
+      return ask(true).catch((error) => (missesOnlyOutside(error, range) ? ask(false) : Promise.reject(error)));
+    });
+    const progress: Progress = { shown: 0, failed: 0, retries: false };
+    const noteRetry = (error: unknown) => {
+      progress.retries ||= mayPass(error);
+    };
     const shown = panels.map(async (panel, i) => {
+      let annotated: Promise<void> | undefined;
       try {
         const answer = await answers[i]!;
-        if (view.gaps === "auto") await panel.paces.learn(answer, signal);
+        if (view.gaps === "auto") await panel.paces.learn(answer, signal).catch(noteRetry);
         if (signal.aborted) return;
         this.range = { start: answer.start, end: answer.end };
         panel.show(answer, view, questions[i]!.method);
+        annotated = panel.annotate(answer, signal).catch(noteRetry);
         progress.shown++;
         progress.readAt ??= dateOf(answer.headers);
       } catch (error) {
         if (signal.aborted) return;
         panel.fail(error, view, range);
         progress.failed++;
+        noteRetry(error);
       }
       byId("status").textContent = statusLine(progress, view);
+      await annotated;
     });
     await Promise.all(shown);
-    if (signal.aborted || !view.live) return;
-    this.nextRefresh = window.setTimeout(() => document.hidden || this.load("refreshing"), view.live * 1000);
+    if (signal.aborted || !(view.live || progress.retries)) return;
+    this.later(view.live || RETRY_SECONDS, () => this.load("refreshing"));
   }
+}
+
+/** Whether a chart failed only for want of its neighbours. */
+function missesOnlyOutside(error: unknown, range: Range): boolean {
+  const unreachable = error instanceof Refusal ? error.unreachable : [];
+  return unreachable.length > 0 && unreachable.every(({ start, end }) => end <= range.start || start >= range.end);
 }
 
 function questionFor(text: string, view: View, range: Range): Question {

@@ -27,3 +27,8 @@ export function download(name: string, content: Blob): void {
   element("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
+
+/** Text that may wrap after each of its underscores, dots and slashes. */
+export function wrappable(text: string): (Node | string)[] {
+  return text.split(/(?<=[_./])/).flatMap((part, i) => (i === 0 ? [part] : [element("wbr"), part]));
+}

@@ -1,6 +1,7 @@
 // Decides where a line breaks. Sampled points cannot show that: the cluster finds gaps in the raw data.
-import type { Line, Points } from "./series";
-import { parseDuration } from "./time";
+import type { Line, Point, Points } from "./series";
+import type { ValueScale } from "./ticks";
+import { parseDuration, type Range } from "./time";
 
 /** An automatic gap is wider than this share of the chart, which is about a pixel. */
 const NARROWEST_SHARE = 1000n;
@@ -15,6 +16,11 @@ export function gapThreshold(setting: string, length: bigint): bigint {
 export interface Trace extends Points {
   /** The points that are not joined to the next. */
   breaks: Set<number>;
+  /** Its values at the chart's left and right edge, where it runs on to a point beyond. */
+  enters?: number;
+  leaves?: number;
+  scale?: ValueScale;
+  color?: string;
 }
 
 /** Breaks a line at the gaps that outages names, or at all of them. */
@@ -39,4 +45,50 @@ export function traceOf(line: Line, outages?: boolean[]): Trace {
   }
   while (next < line.t.length) add(line, next++);
   return { t: t.subarray(0, count), v: v.subarray(0, count), breaks };
+}
+
+/** A line with its neighbours as points, and with the intervals up to them as gaps if they are longer than threshold. */
+export function withNeighbours(line: Line, threshold: bigint): Line {
+  const at = (i: number) => (line.t.length > 0 ? { t: line.t.at(i)!, v: line.v.at(i)! } : undefined);
+  const gap = (a?: Point, b?: Point) => (a && b && threshold > 0n && b.t - a.t > threshold ? [a, b] : []);
+  const [before, after] = [line.before ? [line.before] : [], line.after ? [line.after] : []];
+  return {
+    ...line,
+    ...between(before, line, after),
+    rawPoints: line.rawPoints + before.length + after.length,
+    gaps: between(gap(line.before, at(0) ?? line.after), line.gaps, gap(at(-1), line.after)),
+  };
+}
+
+function between(before: Point[], points: Points, after: Point[]): Points {
+  const t = new BigInt64Array(before.length + points.t.length + after.length);
+  const v = new Float64Array(t.length);
+  t.set(points.t, before.length);
+  v.set(points.v, before.length);
+  for (const [i, point] of before.entries()) [t[i], v[i]] = [point.t, point.v];
+  for (const [i, point] of after.entries())
+    [t[t.length - after.length + i], v[t.length - after.length + i]] = [point.t, point.v];
+  return { t, v };
+}
+
+/** Cuts a trace that may have one point beyond each end of the range. */
+export function clipped({ t, v, breaks }: Trace, range: Range): Trace {
+  const from = Number(t.length > 0 && t[0]! < range.start);
+  const to = t.length - Number(t.length > 0 && t.at(-1)! >= range.end);
+  const crossing = (i: number, edge: bigint) => {
+    if (i < 0 || i + 1 >= t.length || breaks.has(i)) return undefined;
+    const share = Number(edge - t[i]!) / Number(t[i + 1]! - t[i]!);
+    return v[i] === v[i + 1] ? v[i] : (1 - share) * v[i]! + share * v[i + 1]!;
+  };
+  return {
+    t: t.subarray(from, to),
+    v: v.subarray(from, to),
+    breaks: new Set([...breaks].map((i) => i - from)),
+    enters: crossing(from - 1, range.start),
+    leaves: crossing(to - 1, range.end),
+  };
+}
+
+export function isBlank(trace: Trace): boolean {
+  return trace.t.length === 0 && trace.enters === undefined;
 }

@@ -42,7 +42,7 @@ export function spotNear(
   for (const [number, trace] of traces.entries()) {
     const consider = (index: number) => {
       const left = timePosition(trace.t[index]!, range) * size.width;
-      const top = (1 - scale.position(trace.v[index]!)) * size.height;
+      const top = (1 - (trace.scale ?? scale).position(trace.v[index]!)) * size.height;
       const distance = Math.hypot(left - mouse.left, top - mouse.top);
       if (distance < least) [least, spot] = [distance, { trace: number, index, left, top }];
     };

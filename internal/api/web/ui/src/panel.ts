@@ -1,20 +1,20 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
-import { type Answer, Refusal, type Unreachable } from "./api";
-import { formatValue, toCSV } from "./csv";
+import { type Answer, fetchFigures, fetchSeries, Refusal, type Unreachable } from "./api";
+import { Colors } from "./colors";
+import { csvFile, formatValue } from "./csv";
 import { button, download, element, messageOf } from "./dom";
-import { type Trace, traceOf } from "./gaps";
-import { briefTime, briefValue } from "./hover";
+import { clipped, gapThreshold, isBlank, type Trace, traceOf, withNeighbours } from "./gaps";
+import { Legend } from "./legend";
 import { Paces } from "./pace";
-import { colorOf } from "./paint";
 import { Plot, type Pointing } from "./plot";
-import { type Line, type Series, selectorOf, shortNames } from "./series";
+import { assignScales } from "./scales";
+import { type Line, type Series, selectorOf, splitSelectors } from "./series";
 import { timePosition } from "./ticks";
 import { formatTime, type Range } from "./time";
 import type { View } from "./view";
 
 const MAX_LISTED_RANGES = 200;
-/** Larger legends scroll, and show no values. */
-const MAX_LEGEND_VALUES = 24;
+const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
 
 export interface PanelActions {
   edit(panel: Panel, text: string): void;
@@ -30,7 +30,12 @@ export class Panel {
   held?: Answer;
   paces = new Paces();
   private readonly cost = element("span", { className: "cost" });
-  private readonly legend = element("div", { className: "legend" });
+  private readonly legend = new Legend({
+    open: (series) => this.actions.open(series),
+    highlight: (index) => this.plot.highlight(index),
+  });
+  private readonly warning = element("p", { className: "warning" });
+  private readonly colors = new Colors();
   private readonly message = element("div", { className: "message" });
   private readonly missing = element("div", { className: "missing" });
   private readonly tip = element("div", { className: "tip", hidden: true });
@@ -38,7 +43,9 @@ export class Panel {
   private readonly plot: Plot;
   private lines: Line[] = [];
   private traces: Trace[] = [];
-  private names: string[] = [];
+  private range?: Range;
+  /** The selector of the series that is singled out. */
+  private only?: string;
   private zone = "UTC";
 
   constructor(
@@ -52,17 +59,27 @@ export class Panel {
     this.root.append(
       element("div", { className: "title" }, input, this.csv, close),
       element("div", { className: "body" }, host, this.message),
-      this.legend,
+      this.legend.root,
+      this.warning,
       this.cost,
     );
-    this.plot = new Plot(host, { zoom: actions.zoom, zoomOut: actions.zoomOut, point: (at) => this.point(at) });
+    this.plot = new Plot(host, {
+      zoom: actions.zoom,
+      zoomOut: actions.zoomOut,
+      choose: (trace) => this.singleOut(trace),
+      point: (at) => this.point(at),
+    });
     this.plot.area.append(this.missing, this.tip);
   }
 
   /** Marks the chart as out of date: at once for a new view, and for a live refresh only if that is slow. */
   wait(state: "loading" | "refreshing"): void {
+    if (state === "refreshing" && this.root.dataset.state === "failed") return; // Its reason still holds.
     this.root.dataset.state = state;
-    if (state === "loading") this.paces = new Paces();
+    if (state === "loading") {
+      this.paces = new Paces();
+      this.legend.setFigures(new Map());
+    }
     this.csv.disabled = state === "loading" || this.lines.length === 0;
   }
 
@@ -72,7 +89,7 @@ export class Panel {
     const sum = (count: (line: Line) => number) => answer.lines.reduce((sum, line) => sum + count(line), 0);
     const [raw, shown] = [sum((line) => line.rawPoints), sum((line) => line.t.length)];
     this.cost.textContent = [
-      `${answer.lines.length.toLocaleString("en")} series`,
+      `${this.lines.length.toLocaleString("en")} series`,
       `${raw.toLocaleString("en")} raw points`,
       raw === shown ? "all shown" : `${shown.toLocaleString("en")} shown by ${method}`,
       `${Math.ceil(answer.millis).toLocaleString("en")} ms`,
@@ -81,7 +98,7 @@ export class Panel {
       .filter(([name]) => name === "server-timing" || name.startsWith("x-shardline-"))
       .map(([name, value]) => `${name.replace("x-shardline-", "")}: ${value}`)
       .join("\n");
-    if (shown === 0) {
+    if (this.lines.length === 0) {
       const fit = button("Show all data", "Go to the range that holds this panel's points", () =>
         this.actions.fit(this),
       );
@@ -89,9 +106,38 @@ export class Panel {
     }
   }
 
+  /** Adds what the chart need not wait for: the legend's figures, and word of selectors that match nothing. */
+  async annotate(answer: Answer, signal: AbortSignal): Promise<void> {
+    const selectors = splitSelectors(this.text);
+    const named = new Set(answer.lines.map((line) => line.name));
+    // With lines to show, only a plain name that none of them has is worth a look-up.
+    const doubted = selectors.filter(
+      (text) => named.size === 0 || !named.has(/^\w+/.exec(text)?.[0] ?? answer.lines[0]!.name),
+    );
+    try {
+      const [figures, ...listings] = await Promise.all([
+        this.lines.length > 0 ? fetchFigures(selectors, answer, signal) : new Map(),
+        ...doubted.map((text) => fetchSeries([text], 1, signal)),
+      ]);
+      if (signal.aborted) return;
+      this.legend.setFigures(figures);
+      const unknown = doubted.filter((_, i) => listings[i]!.series.length === 0);
+      const text = unknown.length > 0 ? `No series matches ${unknown.join(" or ")}. Check the spelling.` : "";
+      const none = unknown.length === selectors.length;
+      if (none) this.message.replaceChildren(element("p", {}, text));
+      this.warning.textContent = none ? "" : text;
+    } catch (error) {
+      if (signal.aborted) return;
+      this.legend.setFigures(new Map());
+      this.warning.textContent = `No figures: ${messageOf(error)}`;
+      throw error;
+    }
+  }
+
   /** Removes the chart, and says why. */
   fail(error: unknown, view: View, range: Range | undefined): void {
     this.replace("failed", range, [], view);
+    this.warning.textContent = "";
     const unreachable = error instanceof Refusal ? error.unreachable : [];
     const heading = unreachable.length > 0 ? "No chart: some data could not be reached" : "No chart";
     this.message.append(element("strong", { role: "alert" }, heading), element("p", {}, messageOf(error)));
@@ -104,32 +150,47 @@ export class Panel {
   }
 
   private replace(state: string, range: Range | undefined, lines: Line[], view: View): void {
-    const sameSeries = lines.map(selectorOf).join() === this.lines.map(selectorOf).join();
+    const threshold = range ? gapThreshold(view.gaps, range.end - range.start) : 0n;
+    const traces = lines.map((own) => {
+      const line = withNeighbours(own, threshold);
+      return clipped(traceOf(line, view.gaps === "auto" ? this.paces.outages(line, own) : undefined), range!);
+    });
     this.root.dataset.state = state;
-    this.lines = lines;
+    this.lines = lines.filter((_, i) => !isBlank(traces[i]!));
+    this.traces = traces.filter((trace) => !isBlank(trace));
+    this.range = range;
     this.zone = view.tz;
-    this.traces = lines.map((line) => traceOf(line, view.gaps === "auto" ? this.paces.outages(line) : undefined));
-    this.plot.show(range, this.traces, view.tz);
-    this.csv.disabled = lines.length === 0;
+    this.csv.disabled = this.lines.length === 0;
     for (const part of [this.message, this.missing, this.cost]) part.replaceChildren();
-    const { frame } = this.plot;
-    if (frame && lines.length > 0) {
-      this.legend.style.setProperty("--value", `${frame.scale.digits + 3}ch`);
-      this.legend.style.setProperty("--time", `${briefTime(frame.range.start, frame.range, "UTC").length - 1}ch`);
-    }
-    if (sameSeries) return;
-    this.names = shortNames(lines);
-    this.legend.classList.toggle("valued", lines.length <= MAX_LEGEND_VALUES);
-    this.legend.replaceChildren(...lines.map((line, i) => this.legendEntry(line, i)));
+    this.draw();
   }
 
-  private legendEntry({ name, labels }: Series, index: number): HTMLElement {
-    const entry = button("", `Open ${selectorOf({ name, labels })}`, () => this.actions.open({ name, labels }));
-    entry.append(element("span", {}, this.names[index]!), element("b"), element("time"));
-    entry.style.setProperty("--series", colorOf(index));
-    entry.onmouseenter = entry.onfocus = () => this.plot.highlight(index);
-    entry.onmouseleave = entry.onblur = () => this.plot.highlight(undefined);
-    return entry;
+  private draw(): void {
+    const keys = this.lines.map(selectorOf);
+    const only = keys.find((key) => key === this.only);
+    const colors = this.colors.of(keys);
+    const traces = this.traces.map((trace, i): Trace => {
+      return { ...trace, ...(only !== undefined && keys[i] !== only && NOTHING), color: colors[i] };
+    });
+    const scales = assignScales(
+      traces,
+      this.lines.map((line) => line.name),
+    );
+    this.legend.show(
+      this.lines,
+      traces,
+      traces.map((trace) => scales.indexOf(trace.scale!)),
+      only,
+    );
+    this.plot.show(this.range, traces, scales, this.zone);
+  }
+
+  /** Shows only one trace, or all again. */
+  private singleOut(trace: number | undefined): void {
+    const keys = this.lines.map(selectorOf);
+    if (keys.length < 2) return;
+    this.only = trace === undefined || keys.some((key) => key === this.only) ? undefined : keys[trace];
+    this.draw();
   }
 
   private showMissing(unreachable: Unreachable[], range: Range): void {
@@ -148,31 +209,28 @@ export class Panel {
   }
 
   private point({ points, nearest }: Pointing): void {
-    const { frame } = this.plot;
-    // Each series has its own picks, which may lie far from the time pointed at, so each value comes with its time.
-    for (const [trace, entry] of this.root.querySelectorAll(".valued button").entries()) {
-      const [{ t, v }, i] = [this.traces[trace]!, points[trace]];
-      const shown = frame && i !== undefined;
-      entry.querySelector("b")!.textContent = shown ? briefValue(v[i]!, frame.scale) : "";
-      entry.querySelector("time")!.textContent = shown ? briefTime(t[i]!, frame.range, this.zone) : "";
-    }
+    this.legend.point(points, this.range, this.zone);
     this.tip.hidden = !nearest;
     if (!nearest) return;
     const { trace, index: i, left, top } = nearest;
     const { t, v } = this.traces[trace]!;
     const parts = [
-      this.names[trace]!,
+      this.legend.names[trace]!,
       element("b", {}, formatValue(v[i]!)),
       element("time", {}, formatTime(t[i]!, this.zone)),
     ];
     this.tip.replaceChildren(element("div", {}, ...parts));
     this.tip.classList.toggle("flipped", left > this.plot.area.clientWidth / 2);
     this.tip.style.translate = `${left}px ${top}px`;
-    this.tip.style.setProperty("--series", colorOf(trace));
+    this.tip.style.setProperty("--series", this.colors.of([selectorOf(this.lines[trace]!)])[0]!);
   }
 
-  private download(): void {
+  private async download(): Promise<void> {
     const name = this.text.match(/\w+/g)?.join("-").slice(0, 60) ?? "chart";
-    download(`${name}.csv`, new Blob(toCSV(this.lines), { type: "text/csv" }));
+    if (this.csv.ariaBusy === "true") return;
+    this.csv.ariaBusy = "true";
+    const file = await csvFile(this.lines);
+    this.csv.ariaBusy = "false";
+    download(`${name}.csv`, file);
   }
 }

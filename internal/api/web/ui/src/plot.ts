@@ -3,9 +3,10 @@ import uPlot from "uplot";
 import { element } from "./dom";
 import type { Trace } from "./gaps";
 import { pointNear, type Spot, spotNear } from "./hover";
-import { colorOf, type Frame, paint } from "./paint";
+import { type Frame, paint } from "./paint";
 import { type Tick, timeAt, timePosition, timeTicks, ValueScale } from "./ticks";
 import { floorTo, type Range } from "./time";
+import { watchTouches } from "./touch";
 
 const FONT = "11px Inter, system-ui, sans-serif";
 /** Painting gives way to the browser after this long. */
@@ -26,6 +27,8 @@ export interface Pointing {
 export interface PlotEvents {
   zoom(range: Range): void;
   zoomOut(): void;
+  /** A click, with the trace nearest to it. */
+  choose(trace: number | undefined): void;
   point(pointing: Pointing): void;
 }
 
@@ -36,6 +39,9 @@ export class Plot {
   private readonly spotlight = element("canvas");
   frame?: Frame;
   private traces: Trace[] = [];
+  /** Of the left axis and of the right. */
+  private scales: ValueScale[] = [];
+  private nearest?: Spot;
   private zone = "UTC";
   private lit?: number;
   /** The time pointed at. */
@@ -51,16 +57,14 @@ export class Plot {
       {
         width: 600,
         height: 200,
-        padding: [6, 14, 0, 0],
+        padding: [6, 18, 0, 0],
         legend: { show: false },
         scales: { x: unit, y: unit },
         series: [{}, { paths: () => null, points: { show: false } }],
         axes: [
           { ...this.axis((f, plot) => timeTicks(f.range, this.zone, plot.width / 100)), size: 34, lineGap: 1.2 },
-          {
-            ...this.axis((f, plot) => (this.traces.length > 0 ? f.scale.ticks(plot.height / 34) : [])),
-            size: (_, labels) => Math.max(48, ...(labels ?? []).map((label) => 12 + 7 * label.length)),
-          },
+          this.valueAxis(0),
+          { ...this.valueAxis(1), side: 1, grid: { show: false } },
         ],
         cursor: {
           y: false,
@@ -79,6 +83,14 @@ export class Plot {
     );
     this.plot.over.prepend(this.layer, this.spotlight);
     this.plot.over.ondblclick = () => events.zoomOut();
+    this.plot.over.onclick = () => events.choose(this.nearest?.trace);
+    watchTouches(this.area, {
+      preview: (from, to) => {
+        const { clientWidth: width, clientHeight: height } = this.area;
+        this.plot.setSelect({ left: from * width, top: 0, width: (to - from) * width, height }, false);
+      },
+      zoom: (from, to) => this.zoom(from, to),
+    });
     this.resizing = new ResizeObserver(() => {
       if (host.clientWidth > 0) this.plot.setSize({ width: host.clientWidth, height: host.clientHeight });
     });
@@ -87,18 +99,12 @@ export class Plot {
   }
 
   /** Replaces the chart. With no range, it is left blank. */
-  show(range: Range | undefined, traces: Trace[], zone: string): void {
-    let [low, high] = [Infinity, -Infinity];
-    for (const trace of traces) {
-      for (const value of trace.v) {
-        if (value < low) low = value;
-        if (value > high) high = value;
-      }
-    }
+  show(range: Range | undefined, traces: Trace[], scales: ValueScale[], zone: string): void {
     const shift = range && this.frame ? timePosition(range.start, this.frame.range) : 1;
     const reach = range && this.frame ? timePosition(range.end, this.frame.range) : 0;
     this.host.classList.toggle("moved", Math.abs(shift) + Math.abs(reach - 1) > 0.05);
-    this.frame = range && { range, scale: new ValueScale(low, high) };
+    this.frame = range && { range, scale: scales[0] ?? new ValueScale(0, 1) };
+    this.scales = scales;
     this.traces = traces;
     this.zone = zone;
     this.highlight(undefined);
@@ -113,7 +119,7 @@ export class Plot {
     this.lit = index;
     this.host.classList.toggle("lit", trace !== undefined);
     Object.assign(this.spotlight, this.layerSize());
-    if (trace) paint(this.spotlight, trace, this.frame!, colorOf(index!), 1.5 * devicePixelRatio);
+    if (trace) paint(this.spotlight, trace, this.frame!, 1.5 * devicePixelRatio);
   }
 
   /** The area inside the axes. */
@@ -144,6 +150,13 @@ export class Plot {
     };
   }
 
+  private valueAxis(place: number): uPlot.Axis {
+    return {
+      ...this.axis((_, plot) => this.scales[place]?.ticks(plot.height / 34) ?? []),
+      size: (_, labels) => Math.max(place === 0 ? 48 : 0, ...(labels ?? []).map((label) => 12 + 7 * label.length)),
+    };
+  }
+
   private layerSize() {
     return {
       width: Math.max(1, Math.round(this.plot.bbox.width)),
@@ -165,8 +178,8 @@ export class Plot {
     // Old traces must not show against new axes. If these have barely moved, keeping them avoids a flicker.
     if (this.host.classList.contains("moved")) swap();
     let due = performance.now() + SLICE_MS;
-    for (const [i, trace] of traces.entries()) {
-      paint(layer, trace, frame!, colorOf(i), pen);
+    for (const trace of traces) {
+      paint(layer, trace, frame!, pen);
       context.getImageData(0, 0, 1, 1); // Rasterizes now, inside this slice, and not all at once in a later frame.
       if (performance.now() > due) {
         await new Promise((resolve) => setTimeout(resolve));
@@ -181,14 +194,17 @@ export class Plot {
 
   private selected(): void {
     const { left, width } = this.plot.select;
-    if (width > 0 && this.frame) {
-      const at = (x: number) => timeAt(this.plot.posToVal(x, "x"), this.frame!.range);
-      const [start, end] = [at(left), at(left + width)];
-      // The mouse is not precise to more than three digits of the range's length.
-      const step = 10n ** BigInt(Math.max(0, String(end - start).length - 3));
-      this.events.zoom({ start: floorTo(start, step), end: floorTo(end + step - 1n, step) });
-    }
+    if (width > 0) this.zoom(this.plot.posToVal(left, "x"), this.plot.posToVal(left + width, "x"));
     this.plot.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+  }
+
+  /** Takes shares of the width. */
+  private zoom(from: number, to: number): void {
+    if (!this.frame) return;
+    const [start, end] = [timeAt(from, this.frame.range), timeAt(to, this.frame.range)];
+    // A hand is not precise to more than three digits of the range's length.
+    const step = 10n ** BigInt(Math.max(0, String(end - start).length - 3));
+    this.events.zoom({ start: floorTo(start, step), end: floorTo(end + step - 1n, step) });
   }
 
   /** Finds the point under the mouse, if that is over this chart, and has every chart show its time. */
@@ -210,6 +226,7 @@ export class Plot {
   private showTime(t: bigint | undefined, nearest?: Spot): void {
     const { frame, traces } = this;
     this.time = t;
+    this.nearest = nearest;
     this.highlight(nearest?.trace);
     const points = frame && t !== undefined ? traces.map((trace) => pointNear(trace, t, frame.range)) : [];
     this.events.point({ points, nearest });

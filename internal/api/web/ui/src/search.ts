@@ -1,10 +1,12 @@
 // The side bar: the names that match the search, each of which unfolds into its series.
-import { fetchLabels, fetchSeries, fetchValues } from "./api";
-import { button, byId, element, messageOf } from "./dom";
-import { type Series, selectorOf, shortNames, splitSelectors } from "./series";
-import { readingsOf, selectorFor } from "./words";
+import { fetchLabels, fetchSeries, fetchValues, mayPass, RETRY_SECONDS } from "./api";
+import { button, byId, element, messageOf, wrappable } from "./dom";
+import { naturally, type Series, selectorOf, shortNames, splitSelectors } from "./series";
+import { ranked, readingsOf, selectorFor } from "./words";
 
 const MAX_ROWS = 300;
+/** Series are counted up to this many. */
+const MAX_COUNTED = 1000;
 const TYPING_PAUSE_MS = 150;
 
 export interface SearchActions {
@@ -18,6 +20,11 @@ export class Search {
   private readonly results = byId("results");
   private running = new AbortController();
   private typing = 0;
+  /** A count takes a request, so a row gets one only when it comes into view. */
+  private readonly uncounted = new WeakMap<Element, string[]>();
+  private readonly viewport = new IntersectionObserver((entries) => {
+    for (const { target, isIntersecting } of entries) if (isIntersecting) this.count(target);
+  });
 
   constructor(private readonly actions: SearchActions) {
     this.input.oninput = () => {
@@ -38,7 +45,11 @@ export class Search {
     this.running.abort();
     this.running = new AbortController();
     const { signal } = this.running;
-    const rows = await rowsOrError(() => this.rows(signal));
+    this.viewport.disconnect();
+    const rows = await this.rows(signal).catch((error) => {
+      if (mayPass(error)) setTimeout(() => signal.aborted || this.run(), RETRY_SECONDS * 1000);
+      return [note(messageOf(error))];
+    });
     if (!signal.aborted) this.results.replaceChildren(...rows);
     return !signal.aborted;
   }
@@ -63,7 +74,7 @@ export class Search {
         if (selector) selectors.set(name, [...(selectors.get(name) ?? []), selector]);
       }
     }
-    const names = [...selectors.keys()].sort();
+    const names = ranked(selectors.keys(), text);
     const rows = names.slice(0, MAX_ROWS).map((name) => this.nameRow(name, selectors.get(name)!));
     return withEnding(rows, names.length > MAX_ROWS);
   }
@@ -78,22 +89,35 @@ export class Search {
     });
     unfold.ariaExpanded = "false";
     const row = this.row(name, selectors.join("; "));
+    const count = element("small", { className: "count", title: "Series" });
     row.prepend(unfold);
+    row.lastElementChild!.before(count);
+    this.uncounted.set(count, selectors);
+    this.viewport.observe(count);
     return element("div", {}, row, list);
+  }
+
+  private async count(place: Element): Promise<void> {
+    this.viewport.unobserve(place);
+    const found = await fetchSeries(this.uncounted.get(place)!, MAX_COUNTED, this.running.signal).catch(
+      () => undefined,
+    );
+    if (found) place.textContent = `${found.series.length.toLocaleString("en")}${found.truncated ? "+" : ""}`;
   }
 
   private async seriesRows(selectors: string[], signal: AbortSignal): Promise<HTMLElement[]> {
     const { series, truncated } = await fetchSeries(selectors, MAX_ROWS, signal);
     const names = shortNames(series);
     return withEnding(
-      series.map((s: Series, i) => this.row(names[i]!, s)),
+      [...series.keys()].sort((a, b) => naturally(names[a]!, names[b]!)).map((i) => this.row(names[i]!, series[i]!)),
       truncated,
     );
   }
 
   private row(text: string, what: string | Series): HTMLElement {
     const title = `Open ${typeof what === "string" ? what : selectorOf(what)}`;
-    const open = button(text, title, () => this.actions.open(what));
+    const open = button("", title, () => this.actions.open(what));
+    open.append(...wrappable(text));
     const add = button("+", "Add to the last panel", () => this.actions.addToLast(what));
     open.className = "open";
     add.className = "add";

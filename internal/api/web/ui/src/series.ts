@@ -5,6 +5,11 @@ export interface Series {
   labels: Map<string, string>;
 }
 
+export interface Point {
+  t: bigint;
+  v: number;
+}
+
 /** Points in time order. */
 export interface Points {
   t: BigInt64Array;
@@ -15,6 +20,9 @@ export interface Line extends Series, Points {
   rawPoints: number;
   /** The raw points before and after each gap, in pairs. */
   gaps: Points;
+  /** The nearest raw point on each side of the range, if it was asked for and there is one. */
+  before?: Point;
+  after?: Point;
 }
 
 /** The number of points at or before t. */
@@ -30,14 +38,15 @@ export function upTo(points: Points, t: bigint): number {
 
 const PLAIN = /^[a-zA-Z_]\w*$/;
 /** Words that a selector's parser may take for a number or an operator. */
-const RESERVED = /^(inf|nan|with|and|or|unless|if|ifnot|default|atan2|offset|bool)$/i;
+const RESERVED =
+  /^(inf|nan|with|and|or|unless|if|ifnot|default|atan2|offset|bool|on|ignoring|(group|fill)(_left|_right)?)$/i;
 
 export function matcher(label: string, operator: "=" | "=~", value: string): string {
   return `${PLAIN.test(label) ? label : JSON.stringify(label)}${operator}${JSON.stringify(value)}`;
 }
 
 export function labelMatchers(series: Series): string[] {
-  return [...series.labels].map(([label, value]) => matcher(label, "=", value));
+  return [...series.labels].sort(([a], [b]) => (a < b ? -1 : 1)).map(([label, value]) => matcher(label, "=", value));
 }
 
 export function selector(name: string, matchers: string[]): string {
@@ -49,11 +58,22 @@ export function selectorOf(series: Series): string {
   return selector(series.name, labelMatchers(series));
 }
 
-/** Splits a panel's text at the semicolons outside quotes. */
+/** Splits a panel's text at the semicolons outside quotes, and quotes the names that need it. */
 export function splitSelectors(text: string): string[] {
   const parts = text.match(/(?:"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`|[^;])+/gs) ?? [];
-  return parts.map((part) => part.trim()).filter((part) => part !== "");
+  return parts
+    .map((part) => part.trim())
+    .filter((part) => part !== "")
+    .map(quoteName);
 }
+
+function quoteName(text: string): string {
+  const [, name = "", matchers] = /^(\w+)\s*(?:{(.*)})?$/s.exec(text) ?? [];
+  return RESERVED.test(name) ? selector(name, matchers?.trim() ? [matchers] : []) : text;
+}
+
+/** Orders text as people do, with T2 before T10. */
+export const naturally = new Intl.Collator("en", { numeric: true }).compare;
 
 /** For each series, just the name and label values that tell it from the others. */
 export function shortNames(all: Series[]): string[] {

@@ -1,17 +1,27 @@
 // Drives the page in Chromium against real clusters. Set SCREENSHOTS to a directory to keep a picture of each test.
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
 import { after, before, test } from "node:test";
-import type { Browser, Page, Request } from "playwright-core";
+import type { Browser, Page } from "playwright-core";
 import { type Chart, COMPACT_TYPE, describe, readChart } from "../src/compact";
 import { findOutages, longestUsual } from "../src/outages";
 import type { Line } from "../src/series";
-import { ALL_TIME, formatTime, HOUR, parseTime } from "../src/time";
+import { ALL_TIME, formatTime, HOUR, parseTime, SECOND } from "../src/time";
+import {
+  cost,
+  downloadCSV,
+  drag,
+  HOUR_2010,
+  hover,
+  inked,
+  pageTests,
+  panel,
+  repeat,
+  second,
+  settled,
+  Y2010,
+} from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
-const SECOND = 1_000_000_000n;
-const Y2010 = 1_262_304_000n * SECOND;
-const HOUR_2010 = "from=2010-01-01T00:00:00Z&to=2010-01-01T01:00:00Z";
 /** Odd, so that a float64 cannot hold it. */
 const BURST = 1_582_568_121_499_998_209n;
 const HOSTILE = `<img src=x onerror=alert(1)>";=1+1,'</script>{}`;
@@ -19,10 +29,7 @@ const HOSTILE = `<img src=x onerror=alert(1)>";=1+1,'</script>{}`;
 let browser: Browser;
 let cluster: Cluster;
 
-const repeat = <T>(count: number, make: (i: number) => T) => Array.from({ length: count }, (_, i) => make(i));
-const second = (i: number) => Y2010 + BigInt(i) * SECOND;
 const voltage = (i: number) => 10_000 * Math.sin(i / 7);
-const panel = (text: string) => `panel=${encodeURIComponent(text)}`;
 
 before(async () => {
   [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
@@ -42,78 +49,7 @@ before(async () => {
 
 after(() => Promise.all([browser?.close(), cluster?.stop()]));
 
-/** A test with a fresh page, which fails on a script error, a blocked resource or a request to another host. */
-function pageTest(name: string, body: (page: Page, charts: Request[]) => Promise<void>): void {
-  test(name, { timeout: 120_000 }, async () => {
-    const page = await browser.newPage({
-      baseURL: cluster.url,
-      timezoneId: "UTC",
-      viewport: { width: 1400, height: 800 },
-    });
-    const problems: string[] = [];
-    const charts: Request[] = [];
-    page.on("pageerror", (error) => problems.push(error.message));
-    page.on("dialog", (dialog) => problems.push(`dialog: ${dialog.message()}`));
-    page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && problems.push(message.text()));
-    page.on("request", (request) => {
-      if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest()) {
-        problems.push(`request to ${request.url()}`);
-      }
-      // The page also asks for single columns, to learn an extent or a pace.
-      if (request.url().endsWith("/chart") && request.postDataJSON().points > 1) charts.push(request);
-    });
-    try {
-      await body(page, charts);
-      assert.deepEqual(problems, []);
-    } finally {
-      const { SCREENSHOTS } = process.env;
-      if (SCREENSHOTS) await page.screenshot({ path: `${SCREENSHOTS}/${name.replace(/\W+/g, "-")}.png` });
-      await page.close();
-    }
-  });
-}
-
-/** Waits until there are count panels in this state, all painted. */
-async function settled(page: Page, count = 1, state = "ready"): Promise<void> {
-  await page
-    .locator(`.panel[data-state=${state}] .plot[aria-busy=false]`)
-    .nth(count - 1)
-    .waitFor();
-}
-
-async function drag(page: Page, from: number, to: number): Promise<void> {
-  const box = (await page.locator(".u-over").first().boundingBox())!;
-  await page.mouse.move(box.x + from * box.width, box.y + 40);
-  await page.mouse.down();
-  await page.mouse.move(box.x + to * box.width, box.y + 40, { steps: 3 });
-  await page.mouse.up();
-}
-
-/** Whether anything is painted in this share of the first chart's width, in so many rows of pixels from the bottom. */
-function inked(page: Page, from: number, to: number, rows = 10_000): Promise<boolean> {
-  return page
-    .locator(".traces")
-    .first()
-    .evaluate(
-      (canvas: HTMLCanvasElement, { from, to, rows }) => {
-        const { data } = canvas
-          .getContext("2d")!
-          .getImageData(from * canvas.width, canvas.height - rows, (to - from) * canvas.width, rows);
-        return data.some((byte) => byte > 0);
-      },
-      { from, to, rows },
-    );
-}
-
-async function downloadCSV(page: Page): Promise<string[]> {
-  const [download] = await Promise.all([
-    page.waitForEvent("download"),
-    page.getByRole("button", { name: "CSV" }).click(),
-  ]);
-  return (await readFile(await download.path(), "utf8")).trimEnd().split("\r\n");
-}
-
-const cost = (page: Page) => page.locator(".cost").first().innerText();
+const pageTest = pageTests(() => ({ browser, cluster }));
 
 pageTest("with no view, it finds old data to show", async (page) => {
   await page.goto("/");
@@ -276,12 +212,6 @@ pageTest("an empty cluster asks for its token, and says how to load data", async
     await guarded.stop();
   }
 });
-
-/** Moves the mouse to a share of a chart's width and height. */
-async function hover(page: Page, x: number, y: number, chart = 0): Promise<void> {
-  const box = (await page.locator(".u-over").nth(chart).boundingBox())!;
-  await page.mouse.move(box.x + x * box.width, box.y + y * box.height, { steps: 2 });
-}
 
 pageTest("the tip names the spike under the mouse, among 200 series", async (page) => {
   const spikes = new Map([

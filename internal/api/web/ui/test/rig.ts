@@ -20,13 +20,18 @@ execFileSync("go", ["build", "-o", binary, "../../../../cmd/shardline"], { stdio
 export interface Cluster {
   url: string;
   pids: number[];
+  urls: string[];
   stop(): Promise<void>;
 }
 
-export async function startCluster(nodes: number, env: Record<string, string> = {}): Promise<Cluster> {
+export async function startCluster(
+  nodes: number,
+  env: Record<string, string> = {},
+  flags: string[] = [],
+): Promise<Cluster> {
   const dir = join(mkdtempSync(join(scratch, "cluster-")), "data");
   const port = await freePorts(4 * nodes);
-  const up = spawn(binary, ["up", "--nodes", String(nodes), "--dir", dir, "--port", String(port)], {
+  const up = spawn(binary, ["up", "--nodes", String(nodes), "--dir", dir, "--port", String(port), ...flags], {
     env: { ...process.env, ...env },
   });
   const exited = once(up, "exit");
@@ -37,12 +42,17 @@ export async function startCluster(nodes: number, env: Record<string, string> = 
   for await (const line of createInterface(up.stdout)) {
     if (!line.includes("ready")) continue;
     up.stdout.resume();
-    const listed: { pid: number }[] = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes;
+    const listed: { pid: number; http: string }[] = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes;
     const stop = async () => {
       up.kill();
       await exited;
     };
-    return { url: `http://127.0.0.1:${port}`, pids: listed.map((node) => node.pid), stop };
+    return {
+      url: `http://127.0.0.1:${port}`,
+      pids: listed.map((node) => node.pid),
+      urls: listed.map((node) => `http://${node.http}`),
+      stop,
+    };
   }
   throw new Error(`the cluster did not start:\n${log}`);
 }

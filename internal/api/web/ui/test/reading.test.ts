@@ -1,0 +1,167 @@
+// Reading charts.
+import assert from "node:assert/strict";
+import { after, before } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import { downloadCSV, drag, HOUR_2010, hover, inked, pageTests, panel, repeat, second, settled } from "./driver";
+import { type Cluster, startBrowser, startCluster, write } from "./rig";
+
+let browser: Browser;
+let cluster: Cluster;
+const pageTest = pageTests(() => ({ browser, cluster }));
+
+const LONG = "gearbox_high_speed_shaft_bearing_temperature";
+const sensor = (id: number, i: number) =>
+  `farm,turbine=T${id} rpm=${i === 1001 ? 500 - id : id + (i % 2)} ${second(i)}`;
+
+before(async () => {
+  [browser, cluster] = await Promise.all([startBrowser(), startCluster(3)]);
+  await write(cluster, [
+    ...repeat(
+      3600,
+      (i) =>
+        `mast,site=North\\ Sea power=${1000 + 900 * Math.sin(i / 200)},speed=${8 + 5 * Math.cos(i / 90)} ${second(i)}`,
+    ),
+    ...[1, 2, 10].flatMap((id) => repeat(3600, (i) => sensor(id, i))),
+    sensor(0, 10),
+    ...repeat(100, (i) => `slow level=${i % 5} ${second(600 * i)}`),
+    ...repeat(3612, (i) => `slowed flow=${i % 5} ${second(i < 3600 ? i : 600 * (i - 3594))}`),
+    `mast,site=Baltic active_power=1,power=2,on=1,${LONG}_drive_end_sensor=1,${LONG}_other_end_sensor=1 ${second(1)}`,
+  ]);
+  // M4 keeps three of every six of these points.
+  for (let id = 0; id < 200; id += 20) {
+    const turbine = (k: number) =>
+      repeat(9000, (i) => `many,id=${id + k} load=${[0, 5, 9, 5, 4, 3][i % 6]} ${second(i)}`);
+    await write(cluster, repeat(20, turbine).flat());
+  }
+});
+
+after(() => Promise.all([browser?.close(), cluster?.stop()]));
+
+/** The share of the first chart's height that a colour spans. */
+function heightOf(page: Page, red: number): Promise<number> {
+  return page.locator(".traces").evaluate((canvas: HTMLCanvasElement, red) => {
+    const { data } = canvas.getContext("2d")!.getImageData(0, 0, canvas.width, canvas.height);
+    const rows = new Set<number>();
+    for (let i = 0; i < data.length; i += 4) {
+      if (data[i + 3]! > 200 && Math.abs(data[i]! - red) < 4) rows.add(Math.floor(i / 4 / canvas.width));
+    }
+    return rows.size / canvas.height;
+  }, red);
+}
+
+const names = (page: Page) => page.locator(".legend span").allTextContents();
+
+pageTest("series of unlike sizes each fill the panel", async (page) => {
+  await page.goto(`/#${panel('power{site="North Sea"}; speed')}&${HOUR_2010}`);
+  await settled(page);
+  assert.ok((await heightOf(page, 0x3b)) > 0.8 && (await heightOf(page, 0xf9)) > 0.8);
+  assert.equal(await page.locator('[data-axis="right axis"]').textContent(), "speed");
+  await page.locator(".legend data", { hasText: /\d/ }).first().waitFor();
+});
+
+pageTest("lines run to the edges", async (page) => {
+  for (const view of [
+    "level&from=2010-01-01T05:01&to=2010-01-01T05:09",
+    "flow&from=2010-01-01T01:05&to=2010-01-01T01:35",
+  ]) {
+    await page.goto(`/#panel=${view}`);
+    await page.reload();
+    await settled(page);
+    for (const x of [0, 0.3, 0.6, 0.99]) assert.ok(await inked(page, x, x + 0.01), `${view} at ${x}`);
+    assert.equal(await page.locator(".message").textContent(), "");
+  }
+});
+
+pageTest("the legend has true figures and sorts, and colours stay", async (page) => {
+  await page.goto(`/#panel=rpm&${HOUR_2010}`);
+  await settled(page);
+  assert.deepEqual(await names(page), ["T0", "T1", "T2", "T10"]);
+  const row = page.locator(".legend button", { hasText: "T10" });
+  await row.getByText("490").waitFor();
+  const figures = await row.locator("data").evaluateAll((cells: HTMLElement[]) => cells.map((cell) => cell.title));
+  assert.deepEqual(figures.map(Number), [11, 10, 490, (10.5 * 3600 + 479) / 3600]);
+  await page.getByTitle("Sort by mean").click();
+  assert.deepEqual(await names(page), ["T10", "T2", "T1", "T0"]);
+  await page.getByTitle("Sort by highest").click();
+  assert.deepEqual(await names(page), ["T1", "T2", "T10", "T0"]);
+  const color = await row.getAttribute("style");
+  await drag(page, 0.5, 0.6);
+  await page.getByText("3 series").waitFor();
+  assert.equal(await row.getAttribute("style"), color);
+});
+
+pageTest("a click singles a line out", async (page) => {
+  await page.goto("/#panel=rpm&from=2010-01-01T00:30&to=2010-01-01T00:31");
+  await settled(page);
+  for (const hidden of [2, 0]) {
+    await hover(page, 0.5, 0.1);
+    await page.mouse.down();
+    await page.mouse.up();
+    await settled(page);
+    assert.equal(await page.locator(".legend .aside").count(), hidden);
+    assert.equal(await page.locator(".legend .aside", { hasText: "T10" }).count(), 0);
+    assert.equal((await heightOf(page, 0x3b)) === 0, hidden > 0);
+  }
+});
+
+pageTest("search ranks, counts, and takes quotes and keywords", async (page) => {
+  await page.goto(`/#${HOUR_2010}`);
+  const opened = [];
+  for (const text of ["power", 'site="North Sea" power', "on"]) {
+    await page.getByRole("searchbox").fill(text);
+    await page.keyboard.press("Enter");
+    await settled(page, opened.length + 1);
+    opened.push(await page.getByLabel("Selectors").last().inputValue());
+    if (text === "power") await page.locator(".row", { hasText: /^›power2\+$/ }).waitFor();
+  }
+  assert.deepEqual(opened, ["power", 'power{site="North Sea"}', '{"on"}']);
+  await page.getByRole("searchbox").fill("gearbox");
+  const long = page.locator(".open", { hasText: "other_end" });
+  assert.ok(await long.evaluate((row) => row.scrollWidth <= row.clientWidth && row.scrollHeight <= row.clientHeight));
+});
+
+pageTest("a mistyped name says so", async (page) => {
+  await page.goto(`/#panel=pwoer&${panel("speed; rmp")}&panel=on&${HOUR_2010}`);
+  await settled(page, 3);
+  await page.locator(".message").getByText("No series matches pwoer").waitFor();
+  await page.locator(".warning").getByText("No series matches rmp").waitFor();
+});
+
+pageTest("a CSV of 900,000 rows is made over many turns", async (page) => {
+  await page.goto("/#panel=load&from=2010-01-01&to=2010-01-01T02:30&method=m4");
+  await settled(page);
+  const turns = page.evaluate(async () => {
+    let turns = 0;
+    while (!document.querySelector('.title [aria-busy="false"]')) {
+      await new Promise((resolve) => setTimeout(resolve));
+      if (document.querySelector('.title [aria-busy="true"]')) turns++;
+    }
+    return turns;
+  });
+  assert.equal((await downloadCSV(page)).length, 900_001);
+  assert.ok((await turns) > 5);
+});
+
+pageTest("touch zooms by a drag and by a pinch", async (page) => {
+  await page.goto(`/#panel=speed&${HOUR_2010}`);
+  const session = await page.context().newCDPSession(page);
+  await session.send("Emulation.setTouchEmulationEnabled", { enabled: true, maxTouchPoints: 2 });
+  const touch = async (from: number[], to: number[], minutes: number) => {
+    await settled(page);
+    const [box, url] = [(await page.locator(".u-over").boundingBox())!, page.url()];
+    for (const [type, places] of [
+      ["touchStart", from],
+      ["touchMove", to],
+      ["touchEnd", []],
+    ] as const) {
+      const touchPoints = places.map((x, id) => ({ id, x: box.x + x * box.width, y: box.y + 50 }));
+      await session.send("Input.dispatchTouchEvent", { type, touchPoints });
+    }
+    await page.waitForURL((now) => now.href !== url);
+    const view = new URLSearchParams(new URL(page.url()).hash);
+    assert.equal(Math.round((Date.parse(view.get("to")!) - Date.parse(view.get("from")!)) / 60_000), minutes);
+  };
+  await touch([0.25], [0.75], 30);
+  await touch([0.4, 0.6], [0.2, 0.8], 10);
+  await touch([0.3, 0.7], [0.4, 0.6], 20);
+});
