@@ -12,6 +12,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level
+  shared-window hidden-end hidden-latest
   sweep-lease backup-holes adopt-twice adopt-clash pin reserve
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
@@ -36,6 +37,14 @@ choose() {
     backup-holes) set -- backup/describe.go 'view.Hidden.In(run.File.ID) == nil' 'true' ;;
     adopt-twice) set -- storage/state/adopt.go 'done.Step = e.Step' 'done.Step = 0' ;;
     adopt-clash) set -- storage/state/adopt.go 'if slices.ContainsFunc(e.Files, s.clashes) {' 'if slices.ContainsFunc(e.Files, s.clashes) && false {' ;;
+    esac
+    ;;
+  shared-window | hidden-end | hidden-latest)
+    tests=(./internal/gateway ./internal/storage/state -run 'Aggregates|PlainModel')
+    case $1 in
+    shared-window) set -- sampling/stitch/aggregate.go 'i == 0 || j == n;' 'i == 0;' ;;
+    hidden-end) set -- query/worker/aggregate.go ' && !view.Hidden.In(run.File.ID).Cover(t, t)' '' ;;
+    hidden-latest) set -- storage/state/latest.go ' && r.shows(run, run.Last, run.Last, rd.index)' '' ;;
     esac
     ;;
   pin | reserve)

@@ -58,7 +58,8 @@ type influxTable struct {
 }
 
 func (s *site) postInflux(address, body string) []byte {
-	r := must(http.Post(address, "application/x-www-form-urlencoded", strings.NewReader(body)))
+	r, err := http.Post(address, "application/x-www-form-urlencoded", strings.NewReader(body))
+	s.check(err)
 	defer func() { s.check(r.Body.Close()) }()
 	text := must(io.ReadAll(r.Body))
 	if r.StatusCode >= 300 {

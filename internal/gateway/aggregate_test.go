@@ -76,8 +76,8 @@ func (n *testNode) checkNeighbours(req *chart.Request) {
 			t, v := reference.Chart(req.Method, s.t, s.v, req.Start, req.End, req.Points)
 			comes := slices.Contains(req.Exact, s.view.Series) || slices.Contains(req.Selectors, s.view.Series.Name) && (before != nil || len(t) > 0)
 			i := slices.IndexFunc(got.Lines, func(l chart.Line) bool { return l.Series == s.view.Series })
-			if i >= 0 != comes || comes && !(awkward.SamePoint(got.Lines[i].Before, before) &&
-				awkward.SamePoint(got.Lines[i].After, after) && awkward.Same(got.Lines[i].T, got.Lines[i].V, t, v)) {
+			if i >= 0 != comes || comes && (!awkward.SamePoint(got.Lines[i].Before, before) ||
+				!awkward.SamePoint(got.Lines[i].After, after) || !awkward.Same(got.Lines[i].T, got.Lines[i].V, t, v)) {
 				n.w.Failf("%+v: %v is wrong; want %v and %v around it", req, s.view.Series, before, after)
 			}
 		}

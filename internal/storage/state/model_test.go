@@ -356,6 +356,7 @@ func (w *world) read() {
 		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) || count != len(want) {
 			w.t.Fatalf("%v at index %d of %d, counted as %d:\n got %v\nwant %v", s, index, w.index, count, got, want)
 		}
+		w.checkLatest(index, *sel, s, want)
 		at := slices.IndexFunc(names.Views, func(v View) bool { return v.Series == s })
 		if at < 0 && len(want) > 0 || at >= 0 && !names.Views[at].MayBeEmpty && len(want) == 0 {
 			w.t.Fatalf("%v has %d points at index %d, but the listing is %+v", s, len(want), index, names.Views)
