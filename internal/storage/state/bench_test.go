@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -61,5 +63,33 @@ func BenchmarkHead(b *testing.B) {
 			b.ReportMetric(float64(int(memory.HeapAlloc)-input)/points, "heap-B/point")
 			b.ReportMetric(float64(snapshot)/points, "snapshot-B/point")
 		})
+	}
+}
+
+// BenchmarkTidyUnderTombstones raises the floor of a group whose 150,000 series have all been deleted from 90 windows.
+func BenchmarkTidyUnderTombstones(b *testing.B) {
+	const devices, sensors, windows = 2500, 60, 90
+	s, index := New(0), uint64(0)
+	apply := func(e Entry, rest []byte) {
+		index++
+		s.Apply(index, 1, Encode(e, rest))
+	}
+	apply(&Write{}, fleetPart(devices, sensors, -1).Data)
+	for window := range int64(windows) {
+		apply(&Begin{}, nil)
+		runs := []manifest.RunInfo{{Count: 2, First: 10 * window, Last: 10*window + 9, More: devices*sensors - 1}}
+		file := manifest.Built{Ref: cluster.FileRef{ID: cluster.FileID{Job: index}}, Window: window, Runs: runs}
+		apply(&Bulk{Job: index, Checked: index, Files: []manifest.Built{file}, Receipt: Receipt{ID: WriteID{Low: index}}}, nil)
+	}
+	entry := &Delete{Checked: index, Last: 10 * windows, Newest: devices * sensors, Sealed: make([]int64, devices*sensors)}
+	for id := range uint32(devices * sensors) {
+		entry.Series = append(entry.Series, id)
+	}
+	apply(entry, nil)
+	for b.Loop() {
+		apply(&Tidy{Floor: index}, nil)
+	}
+	if len(s.entombed) != devices*sensors {
+		b.Fatalf("%d series have tombstones", len(s.entombed))
 	}
 }

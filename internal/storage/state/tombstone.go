@@ -18,7 +18,7 @@ import (
 //
 // Compaction rewrites the older files without the span. The tombstone goes when the last of them does.
 
-const tombstoneBytes = 48
+const tombstoneBytes = 56
 
 // asOf returns the index up to which the file was built with all tombstones applied. A merge reads them once its
 // job has begun. A bulk job's points count as written when it ends.
@@ -94,18 +94,17 @@ func (s *State) newEraser(first, last int64) *eraser {
 func (e *eraser) erase(r *record) []int64 {
 	s, t := e.s, Tombstone{Index: e.s.Applied, First: e.taken.first, Last: e.taken.last}
 	t.Unsealed = e.bury(&r.head)
-	inFiles := false
 	for _, run := range r.appendRuns(nil, t.First, t.Last) {
 		if !run.file.live() || !t.hides(run) {
 			continue
 		}
-		inFiles = true
+		t.witness = run.file
 		if _, seen := e.windows[run.file.window]; !seen {
 			e.windows[run.file.window] = struct{}{}
 			s.manifest.unsettle(run.file.window)
 		}
 	}
-	if !inFiles && t.Unsealed == nil {
+	if t.witness == nil && t.Unsealed == nil {
 		return nil
 	}
 	if len(r.tombstones) == 0 {
@@ -144,18 +143,35 @@ func (e *eraser) bury(h *head) *Buried {
 func (s *State) forgetTombstones() {
 	s.entombed = slices.DeleteFunc(s.entombed, func(r *record) bool {
 		for i := range r.tombstones {
-			if t := &r.tombstones[i]; t.Unsealed != nil && !s.readable(slices.Min(t.Unsealed.Index), t.Index) {
+			t := &r.tombstones[i]
+			if t.Unsealed != nil && t.Index <= s.Floor && !s.readable(slices.Min(t.Unsealed.Index), t.Index) {
 				t.Unsealed = nil
+			}
+			if f := t.witness; f == nil || !f.live() && !s.readable(f.From, f.Until) {
+				t.witness = r.newestHiddenBy(t)
 			}
 		}
 		r.tombstones = slices.DeleteFunc(r.tombstones, func(t Tombstone) bool {
-			return t.Index <= s.Floor && t.Unsealed == nil && !r.hasRun(t.First, t.Last, t.hides)
+			return t.Index <= s.Floor && t.Unsealed == nil && t.witness == nil
 		})
 		if len(r.tombstones) == 0 {
 			r.tombstones = nil
 		}
 		return r.tombstones == nil
 	})
+}
+
+// newestHiddenBy returns the file with the latest points that a tombstone hides, which is the last to be rewritten.
+func (r *record) newestHiddenBy(t *Tombstone) *file {
+	for _, f := range slices.Backward(r.device.files) {
+		if f.asOf() >= t.Index || f.runs.First > t.Last || f.last < t.First {
+			continue
+		}
+		if run, ok := f.runOf(r.id); ok && t.hides(run) {
+			return f
+		}
+	}
+	return nil
 }
 
 // countTombstones gives their memory to count, with the index before which it is needed.
@@ -165,10 +181,8 @@ func (s *State) countTombstones(count func(until uint64, bytes int64)) {
 		for i := range r.tombstones {
 			t := &r.tombstones[i]
 			until := t.Index
-			for _, run := range r.appendRuns(nil, t.First, t.Last) {
-				if t.hides(run) {
-					until = max(until, cmp.Or(run.file.Until, math.MaxUint64))
-				}
+			if t.witness != nil {
+				until = max(until, cmp.Or(t.witness.Until, math.MaxUint64))
 			}
 			count(until, tombstoneBytes)
 			if t.Unsealed == nil {
@@ -200,7 +214,9 @@ func (s *State) restoreTombstones(stored []storedTombstones) bool {
 			return false
 		}
 		r.tombstones, s.entombed = of.List, append(s.entombed, r)
-		for _, t := range of.List {
+		for i := range of.List {
+			t := &of.List[i]
+			t.witness = r.newestHiddenBy(t)
 			b := t.Unsealed
 			if b == nil {
 				continue
