@@ -56,8 +56,7 @@ func (q *query) collectPatches(out *lineBuffers, plans []plan) (failed []*plan) 
 			continue
 		}
 		line := chart.Line{Series: p.Series, Key: q.keyOf(p)}
-		p.held.patch.Of = p.held.index
-		if !p.held.job.Result(&line, &p.held.patch) {
+		if !p.held.job.Result(&line, &chart.Patch{Of: p.held.index}) {
 			failed = append(failed, p)
 			continue
 		}

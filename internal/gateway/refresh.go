@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -56,15 +58,17 @@ type heldPlan struct {
 	index  int // in holding.lines
 	job    stitch.Refresh
 	active [1]stitch.Job
-	patch  chart.Patch
 }
 
-// matchHeld finds the plans that can be refreshed.
-func (q *query) matchHeld(plans []plan) {
+var spareHeld = sync.Pool{New: func() any { return new([]heldPlan) }}
+
+// matchHeld finds the plans that can be refreshed. The caller calls release once it is done with them.
+func (q *query) matchHeld(plans []plan) (release func()) {
 	if q.holding == nil {
-		return
+		return func() {}
 	}
-	all := make([]heldPlan, len(plans))
+	room := spareHeld.Get().(*[]heldPlan)
+	all := slices.Grow(*room, len(plans))[:len(plans)]
 	for i := range plans {
 		p, h := &plans[i], &all[i]
 		index, ok := q.holding.byKey[q.keyOf(p)]
@@ -73,6 +77,14 @@ func (q *query) matchHeld(plans []plan) {
 		}
 		if h.Change, ok = q.spec.ChangeOf(&q.holding.lines[index], p.UnchangedBefore); ok {
 			p.held, h.index = h, index
+		}
+	}
+	return func() {
+		const mostKept = 1024
+		if len(all) <= mostKept {
+			clear(all)
+			*room = all[:0]
+			spareHeld.Put(room)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.idlest)
 	out := &lineBuffers{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
 	s := sampler{q: q, series: len(plans), spare: int(spare)}
-	q.matchHeld(plans)
+	defer q.matchHeld(plans)()
 	for from, to := 0, 0; from < len(plans); from = to {
 		q.nodes.Refresh()
 		for segments := 0; to < len(plans) && segments < waveSegments; to++ {

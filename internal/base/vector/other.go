@@ -21,7 +21,7 @@ func indexAsm(*NodeIndex, *byte) bool                            { panic("unreac
 func binadeAsm(*float64, int, uint64) (uint64, uint64)           { panic("unreachable") }
 
 func packAsm([]byte, []int64, *Fields) uint64                          { panic("unreachable") }
-func decimalsAsm(*int64, *float64, int, float64, int64, bool) int      { panic("unreachable") }
-func singlesAsm(*int64, *float64, int) int                             { panic("unreachable") }
-func spreadsAsm(*int64, int) (int64, int64, int64, int64)              { panic("unreachable") }
+func decimalsAsm([]int64, []float64, float64, int64, bool) int         { panic("unreachable") }
+func singlesAsm([]int64, []float64) int                                { panic("unreachable") }
+func spreadsAsm([]int64) (int64, int64, int64, int64)                  { panic("unreachable") }
 func ranksAsm(*[RankWindow]int64, int64, int64, int64) (int, int, int) { panic("unreachable") }

@@ -9,14 +9,19 @@ import (
 // Overwrite is how many bytes Pack may store, to no purpose, after the packed bits.
 const Overwrite = 64
 
+// shortest is the fewest numbers that are worth going to assembly for.
+const shortest = 8
+
 // Decimals sets dst[i] to the k for which v[i] is the float64 nearest k/power, rounded to float32 if narrow. It
-// stops at the first value that has no such k below limit in magnitude, and returns how many it did.
+// stops at the first value that has no such k below limit in magnitude, and returns how many it did. limit is at most 2^50.
 func Decimals(dst []int64, v []float64, power float64, limit int64, narrow bool) int {
-	if dst = dst[:len(v)]; tier == AVX512 && len(v) > 1 {
-		return decimalsAsm(&dst[0], &v[0], len(v), power, limit, narrow)
+	i := 0
+	if dst = dst[:len(v)]; tier > Portable && len(v) >= shortest {
+		i = decimalsAsm(dst, v, power, limit, narrow)
 	}
-	for i, x := range v {
-		rounded := math.RoundToEven(x * power)
+	for ; i < len(v); i++ {
+		x := v[i]
+		rounded := float64(x*power) + 0x1.8p52 - 0x1.8p52
 		if !(math.Abs(rounded) < float64(limit)) {
 			return i
 		}
@@ -34,10 +39,12 @@ func Decimals(dst []int64, v []float64, power float64, limit int64, narrow bool)
 
 // Singles is like Decimals for values that a float32 holds. dst gets its bits.
 func Singles(dst []int64, v []float64) int {
-	if dst = dst[:len(v)]; tier == AVX512 && len(v) > 1 {
-		return singlesAsm(&dst[0], &v[0], len(v))
+	i := 0
+	if dst = dst[:len(v)]; tier > Portable && len(v) >= shortest {
+		i = singlesAsm(dst, v)
 	}
-	for i, x := range v {
+	for ; i < len(v); i++ {
+		x := v[i]
 		if math.Float64bits(float64(float32(x))) != math.Float64bits(x) {
 			return i
 		}
@@ -51,8 +58,8 @@ type Spread struct{ Low, High int64 }
 
 // Spreads takes two or more numbers. It bounds how the later ones differ from the first, and from the one before.
 func Spreads(x []int64) (offsets, steps Spread) {
-	if _ = x[1]; tier == AVX512 {
-		offsets.Low, offsets.High, steps.Low, steps.High = spreadsAsm(&x[0], len(x)-1)
+	if _ = x[1]; tier > Portable && len(x) >= shortest {
+		offsets.Low, offsets.High, steps.Low, steps.High = spreadsAsm(x)
 		return offsets, steps
 	}
 	low, high, lowStep, highStep := int64(math.MaxInt64), int64(math.MinInt64), int64(math.MaxInt64), int64(math.MinInt64)
@@ -95,7 +102,7 @@ type Fields struct {
 // Pack writes a field (difference - Low) / unit for each of two or more numbers but the first, as Unpack reads
 // them. It returns the greatest field. If that is wider than Width, what it wrote is arbitrary.
 func Pack(dst []byte, x []int64, f *Fields) (greatest uint64) {
-	if _, _ = x[1], dst[((len(x)-1)*f.Width+7)/8+Overwrite-1]; tier == AVX512 {
+	if _, _ = x[1], dst[((len(x)-1)*f.Width+7)/8+Overwrite-1]; tier > Portable && len(x) >= shortest && f.Width < 64 {
 		return packAsm(dst, x, f)
 	}
 	var pending uint64

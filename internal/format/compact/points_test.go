@@ -69,9 +69,11 @@ func TestEveryTierKeepsEveryBitInTheSameBytes(t *testing.T) {
 		origin := []int64{0, times[0], math.MinInt64, rng.Int64()}[rng.IntN(4)]
 		vector.Limit(vector.Portable)
 		want := roundTrip(t, origin, times, values)
-		vector.Limit(vector.AVX512)
-		if got := roundTrip(t, origin, times, values); !bytes.Equal(got, want) {
-			t.Fatalf("seed %d:\n got %x\nwant %x", seed, got, want)
+		for _, tier := range []vector.Tier{vector.AVX2, vector.AVX512} {
+			vector.Limit(tier)
+			if got := roundTrip(t, origin, times, values); !bytes.Equal(got, want) {
+				t.Fatalf("seed %d, tier %d:\n got %x\nwant %x", seed, tier, got, want)
+			}
 		}
 		if _, _, err := CutPoints(want[:rng.IntN(len(want))]); err == nil {
 			t.Fatalf("seed %d: points that were cut short were accepted", seed)
@@ -139,6 +141,14 @@ func BenchmarkFleets(b *testing.B) {
 				measure(b, fleetCharts(b, name, time.Duration(24*days)*time.Hour))
 			})
 		}
+	}
+}
+
+func BenchmarkTiers(b *testing.B) {
+	defer vector.Limit(vector.AVX512)
+	lines := fleetCharts(b, "walk", time.Hour)
+	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
+		b.Run(fmt.Sprint(tier), func(b *testing.B) { measure(b, lines) })
 	}
 }
 

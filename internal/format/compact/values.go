@@ -57,8 +57,12 @@ func guessMode(v []float64) mode {
 	stride := len(v)/8 + 1
 	decimal, hits, all := modeDecimal, 0, true
 	for i := 0; i < len(v); i += stride {
-		var fits bool
-		if decimal, fits = decimal.widen(v[i]); fits {
+		var k [1]int64
+		fits := decimal.integers(k[:], v[i:i+1]) == 1
+		if !fits {
+			decimal, fits = decimal.widen(v[i])
+		}
+		if fits {
 			hits++
 		}
 		all = all && fits

@@ -83,7 +83,11 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 		w.findEdges(&b)
 		w.walk.rest, w.walk.next = sample.Rounded{}, sample.Rounded{}
 		w.picks = append(w.picks[:0], w.Part.At(0))
-		w.pickUpTo(len(w.edges) - 1)
+		if as == whole {
+			w.pickUpTo(len(w.edges) - 1)
+		} else { // the last point is a bucket to look ahead to, so one pass does it
+			w.picks = append(w.Part.Walk(w.picks, w.edges[1:], w.picks[0], nil), w.Part.At(n-1))
+		}
 	}
 	w.setColumns()
 	return w.appendFinal(dst), nil

@@ -39,7 +39,7 @@ miss:                            \
 done:                            \
 	VZEROUPPER
 
-TEXT ·decimalsAsm(SB), NOSPLIT, $0-56
+TEXT ·decimals512(SB), NOSPLIT, $0-56
 	MOVQ         dst+0(FP), DI
 	MOVQ         v+8(FP), SI
 	MOVQ         n+16(FP), CX
@@ -70,7 +70,7 @@ compare:
 	MOVQ    AX, done+48(FP)
 	RET
 
-TEXT ·singlesAsm(SB), NOSPLIT, $0-32
+TEXT ·singles512(SB), NOSPLIT, $0-32
 	MOVQ dst+0(FP), DI
 	MOVQ v+8(FP), SI
 	MOVQ n+16(FP), CX
@@ -87,7 +87,7 @@ loop:
 	MOVQ      AX, done+24(FP)
 	RET
 
-TEXT ·spreadsAsm(SB), NOSPLIT, $0-48
+TEXT ·spreads512(SB), NOSPLIT, $0-48
 	MOVQ         x+0(FP), SI
 	MOVQ         n+8(FP), CX
 	VPBROADCASTQ (SI), Z8
