@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -402,10 +403,16 @@ func BenchmarkDecodeDashboard(b *testing.B) {
 		_ = out.WriteLine(&line)
 	}
 	_ = out.Close()
+	var encoder compact.Encoder
+	packed := encoder.AppendHeader(nil, &chart.Basis{}, 200)
+	for range 200 {
+		packed = encoder.AppendLine(packed, &line)
+	}
 	text, _ := json.Marshal(Chart{Lines: slices.Repeat([]Line{{Series: power, T: line.T, V: line.V}}, 200)})
 	for name, decode := range map[string]func(*Chart) error{
-		"arrow": func(c *Chart) error { return c.decodeArrow(bytes.NewBuffer(stream.Bytes())) },
-		"json":  func(c *Chart) error { return json.Unmarshal(text, c) },
+		"arrow":   func(c *Chart) error { return c.decodeArrow(bytes.NewBuffer(stream.Bytes())) },
+		"compact": func(c *Chart) error { return c.decodeCompact(packed) },
+		"json":    func(c *Chart) error { return json.Unmarshal(text, c) },
 	} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {

@@ -94,6 +94,7 @@ paths:
             X-Shardline-Snapshot: {schema: {type: string}}
             X-Shardline-Raw-Points: &count {schema: {type: integer, format: int64}}
             X-Shardline-Points: *count
+            X-Shardline-Patched: *count
             X-Shardline-Rounds: *count
             X-Shardline-Requests: *count
             X-Shardline-Nodes: *count
@@ -102,6 +103,7 @@ paths:
             X-Shardline-Reserved-Bytes: *count
           content:
             application/json: {schema: {$ref: "#/components/schemas/Chart"}}
+            application/vnd.shardline.chart: *binary
             application/vnd.apache.arrow.stream: *binary
         "503": {$ref: "#/components/responses/TryAgain"}
         default: {$ref: "#/components/responses/Error"}
@@ -340,6 +342,8 @@ components:
           properties:
             points: {type: integer, minimum: 1, default: 1500}
             method: {type: string, enum: [lttb, lttb-time, m4], default: lttb}
+            align: {type: boolean, default: false, description: Move an m4 range on to whole columns that are fixed to the epoch.}
+            held: {type: string, format: byte, description: What the client holds of an earlier compact answer. See refresh.md.}
             neighbours: {type: boolean, default: false, description: Also give the nearest raw point on each side of the range.}
             gaps:
               description: List the gaps that are longer than this duration, or this many nanoseconds. `auto` lists those that are outages at the series' own pace.

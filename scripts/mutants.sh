@@ -14,6 +14,8 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level
   shared-window hidden-end hidden-latest
   sweep-lease backup-holes adopt-twice adopt-clash pin reserve
+  refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
+  refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -52,6 +54,30 @@ choose() {
     case $1 in
     pin) set -- storage/home/floor.go 'Pin: pin,' 'Pin: pin[:0],' ;;
     reserve) set -- storage/space/watch.go 'if len(short) == 0 ||' 'if true ||' ;;
+    esac
+    ;;
+  refresh-late | refresh-files | refresh-merged | refresh-delete | refresh-old-delete | refresh-buried)
+    tests=(./internal/storage/state ./internal/sim/promises -run '^TestRefreshes$|PlainModel')
+    local changes=storage/state/changes.go
+    case $1 in
+    refresh-late) set -- $changes 'w.index > since {' 'w.index > since && !w.late {' ;;
+    refresh-files) set -- $changes 'return f.From > index' 'return false' ;;
+    refresh-merged) set -- $changes 'forgotten && f.Added > index' 'false' ;;
+    refresh-delete) set -- $changes '(t.First > first ||' '(false ||' ;;
+    refresh-old-delete) set -- $changes 'rd.s.LastDelete > since' 'false' ;;
+    refresh-buried) set -- $changes '|| t.Index > rd.index' '' ;;
+    esac
+    ;;
+  refresh-*)
+    tests=(./internal/sampling/stitch ./internal/gateway -run 'Refresh|IsPatched')
+    local refresh=sampling/stitch/refresh.go
+    case $1 in
+    refresh-grid) set -- $refresh 'bits.Rem64(hi, lo, span) == 0' 'bits.Rem64(hi, lo, span) < span' ;;
+    refresh-look-ahead) set -- $refresh 'min(f.change.doubt, t[len(t)-1])' 't[len(t)-1]' ;;
+    refresh-last) set -- $refresh 'min(f.change.doubt, t[len(t)-1])' 'f.change.doubt' ;;
+    refresh-whole-bucket) set -- $refresh 'g.cell(f.t[n+1]) < last' 'g.cell(f.t[n+1]) <= last' ;;
+    refresh-count) set -- $refresh 'f.change.RawPoints != (raw <= int64(s.Points))' 'false' ;;
+    refresh-override) set -- gateway/refresh.go '|| now-then >= cluster.OverrideLeap/2' '' ;;
     esac
     ;;
   absent-version)

@@ -25,7 +25,7 @@ func freshLine(spec *Spec, all columns) (l chart.Line) {
 func earlierPoints(rng *rand.Rand, now columns) (then, later columns, unchangedBefore int64) {
 	n := now.len()
 	gone, same := rng.IntN(2)*rng.IntN(1+n>>rng.IntN(8)), n-1-rng.IntN(1+(n-1)>>rng.IntN(8))
-	kept, end := rng.IntN(3), n-rng.IntN(2)*rng.IntN(n-same)
+	kept, end := rng.IntN(3), max(1, n-rng.IntN(2)*rng.IntN(n-same+1))
 	then, later = now.slice(0, same), now.slice(min(gone, end-1), end)
 	then = columns{slices.Clone(then.t), slices.Clone(then.v)}
 	for i := same; i < n; i++ {
@@ -34,6 +34,17 @@ func earlierPoints(rng *rand.Rand, now columns) (then, later columns, unchangedB
 		}
 	}
 	return then, later, now.t[same]
+}
+
+// bursts returns noise in bursts with many empty cells between them, and a request for it.
+func bursts(rng *rand.Rand) (c columns, req *chart.Request) {
+	const cell, cells = 16, 60
+	for at := int64(0); at < cells; at += 1 + rng.Int64N(2)*rng.Int64N(2*sureCells) {
+		for t := at * cell; t < (at+1)*cell; t += 1 + rng.Int64N(2) {
+			c.t, c.v = append(c.t, t), append(c.v, rng.NormFloat64()*math.Exp(2*rng.NormFloat64()))
+		}
+	}
+	return c, &chart.Request{Scope: chart.Scope{End: cell * cells}, Points: cells + 3, GapNanos: cell}
 }
 
 // laterRange returns a range that mostly follows the held one.
@@ -60,8 +71,11 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 		rng := rand.New(rand.NewPCG(seed, 2))
 		var all columns
 		all.t, all.v = awkward.Series(rng, 2+rng.IntN(1<<(3+rng.IntN(7))))
-		then, now, unchangedBefore := earlierPoints(rng, all)
 		req := awkward.Request(rng, all.t)
+		if seed%3 == 0 {
+			all, req = bursts(rng)
+		}
+		then, now, unchangedBefore := earlierPoints(rng, all)
 		old := &Spec{Method: chart.LTTBTime, Start: req.Start, End: req.End, Points: max(4, req.Points), GapNanos: req.GapNanos, MaxGaps: math.MaxInt32}
 		if span := uint64(old.End - old.Start); req.Method == chart.M4 && span > uint64(old.Points) {
 			old.Method, old.End = chart.M4, old.End-int64(span%uint64(old.Points))
@@ -89,6 +103,14 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 			held = freshLine(old, then)
 			line = chart.HeldLine{RawPoints: held.RawPoints <= int64(old.Points), Marks: compact.AppendMarks(nil, held.T)}
 		}
+		lying := seed%16 == 1 && len(line.Marks) > 0 // which must do no other harm
+		if lying {
+			for i := range line.Marks {
+				line.Marks[i] = min(old.End-1, line.Marks[i]+int64(rng.Uint64N(1+uint64(old.End-old.Start)>>8)))
+			}
+			line.Marks, line.RawPoints = slices.Compact(slices.Sorted(slices.Values(line.Marks))), rng.IntN(2) == 0
+			line.Marks = slices.DeleteFunc(line.Marks, func(t int64) bool { return t < old.Start })
+		}
 		shards, pieces := clip(stored, spec)
 		change, ok := spec.ChangeOf(&line, unchangedBefore)
 		if !ok || len(pieces) == 0 {
@@ -98,7 +120,7 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 		job.Start(spec, pieces, change)
 		drive(t, &w, job, spec, shards)
 		var got chart.Line
-		if !job.Result(&got, new(chart.Patch)) {
+		if !job.Result(&got, new(chart.Patch)) || lying {
 			continue
 		}
 		got = reference.Patched(held, got)

@@ -111,6 +111,7 @@ func (r *rig) newViewer() *viewer {
 	v.req = chart.Request{
 		Scope:  chart.Scope{Selectors: []string{allSeries}, Timeout: requestLimit},
 		Method: []chart.Method{chart.LTTBTime, chart.LTTBTime, chart.M4}[w.Rand.IntN(3)], Points: 20 + w.Rand.IntN(80),
+		Neighbours: w.Chance(0.2),
 	}
 	if w.Chance(0.5) {
 		v.req.GapNanos = int64(w.Between(time.Minute, 5*time.Minute))

@@ -1,0 +1,54 @@
+package e2e
+
+import (
+	"fmt"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/client"
+)
+
+func TestTheClientsRefreshEqualsAFreshChart(t *testing.T) {
+	s, ctx := newSite(t, 3), t.Context()
+	write := func(name string, from, to int) {
+		var lines []byte
+		for i := from; i < to; i++ {
+			if i%500 < 490 {
+				lines = fmt.Appendf(lines, "m %s=%d %d000000000\n", name, i*i%1009, i)
+			}
+		}
+		must(s.client.Write(ctx, lines, client.WriteOptions{}))
+	}
+	write("a", 0, 5000)
+	write("b", 0, 5000)
+	s.check(s.client.Seal(ctx)) // a seal counts as a change to all the points that it takes
+	changes := []func(){
+		func() {},
+		func() { s.check(s.client.Seal(ctx)) },
+		func() { write("new", 3000, 4000) },
+		func() { must(s.client.Write(ctx, []byte("m a=9999 4000500000000"), client.WriteOptions{})) },
+		func() {
+			s.shardline("admin", "delete", "b", "--start", "2000000000000", "--end", "2100000000000", "--yes")
+		},
+		func() { s.shardline("admin", "delete", "a", "--yes") },
+	}
+	held := map[client.Method]*client.Chart{client.LTTBTime: {}, client.M4: {}}
+	for step, change := range changes {
+		change()
+		end := 5000 + 37*(step+1)
+		write("b", end-37, end)
+		for method, chart := range held {
+			req := &client.ChartRequest{Method: method, Points: 200, Gaps: 5 * time.Second, Align: method == client.M4}
+			req.Selectors, req.Start, req.End = []string{`{_measurement="m"}`}, client.Nanos(int64(end-4900)*1e9), client.Nanos(int64(end)*1e9)
+			s.check(s.client.Refresh(ctx, chart, req))
+			req.Snapshot, req.JSON = chart.Snapshot, true
+			if fresh := must(s.client.Chart(ctx, req)); !reflect.DeepEqual(chart.Lines, fresh.Lines) || chart.Start != fresh.Start {
+				t.Fatalf("%s, step %d:\n got %v\nwant %v", method, step, chart.Lines, fresh.Lines)
+			}
+			if step > 0 && chart.Cost.Patched == 0 {
+				t.Errorf("%s, step %d: no line came as a patch", method, step)
+			}
+		}
+	}
+}
