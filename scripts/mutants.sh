@@ -11,7 +11,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
-  sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level
+  sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess
   shared-window hidden-end hidden-latest
   sweep-lease backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
@@ -114,6 +114,7 @@ choose() {
     sieve-warp) set -- format/slice/mark.go 'int(p.warps[b])+1' '0' ;;
     sieve-slopes) set -- sampling/sample/sieve.go '!page.Serves(a' 'false && !page.Serves(a' ;;
     sieve-short) set -- sampling/sample/edges.go 'apart && long ||' 'apart && (long || true) ||' ;;
+    sieve-guess) set -- sampling/sample/batch.go '> 2.001*g.Run*' '> 0.2*g.Run*' ;;
     sieve-level) set -- format/slice/sieve_page.go 'p.V[k] == v' 'true' ;;
     esac
     ;;

@@ -13,3 +13,15 @@ func Ranks(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int) {
 	below := func(limit int64) int { return sort.Search(RankWindow, func(i int) bool { return x[i] >= limit }) }
 	return below(a), below(b), below(c)
 }
+
+// Accumulate replaces each number by the sum up to it. x needs the capacity for a multiple of Lanes, and may be
+// overwritten that far.
+func Accumulate(x []int64) {
+	if _ = x[:padded(len(x))]; tier == AVX512 && len(x) > 0 {
+		accumulateAsm(&x[0], len(x))
+		return
+	}
+	for i := 1; i < len(x); i++ {
+		x[i] += x[i-1]
+	}
+}

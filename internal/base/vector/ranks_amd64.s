@@ -44,3 +44,29 @@ TEXT ·ranksAsm(SB), NOSPLIT, $0-56
 	MOVQ      AX, belowC+48(FP)
 	VZEROUPPER
 	RET
+
+TEXT ·accumulateAsm(SB), NOSPLIT, $0-16
+	MOVQ         x+0(FP), SI
+	MOVQ         n+8(FP), CX
+	MOVL         $7, AX
+	VPBROADCASTQ AX, Z7
+	VPXORQ       Z6, Z6, Z6
+	VPXORQ       Z5, Z5, Z5 // the sum so far
+
+eight:
+	VMOVDQU64 (SI), Z0
+	VALIGNQ   $7, Z6, Z0, Z1
+	VPADDQ    Z1, Z0, Z0
+	VALIGNQ   $6, Z6, Z0, Z1
+	VPADDQ    Z1, Z0, Z0
+	VALIGNQ   $4, Z6, Z0, Z1
+	VPADDQ    Z1, Z0, Z0
+	VPERMQ    Z0, Z7, Z1
+	VPADDQ    Z5, Z0, Z0
+	VPADDQ    Z1, Z5, Z5
+	VMOVDQU64 Z0, (SI)
+	ADDQ      $64, SI
+	SUBQ      $8, CX
+	JG        eight
+	VZEROUPPER
+	RET

@@ -28,3 +28,20 @@ func TestRanks(t *testing.T) {
 		}
 	}
 }
+
+func TestAccumulate(t *testing.T) {
+	defer Limit(AVX512)
+	r := rand.New(rand.NewPCG(1, 2))
+	for round := range 300 {
+		Limit(Tier(round % 3))
+		x, want, sum := make([]int64, round/3, round/3+Lanes), []int64{}, int64(0)
+		for i := range x {
+			x[i] = int64(r.Uint64())
+			sum += x[i]
+			want = append(want, sum)
+		}
+		if Accumulate(x); !slices.Equal(x, want) {
+			t.Fatalf("got %v, want %v", x, want)
+		}
+	}
+}

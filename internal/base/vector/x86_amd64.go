@@ -197,3 +197,9 @@ func binadeAsm(v *float64, n int, top uint64) (sum, union uint64)
 
 //go:noescape
 func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
+
+//go:noescape
+func guessAsm(chain *Guesses, buckets *Guess, n int) (made int)
+
+//go:noescape
+func accumulateAsm(x *int64, n int)

@@ -1,5 +1,7 @@
 package slice
 
+import "github.com/shardline/shardline/internal/base/vector"
+
 // ReadBytes is how many bytes a disk delivers in the time that one more read takes.
 const ReadBytes = 32 << 10
 
@@ -55,6 +57,7 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 		r.file.ahead(from, to)
 		from = rows
 	}
+	vector.Prefetch(r.file.data[s.to-s.tableSize(r.n) : s.to])
 	end := min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
 	switch {
 	case s.copied > 0:

@@ -57,11 +57,8 @@ func (r *Reader) leafStart(leaf int) (int, error) {
 	}
 	g.key, g.offsets[0] = leaf/PageLen+1, int64(t.leaves+uint40(b[8:]))
 	vector.Unpack(g.offsets[1:], b[guideHead:], &vector.Packing{Base: int64(t.leastLeaf), Unit: 1, Width: int(t.guideBits)})
-	at := g.offsets[0]
-	for k := 1; k <= PageLen; k++ {
-		at += g.offsets[k]
-		g.offsets[k] = at
-	}
+	g.offsets[1] += g.offsets[0]
+	vector.Accumulate(g.offsets[1:])
 	return int(g.offsets[leaf%PageLen]), nil
 }
 

@@ -40,6 +40,26 @@ func (p *SievePage) place(m *Mark) {
 	p.placed = m.First
 }
 
+// MarkRank sets m to the place after the run's first i points, unless that is in a later page.
+func (p *SievePage) MarkRank(m *Mark, i int) bool {
+	if i > p.first+p.n {
+		return false
+	}
+	m.Page, m.Timed = p.index, false
+	p.markRank(m, i-p.first)
+	return true
+}
+
+// MarkTime sets m to a time, if that is in the page: after its first point, and not after the next page's.
+func (p *SievePage) MarkTime(m *Mark, t int64) bool {
+	if t <= p.start || t > p.next {
+		return false
+	}
+	m.Page, m.Time, m.Timed = p.index, t, true
+	p.markTime(m, t)
+	return true
+}
+
 // markRank sets m to the place after the page's first i points.
 func (p *SievePage) markRank(m *Mark, i int) {
 	m.Block, m.Rank, m.Doubt = max(i-1, 0)>>(p.bits%64), p.first+i, 0
@@ -59,7 +79,6 @@ func (p *SievePage) markRank(m *Mark, i int) {
 	p.estimate(m)
 }
 
-// markTime sets m to a time in (p.start, p.next].
 func (p *SievePage) markTime(m *Mark, t int64) {
 	if p.step != 0 {
 		p.markRank(m, int(min((t-1-p.start)/p.step+1, int64(p.n))))

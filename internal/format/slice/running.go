@@ -3,6 +3,8 @@ package slice
 import (
 	"math"
 	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // running is the running sum of a sieve page's offsets, in time or in value. It is known at the ends of blocks to
@@ -21,7 +23,7 @@ type wildBlock struct {
 }
 
 const (
-	wildSize = 17
+	wildSize = 18
 	// wildFactor is how many times farther than usual a wild block's points stray.
 	wildFactor = 1 << 14
 )
@@ -150,7 +152,7 @@ func (r *running) tame(x []float64, blockLen int) {
 	limit := wildFactor * median(slices.Clone(reaches))
 	r.wild = r.wild[:0]
 	for b, reach := range reaches {
-		if reach <= limit || limit == 0 {
+		if reach <= limit || limit == 0 || len(r.wild) == math.MaxUint8 {
 			continue
 		}
 		w, usual := wildBlock{block: b}, 0.0
@@ -172,7 +174,7 @@ func (r *running) append(b []byte, e *encoder, blocks int) []byte {
 	}
 	b = append(le.AppendUint16(b, uint16(math.Float64bits(r.quantum)>>52)), byte(len(r.wild)))
 	for _, w := range r.wild {
-		b = appendFloat(appendFloat(append(b, byte(w.block)), w.sum), w.size)
+		b = appendFloat(appendFloat(le.AppendUint16(b, uint16(w.block)), w.sum), w.size)
 	}
 	return e.appendIntegers(e.appendIntegers(b, sizes[:blocks]), r.misses[:blocks])
 }
@@ -184,17 +186,13 @@ func (r *running) decode(c *cursor, blocks int) bool {
 	}
 	r.quantum, r.wild = math.Float64frombits(uint64(le.Uint16(head))<<52), r.wild[:0]
 	for w := c.take(int(head[2]) * wildSize); len(w) > 0; w = w[wildSize:] {
-		r.wild = append(r.wild, wildBlock{int(w[0]), float(w[1:]), float(w[9:])})
+		r.wild = append(r.wild, wildBlock{int(le.Uint16(w)), float(w[2:]), float(w[10:])})
 	}
 	ends := r.ends[1 : blocks+1]
 	if !c.column(ends, 0) || !c.column(r.misses[:blocks], 0) {
 		return false
 	}
-	var sum int64
-	for k, size := range ends {
-		sum += size
-		ends[k] = sum
-	}
+	vector.Accumulate(ends)
 	return true
 }
 

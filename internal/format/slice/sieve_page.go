@@ -11,7 +11,7 @@ import (
 // A sieve's shape. Its points lie in blocks, whose length is the sieve's own.
 const (
 	groupBits = 4
-	blockBits = 8
+	blockBits = 9
 
 	// GroupBlocks is how many blocks share a range of slopes.
 	GroupBlocks = 1 << groupBits
@@ -32,6 +32,7 @@ type SievePage struct {
 	T []int64 // with V, the candidates
 	V []float64
 
+	index       int
 	first, n    int // the run's points that it covers
 	blocks      int
 	bits        uint8
@@ -54,6 +55,9 @@ type SievePage struct {
 	keys, ends []int64
 	details    []byte
 }
+
+// Origin returns the time and the scaled value from which the page's sums count.
+func (p *SievePage) Origin() (t int64, v float64) { return p.start, p.base }
 
 // Blocks returns the number of blocks.
 func (p *SievePage) Blocks() int { return p.blocks }

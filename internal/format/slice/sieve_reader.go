@@ -50,7 +50,7 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 	if from+crcSize >= to || to > s.to {
 		return nil, damaged("sieve's table", s.to)
 	}
-	p.bits, p.first = s.BlockBits, index*s.PageLen()
+	p.bits, p.index, p.first = s.BlockBits, index, index*s.PageLen()
 	p.n = min(s.PageLen(), r.run.n-p.first)
 	c := cursor{end: to - from - crcSize}
 	if c.b, err = r.run.file.bytes(from, to, s.to); err != nil {
@@ -66,33 +66,25 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 
 // MarkRank sets m to the place after the run's first i points.
 func (r *Reader) MarkRank(m *Mark, s *Sieve, i int) error {
-	m.Page, m.Timed = max(i-1, 0)>>((s.BlockBits+blockBits)%64), false
-	p, err := r.SievePage(s, m.Page)
+	p, err := r.SievePage(s, max(i-1, 0)>>((s.BlockBits+blockBits)%64))
 	if err == nil {
-		p.markRank(m, i-p.first)
+		p.MarkRank(m, i)
 	}
 	return err
 }
 
 // MarkTime sets m to a time that is later than the run's first point, and not later than its last.
 func (r *Reader) MarkTime(m *Mark, s *Sieve, t int64) error {
-	if c := r.sieve; c != nil && c.last != nil && c.last.start < t && t <= c.last.next {
-		m.Page = min(c.last.first>>((s.BlockBits+blockBits)%64), s.pages(r.run.n)-1)
-	} else {
-		rows, err := r.rows(s)
-		if err != nil {
-			return err
-		}
-		m.Page = sort.Search(s.pages(r.run.n)-1, func(page int) bool { return int64(le.Uint64(rows[(page+1)*sieveRow+4:])) >= t })
+	if c := r.sieve; c != nil && c.last != nil && c.last.MarkTime(m, t) {
+		return nil
 	}
-	p, err := r.SievePage(s, m.Page)
+	rows, err := r.rows(s)
 	if err != nil {
 		return err
 	}
-	if t <= p.start || t > p.next {
+	p, err := r.SievePage(s, sort.Search(s.pages(r.run.n)-1, func(page int) bool { return int64(le.Uint64(rows[(page+1)*sieveRow+4:])) >= t }))
+	if err == nil && !p.MarkTime(m, t) {
 		return damaged("sieve's table", s.to)
 	}
-	m.Time, m.Timed = t, true
-	p.markTime(m, t)
-	return nil
+	return err
 }

@@ -183,16 +183,15 @@ func (p *Part) appendShare(dst []share, src *source, start, end int, last *share
 		p.mark(&s.from, src, start)
 	}
 	p.mark(&s.to, src, end)
-	s.sifted = s.isServed()
+	s.sifted = src.isServed(start, end, &s.from, &s.to)
 	return dst
 }
 
-// isServed reports whether the points between the share's marks are a bucket that its sieve was made for.
-func (s *share) isServed() bool {
-	apart := s.from.Block != s.to.Block || s.from.Page != s.to.Page
-	long := s.to.Rank-s.to.Doubt-s.from.Rank-s.from.Doubt >= s.sieve.Points ||
-		s.start < 0 && s.end < 0 && s.to.Time-s.from.Time >= s.sieve.Nanos
-	return apart && long || s.start == 0 || s.end == s.size
+// isServed reports whether the points between a share's ends are a bucket that the source's sieve was made for.
+func (s *source) isServed(start, end int, from, to *slice.Mark) bool {
+	apart := from.Block != to.Block || from.Page != to.Page
+	long := to.Rank-to.Doubt-from.Rank-from.Doubt >= s.sieve.Points || start < 0 && end < 0 && to.Time-from.Time >= s.sieve.Nanos
+	return apart && long || start == 0 || end == s.size
 }
 
 func (p *Part) mark(m *slice.Mark, s *source, end int) {

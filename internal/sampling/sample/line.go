@@ -48,6 +48,12 @@ func (l *line) reachOf(first, last int64) float64 {
 
 func apart(a, b int64) uint64 { return uint64(max(a, b) - min(a, b)) }
 
+// slopes returns bounds on the slopes within some doubt of the line's.
+func (l *line) slopes(doubt float64) (low, high float64) {
+	doubt += (math.Abs(l.Slope)+doubt)*epsilon + tiny
+	return l.Slope - doubt, l.Slope + doubt
+}
+
 // slop returns the part of the error that does not grow with the distance.
 func (l *line) slop(reach float64) float64 { return l.doubt*reach + tiny }
 

@@ -15,6 +15,7 @@ type sifting struct {
 	misses Misses
 
 	own, next []share // of the bucket to pick from, and of the one after it
+	batch     *batch
 	detail    *slice.Detail
 	cuts      []cut
 	plain     Sum
@@ -45,7 +46,7 @@ func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 	for k := 0; k < len(picks); k++ {
 		if len(s.next) == 1 && s.next[0].sifted {
 			own := s.next[0]
-			if n := p.siftQuickly(picks[k:], edges[k:], anchor, &own); n > 0 {
+			if n := p.siftBatches(picks[k:], edges[k:], anchor, &own); n > 0 {
 				k, anchor, s.next = k+n, picks[k+n-1], append(s.next[:0], own)
 			}
 		}
@@ -122,13 +123,12 @@ func (p *Part) refine() {
 // estimateSifted sets the search's line from the shares of the next bucket.
 func (p *Part) estimateSifted() {
 	s, next := &p.search, p.sifting.next
-	o := slice.Offsets{OriginT: s.anchor.T, OriginV: s.anchor.V * vector.Scale}
+	o := nextSums{Offsets: slice.Offsets{OriginT: s.anchor.T, OriginV: s.anchor.V * vector.Scale}}
 	rest := s.next.rest
-	var loose [2]looseEnd
 	for k := range next {
 		c := &next[k]
 		if c.sifted {
-			c.addTo(&o, &loose)
+			c.addTo(&o)
 			continue
 		}
 		if rest != &p.sifting.plain {
@@ -149,7 +149,7 @@ func (p *Part) estimateSifted() {
 		o.N, o.T, o.V = o.N+float64(rest.n), o.T+t, o.V+v
 		o.TErr, o.VErr = o.TErr+(math.Abs(t)+math.Abs(o.T))*epsilon, o.VErr+(math.Abs(v)+math.Abs(o.V))*epsilon+tiny
 	}
-	s.line, s.known = lineThrough(&o, &loose), fine
+	s.line, s.known = o.line(), fine
 	if math.Abs(s.line.Slope) <= s.line.doubt && s.line.doubt <= math.MaxFloat64 && rest == nil && p.nextIsLevel() {
 		// Any later point of the anchor's value gives the same line, and the same picks.
 		p.next = Sum{}
@@ -162,24 +162,49 @@ func (p *Part) estimateSifted() {
 // looseEnd is an edge whose rank is in doubt by some points, each of which would add about t and v to the offsets.
 type looseEnd struct{ points, t, v float64 }
 
-// lineThrough returns the line from the origin to the mean.
-func lineThrough(o *slice.Offsets, loose *[2]looseEnd) line {
+// nextSums is what sieves tell of the next bucket.
+type nextSums struct {
+	slice.Offsets
+	loose [2]looseEnd
+}
+
+// add adds a page's points between two marks, either of which may be nil.
+func (o *nextSums) add(page *slice.SievePage, from, to *slice.Mark) {
+	page.Add(&o.Offsets, from, to)
+	if from != nil && from.Doubt > 0 {
+		o.loosen(&o.loose[0], page, from)
+	}
+	if to != nil && to.Doubt > 0 {
+		o.loosen(&o.loose[1], page, to)
+	}
+}
+
+func (o *nextSums) loosen(e *looseEnd, page *slice.SievePage, m *slice.Mark) {
+	e.points = float64(m.Doubt)
+	e.t, e.v = page.Near(&o.Offsets, m)
+	o.TErr, o.VErr = o.TErr+e.points*math.Abs(e.t)*epsilon, o.VErr+e.points*math.Abs(e.v)*epsilon
+}
+
+// line returns the line from the origin to the mean.
+func (o *nextSums) line() line {
 	l := line{Line: vector.Line{T: o.OriginT, V: o.OriginV}, doubt: math.Inf(1)}
-	least := o.T - o.TErr - loose[0].points*math.Abs(loose[0].t) - loose[1].points*math.Abs(loose[1].t)
-	if least < max(o.N, o.T, 1)/2 { // the mean may not follow the anchor, so only exact arithmetic will do
+	least, slope := o.T-o.TErr, o.V/o.T
+	off := o.VErr + math.Abs(slope)*o.TErr
+	for i := range o.loose {
+		// A point more or less moves the mean off the line only by its own distance from it.
+		if e := &o.loose[i]; e.points > 0 {
+			least -= e.points * math.Abs(e.t)
+			off += e.points * (math.Abs(e.v-slope*e.t) + (math.Abs(e.v)+math.Abs(slope*e.t))*epsilon)
+		}
+	}
+	if 2*least < o.T || 2*least < o.N+1 { // the mean may not follow the anchor, so only exact arithmetic will do
 		return l
 	}
-	l.Slope = o.V / o.T
-	// A point more or less moves the mean off the line only by its own distance from it.
-	off := o.VErr + math.Abs(l.Slope)*o.TErr
-	for _, e := range loose {
-		off += e.points * (math.Abs(e.v-l.Slope*e.t) + (math.Abs(e.v)+math.Abs(l.Slope*e.t))*epsilon)
-	}
-	l.doubt = off*(1.001/least) + math.Abs(l.Slope)*epsilon
+	l.Slope, l.doubt = slope, off*(1.001/least)+math.Abs(slope)*epsilon
 	return l
 }
 
-func (s *share) page(index int) *slice.SievePage {
+func (s *source) page(index int) *slice.SievePage {
 	page, err := s.open().SievePage(s.sieve, index)
 	must(err)
 	return page
@@ -208,17 +233,10 @@ func (s *share) blocksIn(index int) (page *slice.SievePage, a, b int) {
 	return page, a, b
 }
 
-func (s *share) addTo(o *slice.Offsets, loose *[2]looseEnd) {
+func (s *share) addTo(o *nextSums) {
 	for index := s.from.Page; index <= s.to.Page; index++ {
-		page := s.page(index)
 		from, to := s.marksIn(index)
-		page.Add(o, from, to)
-		for k, m := range [2]*slice.Mark{from, to} {
-			if m != nil && m.Doubt > 0 {
-				loose[k].points = float64(m.Doubt)
-				loose[k].t, loose[k].v = page.Near(o, m)
-			}
-		}
+		o.add(s.page(index), from, to)
 	}
 }
 
@@ -237,9 +255,9 @@ func (p *Part) nextIsLevel() bool {
 
 // serves reports whether the share was sifted for every slope within doubt of the line's.
 func (s *share) serves(l *line, doubt float64) bool {
-	doubt += (math.Abs(l.Slope)+doubt)*epsilon + tiny
+	low, high := l.slopes(doubt)
 	for index := s.from.Page; index <= s.to.Page; index++ {
-		if page, a, b := s.blocksIn(index); !page.Serves(a, b, l.Slope-doubt, l.Slope+doubt) {
+		if page, a, b := s.blocksIn(index); !page.Serves(a, b, low, high) {
 			return false
 		}
 	}

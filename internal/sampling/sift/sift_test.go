@@ -187,7 +187,7 @@ func FuzzTier(f *testing.F) {
 }
 
 func TestTiersAreFrozen(t *testing.T) {
-	const want = "f348551065b07c07d70a16e9239df8eacf6a76e93cd412bdf2b2602a183489f6"
+	const want = "026ce23dd4abab763f600255efced46ad94e9f92cb42f8f7d2855c82c0831345"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors(slice.Version, "power", "status"))))

@@ -1,0 +1,32 @@
+package vector
+
+import (
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+)
+
+func TestGuessesAreTheSameOnEveryProcessor(t *testing.T) {
+	defer Limit(AVX512)
+	r := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		buckets, at := make([]Guess, 1+r.IntN(8)), int64(0)
+		for k := range buckets {
+			b := &buckets[k]
+			for range 1 + r.IntN(1<<r.IntN(11)) {
+				at += 1 + r.Int64N(1e9)
+				b.T, b.V = append(b.T, at), append(b.V, float64(r.IntN(9))/10)
+			}
+			b.From, b.To = r.IntN(2), len(b.T)-r.IntN(2)
+			b.N, b.SumT, b.SumV = 100, 100*float64(at+1e9), r.Float64()*100*Scale
+		}
+		chain := Guesses{OriginT: -5, AnchorT: -1e9, OriginV: 0.1 * Scale, AnchorV: r.Float64() * Scale}
+		want := slices.Clone(buckets)
+		Limit(Portable)
+		made := chain.Run(want)
+		if Limit(AVX512); chain.Run(buckets) != made || !reflect.DeepEqual(buckets, want) {
+			t.Fatalf("got %v, want %v", buckets, want)
+		}
+	}
+}
