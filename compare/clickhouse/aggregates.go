@@ -51,14 +51,17 @@ type contender struct {
 }
 
 // timed measures the mean of as many calls as take half a second, since a process' CPU time comes in ticks.
-func timed(ctx context.Context, t *bench.Target, call func() error) func() (float64, float64, error) {
+// stale is how old the system's metrics can be.
+func timed(ctx context.Context, t *bench.Target, stale time.Duration, call func() error) func() (float64, float64, error) {
 	return func() (wall, cpu float64, err error) {
 		calls := 0.0
+		time.Sleep(stale)
 		cpu = t.CPUSeconds(ctx, func() {
 			for began := time.Now(); err == nil && wall < 0.5; calls++ {
 				err = call()
 				wall = time.Since(began).Seconds()
 			}
+			time.Sleep(stale)
 		})
 		return wall / calls, cpu / calls, err
 	}
@@ -66,7 +69,7 @@ func timed(ctx context.Context, t *bench.Target, call func() error) func() (floa
 
 func (c *command) contenders(ctx context.Context, ours *rig.Cluster, theirs *engine, victoria *rig.Victoria) []*contender {
 	scope := client.Scope{Selectors: []string{`{__name__!=""}`}, Start: client.Nanos(c.first()), End: client.Nanos(rig.End.UnixNano())}
-	all := []*contender{{name: "m4 chart | Shardline", ask: timed(ctx, ours.Target, func() error {
+	all := []*contender{{name: "m4 chart | Shardline", ask: timed(ctx, ours.Target, 0, func() error {
 		_, err := ours.CopyChart(ctx, io.Discard, &client.ChartRequest{Scope: scope, Method: client.M4, Arrow: true})
 		return err
 	})}}
@@ -83,7 +86,7 @@ func (c *command) contenders(ctx context.Context, ours *rig.Cluster, theirs *eng
 			"start": {fmt.Sprint(rig.End.Unix() - (q.windows-1)*seconds)}, "end": {fmt.Sprint(rig.End.Unix())},
 		}
 		all = append(all,
-			&contender{name: name + "Shardline", ask: timed(ctx, ours.Target, func() error {
+			&contender{name: name + "Shardline", ask: timed(ctx, ours.Target, 0, func() error {
 				_, err := ours.CopyAggregates(ctx, io.Discard, req, true)
 				return err
 			})},
@@ -91,7 +94,7 @@ func (c *command) contenders(ctx context.Context, ours *rig.Cluster, theirs *eng
 				o, err := theirs.run("Native", sql)
 				return o.Wall, o.CPU, err
 			}},
-			&contender{name: name + "VictoriaMetrics", ask: timed(ctx, victoria.Target, func() error {
+			&contender{name: name + "VictoriaMetrics", ask: timed(ctx, victoria.Target, 1100*time.Millisecond, func() error {
 				size, err := post(ctx, victoria.URL+"/api/v1/query_range?"+metricsQL.Encode(), nil)
 				if err == nil && size < 16*rig.Series*q.windows {
 					err = fmt.Errorf("VictoriaMetrics answered with only %d bytes", size)
