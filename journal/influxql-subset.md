@@ -41,3 +41,20 @@ needs (`chart.Reduction`) and drops repeats before it sorts or sends any. On 6 n
 | `SHOW FIELD KEYS` | Refused, after 1.2 s | 0.16 s |
 
 Each group still visits every matching series. Reading its index instead would make the cost follow the size of the answer.
+
+## Aggregates, held to influxd
+
+The rules above are for samples. Aggregates and raw fields follow InfluxDB: groups merge, and fields are columns. We read its `query`
+package for the rules, left wildcards, column names and arithmetic to the parser's library, and generate statements for both servers.
+To merge a group exactly, the store hands over each window's unrounded total. A mean of means, or a sum of rounded sums, would depend on the split.
+
+The first 1,000 statements all agreed, which said more about the generator than the code. 12,000 with more window lengths gave 37
+differences. The 25 that we read were of two kinds, and reading the source had shown a third:
+
+| Difference | Cause in InfluxDB 1.6 | What we did |
+|---|---|---|
+| Extra or shifted rows where clocks change, for `90m`, `2h` and `3h` | It works out windows one way for points and another for fills | One rule: a window begins when the clocks first reach its time |
+| `first` without `time()`, where series share the time | It takes one of them, not the greatest as it does with `time()` | Always the greatest |
+| `fill(previous)` at the start of a group | The value is left over from the group before | Null: another turbine's reading is no fill |
+
+The generator leaves those three out, and 6,000 statements from a new seed then agreed.
