@@ -3,31 +3,95 @@ package home_test
 import (
 	"context"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/reference"
+	"github.com/shardline/shardline/internal/sim"
 )
+
+const unfinished = "shardline_slice_unfinished_bytes"
+
+// bulkLoad stores so many points of one series, up to the present, in one file that lacks its tier.
+func (r *rig) bulkLoad(points int, step time.Duration) ([]int64, []float64) {
+	times, values := make([]int64, points), make([]float64, points)
+	for i := range times {
+		times[i], values[i] = r.now()-int64(points-i)*int64(step), math.Round(1000*math.Sin(float64(i*i)))
+	}
+	var b batch.Builder
+	b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f0", times, values, 1)
+	_, err := r.Writer.Write(context.Background(), b.Split(1))
+	r.must(err)
+	r.require(r.metric(unfinished) > float64(points)/2, "only %v bytes lack their tier", r.metric(unfinished))
+	return times, values
+}
 
 // The newest window is never quiet, and its one bulk file is never merged.
 func TestABulkLoadGetsItsTiersWhileLivePointsGoOn(t *testing.T) {
-	const gauge, points = "shardline_slice_unfinished_bytes", 50_000
 	onOneNode(t, func(r *rig) {
-		times, values := make([]int64, points), make([]float64, points)
-		for i := range times {
-			times[i], values[i] = r.now()-int64(points-i)*int64(time.Millisecond), math.Round(100*math.Sin(float64(i*i)))
-		}
-		var b batch.Builder
-		b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f0", times, values, 1)
-		_, err := r.Writer.Write(context.Background(), b.Split(1))
-		r.must(err)
-		r.require(r.metric(gauge) > points/2, "only %v bytes lack their tier", r.metric(gauge))
+		r.bulkLoad(50_000, time.Millisecond)
 		for range 60 {
 			r.store(line{"a", 1, r.now()})
 			r.process.Sleep(time.Second)
 		}
-		r.require(r.metric(gauge) == 0, "%v bytes still lack their tier", r.metric(gauge))
+		r.require(r.metric(unfinished) == 0, "%v bytes still lack their tier", r.metric(unfinished))
 		r.require(r.metric("compact") == 1, "the file was rewritten %v times", r.metric("compact"))
 	})
+}
+
+func TestACrashDuringARewriteLosesNothing(t *testing.T) {
+	// A run is the same each time up to its crash, so the first shows when the rewrite ends.
+	ended, interrupted := crashAfter(t, time.Minute), 0
+	for before := 100 * time.Microsecond; before < time.Second; before = before * 3 / 2 {
+		if crashAfter(t, ended-before) == 0 {
+			interrupted++
+		}
+	}
+	if ended == 0 || interrupted < 20 {
+		t.Fatalf("the rewrite ended after %v, and %d crashes came before that", ended, interrupted)
+	}
+}
+
+// crashAfter kills the node some time after a bulk load. It returns when the rewrite ended, or zero if it had not.
+func crashAfter(t *testing.T, delay time.Duration) (ended time.Duration) {
+	r := new(rig)
+	result := sim.Simulate(1, r, func(f *sim.Fleet) {
+		r.world = f.World
+		m := f.Add()
+		f.Sleep(5 * time.Second)
+		var times []int64
+		var values []float64
+		r.process.Do(time.Minute, func() { times, values = r.bulkLoad(40_000, time.Second) })
+		for began, step := r.process.Now(), 10*time.Second; r.process.Now()-began < delay && ended == 0; step = time.Millisecond {
+			if f.Sleep(min(step, delay-(r.process.Now()-began))); r.metric(unfinished) == 0 {
+				ended = r.process.Now() - began
+			}
+		}
+		m.Kill()
+		m.Disk.LosePower()
+		m.Start()
+		for _, wait := range []time.Duration{5 * time.Second, time.Minute} {
+			f.Sleep(wait)
+			r.require(r.process.Do(time.Minute, func() { r.wantChart(times, values) }), "the chart did not end")
+		}
+		r.require(r.metric(unfinished) == 0, "%v bytes still lack their tier", r.metric(unfinished))
+	})
+	if result.Err != nil {
+		t.Fatalf("a crash after %v: %v", delay, result.Err)
+	}
+	return ended
+}
+
+func (r *rig) wantChart(times []int64, values []float64) {
+	req := chart.Request{Method: chart.LTTB, Points: 25, Scope: chart.Scope{
+		Selectors: []string{`{id="a"}`}, Start: times[0], End: times[len(times)-1] + 1, Timeout: 10 * time.Second,
+	}}
+	answer, err := r.Query.Chart(context.Background(), &req)
+	r.must(err)
+	t, v := reference.Chart(req.Method, times, values, req.Start, req.End, req.Points)
+	r.require(len(answer.Lines) == 1 && slices.Equal(answer.Lines[0].T, t) && slices.Equal(answer.Lines[0].V, v), "the chart is wrong")
 }
