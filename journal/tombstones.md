@@ -10,7 +10,7 @@ immutable files must vanish from reads and duplicate checks, their times must be
 
 | Option | Why not, or why |
 |---|---|
-| Rewrite the files, then answer | Not built. A day of 200 series lies in a week's files, about 170 million points, and merges do some tens of millions a second. It also needs free disk, when a full disk is a reason to delete |
+| Rewrite the files, then answer | Not built. A day of 200 series lies in a week's files, about 170 million points, which take many seconds to rewrite. It also needs free disk, when a full disk is a reason to delete |
 | Subtract from the summaries | A hull cannot lose a point |
 | **A run with a hole is several clipped runs** | The sampler already clips a run to the chart's range, so nothing new had to be proved. A piece may now be empty, so the stitch counts pieces with holes first |
 
@@ -52,6 +52,7 @@ is refused once the floor and an erasure have both passed that index. No clock i
 | 20 s of 600,000 series, from files; 6 nodes, 750,000 points a second coming in | 0.39 s | Dashboards' p99 went from 7 to 16 ms |
 | Their last 20 s, from the heads | 0.55 s | The same window; no write was refused |
 | 10 s of 2.4 million series, and then all of them | 1.3 s each | p99 went from 6 to 46 ms, and to 86 ms in the worst later window |
+| The last 150 s of 300,000 series; 3 nodes, one paused | 0.51 s | Slices took 275 MB, 367 MB once rewritten, and 91 MB after 75 s |
 
 ## What went wrong
 
@@ -75,3 +76,6 @@ rules of each era, about 170 bytes for one rule, and a series keeps only the pla
 A look-up listed a series if a run spanned the range, and so changed its answer when points were sealed. A rule that needs no files, such as
 "between its first and last point", would be stable, but would list a range that was just deleted. So files are asked, though only where no unsealed
 point and no end of a run lies in the range, only for names within the limit, and for one series of each name first.
+
+On 300,000 series in memory, a label's values took 33 ms with no range and 48 ms with one inside the runs; the first 10,000 series took 54 and 135 ms.
+A range with no point at all asks about every series: 90 to 170 ms. Cold files were not measured.
