@@ -70,4 +70,7 @@ one holder only, an eighth of a node's files is three eighths of the data, so th
   time cannot pass. Only slice files take time now.
 - One `EIO` marked a copy as damaged for good. With failing reads on several nodes in turn, all three could be marked. The scrub now clears the mark
   of a copy that reads back whole.
-- Gateways' copies of popular runs are the opposite of caching once. A holder that is short of cache now gives away only runs of up to 64 KiB.
+- Gateways' copies of popular runs are the opposite of caching once. At first a holder that was short of cache gave away
+  only runs of up to 64 KiB, and each gateway still collected 115 MB of those. A cold gateway now keeps a 64th of its usual copies.
+- Under more `m4` than the disks could take, a node reported a disk backlog of 9 ms while 570 tasks waited to be opened, and that wait was
+  counted against the cores. So gateways let in ever more disk work. The wait for a place now goes to whichever the open tasks wait for.

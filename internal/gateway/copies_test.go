@@ -69,6 +69,10 @@ func TestCopiesStayWithinTheirLimit(t *testing.T) {
 		if c.Size() < c.Limit/2 || w.fetches > 0 {
 			w.Failf("the copies take %d bytes, and %d files were fetched", c.Size(), w.fetches)
 		}
+		c.Cold = func() bool { return true }
+		if gateway.watch(request("a", 300), 1); c.Size() > c.Limit/32 {
+			w.Failf("a cold node's copies take %d bytes", c.Size())
+		}
 	})
 }
 

@@ -228,7 +228,8 @@ type testStore struct{ *testNode }
 
 func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }
 
-func (testStore) Disk() (time.Duration, bool) { return 0, false }
+func (testStore) Backlog() time.Duration { return 0 }
+func (testStore) Cold() bool             { return false }
 
 func (n testStore) ReadFor(_ context.Context, _ paged.Task, refs []cluster.FileRef, f func([]*slice.File) error) error {
 	files := make([]*slice.File, len(refs))

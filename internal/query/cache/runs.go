@@ -22,6 +22,7 @@ const (
 	// nothing, and shares under leastShare are not worth remembering.
 	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
 	creditedRuns          = 32 << 10
+	coldShare             = 64
 )
 
 // Runs is the runs that a gateway charts so often that it keeps them in memory.
@@ -36,6 +37,8 @@ type Runs struct {
 	fetched atomic.Int64
 	// Limit is the most bytes that the copies may take. It must not change while queries run.
 	Limit int64
+	// Cold, if set, reports whether the node is short of page cache. It must be set before the first query.
+	Cold func() bool
 
 	mu     sync.Mutex
 	bytes  int64
@@ -86,6 +89,7 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, a
 	absent, absentBytes := buffer[:0], int64(0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.trim()
 	runs := p.Runs
 	for i := range p.Segments {
 		s, before := &p.Segments[i], len(absent)
@@ -120,7 +124,15 @@ func (c *Runs) earn(w wish, share float64) {
 	c.credit.Add(key, credit+share)
 }
 
-func (c *Runs) longestRun() int64 { return min(c.Limit/16, mostRunBytes) }
+// limit leaves a cold node's memory to the page cache, where a run is kept once in the cluster and not at every gateway.
+func (c *Runs) limit() int64 {
+	if c.Cold != nil && c.Cold() {
+		return c.Limit / coldShare
+	}
+	return c.Limit
+}
+
+func (c *Runs) longestRun() int64 { return min(c.limit()/16, mostRunBytes) }
 
 // Find returns the copy of a run, or nil.
 func (c *Runs) Find(ref *cluster.FileRef, series uint32) *Copy {
@@ -148,7 +160,12 @@ func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) {
 		return
 	}
 	c.kept.Add(run.key, run)
-	for c.bytes += run.bytes; c.bytes > c.Limit; {
+	c.bytes += run.bytes
+	c.trim()
+}
+
+func (c *Runs) trim() {
+	for limit := c.limit(); c.bytes > limit; {
 		c.kept.RemoveOldest()
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // crew is the goroutines that run a call's chunks. It starts with no more than the cores can use. A chunk
@@ -102,10 +103,14 @@ func (s *shift) Park(wait func() error) error {
 
 // run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.
 func (s *shift) run(f func() error) error {
-	t, open := s.call.turn, s.call.worker.open
-	if err := t.acquire(s.ctx, open); err != nil {
+	t, w := s.call.turn, s.call.worker
+	asked := t.rt.Now()
+	if err := w.open.Acquire(s.ctx, t.flow, t.born, 1); err != nil {
 		return err
 	}
-	defer open.Release(t.flow, 1)
+	defer w.open.Release(t.flow, 1)
+	if waited := t.rt.Now() - asked; waited > tuning.LongTurn && !w.diskBound() {
+		t.waited.Add(int64(waited))
+	}
 	return s.core.run(s.ctx, f)
 }

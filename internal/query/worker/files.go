@@ -10,21 +10,13 @@ import (
 	"github.com/shardline/shardline/internal/storage/paged"
 )
 
-// coldCopyBytes is the longest run that a node gives away while it is short of cache. Memory then goes further if a
-// run is cached once, by its holder.
-const coldCopyBytes = 64 << 10
-
 func (w *Worker) serveCopy(ctx context.Context, req *wire.CopyRequest) (*wire.CopyReply, error) {
 	reply, room := &wire.CopyReply{Runs: make([][]byte, len(req.Series))}, req.MaxBytes
-	longest := room
-	if _, cold := w.cfg.Store.Disk(); cold {
-		longest = coldCopyBytes
-	}
 	return reply, w.cfg.Store.ReadFor(ctx, paged.Chore{Born: w.rt.Now()}, []cluster.FileRef{req.File}, func(files []*slice.File) error {
 		for i, id := range req.Series {
 			run, err := files[0].Run(id)
 			if err == nil {
-				reply.Runs[i], err = run.Extract(min(room, longest))
+				reply.Runs[i], err = run.Extract(room)
 			}
 			if err != nil {
 				return err

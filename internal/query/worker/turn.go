@@ -25,13 +25,6 @@ func (w *Worker) turnOf(t wire.Ticket) *turn {
 	return &turn{rt: w.rt, cores: w.cores, flow: admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}, born: w.rt.Now() - t.Age}
 }
 
-func (t *turn) acquire(ctx context.Context, gate *admission.Gate) error {
-	asked := t.rt.Now()
-	err := gate.Acquire(ctx, t.flow, t.born, 1)
-	t.waited.Add(int64(t.rt.Now() - asked))
-	return err
-}
-
 // core is one goroutine's hold on a core.
 type core struct {
 	turn  *turn
@@ -40,8 +33,10 @@ type core struct {
 }
 
 func (c *core) take(ctx context.Context) error {
-	err := c.turn.acquire(ctx, c.turn.cores)
-	c.held, c.since = err == nil, c.turn.rt.Now()
+	t, asked := c.turn, c.turn.rt.Now()
+	err := t.cores.Acquire(ctx, t.flow, t.born, 1)
+	c.held, c.since = err == nil, t.rt.Now()
+	t.waited.Add(int64(c.since - asked))
 	return err
 }
 

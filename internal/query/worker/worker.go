@@ -30,7 +30,8 @@ type Home interface {
 // Store is what a Worker needs of a holder.Store.
 type Store interface {
 	ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func(files []*slice.File) error) error
-	Disk() (backlog time.Duration, cold bool)
+	Backlog() time.Duration
+	Cold() bool
 	Has(id cluster.FileID) bool
 }
 
@@ -73,13 +74,26 @@ func New(cfg Config) *Worker {
 		return float64(waiters + unopened)
 	})
 	cfg.Endpoint.Queued = func() time.Duration { return w.cores.Wait() * time.Duration(cfg.Cores) }
-	cfg.Endpoint.Disk = cfg.Store.Disk
+	cfg.Endpoint.Disk = w.disk
+	cfg.Caches.Runs.Cold = cfg.Store.Cold
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
 	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)
 	wire.HasMethod.Handle(cfg.Net, w.serveHas)
 	return w
 }
+
+// disk returns how long work waits for the disk. Only open tasks can ask for reads, so most of a long queue is of tasks.
+func (w *Worker) disk() (backlog time.Duration, cold bool) {
+	backlog = w.cfg.Store.Backlog()
+	if w.diskBound() {
+		backlog += w.open.Wait()
+	}
+	return backlog, w.cfg.Store.Cold()
+}
+
+// diskBound reports whether the open tasks wait more for the disk than for cores.
+func (w *Worker) diskBound() bool { return w.cfg.Store.Backlog() > w.cores.Wait() }
 
 // Idle reports whether the worker holds nothing for any query.
 func (w *Worker) Idle() bool {

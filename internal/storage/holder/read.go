@@ -77,8 +77,11 @@ func isDamage(err error) bool {
 	return errors.Is(err, slice.ErrDamaged) || errors.Is(err, paged.ErrUnreadable)
 }
 
-// Disk returns how long the disk needs for the reads that wait, and whether reads have lately missed the cache.
-func (s *Store) Disk() (backlog time.Duration, cold bool) { return s.pager.State() }
+// Backlog returns how long the disk needs for the reads that wait.
+func (s *Store) Backlog() time.Duration { return s.pager.Backlog() }
+
+// Cold reports whether the node is short of page cache.
+func (s *Store) Cold() bool { return s.pager.Cold() }
 
 // catchFault turns the signal from a mapped page that the disk cannot supply into an error.
 func catchFault(f func() error) (err error) {

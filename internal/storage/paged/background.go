@@ -31,7 +31,7 @@ func (p *Pager) ReadOnce(ctx context.Context, file vfs.File, dst []byte, offset 
 		part, at := dst[n:min(n+longestRead, len(dst))], offset+int64(n)
 		var got int
 		got, err = p.inTurn(ctx, part, func(part []byte) (int, error) { return file.ReadAt(part, at) })
-		if _, cold := p.State(); cold && got > 0 && file.Fd() != vfs.InvalidFd {
+		if p.Cold() && got > 0 && file.Fd() != vfs.InvalidFd {
 			forget(file.Fd(), at, int64(got))
 		}
 		n += got

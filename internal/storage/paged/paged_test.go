@@ -141,13 +141,26 @@ func TestAShortReadPassesALongQueue(t *testing.T) {
 	simulate(t, func(p *sim.Process, _ *sim.Disk, f *File) {
 		f.viewFor(&task{client: "long"}).Ahead(0, 30<<20)
 		p.Sleep(5 * time.Millisecond)
-		if backlog, cold := f.pager.State(); !cold || backlog < 40*time.Millisecond || backlog > 80*time.Millisecond {
-			t.Errorf("55 ms of reads are left, and the state is %v, %v", backlog, cold)
+		if backlog := f.pager.Backlog(); backlog < 40*time.Millisecond || backlog > 80*time.Millisecond {
+			t.Errorf("55 ms of reads are left, and the backlog is %v", backlog)
 		}
 		began := p.Now()
 		need(t, f.viewFor(&task{client: "short"}), 31<<20, 31<<20+300, 0)
 		if took := p.Now() - began; took > 6*time.Millisecond {
 			t.Errorf("it took %v", took)
+		}
+	})
+}
+
+func TestANodeIsColdWhileItKeepsMissing(t *testing.T) {
+	simulate(t, func(p *sim.Process, _ *sim.Disk, f *File) {
+		need(t, f.viewFor(new(task)), 0, 8<<20, 0)
+		afterFew := f.pager.Cold()
+		need(t, f.viewFor(new(task)), 0, 32<<20, 0)
+		afterMany := f.pager.Cold()
+		p.Sleep(coldFor)
+		if later := f.pager.Cold(); afterFew || !afterMany || later {
+			t.Errorf("cold after a few misses, after many and later: %v, %v, %v", afterFew, afterMany, later)
 		}
 	})
 }

@@ -33,8 +33,10 @@ const (
 	stallLimit = 500 * time.Millisecond
 	// epochLength is well under the time for which the kernel keeps a page that was just used.
 	epochLength = 100 * time.Millisecond
-	// coldFor is how long after a miss a node counts as short of cache.
-	coldFor = time.Minute
+	// A node is short of cache while its misses cost more than coldRate bytes a second, which is about a hundredth of a
+	// disk. It takes coldAfter of that to begin, so one old chart changes nothing, and at most coldFor to end.
+	coldRate           = 4 << 20
+	coldAfter, coldFor = 4 * time.Second, time.Minute
 )
 
 // Pager is one node's queue for its disk.
@@ -47,7 +49,7 @@ type Pager struct {
 	epoch        atomic.Uint32
 	lookedAt     atomic.Int64 // when evictions was last called
 	evicted      atomic.Uint64
-	coldUntil    atomic.Int64
+	paidAt       atomic.Int64 // when the misses so far would have ended at coldRate
 	tableBytes   atomic.Int64
 	reads, bytes prometheus.Counter
 
@@ -78,24 +80,22 @@ func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
 	})
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_slice_read_backlog_seconds", Help: "How long the disk needs for the reads that wait for it.",
-	}, func() float64 {
-		backlog, _ := p.State()
-		return backlog.Seconds()
-	})
+	}, func() float64 { return p.Backlog().Seconds() })
 	return p
 }
 
-// State returns how long the disk needs for the reads that it has been given, and whether any read has
-// lately missed the cache.
-func (p *Pager) State() (backlog time.Duration, cold bool) {
-	now := p.rt.Now()
+// Backlog returns how long the disk needs for the reads that it has been given.
+func (p *Pager) Backlog() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.running > 0 {
-		backlog = time.Duration(float64(p.queued)*p.busy/max(p.done, 1)) + now - p.progressAt
+	if p.running == 0 {
+		return 0
 	}
-	return backlog, int64(now) < p.coldUntil.Load()
+	return time.Duration(float64(p.queued)*p.busy/max(p.done, 1)) + p.rt.Now() - p.progressAt
 }
+
+// Cold reports whether the node is short of cache. It takes no lock.
+func (p *Pager) Cold() bool { return time.Duration(p.paidAt.Load())-p.rt.Now() > coldAfter }
 
 // TableBytes returns the memory that the open files take, most of it in the kernel's page tables.
 func (p *Pager) TableBytes() int64 { return p.tableBytes.Load() }
@@ -136,10 +136,10 @@ func (p *Pager) timed(cost int64, read func() error) error {
 
 	const memory = 0.998 // about the last 500 reads
 	now := p.rt.Now()
-	p.coldUntil.Store(int64(now + coldFor))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.busy, p.done = p.busy*memory+float64(now-p.progressAt), p.done*memory+float64(cost)
 	p.running, p.progressAt = p.running-1, now
+	p.paidAt.Store(min(max(p.paidAt.Load(), int64(now))+cost*int64(time.Second)/coldRate, int64(now+coldFor)))
 	return err
 }

@@ -26,13 +26,16 @@ func populate(b []byte) error {
 	return errNoPopulate // as before Linux 5.14
 }
 
-// evictions returns a number that changes when the kernel takes pages from the page cache, in any cgroup.
+// evictions returns a number that changes when the kernel takes pages from the page cache, in any cgroup. Pages
+// that it takes for being idle are not counted, and show as faults.
 func evictions() uint64 {
 	text, _ := os.ReadFile("/proc/vmstat")
 	_, text, _ = bytes.Cut(text, []byte("\npgsteal_file "))
 	text, _, _ = bytes.Cut(text, []byte("\n"))
 	count, _ := strconv.ParseUint(string(text), 10, 64)
-	return count
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)
+	return count + uint64(usage.Majflt)
 }
 
 // forget drops a part of a file from the page cache, except the pages that are mapped.
