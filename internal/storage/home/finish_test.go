@@ -44,20 +44,27 @@ func TestABulkLoadGetsItsTiersWhileLivePointsGoOn(t *testing.T) {
 }
 
 func TestACrashDuringARewriteLosesNothing(t *testing.T) {
-	// A run is the same each time up to its crash, so the first shows when the rewrite ends.
-	ended, interrupted := crashAfter(t, time.Minute), 0
-	for before := 100 * time.Microsecond; before < time.Second; before = before * 3 / 2 {
-		if crashAfter(t, ended-before) == 0 {
-			interrupted++
+	// A run is the same each time up to its crash, so bisection finds when the rewrite ends.
+	unfinishedAt, finishedAt := time.Duration(0), 32*time.Second
+	for finishedAt-unfinishedAt > 50*time.Microsecond {
+		if middle := (unfinishedAt + finishedAt) / 2; crashAfter(t, middle) {
+			finishedAt = middle
+		} else {
+			unfinishedAt = middle
 		}
 	}
-	if ended == 0 || interrupted < 20 {
-		t.Fatalf("the rewrite ended after %v, and %d crashes came before that", ended, interrupted)
+	for before := 100 * time.Microsecond; before < 200*time.Millisecond; before = before * 3 / 2 {
+		if crashAfter(t, finishedAt-before) {
+			t.Fatalf("the rewrite had ended %v before it did in another run", before)
+		}
+	}
+	if finishedAt == 32*time.Second {
+		t.Fatal("the rewrite never ended before the crash")
 	}
 }
 
-// crashAfter kills the node some time after a bulk load. It returns when the rewrite ended, or zero if it had not.
-func crashAfter(t *testing.T, delay time.Duration) (ended time.Duration) {
+// crashAfter cuts the node's power some time after a bulk load. It reports whether the rewrite had ended.
+func crashAfter(t *testing.T, delay time.Duration) (ended bool) {
 	r := new(rig)
 	result := sim.Simulate(1, r, func(f *sim.Fleet) {
 		r.world = f.World
@@ -66,15 +73,12 @@ func crashAfter(t *testing.T, delay time.Duration) (ended time.Duration) {
 		var times []int64
 		var values []float64
 		r.process.Do(time.Minute, func() { times, values = r.bulkLoad(40_000, time.Second) })
-		for began, step := r.process.Now(), 10*time.Second; r.process.Now()-began < delay && ended == 0; step = time.Millisecond {
-			if f.Sleep(min(step, delay-(r.process.Now()-began))); r.metric(unfinished) == 0 {
-				ended = r.process.Now() - began
-			}
-		}
+		f.Sleep(delay)
+		ended = r.metric(unfinished) == 0
 		m.Kill()
 		m.Disk.LosePower()
 		m.Start()
-		for _, wait := range []time.Duration{5 * time.Second, time.Minute} {
+		for _, wait := range []time.Duration{5 * time.Second, 30 * time.Second} {
 			f.Sleep(wait)
 			r.require(r.process.Do(time.Minute, func() { r.wantChart(times, values) }), "the chart did not end")
 		}
