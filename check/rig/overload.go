@@ -48,7 +48,7 @@ func overloadWithout(flood func(*load.Flood), signal syscall.Signal) func(*strik
 	const after = 6 * time.Second // half of it measures the capacity
 	return func(s *strike) error {
 		defer s.Client.Spare(s.Nodes[0])()
-		s.sleep(settling)
+		s.sleep(outage) // what an earlier overload left to do would lower the capacity
 		err := overload(func(f *load.Flood) {
 			timer := time.AfterFunc(after, func() { s.signal(signal, s.Nodes...) })
 			defer timer.Stop()

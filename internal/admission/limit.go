@@ -35,21 +35,37 @@ func (l *limit) target(cost time.Duration) time.Duration {
 	return tuning.QueueTarget + time.Duration(float64(tuning.LoneTarget)/math.Sqrt(together))
 }
 
-// trim is for a request that has queued too long beside so much work. What was never used is no part of the limit.
-func (l *limit) trim(inFlight, now time.Duration) {
-	l.size, l.congestedAt = min(l.size, max(inFlight, tuning.LeastLimit)), now
+// congested is a request that has queued for longer than its target.
+type congested struct {
+	cost, queued time.Duration
+	inFlight     time.Duration // the least limit that would have let in what was in flight
+	others       time.Duration // the same for the other classes alone
 }
 
-// shrink is for a request that has ended, and queued for longer than its target. It returns how long the request's
-// place should stay empty, which is the only way to run fewer than one at a time.
-func (l *limit) shrink(cost, queued, inFlight, now time.Duration) (rest time.Duration) {
-	excess := queued - l.target(cost)
-	l.trim(inFlight, now)
-	if l.size <= cost {
+// trim stops the growth of what is in flight. What was never used is no part of the limit.
+func (l *limit) trim(c congested, now time.Duration) {
+	const few = 16 // requests, which one pause may have held up together
+	least := tuning.LeastLimit
+	if c.queued > tuning.Jam {
+		least = min(least, few*c.cost)
+	}
+	l.size, l.congestedAt = min(l.size, max(c.inFlight, least)), now
+}
+
+// shrink is for a request that has ended. It returns how long the request's place should stay empty, which is the only
+// way to run fewer than one at a time. Small requests do not shrink the limit for the sake of larger ones, which rest.
+func (l *limit) shrink(c congested, now time.Duration) (rest time.Duration) {
+	excess := c.queued - l.target(c.cost)
+	l.trim(c, now)
+	if l.size <= c.cost {
 		return tuning.RestFactor * min(excess, tuning.LongestRetry)
 	}
-	step := float64(excess) / float64(queued) * float64(cost) / float64(max(l.size, inFlight)) / 2
-	l.size = max(time.Duration(float64(l.size)*(1-step)), cost, tuning.LeastLimit)
+	least := max(c.cost, c.others)
+	if c.queued <= tuning.Jam {
+		least = max(least, tuning.LeastLimit)
+	}
+	step := float64(excess) / float64(c.queued) * float64(c.cost) / float64(max(l.size, 2*c.inFlight)) / 2
+	l.size = max(time.Duration(float64(l.size)*(1-step)), min(l.size, least))
 	return 0
 }
 

@@ -73,13 +73,28 @@ type queue struct {
 
 type class struct {
 	queue
-	served    int64   // bytes, on the scale of Limiter.served
-	lines     []*line // those with waiters
-	queued    time.Duration
-	running   int
-	turn      time.Duration // how long a request keeps its place, on average
-	movedAt   time.Duration // when one last gave it up, or the first took one
+	served  int64   // bytes, on the scale of Limiter.served
+	lines   []*line // those with waiters
+	queued  time.Duration
+	running int
+	turn    time.Duration // how long a request keeps its place, on average
+	movedAt time.Duration // when one last gave it up, or the first took one
+
+	refused   string // the client that was refused last
 	refusedAt time.Duration
+	crowdAt   time.Duration // when that last followed another client's refusal
+}
+
+// floods reports whether a client is among those who have lately asked too much of the class.
+func (c *class) floods(client string, now time.Duration) bool {
+	return now-c.crowdAt < tuning.Calm || now-c.refusedAt < tuning.Calm && c.refused == client
+}
+
+func (c *class) refuse(client string, now time.Duration) {
+	if now-c.refusedAt < tuning.Calm && c.refused != client {
+		c.crowdAt = now
+	}
+	c.refused, c.refusedAt = client, now
 }
 
 type client struct {
@@ -102,7 +117,7 @@ func NewLimiter(rt sched.Runtime, nodeCores int, memory Memory) *Limiter {
 	l.limits[cores] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
 	l.limits[disk] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
 	for c := range l.classes {
-		l.classes[c].refusedAt = longAgo
+		l.classes[c].refusedAt, l.classes[c].crowdAt = longAgo, longAgo
 	}
 	return l
 }
@@ -194,7 +209,7 @@ func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time
 // judge is the one rule of refusal, for a request with so many before it in its class and in its flow.
 func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	c, now := &l.classes[f.key.Class], l.rt.Now()
-	if r.Patient || l.stalled(f, r.Cost.Bytes) || c.work.most()+c.queued+r.Cost.work().most() < tuning.LeastOverload && l.fits(r.Cost.Bytes) {
+	if r.Patient || l.stalled(f, r.Cost.Bytes) || l.light(c, r.Cost) && l.fits(r.Cost.Bytes) {
 		return nil
 	}
 	rivals := len(c.lines) // flows take turns, and one that has nothing in flight passes those that have
@@ -207,7 +222,7 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 		predicted = time.Duration(ahead) * max(c.turn, now-c.movedAt) / time.Duration(c.running)
 	}
 	patience := r.Timeout / tuning.WaitShare
-	if now-c.refusedAt < tuning.Calm && (ahead > 0 || f.work != work{}) {
+	if c.floods(r.Client, now) {
 		patience /= 2
 	} else {
 		predicted -= predicted / 3 // it is rough, and a burst gets the benefit of the doubt
@@ -215,8 +230,13 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	if now-r.Began+max(predicted, r.pause()) <= patience {
 		return nil
 	}
-	c.refusedAt = now
+	c.refuse(r.Client, now)
 	return ErrOverloaded
+}
+
+// light reports whether a class has too little work, running and queued, to be the cause of its own wait.
+func (l *Limiter) light(c *class, cost Cost) bool {
+	return c.work.most()+c.queued+cost.work().most() < 4*min(l.limits[cores].size, l.limits[disk].size, tuning.LeastLimit)
 }
 
 // stalled reports whether a request waits for memory, and requests that a fault has stopped hold most of it.

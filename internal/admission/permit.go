@@ -125,9 +125,20 @@ func (p *Permit) Meets(wait time.Duration) { p.update(func() { p.heed(work{cores
 func (p *Permit) heed(waits work) {
 	for r, cost := range p.req.Cost.work() {
 		if limit := &p.l.limits[r]; p.running && cost > 0 && waits[r] > limit.target(cost) {
-			limit.trim(max(p.line.work[r], p.beside[r]/2, p.l.busiest()[r]/2), p.l.rt.Now())
+			limit.trim(p.congested(r, waits[r]), p.l.rt.Now())
 		}
 	}
+}
+
+func (p *Permit) congested(resource int, queued time.Duration) congested {
+	c := congested{cost: p.req.Cost.work()[resource], queued: queued}
+	for i := range p.l.classes {
+		if other := &p.l.classes[i]; other != p.class() {
+			c.others = max(c.others, other.work[resource]/2)
+		}
+	}
+	c.inFlight = max(c.others, p.line.work[resource], p.class().work[resource]/2, p.beside[resource]/2)
+	return c
 }
 
 // Crowded reports whether requests of this one's class are waiting.
@@ -181,10 +192,13 @@ func (p *Permit) settle(finished bool) {
 		switch {
 		case cost == 0:
 		case p.queued[r] > limit.target(cost):
-			rest = max(rest, limit.shrink(cost, p.queued[r], inFlight, now))
+			rest = max(rest, limit.shrink(p.congested(r, p.queued[r]), now))
 		case finished:
 			limit.grow(cost, p.queued[r], inFlight)
 		}
+	}
+	if len(p.line.waiters) == 0 && !c.floods(p.req.Client, now) { // the queues that it met were others' doing
+		rest = 0
 	}
 	if finished {
 		c.turn += (now - p.since + rest - c.turn) / 4

@@ -42,6 +42,7 @@ func (q *query) enter(ctx context.Context, req admission.Request) (err error) {
 // reserve is for an admitted query that has found out what it costs. If it has to wait, it calls beforeWait first.
 func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait func()) error {
 	q.cost = q.gw.costs.correct(q.kind, cost)
+	q.nodes.Hardness = float64(q.cost.Cores) / float64(max(cost.Cores, 1))
 	return q.refusal(q.permit.Change(ctx, q.cost, beforeWait))
 }
 
@@ -76,6 +77,6 @@ func (q *query) handOver(bytes int64, encoding time.Duration) (sent func()) {
 // learn is for a query that has done its work.
 func (q *query) learn() {
 	if q.kind != 0 {
-		q.gw.costs.learn(q.kind, q.used, q.reads)
+		q.gw.costs.learn(q.kind, q.used, q.diskUsed)
 	}
 }

@@ -14,12 +14,11 @@ import (
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
-// What things take, on one core or disk of today. Only their ratios matter much, as the limits adapt.
+// What things take, on one core of today. Only their ratios matter much, as the limits adapt.
 const (
 	requestTime = time.Millisecond
 	seriesTime  = 10 * time.Microsecond
 	pointTime   = 40 * time.Nanosecond // to move a point of an answer, and encode it
-	readTime    = 60 * time.Microsecond
 )
 
 func shownPoints(b wire.Bill, points int) int64 {
@@ -102,12 +101,12 @@ func (c *costs) correct(kind uint64, planned admission.Cost) admission.Cost {
 }
 
 // learn notes what a request took.
-func (c *costs) learn(kind uint64, used time.Duration, reads int64) {
+func (c *costs) learn(kind uint64, used, disk time.Duration) {
 	const memory = 0.95
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k, _ := c.kinds.Get(kind)
 	k.used = used
 	c.kinds.Add(kind, k)
-	c.disk, c.cores = memory*c.disk+float64(reads)*float64(readTime), memory*c.cores+float64(max(k.planned.Cores, requestTime))
+	c.disk, c.cores = memory*c.disk+float64(disk), memory*c.cores+float64(max(k.planned.Cores, requestTime))
 }

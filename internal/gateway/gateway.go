@@ -114,8 +114,8 @@ type query struct {
 	cost   admission.Cost // as far as it is known
 	permit *admission.Permit
 	// What it has taken so far.
-	used              time.Duration
-	reads, movedBytes int64
+	used, diskUsed time.Duration
+	movedBytes     int64
 
 	nextDoubt time.Duration // see askHolders
 	resolved  []*groupPlan  // those with series, in the latest resolve

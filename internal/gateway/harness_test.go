@@ -43,7 +43,8 @@ type world struct {
 	refs    []*cluster.FileRef
 	lost    map[cluster.FileID]bool // damaged on every holder
 
-	leaderlessTil       time.Duration // no cut can be read before this
+	byName              map[series.Series]*stored // if set, speeds up reads of exact series
+	leaderlessTil       time.Duration             // no cut can be read before this
 	sliceReads, fetches int
 }
 
@@ -209,7 +210,14 @@ func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64
 	if len(sel.Selectors)+len(sel.Exact)+len(sel.IDs) == 0 {
 		return reading, nil
 	}
-	for _, s := range n.w.stored {
+	candidates := n.w.stored
+	if len(sel.Selectors)+len(sel.IDs) == 0 && n.w.byName != nil {
+		candidates = nil
+		for _, name := range sel.Exact {
+			candidates = append(candidates, n.w.byName[name])
+		}
+	}
+	for _, s := range candidates {
 		view := s.view
 		if slices.Contains(sel.IDs, view.ID) || cluster.HomeOf(view.Series.Device, len(n.w.cut)) == group &&
 			(slices.Contains(sel.Exact, view.Series) || slices.ContainsFunc(sel.Selectors, func(s series.Selector) bool { return s.Matches(view.Series) })) {

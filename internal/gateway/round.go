@@ -63,7 +63,7 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 			Report: &scatter.Report{Took: reply.Took, Waited: reply.Waited, Load: reply.Load},
 			Arrived: func() {
 				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
-				q.used, q.reads = q.used+reply.Used, q.reads+reply.Reads
+				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
 			},
 			Accept: func(k int) error {
 				if err := reply.Results[k].Err; err != nil {

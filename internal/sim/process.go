@@ -21,6 +21,8 @@ var errKilled = errors.New("the simulated process was killed")
 type Process struct {
 	// Skew is added to the wall clock.
 	Skew time.Duration
+	// Cores, if set, makes computing take time.
+	Cores *Cores
 
 	world        *World
 	id           uint64

@@ -37,6 +37,16 @@ type Runtime interface {
 	WithTimeout(ctx context.Context, limit time.Duration) (context.Context, context.CancelFunc)
 }
 
+// Spender is a Runtime on which computing takes no time unless it is told so.
+type Spender interface{ Spend(d time.Duration) }
+
+// Spend tells a simulation about how long the caller has just computed. It may block, as Wait does.
+func Spend(rt Runtime, d time.Duration) {
+	if s, ok := rt.(Spender); ok {
+		s.Spend(d)
+	}
+}
+
 // Real is the Runtime of a running node.
 var Real Runtime = realRuntime{start: time.Now()}
 

@@ -45,19 +45,22 @@ const (
 	// would leave cores idle between rounds. LoneTarget is added for a request that runs alone. Gateways meet the same
 	// queues, and their limits would drift apart if the small ones were not more patient.
 	QueueTarget, LoneTarget = 50 * time.Millisecond, 200 * time.Millisecond
+	// TransitWeight multiplies the time that a call was held up on its way. Writes and heartbeats wait there too, at
+	// each of their many hops, while they pass the queue for cores.
+	TransitWeight = 4
 	// OpeningLimit is the work that a calm gateway lets in for each of its cores. A burst need not wait for it to grow.
 	OpeningLimit = 250 * time.Millisecond
-	// LeastLimit is the work that may always be in flight: a dashboard, or dozens of small requests.
+	// LeastLimit is the work that may be in flight however long requests take, short of Jam: a dashboard, or dozens of
+	// small requests. If a few times this much does not move, the cause is a fault and no overload.
 	LeastLimit = 25 * time.Millisecond
+	// Jam is a wait that no slow sync or distance explains. Work is then far costlier than it seems.
+	Jam = 500 * time.Millisecond
 	// RestFactor is how many times its excess wait a request that ran alone leaves its place empty. Where gateways
 	// outnumber cores, one request each is too many.
 	RestFactor = 3
-	// WaitShare divides a request's timeout into the longest that it may queue. Once some have been refused that is
-	// halved, since a standing queue delays every answer and adds none.
-	WaitShare = 5
-	// LeastOverload is the least work, running and queued, that counts as too much. If less than this does not
-	// move, the cause is a fault.
-	LeastOverload = 100 * time.Millisecond
+	// WaitShare divides a request's timeout into the longest that it may queue: by default 0.7 s, so that a refusal
+	// arrives within 1 s. Once some have been refused that is halved, since a standing queue delays every answer and adds none.
+	WaitShare = 7
 	// Calm is how long a gateway remembers congestion and refusals.
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.

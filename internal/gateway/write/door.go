@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
 )
@@ -61,7 +62,7 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 
 func (d *Door) request(from Sender, points int) admission.Request {
 	cost := admission.Cost{Cores: requestTime + time.Duration(points)*pointTime}
-	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: timeout, Patient: from.Patient}
+	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
 }
 
 // Check refuses a write that would have to wait too long, before it is parsed.

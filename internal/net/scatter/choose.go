@@ -41,8 +41,10 @@ type Observer interface {
 
 // Session is the rounds of one request. It is for one goroutine.
 type Session struct {
-	Rounds, Calls, Nodes, Hedges int   // so far; Nodes counts those that have had a call
-	LastFailure                  error // in the latest round
+	Rounds, Calls, Nodes, Hedges int // so far; Nodes counts those that have had a call
+	// Hardness, if over one, is how much longer than their Work the tasks are expected to take.
+	Hardness    float64
+	LastFailure error // in the latest round
 
 	d        *Dispatcher
 	observer Observer
@@ -124,7 +126,11 @@ func (s *Session) Assign(id cluster.NodeID, work time.Duration) {
 	if id == s.d.Peers.Self() {
 		work *= 2 // Price halves only what was there before
 	}
-	s.view(id).Wait += s.d.Peers.PerCore(work)
+	s.view(id).Wait += s.d.Peers.PerCore(s.expected(work))
+}
+
+func (s *Session) expected(work time.Duration) time.Duration {
+	return time.Duration(float64(work) * max(1, s.Hardness))
 }
 
 // Owner returns the healthy node that should read some data, if its files exceed its cache, or else zero. All gateways

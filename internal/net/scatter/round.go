@@ -213,7 +213,7 @@ func (r *round) send(tasks []int32, within reach, hedgeFor *call) (unsent []int3
 			s.view(t.Last).call = c
 			calls, uncovered = append(calls, c), s.cover(uncovered, t.Last)
 		}
-		c.tasks, c.work = append(c.tasks, i), c.work+t.Work
+		c.tasks, c.work = append(c.tasks, i), c.work+s.expected(t.Work)
 	}
 	for _, c := range calls {
 		slices.Sort(c.tasks)
@@ -268,9 +268,8 @@ func (r *round) start(c *call) {
 		case c.reply.Report == nil:
 			d.Peers.Heard(c.node)
 		default:
-			// Time on the way counts double, because writes and heartbeats wait in those queues too.
 			report := c.reply.Report
-			c.queued = report.Waited + 2*d.Peers.Answered(c.node, c.sent, report.Took, report.Load)
+			c.queued = report.Waited + tuning.TransitWeight*d.Peers.Answered(c.node, c.sent, report.Took, report.Load)
 			d.answered(c.work, d.rt.Now()-c.sent)
 		}
 		r.mu.Lock()

@@ -21,6 +21,7 @@ type Endpoint struct {
 	handlers map[string]Handler
 	// Backlog is the work that this node has taken and not finished.
 	Backlog atomic.Int64
+	pace    atomic.Int64 // how long a core has lately taken over ChunkWork
 	// Queued, if set, returns the work that waits for a core as measured, which shows what Backlog underrates.
 	Queued func() time.Duration
 	// Disk, if set, says how long the reads that are queued will take, and whether this node's files exceed its cache.
@@ -28,9 +29,16 @@ type Endpoint struct {
 	Disk func() (backlog time.Duration, cold bool)
 }
 
+// Worked notes how long some work took on cores, so that the backlog is told in true time. A pause weighs little.
+func (e *Endpoint) Worked(work int64, used time.Duration) {
+	pace := e.pace.Load()
+	sample := min(int64(used)*ChunkWork/max(work, 1), 8*pace)
+	e.pace.Add((max(sample, int64(WorkTime(ChunkWork))/4) - pace) / 16)
+}
+
 // Load is what every reply and ping says of this node.
 func (e *Endpoint) Load() liveness.Load {
-	load := liveness.Load{Work: WorkTime(e.Backlog.Load())}
+	load := liveness.Load{Work: time.Duration(float64(e.Backlog.Load()) * float64(e.pace.Load()) / ChunkWork)}
 	if e.Queued != nil {
 		load.Work = max(load.Work, e.Queued())
 	}
@@ -42,7 +50,9 @@ func (e *Endpoint) Load() liveness.Load {
 
 // NewEndpoint returns an Endpoint with no methods.
 func NewEndpoint(rt sched.Runtime, net rpc.Network) *Endpoint {
-	return &Endpoint{rt: rt, net: net, handlers: map[string]Handler{}}
+	e := &Endpoint{rt: rt, net: net, handlers: map[string]Handler{}}
+	e.pace.Store(int64(WorkTime(ChunkWork)))
+	return e
 }
 
 // Handle lets all nodes call a method.

@@ -57,15 +57,15 @@ type Aggregation struct {
 }
 
 type replyHeader struct {
-	Backlog time.Duration
-	Took    time.Duration // from the request's arrival
-	Waited  time.Duration // the part of that spent waiting for a core
-	Sizes   []int         // of each result's data, or -1 for the next of Errors
-	Errors  []cluster.Error
-	Used    time.Duration
-	Reads   int64
-	Disk    time.Duration
-	Cold    bool
+	Backlog  time.Duration
+	Took     time.Duration // from the request's arrival
+	Waited   time.Duration // the part of that spent waiting for a core
+	Sizes    []int         // of each result's data, or -1 for the next of Errors
+	Errors   []cluster.Error
+	Used     time.Duration
+	DiskUsed time.Duration
+	Disk     time.Duration
+	Cold     bool
 }
 
 type ResolveRequest struct {

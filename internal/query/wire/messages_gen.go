@@ -2279,7 +2279,7 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendDuration(o, z.Used)
-	o = msgp.AppendInt64(o, z.Reads)
+	o = msgp.AppendDuration(o, z.DiskUsed)
 	o = msgp.AppendDuration(o, z.Disk)
 	o = msgp.AppendBool(o, z.Cold)
 	return
@@ -2368,9 +2368,9 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Reads, bts, err = msgp.ReadInt64Bytes(bts)
+		z.DiskUsed, bts, err = msgp.ReadDurationBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Reads")
+			err = msgp.WrapError(err, "DiskUsed")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2410,6 +2410,6 @@ func (z *replyHeader) Msgsize() (s int) {
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.Int64Size + msgp.DurationSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
 	return
 }

@@ -14,13 +14,13 @@ import (
 //
 // Between nodes it is a replyHeader and then the results' data, each at its aligned offset.
 type Reply struct {
-	Load    liveness.Load
-	Took    time.Duration // from the request's arrival
-	Waited  time.Duration // the part of that spent waiting for a core
-	Used    time.Duration // on cores, summed
-	Reads   int64         // requests to the disk
-	Results []Result
-	Buffers [][]byte // hold the results' data, and belong to the reply
+	Load     liveness.Load
+	Took     time.Duration // from the request's arrival
+	Waited   time.Duration // the part of that spent waiting for a core
+	Used     time.Duration // on cores, summed
+	DiskUsed time.Duration
+	Results  []Result
+	Buffers  [][]byte // hold the results' data, and belong to the reply
 }
 
 // Result is the outcome of one group or task.
@@ -41,7 +41,7 @@ func Aligned(offset, size int) int {
 func (r *Reply) encode() []byte {
 	header := replyHeader{
 		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold,
-		Took: r.Took, Waited: r.Waited, Used: r.Used, Reads: r.Reads, Sizes: make([]int, len(r.Results)),
+		Took: r.Took, Waited: r.Waited, Used: r.Used, DiskUsed: r.DiskUsed, Sizes: make([]int, len(r.Results)),
 	}
 	size := 0
 	for i, one := range r.Results {
@@ -71,7 +71,7 @@ func decodeReply(data []byte) (*Reply, error) {
 	}
 	r := &Reply{
 		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold},
-		Took: header.Took, Waited: header.Waited, Used: header.Used, Reads: header.Reads,
+		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
 	}
 	at := len(data) - len(rest)

@@ -84,7 +84,7 @@ type shift struct {
 
 func (s *shift) Place() (admission.Flow, time.Duration) { return s.call.turn.flow, s.call.turn.born }
 
-func (s *shift) Bill(reads int64) { s.call.turn.reads.Add(reads) }
+func (s *shift) Bill(disk time.Duration) { s.call.turn.disk.Add(int64(disk)) }
 
 func (s *shift) Park(wait func() error) error {
 	if !s.parked {

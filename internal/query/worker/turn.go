@@ -18,7 +18,7 @@ type turn struct {
 	born   time.Duration // when its query began
 	waited atomic.Int64  // for a core, summed over its goroutines
 	used   atomic.Int64  // on a core, likewise
-	reads  atomic.Int64  // see paged.Task.Bill
+	disk   atomic.Int64  // see paged.Task.Bill
 }
 
 func (w *Worker) turnOf(t wire.Ticket) *turn {
@@ -62,7 +62,7 @@ func (t *turn) run(ctx context.Context, f func() error) error { return (&core{tu
 // reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []wire.Result, width int) *wire.Reply {
 	return &wire.Reply{
-		Results: results, Used: time.Duration(t.used.Load()), Reads: t.reads.Load(),
+		Results: results, Used: time.Duration(t.used.Load()), DiskUsed: time.Duration(t.disk.Load()),
 		Waited: time.Duration(t.waited.Load() / int64(max(1, width))),
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -95,6 +96,7 @@ func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error
 		return nil, err
 	}
 	r := call.turn.reply(call.results, call.crew.widest)
+	w.cfg.Endpoint.Worked(total, r.Used)
 	for _, c := range call.crew.chunks {
 		r.Buffers = append(r.Buffers, c.out...)
 	}
@@ -174,6 +176,7 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
 		if err = call.load(sh.task, s, src, kept, heads); err == nil {
 			err = call.answerTask(sh.task, s, c)
+			sched.Spend(call.worker.rt, wire.WorkTime(int64(call.Tasks[sh.task].Work)))
 		}
 	}
 	if err == nil && s.ScratchBytes()+s.room.Bytes() <= keptScratchBytes {

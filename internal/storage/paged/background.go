@@ -19,7 +19,7 @@ func (c Chore) Place() (admission.Flow, time.Duration) { return admission.Flow{}
 func (Chore) Park(wait func() error) error { return wait() }
 
 // Bill implements Task.
-func (Chore) Bill(int64) {}
+func (Chore) Bill(time.Duration) {}
 
 // ReadOnce is file.ReadAt for bytes that no chart has asked for, as in a scrub, a repair or a backup. It takes
 // turns with the charts, and while the cache is short it leaves nothing there.

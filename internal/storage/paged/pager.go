@@ -118,10 +118,12 @@ func (p *Pager) stalled() bool {
 	return p.running > 0 && p.rt.Now()-p.progressAt >= stallLimit
 }
 
-func (p *Pager) enqueue(cost int64) {
+// enqueue returns about how long the read will keep the disk busy.
+func (p *Pager) enqueue(cost int64) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.queued += cost
+	return time.Duration(float64(cost) * p.busy / max(p.done, 1))
 }
 
 // timed runs a read that has its turn, and learns the disk's speed from it.

@@ -27,8 +27,8 @@ type Task interface {
 	Place() (flow admission.Flow, born time.Duration)
 	// Park calls wait while holding no core, and returns its error. A task that must not wait returns its own.
 	Park(wait func() error) error
-	// Bill is told of each read, as the number of small reads that take as long.
-	Bill(reads int64)
+	// Bill is told about how long each read that it starts will keep the disk busy.
+	Bill(disk time.Duration)
 }
 
 // Session is one task's reads. It is for one goroutine.
@@ -149,8 +149,7 @@ func (s *Session) queue(f *File, pages span) *read {
 	}
 	ctx, cost := s.ctx, int64(max(leastCost, pages.len()<<pageBits))
 	flow, born := s.task.Place()
-	s.task.Bill(cost / leastCost)
-	p.enqueue(cost)
+	s.task.Bill(p.enqueue(cost))
 	f.Retain()
 	p.rt.Go(func() {
 		defer close(r.done)

@@ -1,0 +1,2 @@
+// Package overload tests whole nodes, through their HTTP handlers, on simulated cores and disks that are too few.
+package overload

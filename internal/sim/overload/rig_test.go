@@ -1,0 +1,205 @@
+package overload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+const nodes = 6
+
+// rig is a cluster of machines with two cores each.
+type rig struct {
+	*sim.Fleet
+	topology *cluster.Topology
+	cores    [nodes]*sim.Cores
+	running  map[*sim.Process]*server
+	gateways []*sim.Machine // those that clients use
+}
+
+type server struct {
+	*node.Node
+	http.Handler
+}
+
+func simulate(seed uint64, main func(*rig)) sim.Result {
+	r := &rig{running: map[*sim.Process]*server{}}
+	return sim.Simulate(seed, r, func(f *sim.Fleet) {
+		members := make([]cluster.Node, nodes)
+		for i := range members {
+			name := fmt.Sprint("node-", i+1)
+			members[i], r.cores[i] = cluster.Node{Name: name, Addr: name, Domain: name}, sim.NewCores(2)
+		}
+		r.Fleet, r.topology = f, placement.NewTopology(seed, members, nodes, 1000*time.Hour)
+		for range members {
+			r.gateways = append(r.gateways, f.Add())
+		}
+		r.Await(5*time.Second, r.ready)
+		main(r)
+	})
+}
+
+// Run implements sim.Program.
+func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
+	p := m.Process
+	p.Cores = r.cores[m.ID-1]
+	shares := tuning.Split(1 << 30)
+	shares.Copies = 0
+	n, err := node.Open(node.Config{
+		Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
+		Topology: r.topology, Create: m.Starts == 1, Memory: shares, Cores: 2,
+	})
+	if err != nil {
+		return err
+	}
+	r.running[p] = &server{n, api.New(api.Config{
+		Backend: api.Backend{Querier: n.Query, Writer: n.Door, Seal: n.Home.Seal, Groups: func() int { return nodes }},
+		Runtime: p, MemoryBytes: shares.Writes,
+	})}
+	return n.Run(ctx)
+}
+
+// Repaired implements sim.Program.
+func (*rig) Repaired(*sim.Machine) bool { return true }
+
+func (r *rig) ready() error {
+	for _, m := range r.Machines {
+		s := r.running[m.Process]
+		if s == nil {
+			return fmt.Errorf("node %d is down", m.ID)
+		}
+		if err := errors.Join(s.Ready(), s.CaughtUp()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+type request struct{ client, path, body string }
+
+type outcome struct {
+	status     int
+	text       string // of an error
+	took, over time.Duration
+}
+
+// start sends a request through any gateway, and calls done in that node's process.
+func (r *rig) start(req request, done func(outcome)) {
+	w := r.World
+	p := r.gateways[w.Rand.IntN(len(r.gateways))].Process
+	p.Go(func() {
+		in, out, began := httptest.NewRequest(http.MethodPost, "http://localhost"+req.path, strings.NewReader(req.body)), httptest.NewRecorder(), w.Now()
+		in.Header.Set("X-Shardline-Client", req.client)
+		in.Header.Set("Accept", arrowio.ContentType)
+		r.running[p].ServeHTTP(out, in)
+		o := outcome{status: out.Code, took: w.Now() - began, over: w.Now()}
+		if o.status >= 300 {
+			o.text = out.Body.String()
+		}
+		done(o)
+	})
+}
+
+func (r *rig) do(req request) (o outcome) {
+	r.start(req, func(got outcome) { o = got })
+	for o.status == 0 {
+		r.Sleep(5 * time.Millisecond)
+	}
+	return o
+}
+
+func (r *rig) must(req request) {
+	if o := r.do(req); o.status >= 300 {
+		r.Must(fmt.Errorf("%s: %d %s", req.path, o.status, o.text))
+	}
+}
+
+// capacity returns the requests a second that are answered while so many are always open.
+func (r *rig) capacity(open int, next func() request) float64 {
+	const lasting = 3 * time.Second
+	began, answered := r.World.Now(), 0
+	var again func(outcome)
+	again = func(o outcome) {
+		if o.over > began+lasting {
+			open--
+			return
+		}
+		if o.status != 0 && o.status < 300 {
+			answered++
+		}
+		r.start(next(), again)
+	}
+	for range open {
+		again(outcome{})
+	}
+	r.Await(time.Minute, func() error { return stillOpen(open) })
+	return float64(answered) / lasting.Seconds()
+}
+
+func stillOpen(n int) error {
+	if n > 0 {
+		return fmt.Errorf("%d requests are open", n)
+	}
+	return nil
+}
+
+// stream is requests that come at random moments, whatever becomes of them.
+type stream struct {
+	rate float64
+	next func() request
+
+	answered, refused []outcome
+}
+
+// offer runs the streams for some time, and waits for their last requests. Each must be answered or refused.
+func (r *rig) offer(lasting time.Duration, streams ...*stream) {
+	w := r.World
+	end, open := w.Now()+lasting, 0
+	for _, s := range streams {
+		w.Main().Go(func() {
+			for ; w.Now() < end; r.Sleep(time.Duration(w.Rand.ExpFloat64() / s.rate * float64(time.Second))) {
+				open++
+				r.start(s.next(), func(o outcome) {
+					switch open--; {
+					case o.status < 300:
+						s.answered = append(s.answered, o)
+					case strings.Contains(o.text, `"code":"overloaded"`):
+						s.refused = append(s.refused, o)
+					default:
+						w.Failf("after %v: %d %.400s", o.took, o.status, o.text)
+					}
+				})
+			}
+		})
+	}
+	r.Sleep(lasting)
+	r.Await(time.Minute, func() error { return stillOpen(open) })
+}
+
+func slowest(outcomes []outcome) (took time.Duration) {
+	for _, o := range outcomes {
+		took = max(took, o.took)
+	}
+	return took
+}
+
+// rateBetween returns the answers a second in a stretch of time.
+func (s *stream) rateBetween(from, to time.Duration) float64 {
+	inside := slices.DeleteFunc(slices.Clone(s.answered), func(o outcome) bool { return o.over < from || o.over >= to })
+	return float64(len(inside)) / (to - from).Seconds()
+}
