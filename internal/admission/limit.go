@@ -12,14 +12,15 @@ import (
 // A gateway cannot know the cluster's capacity, nor what other gateways ask of it. So, as in delay-based congestion
 // control, the limit grows while requests meet short queues and shrinks while they meet long ones. Distant nodes and
 // fail-overs make a request long without making it queue. Each request moves the limit by its share of the work in
-// flight, so a whole limit's worth of requests at most doubles or halves it.
+// flight, so a whole limit's worth of requests at most doubles it, and halves it if they waited twice their target.
 type limit struct {
-	size, opening time.Duration
-	congestedAt   time.Duration
+	size, opening                  time.Duration
+	congestedAt, halvedAt, grownAt time.Duration
+	jam                            jam
 }
 
 func newLimit(opening time.Duration) limit {
-	return limit{size: opening, opening: opening, congestedAt: longAgo}
+	return limit{size: opening, opening: opening, congestedAt: longAgo, halvedAt: longAgo}
 }
 
 // relax reopens a limit that nothing has waited for lately.
@@ -44,12 +45,7 @@ type congested struct {
 
 // trim stops the growth of what is in flight. What was never used is no part of the limit.
 func (l *limit) trim(c congested, now time.Duration) {
-	const few = 16 // requests, which one pause may have held up together
-	least := tuning.LeastLimit
-	if c.queued > tuning.Jam {
-		least = min(least, few*c.cost)
-	}
-	l.size, l.congestedAt = min(l.size, max(c.inFlight, least)), now
+	l.size, l.congestedAt = min(l.size, max(c.inFlight, tuning.LeastLimit)), now
 }
 
 // shrink is for a request that has ended. It returns how long the request's place should stay empty, which is the only
@@ -60,21 +56,51 @@ func (l *limit) shrink(c congested, now time.Duration) (rest time.Duration) {
 	if l.size <= c.cost {
 		return tuning.RestFactor * min(excess, tuning.LongestRetry)
 	}
-	least := max(c.cost, c.others)
-	if c.queued <= tuning.Jam {
-		least = max(least, tuning.LeastLimit)
+	least := max(c.cost, c.others, min(8*c.cost, tuning.LeastLimit)) // a few small requests jam nothing
+	if l.jam.lasts(c, now) {
+		l.size, l.halvedAt = max(min(l.size, c.inFlight)/2, min(l.size, least)), now
+		return 0
 	}
-	step := float64(excess) / float64(c.queued) * float64(c.cost) / float64(max(l.size, 2*c.inFlight)) / 2
-	l.size = max(time.Duration(float64(l.size)*(1-step)), min(l.size, least))
+	const steepest = 2
+	step := min(min(float64(excess)/float64(l.target(c.cost))/2, steepest)*float64(c.cost)/float64(max(l.size, c.inFlight)), 0.5)
+	l.size = max(time.Duration(float64(l.size)*(1-step)), min(l.size, max(least, tuning.LeastLimit)))
 	return 0
 }
 
 // grow is for a request that has done its work within its target. It is gentle near the target.
-func (l *limit) grow(cost, queued, inFlight time.Duration) {
+//
+// Requests that miss the busiest node end soon and often, while the news of a jam is slow to come. So after one the
+// limit grows by the clock, and takes about a second to double.
+func (l *limit) grow(cost, queued, inFlight, now time.Duration) {
 	if 2*inFlight < l.size {
 		return
 	}
 	room := 1 - float64(queued)/float64(l.target(cost))
 	l.size = max(l.size, cost)
-	l.size += time.Duration(room * room * float64(cost) * float64(l.size) / float64(max(l.size, inFlight)))
+	share := float64(cost) / float64(max(l.size, inFlight))
+	if now-l.halvedAt < tuning.Calm {
+		share = min(share, (now - l.grownAt).Seconds())
+	}
+	l.size, l.grownAt = l.size+time.Duration(room*room*share*float64(l.size)), now
+}
+
+// jam tells a lasting jam from a pause, which holds up all requests once, and from a few slow ones among many.
+type jam struct {
+	since  time.Duration // when the present period began
+	area   float64       // the cost times the wait of its jammed requests
+	before bool          // the period before was jammed
+}
+
+// lasts is told of each congested request. It reports, once a period, if jammed requests have been most of what was in
+// flight for two periods.
+func (j *jam) lasts(c congested, now time.Duration) bool {
+	if c.queued > tuning.Jam {
+		j.area += c.cost.Seconds() * c.queued.Seconds()
+	}
+	if now-j.since < tuning.Jam {
+		return false
+	}
+	jammed, before := j.area > c.inFlight.Seconds()*(now-j.since).Seconds()/2, j.before
+	*j = jam{since: now, before: jammed}
+	return jammed && before
 }

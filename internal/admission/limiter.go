@@ -209,34 +209,51 @@ func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time
 // judge is the one rule of refusal, for a request with so many before it in its class and in its flow.
 func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	c, now := &l.classes[f.key.Class], l.rt.Now()
-	if r.Patient || l.stalled(f, r.Cost.Bytes) || l.light(c, r.Cost) && l.fits(r.Cost.Bytes) {
+	if r.Patient || l.stalled(f, r.Cost.Bytes) || c.light(r.Cost) && l.fits(r.Cost.Bytes) && !c.floods(r.Client, now) {
 		return nil
 	}
-	rivals := len(c.lines) // flows take turns, and one that has nothing in flight passes those that have
-	if f.work == (work{}) {
-		rivals = max(1, rivals-c.running)
+	predicted := l.predict(r, f, inClass, inLine)
+	patience, waited := r.Timeout/tuning.WaitShare, now-r.Began
+	if waited > patience*2/3 { // the last moment for a prompt refusal: it stays only if its turn is surely near
+		if waited < 3*patience && (waited > patience || predicted < patience/5) {
+			return nil
+		}
+		predicted *= 2
 	}
-	ahead := max(0, min(inClass, (inLine+1)*rivals-1))
-	var predicted time.Duration
-	if c.running > 0 {
-		predicted = time.Duration(ahead) * max(c.turn, now-c.movedAt) / time.Duration(c.running)
-	}
-	patience := r.Timeout / tuning.WaitShare
 	if c.floods(r.Client, now) {
 		patience /= 2
 	} else {
 		predicted -= predicted / 3 // it is rough, and a burst gets the benefit of the doubt
 	}
-	if now-r.Began+max(predicted, r.pause()) <= patience {
+	if waited+predicted <= patience {
 		return nil
 	}
 	c.refuse(r.Client, now)
 	return ErrOverloaded
 }
 
+// predict returns about how long it will be until a request's turn.
+func (l *Limiter) predict(r *Request, f *line, inClass, inLine int) time.Duration {
+	c := &l.classes[f.key.Class]
+	if c.running == 0 {
+		return 0
+	}
+	turn, rivals := max(c.turn, l.rt.Now()-c.movedAt), len(c.lines)
+	ahead := max(0, min(inClass, (inLine+1)*rivals-1)) // flows take turns
+	if l.mayStart(f, r.Cost) {                         // it waits only for memory, and passes the flows that hold more
+		return time.Duration(max(0, ahead-c.running)) * turn / time.Duration(c.running)
+	}
+	wait := time.Duration(2*ahead+1) * turn / time.Duration(2*c.running) // the next turn is half over
+	if f.work != (work{}) && rivals > c.running {                        // flows that have nothing in flight will pass it
+		wait = max(wait, turn)
+	}
+	return wait
+}
+
 // light reports whether a class has too little work, running and queued, to be the cause of its own wait.
-func (l *Limiter) light(c *class, cost Cost) bool {
-	return c.work.most()+c.queued+cost.work().most() < 4*min(l.limits[cores].size, l.limits[disk].size, tuning.LeastLimit)
+func (c *class) light(cost Cost) bool {
+	const few = 16 // requests, which one short pause may have held up together
+	return c.came-c.left < few && c.work.most()+c.queued+cost.work().most() < 4*tuning.LeastLimit
 }
 
 // stalled reports whether a request waits for memory, and requests that a fault has stopped hold most of it.

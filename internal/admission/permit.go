@@ -194,7 +194,7 @@ func (p *Permit) settle(finished bool) {
 		case p.queued[r] > limit.target(cost):
 			rest = max(rest, limit.shrink(p.congested(r, p.queued[r]), now))
 		case finished:
-			limit.grow(cost, p.queued[r], inFlight)
+			limit.grow(cost, p.queued[r], inFlight, now)
 		}
 	}
 	if len(p.line.waiters) == 0 && !c.floods(p.req.Client, now) { // the queues that it met were others' doing

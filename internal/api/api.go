@@ -82,13 +82,14 @@ type Config struct {
 // http.Server needs only ReadHeaderTimeout and IdleTimeout, and must have no ReadTimeout or WriteTimeout.
 func New(cfg Config) http.Handler {
 	cfg.MemoryBytes = cmp.Or(cfg.MemoryBytes, 512<<20)
+	cfg.Runtime = cmp.Or(cfg.Runtime, sched.Real)
 	cfg.SlowQuery = cmp.Or(cfg.SlowQuery, time.Second)
 	cfg.Version = cmp.Or(cfg.Version, "dev")
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	s := &server{Config: cfg, mux: http.NewServeMux()}
-	s.memory = admission.NewAllowance(cmp.Or(cfg.Runtime, sched.Real), admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare})
+	s.memory = admission.NewAllowance(cfg.Runtime, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare})
 	s.metrics = newMetrics(s)
 	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -9,6 +10,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -18,6 +22,17 @@ type exports struct {
 	mu       sync.Mutex
 	total    int
 	byClient map[string]int
+}
+
+// enter waits a moment for a place, as the exports that an outage has held up all end soon after it.
+func (e *exports) enter(ctx context.Context, rt sched.Runtime, client string) error {
+	const patience = chart.DefaultTimeout / tuning.WaitShare / 2
+	for began := rt.Now(); ; {
+		err := e.add(client)
+		if err == nil || rt.Now()-began >= patience || sched.Sleep(ctx, rt, patience/16) != nil {
+			return err
+		}
+	}
 }
 
 func (e *exports) add(client string) error {
@@ -65,7 +80,7 @@ func (s *server) export(w *response, r *http.Request) error {
 		return err
 	}
 	scope.Client = clientOf(r)
-	if err := s.exports.add(scope.Client); err != nil {
+	if err := s.exports.enter(r.Context(), s.Runtime, scope.Client); err != nil {
 		return err
 	}
 	defer s.exports.remove(scope.Client)

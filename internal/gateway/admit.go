@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -30,7 +31,9 @@ func (q *query) admit(ctx context.Context) error {
 	if err := q.openSnapshot(ctx); err != nil {
 		return err
 	}
-	req.Patient = q.gw.rt.Now()-q.began > q.timeout()/tuning.WaitShare/2
+	if q.gw.rt.Now()-q.began > q.timeout()/tuning.WaitShare/2 {
+		req.Patient, req.Client = true, req.Client+" held up" // so that new queries need not wait for the backlog
+	}
 	return q.enter(ctx, req)
 }
 
@@ -41,7 +44,8 @@ func (q *query) enter(ctx context.Context, req admission.Request) (err error) {
 
 // reserve is for an admitted query that has found out what it costs. If it has to wait, it calls beforeWait first.
 func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait func()) error {
-	q.cost = q.gw.costs.correct(q.kind, cost)
+	reads := slices.ContainsFunc(q.resolved, func(g *groupPlan) bool { return len(g.Files) > 0 })
+	q.cost = q.gw.costs.correct(q.kind, cost, reads)
 	q.nodes.Hardness = float64(q.cost.Cores) / float64(max(cost.Cores, 1))
 	return q.refusal(q.permit.Change(ctx, q.cost, beforeWait))
 }
@@ -76,6 +80,9 @@ func (q *query) handOver(bytes int64, encoding time.Duration) (sent func()) {
 
 // learn is for a query that has done its work.
 func (q *query) learn() {
+	if q.nodes.Starved { // time on a core was then mostly time in the kernel's queue
+		q.used = min(q.used, q.cost.Cores)
+	}
 	if q.kind != 0 {
 		q.gw.costs.learn(q.kind, q.used, q.diskUsed)
 	}

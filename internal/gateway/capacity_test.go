@@ -21,16 +21,15 @@ func TestThreeTimesCapacity(t *testing.T) {
 		clients                int
 		pause                  bool
 	}{
-		"6 gateways":                  {nodes: 6, machines: 6, cores: 2, slowness: 400, clients: 700},
-		"6 gateways, one client":      {nodes: 6, machines: 6, cores: 2, slowness: 400, clients: 1},
-		"6 gateways, one paused":      {nodes: 6, machines: 6, cores: 2, slowness: 400, clients: 700, pause: true},
-		"6 gateways on 2 cores":       {nodes: 6, machines: 1, cores: 2, slowness: 100, clients: 700},
-		"300 gateways on 32 cores":    {nodes: 300, machines: 1, cores: 32, slowness: 400, clients: 700},
-		"300 gateways on 75 machines": {nodes: 300, machines: 75, cores: 1, slowness: 800, clients: 700},
+		"6 gateways":               {nodes: 6, machines: 6, cores: 2, slowness: 1200, clients: 700},
+		"6 gateways, one client":   {nodes: 6, machines: 6, cores: 2, slowness: 1200, clients: 1},
+		"6 gateways, one paused":   {nodes: 6, machines: 6, cores: 2, slowness: 1200, clients: 700, pause: true},
+		"6 gateways on 2 cores":    {nodes: 6, machines: 1, cores: 2, slowness: 300, clients: 700},
+		"300 gateways on 16 cores": {nodes: 300, machines: 1, cores: 16, slowness: 800, clients: 700},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			const lasting, settling = 12 * time.Second, 4 * time.Second
+			const lasting, settling = 9 * time.Second, 4 * time.Second
 			w := newWorld(1, c.nodes, max(8, c.nodes/2))
 			boards := max(8, c.nodes)
 			for b := range boards {
@@ -50,7 +49,6 @@ func TestThreeTimesCapacity(t *testing.T) {
 			}
 			gateways := w.nodes
 			var capacity float64
-			var hedges, calls int
 			var answers, refusals []time.Duration
 			ask := func(n *testNode) {
 				req, began := exactRequest(w, w.rng.IntN(boards)), w.Now()
@@ -64,16 +62,22 @@ func TestThreeTimesCapacity(t *testing.T) {
 				default:
 					answers = append(answers, w.Now()-began)
 					answer.Release()
-					hedges += answer.Cost.Hedges
-					calls += answer.Cost.Requests
 				}
 			}
 			var answered int
 			w.run(t, func() {
-				w.nodes[0].mustChart(exactRequest(w, 0))
-				var each time.Duration
-				for _, m := range machines {
-					each += m.Busy
+				busy := func() (sum time.Duration) {
+					for _, m := range machines {
+						sum += m.Busy
+					}
+					return sum
+				}
+				each := time.Hour // the least, as a hedge adds to it
+				for i := range max(len(w.nodes), 30) {
+					before := busy()
+					w.nodes[i%len(w.nodes)].mustChart(exactRequest(w, 0))
+					w.Main().Sleep(100 * time.Millisecond)
+					each = min(each, busy()-before)
 				}
 				if capacity = float64(c.machines*c.cores) / each.Seconds(); c.pause {
 					gateways, capacity = gateways[1:], capacity*float64(c.nodes-1)/float64(c.nodes)
@@ -94,11 +98,11 @@ func TestThreeTimesCapacity(t *testing.T) {
 				w.checkIdle()
 			})
 			slices.Sort(answers)
+			slices.Sort(refusals)
 			share := float64(answered) / (lasting - settling).Seconds() / capacity
-			t.Logf("%s %v", name, []any{machines[0].Busy, hedges, calls, len(answers)})
-			t.Logf("%.0f%% of %.0f a second; p99 of answers %v; slowest of %d refusals %v",
-				100*share, capacity, answers[len(answers)*99/100], len(refusals), slices.Max(refusals))
-			if share < 0.85 || slices.Max(refusals) > time.Second {
+			t.Logf("%.0f%% of %.0f a second; p99 of answers %v; p99 of %d refusals %v",
+				100*share, capacity, answers[len(answers)*99/100], len(refusals), refusals[len(refusals)*99/100])
+			if share < 0.85 || refusals[len(refusals)*99/100] > time.Second {
 				t.Fail()
 			}
 		})

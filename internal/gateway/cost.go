@@ -59,13 +59,15 @@ func kindOf(q *query) uint64 {
 type costs struct {
 	mu    sync.Mutex
 	kinds *simplelru.LRU[uint64, kindCost]
-	// The disk time and the core time of recent queries. Which of them miss the cache changes from one to the next.
-	disk, cores float64
+	// Decaying sums over recent queries of files. A new kind is probably as hard, and misses the cache as often.
+	planned, used, disk float64
 }
 
 type kindCost struct {
-	planned admission.Cost
-	used    time.Duration // of the workers' cores
+	planned    admission.Cost
+	reads      bool // its plan has files
+	measured   bool
+	used, disk time.Duration // of the workers' cores and disks
 }
 
 func newCosts() *costs {
@@ -76,8 +78,11 @@ func newCosts() *costs {
 // expected needs c.mu.
 func (c *costs) expected(k kindCost) admission.Cost {
 	cost := k.planned
-	if cost.Cores = max(cost.Cores, k.used, requestTime); c.disk > 0 {
-		cost.Disk = time.Duration(float64(k.planned.Cores) * c.disk / c.cores)
+	cost.Cores, cost.Disk = max(cost.Cores, k.used, requestTime), k.disk
+	if k.reads && !k.measured && c.planned > 0 {
+		scale := float64(k.planned.Cores) / c.planned
+		cost.Cores = max(cost.Cores, time.Duration(scale*c.used))
+		cost.Disk = time.Duration(scale * c.disk)
 	}
 	return cost
 }
@@ -91,11 +96,11 @@ func (c *costs) recall(kind uint64) admission.Cost {
 }
 
 // correct notes what a request's plan says, and returns what it will probably cost.
-func (c *costs) correct(kind uint64, planned admission.Cost) admission.Cost {
+func (c *costs) correct(kind uint64, planned admission.Cost, reads bool) admission.Cost {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k, _ := c.kinds.Get(kind)
-	k.planned = planned
+	k.planned, k.reads = planned, reads
 	c.kinds.Add(kind, k)
 	return c.expected(k)
 }
@@ -106,7 +111,9 @@ func (c *costs) learn(kind uint64, used, disk time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k, _ := c.kinds.Get(kind)
-	k.used = used
+	k.used, k.disk, k.measured = used, disk, true
 	c.kinds.Add(kind, k)
-	c.disk, c.cores = memory*c.disk+float64(disk), memory*c.cores+float64(max(k.planned.Cores, requestTime))
+	if k.reads {
+		c.planned, c.used, c.disk = memory*c.planned+float64(k.planned.Cores), memory*c.used+float64(used), memory*c.disk+float64(disk)
+	}
 }

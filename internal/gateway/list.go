@@ -37,7 +37,7 @@ func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (s
 	if err != nil {
 		return "", nil, gw.metrics.failed(ctx, err)
 	}
-	gw.costs.correct(q.kind, listCost(min(limit, 2*len(found)+1024)))
+	gw.costs.correct(q.kind, listCost(min(limit, 2*len(found)+1024)), false)
 	q.learn()
 	q.permit.Finish()
 	gw.metrics.answered(q)

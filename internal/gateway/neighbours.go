@@ -26,7 +26,7 @@ func (q *query) aside(s *side, f func(*query) error) error {
 	sub.scope, sub.holding, sub.replies, sub.resolved, sub.report = &scope, nil, nil, s.groups, nil
 	sub.spec = stitch.Spec{Start: s.start, End: s.end, Aggregation: &chart.Aggregation{Functions: chart.SetOf(s.nearest)}}
 	err := f(&sub)
-	q.used, q.reads, q.movedBytes = sub.used, sub.reads, sub.movedBytes
+	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
 	return err
 }
 

@@ -50,22 +50,22 @@ const (
 	TransitWeight = 4
 	// OpeningLimit is the work that a calm gateway lets in for each of its cores. A burst need not wait for it to grow.
 	OpeningLimit = 250 * time.Millisecond
-	// LeastLimit is the work that may be in flight however long requests take, short of Jam: a dashboard, or dozens of
+	// LeastLimit is the work that may be in flight however long requests take, short of a lasting Jam: a dashboard, or dozens of
 	// small requests. If a few times this much does not move, the cause is a fault and no overload.
 	LeastLimit = 25 * time.Millisecond
 	// Jam is a wait that no slow sync or distance explains. Work is then far costlier than it seems.
-	Jam = 500 * time.Millisecond
+	Jam = 300 * time.Millisecond
 	// RestFactor is how many times its excess wait a request that ran alone leaves its place empty. Where gateways
 	// outnumber cores, one request each is too many.
 	RestFactor = 3
-	// WaitShare divides a request's timeout into the longest that it may queue: by default 0.7 s, so that a refusal
-	// arrives within 1 s. Once some have been refused that is halved, since a standing queue delays every answer and adds none.
-	WaitShare = 7
+	// WaitShare divides a request's timeout into the longest that it may expect to queue: by default a second. Once
+	// some have been refused that is halved, since a standing queue delays every answer and adds none.
+	WaitShare = 5
 	// Calm is how long a gateway remembers congestion and refusals.
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.
 	LongTurn = 2 * time.Millisecond
 	// WriteTime is how long a small write may take before the rest counts as queueing. It covers slow syncs and
 	// distant replicas, and makes reads give way before writes do.
-	WriteTime = 250 * time.Millisecond
+	WriteTime = 150 * time.Millisecond
 )

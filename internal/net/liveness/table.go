@@ -52,9 +52,10 @@ type Table struct {
 	cfg Config
 	rt  sched.Runtime
 
-	mu      sync.Mutex
-	peers   map[cluster.NodeID]*peer
-	transit spread // of the time that messages spend on their way
+	mu       sync.Mutex
+	peers    map[cluster.NodeID]*peer
+	farthest horizon
+	transit  spread // of the time that messages spend on their way
 }
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -72,6 +73,7 @@ type peer struct {
 	reported time.Duration
 	sent     time.Duration // the work in this node's open calls
 	distance time.Duration // about the least that a call spends on its way there and back
+	delay    time.Duration // how much longer than that its latest answer was
 }
 
 // New returns a Table that answers pings.
@@ -106,6 +108,7 @@ type Status struct {
 	Health   Health
 	Wait     time.Duration // about how long new work would wait there, for cores and disk
 	CoreWait time.Duration // the part of that which it has reported for its cores
+	Delay    time.Duration // how long its latest answer was held up on its way
 	Cold     bool
 }
 
@@ -120,7 +123,7 @@ func (t *Table) Status(id cluster.NodeID) Status {
 	}
 	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold}
 	if now-p.reported <= tuning.ReportLife {
-		s.CoreWait = t.PerCore(p.load.Work)
+		s.CoreWait, s.Delay = t.PerCore(p.load.Work), p.delay
 	}
 	if p.verdict != Healthy {
 		t.ping(id, p, now)
@@ -256,7 +259,8 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 		t.transit.add(min(onTheWay, 2*t.patience())) // so that one pause does not hide the next
 	}
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond) // it creeps up, as routes change
-	return onTheWay - p.distance
+	p.delay = onTheWay - t.farthest.clip(p.distance, now)
+	return p.delay
 }
 
 // Lag returns about the longest that a call to a healthy node now spends on its way. It grows on busy machines.
@@ -265,13 +269,3 @@ func (t *Table) Lag() time.Duration {
 	defer t.mu.Unlock()
 	return t.transit.most()
 }
-
-// spread estimates the top of a distribution as TCP does for its timeout (RFC 6298).
-type spread struct{ mean, deviation time.Duration }
-
-func (s *spread) add(sample time.Duration) {
-	s.deviation += ((sample - s.mean).Abs() - s.deviation) / 4
-	s.mean += (sample - s.mean) / 8
-}
-
-func (s *spread) most() time.Duration { return s.mean + 4*s.deviation }

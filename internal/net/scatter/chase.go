@@ -14,7 +14,7 @@ func (r *round) chase(now time.Duration) {
 	d := r.s.d
 	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
 	if now-r.began > tuning.QueueTarget {
-		r.reportQueues()
+		r.s.observer.Meets(r.queues())
 	}
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
 	for _, c := range r.open { // hedges are appended, and wait for the next look
@@ -39,13 +39,14 @@ func (r *round) chase(now time.Duration) {
 	}
 }
 
-// reportQueues counts the calls that have been answered too, as the round will at its end.
-func (r *round) reportQueues() {
+// queues returns what a round that is not over has met. It counts the calls that have been answered too, as the round will at its end.
+func (r *round) queues() time.Duration {
 	waits := slices.Clone(r.queued)
 	for _, c := range r.open {
-		waits = append(waits, r.s.d.Peers.Status(c.node).CoreWait)
+		status := r.s.d.Peers.Status(c.node)
+		waits = append(waits, status.CoreWait+tuning.TransitWeight*status.Delay)
 	}
-	r.s.observer.Meets(congestion(waits))
+	return congestion(waits)
 }
 
 // hedge sends a late call's tasks to other copies as well. The first answer wins.

@@ -93,9 +93,9 @@ type call struct {
 	hedged, givenUp, over bool
 
 	// The call's goroutine sets these, before it hands the call back.
-	reply  *Reply
-	queued time.Duration
-	err    error
+	reply *Reply
+	delay time.Duration // on its way
+	err   error
 }
 
 type round struct {
@@ -107,9 +107,9 @@ type round struct {
 	began    time.Duration
 	open     []*call
 
-	queued, disks []time.Duration // of each useful call
-	stranded      []int32
-	retryAt       time.Duration
+	queued, disks, delays []time.Duration // of each useful call
+	stranded              []int32
+	retryAt               time.Duration
 
 	wake     sched.Signal
 	mu       sync.Mutex
@@ -147,14 +147,13 @@ func (s *Session) Run(ctx context.Context, e Exchange, tasks []Task) error {
 			r.retry(now)
 		}
 	}
+	s.Starved = s.Starved || congestion(r.delays) > tuning.PingAfter/2
 	s.observer.Queued(congestion(r.queued), congestion(r.disks))
 	return nil
 }
 
 func (r *round) timeOut() error {
-	if r.s.LastFailure == nil { // so the nodes must have been busy
-		r.s.observer.Queued(r.s.d.rt.Now()-r.began, 0)
-	}
+	r.s.observer.Queued(r.queues(), 0)
 	err := &TimeoutError{LastFailure: r.s.LastFailure}
 	for i := range r.tasks {
 		if !r.tasks[i].done {
@@ -269,7 +268,7 @@ func (r *round) start(c *call) {
 			d.Peers.Heard(c.node)
 		default:
 			report := c.reply.Report
-			c.queued = report.Waited + tuning.TransitWeight*d.Peers.Answered(c.node, c.sent, report.Took, report.Load)
+			c.delay = d.Peers.Answered(c.node, c.sent, report.Took, report.Load)
 			d.answered(c.work, d.rt.Now()-c.sent)
 		}
 		r.mu.Lock()
@@ -316,7 +315,8 @@ func (r *round) receive(c *call) error {
 		r.left--
 	}
 	if r.left < left && c.reply.Report != nil {
-		r.queued, r.disks = append(r.queued, c.queued), append(r.disks, c.reply.Report.Load.Disk)
+		r.queued, r.disks = append(r.queued, c.reply.Report.Waited+tuning.TransitWeight*c.delay), append(r.disks, c.reply.Report.Load.Disk)
+		r.delays = append(r.delays, c.delay)
 	}
 	if failure != nil {
 		r.s.LastFailure = fmt.Errorf("node %d: %w", c.node, failure)

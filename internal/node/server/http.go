@@ -49,7 +49,7 @@ func (s *server) refuse(reason string) {
 			Querier: down, Writer: down, Seal: down.Seal, Delete: down.Delete,
 			Groups: func() int { return 1 }, Health: down.check, Ready: down.check,
 		},
-		Metrics: s.newMetrics(), Admin: mux,
+		Metrics: s.newMetrics(), Admin: mux, InfluxQL: influxql.NewHandler(down),
 	})
 }
 

@@ -7,22 +7,23 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sim"
 )
 
 const devices = 60
 
-// writes returns requests of ten devices with ten new points each.
-func (r *rig) writes(clients int) func() request {
+// writes returns one client's requests of a thousand new points each.
+func (r *rig) writes() func() request {
+	var lines strings.Builder
+	for i := range 100 {
+		fmt.Fprintf(&lines, "m,id=ID a=%d,b=1,c=2,d=3,e=4,f=5,g=6,h=7,i=8,j=9 TIME%02d\n", r.World.Rand.IntN(1000), i)
+	}
 	sent := 0
 	return func() request {
-		var body strings.Builder
-		first := r.World.Rand.IntN(devices)
-		for i := range 100 {
-			fmt.Fprintf(&body, "m,id=%d live=%d %d\n", (first+i/10)%devices, r.World.Rand.IntN(1000), sent+i)
-		}
-		sent += 100
-		return request{strconv.Itoa(r.World.Rand.IntN(clients)), "/write", body.String()}
+		sent++
+		body := strings.NewReplacer("ID", strconv.Itoa(r.World.Rand.IntN(devices)), "TIME", strconv.Itoa(sent)).Replace(lines.String())
+		return request{"flood", "/write", body}
 	}
 }
 
@@ -57,7 +58,7 @@ func (r *rig) slowDisks() {
 }
 
 // flood offers three times the capacity beside another client, and pauses a node meanwhile if asked to.
-func (r *rig) flood(t *testing.T, next func() request, pause bool, othersWait time.Duration) {
+func (r *rig) flood(t *testing.T, next func() request, pause bool, chartWait time.Duration) {
 	const lasting, settling = 8 * time.Second, 3 * time.Second
 	w, victim := r.World, r.Machines[r.World.Rand.IntN(nodes)]
 	if pause {
@@ -83,7 +84,7 @@ func (r *rig) flood(t *testing.T, next func() request, pause bool, othersWait ti
 		len(charts.refused)+len(writes.refused))
 	t.Log(report)
 	if share < 0.85 || len(flood.refused) == 0 || slowest(flood.refused) > time.Second || len(charts.refused)+len(writes.refused) > 0 ||
-		max(slowest(charts.answered), slowest(writes.answered)) > othersWait {
+		slowest(writes.answered) > time.Second || slowest(charts.answered) > chartWait {
 		w.Failf("%s", report)
 	}
 }
@@ -92,9 +93,9 @@ func TestFloods(t *testing.T) {
 	for name, prepare := range map[string]func(*rig) func() request{
 		"writes": func(r *rig) func() request {
 			for _, c := range r.cores {
-				c.ByteTime = 20 * time.Microsecond
+				c.ByteTime = 30 * time.Microsecond
 			}
-			return r.writes(1)
+			return r.writes()
 		},
 		"cores": func(r *rig) func() request {
 			for _, c := range r.cores {
@@ -113,7 +114,11 @@ func TestFloods(t *testing.T) {
 				sim.Seeds(t, 1, func(seed uint64) sim.Result {
 					return simulate(seed, func(r *rig) {
 						r.loadHistory()
-						r.flood(t, prepare(r), pause, time.Second)
+						chartWait := 100 * time.Millisecond
+						if name == "writes" { // leaders do not take turns over writes, so a chart waits among them at each hop
+							chartWait = chart.DefaultTimeout
+						}
+						r.flood(t, prepare(r), pause, chartWait)
 					})
 				})
 			})
