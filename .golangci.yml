@@ -10,6 +10,7 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errorlint
     - gocheckcompilerdirectives
@@ -20,6 +21,51 @@ linters:
     - unconvert
     - wastedassign
   settings:
+    depguard:
+      # Each layer imports only those before it. Tests, and their helpers in folders named *test, may use any.
+      rules:
+        below-model:
+          files: ["**/internal/{base}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/model, desc: it is a later layer}]
+        below-format:
+          files: ["**/internal/{base,model}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/format, desc: it is a later layer}]
+        below-sampling:
+          files: ["**/internal/{base,model,format}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/sampling, desc: it is a later layer}]
+        below-net:
+          files: ["**/internal/{base,model,format,sampling}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/net, desc: it is a later layer}]
+        below-admission:
+          files: ["**/internal/{base,model,format,sampling,net}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/admission, desc: it is a later layer}]
+        below-replication:
+          files: ["**/internal/{base,model,format,sampling,net,admission}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/replication, desc: it is a later layer}]
+        below-storage:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/storage, desc: it is a later layer}]
+        below-query:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/query, desc: it is a later layer}]
+        below-gateway:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/gateway, desc: it is a later layer}]
+        below-backup:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/backup, desc: it is a later layer}]
+        below-api:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/api, desc: it is a later layer}]
+        below-node:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup,api}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/node, desc: it is a later layer}]
+        below-tools:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup,api,node}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/tools, desc: it is a later layer}]
+        below-sim:
+          files: ["**/internal/{base,model,format,sampling,net,admission,replication,storage,query,gateway,backup,api,node,tools}/**", "!$test", "!**/*test/*"]
+          deny: [{pkg: github.com/shardline/shardline/internal/sim, desc: it is a later layer}]
     errcheck:
       # Closing a file that was written must be checked; these never lose data.
       exclude-functions:

@@ -19,6 +19,9 @@ var (
 	ErrStalled = errors.New("some nodes or files are out of reach, and waiting for them has left no time for this request")
 )
 
+// few is a number of requests that one short pause may have held up together.
+const few = 16
+
 const longAgo = time.Duration(math.MinInt64 / 2)
 
 // Request asks a Limiter for a turn.
@@ -44,6 +47,11 @@ type Request struct {
 //
 // The limits follow the queues that running requests meet: see limit.
 type Limiter struct {
+	// Aging is for requests that meet no report of a queue, and learn of one only when they end. While many of a class
+	// are running, and have on average taken tuning.Jam, a flow that has some starts no more. Otherwise its quick requests
+	// would go on making room for ones that pile up at the busiest node. Set it before the first request.
+	Aging bool
+
 	rt sched.Runtime
 
 	mu        sync.Mutex
@@ -77,12 +85,17 @@ type class struct {
 	lines   []*line // those with waiters
 	queued  time.Duration
 	running int
+	starts  time.Duration // the sum of when they started; only differences matter, so it may wrap
 	turn    time.Duration // how long a request keeps its place, on average
 	movedAt time.Duration // when one last gave it up, or the first took one
 
 	refused   string // the client that was refused last
 	refusedAt time.Duration
 	crowdAt   time.Duration // when that last followed another client's refusal
+}
+
+func (c *class) meanAge(now time.Duration) time.Duration {
+	return (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
 }
 
 // floods reports whether a client is among those who have lately asked too much of the class.
@@ -252,7 +265,6 @@ func (l *Limiter) predict(r *Request, f *line, inClass, inLine int) time.Duratio
 
 // light reports whether a class has too little work, running and queued, to be the cause of its own wait.
 func (c *class) light(cost Cost) bool {
-	const few = 16 // requests, which one short pause may have held up together
 	return c.came-c.left < few && c.work.most()+c.queued+cost.work().most() < 4*tuning.LeastLimit
 }
 
@@ -283,6 +295,9 @@ func fitsIn(capacity, held, bytes int64) bool { return held <= capacity/8 || hel
 // mayStart leaves out the memory of other clients.
 func (l *Limiter) mayStart(f *line, cost Cost) bool {
 	c := &l.classes[f.key.Class]
+	if l.Aging && c.running >= few && f.work != (work{}) && c.meanAge(l.rt.Now()) > tuning.Jam+cost.Cores {
+		return false
+	}
 	for r, amount := range cost.work() {
 		// One request that is larger than the limit still leaves room for a second flow's.
 		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size || c.work[r] >= 2*size && c.running >= 2) {

@@ -34,7 +34,7 @@ func (p *Permit) start() {
 	if c.running == 0 {
 		c.movedAt = now
 	}
-	c.running++
+	c.running, c.starts = c.running+1, c.starts+now
 	p.running, p.stalled, p.since, p.queued = true, false, now, work{}
 	p.addWork(1)
 	p.setBytes(p.req.Cost.Bytes)
@@ -63,6 +63,7 @@ func (p *Permit) stop() {
 	if p.running {
 		c := p.class()
 		p.addWork(-1)
+		c.starts -= p.since
 		p.running, c.running, c.movedAt = false, c.running-1, p.l.rt.Now()
 	}
 }

@@ -80,7 +80,7 @@ func (q *query) handOver(bytes int64, encoding time.Duration) (sent func()) {
 
 // learn is for a query that has done its work.
 func (q *query) learn() {
-	if q.nodes.Starved { // time on a core was then mostly time in the kernel's queue
+	if q.gw.peers.Starved() { // time on a core was then mostly time in the kernel's queue
 		q.used = min(q.used, q.cost.Cores)
 	}
 	if q.kind != 0 {

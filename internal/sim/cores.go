@@ -17,8 +17,6 @@ const (
 type Cores struct {
 	// Slowness multiplies what sched.Spend is told, so that little data makes much work.
 	Slowness float64
-	// ByteTime is what it takes to serve each byte of a call.
-	ByteTime time.Duration
 	// Busy is the time that has been spent on all of them.
 	Busy time.Duration
 
@@ -36,9 +34,9 @@ func (p *Process) Spend(d time.Duration) {
 }
 
 // receive takes the time of a message. A ping too waits its turn, as it does on a starved machine.
-func (p *Process) receive(servedBytes int) {
+func (p *Process) receive() {
 	if p.Cores != nil {
-		p.compute(messageTime + time.Duration(servedBytes)*p.Cores.ByteTime)
+		p.compute(messageTime)
 	}
 }
 

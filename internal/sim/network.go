@@ -146,7 +146,7 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 	if err := e.process.Wait(ctx, c.done, sched.Forever); err != nil {
 		return nil, err
 	}
-	e.process.receive(0)
+	e.process.receive()
 	return c.reply, c.err
 }
 
@@ -172,7 +172,7 @@ func (c *call) serve(method string, request []byte) {
 		if peer.OnCall != nil {
 			peer.OnCall(method)
 		}
-		peer.process.receive(len(request))
+		peer.process.receive()
 		reply, err := peer.handlers[method](ctx, c.from.self, bytes.Clone(request))
 		if err != nil {
 			reply, err = nil, new(*cluster.AsError(err))

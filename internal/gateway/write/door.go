@@ -16,13 +16,14 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
 )
 
 const (
 	// timeout is just below Telegraf's, so that it hears the 503. Large writes get longer.
 	timeout, timeoutPerPoint = 4 * time.Second, 20 * time.Microsecond
-	// What a write takes of the cluster's cores.
-	requestTime, pointTime = 100 * time.Microsecond, 500 * time.Nanosecond
+	// requestTime is what a write takes of the cluster's cores beyond its points.
+	requestTime = 100 * time.Microsecond
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.
@@ -55,13 +56,14 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 ) *Door {
 	// A write has its memory before it is parsed, and so before its cost is known.
 	limiter := admission.NewLimiter(rt, cores, admission.Memory{})
+	limiter.Aging = true
 	limiter.Register(metrics, "writes")
 	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero
 	return &Door{rt: rt, limiter: limiter, sizes: sizes, write: write}
 }
 
 func (d *Door) request(from Sender, points int) admission.Request {
-	cost := admission.Cost{Cores: requestTime + time.Duration(points)*pointTime}
+	cost := admission.Cost{Cores: requestTime + time.Duration(points)*home.PointTime}
 	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
 }
 

@@ -56,6 +56,7 @@ type Table struct {
 	peers    map[cluster.NodeID]*peer
 	farthest horizon
 	transit  spread // of the time that messages spend on their way
+	delay    spread // of the part of transit that is not distance
 }
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -260,6 +261,9 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	}
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond) // it creeps up, as routes change
 	p.delay = onTheWay - t.farthest.clip(p.distance, now)
+	if id != t.Self() {
+		t.delay.add(p.delay)
+	}
 	return p.delay
 }
 
@@ -268,4 +272,11 @@ func (t *Table) Lag() time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	return t.transit.most()
+}
+
+// Starved reports whether messages have lately been held up so long that the machines must be short of cores.
+func (t *Table) Starved() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.delay.mean > tuning.PingAfter/4
 }

@@ -43,9 +43,7 @@ type Observer interface {
 type Session struct {
 	Rounds, Calls, Nodes, Hedges int // so far; Nodes counts those that have had a call
 	// Hardness, if over one, is how much longer than their Work the tasks are expected to take.
-	Hardness float64
-	// Starved says that the calls of some round were held up on their way, so the machines are short of cores.
-	Starved     bool
+	Hardness    float64
 	LastFailure error // in the latest round
 
 	d        *Dispatcher

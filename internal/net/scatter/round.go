@@ -107,9 +107,9 @@ type round struct {
 	began    time.Duration
 	open     []*call
 
-	queued, disks, delays []time.Duration // of each useful call
-	stranded              []int32
-	retryAt               time.Duration
+	queued, disks []time.Duration // of each useful call
+	stranded      []int32
+	retryAt       time.Duration
 
 	wake     sched.Signal
 	mu       sync.Mutex
@@ -147,7 +147,6 @@ func (s *Session) Run(ctx context.Context, e Exchange, tasks []Task) error {
 			r.retry(now)
 		}
 	}
-	s.Starved = s.Starved || congestion(r.delays) > tuning.PingAfter/2
 	s.observer.Queued(congestion(r.queued), congestion(r.disks))
 	return nil
 }
@@ -316,7 +315,6 @@ func (r *round) receive(c *call) error {
 	}
 	if r.left < left && c.reply.Report != nil {
 		r.queued, r.disks = append(r.queued, c.reply.Report.Waited+tuning.TransitWeight*c.delay), append(r.disks, c.reply.Report.Load.Disk)
-		r.delays = append(r.delays, c.delay)
 	}
 	if failure != nil {
 		r.s.LastFailure = fmt.Errorf("node %d: %w", c.node, failure)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -93,7 +92,7 @@ func TestFloods(t *testing.T) {
 	for name, prepare := range map[string]func(*rig) func() request{
 		"writes": func(r *rig) func() request {
 			for _, c := range r.cores {
-				c.ByteTime = 30 * time.Microsecond
+				c.Slowness = 25
 			}
 			return r.writes()
 		},
@@ -116,7 +115,7 @@ func TestFloods(t *testing.T) {
 						r.loadHistory()
 						chartWait := 100 * time.Millisecond
 						if name == "writes" { // leaders do not take turns over writes, so a chart waits among them at each hop
-							chartWait = chart.DefaultTimeout
+							chartWait = time.Second
 						}
 						r.flood(t, prepare(r), pause, chartWait)
 					})

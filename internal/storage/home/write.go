@@ -28,6 +28,9 @@ const (
 	gatherTime = 2 * time.Millisecond
 )
 
+// PointTime is about what it takes of the cluster's cores to store a point.
+const PointTime = 500 * time.Nanosecond
+
 func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
 	var header WriteHeader
 	part, err := header.UnmarshalMsg(request)
@@ -80,6 +83,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	if err := r.admitToDisks(space.Full); err != nil {
 		return nil, err
 	}
+	sched.Spend(s.Runtime, time.Duration(header.Points)*PointTime)
 	for try := 0; ; try++ {
 		result, err := r.write(ctx, header, part, try < bulkTries)
 		if err != nil {
