@@ -87,7 +87,6 @@ type class struct {
 	running int
 	starts  time.Duration // the sum of when they started; only differences matter, so it may wrap
 	turn    time.Duration // how long a request keeps its place, on average
-	movedAt time.Duration // when one last gave it up, or the first took one
 
 	refused   string // the client that was refused last
 	refusedAt time.Duration
@@ -251,9 +250,9 @@ func (l *Limiter) predict(r *Request, f *line, inClass, inLine int) time.Duratio
 	if c.running == 0 {
 		return 0
 	}
-	turn, rivals := max(c.turn, l.rt.Now()-c.movedAt), len(c.lines)
-	ahead := max(0, min(inClass, (inLine+1)*rivals-1)) // flows take turns
-	if l.mayStart(f, r.Cost) {                         // it waits only for memory, and passes the flows that hold more
+	turn, rivals := max(c.turn, c.meanAge(l.rt.Now())*3/2), len(c.lines) // the running requests show a slowdown first
+	ahead := max(0, min(inClass, (inLine+1)*rivals-1))                 // flows take turns
+	if l.mayStart(f, r.Cost) {                                         // it waits only for memory, and passes the flows that hold more
 		return time.Duration(max(0, ahead-c.running)) * turn / time.Duration(c.running)
 	}
 	wait := time.Duration(2*ahead+1) * turn / time.Duration(2*c.running) // the next turn is half over

@@ -31,9 +31,6 @@ func (p *Permit) class() *class { return &p.l.classes[p.line.key.Class] }
 // start takes what the request costs.
 func (p *Permit) start() {
 	l, c, now := p.l, p.class(), p.l.rt.Now()
-	if c.running == 0 {
-		c.movedAt = now
-	}
 	c.running, c.starts = c.running+1, c.starts+now
 	p.running, p.stalled, p.since, p.queued = true, false, now, work{}
 	p.addWork(1)
@@ -64,7 +61,7 @@ func (p *Permit) stop() {
 		c := p.class()
 		p.addWork(-1)
 		c.starts -= p.since
-		p.running, c.running, c.movedAt = false, c.running-1, p.l.rt.Now()
+		p.running, c.running = false, c.running-1
 	}
 }
 
