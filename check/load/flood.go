@@ -1,6 +1,7 @@
 package load
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -147,15 +148,15 @@ func judge(outcome *history.Outcome, c call, header http.Header, body io.Reader)
 	return err
 }
 
-// capacity counts the dashboards a second that the nodes answer when they are just kept busy.
-func (f *Flood) capacity() float64 {
+// capacity counts the requests a second that the nodes answer when they are just kept busy.
+func (f *Flood) capacity(open int, next func() call) float64 {
 	var answered atomic.Int64
 	var askers sync.WaitGroup
 	began := time.Now()
-	for range 4 {
+	for range open {
 		askers.Go(func() {
 			for time.Since(began) < 3*time.Second && f.ctx.Err() == nil {
-				if f.send(f.clients[1], f.dashboard(), 0, nil).Status == http.StatusOK {
+				if f.send(f.clients[1], next(), 0, nil).Status/100 == 2 {
 					answered.Add(1)
 				}
 			}
@@ -165,22 +166,37 @@ func (f *Flood) capacity() float64 {
 	return max(1, float64(answered.Load())/time.Since(began).Seconds())
 }
 
-func (f *Flood) thriceCapacity(clients []*http.Transport) {
-	f.result.Capacity = f.capacity()
+func (f *Flood) thriceCapacity(clients []*http.Transport, open int, next func() call) {
+	f.result.Capacity = f.capacity(open, next)
 	f.run(func() {
 		f.atRate(3*f.result.Capacity, func() {
-			f.note(&f.result.Flood, f.send(clients[rand.IntN(len(clients))], f.dashboard(), 0, nil))
+			f.note(&f.result.Flood, f.send(clients[rand.IntN(len(clients))], next(), 0, nil))
 		})
 	})
 }
 
 // Ordinary asks for three times the dashboards that the nodes can answer, as one client.
-func (f *Flood) Ordinary() { f.thriceCapacity(f.clients[1:2]) }
+func (f *Flood) Ordinary() { f.thriceCapacity(f.clients[1:2], 4, f.dashboard) }
 
 // Crowd does so as many clients.
 func (f *Flood) Crowd() {
 	f.result.Crowd = true
-	f.thriceCapacity(f.clients[1:])
+	f.thriceCapacity(f.clients[1:], 4, f.dashboard)
+}
+
+// Writes sends three times the live points that the nodes can store, in requests of 12,000.
+func (f *Flood) Writes() {
+	var lines []byte
+	for device := range 200 {
+		lines = fmt.Appendf(lines, "live,device=%d ", device)
+		for field := range 60 {
+			lines = fmt.Appendf(lines, "f%d=%.2f,", field, rand.Float64()*100)
+		}
+		lines = append(lines[:len(lines)-1], " TIME\n"...)
+	}
+	f.thriceCapacity(f.clients[1:2], 16, func() call {
+		return call{path: "/write", contentType: "text/plain", body: bytes.ReplaceAll(lines, []byte("TIME"), fmt.Append(nil, time.Now().UnixNano()))}
+	})
 }
 
 // heavy returns a chart that fills most of the budget, one that is past it, or an export of everything.

@@ -48,6 +48,7 @@ var faults = []fault{
 	{"huge", 0, overload((*load.Flood).Huge), direct},
 	{"abandoned", 0, overload((*load.Flood).Abandoned), direct},
 	{"slow-readers", 0, overload((*load.Flood).SlowReaders), direct},
+	{"write-flood", 0, overload((*load.Flood).Writes), direct},
 	{"backfill", 0, overload((*load.Flood).Backfill), direct},
 	{"crowd-and-pause", 1, overloadWithout((*load.Flood).Crowd, syscall.SIGSTOP), direct},
 	{"flood-and-kill", 1, overloadWithout((*load.Flood).Ordinary, syscall.SIGKILL), direct},
