@@ -23,8 +23,9 @@ const (
 
 // pacer makes all of a node's transfers yield to its queries. On an idle node it does nothing.
 type pacer struct {
-	rt   sched.Runtime
-	busy func() bool
+	rt      sched.Runtime
+	busy    func() bool
+	yielded atomic.Int64 // a time.Duration
 
 	mu       sync.Mutex
 	busyTill time.Duration
@@ -45,8 +46,8 @@ func (p *pacer) yield(ctx context.Context, bytes, rate int64, took time.Duration
 	}
 	p.next = max(p.next, now) + max(time.Duration(float64(bytes)/float64(rate)*float64(time.Second)), restFactor*took)
 	until := p.next
-	p.busyTill = max(p.busyTill, min(until+time.Millisecond, now+2*busyMemory))
 	p.mu.Unlock()
+	p.yielded.Add(int64(until - now))
 	return sched.Sleep(ctx, p.rt, until-now)
 }
 

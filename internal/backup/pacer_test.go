@@ -20,6 +20,7 @@ func TestTransfersYieldOnlyToQueries(t *testing.T) {
 		{"idle", 0, 0, 0, time.Millisecond},
 		{"busy", 1, 0, 10 * time.Second, 11 * time.Second},
 		{"busy now and then", 10, 0, 10 * time.Second, 11 * time.Second},
+		{"busy only at first", 1000, 0, time.Second, 2 * time.Second},
 		{"busy, with a slow disk", 1, 100 * time.Millisecond, 96 * time.Second, 100 * time.Second},
 	} {
 		w := sim.NewWorld(1)

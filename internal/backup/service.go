@@ -95,6 +95,9 @@ func (s *Service) registerMetrics() {
 	s.readBytes = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_backup_read_bytes_total", Help: "Bytes of slice files that this node has read from stores of backups.",
 	})
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardline_backup_yielded_seconds_total", Help: "Time that this node's transfers have waited for the sake of queries, summed over them.",
+	}, func() float64 { return time.Duration(s.pacer.yielded.Load()).Seconds() })
 	gauge := func(name, help string, of func(*cluster.Topology) int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(s.Control.Topology())) })
 	}

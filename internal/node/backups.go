@@ -26,9 +26,6 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk, queries *wire
 			_, found, err := n.Query.Series(ctx, &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}, 1)
 			return len(found) > 0, err
 		},
-		Busy: func() bool {
-			load := queries.Load()
-			return load.Work > 0 || load.Disk > 0
-		},
+		Busy: func() bool { return queries.Load().Work > 0 }, // that has the queries which wait for the disk too
 	})
 }
