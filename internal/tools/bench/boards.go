@@ -28,20 +28,21 @@ func (r *run) keepBoards(ctx context.Context) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var boards, opening sync.WaitGroup
 	turns := make(chan struct{}, r.Workers)
+	opening.Add(r.Boards)
 	w := newWorkload(r.Fleet, r.Classes, r.Uniform)
-	for rank := 0; rank < r.Boards && ctx.Err() == nil; rank++ {
+	for rank := range r.Boards {
 		b := &liveBoard{whole: w.IntN(keptWhole) == 0 || rank < keptWhole}
 		b.class = w.drawClass()
 		b.board = w.board(b.class, uint64(rank))
 		b.start, b.end = r.Classes[b.class].DrawRange(0, int64(r.Classes[b.class].Range))
 		b.length = b.end - b.start
 		turns <- struct{}{}
-		opening.Add(1)
 		boards.Go(func() {
 			b.due = time.Now()
 			r.refresh(ctx, b)
 			<-turns
 			opening.Done()
+			opening.Wait()
 			for b.due = time.Now().Add(rand.N(r.RefreshEvery)); sleepUntil(running, b.due); b.due = b.due.Add(r.RefreshEvery) {
 				r.refresh(ctx, b)
 			}
