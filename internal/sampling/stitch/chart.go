@@ -13,6 +13,7 @@ type phase uint8
 
 const (
 	starting  phase = iota
+	fetching        // the few raw points of an end of a Refresh
 	counting        // lttb's buckets depend on the count of every piece
 	surveying       // a piece's last picks depend on sums from later pieces
 	walking         // its first picks depend on picks from earlier pieces; this takes one round or more
@@ -77,6 +78,9 @@ func (c *Chart) RawPoints() (n int64) {
 // Ask implements Job.
 func (c *Chart) Ask(r *Round) {
 	asked := len(r.Steps)
+	if c.phase == fetching {
+		c.sampleFetched()
+	}
 	if c.phase == walking && !c.inDoubt() {
 		c.askWalks(r)
 	}
@@ -94,6 +98,9 @@ func (c *Chart) Ask(r *Round) {
 			c.gather(r, opChart)
 		case c.shape == whole && c.RawPoints() <= int64(c.spec.Points):
 			c.gather(r, opRaw)
+		case c.phase == starting && c.probablyFew():
+			c.gather(r, opRaw)
+			c.phase = fetching
 		case c.phase == starting:
 			c.askCounts(r)
 		case c.phase == counting:
@@ -126,8 +133,8 @@ func (c *Chart) Accept(number int, answer []byte) error {
 	piece := c.placeOf(number)
 	p, r := &c.pieces[piece], &reader{rest: answer}
 	switch c.phase {
-	case gathering:
-		p.Count, p.final = r.int64(), r.packed()
+	case fetching, gathering:
+		p.Count, p.Excess, p.final = r.int64(), 0, r.packed()
 	case counting:
 		p.Count, p.Excess = r.int64(), 0
 	case surveying:
@@ -154,10 +161,7 @@ func (c *Chart) gather(r *Round, op byte) {
 	c.phase = gathering
 	for i := range c.pieces {
 		if op == opRaw {
-			most := int64(c.spec.Points)
-			if c.shape == allRaw {
-				most = (most-1)/int64(len(c.pieces)) + 1
-			}
+			most := c.rawShare()
 			likely := min(c.pieces[i].Count-c.pieces[i].Excess, most)
 			r.add(i, rawWork(likely), int(likely), appendInts(r.begin(op), 0, most))
 		} else {
@@ -279,7 +283,7 @@ func (c *Chart) Len() (n int) {
 
 // Packed returns the chart as a worker encoded it, once the Job is done, or nil if no one worker had all of it.
 func (c *Chart) Packed() compact.Points {
-	if len(c.pieces) != 1 {
+	if len(c.pieces) != 1 || c.phase != gathering {
 		return nil
 	}
 	return c.pieces[0].final

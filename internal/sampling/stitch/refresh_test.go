@@ -135,7 +135,7 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 		if job.further != nil {
 			patched[kind+", front across pieces"]++
 		}
-		if len(job.tail.pieces) > 1 {
+		if job.tail.phase == walking || job.tail.shape == allRaw && len(job.tail.pieces) > 1 {
 			patched[kind+", tail across pieces"]++
 		}
 	}

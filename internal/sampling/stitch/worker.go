@@ -13,13 +13,14 @@ type Worker struct {
 	// Part must be Reset to the piece before Answer.
 	Part sample.Part
 
-	spec   *Spec
-	edges  []int
-	times  []int64
-	values []float64
-	picks  []sample.Point
-	marks  []int64
-	walk   walkScratch
+	spec    *Spec
+	edges   []int
+	times   []int64
+	values  []float64
+	picks   []sample.Point
+	marks   []int64
+	fetched columns // see sampleFetched
+	walk    walkScratch
 }
 
 // Answer appends the answer to a Step's question.
