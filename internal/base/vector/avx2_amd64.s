@@ -75,6 +75,8 @@ GLOBL ·counting(SB), RODATA|NOPTR, $64
 TEXT ·Prefetch(SB), NOSPLIT, $0-24
 	MOVQ b_base+0(FP), SI
 	MOVQ b_len+8(FP), CX
+	TESTQ CX, CX
+	JZ   none
 	ADDQ SI, CX
 	ANDQ $-64, SI
 
@@ -83,6 +85,8 @@ line:
 	ADDQ       $64, SI
 	CMPQ       SI, CX
 	JB         line
+
+none:
 	RET
 
 // DECIMAL divides the integers in y by the power of ten whose reciprocal is Y12+Y13.

@@ -81,3 +81,17 @@ func singles256(dst *int64, v *float64, n int) (done int)
 
 //go:noescape
 func spreads256(x *int64, n int) (low, high, lowStep, highStep int64)
+
+func packGroupAsm(dst []byte, fields []int32, width uint) {
+	_, _ = dst[width+Overwrite-1], fields[GroupLen-1]
+	packGroup512(&dst[0], &fields[0], width, &scatters[width])
+}
+
+//go:noescape
+func packGroup512(dst *byte, fields *int32, width uint, s *scatter)
+
+//go:noescape
+func quotientsAsm(m *Multiples, dst, x *int64, n int) (low, high, lowSloped, highSloped int64)
+
+//go:noescape
+func groupSpreadsAsm(offsets, steps *Spread, x *int64, groups int, slope, last int64, cut uint)

@@ -28,6 +28,11 @@ func Bits(v []float64) []int64 {
 	return unsafe.Slice((*int64)(unsafe.Pointer(unsafe.SliceData(v))), cap(v))[:len(v)] //nolint:gosec // same size, no pointers
 }
 
+// Values is the reverse of Bits.
+func Values(bits []int64) []float64 {
+	return unsafe.Slice((*float64)(unsafe.Pointer(unsafe.SliceData(bits))), cap(bits))[:len(bits)] //nolint:gosec // same size, no pointers
+}
+
 // Packing describes integers that lie near a line: number i is Base + Step*i + Unit*field(i), modulo
 // 2^64. Fields are Width bits each, lowest bit first.
 type Packing struct {
@@ -65,6 +70,10 @@ func unpackGo(dst []int64, src []byte, p *Packing) {
 			dst[i], line, bit = line+unit*int64(field), line+step, bit+width
 		}
 	}
+	p.divide(dst)
+}
+
+func (p *Packing) divide(dst []int64) {
 	if divisor := math.Pow10(int(p.Digits)); p.Decimal {
 		for i, k := range dst {
 			dst[i] = int64(math.Float64bits(float64(k) / divisor))

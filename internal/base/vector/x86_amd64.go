@@ -80,8 +80,6 @@ var folds = func() (all [3][4][2]uint64) {
 }()
 
 // inversion, loaded from the right offset, inverts a message's first four bytes as CRC-32C asks.
-//
-//nolint:unused // by assembly
 var inversion = [192]byte{64: 0xff, 0xff, 0xff, 0xff}
 
 // nodeWords says which 32-bit words of eight nodes hold their sums of values; their sums of times and then
@@ -97,20 +95,26 @@ var nodeWords = func() (all [3][16]uint32) {
 }()
 
 func unpackAsm(dst []int64, src []byte, p *Packing) {
-	const cacheLine = 64
-	ahead, stride := &src[0], 0 // bytes for each vector
-	if n := len(p.Ahead); n > 0 {
-		if vectors := padded(len(dst)) / Lanes; tier == AVX512 && n < cacheLine*vectors {
-			ahead, stride = &p.Ahead[0], int(uint32(n)/uint32(vectors))+1
-		} else {
-			Prefetch(p.Ahead)
-		}
-	}
 	if l, r := &layouts[p.Width], &reciprocals[p.Digits]; tier == AVX512 {
+		ahead, stride := spreadAhead(p.Ahead, len(dst))
 		unpack512(&dst[0], len(dst), &src[0], p, l, r, ahead, stride)
 	} else {
+		Prefetch(p.Ahead)
 		unpack256(&dst[0], len(dst), &src[0], p, l, r)
 	}
+}
+
+// spreadAhead returns what a loop over n numbers should prefetch, and how many bytes for each vector.
+func spreadAhead(ahead []byte, n int) (from *byte, stride int) {
+	const cacheLine = 64
+	vectors := padded(n) / Lanes
+	if len(ahead) > 0 && len(ahead) < cacheLine*vectors {
+		return &ahead[0], int(uint32(len(ahead))/uint32(vectors)) + 1
+	}
+	if len(ahead) > 0 {
+		Prefetch(ahead)
+	}
+	return &inversion[0], 0
 }
 
 func (w *Walk) runAsm(picks []int32) int {

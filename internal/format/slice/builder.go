@@ -49,7 +49,7 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 	}
 	if b.run.n == 0 || id != b.run.id {
 		b.endRun()
-		b.run = Run{id: id, first: t[0], even: true}
+		b.run, b.encoder.version1 = Run{id: id, first: t[0], even: true}, b.version() == 1
 	}
 	for len(t) > 0 {
 		n := min(len(t), LeafLen-len(b.t))

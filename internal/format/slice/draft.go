@@ -59,6 +59,21 @@ func (d *draft) merged() summary {
 	return all
 }
 
+// isEven reports whether each candidate's time tells its index.
+func (d *draft) isEven() bool {
+	last := len(d.t) - 1
+	if last == 0 {
+		return false
+	}
+	step := uint64(d.t[last]-d.t[0]) / uint64(d.indexes[last]-d.indexes[0])
+	for c, t := range d.t {
+		if uint64(t-d.t[0]) != step*uint64(d.indexes[c]-d.indexes[0]) {
+			return false
+		}
+	}
+	return true
+}
+
 func (d *draft) appendPage(b []byte, e *encoder, level int) []byte {
 	for k := range d.nodes {
 		s := &d.nodes[k]
@@ -73,8 +88,12 @@ func (d *draft) appendPage(b []byte, e *encoder, level int) []byte {
 		b = le.AppendUint16(le.AppendUint16(b, toBound(s.spread)), toBound(gap))
 		b = le.AppendUint16(b, uint16(s.end))
 	}
-	for _, index := range d.indexes {
-		b = append(b, byte(index>>(NodeBits(level)-8)))
+	if !e.version1 && d.isEven() {
+		b[len(b)-1] |= flagEvenPage >> 8
+	} else {
+		for _, index := range d.indexes {
+			b = append(b, byte(index>>(NodeBits(level)-8)))
+		}
 	}
 	return e.appendPoints(b, d.t, d.v)
 }

@@ -7,7 +7,11 @@ import (
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
-const nodeSize = vector.NodeSize
+const (
+	nodeSize = vector.NodeSize
+	// flagEvenPage, in the last node's end, says that the candidates' times tell their indexes, so they have no places.
+	flagEvenPage = 0x8000
+)
 
 // Node sums up a stretch of points. Values in it are multiplied by vector.Scale, unless noted.
 type Node [nodeSize]byte
@@ -48,8 +52,9 @@ type Page struct {
 	T []int64
 	V []float64
 
-	first, end int   // the points covered
-	bits       uint8 // NodeBits
+	first, end int    // the points covered
+	bits       uint8  // NodeBits
+	step       uint64 // from index to index, if the page has flagEvenPage
 	index      vector.NodeIndex
 	// head is the nodes, and then for each candidate the 256th of its node in which it lies.
 	head [PageLen*nodeSize + maxColumn]byte
@@ -92,6 +97,10 @@ func (p *Page) Between(a, b int) (t, v float64) {
 
 // Within reports whether candidate c, of node k, is known to be among the run's points [i, j).
 func (p *Page) Within(k, c, i, j int) bool {
+	if p.step != 0 {
+		at := uint64(p.T[c] - p.T[0])
+		return i < p.end && j > p.first && at >= p.step*uint64(max(i-p.first, 0)) && at <= p.step*uint64(min(j, p.end)-1-p.first)
+	}
 	grain := (p.bits - 8) % 64
 	from := p.first + k<<(p.bits%64) + int(p.head[p.Len()*nodeSize+c])<<grain
 	return from >= i && min(from+1<<grain, p.end) <= j
@@ -104,9 +113,14 @@ func (p *Page) decode(c *cursor) bool {
 		return false
 	}
 	n := (*Node)(c.b[(nodes-1)*nodeSize:]).end()
-	if n > maxColumn || copy(p.head[:], c.take(nodes*nodeSize+n)) == 0 {
+	places, even := n, n&flagEvenPage != 0
+	if even {
+		n, places = n&^flagEvenPage, 0
+	}
+	if n > maxColumn || copy(p.head[:], c.take(nodes*nodeSize+places)) == 0 {
 		return false
 	}
+	p.head[nodes*nodeSize-1] &^= flagEvenPage >> 8
 	if !p.index.Build(p.head[:], nodes) || p.Start(nodes) != n {
 		return false
 	}
@@ -115,7 +129,11 @@ func (p *Page) decode(c *cursor) bool {
 		p.T, p.V = make([]int64, room), make([]float64, room)
 	}
 	p.T, p.V = p.T[:n], p.V[:n]
-	return c.points(p.T, p.V)
+	ok := c.points(p.T, p.V)
+	if p.step = 0; even {
+		p.step = max(uint64(p.T[n-1]-p.T[0])/uint64(max(p.end-p.first-1, 1)), 1)
+	}
+	return ok
 }
 
 // Sums is the exact sums of a page's nodes.

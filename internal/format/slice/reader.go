@@ -32,6 +32,7 @@ type Reader struct {
 	glimpse    glimpse
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
+	scratch    *[LeafLen]int32
 	guide      guidePage
 	sieve      *sieveCache
 }
@@ -59,6 +60,9 @@ type pageCache struct {
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
 	r.leafKeys, r.lastRanked, r.glimpse.to, r.later = [leafSlots]int{}, -1, 0, nil
+	if r.scratch == nil {
+		r.scratch = new([LeafLen]int32)
+	}
 	if r.guide.key = 0; r.sieve != nil {
 		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
 	}
@@ -107,7 +111,7 @@ var noUnit [2 * vector.Overread]byte
 
 // open sets c to a unit, or to nothing if the unit is out of bounds or unreadable.
 func (r *Reader) open(c *cursor, u unitID) {
-	c.b = noUnit[:]
+	c.b, c.scratch = noUnit[:], r.scratch[:]
 	from, to, err := r.locate(u, 1)
 	if r.err = err; from+crcSize >= to || to > r.run.table {
 		return

@@ -91,6 +91,23 @@ func checkRun(r *rand.Rand, run Run, ts []int64, vs []float64) error {
 	return nil
 }
 
+func TestEveryProcessorWritesTheSameBytes(t *testing.T) {
+	defer vector.Limit(vector.AVX512)
+	r := rand.New(rand.NewPCG(7, 8))
+	for _, values := range slicetest.ValueShapes {
+		for _, times := range slicetest.TimeShapes {
+			ts, vs := slicetest.Make(r, times.Name, values.Name, 1+r.IntN(2000))
+			want := build(ts, vs)
+			for tier := vector.Portable; tier <= vector.AVX512; tier++ {
+				vector.Limit(tier)
+				if err := checkRun(r, openRun(t, want, 7), ts, vs); err != nil || !bytes.Equal(build(ts, vs), want) {
+					t.Fatalf("%s %s differs at tier %d (%v)", times.Name, values.Name, tier, err)
+				}
+			}
+		}
+	}
+}
+
 func TestOddValuesAmongDecimals(t *testing.T) {
 	r := rand.New(rand.NewPCG(3, 4))
 	odd := []float64{math.Copysign(0, -1), math.Pi, 1e-9, -9999, 1e15, 5e-324, -math.MaxFloat64, 0.12345}
@@ -156,7 +173,10 @@ func TestSizes(t *testing.T) {
 	for _, c := range []struct {
 		times, values string
 		most          float64
-	}{{"regular", "walk", 1.72}, {"regular", "narrowed", 1.8}, {"regular", "sentinels", 1.9}, {"regular", "flat", 0.3}, {"jittered", "float32", 4.2}} {
+	}{
+		{"regular", "walk", 1.35}, {"regular", "narrowed", 1.4}, {"regular", "sentinels", 1.55}, {"regular", "flat", 0.25},
+		{"jittered", "float32", 3.7}, {"outages", "counter", 1.5},
+	} {
 		const n = 300_000
 		got := float64(len(build(slicetest.Make(rand.New(rand.NewPCG(1, 2)), c.times, c.values, n)))) / n
 		if t.Logf("%s %s: %.3f", c.times, c.values, got); got > c.most {
@@ -186,9 +206,13 @@ func sampleFile(version, longest int) []byte {
 }
 
 func TestFormatIsFrozen(t *testing.T) {
-	const want = "28809054cf52486f0ded964409cb4a4a31f9cf5e5c3030af6faea1671c41330c"
-	if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(1, 17000))); got != want {
-		t.Fatalf("the file's hash is %s, want %s; a new format needs a new version", got, want)
+	for k, want := range []string{
+		"28809054cf52486f0ded964409cb4a4a31f9cf5e5c3030af6faea1671c41330c",
+		"b87b65d170145b1752d3d3ce4e2a43b033f5bb7c572c0f1923f0f50c2977342d",
+	} {
+		if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(k+1, 17000))); got != want {
+			t.Errorf("the hash of version %d is %s, want %s; a new format needs a new version", k+1, got, want)
+		}
 	}
 }
 

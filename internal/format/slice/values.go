@@ -13,22 +13,31 @@ type mode byte
 const (
 	modeDigits  mode = 0x0f // the decimal places
 	modeDecimal mode = 0x10 // k stands for the float64 nearest k/10^digits
-	modeNarrow  mode = 0x20 // and that is then rounded to float32
+	modeNarrow  mode = 0x20 // and that is then rounded to float32; alone, k's low bits are those of a float32
 	modePatched mode = 0x40 // some values follow the column as they are
 
 	patchSize = 10 // an index and a value
 )
 
-// integer returns the k that stands for exactly v, if there is a short one. power is 10^digits. The limits
-// keep out values that are decimals only by chance.
+// integer returns the k that stands for exactly v, if there is a short one. power is 10^digits.
 func (m mode) integer(v, power float64) (k int64, ok bool) {
 	rounded := float64(v*power) + 0x1.8p52 - 0x1.8p52
-	back, limit := rounded/power, 0x1p92
+	back := rounded / power
 	if m&modeNarrow != 0 {
-		back, limit = float64(float32(back)), 0x1p42
+		back = float64(float32(back))
 	}
-	return int64(rounded), rounded*rounded < limit && math.Float64bits(back) == math.Float64bits(v)
+	return int64(rounded), math.Abs(rounded) < float64(m.limit()) && math.Float64bits(back) == math.Float64bits(v)
 }
+
+// limit bounds a decimal's k, to keep out values that are decimals only by chance.
+func (m mode) limit() int64 {
+	if m&modeNarrow != 0 {
+		return 1 << 21
+	}
+	return 1 << 46
+}
+
+func (m mode) isSingle() bool { return m&(modeDecimal|modeNarrow) == modeNarrow }
 
 func (m mode) power() float64 { return math.Pow10(int(m & modeDigits)) }
 
@@ -63,40 +72,60 @@ func guessMode(v []float64) mode {
 	return 0
 }
 
-// encoder writes columns of points. It holds only scratch space.
+// encoder writes columns of points.
 type encoder struct {
-	column, other column
-	integers      []int64
-	patches       []byte
+	version1 bool
+
+	column, other     column
+	integers, singles []int64
+	patches           []byte
+}
+
+func (e *encoder) forms() fitting {
+	if e.version1 {
+		return plain
+	}
+	return anyForm
 }
 
 func (e *encoder) appendIntegers(b []byte, x []int64) []byte {
-	e.column.fit(x)
+	e.column.fit(x, e.forms())
 	return e.column.append(b)
 }
 
 func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 	b = e.appendIntegers(b, t)
 	m := guessMode(v)
-	if m == 0 {
-		return e.appendIntegers(append(b, 0), vector.Bits(v))
+	if m != 0 {
+		m = e.toIntegers(v, m)
+		if e.column.fit(e.integers, e.forms()); len(e.patches) == 0 {
+			return e.column.append(append(b, byte(m)))
+		}
 	}
-	m = e.toIntegers(v, m)
-	e.column.fit(e.integers)
-	if len(e.patches) == 0 {
-		return e.column.append(append(b, byte(m)))
-	}
-	if e.other.fit(vector.Bits(v)); e.other.Size(len(v)) <= e.column.Size(len(v))+len(e.patches) {
-		return e.other.append(append(b, 0))
+	if binary := e.fitBinary(v); m == 0 || e.other.bytes() <= e.column.bytes()+len(e.patches) {
+		return e.other.append(append(b, byte(binary)))
 	}
 	b = e.column.append(append(b, byte(m|modePatched)))
 	return append(le.AppendUint16(b, uint16(len(e.patches)/patchSize)), e.patches...)
+}
+
+// fitBinary fits e.other to the values' bits, and returns the mode.
+func (e *encoder) fitBinary(v []float64) mode {
+	if e.singles = resize(e.singles, len(v)); !e.version1 && vector.Singles(e.singles, v) == len(v) {
+		e.other.fit(e.singles, low32Bit)
+		return modeNarrow
+	}
+	e.other.fit(vector.Bits(v), e.forms())
+	return 0
 }
 
 // toIntegers fills e.integers and e.patches, and returns the mode that it used.
 func (e *encoder) toIntegers(v []float64, m mode) mode {
 	e.integers, e.patches = slices.Grow(e.integers[:0], len(v))[:len(v)], e.patches[:0]
 	firstGood, power := -1, m.power()
+	if vector.Decimals(e.integers, v, power, m.limit(), m&modeNarrow != 0) == len(v) {
+		return m
+	}
 	for i, x := range v {
 		k, ok := m.integer(x, power)
 		if ok {
@@ -134,10 +163,8 @@ func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
 	if c.at, c.share = c.at+1, len(c.ahead); !c.columnPart(vector.Bits(v), m, from, n) {
 		return false
 	}
-	if m&modeNarrow != 0 {
-		for i, x := range v {
-			v[i] = float64(float32(x))
-		}
+	if m&(modeDecimal|modeNarrow) == modeDecimal|modeNarrow {
+		vector.RoundToSingles(v)
 	}
 	if m&modePatched != 0 {
 		count := int(le.Uint16(c.b[c.at:]))

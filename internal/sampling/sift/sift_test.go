@@ -187,7 +187,7 @@ func FuzzTier(f *testing.F) {
 }
 
 func TestTiersAreFrozen(t *testing.T) {
-	const want = "026ce23dd4abab763f600255efced46ad94e9f92cb42f8f7d2855c82c0831345"
+	const want = "78de8bb740994311a24fb5c7f1908ff4786841db3459b797eb062fa11ff04f51"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors(slice.Version, "power", "status"))))

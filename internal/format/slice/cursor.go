@@ -1,0 +1,112 @@
+package slice
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// cursor reads a unit. The bytes go on for vector.Overread past its end, so a field may be loaded first
+// and its place checked after.
+type cursor struct {
+	b       []byte
+	at, end int
+	ahead   []byte  // to prefetch while the points are decoded
+	share   int     // how much of it the next column takes
+	scratch []int32 // for a leaf's column that is not wanted whole
+}
+
+// take returns the next n bytes, or nil if the unit has fewer.
+func (c *cursor) take(n int) []byte {
+	if c.end-c.at < n {
+		return nil
+	}
+	c.at += n
+	return c.b[c.at-n : c.at]
+}
+
+// lowBytes masks the first few bytes of a number.
+var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
+
+// head reads what comes before a column's fields. A plain column is described by p alone.
+func (c *cursor) head(p *vector.Packing, g *vector.Groups) (isGrouped bool) {
+	head := (*[64]byte)(c.b[c.at:])
+	base, step, unit := uint(head[1]&15), uint(head[1]>>4), uint(head[2]&15)
+	p.Base = unzigzag(le.Uint64(head[3:]) & lowBytes[base])
+	p.Step = unzigzag(le.Uint64(head[3+base:]) & lowBytes[step])
+	p.Unit = int64(le.Uint64(head[3+base+step:])&lowBytes[unit]) + 1
+	c.at += int(3 + base + step + unit)
+	if head[0]&flagGrouped == 0 {
+		p.Width = int(head[0])
+		return false
+	}
+	p.Step *= p.Unit
+	g.Least, g.CodeBits, g.Stepwise = head[0]&^(flagGrouped|flagStepwise), head[2]>>4, head[0]&flagStepwise != 0
+	return true
+}
+
+// groups decodes the fields of a grouped column.
+func (c *cursor) groups(dst []int32, g *vector.Groups) bool {
+	if c.at > c.end || len(dst) == 0 {
+		return false
+	}
+	c.at += g.Decode(dst, c.b[c.at:], c.end-c.at)
+	return c.at <= c.end
+}
+
+// column decodes len(dst) integers, or the values that they stand for in m. dst needs capacity as for
+// vector.Unpack.
+func (c *cursor) column(dst []int64, m mode) bool { return c.columnPart(dst, m, 0, len(dst)) }
+
+// columnPart passes over a column of n integers, and decodes len(dst) of them. from is a multiple of eight.
+func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
+	var p vector.Packing
+	var g vector.Groups
+	isGrouped := c.head(&p, &g)
+	p.Decimal, p.Digits = m&modeDecimal != 0, uint8(m&modeDigits)
+	p.Ahead, c.ahead = c.ahead[:c.share], c.ahead[c.share:]
+	single := m.isSingle()
+	if !isGrouped {
+		fields := c.at
+		if c.at += p.Size(n); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
+			return false
+		}
+		p.Base += p.Step * int64(from)
+		vector.Unpack(dst, c.b[fields+p.Size(from):], &p)
+	} else {
+		fields := vector.Tail(dst)
+		if len(dst) < n {
+			fields = c.scratch[:n]
+		}
+		if single && p.Unit == 1 {
+			g.Start, g.Step = int32(p.Base), int32(p.Step)
+			vector.Prefetch(p.Ahead)
+			ok := c.groups(fields, &g)
+			vector.WidenSingles(vector.Values(dst), fields[from:])
+			return ok
+		}
+		if !c.groups(fields, &g) {
+			return false
+		}
+		p.Base += p.Step * int64(from)
+		vector.Widen(dst, fields[from:], &p)
+	}
+	if single {
+		for i, k := range dst {
+			dst[i] = int64(math.Float64bits(float64(math.Float32frombits(uint32(k)))))
+		}
+	}
+	return true
+}
+
+// skip passes over a leaf's column of n integers.
+func (c *cursor) skip(n int) bool {
+	head := c.b[c.at : c.at+3]
+	if head[0]&flagGrouped != 0 {
+		var g vector.Groups
+		c.head(new(vector.Packing), &g)
+		return c.groups(c.scratch[:n], &g)
+	}
+	c.at += 3 + int(head[1]&15+head[1]>>4+head[2]&15) + (n*int(head[0])+7)>>3
+	return c.at <= c.end
+}
