@@ -5,6 +5,8 @@ package vector
 // groupLayout says where a group's fields of one width lie in its bytes. Field k is the four bytes gather[4k:], shifted
 // left by left[k] and then right, with its sign, by right. AVX2 loads the second four of each eight fields from half,
 // and gathers by halfGather.
+//
+//nolint:unused // by assembly
 type groupLayout struct {
 	gather     [64]byte
 	left       [GroupLen]uint32

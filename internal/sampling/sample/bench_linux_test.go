@@ -45,8 +45,8 @@ func generate(b *testing.B, shape string) ([]int64, []float64) {
 	if shape == "walk+late" {
 		shape = "walk"
 	}
-	if name, ok := strings.CutPrefix(shape, "scada-"); ok {
-		f, err := fleet.New("scada", 1, 1)
+	if kind, name, ok := strings.Cut(shape, "-"); ok {
+		f, err := fleet.New(kind, 1, 1)
 		noError(b, err)
 		for i := range f.Len() {
 			if f.Series(i).Name == name {
@@ -161,6 +161,10 @@ func BenchmarkChart(b *testing.B) {
 	for _, sensor := range strings.Fields(`power torque energy status oil_pressure vibration_1 pitch_1 current_1
 		winding_temp_1 bearing_temp_1 cabinet_temp_1`) {
 		more = append(more, "scada-"+sensor)
+	}
+	for _, sensor := range strings.Fields(`power rotor_speed voltage_1 grid_power anemometer energy status
+		winding_temp_1 bearing_temp_1 tower_tilt`) {
+		more = append(more, "mixed-"+sensor)
 	}
 	for _, shape := range append(fleet.Shapes(), more...) {
 		b.Run(shape, func(b *testing.B) {
