@@ -9,6 +9,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
+  stall held-up never-refuse fair-gate
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess
@@ -79,6 +80,22 @@ choose() {
     refresh-count) set -- $refresh 'f.change.RawPoints != (raw <= int64(s.Points))' 'false' ;;
     refresh-override) set -- gateway/refresh.go '|| now-then >= cluster.OverrideLeap/2' '' ;;
     esac
+    ;;
+  stall)
+    tests=(./internal/admission -run Outage)
+    set -- admission/permit.go 'if p.running && !p.resting {' 'if false {'
+    ;;
+  held-up)
+    tests=(./internal/gateway -run FailOver)
+    set -- gateway/admit.go 'q.timeout()/tuning.WaitShare/2 {' 'q.timeout()/tuning.WaitShare*100 {'
+    ;;
+  never-refuse)
+    tests=(./internal/sim/overload -run Floods/writes)
+    set -- admission/limiter.go 'if waited+predicted <= patience {' 'if waited+predicted <= 100*patience {'
+    ;;
+  fair-gate)
+    tests=(./internal/admission -run Gate)
+    set -- admission/gate.go 'cmp.Compare(a.held, b.held), ' ''
     ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')

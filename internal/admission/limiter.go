@@ -85,6 +85,7 @@ type class struct {
 	lines   []*line // those with waiters
 	queued  time.Duration
 	running int
+	flows   int           // that have a running request
 	starts  time.Duration // the sum of when they started; only differences matter, so it may wrap
 	turn    time.Duration // how long a request keeps its place, on average
 
@@ -120,6 +121,7 @@ type line struct {
 	key     Flow
 	client  *client
 	permits int
+	running int
 	waiters []*Permit // oldest first
 }
 
@@ -221,8 +223,14 @@ func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time
 // judge is the one rule of refusal, for a request with so many before it in its class and in its flow.
 func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	c, now := &l.classes[f.key.Class], l.rt.Now()
-	if r.Patient || l.stalled(f, r.Cost.Bytes) || c.light(r.Cost) && l.fits(r.Cost.Bytes) && !c.floods(r.Client, now) {
+	if r.Patient || l.stalled(f, r.Cost.Bytes) {
 		return nil
+	}
+	if !c.floods(r.Client, now) {
+		bystander := inLine <= 0 && len(c.lines) <= 2 && now-c.refusedAt < tuning.Calm // of another client's flood, whose turns say nothing of its own
+		if bystander || c.light(r.Cost) && l.fits(r.Cost.Bytes) && l.fitsClient(f, r.Cost.Bytes) {
+			return nil
+		}
 	}
 	predicted := l.predict(r, f, inClass, inLine)
 	patience, waited := r.Timeout/tuning.WaitShare, now-r.Began
@@ -251,8 +259,8 @@ func (l *Limiter) predict(r *Request, f *line, inClass, inLine int) time.Duratio
 		return 0
 	}
 	turn, rivals := max(c.turn, c.meanAge(l.rt.Now())*3/2), len(c.lines) // the running requests show a slowdown first
-	ahead := max(0, min(inClass, (inLine+1)*rivals-1))                 // flows take turns
-	if l.mayStart(f, r.Cost) {                                         // it waits only for memory, and passes the flows that hold more
+	ahead := max(0, min(inClass, (inLine+1)*rivals-1))                   // flows take turns
+	if l.mayStart(f, r.Cost) {                                           // it waits only for memory, and passes the flows that hold more
 		return time.Duration(max(0, ahead-c.running)) * turn / time.Duration(c.running)
 	}
 	wait := time.Duration(2*ahead+1) * turn / time.Duration(2*c.running) // the next turn is half over
@@ -298,8 +306,8 @@ func (l *Limiter) mayStart(f *line, cost Cost) bool {
 		return false
 	}
 	for r, amount := range cost.work() {
-		// One request that is larger than the limit still leaves room for a second flow's.
-		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size || c.work[r] >= 2*size && c.running >= 2) {
+		// However much one flow has, it leaves room for a second.
+		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size || c.work[r] >= 2*size && c.flows >= 2 && (c.flows > 2 || f.running == 0)) {
 			return false
 		}
 	}

@@ -32,6 +32,10 @@ func (p *Permit) class() *class { return &p.l.classes[p.line.key.Class] }
 func (p *Permit) start() {
 	l, c, now := p.l, p.class(), p.l.rt.Now()
 	c.running, c.starts = c.running+1, c.starts+now
+	if p.line.running == 0 {
+		c.flows++
+	}
+	p.line.running++
 	p.running, p.stalled, p.since, p.queued = true, false, now, work{}
 	p.addWork(1)
 	p.setBytes(p.req.Cost.Bytes)
@@ -60,7 +64,10 @@ func (p *Permit) stop() {
 	if p.running {
 		c := p.class()
 		p.addWork(-1)
-		c.starts -= p.since
+		c.starts, p.line.running = c.starts-p.since, p.line.running-1
+		if p.line.running == 0 {
+			c.flows--
+		}
 		p.running, c.running = false, c.running-1
 	}
 }

@@ -88,12 +88,12 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	w.Header().Set("X-Shardline-Points", strconv.Itoa(len(answer.T)))
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
 	w.Header().Set("Content-Type", format)
-	var pieces source = newStreamSource(func(out io.Writer) { _ = write(out, answer) }) // it fails only if the reader has left
+	var chunks source = newStreamSource(func(out io.Writer) { _ = write(out, answer) }) // it fails only if the reader has left
 	if len(answer.T) > smallestCompressed {
 		if c := s.compressorFor(w, r); c != nil {
-			pieces = &compressedSource{from: pieces, compressor: c}
+			chunks = &compressedSource{from: chunks, compressor: c}
 		}
 	}
-	s.send(w, pieces, answer.Release)
+	s.send(w, chunks, answer.Release)
 	return nil
 }

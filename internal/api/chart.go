@@ -56,25 +56,25 @@ func (s *server) chart(w *response, r *http.Request) error {
 	points := setCostHeaders(w.Header(), answer, time.Since(start))
 	w.Header().Set("Vary", "Accept, Accept-Encoding")
 	w.Header().Set("Content-Type", format)
-	var pieces source
+	var chunks source
 	switch format {
 	case compact.ContentType:
-		pieces = newCompactSource(w.Header(), &body, req, answer)
+		chunks = newCompactSource(w.Header(), &body, req, answer)
 	case arrowio.ContentType:
-		pieces = newArrowSource(answer, req.GapNanos > 0)
+		chunks = newArrowSource(answer, req.GapNanos > 0)
 	default:
-		pieces = &jsonSource{pieces: chartjson.Split(answer, req.GapNanos > 0), width: encoders(int(others))}
+		chunks = &jsonSource{chunks: chartjson.Split(answer, req.GapNanos > 0), width: encoders(int(others))}
 	}
 	if points > smallestCompressed && format != compact.ContentType {
 		if c := s.compressorFor(w, r); c != nil {
-			pieces = &compressedSource{from: pieces, compressor: c}
+			chunks = &compressedSource{from: chunks, compressor: c}
 		}
 	}
-	s.send(w, pieces, answer.Release)
+	s.send(w, chunks, answer.Release)
 	return nil
 }
 
-// encoders returns how many pieces of an answer to encode at once: several if cores are idle, since that
+// encoders returns how many chunks of an answer to encode at once: several if cores are idle, since that
 // shortens the wait, but not under load, since it costs CPU.
 func encoders(otherCharts int) int {
 	return min(max(runtime.GOMAXPROCS(0)/(2*otherCharts+1), 1), 4)
@@ -93,11 +93,8 @@ func clientOf(r *http.Request) string {
 func withUnreachable(err error, scope *chart.Scope) error {
 	f := asFailure(err)
 	if f.Code == string(cluster.Unavailable) && len(f.Unreachable) == 0 {
-		for _, selector := range scope.Selectors {
-			f.Unreachable = append(f.Unreachable, unreachable{selector, scope.Start, scope.End})
-		}
-		for _, exact := range scope.Exact {
-			f.Unreachable = append(f.Unreachable, unreachable{exact.String(), scope.Start, scope.End})
+		for _, gap := range scope.Whole() {
+			f.Unreachable = append(f.Unreachable, unreachable(gap))
 		}
 	}
 	return f

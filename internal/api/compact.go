@@ -10,8 +10,8 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// compactPieceBytes is where a piece of a compact answer ends. A refresh is one piece.
-const compactPieceBytes = 256 << 10
+// compactChunkBytes is where a chunk of a compact answer ends. A refresh is one chunk.
+const compactChunkBytes = 256 << 10
 
 // parseCompact completes a request that will be answered in a format.
 func (in *chartJSON) parseCompact(req *chart.Request, format string) error {
@@ -47,7 +47,7 @@ type compactSource struct {
 	answer  *chart.Answer
 }
 
-// newCompactSource sets the length of an answer that is one piece, which saves a write.
+// newCompactSource sets the length of an answer that is one chunk, which saves a write.
 func newCompactSource(h http.Header, in *chartJSON, req *chart.Request, answer *chart.Answer) *compactSource {
 	basis := chart.Basis{
 		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Method: req.Method, Points: req.Points, GapNanos: req.GapNanos,
@@ -65,7 +65,7 @@ func newCompactSource(h http.Header, in *chartJSON, req *chart.Request, answer *
 
 func (s *compactSource) fill(b *bytes.Buffer) *bytes.Buffer {
 	data := b.Bytes()
-	for ; len(s.lines) > 0 && len(data) < compactPieceBytes; s.lines = s.lines[1:] {
+	for ; len(s.lines) > 0 && len(data) < compactChunkBytes; s.lines = s.lines[1:] {
 		data = s.encoder.AppendLine(data, &s.lines[0])
 	}
 	if len(s.lines) == 0 && s.answer.Neighbours {

@@ -32,17 +32,17 @@ func BenchmarkEncodeDashboard(b *testing.B) {
 			b.Run(format+"/"+encoding, func(b *testing.B) {
 				size := 0
 				for b.Loop() {
-					var pieces source = &jsonSource{pieces: chartjson.Split(answer, false), width: 1}
+					var chunks source = &jsonSource{chunks: chartjson.Split(answer, false), width: 1}
 					if format == "arrow" {
-						pieces = newArrowSource(answer, false)
+						chunks = newArrowSource(answer, false)
 					}
 					if pool := encoderPools[encoding]; pool != nil {
 						e := pool.Get().(encoder)
-						pieces = &compressedSource{from: pieces, compressor: &compressor{e, func() { pool.Put(e) }}}
+						chunks = &compressedSource{from: chunks, compressor: &compressor{e, func() { pool.Put(e) }}}
 					}
-					for piece := pieces.next(); piece != nil; piece = pieces.next() {
-						size += piece.Len()
-						recycle(piece)
+					for chunk := chunks.next(); chunk != nil; chunk = chunks.next() {
+						size += chunk.Len()
+						recycle(chunk)
 					}
 				}
 				b.ReportMetric(float64(b.Elapsed())/float64(b.N*200*1500), "ns/point")

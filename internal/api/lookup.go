@@ -18,9 +18,6 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// everySeries is the selector of a look-up that gives none.
-const everySeries = `{__name__!=""}`
-
 func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 	params, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
@@ -40,7 +37,7 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 		return nil, 0, err
 	}
 	if len(scope.Selectors) == 0 {
-		scope.Selectors = []string{everySeries}
+		scope.Selectors = []string{chart.EverySeries}
 	}
 	if limit = defaultListed; params.Has("limit") {
 		if limit, err = strconv.Atoi(params.Get("limit")); err != nil || limit < 1 || limit > maxListed {
@@ -144,8 +141,8 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 	text, _ := json.Marshal(map[string]any{"snapshot": snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit}) // strings always encode
 	w.Header().Set("Content-Type", "application/json")
 	s.send(w, newStreamSource(func(out io.Writer) {
-		for piece := range slices.Chunk(append(text, '\n'), 128<<10) {
-			if _, err := out.Write(piece); err != nil {
+		for chunk := range slices.Chunk(append(text, '\n'), 128<<10) {
+			if _, err := out.Write(chunk); err != nil {
 				return
 			}
 		}

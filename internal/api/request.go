@@ -92,8 +92,6 @@ func decodeStrictly(text []byte, dst any, where string) error {
 // autoGaps asks for the gaps that would show on the chart, and that are outages for their series.
 const autoGaps = "auto"
 
-var fewestPoints = map[chart.Method]int{chart.LTTB: 3, chart.LTTBTime: 4, chart.M4: 1}
-
 func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	scope, err := in.scopeJSON.parse(now)
 	switch {
@@ -105,8 +103,8 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 		return nil, badField("end", "it is missing")
 	}
 	req := &chart.Request{Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints, Neighbours: in.Neighbours}
-	fewest, ok := fewestPoints[req.Method]
-	if !ok {
+	fewest := req.Method.MinPoints()
+	if fewest == 0 {
 		return nil, badField("method", "%.32q is not one of lttb, lttb-time and m4", in.Method)
 	}
 	if in.Points != "" {

@@ -25,29 +25,29 @@ type outbox struct {
 	release   func()
 	file      *os.File
 	sent, end int64         // offsets in file
-	unspooled *bytes.Buffer // a piece that the file had no room for; it follows the file's bytes
+	unspooled *bytes.Buffer // a chunk that the file had no room for; it follows the file's bytes
 	hurry     bool          // the answer is stuck in memory
 }
 
-// send writes the pieces as the body of a 200, and calls release, if not nil, as soon as it can.
-func (s *server) send(w *response, pieces source, release func()) {
-	o := &outbox{server: s, w: w, source: pieces, release: release}
+// send writes the chunks as the body of a 200, and calls release, if not nil, as soon as it can.
+func (s *server) send(w *response, chunks source, release func()) {
+	o := &outbox{server: s, w: w, source: chunks, release: release}
 	defer o.close()
 	timer := time.AfterFunc(time.Hour, o.spool)
 	defer timer.Stop()
 	left := spoolAfter
 	for {
 		timer.Stop()
-		piece, patience := o.next()
-		if piece == nil {
+		chunk, patience := o.next()
+		if chunk == nil {
 			return
 		}
 		start := time.Now()
 		if left > 0 {
 			timer.Reset(left)
 		}
-		_, err := w.write(piece.Bytes(), patience)
-		if recycle(piece); err != nil {
+		_, err := w.write(chunk.Bytes(), patience)
+		if recycle(chunk); err != nil {
 			return
 		}
 		if timer.Stop() {
@@ -58,39 +58,39 @@ func (s *server) send(w *response, pieces source, release func()) {
 	}
 }
 
-// next returns the next piece, and how long the reader may take over it.
-func (o *outbox) next() (piece *bytes.Buffer, patience time.Duration) {
+// next returns the next chunk, and how long the reader may take over it.
+func (o *outbox) next() (chunk *bytes.Buffer, patience time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
 	case o.sent < o.end:
-		piece = buffers.get()
-		n, err := piece.ReadFrom(io.NewSectionReader(o.file, o.sent, min(o.end-o.sent, 128<<10)))
+		chunk = buffers.get()
+		n, err := chunk.ReadFrom(io.NewSectionReader(o.file, o.sent, min(o.end-o.sent, 128<<10)))
 		if o.sent += n; err != nil || n == 0 {
 			o.server.Log.Error("cannot read a spooled answer", "error", err)
 			panic(http.ErrAbortHandler)
 		}
 	case o.unspooled != nil:
-		piece, o.unspooled = o.unspooled, nil
+		chunk, o.unspooled = o.unspooled, nil
 	default:
-		piece = o.encode()
+		chunk = o.encode()
 	}
 	if o.hurry && o.source != nil {
-		return piece, unspooledPatience
+		return chunk, unspooledPatience
 	}
-	return piece, readPatience
+	return chunk, readPatience
 }
 
-// encode returns the source's next piece. After the last it releases the answer.
+// encode returns the source's next chunk. After the last it releases the answer.
 func (o *outbox) encode() *bytes.Buffer {
 	if o.source == nil {
 		return nil
 	}
-	piece := o.source.next()
-	if piece == nil {
+	chunk := o.source.next()
+	if chunk == nil {
 		o.releaseAnswer()
 	}
-	return piece
+	return chunk
 }
 
 func (o *outbox) releaseAnswer() {
@@ -107,21 +107,21 @@ func (o *outbox) releaseAnswer() {
 func (o *outbox) spool() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for piece := o.encode(); piece != nil; piece = o.encode() {
-		if err := o.append(piece.Bytes()); err != nil {
+	for chunk := o.encode(); chunk != nil; chunk = o.encode() {
+		if err := o.append(chunk.Bytes()); err != nil {
 			o.server.Log.Warn("a slowly read answer stays in memory", "error", err)
-			o.unspooled, o.hurry = piece, true
+			o.unspooled, o.hurry = chunk, true
 			o.w.writeWithin(unspooledPatience)
 			return
 		}
-		recycle(piece)
+		recycle(chunk)
 	}
 }
 
 var errSpoolFull = errors.New("the spool is full")
 
-func (o *outbox) append(piece []byte) (err error) {
-	size := int64(len(piece))
+func (o *outbox) append(chunk []byte) (err error) {
+	size := int64(len(chunk))
 	if o.server.spooledBytes.Load()+size > maxSpoolBytes {
 		return errSpoolFull
 	}
@@ -133,7 +133,7 @@ func (o *outbox) append(piece []byte) (err error) {
 			return err
 		}
 	}
-	if _, err := o.file.Write(piece); err != nil {
+	if _, err := o.file.Write(chunk); err != nil {
 		return err
 	}
 	o.end += size

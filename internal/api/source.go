@@ -9,9 +9,9 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
-// source encodes an answer a piece at a time. It writes only to memory, so it cannot fail.
+// source encodes an answer a chunk at a time. It writes only to memory, so it cannot fail.
 type source interface {
-	// next returns the next piece, or nil after the last. The caller gives it back to the pool.
+	// next returns the next chunk, or nil after the last. The caller gives it back to the pool.
 	next() *bytes.Buffer
 	// close ends all use of the answer.
 	close()
@@ -26,32 +26,32 @@ func recycle(b *bytes.Buffer) {
 	}
 }
 
-// jsonSource encodes up to width pieces at once.
+// jsonSource encodes up to width chunks at once.
 type jsonSource struct {
-	pieces  []chartjson.Piece
+	chunks  []chartjson.Chunk
 	width   int
 	started []chan *bytes.Buffer
 }
 
-// encodePiece gives up the core afterwards. An encoder with a quick reader never blocks, so a few dozen large
+// encodeChunk gives up the core afterwards. An encoder with a quick reader never blocks, so a few dozen large
 // answers would each run for 10 ms before every step of every other query.
-func encodePiece(piece chartjson.Piece) *bytes.Buffer {
+func encodeChunk(chunk chartjson.Chunk) *bytes.Buffer {
 	defer runtime.Gosched()
 	b := buffers.get()
-	*b = *bytes.NewBuffer(piece.Append(b.AvailableBuffer()))
+	*b = *bytes.NewBuffer(chunk.Append(b.AvailableBuffer()))
 	return b
 }
 
 func (s *jsonSource) next() *bytes.Buffer {
-	if len(s.started) == 0 && len(s.pieces) > 0 && (s.width == 1 || len(s.pieces) == 1) {
-		piece := s.pieces[0]
-		s.pieces = s.pieces[1:]
-		return encodePiece(piece)
+	if len(s.started) == 0 && len(s.chunks) > 0 && (s.width == 1 || len(s.chunks) == 1) {
+		chunk := s.chunks[0]
+		s.chunks = s.chunks[1:]
+		return encodeChunk(chunk)
 	}
-	for ; len(s.pieces) > 0 && len(s.started) < s.width; s.pieces = s.pieces[1:] {
-		piece, done := s.pieces[0], make(chan *bytes.Buffer, 1)
+	for ; len(s.chunks) > 0 && len(s.started) < s.width; s.chunks = s.chunks[1:] {
+		chunk, done := s.chunks[0], make(chan *bytes.Buffer, 1)
 		s.started = append(s.started, done)
-		go func() { done <- encodePiece(piece) }()
+		go func() { done <- encodeChunk(chunk) }()
 	}
 	if len(s.started) == 0 {
 		return nil
@@ -126,16 +126,16 @@ func (s *compressedSource) next() *bytes.Buffer {
 			s.started = true
 			s.compressor.Reset(&s.sink)
 		}
-		piece := s.from.next()
-		if piece == nil {
+		chunk := s.from.next()
+		if chunk == nil {
 			must(s.compressor.Close())
 			s.compressor.release()
 			s.compressor = nil
 			return false
 		}
-		_, err := s.compressor.Write(piece.Bytes())
+		_, err := s.compressor.Write(chunk.Bytes())
 		must(err)
-		recycle(piece)
+		recycle(chunk)
 		return true
 	})
 }

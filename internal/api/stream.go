@@ -24,7 +24,7 @@ func (m mounted) Stream(encode func(io.Writer), release func()) {
 	m.server.send(m.response, newStreamSource(encode), release)
 }
 
-// streamSource makes a piece of each write of an encoder, which runs only while a piece is asked for.
+// streamSource makes a chunk of each write of an encoder, which runs only while a chunk is asked for.
 type streamSource struct {
 	pull func() (*bytes.Buffer, bool)
 	stop func()
@@ -37,9 +37,9 @@ func newStreamSource(encode func(io.Writer)) *streamSource {
 }
 
 func (s *streamSource) next() *bytes.Buffer {
-	defer runtime.Gosched() // as encodePiece does
-	piece, _ := s.pull()
-	return piece
+	defer runtime.Gosched() // as encodeChunk does
+	chunk, _ := s.pull()
+	return chunk
 }
 
 func (s *streamSource) close() { s.stop() }
@@ -47,9 +47,9 @@ func (s *streamSource) close() { s.stop() }
 type yielder func(*bytes.Buffer) bool
 
 func (yield yielder) Write(p []byte) (int, error) {
-	piece := buffers.get()
-	piece.Write(p)
-	if !yield(piece) {
+	chunk := buffers.get()
+	chunk.Write(p)
+	if !yield(chunk) {
 		return 0, io.ErrClosedPipe
 	}
 	return len(p), nil

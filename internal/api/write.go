@@ -51,15 +51,15 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 // parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
 // stored, and on a tick hundreds are.
 func (ws *workspace) parseLines(ctx context.Context, in *input, sentBytes int64) error {
-	pieceBytes := 128 << 10
+	chunkBytes := 128 << 10
 	if sentBytes >= 0 && in.gzip == nil {
-		pieceBytes = int(min(int64(pieceBytes), sentBytes+1))
+		chunkBytes = int(min(int64(chunkBytes), sentBytes+1))
 	}
-	buffer := recycled.Get(max(pieceBytes, 32<<10))[:0]
+	buffer := recycled.Get(max(chunkBytes, 32<<10))[:0]
 	defer func() { recycled.Put(buffer) }()
 	for ended := false; ; {
-		// The piece grows with a long line, so that the line is not scanned again and again.
-		size := len(buffer) + max(pieceBytes, len(buffer))
+		// The chunk grows with a long line, so that the line is not scanned again and again.
+		size := len(buffer) + max(chunkBytes, len(buffer))
 		if err := in.atLeast(ctx, int64(size)+ws.builder.Bytes()); err != nil || ended {
 			return err
 		}

@@ -123,5 +123,5 @@ func (r *resolution) unanswered() []cluster.Gap {
 			missing.Exact = append(missing.Exact, r.req.Groups[i].Exact...)
 		}
 	}
-	return gapsOf(&missing)
+	return missing.Whole()
 }

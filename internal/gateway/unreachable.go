@@ -4,14 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
 )
-
-// everySeries stands for the selector of a scope that has none.
-const everySeries = `{__name__=~".+"}`
 
 // unavailable returns the error for some unreachable ranges, which it sorts and joins.
 func unavailable(message string, gaps []cluster.Gap) error {
@@ -29,22 +25,7 @@ func unavailable(message string, gaps []cluster.Gap) error {
 	return err
 }
 
-func (q *query) wholeScope() []cluster.Gap { return gapsOf(q.scope) }
-
-func gapsOf(scope *chart.Scope) []cluster.Gap {
-	names := slices.Clone(scope.Selectors)
-	for _, s := range scope.Exact {
-		names = append(names, s.String())
-	}
-	if len(names) == 0 {
-		names = []string{everySeries}
-	}
-	gaps := make([]cluster.Gap, len(names))
-	for i, name := range names {
-		gaps[i] = cluster.Gap{Series: name, Start: scope.Start, End: scope.End}
-	}
-	return gaps
-}
+func (q *query) wholeScope() []cluster.Gap { return q.scope.Whole() }
 
 // unanswered names the pieces whose steps did not come back.
 func (s *steps) unanswered(tasks []scatter.Task) (gaps []cluster.Gap) {

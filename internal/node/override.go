@@ -55,7 +55,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		_ = sched.Sleep(ctx, n.cfg.Runtime, electionGrace)
 		groups = n.survey(ctx, t, false)
 	}
-	heirs, hopeless, abandoned := map[cluster.GroupID]cluster.NodeID{}, error(nil), slices.Clone(lost)
+	heirs, noHeirs, abandoned := map[cluster.GroupID]cluster.NodeID{}, error(nil), slices.Clone(lost)
 	for _, g := range groups {
 		if g.worksWithout(lost) {
 			continue
@@ -63,7 +63,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		if heirs[g.id], err = n.chooseHeir(ctx, t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
 			// Its nodes stay members, so that one can come back from a backup.
 			abandoned = slices.DeleteFunc(abandoned, func(id cluster.NodeID) bool { return slices.Contains(g.members, id) })
-			hopeless = errors.Join(hopeless, err)
+			noHeirs = errors.Join(noHeirs, err)
 		} else if err != nil {
 			return nil, err
 		}
@@ -99,8 +99,8 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	if err := n.Control.Cover(ctx, positions); err != nil {
 		return nil, err
 	}
-	if hopeless != nil {
-		return nil, cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", hopeless)
+	if noHeirs != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", noHeirs)
 	}
 	return result, n.Control.Edit(ctx, func(t *cluster.Topology) error {
 		control.Abandon(t, lost)

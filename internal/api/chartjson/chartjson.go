@@ -1,4 +1,4 @@
-// Package chartjson writes answers as JSON. A chart comes in pieces that can be encoded at the same time.
+// Package chartjson writes answers as JSON. A chart comes in chunks that can be encoded at the same time.
 package chartjson
 
 import (
@@ -9,11 +9,11 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// pieceNumbers is about how many numbers a Piece holds. Its text then stays in the CPU's cache.
-const pieceNumbers = 16 << 10
+// chunkNumbers is about how many numbers a Chunk holds. Its text then stays in the CPU's cache.
+const chunkNumbers = 16 << 10
 
-// Piece is a stretch of an answer's text.
-type Piece struct {
+// Chunk is a stretch of an answer's text.
+type Chunk struct {
 	answer   *chart.Answer
 	gaps     bool
 	from, to place
@@ -24,25 +24,25 @@ type place struct{ line, item int }
 
 func items(line *chart.Line) int { return 2*len(line.T) + len(line.Gaps) + 1 }
 
-// Split cuts an answer into pieces, whose texts in order are the whole. If gaps is set, each series lists its gaps.
-func Split(answer *chart.Answer, gaps bool) []Piece {
-	var pieces []Piece
+// Split cuts an answer into chunks, whose texts in order are the whole. If gaps is set, each series lists its gaps.
+func Split(answer *chart.Answer, gaps bool) []Chunk {
+	var chunks []Chunk
 	var from place
-	left := pieceNumbers
+	left := chunkNumbers
 	for i := range answer.Lines {
 		left -= (len(answer.Lines[i].Series.Name) + len(answer.Lines[i].Series.Device) + 64) / 16
 		item := 0
-		for n := items(&answer.Lines[i]); n-item > left; left = pieceNumbers {
+		for n := items(&answer.Lines[i]); n-item > left; left = chunkNumbers {
 			item += max(left, 0)
-			pieces, from = append(pieces, Piece{answer, gaps, from, place{i, item}}), place{i, item}
+			chunks, from = append(chunks, Chunk{answer, gaps, from, place{i, item}}), place{i, item}
 		}
 		left -= items(&answer.Lines[i]) - item
 	}
-	return append(pieces, Piece{answer, gaps, from, place{line: len(answer.Lines)}})
+	return append(chunks, Chunk{answer, gaps, from, place{line: len(answer.Lines)}})
 }
 
-// Append appends the piece's text.
-func (p Piece) Append(dst []byte) []byte {
+// Append appends the chunk's text.
+func (p Chunk) Append(dst []byte) []byte {
 	a := p.answer
 	if p.from == (place{}) {
 		dst = appendHeader(dst, a.Snapshot, a.Start, a.End)
@@ -64,7 +64,7 @@ func (p Piece) Append(dst []byte) []byte {
 }
 
 // appendLine appends items [from, to) of a line, each with the text that precedes it.
-func (p Piece) appendLine(dst []byte, line *chart.Line, from, to int) []byte {
+func (p Chunk) appendLine(dst []byte, line *chart.Line, from, to int) []byte {
 	n := len(line.T)
 	if from == 0 {
 		dst = AppendSeries(append(dst, '{'), line.Series)

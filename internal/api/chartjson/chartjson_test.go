@@ -87,7 +87,7 @@ func FuzzNumbers(f *testing.F) {
 	})
 }
 
-func TestPiecesMakeTheWholeAnswer(t *testing.T) {
+func TestChunksMakeTheWholeAnswer(t *testing.T) {
 	type gap struct {
 		T [2]int64
 		V [2]float64
@@ -105,7 +105,7 @@ func TestPiecesMakeTheWholeAnswer(t *testing.T) {
 		Start, End int64
 		Series     []line
 	}
-	sizes := []int{0, 1, 2, 1500, pieceNumbers/2 - 4, pieceNumbers - 6, 3 * pieceNumbers}
+	sizes := []int{0, 1, 2, 1500, chunkNumbers/2 - 4, chunkNumbers - 6, 3 * chunkNumbers}
 	for seed := range uint64(60) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		answer, want := chart.Answer{Snapshot: "s", Start: -1, End: 2}, body{"s", -1, 2, []line{}}
@@ -123,8 +123,8 @@ func TestPiecesMakeTheWholeAnswer(t *testing.T) {
 			answer.Lines, want.Series = append(answer.Lines, out), append(want.Series, l)
 		}
 		var text []byte
-		for _, piece := range Split(&answer, true) {
-			text = append(text, piece.Append(nil)...)
+		for _, chunk := range Split(&answer, true) {
+			text = append(text, chunk.Append(nil)...)
 		}
 		var got body
 		if err := json.Unmarshal(text, &got); err != nil || !reflect.DeepEqual(got, want) {

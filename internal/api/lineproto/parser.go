@@ -51,7 +51,7 @@ func ParsePrecision(text string) (time.Duration, error) {
 	}
 }
 
-// Parser reads one body, in any number of pieces. Its zero value is ready for Reset, and reuse avoids allocation.
+// Parser reads one body, in any number of chunks. Its zero value is ready for Reset, and reuse avoids allocation.
 type Parser struct {
 	builder     *batch.Builder
 	report      *batch.Report
@@ -59,7 +59,7 @@ type Parser struct {
 
 	line     int  // the number of the line at hand
 	skipping bool // inside a line that was refused as too long
-	last     bool // no data follows the piece at hand
+	last     bool // no data follows the chunk at hand
 
 	devices deviceCache
 	names   nameCache
@@ -79,7 +79,7 @@ type badField struct {
 }
 
 var (
-	errNeedMore     = errors.New("the line goes on in the next piece")
+	errNeedMore     = errors.New("the line goes on in the next chunk")
 	errTooLong      = fmt.Errorf("the line is longer than %d bytes", MaxLineBytes)
 	errNoFields     = errors.New("the line has no fields")
 	errField        = errors.New("a field is not of the form key=value")
@@ -112,12 +112,12 @@ func (p *Parser) Parse(data []byte, last bool) int {
 			}
 			continue
 		}
-		// Judging a line by this window alone makes the result independent of where the pieces are cut.
-		window := rest[:min(len(rest), MaxLineBytes)]
+		// Judging a line by this prefix alone makes the result independent of where the chunks are cut.
+		prefix := rest[:min(len(rest), MaxLineBytes)]
 		p.last = last && len(rest) < MaxLineBytes
-		n, breaks, err := p.parseLine(window)
+		n, breaks, err := p.parseLine(prefix)
 		if err != nil && errors.Is(err, errNeedMore) {
-			if len(window) < MaxLineBytes {
+			if len(prefix) < MaxLineBytes {
 				break
 			}
 			n, breaks, err, p.skipping = 0, 0, errTooLong, true

@@ -12,8 +12,8 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// parse feeds the body in pieces, and returns "line series t v" for each point and then "line reason" for each refusal.
-func parse(body string, opts Options, pieceBytes int) (out []string) {
+// parse feeds the body in chunks, and returns "line series t v" for each point and then "line reason" for each refusal.
+func parse(body string, opts Options, chunkBytes int) (out []string) {
 	var (
 		b      batch.Builder
 		report batch.Report
@@ -22,7 +22,7 @@ func parse(body string, opts Options, pieceBytes int) (out []string) {
 	)
 	p.Reset(&b, &report, opts)
 	for last := false; !last; {
-		n := min(pieceBytes, len(body))
+		n := min(chunkBytes, len(body))
 		held, body, last = append(held, body[:n]...), body[n:], n == 0
 		held = held[p.Parse(held, last):]
 	}
@@ -68,10 +68,10 @@ var cases = []struct{ name, body, want string }{
 
 func TestCases(t *testing.T) {
 	for _, c := range cases {
-		for _, pieceBytes := range []int{1, 7, 1000} {
-			got := strings.Join(parse(c.body, Options{Now: 99}, pieceBytes), "|")
+		for _, chunkBytes := range []int{1, 7, 1000} {
+			got := strings.Join(parse(c.body, Options{Now: 99}, chunkBytes), "|")
 			if got = strings.ReplaceAll(got, `_measurement="m"`, "@"); got != c.want {
-				t.Errorf("%s in pieces of %d:\ngot  %s\nwant %s", c.name, pieceBytes, got, c.want)
+				t.Errorf("%s in chunks of %d:\ngot  %s\nwant %s", c.name, chunkBytes, got, c.want)
 			}
 		}
 	}
@@ -87,21 +87,21 @@ func TestOptionsAndLimits(t *testing.T) {
 		`1 v{_db="x",_measurement="m"} 7200000000000 1`, `6 v{_db="x",_measurement="m"} 5 2`,
 		"2 syntax", "3 bad_series", "4 bad_series", "5 syntax",
 	}
-	for _, pieceBytes := range []int{100_000, len(body)} {
-		if got := parse(body, Options{Database: series.Database{Name: "x"}, Precision: time.Hour, Now: 5}, pieceBytes); !slices.Equal(got, want) {
+	for _, chunkBytes := range []int{100_000, len(body)} {
+		if got := parse(body, Options{Database: series.Database{Name: "x"}, Precision: time.Hour, Now: 5}, chunkBytes); !slices.Equal(got, want) {
 			t.Errorf("got %q", got)
 		}
 	}
 }
 
-func FuzzPiecesDoNotMatter(f *testing.F) {
+func FuzzChunksDoNotMatter(f *testing.F) {
 	for _, c := range cases {
 		f.Add(c.body, uint8(3))
 	}
-	f.Fuzz(func(t *testing.T, body string, pieceBytes uint8) {
-		whole, cut := parse(body, Options{}, len(body)), parse(body, Options{}, 1+int(pieceBytes))
+	f.Fuzz(func(t *testing.T, body string, chunkBytes uint8) {
+		whole, cut := parse(body, Options{}, len(body)), parse(body, Options{}, 1+int(chunkBytes))
 		if !slices.Equal(whole, cut) {
-			t.Fatalf("whole %q, in pieces %q", whole, cut)
+			t.Fatalf("whole %q, in chunks %q", whole, cut)
 		}
 	})
 }

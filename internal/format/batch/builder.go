@@ -19,22 +19,22 @@ type (
 type Builder struct {
 	devices, names dictionary
 	rows           []row
-	pieces         []piece
+	strips         []strip
 	t              []int64
 	v              []float64
 
 	splitter splitter
 }
 
-// row is a run of pieces on one device. It ends where the next row begins.
+// row is a run of strips on one device. It ends where the next row begins.
 type row struct {
 	device     DeviceID
-	firstPiece uint32
+	firstStrip uint32
 	line       int
 }
 
-// piece is a run of points of one series. Its k-th point is k lines after its row's.
-type piece struct {
+// strip is a run of points of one series. Its k-th point is k lines after its row's.
+type strip struct {
 	name       NameID
 	start, end uint32
 }
@@ -43,7 +43,7 @@ type piece struct {
 func (b *Builder) Reset() {
 	b.devices.reset()
 	b.names.reset()
-	b.rows, b.pieces, b.t, b.v = b.rows[:0], b.pieces[:0], b.t[:0], b.v[:0]
+	b.rows, b.strips, b.t, b.v = b.rows[:0], b.strips[:0], b.t[:0], b.v[:0]
 }
 
 // Points returns the number of points added.
@@ -54,8 +54,8 @@ const BytesPerPoint = 32
 
 // Bytes estimates the memory that the Builder and its Parts will need for what was added.
 func (b *Builder) Bytes() int64 {
-	const perPiece, perRow, perText = 24, 24, 48
-	return int64(BytesPerPoint*len(b.t) + perPiece*len(b.pieces) + perRow*len(b.rows) +
+	const perStrip, perRow, perText = 24, 24, 48
+	return int64(BytesPerPoint*len(b.t) + perStrip*len(b.strips) + perRow*len(b.rows) +
 		perText*(b.devices.len()+b.names.len()) + 2*(len(b.devices.text)+len(b.names.text)))
 }
 
@@ -72,24 +72,24 @@ func (b *Builder) Series(device DeviceID, name NameID) series.Series {
 
 // BeginLine sets the device and the line of the points that are added next.
 func (b *Builder) BeginLine(device DeviceID, line int) {
-	b.rows = append(b.rows, row{device, uint32(len(b.pieces)), line})
+	b.rows = append(b.rows, row{device, uint32(len(b.strips)), line})
 }
 
 // Add adds a point to the current line.
 func (b *Builder) Add(name NameID, t int64, v float64) {
 	at := uint32(len(b.t))
-	b.pieces = append(b.pieces, piece{name, at, at + 1})
+	b.strips = append(b.strips, strip{name, at, at + 1})
 	b.t, b.v = append(b.t, t), append(b.v, v)
 }
 
 // AddFields adds a point of each name to the current line, all at one time.
 func (b *Builder) AddFields(names []NameID, t int64, v []float64) {
-	at, pieces, times, values := uint32(len(b.t)), roomFor(b.pieces, len(names)), roomFor(b.t, len(names)), roomFor(b.v, len(names))
+	at, strips, times, values := uint32(len(b.t)), roomFor(b.strips, len(names)), roomFor(b.t, len(names)), roomFor(b.v, len(names))
 	for i, name := range names {
-		pieces, times, values = append(pieces, piece{name, at, at + 1}), append(times, t), append(values, v[i])
+		strips, times, values = append(strips, strip{name, at, at + 1}), append(times, t), append(values, v[i])
 		at++
 	}
-	b.pieces, b.t, b.v = pieces, times, values
+	b.strips, b.t, b.v = strips, times, values
 }
 
 // AddPoints adds points of one series, in any order. The first is on the current line, and the others follow.
@@ -98,7 +98,7 @@ func (b *Builder) AddPoints(name NameID, t []int64, v []float64) {
 		return
 	}
 	at := uint32(len(b.t))
-	b.pieces = append(b.pieces, piece{name, at, at + uint32(len(t))})
+	b.strips = append(b.strips, strip{name, at, at + uint32(len(t))})
 	b.t, b.v = append(roomFor(b.t, len(t)), t...), append(roomFor(b.v, len(t)), v[:len(t)]...)
 }
 
@@ -125,19 +125,19 @@ type Origin struct {
 
 // Origin describes the point that was added after index others.
 func (b *Builder) Origin(index uint32) Origin {
-	p := sort.Search(len(b.pieces), func(i int) bool { return b.pieces[i].end > index })
-	r := sort.Search(len(b.rows), func(i int) bool { return int(b.rows[i].firstPiece) > p }) - 1
+	p := sort.Search(len(b.strips), func(i int) bool { return b.strips[i].end > index })
+	r := sort.Search(len(b.rows), func(i int) bool { return int(b.rows[i].firstStrip) > p }) - 1
 	return Origin{
-		Line:   b.rows[r].line + int(index-b.pieces[p].start),
-		Series: b.Series(b.rows[r].device, b.pieces[p].name),
+		Line:   b.rows[r].line + int(index-b.strips[p].start),
+		Series: b.Series(b.rows[r].device, b.strips[p].name),
 		T:      b.t[index],
 	}
 }
 
-// piecesOf returns the bounds of a row in b.pieces.
-func (b *Builder) piecesOf(r uint32) (from, to uint32) {
+// stripsOf returns the bounds of a row in b.strips.
+func (b *Builder) stripsOf(r uint32) (from, to uint32) {
 	if int(r)+1 < len(b.rows) {
-		return b.rows[r].firstPiece, b.rows[r+1].firstPiece
+		return b.rows[r].firstStrip, b.rows[r+1].firstStrip
 	}
-	return b.rows[r].firstPiece, uint32(len(b.pieces))
+	return b.rows[r].firstStrip, uint32(len(b.strips))
 }

@@ -16,12 +16,12 @@ const none = math.MaxUint32
 const maxNameSlots = 64 << 10
 
 // splitter is the scratch space of Split. It regroups by threading linked lists through the rows and the
-// pieces, which takes linear time and moves no point.
+// strips, which takes linear time and moves no point.
 type splitter struct {
 	encoderOf, deviceEncoder []uint32 // the number of each group's encoder, and of each device's
 	firstRow, nextRow        []uint32 // the rows of each device
-	lastPiece, nextPiece     []uint32 // the pieces of each name, on the device at hand
-	heads                    []uint32 // the first piece of each column of that device
+	lastStrip, nextStrip     []uint32 // the strips of each name, on the device at hand
+	heads                    []uint32 // the first strip of each column of that device
 
 	order []timedIndex // the column at hand
 	t     []int64
@@ -52,7 +52,7 @@ func (b *Builder) Split(groups int) []Part {
 		d := b.rows[r].device
 		s.nextRow[r], s.firstRow[d] = s.firstRow[d], uint32(r)
 	}
-	s.lastPiece, s.nextPiece = filled(s.lastPiece, b.names.len()), filled(s.nextPiece, len(b.pieces))
+	s.lastStrip, s.nextStrip = filled(s.lastStrip, b.names.len()), filled(s.nextStrip, len(b.strips))
 	s.encoderOf, s.deviceEncoder = filled(s.encoderOf, groups), s.deviceEncoder[:0]
 	var parts []Part
 	for d := range uint32(b.devices.len()) {
@@ -88,9 +88,9 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 		}
 		e, device := &encoders[number-first], b.devices.at(uint32(d))
 		for i, head := range b.linkColumns(uint32(d)) {
-			p := b.pieces[head]
+			p := b.strips[head]
 			t, v, scratch := b.t[p.start:p.end], b.v[p.start:p.end], false
-			if len(t) > 1 || s.nextPiece[head] != none {
+			if len(t) > 1 || s.nextStrip[head] != none {
 				t, v, scratch = b.column(head)
 			}
 			if e.column(device, i == 0, p.name, t, v); scratch {
@@ -122,23 +122,23 @@ func (b *Builder) Indexes(part Part) []uint32 {
 	return indexes
 }
 
-// linkColumns chains a device's pieces by name, and returns the first of each chain.
+// linkColumns chains a device's strips by name, and returns the first of each chain.
 func (b *Builder) linkColumns(device uint32) []uint32 {
 	s := &b.splitter
 	heads := s.heads[:0]
 	for r := s.firstRow[device]; r != none; r = s.nextRow[r] {
-		for p, end := b.piecesOf(r); p < end; p++ {
-			last := &s.lastPiece[b.pieces[p].name]
+		for p, end := b.stripsOf(r); p < end; p++ {
+			last := &s.lastStrip[b.strips[p].name]
 			if *last == none {
 				heads = append(heads, p)
 			} else {
-				s.nextPiece[*last] = p
+				s.nextStrip[*last] = p
 			}
 			*last = p
 		}
 	}
 	for _, p := range heads {
-		s.lastPiece[b.pieces[p].name] = none
+		s.lastStrip[b.strips[p].name] = none
 	}
 	s.heads = heads
 	return heads
@@ -148,8 +148,8 @@ func (b *Builder) linkColumns(device uint32) []uint32 {
 func (b *Builder) sortColumn(head uint32) []timedIndex {
 	s := &b.splitter
 	s.order = s.order[:0]
-	for p := head; p != none; p = s.nextPiece[p] {
-		for i := b.pieces[p].start; i < b.pieces[p].end; i++ {
+	for p := head; p != none; p = s.nextStrip[p] {
+		for i := b.strips[p].start; i < b.strips[p].end; i++ {
 			s.order = append(s.order, timedIndex{b.t[i], i})
 		}
 	}
@@ -166,15 +166,15 @@ func (b *Builder) sortColumn(head uint32) []timedIndex {
 // scratch space, the next call overwrites them.
 func (b *Builder) column(head uint32) (t []int64, v []float64, scratch bool) {
 	s := &b.splitter
-	start, end, p := b.pieces[head].start, b.pieces[head].end, s.nextPiece[head]
-	for ; p != none && b.pieces[p].start == end; p = s.nextPiece[p] {
-		end = b.pieces[p].end
+	start, end, p := b.strips[head].start, b.strips[head].end, s.nextStrip[head]
+	for ; p != none && b.strips[p].start == end; p = s.nextStrip[p] {
+		end = b.strips[p].end
 	}
 	t, v, scratch = b.t[start:end], b.v[start:end], p != none
 	if scratch {
 		t, v = append(s.t[:0], t...), append(s.v[:0], v...)
-		for ; p != none; p = s.nextPiece[p] {
-			if at := b.pieces[p]; at.end-at.start == 1 {
+		for ; p != none; p = s.nextStrip[p] {
+			if at := b.strips[p]; at.end-at.start == 1 {
 				t, v = append(t, b.t[at.start]), append(v, b.v[at.start])
 			} else {
 				t, v = append(t, b.t[at.start:at.end]...), append(v, b.v[at.start:at.end]...)

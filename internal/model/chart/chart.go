@@ -3,8 +3,10 @@ package chart
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -49,6 +51,25 @@ type Scope struct {
 	Timeout    time.Duration
 	Reduce     Reduction // of the selectors' matches, in a listing only
 	Client     string    // groups requests for fair queueing
+}
+
+// EverySeries is the selector of a scope that names no series.
+const EverySeries = `{__name__!=""}`
+
+// Whole returns all of the scope, as an error lists it when nothing narrower is known to be unreachable.
+func (s *Scope) Whole() []cluster.Gap {
+	names := slices.Clone(s.Selectors)
+	for _, exact := range s.Exact {
+		names = append(names, exact.String())
+	}
+	if len(names) == 0 {
+		names = []string{EverySeries}
+	}
+	gaps := make([]cluster.Gap, len(names))
+	for i, name := range names {
+		gaps[i] = cluster.Gap{Series: name, Start: s.Start, End: s.End}
+	}
+	return gaps
 }
 
 // Request asks for a chart of each series in a Scope.

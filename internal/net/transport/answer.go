@@ -32,28 +32,28 @@ func (a *answerer) readRequests(ctx context.Context, r *bufio.Reader, limit int)
 	defer cancel()
 	partial := map[uint64]arrival{}
 	for {
-		piece, size, err := readPieceHeader(r, limit)
+		fragment, size, err := readFragmentHeader(r, limit)
 		if err != nil {
 			return err
 		}
-		request := partial[piece.id]
-		delete(partial, piece.id)
+		request := partial[fragment.id]
+		delete(partial, fragment.id)
 		switch {
-		case piece.kind == kindCancel && size == 0:
-			a.end(piece.id)
-			a.out.withdraw(piece.id)
-		case piece.kind == kindRequest:
-			whole, err := request.fill(r, piece, size, func(size int) []byte { return make([]byte, size) })
+		case fragment.kind == kindCancel && size == 0:
+			a.end(fragment.id)
+			a.out.withdraw(fragment.id)
+		case fragment.kind == kindRequest:
+			whole, err := request.fill(r, fragment, size, func(size int) []byte { return make([]byte, size) })
 			if err != nil {
 				return err
 			}
 			if whole {
 				a.start(ctx, request)
 			} else {
-				partial[piece.id] = request
+				partial[fragment.id] = request
 			}
 		default:
-			return fmt.Errorf("a piece of kind %d came in place of a request", piece.kind)
+			return fmt.Errorf("a fragment of kind %d came in place of a request", fragment.kind)
 		}
 	}
 }

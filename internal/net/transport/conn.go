@@ -67,8 +67,8 @@ type burst struct {
 	written int    // of head
 }
 
-// seal turns frames into what the socket carries. It does not block.
-func (c *conn) seal(b burst) (burst, error) {
+// encrypt turns frames into what the socket carries. It does not block.
+func (c *conn) encrypt(b burst) (burst, error) {
 	if c.secure == nil {
 		return b, nil
 	}
@@ -82,7 +82,7 @@ func (c *conn) seal(b burst) (burst, error) {
 	return burst{head: c.spool.swap(nil)}, err
 }
 
-// offer writes as much of a sealed burst's head as the socket takes at once, and reports whether that was
+// offer writes as much of an encrypted burst's head as the socket takes at once, and reports whether that was
 // the whole burst. It leaves errors for finish to find.
 func (c *conn) offer(b *burst) (done bool) {
 	socket, ok := c.socket.(syscall.Conn)
@@ -102,7 +102,7 @@ func (c *conn) offer(b *burst) (done bool) {
 	return done
 }
 
-// finish writes the rest of a sealed burst.
+// finish writes the rest of an encrypted burst.
 func (c *conn) finish(b burst) error {
 	rest := net.Buffers{b.head[b.written:], b.tail}
 	_, err := rest.WriteTo(c.socket)
@@ -111,7 +111,7 @@ func (c *conn) finish(b burst) error {
 }
 
 func (c *conn) write(b burst) error {
-	b, err := c.seal(b)
+	b, err := c.encrypt(b)
 	if err != nil {
 		return err
 	}

@@ -14,27 +14,27 @@ import (
 //	body size u32 | name size u8 | name | body
 //
 // A connection opens with a greeting. After it, a lane carries one frame with no name for each message. Calls
-// travel in pieces, and those of different calls may alternate:
+// travel in fragments, and those of different calls may alternate:
 //
 //	kind u8 | call ID u64 | size of the whole message u32 | a frame with the next bytes of the message
 //
 // A request's frames are named for its method. It gets one reply or refusal, unless it is cancelled.
 const (
-	frameHeaderBytes = 5
-	pieceHeaderBytes = 13
-	maxNameBytes     = 255
-	maxMessageBytes  = 1 << 30
+	frameHeaderBytes    = 5
+	fragmentHeaderBytes = 13
+	maxNameBytes        = 255
+	maxMessageBytes     = 1 << 30
 	// copyBytes is the largest body that is copied behind its header, rather than sent from where it is.
 	copyBytes = 32 << 10
-	// pieceBytes is how much of a large message is sent before the others get a turn.
-	pieceBytes = 256 << 10
+	// fragmentBytes is how much of a large message is sent before the others get a turn.
+	fragmentBytes = 256 << 10
 )
 
 type kind uint8
 
 const (
 	kindRequest kind = iota + 1
-	kindCancel       // has no body, and may follow any piece of its request
+	kindCancel       // has no body, and may follow any fragment of its request
 	kindReply
 	kindRefusal // holds a cluster.Error
 )
@@ -78,7 +78,7 @@ func readFrame(r *bufio.Reader, limit int) (name string, body []byte, err error)
 	return name, body, err
 }
 
-// label is what all pieces of a message have in common.
+// label is what all fragments of a message have in common.
 type label struct {
 	kind   kind
 	id     uint64
@@ -86,16 +86,16 @@ type label struct {
 	total  int
 }
 
-func (l label) headerBytes() int { return pieceHeaderBytes + frameHeaderBytes + len(l.method) }
+func (l label) headerBytes() int { return fragmentHeaderBytes + frameHeaderBytes + len(l.method) }
 
 func (l label) appendHeader(b []byte, size int) []byte {
 	b = binary.LittleEndian.AppendUint64(append(b, byte(l.kind)), l.id)
 	return appendFrameHeader(binary.LittleEndian.AppendUint32(b, uint32(l.total)), l.method, size)
 }
 
-// readPieceHeader leaves the size bytes of the piece to be read.
-func readPieceHeader(r *bufio.Reader, limit int) (l label, size int, err error) {
-	header, err := r.Peek(pieceHeaderBytes)
+// readFragmentHeader leaves the size bytes of the fragment to be read.
+func readFragmentHeader(r *bufio.Reader, limit int) (l label, size int, err error) {
+	header, err := r.Peek(fragmentHeaderBytes)
 	if err != nil {
 		return l, 0, err
 	}
@@ -104,19 +104,19 @@ func readPieceHeader(r *bufio.Reader, limit int) (l label, size int, err error) 
 	if int64(total) > int64(limit) {
 		return l, 0, fmt.Errorf("a message has %d bytes, want at most %d", total, limit)
 	}
-	_, _ = r.Discard(pieceHeaderBytes) // they are buffered
-	l.method, size, err = readFrameHeader(r, min(l.total, pieceBytes))
+	_, _ = r.Discard(fragmentHeaderBytes) // they are buffered
+	l.method, size, err = readFrameHeader(r, min(l.total, fragmentBytes))
 	return l, size, err
 }
 
-// arrival is a message whose pieces are being read.
+// arrival is a message whose fragments are being read.
 type arrival struct {
 	label
 	body []byte
 	got  int
 }
 
-// fill reads a piece straight into the message, whose memory comes from room.
+// fill reads a fragment straight into the message, whose memory comes from room.
 func (a *arrival) fill(r *bufio.Reader, l label, size int, room func(size int) []byte) (whole bool, err error) {
 	if a.body == nil {
 		a.label, a.body = l, room(l.total)

@@ -25,8 +25,8 @@ func FuzzGreeting(f *testing.F) {
 	})
 }
 
-// FuzzPieces gives any bytes to both ends of a link. A message that comes out has exactly the bytes of its pieces.
-func FuzzPieces(f *testing.F) {
+// FuzzFragments gives any bytes to both ends of a link. A message that comes out has exactly the bytes of its fragments.
+func FuzzFragments(f *testing.F) {
 	for _, k := range []kind{kindRequest, kindReply, kindRefusal} {
 		one, two := label{k, 1, "m", 4}, label{k, 2, "m", 1}
 		data := append(one.appendHeader(nil, 2), "ab"...)
@@ -36,15 +36,15 @@ func FuzzPieces(f *testing.F) {
 	f.Fuzz(func(t *testing.T, data []byte) {
 		joined := map[uint64][]byte{}
 		for r := reader(data); ; {
-			piece, size, err := readPieceHeader(r, fuzzLimit)
+			fragment, size, err := readFragmentHeader(r, fuzzLimit)
 			body, short := r.Peek(size)
 			if err != nil || short != nil {
 				break
 			}
-			if !bytes.Contains(data, append(piece.appendHeader(nil, size), body...)) {
-				t.Fatalf("%q has no piece %+v", data, piece)
+			if !bytes.Contains(data, append(fragment.appendHeader(nil, size), body...)) {
+				t.Fatalf("%q has no fragment %+v", data, fragment)
 			}
-			joined[piece.id] = append(joined[piece.id], body...)
+			joined[fragment.id] = append(joined[fragment.id], body...)
 			_, _ = r.Discard(size)
 		}
 

@@ -128,7 +128,7 @@ func (n *Network) connect(ctx context.Context, hungUp func(), l *lane) (func([][
 func (c *conn) writeMessages(messages [][]byte) error {
 	for len(messages) > 0 {
 		count, size := 0, frameHeaderBytes
-		for ; count < len(messages) && len(messages[count]) <= copyBytes && size < pieceBytes; count++ {
+		for ; count < len(messages) && len(messages[count]) <= copyBytes && size < fragmentBytes; count++ {
 			size += frameHeaderBytes + len(messages[count])
 		}
 		b := burst{head: buffers.Get(size)[:0]}
@@ -145,9 +145,9 @@ func (c *conn) writeMessages(messages [][]byte) error {
 			b.head = appendFrameHeader(b.head, "", len(last))
 			c.sent.Add(int64(len(last)))
 		}
-		// TLS copies what it is given, so that is a piece at a time.
+		// TLS copies what it is given, so that is a fragment at a time.
 		for ; len(b.head)+len(last) > 0; b.head = nil {
-			n := min(len(last), pieceBytes)
+			n := min(len(last), fragmentBytes)
 			b.tail, last = last[:n], last[n:]
 			if err := c.write(b); err != nil {
 				return err

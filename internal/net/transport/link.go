@@ -158,19 +158,19 @@ func (l *link) fail(err error) {
 // readReplies runs until the connection fails.
 func (l *link) readReplies(r *bufio.Reader, limit int) error {
 	for {
-		piece, size, err := readPieceHeader(r, limit)
+		fragment, size, err := readFragmentHeader(r, limit)
 		if err != nil {
 			return err
 		}
-		if piece.kind != kindReply && piece.kind != kindRefusal {
-			return fmt.Errorf("a piece of kind %d came in place of a reply", piece.kind)
+		if fragment.kind != kindReply && fragment.kind != kindRefusal {
+			return fmt.Errorf("a fragment of kind %d came in place of a reply", fragment.kind)
 		}
 		l.mu.Lock()
-		c := l.calls[piece.id]
+		c := l.calls[fragment.id]
 		l.mu.Unlock()
 		whole := false
 		if c != nil {
-			whole, err = c.reply.fill(r, piece, size, buffers.Get)
+			whole, err = c.reply.fill(r, fragment, size, buffers.Get)
 		} else { // the caller has left
 			unwanted := buffers.Get(size)
 			_, err = io.ReadFull(r, unwanted)
@@ -179,7 +179,7 @@ func (l *link) readReplies(r *bufio.Reader, limit int) error {
 		if err != nil {
 			return err
 		}
-		if whole && l.forget(piece.id) {
+		if whole && l.forget(fragment.id) {
 			close(c.done)
 		}
 	}

@@ -183,7 +183,7 @@ func TestOnlyAnIdleConnectionIsClosed(t *testing.T) {
 func TestSmallMessagesPassLargeOnes(t *testing.T) {
 	o := newOutbox(&conn{sent: new(atomic.Int64)})
 	o.add(kindReply, 1, "", make([]byte, 5<<20))
-	o.add(kindReply, 2, "", make([]byte, pieceBytes))
+	o.add(kindReply, 2, "", make([]byte, fragmentBytes))
 	o.next(true)
 	o.add(kindReply, 3, "", []byte("pong"))
 	b, finished, _ := o.next(true)

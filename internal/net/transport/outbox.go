@@ -10,7 +10,7 @@ import (
 // outbox lets many calls write to one connection.
 //
 // Whoever finds nobody writing takes the turn, so a quiet connection wakes no other goroutine. A write has
-// the small messages that are waiting and one piece of a large one, and the large ones take turns. A message
+// the small messages that are waiting and one fragment of a large one, and the large ones take turns. A message
 // stays where its owner put it until it is written, and can be withdrawn. So a peer that does not read holds
 // only the memory of calls that still wait for it.
 type outbox struct {
@@ -22,7 +22,7 @@ type outbox struct {
 	writing      bool                     // stays set after a failure
 }
 
-// parcel is a message with pieces left to send.
+// parcel is a message with fragments left to send.
 type parcel struct {
 	label
 	body []byte
@@ -50,7 +50,7 @@ func (o *outbox) post(k kind, id uint64, method string, body []byte) {
 	if !ok {
 		return
 	}
-	b, err := o.conn.seal(b)
+	b, err := o.conn.encrypt(b)
 	switch {
 	case err != nil:
 		o.conn.close()
@@ -100,7 +100,7 @@ func (o *outbox) withdraw(id uint64) (unseen bool) {
 		return false
 	}
 	p := o.remove(e)
-	if unseen = p.sent == 0; unseen { // otherwise a piece may be in the middle of its write
+	if unseen = p.sent == 0; unseen { // otherwise a fragment may be in the middle of its write
 		p.recycle()
 	}
 	return unseen
@@ -143,7 +143,7 @@ func (o *outbox) drain() {
 	}
 }
 
-// next takes the next write, or gives up the turn. If the tail is the last piece of a message, it returns that too.
+// next takes the next write, or gives up the turn. If the tail is the last fragment of a message, it returns that too.
 func (o *outbox) next(withLarge bool) (b burst, finished *parcel, ok bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
@@ -152,7 +152,7 @@ func (o *outbox) next(withLarge bool) (b burst, finished *parcel, ok bool) {
 		return b, nil, false
 	}
 	count, size := 0, 0
-	for e := o.small.Front(); e != nil && size < pieceBytes; e = e.Next() {
+	for e := o.small.Front(); e != nil && size < fragmentBytes; e = e.Next() {
 		count, size = count+1, size+parcelAt(e).headerBytes()+parcelAt(e).total
 	}
 	large := o.large.Front()
@@ -168,7 +168,7 @@ func (o *outbox) next(withLarge bool) (b burst, finished *parcel, ok bool) {
 	}
 	if withLarge {
 		p := parcelAt(large)
-		b.tail = p.body[p.sent:min(p.sent+pieceBytes, p.total)]
+		b.tail = p.body[p.sent:min(p.sent+fragmentBytes, p.total)]
 		b.head = p.appendHeader(b.head, len(b.tail))
 		o.conn.sent.Add(int64(len(b.tail)))
 		if p.sent += len(b.tail); p.sent == p.total {

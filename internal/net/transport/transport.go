@@ -2,7 +2,7 @@
 //
 // All calls from one node to another share a connection, and each lane has one more. Giving up on a call costs
 // a small frame, and never a handshake: a cluster that is short of cores would spend them on those. Large
-// messages go in pieces, so that small ones can pass, and are read straight into their buffers.
+// messages go in fragments, so that small ones can pass, and are read straight into their buffers.
 package transport
 
 import (

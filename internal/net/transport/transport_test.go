@@ -52,7 +52,7 @@ func eachPath(t *testing.T, f func(t *testing.T, from, to *Network)) {
 
 func TestCallCarriesBytes(t *testing.T) {
 	eachPath(t, func(t *testing.T, from, to *Network) {
-		for _, size := range []int{0, 1, 50, copyBytes, copyBytes + 1, pieceBytes, pieceBytes + 1, 5 << 20} {
+		for _, size := range []int{0, 1, 50, copyBytes, copyBytes + 1, fragmentBytes, fragmentBytes + 1, 5 << 20} {
 			request := make([]byte, size)
 			_, _ = rand.NewChaCha8([32]byte{}).Read(request)
 			if reply, err := from.Call(t.Context(), to.Self(), "echo", request); err != nil || !bytes.Equal(reply, request) {

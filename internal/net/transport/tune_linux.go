@@ -18,7 +18,7 @@ func tune(_, _ string, c syscall.RawConn) error {
 		for option, value := range map[int]int{
 			unix.TCP_USER_TIMEOUT:  int(stallTimeout.Milliseconds()),
 			tcpRTOMax:              1000,
-			unix.TCP_NOTSENT_LOWAT: pieceBytes,
+			unix.TCP_NOTSENT_LOWAT: fragmentBytes,
 		} {
 			// Old kernels and some sandboxes lack an option.
 			if err := unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value); !errors.Is(err, unix.ENOPROTOOPT) {

@@ -33,7 +33,7 @@ func (p *Part) AppendGaps(dst []Point, nanos int64, limit int) (all []Point) {
 				all, limit = append(all, Point{t[k-1], v[k-1]}, Point{t[k], v[k]}), limit-1
 			}
 		}
-		i, stride = end-1, min(2*stride, windowLen-1)
+		i, stride = end-1, min(2*stride, decodedLen-1)
 	}
 	return all
 }
@@ -78,7 +78,7 @@ func (p *Part) skipCovered(i int, longest uint64) int {
 func (s span) gapless(level int, longest uint64) int {
 	var before int64
 	for i := s.i; i < s.j; {
-		page, k, _ := piece{span{s.source, i, i + 1}, level}.nodes()
+		page, k, _ := stretch{span{s.source, i, i + 1}, level}.nodes()
 		from, to := page.Covers(k)
 		first, last := page.Span(k)
 		if i > s.i && apart(first, before) > longest {

@@ -130,7 +130,7 @@ func (m *mean) addPoints(times []int64, values []float64) {
 	m.vErr += size * float64(len(times)) * (epsilon / 4)
 }
 
-func (m *mean) addNodes(c piece) {
+func (m *mean) addNodes(c stretch) {
 	page, a, b := c.nodes()
 	t, v := page.Between(a, b)
 	upTo, _ := page.Between(0, b)

@@ -109,16 +109,16 @@ func (p *Part) extremes(i, j int) extremes {
 }
 
 // extremesOf takes a cover. With glimpse it avoids decoding the edges' leaves.
-func extremesOf(pieces []piece, glimpse bool) extremes {
+func extremesOf(stretches []stretch, glimpse bool) extremes {
 	e := noExtremes()
-	for _, c := range pieces {
+	for _, c := range stretches {
 		if c.level > 0 {
 			page, a, b := c.nodes()
 			i, j := page.Start(a), page.Start(b)
 			e.add(page.T[i:j], page.V[i:j])
 		}
 	}
-	for _, c := range pieces {
+	for _, c := range stretches {
 		if c.level == 0 && (!glimpse || !c.tall || !e.addEndsOnly(c.span)) {
 			e.add(c.points(c.i, c.j))
 		}
@@ -129,7 +129,7 @@ func extremesOf(pieces []piece, glimpse bool) extremes {
 // addEndsOnly adds the first and last of some points in a leaf, if the leaf's candidates, which include its
 // lowest and highest, show that the others do not matter.
 func (e *extremes) addEndsOnly(s span) bool {
-	page, k, _ := piece{s, 1}.nodes()
+	page, k, _ := stretch{s, 1}.nodes()
 	a, b := page.Start(k), page.Start(k+1)
 	for _, v := range page.V[a:b] {
 		if v <= e.low.V || v >= e.high.V {

@@ -37,10 +37,10 @@ type Part struct {
 	lastGroup int
 	splits    splitter
 	spans     []span
-	pieces    []piece
+	stretches []stretch
 	ranks     []int
 	others    manifest.Holes
-	window    window
+	decoded   decoded
 	spare     columns // for merging
 	search    search
 	sifting   sifting
@@ -85,7 +85,7 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 	p.sources, p.groups, p.n, p.err, p.lastGroup = p.sources[:0], p.groups[:0], 0, nil, 0
 	p.splits.forget()
 	p.sifting.on, p.sifting.aim, p.sifting.timed, p.sifting.misses = false, Aim{}, p.sifting.timed[:0], Misses{}
-	p.search.patience, p.search.setback, p.window.start, p.window.end = 0, 0, 0, 0
+	p.search.patience, p.search.setback, p.decoded.start, p.decoded.end = 0, 0, 0, 0
 	defer p.catch()
 	if p.farthest == nil {
 		p.farthest = new(vector.Farthest)

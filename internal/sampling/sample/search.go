@@ -280,7 +280,7 @@ func (s *search) add(p Point) { s.list.t, s.list.v = append(s.list.t, p.T), appe
 
 // visitNodes measures the candidates of the nodes that c touches, even of those that the bucket's edges
 // cut. A cut node is set aside only if one of the farthest candidates may be outside the bucket.
-func (p *Part) visitNodes(c piece) {
+func (p *Part) visitNodes(c stretch) {
 	s, f := &p.search, p.farthest
 	page, a, b := c.nodes()
 	if page.HasSlack() && s.known == rough { // smooth curves turn on the exact slope
@@ -311,7 +311,7 @@ func (p *Part) visitNodes(c piece) {
 
 // setAsideSlack sets aside the nodes with slack that may reach the floor. The page's candidates [start, end),
 // from node k on, were just measured.
-func (p *Part) setAsideSlack(c piece, page *slice.Page, k, start, end int) {
+func (p *Part) setAsideSlack(c stretch, page *slice.Page, k, start, end int) {
 	s, next := &p.search, 0
 	// The limit errs low, so it passes over only nodes that setAside would.
 	limit := s.floor*(1-8*epsilon) - (s.slop+page.Slack())*(1+8*epsilon)
@@ -329,7 +329,7 @@ func (p *Part) setAsideSlack(c piece, page *slice.Page, k, start, end int) {
 }
 
 // setAside adds node k to the closed ones. The page's candidates were just measured from start on.
-func (p *Part) setAside(c piece, page *slice.Page, k, start int) {
+func (p *Part) setAside(c stretch, page *slice.Page, k, start int) {
 	s := &p.search
 	var top int64
 	for _, d := range vector.Bits(p.farthest.Dist[page.Start(k)-start : page.Start(k+1)-start]) {

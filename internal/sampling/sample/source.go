@@ -160,39 +160,39 @@ func (s span) appendTo(dst columns) columns {
 	return columns{t, v}
 }
 
-// piece is points within one leaf, at level 0, and otherwise within one page of its level.
-type piece struct {
+// stretch is points within one leaf, at level 0, and otherwise within one page of its level.
+type stretch struct {
 	span
 	level int
 }
 
-// nodes returns the piece's page, and the nodes [a, b) in it that the piece touches.
-func (c piece) nodes() (page *slice.Page, a, b int) {
+// nodes returns the stretch's page, and the nodes [a, b) in it that the stretch touches.
+func (c stretch) nodes() (page *slice.Page, a, b int) {
 	index, a, b := c.place()
 	page, err := c.open().Page(c.level, index)
 	must(err)
 	return page, a, b
 }
 
-func (c piece) place() (page, a, b int) {
+func (c stretch) place() (page, a, b int) {
 	bits := uint(slice.NodeBits(c.level)) % 64
 	first, last := uint(c.i)>>bits, uint(c.j-1)>>bits
 	return int(first / slice.PageLen), int(first % slice.PageLen), int(last%slice.PageLen) + 1
 }
 
-// head returns the first piece of s at a level.
-func (s span) head(level int) piece {
+// head returns the first stretch of s at a level.
+func (s span) head(level int) stretch {
 	if level == 0 {
-		return piece{span{s.source, s.i, s.chunkEnd(s.i, s.j)}, 0}
+		return stretch{span{s.source, s.i, s.chunkEnd(s.i, s.j)}, 0}
 	}
-	return piece{span{s.source, s.i, min(s.j, s.i|(1<<slice.NodeBits(level+1)-1)+1)}, level}
+	return stretch{span{s.source, s.i, min(s.j, s.i|(1<<slice.NodeBits(level+1)-1)+1)}, level}
 }
 
 // cover returns the points [i, j) as whole nodes, as high in the pyramid as is useful, and the points left
-// over at the edges. If rough, those stay part of the pieces of level 1, which then cut their nodes. The
-// next call overwrites the pieces.
-func (p *Part) cover(i, j int, rough bool) []piece {
-	p.pieces = p.pieces[:0]
+// over at the edges. If rough, those stay part of the stretches of level 1, which then cut their nodes. The
+// next call overwrites the stretches.
+func (p *Part) cover(i, j int, rough bool) []stretch {
+	p.stretches = p.stretches[:0]
 	for _, s := range p.spansOf(i, j) {
 		if level := s.levelsFor(s.j - s.i); rough && s.tall {
 			p.addCover(s, max(level, 1), 1)
@@ -200,7 +200,7 @@ func (p *Part) cover(i, j int, rough bool) []piece {
 			p.addCover(s, level, 0)
 		}
 	}
-	return p.pieces
+	return p.stretches
 }
 
 func (p *Part) addCover(s span, level, lowest int) {
@@ -220,7 +220,7 @@ func (p *Part) addCover(s span, level, lowest int) {
 	}
 	for whole.i < whole.j {
 		c := whole.head(level)
-		p.pieces, whole.i = append(p.pieces, c), c.j
+		p.stretches, whole.i = append(p.stretches, c), c.j
 	}
 	if whole.j < s.j {
 		p.addCover(span{s.source, whole.j, s.j}, level-1, lowest)

@@ -30,7 +30,7 @@ func (s *straightener) run(picks []int32, t []int64, v []float64, edges []int, b
 		return 0
 	}
 	if s.v == nil {
-		s.v = make([]float64, windowLen)
+		s.v = make([]float64, decodedLen)
 	}
 	n := ramp.Residuals(s.v, t, v)
 	buckets := 0
@@ -57,7 +57,7 @@ func fitRamp(t []int64, v []float64, n int, anchor Point) (ramp vector.Ramp, bac
 	step := t[1] - t[0]
 	_, top := exact.Split(max(math.Abs(v[0]), math.Abs(v[n-1]), 0x1p-900))
 	scale := math.Float64frombits(uint64(1023+1074+8-top) << 52) // these two become 61 bits at most
-	if anchor.T >= t[0] || step <= 0 || step > math.MaxInt64/windowLen || scale < 1 {
+	if anchor.T >= t[0] || step <= 0 || step > math.MaxInt64/decodedLen || scale < 1 {
 		return ramp, 0, false
 	}
 	origin := int64(v[0] * scale)

@@ -117,9 +117,9 @@ func (p *Part) addExactly(dst *Sum, s span) {
 	} else if s.readLeaves(s.i, s.j) {
 		level = 0
 	}
-	p.pieces = p.pieces[:0]
+	p.stretches = p.stretches[:0]
 	p.addCover(s, level, 0)
-	for _, c := range p.pieces[:min(len(p.pieces), 8)] { // let the cache misses overlap
+	for _, c := range p.stretches[:min(len(p.stretches), 8)] { // let the cache misses overlap
 		switch {
 		case c.level > 0:
 			page, _, _ := c.place()
@@ -128,11 +128,11 @@ func (p *Part) addExactly(dst *Sum, s span) {
 			c.open().Prefetch(0, c.i/slice.LeafLen)
 		}
 	}
-	dst.addPieces(p.pieces)
+	dst.addStretchs(p.stretches)
 }
 
-func (s *Sum) addPieces(pieces []piece) {
-	for _, c := range pieces {
+func (s *Sum) addStretchs(stretches []stretch) {
+	for _, c := range stretches {
 		if c.level == 0 && c.run.Even() {
 			s.addEven(c.points(c.i, c.j))
 			continue

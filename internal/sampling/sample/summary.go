@@ -35,16 +35,16 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int
 		p.prefetch(0, edges[3]-1)
 	}
 	ranks := functions.Has(chart.Min) || functions.Has(chart.Max)
-	var pieces []piece
+	var stretches []stretch
 	if ranks || functions.Adds() {
-		pieces = p.cover(i, j, false)
+		stretches = p.cover(i, j, false)
 	}
 	if functions.Adds() {
 		*total = exact.Total{}
-		addValues(total, pieces)
+		addValues(total, stretches)
 	}
 	if ranks {
-		e := extremesOf(pieces, j-i >= minGlimpsed && !functions.Adds()) // a sum has decoded those leaves
+		e := extremesOf(stretches, j-i >= minGlimpsed && !functions.Adds()) // a sum has decoded those leaves
 		w.Results[chart.Min], w.Results[chart.Max] = chart.Point(e.low), chart.Point(e.high)
 		w.Results[chart.First], w.Results[chart.Last] = chart.Point(e.first), chart.Point(e.last)
 		return total
@@ -58,8 +58,8 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int
 	return total
 }
 
-func addValues(total *exact.Total, pieces []piece) {
-	for _, c := range pieces {
+func addValues(total *exact.Total, stretches []stretch) {
+	for _, c := range stretches {
 		if c.level == 0 {
 			_, v := c.points(c.i, c.j)
 			total.AddAll(v)

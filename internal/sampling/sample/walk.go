@@ -113,7 +113,7 @@ func (p *Part) scan(picks []Point, edges []int, anchor Point) {
 func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, anchor Point) {
 	base := edges[0]
 	walk := vector.Walk{T: t, V: v, Base: base}
-	indexes, fits := p.window.picks, fitsWalk(t, edges, anchor)
+	indexes, fits := p.decoded.picks, fitsWalk(t, edges, anchor)
 	for stuck := false; len(picks) > 0; {
 		n := 0
 		if fits && !stuck {
@@ -121,7 +121,7 @@ func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, an
 			n = walk.Run(indexes)
 		}
 		if stuck = n > 0; !stuck {
-			n = p.window.straight.run(indexes, t, v, edges, base, anchor)
+			n = p.decoded.straight.run(indexes, t, v, edges, base, anchor)
 		}
 		for k, i := range indexes[:n] {
 			picks[k] = Point{t[i], v[i]}

@@ -8,12 +8,12 @@ import (
 const (
 	// maxScan is the largest bucket that is decoded whole. Larger ones are searched in the pyramid.
 	maxScan = 560
-	// windowLen is how many points of small buckets are decoded at a time. They fit the fastest cache.
-	windowLen = 2048
+	// decodedLen is how many points of small buckets are decoded at a time. They fit the fastest cache.
+	decodedLen = 2048
 )
 
-// window holds the Part's points [start, end), decoded.
-type window struct {
+// decoded holds the Part's points [start, end).
+type decoded struct {
 	start, end int
 	timed      bool // whether the times are decoded too
 	points     columns
@@ -22,26 +22,26 @@ type window struct {
 	straight   straightener
 }
 
-// smallBuckets returns how many of the first buckets are small and fit in the window together.
+// smallBuckets returns how many of the first buckets are small and fit in the buffer together.
 func smallBuckets(edges []int) int {
-	n, limit := 1, edges[0]+windowLen
+	n, limit := 1, edges[0]+decodedLen
 	for n < len(edges) && edges[n] <= min(edges[n-1]+maxScan, limit) {
 		n++
 	}
 	return n - 1
 }
 
-// load returns at most windowLen points [i, j), which the next call overwrites. It decodes whole leaves
-// straight into the window, at addresses that suit vector stores, and keeps what the next call may need.
+// load returns at most decodedLen points [i, j), which the next call overwrites. It decodes whole leaves
+// straight into the buffer, at addresses that suit vector stores, and keeps what the next call may need.
 // The times are arbitrary unless timed; without them the points must all be in one run.
 func (p *Part) load(i, j int, timed bool) ([]int64, []float64) {
-	w := &p.window
+	w := &p.decoded
 	if timed && !w.timed {
 		w.end = w.start
 	}
 	if w.picks == nil {
-		const room = windowLen + 2*slice.LeafLen + vector.Lanes
-		w.buffer, w.picks = columns{make([]int64, room), make([]float64, room)}, make([]int32, windowLen)
+		const room = decodedLen + 2*slice.LeafLen + vector.Lanes
+		w.buffer, w.picks = columns{make([]int64, room), make([]float64, room)}, make([]int32, decodedLen)
 	}
 	if i == j {
 		return nil, nil
@@ -79,7 +79,7 @@ func (p *Part) leafAround(i int) (start, end int) {
 }
 
 // counting is the times of evenly spaced points, in steps from the first.
-var counting = func() (all [windowLen]int64) {
+var counting = func() (all [decodedLen]int64) {
 	for i := range all {
 		all[i] = int64(i)
 	}

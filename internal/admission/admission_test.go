@@ -1,0 +1,104 @@
+package admission_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+func simulate(t *testing.T, main func(p *sim.Process)) {
+	t.Helper()
+	w := sim.NewWorld(1)
+	if err := w.Run(func() { main(w.Main()) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func enter(p *sim.Process, l *admission.Limiter, client string, cost admission.Cost) (*admission.Permit, error) {
+	ctx, cancel := p.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	return l.Enter(ctx, admission.Request{Client: client, Cost: cost, Began: p.Now(), Timeout: 5 * time.Second}, nil)
+}
+
+func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
+	for _, long := range []admission.Cost{{Cores: time.Second}, {Cores: time.Millisecond, Disk: time.Second}, {Bytes: 40 << 20}} {
+		simulate(t, func(p *sim.Process) {
+			l := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20})
+			first, _ := enter(p, l, "flood", long)
+			if _, err := enter(p, l, "flood", long); !errors.Is(err, admission.ErrOverloaded) {
+				t.Errorf("%+v: a second one got %v", long, err)
+			}
+			began := p.Now()
+			other, _ := enter(p, l, "other", long)
+			small, _ := enter(p, l, "flood", admission.Cost{Cores: 10 * time.Millisecond, Bytes: 1 << 10})
+			if other == nil || small == nil || p.Now() > began {
+				t.Errorf("%+v: another client or a small request had to wait", long)
+			}
+			for _, permit := range []*admission.Permit{first, other, small} {
+				permit.Release()
+			}
+			if s := l.State(); !s.Idle {
+				t.Errorf("at the end: %+v", s)
+			}
+		})
+	}
+}
+
+func TestOutageIsNoOverload(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, cost := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 20 << 20}
+		for range 3 {
+			permit, err := enter(p, l, "a", cost)
+			if err != nil {
+				t.Errorf("behind requests that wait for a lost node: %v", err)
+			}
+			permit.Stall()
+		}
+		if _, err := enter(p, l, "a", cost); !errors.Is(err, admission.ErrStalled) {
+			t.Errorf("once they hold its memory: %v", err)
+		}
+	})
+}
+
+func TestMemoryFollowsTheHeap(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		spare, behind := int64(-1), false
+		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) { return spare, behind }})
+		large, second, small := a.Lease(func() {}), a.Lease(func() {}), a.Lease(func() {})
+		if !large.TryResize(60<<20) || second.TryResize(20<<20) || !small.TryResize(1<<20) {
+			t.Error("a full heap should take one large request, and small ones beside it")
+		}
+		spare, behind = 1<<30, true
+		if second.TryResize(20 << 20) {
+			t.Error("a large request grew while the collector was behind")
+		}
+		behind = false
+		if !second.TryResize(20 << 20) {
+			t.Error("the room did not come back")
+		}
+	})
+}
+
+func TestGateServesWhoHoldsLeast(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		g, flood := admission.NewGate(p, 2), admission.Flow{Client: "flood"}
+		var order []string
+		for age, client := range []string{"flood", "flood", "flood", "other"} {
+			p.Go(func() {
+				_ = g.Acquire(context.Background(), admission.Flow{Client: client}, time.Duration(age), 1)
+				order = append(order, client)
+			})
+			p.Sleep(time.Millisecond)
+		}
+		g.Release(flood, 1)
+		p.Sleep(time.Millisecond)
+		if !slices.Equal(order, []string{"flood", "flood", "other"}) {
+			t.Errorf("got %v", order)
+		}
+	})
+}
