@@ -32,6 +32,8 @@ type Request struct {
 	Timeout time.Duration
 	// Patient requests are never refused: they have begun to answer, or a fault has held them up.
 	Patient bool
+	// Backlog says that a fault has held it up. The queues that such requests then make for each other move no limit.
+	Backlog bool
 }
 
 // Limiter lets requests into the cluster.
@@ -90,6 +92,7 @@ type class struct {
 	turn    time.Duration // how long a request keeps its place, on average
 
 	refused   string // the client that was refused last
+	repeated  bool   // and the time before
 	refusedAt time.Duration
 	crowdAt   time.Duration // when that last followed another client's refusal
 }
@@ -107,6 +110,7 @@ func (c *class) refuse(client string, now time.Duration) {
 	if now-c.refusedAt < tuning.Calm && c.refused != client {
 		c.crowdAt = now
 	}
+	c.repeated = c.refused == client
 	c.refused, c.refusedAt = client, now
 }
 
@@ -227,7 +231,7 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 		return nil
 	}
 	if !c.floods(r.Client, now) {
-		bystander := inLine <= 0 && len(c.lines) <= 2 && now-c.refusedAt < tuning.Calm // of another client's flood, whose turns say nothing of its own
+		bystander := inLine <= 0 && c.repeated && now-c.refusedAt < tuning.Calm // of another client's flood, whose turns say nothing of its own
 		if bystander || c.light(r.Cost) && l.fits(r.Cost.Bytes) && l.fitsClient(f, r.Cost.Bytes) {
 			return nil
 		}

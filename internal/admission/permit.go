@@ -129,7 +129,7 @@ func (p *Permit) Meets(wait time.Duration) { p.update(func() { p.heed(work{cores
 // heed stops the growth of what is in flight. A flood's first requests take long to end, and the limit cannot wait for that.
 func (p *Permit) heed(waits work) {
 	for r, cost := range p.req.Cost.work() {
-		if limit := &p.l.limits[r]; p.running && cost > 0 && waits[r] > limit.target(cost) {
+		if limit := &p.l.limits[r]; p.running && !p.req.Backlog && cost > 0 && waits[r] > limit.target(cost) {
 			limit.trim(p.congested(r, waits[r]), p.l.rt.Now())
 		}
 	}
@@ -195,7 +195,7 @@ func (p *Permit) settle(finished bool) {
 	for r, cost := range p.req.Cost.work() {
 		limit, inFlight := &l.limits[r], max(p.beside[r], busiest[r])
 		switch {
-		case cost == 0:
+		case cost == 0 || p.req.Backlog:
 		case p.queued[r] > limit.target(cost):
 			rest = max(rest, limit.shrink(p.congested(r, p.queued[r]), now))
 		case finished:

@@ -32,7 +32,8 @@ func (q *query) admit(ctx context.Context) error {
 		return err
 	}
 	if q.gw.rt.Now()-q.began > q.timeout()/tuning.WaitShare/2 {
-		req.Patient, req.Client = true, req.Client+" held up" // so that new queries need not wait for the backlog
+		q.client += " held up" // so that new queries need not wait for the backlog, here or at the workers
+		req.Patient, req.Backlog, req.Client = true, true, q.client
 	}
 	return q.enter(ctx, req)
 }
