@@ -15,7 +15,7 @@ import (
 
 // lineSender renders and sends line protocol requests, one at a time.
 type lineSender struct {
-	target *Target
+	write  func(context.Context, []byte) (client.WriteResult, error)
 	fleet  *fleet.Fleet
 	text   []byte
 	points int
@@ -25,7 +25,9 @@ type lineSender struct {
 var lineWriters = sync.Pool{New: func() any { return new(fleet.LineWriter) }}
 
 func newLineSender(t *Target, f *fleet.Fleet) *lineSender {
-	return &lineSender{target: t, fleet: f}
+	return &lineSender{fleet: f, write: func(ctx context.Context, lines []byte) (client.WriteResult, error) {
+		return t.Write(ctx, lines, client.WriteOptions{})
+	}}
 }
 
 func (s *lineSender) render(r lineRequest) {
@@ -43,7 +45,7 @@ func (s *lineSender) send(ctx context.Context, due time.Time) written {
 	var result client.WriteResult
 	var err error
 	if s.points > 0 {
-		result, err = s.target.Write(ctx, s.text, client.WriteOptions{})
+		result, err = s.write(ctx, s.text)
 	}
 	return written{attempt: attempt{due: due, done: time.Now(), err: err}, points: s.points, replays: result.Replays}
 }

@@ -47,13 +47,15 @@ type poster struct {
 func (w *feedWriter) post(ctx context.Context, t *Target, o *FeedOptions, first time.Time) {
 	device := w.devices.from
 	p := &poster{feedWriter: w, o: o, random: rand.New(rand.NewPCG(uint64(device), 0)), next: o.Start}
+	link := t.newUplink(device)
+	defer link.transport.CloseIdleConnections()
 	defer p.others.Wait()
 	phase := o.Every
 	if p.random.IntN(onTickOneIn) == 0 {
 		phase = min(phase, tickSpread)
 	}
 	offset := p.upTo(phase)
-	sender := newLineSender(t, o.Fleet)
+	sender := &lineSender{fleet: o.Fleet, write: link.write}
 	for due := first.Add(o.Every - offset).Truncate(o.Every).Add(offset); ; due = due.Add(o.Every) {
 		// Those that flush together must not also render together.
 		if !sleepUntil(ctx, due.Add(-o.Every/4-p.upTo(o.Every/2))) {
@@ -79,7 +81,7 @@ func (p *poster) upTo(d time.Duration) time.Duration {
 }
 
 func (p *poster) sendLater(ctx context.Context, sender *lineSender, due time.Time, delivered func()) {
-	later := lineSender{target: sender.target, text: bytes.Clone(sender.text), points: sender.points}
+	later := lineSender{write: sender.write, text: bytes.Clone(sender.text), points: sender.points}
 	due = due.Add(p.o.Every + p.upTo((mostLateness-1)*p.o.Every))
 	p.others.Go(func() {
 		if later.deliver(ctx, p.o, due) {

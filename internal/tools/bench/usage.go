@@ -61,15 +61,9 @@ func (t *Target) usage(ctx context.Context) usage {
 }
 
 func (t *Target) scrape(ctx context.Context, url string) (n nodeUsage) {
-	if !strings.Contains(url, "://") {
-		url = "http://" + url
-	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, strings.TrimRight(url, "/")+"/metrics", nil)
+	req, err := t.newRequest(ctx, http.MethodGet, url, "/metrics", nil)
 	if err != nil {
 		return n
-	}
-	if t.token != "" {
-		req.Header.Set("Authorization", "Bearer "+t.token)
 	}
 	resp, err := t.wire.RoundTrip(req)
 	if err != nil {
