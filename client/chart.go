@@ -165,7 +165,7 @@ func (c *Chart) Release() {
 
 // Chart returns the whole answer or an error, never a part.
 func (c *Client) Chart(ctx context.Context, req *ChartRequest) (*Chart, error) {
-	r, err := c.chart(ctx, req, compact.ContentType)
+	r, err := c.chart(ctx, req, compact.ContentType+", "+arrowio.ContentType+";q=0.5")
 	if err != nil {
 		return nil, err
 	}
@@ -175,7 +175,7 @@ func (c *Client) Chart(ctx context.Context, req *ChartRequest) (*Chart, error) {
 	case req.Discard:
 	case req.JSON:
 		err = json.Unmarshal(r.body.Bytes(), result)
-	case req.Arrow:
+	case r.header.Get("Content-Type") == arrowio.ContentType:
 		err = result.decodeArrow(r.body)
 	default:
 		err = result.decodeCompact(r.body.Bytes())

@@ -299,6 +299,7 @@ func TestChartDecodesArrow(t *testing.T) {
 	other := Series{Name: "wind", Labels: map[string]string{}}
 	n := newFakeNode(t, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("X-Shardline-Rounds", "3")
+		w.Header().Set("Content-Type", arrowio.ContentType)
 		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s", Start: -1, End: 9, Chart: true, Gaps: true})
 		_ = out.WriteLine(&chart.Line{Series: power.canonical(), RawPoints: 7, T: []int64{1, 8}, V: []float64{0.5, 2}, Gaps: []chart.Gap{{BeforeT: 2, AfterT: 8, BeforeV: 1, AfterV: 2}}})
 		_ = out.WriteLine(&chart.Line{Series: other.canonical(), RawPoints: 1, T: []int64{3}, V: []float64{4}})
