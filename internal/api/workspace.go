@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/api/lineproto"
 	reuse "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -8,6 +10,9 @@ import (
 
 // keptWorkspaceBytes is the size of the largest that is kept, since a small request would not account for it.
 const keptWorkspaceBytes = 8 << 20
+
+// keptWorkspaceTime outlasts the pause between the ticks on which many senders flush.
+const keptWorkspaceTime = 12 * time.Second
 
 // workspace is the memory that a write request reuses.
 type workspace struct {
@@ -21,7 +26,7 @@ type workspace struct {
 type workspaces struct{ free *reuse.Pool[*workspace] }
 
 func newWorkspaces(bytes int64) workspaces {
-	return workspaces{reuse.NewPool[*workspace](1, int(bytes))}
+	return workspaces{reuse.NewPool[*workspace](1, int(bytes), keptWorkspaceTime)}
 }
 
 func (p workspaces) get() *workspace {

@@ -4,6 +4,7 @@ package buffers
 
 import (
 	"math/bits"
+	"time"
 	"unsafe"
 )
 
@@ -17,7 +18,9 @@ const (
 // Smallest is the size of the smallest buffer that is reused.
 const Smallest = 1 << smallestBits
 
-var pool = NewPool[[]byte]((largestBits-smallestBits)*steps+1, 64<<20)
+const trimEvery = 2 * time.Second
+
+var pool = NewPool[[]byte]((largestBits-smallestBits)*steps+1, 64<<20, trimEvery)
 
 // Limit sets the most bytes that are kept for reuse.
 func Limit(bytes int) {

@@ -6,16 +6,15 @@ import (
 	"time"
 )
 
-const trimEvery = 2 * time.Second
-
 // Pool keeps values that are costly to make, up to a limit of bytes, in a stack for each class. A sync.Pool keeps a
 // private value for each core and is emptied by the collector, so on a large machine it misses most of the time.
 type Pool[T any] struct {
-	mu       sync.Mutex
-	most     int
-	kept     int
-	stacks   []stack[T]
-	trimming bool // a trim is scheduled
+	mu        sync.Mutex
+	most      int
+	trimEvery time.Duration
+	kept      int
+	stacks    []stack[T]
+	trimming  bool // a trim is scheduled
 }
 
 type stack[T any] struct {
@@ -28,9 +27,10 @@ type sized[T any] struct {
 	bytes int
 }
 
-// NewPool returns an empty Pool of so many classes, which keeps at most so many bytes.
-func NewPool[T any](classes, most int) *Pool[T] {
-	return &Pool[T]{most: most, stacks: make([]stack[T], classes)}
+// NewPool returns an empty Pool of so many classes, which keeps at most so many bytes, and a value that
+// nobody takes for at least trimEvery.
+func NewPool[T any](classes, most int, trimEvery time.Duration) *Pool[T] {
+	return &Pool[T]{most: most, trimEvery: trimEvery, stacks: make([]stack[T], classes)}
 }
 
 // Take returns the value of a class that was kept last, or the zero value.
@@ -56,7 +56,7 @@ func (p *Pool[T]) Keep(class int, value T, bytes int) {
 	s.free, p.kept = append(s.free, sized[T]{value, bytes}), p.kept+bytes
 	if !p.trimming {
 		p.trimming = true
-		time.AfterFunc(trimEvery, p.trim)
+		time.AfterFunc(p.trimEvery, p.trim)
 	}
 }
 
@@ -75,6 +75,6 @@ func (p *Pool[T]) trim() {
 		p.trimming = p.trimming || s.unused > 0
 	}
 	if p.trimming {
-		time.AfterFunc(trimEvery, p.trim)
+		time.AfterFunc(p.trimEvery, p.trim)
 	}
 }
