@@ -38,6 +38,7 @@ func (c *localCmd) Run(ctx context.Context) error {
 	overloads, others := *c, *c
 	others.Dir, others.Fault = filepath.Join(c.Dir, "faults"), c.Faults()
 	overloads.Dir, overloads.From, overloads.Direct = filepath.Join(c.Dir, "overloads"), "", true
+	overloads.Long, overloads.Cold = false, false
 	overloads.Fault = slices.DeleteFunc(overloads.Faults(), func(name string) bool { return !rig.IsOverload(name) })
 	if len(overloads.Fault) == 0 {
 		return others.Run(ctx)
@@ -70,7 +71,15 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 	if err := <-harmed; err != nil {
 		return err
 	}
-	return finish(ctx, l)
+	if err := finish(ctx, l); err != nil || !c.Cold {
+		return err
+	}
+	reads, err := cluster.ColdReads(ctx)
+	fmt.Fprintln(os.Stderr, reads, "reads have missed the page cache since the nodes last started")
+	if err == nil && reads == 0 {
+		return errors.New("the nodes' files were not evicted")
+	}
+	return err
 }
 
 func (c *localCmd) harm(ctx context.Context, cluster *rig.Cluster) error {

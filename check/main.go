@@ -54,7 +54,8 @@ func (c *remoteCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := &load.Client{Record: record, Token: c.Token, TLS: trust}
+	client := &load.Client{Record: record, TLS: trust}
+	client.SetToken(c.Token)
 	for _, url := range c.URL {
 		client.Add(url)
 	}

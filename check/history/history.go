@@ -73,7 +73,14 @@ const (
 	SheetWrite Kind = "sheet-write"
 	SheetRead  Kind = "sheet-read"
 	Delete     Kind = "delete"
+
+	// These are about the long device. Method says what they do.
+	LongChange Kind = "long-change"
+	LongRead   Kind = "long-read"
 )
+
+// Long reports whether requests of this kind are about the long device.
+func (k Kind) Long() bool { return k == LongChange || k == LongRead }
 
 // Question is what a chart or an export asks, but for the snapshot.
 type Question struct {
@@ -141,7 +148,7 @@ type Op struct {
 
 	Sheet     *sheet.Sheet `json:",omitempty"`
 	Edit      *sheet.Op    `json:",omitempty"` // a read has the times of the chart that took its snapshot
-	Disagrees string       `json:",omitempty"` // how the answers about one snapshot of a sheet do
+	Disagrees string       `json:",omitempty"` // how answers about a sheet or the long device are wrong
 
 	Status       int       // zero if no whole answer came
 	Error        string    `json:",omitempty"`

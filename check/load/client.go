@@ -31,11 +31,14 @@ const (
 // Client sends each request once, and records it.
 type Client struct {
 	Record *history.Recorder
-	Token  string
 	TLS    *tls.Config
 	// Earlier is set while the nodes run a release from before deletes, refreshes, aggregates and neighbours.
 	Earlier atomic.Bool
+	// Command runs the shardline program, and Backups is a store for it. With both, the load has long series.
+	Command func(ctx context.Context, args ...string) error
+	Backups string
 
+	bearer  atomic.Value
 	lastOp  atomic.Int64
 	writing sync.RWMutex // read-locked by each write and seal
 	modest  atomic.Bool  // the load is at a fifth of its rate
@@ -50,6 +53,14 @@ type node struct {
 	open    atomic.Int32
 	resting atomic.Int64 // when its last failure has passed
 	retired atomic.Bool
+}
+
+// SetToken sets the token of later requests.
+func (c *Client) SetToken(token string) { c.bearer.Store(token) }
+
+func (c *Client) token() string {
+	token, _ := c.bearer.Load().(string)
+	return token
 }
 
 // Add starts to use a node. Nodes are numbered in the order of these calls.
@@ -142,8 +153,8 @@ func (c *Client) open(ctx context.Context, pool *http.Transport, method, url str
 	if header != nil {
 		request.Header = header
 	}
-	if c.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.Token)
+	if token := c.token(); token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
 	}
 	return pool.RoundTrip(request)
 }

@@ -3,6 +3,7 @@ package load
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -22,6 +23,7 @@ type Load struct {
 	run       string
 	lastBatch atomic.Int64
 	tasks     sync.WaitGroup
+	long      *longDevice // or nil
 
 	mu     sync.Mutex
 	boards []*board
@@ -42,6 +44,12 @@ func Run(ctx context.Context, client *Client, rate int) *Load {
 	l.every(ctx, 800*gap, 1, l.backfill)
 	l.every(ctx, 10*gap, 4, l.ifCurrent(l.editSheet))
 	l.every(ctx, 2*time.Second, 1, l.seal)
+	if client.Command != nil {
+		l.long = l.newLongDevice()
+		l.tasks.Go(func() { l.long.tend(ctx) })
+		l.every(ctx, 500*time.Millisecond, 40, l.long.look)
+		l.every(ctx, 5*time.Second, 2, l.ifCurrent(l.long.follow))
+	}
 	l.tasks.Wait()
 	return l
 }
@@ -117,6 +125,11 @@ func (l *Load) Finish(ctx context.Context) error {
 			if !sleep(ctx, 100*time.Millisecond) {
 				return fmt.Errorf("node %d did not become ready", n.id)
 			}
+		}
+	}
+	for l.long != nil && !l.long.readWhole() {
+		if !sleep(ctx, 200*time.Millisecond) {
+			return errors.New("the long series could not be read")
 		}
 	}
 	for _, s := range l.sheets {

@@ -29,6 +29,8 @@ func (l *Load) look(ctx context.Context, b *board) {
 	n, q := l.client.pick(), b.question()
 	if rand.IntN(10) == 0 {
 		q = b.whole()
+	} else if rand.IntN(10) == 0 && !l.client.Earlier.Load() {
+		q.Arrow, q.Neighbours = false, true
 	}
 	first := l.ask(n, b, &history.Op{Question: q})
 	if first.Code == "unavailable" {
@@ -76,6 +78,7 @@ func (l *Load) probe(n *node, b *board, failed *history.Op) {
 				q.Start = u.End
 			}
 		}
+		q.Neighbours = false // they would be in the parts that were listed
 		if q.Objects = 1 << s; q.Start < q.End {
 			probes.Go(func() { l.ask(n, b, &history.Op{Question: q, At: failed.At, Probes: failed.ID}) })
 		}

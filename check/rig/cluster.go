@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -34,6 +35,8 @@ type Options struct {
 	TLS    bool          `help:"Use a cluster secret, tokens and HTTPS."`
 	Memory int64         `default:"512" help:"Each node's --memory, in MiB."`
 	Tmpfs  bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
+	Long   bool          `help:"Add series that are long enough for tiers, with deletes, expiry and restores. They need a --slice of 24h or more."`
+	Cold   bool          `help:"Keep evicting the nodes' slice files from the page cache. Only for root on Linux."`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
 	From   string `type:"existingfile" xor:"start" help:"An earlier release, which the nodes run until the fault upgrade."`
@@ -45,13 +48,14 @@ type Options struct {
 type Cluster struct {
 	Client *load.Client
 
-	opts    Options
-	binary  string
-	env     []string
-	network network
-	nodes   []*node // by number, removed ones included
-	members []int
-	plant   *load.Plant // made by the first overload
+	opts     Options
+	binary   string
+	settings sync.Mutex // held to change env once the load runs, and by the load to read it
+	env      []string
+	network  network
+	nodes    []*node // by number, removed ones included
+	members  []int
+	plant    *load.Plant // made by the first overload
 }
 
 type node struct {
@@ -61,6 +65,9 @@ type node struct {
 	argv      []string
 	process   *os.Process
 	ended     chan struct{}
+
+	mounted     sync.Mutex // held to evict or unmount
+	evictionErr error
 }
 
 // Start creates a cluster. Even if it fails, the caller must call Stop.
@@ -69,6 +76,9 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 	c.Client.Earlier.Store(opts.From != "")
 	c.binary = cmp.Or(opts.From, opts.Previous, opts.Binary)
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
+	if opts.Long {
+		c.Client.Command, c.Client.Backups = c.loadCommand, "file://"+filepath.Join(opts.Dir, "backups")
+	}
 	if opts.TLS {
 		if err := c.secure(ctx); err != nil {
 			return err
@@ -112,23 +122,12 @@ func (c *Cluster) ports(i int) (int, error) {
 	return c.opts.Port + 3*i, nil
 }
 
-func (c *Cluster) secure(ctx context.Context) error {
-	dir := filepath.Join(c.opts.Dir, "keys")
-	if err := c.command(ctx, "secure", "--out", dir, "--host", "127.0.0.1"); err != nil {
+func (c *Cluster) secure(ctx context.Context) (err error) {
+	if err := c.command(ctx, "secure", "--out", c.keys(), "--host", "127.0.0.1"); err != nil {
 		return err
 	}
-	settings, err := os.ReadFile(filepath.Join(dir, "shardline.env"))
-	if err != nil {
-		return err
-	}
-	for line := range strings.Lines(strings.ReplaceAll(string(settings), `"`, "")) {
-		c.env = append(c.env, strings.TrimSpace(line))
-		if token, ok := strings.CutPrefix(strings.TrimSpace(line), "SHARDLINE_ADMIN_TOKEN="); ok {
-			c.Client.Token = token
-		}
-	}
-	c.Client.TLS, err = load.Trust(filepath.Join(dir, "cert.pem"))
-	return err
+	c.Client.TLS, err = load.Trust(filepath.Join(c.keys(), "cert.pem"))
+	return errors.Join(err, c.readKeys())
 }
 
 func (c *Cluster) create(ctx context.Context) error {
@@ -153,6 +152,15 @@ func (c *Cluster) shardline(ctx context.Context, args ...string) *exec.Cmd {
 
 func (c *Cluster) command(ctx context.Context, args ...string) error {
 	return run(c.shardline(ctx, args...))
+}
+
+// loadCommand is command for the load, which runs beside the faults.
+func (c *Cluster) loadCommand(ctx context.Context, args ...string) error {
+	cmd := exec.CommandContext(ctx, c.opts.Binary, args...)
+	c.settings.Lock()
+	cmd.Env = c.env
+	c.settings.Unlock()
+	return run(cmd)
 }
 
 func run(cmd *exec.Cmd) error {
@@ -206,6 +214,9 @@ func (c *Cluster) start(nodes ...int) error {
 			_ = cmd.Wait() // await reports a node that ends by itself
 			close(ended)
 		}()
+		if c.opts.Cold {
+			go n.keepCold(cmd.Process.Pid, ended)
+		}
 		if err := c.network.attach(i, cmd.Process.Pid, loopback(n.port+2), loopback(n.port+1)); err != nil {
 			return err
 		}

@@ -34,7 +34,11 @@ func (n *node) mount() error {
 	return run(exec.Command("mount", "-o", "loop,noauto_da_alloc,commit=60", n.image(), n.disk))
 }
 
-func (n *node) unmount() error { return run(exec.Command("umount", n.disk)) }
+func (n *node) unmount() error {
+	n.mounted.Lock()
+	defer n.mounted.Unlock()
+	return run(exec.Command("umount", n.disk))
+}
 
 func (n *node) remount() error {
 	if err := n.unmount(); err != nil {

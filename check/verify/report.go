@@ -36,6 +36,7 @@ const (
 	Expiry      Rule = "retention is not as set"
 	Deletes     Rule = "no serial order explains the deletes"
 	Erased      Rule = "answers about deleted points disagree"
+	Long        Rule = "an answer about long series follows from no state that they had"
 	Form        Rule = "an answer is malformed"
 	Unfinished  Rule = "a board could not be read at the end"
 )

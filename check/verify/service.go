@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -81,10 +82,11 @@ func checkUnreachable(r *Report, ops []*history.Op, faults []*history.Fault) {
 		byID[op.ID] = op
 		if op.Code == "unavailable" && (op.Kind == history.Chart || op.Kind == history.Export || op.Kind == history.Aggregate) {
 			r.Checked["lists of unreachable ranges"]++
-			outside := func(u history.Range) bool {
-				return u.Start >= u.End || !op.Neighbours && (u.Start < op.Start || u.End > op.End) || u.S >= 0 && !op.Asks(u.S)
+			named := listsWithin(op, op.Start, op.End)
+			if op.Neighbours { // the search on one side may be what failed
+				named = named || listsWithin(op, math.MinInt64, op.Start) || listsWithin(op, op.End, math.MaxInt64)
 			}
-			if len(op.Unreachable) == 0 || slices.ContainsFunc(op.Unreachable, outside) {
+			if !named {
 				r.fail(Unreachable, "%s, %+v, lists %+v", describe(op), op.Question, op.Unreachable)
 			}
 		}
@@ -99,4 +101,11 @@ func checkUnreachable(r *Report, ops []*history.Op, faults []*history.Fault) {
 			r.fail(Unreachable, "%s lists %+v, but %s also misses %+v", describe(first), first.Unreachable, describe(op), op.Unreachable)
 		}
 	}
+}
+
+// listsWithin reports whether an error lists some ranges, all of series that it was asked for and in [start, end).
+func listsWithin(op *history.Op, start, end int64) bool {
+	return len(op.Unreachable) > 0 && !slices.ContainsFunc(op.Unreachable, func(u history.Range) bool {
+		return u.Start >= u.End || u.Start < start || u.End > end || u.S >= 0 && !op.Asks(u.S)
+	})
 }

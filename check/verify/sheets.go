@@ -12,7 +12,7 @@ import (
 func checkSheets(r *Report, ops []*history.Op) {
 	sheets, edits := map[string]*sheet.Sheet{}, map[string][]sheet.Op{}
 	for _, op := range ops {
-		if op.Disagrees != "" {
+		if op.Sheet != nil && op.Disagrees != "" {
 			r.fail(Erased, "%s: %s", describe(op), op.Disagrees)
 		}
 		if op.Edit == nil {

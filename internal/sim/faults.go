@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -240,13 +241,18 @@ func (f *Fleet) degradeNetwork(*Machine) {
 	n.Loss, n.Repeat, n.Straggler = 0, 0, 0
 }
 
+// Jump is a wall clock that is off by Skew from From until To, which is far ahead while it lasts.
+type Jump struct{ From, To, Skew time.Duration }
+
 func (f *Fleet) jumpClock(m *Machine) {
 	p := m.Process
 	limit := []time.Duration{time.Second, time.Hour, 10 * 365 * 24 * time.Hour}[f.World.Rand.IntN(3)]
 	p.Skew = f.World.Between(-limit, limit)
 	m.MaxSkew = max(m.MaxSkew, p.Skew)
+	jump := &Jump{From: f.World.now, To: math.MaxInt64 / 2, Skew: p.Skew}
+	m.Jumps = append(m.Jumps, jump)
 	f.linger()
-	p.Skew = 0
+	p.Skew, jump.To = 0, f.World.now
 }
 
 func (f *Fleet) loseData(m *Machine, lose func()) {

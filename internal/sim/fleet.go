@@ -45,6 +45,8 @@ type Machine struct {
 	Starts int
 	// MaxSkew is the furthest that its wall clock has been ahead.
 	MaxSkew time.Duration
+	// Jumps are the times at which its wall clock may have been wrong.
+	Jumps []*Jump
 	// These belong to the present process, which is nil while the machine is down.
 	Process *Process
 	Net     *Endpoint

@@ -85,11 +85,30 @@ func (l *ledger) mayExpire(s *slot) bool {
 	return s.t < sim.Epoch.Add(l.World.Now()+slices.Max(skews)-keep).UnixNano()
 }
 
-// mayRecur reports whether the slot can have expired and then been written again. That takes a majority of
-// clocks that go back.
+// mayRecur reports whether the slot can have expired and then been written again. That takes a majority of a
+// group's clocks that are wrong about its expiry, the same way and while one leader asks them.
 func (l *ledger) mayRecur(s *slot) bool {
-	jumps := l.Counts["clock jump"]
-	return l.mayExpire(s) && (jumps > 1 || jumps > 0 && l.oneClock)
+	const asking = time.Second
+	if !l.mayExpire(s) {
+		return false
+	}
+	expiry := time.Unix(0, s.t).Sub(sim.Epoch) + keep
+	var others []*sim.Jump
+	for _, m := range l.Machines {
+		wrong := slices.DeleteFunc(slices.Clone(m.Jumps), func(j *sim.Jump) bool {
+			return expiry < j.From+min(0, j.Skew) || expiry > min(j.To, l.World.Now())+max(0, j.Skew)
+		})
+		for _, a := range wrong {
+			together := func(b *sim.Jump) bool {
+				return a.Skew > 0 == (b.Skew > 0) && a.From <= b.To+asking && b.From <= a.To+asking
+			}
+			if l.oneClock || slices.ContainsFunc(others, together) {
+				return true
+			}
+		}
+		others = append(others, wrong...)
+	}
+	return false
 }
 
 // offer records a point that is about to be sent.

@@ -1,0 +1,72 @@
+package rig
+
+import (
+	"context"
+	"errors"
+	"os"
+	"time"
+)
+
+// keepCold evicts a node's files again and again, until its process ends. The lock keeps that apart from an unmount.
+func (n *node) keepCold(pid int, ended <-chan struct{}) {
+	for {
+		select {
+		case <-ended:
+			return
+		case <-time.After(300 * time.Millisecond):
+			n.mounted.Lock()
+			n.evictionErr = errors.Join(n.evictionErr, n.evict(pid))
+			stop := n.evictionErr != nil
+			if n.mounted.Unlock(); stop {
+				return
+			}
+		}
+	}
+}
+
+// ColdReads returns how many reads have missed the page cache since each node last started.
+func (c *Cluster) ColdReads(ctx context.Context) (total int, err error) {
+	for _, i := range c.members {
+		reads, failed := c.Client.Metric(ctx, i, "shardline_slice_reads_total")
+		c.nodes[i].mounted.Lock()
+		total, err = total+int(reads), errors.Join(err, failed, c.nodes[i].evictionErr)
+		c.nodes[i].mounted.Unlock()
+	}
+	return total, err
+}
+
+// truncateSlices cuts every slice file short under a running node, which may have mapped it.
+func (s *strike) truncateSlices() error {
+	err := s.eachFile(sliceFiles, func(path string) error {
+		info, err := os.Stat(path)
+		if err == nil {
+			err = os.Truncate(path, s.random.Int64N(info.Size()+1))
+		}
+		if errors.Is(err, os.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
+	s.sleep(3 * time.Second)
+	return errors.Join(err, s.stillRunning(), s.down(0, nil))
+}
+
+// loseDisk makes every read and write of a running node fail.
+func (s *strike) loseDisk() error {
+	if err := errors.Join(s.victim().evict(s.victim().process.Pid), s.victim().cutPower()); err != nil {
+		return err
+	}
+	s.hold(outage)
+	err := s.stillRunning()
+	s.kill(s.Nodes...)
+	return errors.Join(err, s.victim().remount(), s.start(s.Nodes...))
+}
+
+func (s *strike) stillRunning() error {
+	select {
+	case <-s.victim().ended:
+		return errors.New("the node has ended; see its log")
+	default:
+		return nil
+	}
+}
