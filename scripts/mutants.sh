@@ -2,6 +2,7 @@
 # Removes one safeguard at a time, to show that the checks notice. No file is changed: Go gets an overlay.
 #
 #   scripts/mutants.sh                                      runs the tests on every mutant
+#   scripts/mutants.sh --list                               names them, and fails if one no longer applies
 #   scripts/mutants.sh NAME                                 on one
 #   scripts/mutants.sh NAME build -o FILE ./cmd/shardline   runs any go command on one
 set -euo pipefail
@@ -17,6 +18,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   sweep-lease backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
+  paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -97,6 +99,22 @@ choose() {
     tests=(./internal/admission -run Gate)
     set -- admission/gate.go 'cmp.Compare(a.held, b.held), ' ''
     ;;
+  paged-*)
+    tests=(./internal/storage/paged)
+    local view=storage/paged/view.go
+    case $1 in
+    paged-need) set -- $view 'err != nil || v.cached(want)' 'err != nil || len(v.pending) > 0' ;;
+    paged-short) set -- storage/paged/file.go '; n < size {' '; n == 0 {' ;;
+    paged-error) set -- $view 'if r.err != nil {' 'if false {' ;;
+    paged-stall) set -- $view 's.pager.stalled() ||' '' ;;
+    paged-await) set -- $view 'return r.overlaps(s)' 'return r.from <= s.from && r.overlaps(s)' ;;
+    paged-turns) set -- $view 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
+    esac
+    ;;
+  slow-clock)
+    tests=(./internal/storage/home)
+    set -- storage/home/expire.go 'before(now.latest))' 'before(now.earliest))'
+    ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')
     set -- replication/control/version.go '.at < fresh {' '.at < fresh && false {'
@@ -176,6 +194,14 @@ mutate() {
   printf '%s%s%s\n' "${source%%"$old"*}" "$new" "${source#*"$old"}" >"$work/mutant.go"
   printf '{"Replace": {"%s": "%s"}}\n' "$PWD/$file" "$work/mutant.go" >"$work/overlay.json"
 }
+
+if [[ ${1-} == --list ]]; then
+  stale=0
+  for name in "${names[@]}"; do
+    (mutate "$name") && echo "$name" || stale=1
+  done
+  exit $stale
+fi
 
 if (($# > 1)); then
   mutate "$1"
