@@ -171,7 +171,7 @@ func (o *Op) Acknowledged() bool {
 
 // Whole reports whether the answer holds every point of the board.
 func (o *Op) Whole() bool {
-	if o.Status != 200 || o.Kind == Lookup || o.Objects != 0 || o.Start != math.MinInt64 || o.End != math.MaxInt64 {
+	if o.Status != 200 || o.Kind == Lookup || o.Kind == Aggregate || o.Objects != 0 || o.Start != math.MinInt64 || o.End != math.MaxInt64 {
 		return false
 	}
 	for _, line := range o.Lines {
