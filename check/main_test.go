@@ -25,18 +25,33 @@ func must(t *testing.T, err error) {
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
+	run := localCmd{Options: rig.Options{Nodes: 4, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 40}
+	run.Fault = []string{
+		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "join",
+	}
+	wantKept(t, run,
+		"deletes", "snapshots put in order with deletes",
+		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
+		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
+		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared",
+		"patched lines compared, lttb-time", "patched lines compared, m4")
+}
+
+func TestPromisesHoldForLongSeries(t *testing.T) {
+	run := localCmd{Options: rig.Options{Nodes: 4, Slice: 24 * time.Hour, Long: true}, Calm: 6 * time.Second, Rate: 5}
+	run.Fault = []string{"tokens", "truncated-slices", "backup"}
+	wantKept(t, run, "long series: writes", "long series: charts, lttb", "long series: charts, lttb-time", "long series: exports")
+}
+
+// wantKept requires that a run breaks no rule, and has some of each kind of evidence.
+func wantKept(t *testing.T, run localCmd, evidence ...string) {
 	if testing.Short() {
 		t.Skip("takes a minute")
 	}
 	dir, err := os.MkdirTemp("", "shardline-history")
 	must(t, err)
-	run := localCmd{
-		Options: rig.Options{Binary: binary, Dir: filepath.Join(dir, "run"), Nodes: 4, Memory: 512, Slice: time.Minute, TLS: true},
-		Rounds:  1, Calm: 500 * time.Millisecond, Seed: 1, Rate: 40,
-	}
-	run.Fault = slices.DeleteFunc([]string{
-		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "join",
-	}, func(name string) bool { return !slices.Contains(run.Faults(), name) })
+	run.Binary, run.Dir, run.Memory, run.TLS, run.Rounds, run.Seed = binary, filepath.Join(dir, "run"), 512, true, 1, 1
+	run.Fault = slices.DeleteFunc(run.Fault, func(name string) bool { return !slices.Contains(run.Faults(), name) })
 	if err := run.record(t.Context()); err != nil {
 		t.Error(err)
 	}
@@ -44,15 +59,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	must(t, err)
 	report := verify.History(h, true)
 	t.Log("\n", report)
-	for _, evidence := range []string{
-		"deletes", "snapshots put in order with deletes",
-		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
-		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
-		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared",
-		"patched lines compared, lttb-time", "patched lines compared, m4",
-	} {
-		if report.Checked[evidence] == 0 {
-			t.Errorf("the run has no %s", evidence)
+	for _, kind := range evidence {
+		if report.Checked[kind] == 0 {
+			t.Errorf("the run has no %s", kind)
 		}
 	}
 	if !report.Passed() || t.Failed() {

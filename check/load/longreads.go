@@ -118,7 +118,7 @@ func (d *longDevice) follow(ctx context.Context) {
 }
 
 func (d *longDevice) aggregate(start, end int64) longRead {
-	every := rand.N[time.Duration](2) * (time.Minute + rand.N(6*time.Hour))
+	every := []time.Duration{0, time.Minute + rand.N(6*time.Hour)}[rand.IntN(2)]
 	return func(ctx context.Context, c *client.Client, op *history.Op) (long.Answer, error) {
 		op.Method, op.Every = "aggregates", int64(every)
 		got, err := c.Aggregate(ctx, &client.AggregateRequest{Scope: d.scope(op, start, end), Every: every, Functions: long.Functions})

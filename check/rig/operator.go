@@ -15,7 +15,11 @@ import (
 )
 
 func (s *strike) setRetention() error {
-	return s.operate(s.ctx, s.spared[0], "admin", "retention", "--keep", "10y", "--match", load.AgingSelector, "--yes")
+	args := []string{"admin", "retention", "--keep", "10y", "--match", load.AgingSelector}
+	if !s.Client.Earlier.Load() {
+		args = append(args, "--yes")
+	}
+	return s.operate(s.ctx, s.spared[0], args...)
 }
 
 // join adds a node. Only requests through that node may fail, until it is ready.
