@@ -16,14 +16,16 @@ func (r *Run) LeafBytesPerPoint() float64 {
 	return float64(r.tier.leavesEnd-r.tier.leaves) / float64(r.n)
 }
 
-// ReadWholeAhead starts reading all of the run but its sieves, unless that costs more than one read beyond the
-// given share of it. It reports whether it did. A part of a run takes two reads or more, one after the other.
+// ReadWholeAhead starts reading all of the run but its sieves, unless what lies beyond the given share of it costs more
+// than the reads that this spares. It reports whether it did. A part of a run takes two or more, one after the other.
 func (r *Run) ReadWholeAhead(share float64) bool {
-	from := r.from
+	from, spared := r.from, ReadBytes
 	if r.HasTier() {
 		from = r.tier.gaps
+	} else if !r.even { // ranks take the pyramid too
+		spared *= 2
 	}
-	if float64(r.table-from)*(1-share) > ReadBytes {
+	if float64(r.table-from)*(1-share) > float64(spared) {
 		return false
 	}
 	if r.file.src != nil {

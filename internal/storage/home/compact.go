@@ -27,7 +27,7 @@ type compactor struct {
 	wasteful  []int64
 	newest    int64
 	finisher  finisher
-	long      longMerge
+	long      longMerges
 	notBefore atomic.Int64 // a time.Duration
 }
 
@@ -45,7 +45,7 @@ type windowWatch struct {
 func (r *replica) compactionDue() bool {
 	c, now := &r.compactor, r.svc.Runtime.Now()
 	windows, versions := r.state.Unsettled()
-	finishing := r.finishingDue() && !c.long.busy()
+	finishing := r.finishingDue()
 	if len(windows) == 0 {
 		c.windows, c.due, c.wasteful = nil, nil, nil
 		return finishing
@@ -105,8 +105,8 @@ func (r *replica) compact(ctx context.Context) error {
 		}
 	}
 	rewritten, err := r.purge(ctx)
-	if merged == 0 && len(r.compactor.wasteful) == 0 && !r.compactor.long.busy() {
-		rewritten, err = r.finishLayer(ctx)
+	if merged == 0 && len(r.compactor.wasteful) == 0 {
+		r.finishLayer(ctx)
 	}
 	if err != nil || merged == 0 && !rewritten {
 		return err

@@ -23,7 +23,7 @@ func (r *replica) finishingDue() bool {
 		f.lookAt, f.aged, f.seen = now+2*r.svc.Tuning.QuietAfter, f.seen, r.state.Stats().Applied
 		f.more = r.state.UnfinishedBytes() > 0
 	}
-	return f.more && int64(now) >= r.svc.finishAt.Load() && r.svc.currentLayout().SliceFormat() > 1
+	return f.more && r.placeForTiers() != nil && (r.svc.isIdle() || int64(now) >= r.svc.finishAt.Load()) && r.svc.currentLayout().SliceFormat() > 1
 }
 
 // takeRewriteTurn returns the function that ends the turn, or nil. A node's groups rewrite one at a time, and then all
@@ -36,25 +36,26 @@ func (s *Service) takeRewriteTurn() (end func()) {
 	return func() { s.finishAt.Store(int64(2*s.Runtime.Now() - began)) }
 }
 
-// finishLayer rewrites one layer, if it is the node's turn.
-func (r *replica) finishLayer(ctx context.Context) (finished bool, err error) {
-	if !r.finishingDue() {
-		return false, nil
+// finishLayer starts to rewrite one layer, if it is the node's turn or there are no dashboards to spare.
+func (r *replica) finishLayer(ctx context.Context) {
+	c, place := &r.compactor, r.placeForTiers()
+	if place == nil || !r.finishingDue() {
+		return
 	}
-	c, end := &r.compactor, r.svc.takeRewriteTurn()
-	if end == nil {
-		return false, nil
-	}
-	defer end()
 	holders := r.svc.currentLayout().Holders
 	merge, points := r.state.PlanFinish(c.finisher.aged, func(window int64) bool {
 		w := c.windows[window]
-		return (w == nil || w.quiet || window == c.newest) && r.svc.Space.Check(holders.Of(r.group, window), space.Tight) == nil
+		return (w == nil || w.quiet || window == c.newest) && c.long.inputsUpTo(window) == 0 &&
+			r.svc.Space.Check(holders.Of(r.group, window), space.Tight) == nil
 	})
 	if c.finisher.more = merge != nil; merge == nil {
-		return false, nil
+		return
 	}
-	merge.Sift = true
-	err = r.merge(ctx, merge, points)
-	return err == nil, err
+	ended := func() {}
+	if !r.svc.isIdle() {
+		ended = r.svc.takeRewriteTurn()
+	}
+	if merge.Sift = true; ended != nil {
+		r.mergeIn(ctx, place, merge, points, ended)
+	}
 }

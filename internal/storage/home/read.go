@@ -24,6 +24,7 @@ func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64,
 	if r == nil {
 		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no replica of group %d", s.Net.Self(), group)
 	}
+	s.noteRead()
 	if need := max(index+1, sel.Layout) - 1; r.state.Stats().Applied < need {
 		if err := s.Host.WaitApplied(ctx, group, need); err != nil {
 			return nil, err
