@@ -3,6 +3,7 @@ package write
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -43,13 +44,15 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 	}
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
-	began, onTick := c.cfg.Runtime.Now(), false
+	began, pace := c.cfg.Runtime.Now(), c.paceOf(parts)
 	defer func() { c.platform.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
-	if c.unhurried(parts) {
-		onTick = c.platform.writes.Add(1) > 1 // a lone sender would wait for nobody
+	if pace == unhurried {
 		defer c.platform.writes.Add(-1)
+		if c.platform.writes.Add(1) == 1 && began >= time.Duration(c.platform.crowdedUntil.Load()) {
+			pace = hurried // a lone sender would wait for nobody
+		}
 	}
-	parcels := c.post(parts, known, onTick)
+	parcels := c.post(parts, known, pace)
 	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

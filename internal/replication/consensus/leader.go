@@ -16,6 +16,7 @@ import (
 const (
 	transferLimit = 300 * time.Millisecond // proposals wait this long for a hand-over at most
 	batchBytes    = 1 << 20                // of proposals, which then wait no longer for the entries before them
+	gatherBytes   = 256 << 10              // of proposals, which then gain nothing by waiting for more
 	readRetry     = 500 * time.Millisecond
 )
 
@@ -24,7 +25,7 @@ type leadership struct {
 	proposals   []*proposal // by index
 	queued      []*proposal // not yet in the log
 	queuedBytes int
-	gathering   *proposal // the first of them, while all can wait for more
+	gatherUntil time.Duration // while all of them can wait for more
 
 	beats    int              // heartbeats still to send before going quiet
 	quiet    time.Duration    // since the last one
@@ -90,22 +91,24 @@ func (r *replica) takesProposals() bool {
 
 func (r *replica) propose(data []byte, wait time.Duration) *proposal {
 	p := &proposal{data: data, done: make(chan struct{})}
-	if wait == 0 {
-		r.gathering = nil
-	} else if len(r.queued) == 0 {
-		r.gathering = p
-		r.host.spawn(func() { r.endGathering(p, wait) })
+	const slack = time.Millisecond // by which two proposals that wait for the same moment may differ
+	switch until := r.host.rt.Now() + wait; {
+	case wait == 0 || r.queuedBytes+len(data) >= gatherBytes:
+		r.gatherUntil = 0
+	case len(r.queued) == 0 || until+slack < r.gatherUntil:
+		r.gatherUntil = until
+		r.host.spawn(func() { r.endGathering(until) })
 	}
 	r.queued, r.queuedBytes = append(r.queued, p), r.queuedBytes+len(data)
 	r.host.Rouse()
 	return p
 }
 
-func (r *replica) endGathering(first *proposal, after time.Duration) {
-	_ = sched.Sleep(r.host.ctx, r.host.rt, after)
+func (r *replica) endGathering(at time.Duration) {
+	_ = sched.Sleep(r.host.ctx, r.host.rt, at-r.host.rt.Now())
 	r.do(func() {
-		if r.gathering == first {
-			r.gathering = nil
+		if r.gatherUntil == at {
+			r.gatherUntil = 0
 		}
 	})
 }
@@ -114,7 +117,7 @@ func (r *replica) endGathering(first *proposal, after time.Duration) {
 // then share their messages and fsyncs, which cost more than their bytes. Raft must have nothing ready.
 func (r *replica) flushProposals() {
 	last := r.store.last().Index
-	if len(r.queued) == 0 || !r.takesProposals() || (last > r.commit || r.gathering != nil) && r.queuedBytes < batchBytes {
+	if len(r.queued) == 0 || !r.takesProposals() || (last > r.commit || r.gatherUntil != 0) && r.queuedBytes < batchBytes {
 		return
 	}
 	entries := make([]*pb.Entry, len(r.queued))

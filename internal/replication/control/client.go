@@ -47,6 +47,7 @@ type Client struct {
 	covers   batcher[[]cluster.Position, cluster.Cut]
 	edits    batcher[func(*cluster.Topology), struct{}]
 
+	clock         sharedClock
 	majorityReads prometheus.Counter
 
 	mu        sync.Mutex
@@ -201,6 +202,9 @@ func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *requ
 
 // hear takes in a reply of the control leader.
 func (c *Client) hear(n *news) error {
+	if n.ClockNanos != 0 {
+		c.clock.hear(time.Duration(n.ClockNanos), c.cfg.Runtime.Now())
+	}
 	if err := c.learnPacked(n.Topology); err != nil {
 		return err
 	}

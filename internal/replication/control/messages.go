@@ -27,6 +27,8 @@ type news struct {
 	Cut      cluster.Cut
 	Topology []byte      // encoded in a snapshot; packed in a reply, or empty if the asker has it
 	Labeled  cluster.Cut // no group gained a label after its index here, up to Cut
+	// ClockNanos is the leader's monotonic clock. It is zero from any other node, and in a snapshot.
+	ClockNanos int64
 }
 
 // testimony is a replica's answer to a read that does without the leader.

@@ -89,17 +89,9 @@ func (z *echo) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 2
 	o = append(o, 0x92)
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.News.Cut.MarshalMsg(o)
+	o, err = z.News.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "News", "Cut")
-		return
-	}
-	o = msgp.AppendBytes(o, z.News.Topology)
-	o, err = z.News.Labeled.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "News", "Labeled")
+		err = msgp.WrapError(err, "News")
 		return
 	}
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Absent)))
@@ -118,68 +110,34 @@ func (z *echo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.News.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "News")
 			return
 		}
-		for zb0002 > 0 {
-			bts, err = z.News.Cut.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "News", "Cut")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
-			if err != nil {
-				err = msgp.WrapError(err, "News", "Topology")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			bts, err = z.News.Labeled.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "News", "Labeled")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
-		}
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Absent")
 			return
 		}
-		if cap(z.Absent) >= int(zb0003) {
-			z.Absent = (z.Absent)[:zb0003]
+		if cap(z.Absent) >= int(zb0002) {
+			z.Absent = (z.Absent)[:zb0002]
 		} else {
-			z.Absent = make([]cluster.NodeID, zb0003)
+			z.Absent = make([]cluster.NodeID, zb0002)
 		}
 		for za0001 := range z.Absent {
 			{
-				var zb0004 uint32
-				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
 				if err != nil {
 					err = msgp.WrapError(err, "Absent", za0001)
 					return
 				}
-				z.Absent[za0001] = cluster.NodeID(zb0004)
+				z.Absent[za0001] = cluster.NodeID(zb0003)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -199,7 +157,7 @@ func (z *echo) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *echo) Msgsize() (s int) {
-	s = 1 + 1 + z.News.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.News.Topology) + z.News.Labeled.Msgsize() + msgp.ArrayHeaderSize + (len(z.Absent) * (msgp.Uint32Size))
+	s = 1 + z.News.Msgsize() + msgp.ArrayHeaderSize + (len(z.Absent) * (msgp.Uint32Size))
 	return
 }
 
@@ -272,8 +230,8 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
@@ -285,6 +243,7 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Labeled")
 		return
 	}
+	o = msgp.AppendInt64(o, z.ClockNanos)
 	return
 }
 
@@ -321,6 +280,14 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.ClockNanos, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ClockNanos")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -335,7 +302,7 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize()
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size
 	return
 }
 
@@ -515,17 +482,9 @@ func (z *testimony) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0001 := range z.Voters {
 		o = msgp.AppendUint32(o, uint32(z.Voters[za0001]))
 	}
-	// array header, size 3
-	o = append(o, 0x93)
-	o, err = z.News.Cut.MarshalMsg(o)
+	o, err = z.News.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "News", "Cut")
-		return
-	}
-	o = msgp.AppendBytes(o, z.News.Topology)
-	o, err = z.News.Labeled.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "News", "Labeled")
+		err = msgp.WrapError(err, "News")
 		return
 	}
 	return
@@ -573,44 +532,10 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0004 uint32
-		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.News.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "News")
 			return
-		}
-		for zb0004 > 0 {
-			bts, err = z.News.Cut.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "News", "Cut")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			z.News.Topology, bts, err = msgp.ReadBytesBytes(bts, z.News.Topology)
-			if err != nil {
-				err = msgp.WrapError(err, "News", "Topology")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			bts, err = z.News.Labeled.UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "News", "Labeled")
-				return
-			}
-			if zb0004--; zb0004 == 0 {
-				break
-			}
-			for ; zb0004 > 0; zb0004-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -629,6 +554,6 @@ func (z *testimony) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *testimony) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + 1 + z.News.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.News.Topology) + z.News.Labeled.Msgsize()
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + z.News.Msgsize()
 	return
 }

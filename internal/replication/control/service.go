@@ -66,7 +66,7 @@ func (s *Service) read(ctx context.Context, req *request) (*news, error) {
 	if _, err := s.reads.do(ctx, struct{}{}); err != nil {
 		return nil, err
 	}
-	return s.state.news(req.Version), nil
+	return s.news(req.Version), nil
 }
 
 func (s *Service) barrier(ctx context.Context, _ []struct{}) (struct{}, error) {
@@ -87,7 +87,7 @@ func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
 	if err != nil && !errors.Is(err, errStaleEdit) {
 		return nil, err
 	}
-	return s.state.news(req.Version), nil
+	return s.news(req.Version), nil
 }
 
 func (s *Service) cover(ctx context.Context, lists [][]cluster.Position) (struct{}, error) {
@@ -129,7 +129,7 @@ func (s *Service) heartbeat(ctx context.Context, h *heartbeat) (*echo, error) {
 	if _, err := s.leading(); err != nil {
 		return nil, err
 	}
-	reply := &echo{News: *s.state.news(h.Version)}
+	reply := &echo{News: *s.news(h.Version)}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	reply.Absent = s.absent

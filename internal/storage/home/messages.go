@@ -44,8 +44,8 @@ type WriteHeader struct {
 	Group  cluster.GroupID
 	ID     state.WriteID
 	Points int
-	// Unhurried says that others are about to come, and that the part may wait a moment to be logged with them.
-	Unhurried bool
+	// TickNanos, if not zero, lets the part wait to be logged with others, on a tick of this period.
+	TickNanos int64
 	Sent      uint64 // see state.Write
 }
 

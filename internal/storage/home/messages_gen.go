@@ -181,7 +181,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt(o, z.Points)
-	o = msgp.AppendBool(o, z.Unhurried)
+	o = msgp.AppendInt64(o, z.TickNanos)
 	o = msgp.AppendUint64(o, z.Sent)
 	return
 }
@@ -223,9 +223,9 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Unhurried, bts, err = msgp.ReadBoolBytes(bts)
+		z.TickNanos, bts, err = msgp.ReadInt64Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Unhurried")
+			err = msgp.WrapError(err, "TickNanos")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -253,7 +253,7 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.BoolSize + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 

@@ -24,8 +24,8 @@ const (
 	bulkWindowPoints = 1024
 	// bulkTries bounds how often files are built in vain because other writes keep landing between their points.
 	bulkTries = 2
-	// gatherTime is about how far apart the parts arrive that left their gateways on one tick.
-	gatherTime = 2 * time.Millisecond
+	// travelTime is how long after a tick nearly all parts have come that left their gateways on it.
+	travelTime = 6 * time.Millisecond
 )
 
 // PointTime is about what it takes of the cluster's cores to store a point.
@@ -138,8 +138,8 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 		return &state.Result{Stale: true}, err
 	}
 	var wait time.Duration
-	if header.Unhurried {
-		wait = gatherTime
+	if header.TickNanos > 0 {
+		wait = r.svc.Control.UntilTick(time.Duration(header.TickNanos), travelTime)
 	}
 	_, result, err := r.proposeWithin(ctx, wait, entry, r.state.Shorten(part, lookups))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
