@@ -29,6 +29,9 @@ func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zs
 func (c *localCmd) Run(ctx context.Context) error {
 	if c.Fault != nil {
 		c.Direct = slices.ContainsFunc(c.Fault, rig.IsOverload)
+		if i := slices.IndexFunc(c.Fault, func(name string) bool { return !slices.Contains(c.Faults(), name) }); i >= 0 {
+			return fmt.Errorf("fault %s is not possible here; these are: %v", c.Fault[i], c.Faults())
+		}
 		return errors.Join(c.record(ctx), (&verifyCmd{History: c.path()}).Run())
 	}
 	// Overloads and cuts need different clusters.

@@ -73,11 +73,15 @@ type rangeFlags struct {
 	End   timeFlag `placeholder:"TIME" help:"The range's end, which it does not include (default: after the last point)."`
 }
 
-type timeFlag struct{ client.Time }
+type timeFlag struct {
+	client.Time
+	blank bool // it was given, with no text
+}
 
 func (t *timeFlag) UnmarshalText(text []byte) error {
 	t.Time = client.Time(text) // the node's clock decides what now is
-	if len(text) == 0 {
+	t.blank = len(text) == 0
+	if t.blank {
 		return nil
 	}
 	_, err := chart.ParseTime(string(text), time.Now())

@@ -31,6 +31,10 @@ Examples:
 }
 
 func (c *deleteCommand) Run(ctx context.Context, parent *adminCommand) error {
+	// An unset variable in a script must not widen the range.
+	if c.Start.blank || c.End.blank {
+		return errors.New("--start or --end is blank: give a time, or leave it out to delete all points on that side")
+	}
 	cluster, err := (&connectFlags{URL: parent.URL, Token: parent.Token, CACert: parent.CACert}).dialChecked(ctx)
 	if err != nil {
 		return explain(err)

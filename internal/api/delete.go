@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -25,8 +26,8 @@ const (
 // deleteJSON is the body of a delete.
 type deleteJSON struct {
 	Series []json.RawMessage `json:"series"`
-	Start  scalar            `json:"start"`
-	End    scalar            `json:"end"`
+	Start  *scalar           `json:"start"`
+	End    *scalar           `json:"end"`
 	DryRun bool              `json:"dry_run"`
 	ID     string            `json:"id"`
 }
@@ -38,7 +39,12 @@ type deletedJSON struct {
 }
 
 func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
-	scope, err := (&scopeJSON{Series: in.Series, Start: in.Start, End: in.End}).parse(now)
+	start, badStart := boundOf("start", in.Start)
+	end, badEnd := boundOf("end", in.End)
+	if err := cmp.Or(badStart, badEnd); err != nil {
+		return nil, err
+	}
+	scope, err := (&scopeJSON{Series: in.Series, Start: start, End: end}).parse(now)
 	if err != nil {
 		return nil, err
 	}
@@ -54,9 +60,20 @@ func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
 	d := &chart.Deletion{Selectors: scope.Selectors, Exact: scope.Exact, Start: scope.Start, End: scope.End, DryRun: in.DryRun, ID: in.ID}
 	digest := xxhash.New()
 	_, _ = fmt.Fprintf(digest, "%q %q %q %q", slices.Sorted(slices.Values(d.Selectors)),
-		slices.SortedFunc(slices.Values(d.Exact), series.Compare), asAsked(in.Start, d.Start), asAsked(in.End, d.End))
+		slices.SortedFunc(slices.Values(d.Exact), series.Compare), asAsked(start, d.Start), asAsked(end, d.End))
 	d.Digest = digest.Sum64()
 	return d, nil
+}
+
+// boundOf returns "" for a time that is left out. A blank one may be an unset variable, so it must not widen the range.
+func boundOf(field string, text *scalar) (scalar, error) {
+	if text == nil {
+		return "", nil
+	}
+	if *text == "" {
+		return "", badField(field, "it is blank. Give a time, or leave it out to delete all points on that side")
+	}
+	return *text, nil
 }
 
 func hasValue(m series.Matcher) bool { return !slices.Equal(m.OneOf, []string{""}) }

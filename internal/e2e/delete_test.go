@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -75,6 +77,13 @@ func TestDeleteAndCorrect(t *testing.T) {
 	s.wantRawPoints("", 111)
 	s.wantText(s.refused("admin", "delete", "power", "--id", "fix", "--yes"), "id: it has been used")
 	s.wantText(s.refused("admin", "delete", `{turbine=""}`, "--yes"), "no name and no value")
+	for _, side := range []string{"start", "end"} {
+		s.wantText(s.refused("admin", "delete", "power", "--"+side, "", "--yes"), "is blank")
+		r := must(http.Post(s.URLs()[0]+"/api/v1/admin/delete", "application/json", strings.NewReader(`{"series":["power"],"`+side+`":""}`)))
+		s.wantText(string(must(io.ReadAll(r.Body))), side+": it is blank")
+		s.check(r.Body.Close())
+	}
+	s.wantRawPoints("", 111)
 
 	b := client.Series{Name: "power", Labels: map[string]string{"_measurement": "m", "turbine": "B"}}
 	if got := must(s.client.Delete(t.Context(), client.Deletion{Series: []client.Series{b}})); got != (client.Deleted{Series: 1, Points: 60}) {

@@ -65,8 +65,16 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			if err := os.CopyFS(dir, os.DirFS(stored)); err != nil {
 				t.Fatal(err)
 			}
+			hasLong := !slices.Contains([]string{"0.1.0", "0.2.0"}, filepath.Base(stored))
+			if hasLong && sieves(dir) == 0 {
+				t.Fatal("the files have no sieves")
+			}
 			s := openSite(t, local.Options{Nodes: 1, Dir: dir})
 			s.wantText(s.shardline("admin", "retention"), "scratch")
+			if hasLong {
+				s.wantLongStored()
+				defer s.wantLongStored()
+			}
 			s.wantStoredCharts()
 			result, err := s.client.WriteBulk(t.Context(), storedSeries())
 			if want := 3*storedPoints + 5000; err != nil || result.Replays != want {
@@ -74,13 +82,10 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			}
 			s.check(s.client.Seal(t.Context()))
 			s.wantStoredCharts()
-			for deadline := time.Now().Add(2 * time.Minute); strings.Contains(s.shardline("status"), "to be rewritten"); {
-				if time.Now().After(deadline) {
-					t.Fatal("the old files were not rewritten")
-				}
+			s.await("end to the rewriting", 2*time.Minute, func() bool {
 				s.wantStoredCharts()
-				time.Sleep(time.Second)
-			}
+				return !strings.Contains(s.shardline("status"), "to be rewritten")
+			})
 			s.wantStoredCharts()
 		})
 	}
@@ -88,11 +93,16 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 
 func (s *site) wantStoredCharts() {
 	s.t.Helper()
-	const end = storedStart + storedPoints*1e9
+	s.wantCharts(`{site="Ørsted"}`, storedSeries(), storedPoints)
+}
+
+func (s *site) wantCharts(selector string, stored []client.Points, seconds int) {
+	s.t.Helper()
+	end := storedStart + int64(seconds)*1e9
 	for _, method := range []client.Method{client.LTTB, client.LTTBTime, client.M4} {
-		for _, count := range []int{4, 12, 300, storedPoints} {
+		for _, count := range []int{4, 12, 60, 300, seconds} {
 			answer, err := s.client.Chart(s.t.Context(), &client.ChartRequest{
-				Scope:  client.Scope{Selectors: []string{`{site="Ørsted"}`}, Start: client.Nanos(storedStart), End: client.Nanos(end)},
+				Scope:  client.Scope{Selectors: []string{selector}, Start: client.Nanos(storedStart), End: client.Nanos(end)},
 				Method: method, Points: count,
 			})
 			s.check(err)
@@ -100,7 +110,7 @@ func (s *site) wantStoredCharts() {
 			for _, line := range answer.Lines {
 				got.add(client.Points{Series: line.Series, T: line.T, V: line.V})
 			}
-			for _, p := range storedSeries() {
+			for _, p := range stored {
 				p.T, p.V = reference.Chart(chart.Method(method), p.T, p.V, storedStart, end, count)
 				want.add(p)
 			}
@@ -110,7 +120,7 @@ func (s *site) wantStoredCharts() {
 }
 
 // TestWriteStoredData makes a directory for testdata/stored, at the path in SHARDLINE_WRITE_STORED. It leaves
-// files, a checkpoint with a head, and log entries after it.
+// files with tiers and holes, a checkpoint with a head and tombstones, and log entries after it.
 func TestWriteStoredData(t *testing.T) {
 	dir := os.Getenv("SHARDLINE_WRITE_STORED")
 	if dir == "" {
@@ -146,27 +156,36 @@ func TestWriteStoredData(t *testing.T) {
 			return n == bulk
 		})
 	}
+	began := time.Now()
 	round(bulk)
 	round(sealed)
+	s.writeLong(func(second int64) bool {
+		return second < longPoints-200 || second >= longPoints-100 && second < longPoints-75
+	})
+	must(s.client.Write(t.Context(), []byte("removed v=1 1"), client.WriteOptions{}))
 	s.check(s.client.Seal(t.Context()))
+	s.shardline("admin", "delete", `{_measurement="removed"}`, "--yes")
 	round(head)
 	round(lateHead)
-	for deadline := time.Now().Add(6 * time.Minute); ; time.Sleep(time.Second) {
+	s.writeLong(func(second int64) bool { return second >= longPoints-200 && second < longPoints-140 })
+	s.await("tiers", time.Minute, func() bool { return sieves(dir) >= 2 })
+	s.deleteLong(0)
+	s.writeLong(func(second int64) bool { return second == longRewritten })
+	s.await("checkpoint", 6*time.Minute, func() bool {
 		names := must(filepath.Glob(dir + "/node-0/log/group-0-*.checkpoint"))
-		if slices.ContainsFunc(names, func(name string) bool { return filepath.Base(name) != "group-0-1.checkpoint" }) {
-			break
-		}
-		if time.Now().After(deadline) {
-			t.Fatal("the group took no checkpoint")
-		}
-	}
+		return slices.ContainsFunc(names, func(name string) bool { return filepath.Base(name) != "group-0-1.checkpoint" })
+	})
+	time.Sleep(time.Until(began.Add(75 * time.Second))) // until the floor has passed the removed series
 	s.shardline("admin", "retention", "--keep", "1y", "--match", "scratch")
 	round(logged)
 	s.check(s.client.Seal(t.Context()))
 	round(last)
 	s.wantStoredCharts()
+	s.writeLong(func(second int64) bool { return second >= longPoints-140 })
+	s.deleteLong(1)
+	s.KillNode(0) // before the files lose their holes
 	s.Stop()
-	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK"} {
+	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK", "node-0/ballast"} {
 		s.check(os.Remove(filepath.Join(dir, name)))
 	}
 }
