@@ -30,7 +30,7 @@ choose() {
   case $1 in
   fsync) set -- replication/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
   cut-wait) set -- gateway/write/client.go 'err = c.cfg.Control.Cover(ctx, positions)' \
-    's.Runtime.Go(func() { _ = s.Control.Cover(context.Background(), positions) })' ;;
+    'c.cfg.Runtime.Go(func() { _ = c.cfg.Control.Cover(context.Background(), positions) })' ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;

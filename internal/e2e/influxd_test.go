@@ -139,12 +139,12 @@ func editorStatement(rng *rand.Rand) string {
 			}
 		} else {
 			// Where the clocks change at the edge of a window of 2 or 3 hours, InfluxDB makes rows that overlap.
-			groups = append(groups, "time("+pick(rng, "20m", "1h", "1h", "6h", "1d", "1d", "1w")+pick(rng, "", "", "", ", 5m", ", -7m")+")")
+			every := pick(rng, "20m", "1h", "1h", "6h", "1d", "1d", "1w")
+			if !strings.Contains(zone, "Berlin") && !strings.Contains(zone, "York") {
+				every = pick(rng, every, every, "90m", "2h", "3h")
+			}
+			groups = append(groups, "time("+every+pick(rng, "", "", "", ", 5m", ", -7m")+")")
 			fill = pick(rng, "", " fill(null)", " fill(none)", " fill(0)", " fill(-1.5)", " fill(previous)", " fill(linear)")
-		}
-		// InfluxDB 1.6 begins a group with the last value of the group before, which is some other turbine's.
-		if fill == " fill(previous)" {
-			groups = groups[len(groups)-1:]
 		}
 	}
 	statement := fmt.Sprintf(`SELECT %s FROM "scada" WHERE %s%s`, strings.Join(columns, ", "), where, during)
@@ -152,6 +152,24 @@ func editorStatement(rng *rand.Rand) string {
 		statement += " GROUP BY " + strings.Join(groups, ", ")
 	}
 	return statement + fill + order + limit + zone
+}
+
+// askByGroup asks InfluxDB for each group alone. With fill(previous), 1.6 begins a group with the last value of the
+// group before, which is some other turbine's.
+func (s *site) askByGroup(server, statement string) ([]influxTable, string) {
+	tables, refusal := s.askInflux(server, statement)
+	for i, table := range tables {
+		where := " WHERE "
+		for tag, value := range table.Tags {
+			where += fmt.Sprintf("%q = '%s' AND ", tag, value)
+		}
+		alone, _ := s.askInflux(server, strings.Replace(statement, " WHERE ", where, 1))
+		if len(alone) != 1 {
+			return nil, fmt.Sprintf("%d tables for the group %v alone", len(alone), table.Tags)
+		}
+		tables[i] = alone[0]
+	}
+	return tables, refusal
 }
 
 // differs returns the first difference beyond rounding, or "".
@@ -204,7 +222,11 @@ func TestStatementsAgreeWithInfluxd(t *testing.T) {
 	for range statements {
 		statement := editorStatement(rng)
 		got, refusal := s.askInflux(ours, statement)
-		want, theirRefusal := s.askInflux(theirs, statement)
+		ask := s.askInflux
+		if strings.Contains(statement, "fill(previous)") {
+			ask = s.askByGroup
+		}
+		want, theirRefusal := ask(theirs, statement)
 		if difference := cmp.Or(refusal, theirRefusal, differs(got, want)); difference != "" {
 			if wrong++; wrong <= 25 {
 				t.Errorf("%s\n\tgave %s", statement, difference)
