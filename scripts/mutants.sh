@@ -18,7 +18,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   sweep-lease backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
-  paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock
+  paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -110,6 +110,10 @@ choose() {
     paged-await) set -- $view 'return r.overlaps(s)' 'return r.from <= s.from && r.overlaps(s)' ;;
     paged-turns) set -- $view 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
     esac
+    ;;
+  leaderless-reminder)
+    tests=(./internal/sim/promises -run 'KnowsNoMember')
+    set -- replication/control/warden.go 's.remindReplica(ctx)' ''
     ;;
   slow-clock)
     tests=(./internal/storage/home)

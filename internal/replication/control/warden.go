@@ -36,10 +36,11 @@ func (s *Service) Run(ctx context.Context) {
 			s.mu.Unlock()
 		}
 		if last = now; err != nil {
+			s.remindReplica(ctx)
 			continue
 		}
 		s.client.Learn(t)
-		s.remindSilentNode(ctx, t, s.noteAbsent(t))
+		s.remindOne(ctx, t, s.noteAbsent(t))
 		next := t.Next()
 		reviewed := s.review(next, term)
 		if !reviewed && t.Version == balanced {
@@ -74,9 +75,18 @@ func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
 	return s.absent
 }
 
-// remindSilentNode sends the topology to one silent member. It may be alive on a disk so old that it knows
+// remindReplica is for a control group that has long had no leader to remind anyone. It may be waiting for
+// the very replica that needs the reminder.
+func (s *Service) remindReplica(ctx context.Context) {
+	t := s.client.Topology()
+	if replicas := t.Control.Members(); !s.client.InContact() && slices.Contains(replicas, s.cfg.Net.Self()) {
+		s.remindOne(ctx, t, slices.DeleteFunc(slices.Clone(replicas), func(n cluster.NodeID) bool { return n == s.cfg.Net.Self() }))
+	}
+}
+
+// remindOne sends the topology to one of some silent members. It may be alive on a disk so old that it knows
 // none of today's nodes.
-func (s *Service) remindSilentNode(ctx context.Context, t *cluster.Topology, silent []cluster.NodeID) {
+func (s *Service) remindOne(ctx context.Context, t *cluster.Topology, silent []cluster.NodeID) {
 	rt := s.cfg.Runtime
 	if len(silent) == 0 {
 		return

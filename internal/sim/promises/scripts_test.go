@@ -34,6 +34,30 @@ func TestNodeThatKnowsNoMemberIsFound(t *testing.T) {
 	})
 }
 
+// The same for the first node to join, while the control group waits for it because another replica has restarted.
+func TestReplicaThatKnowsNoMemberIsFoundWithoutALeader(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			op := operator{rig: r}
+			for _, founder := range r.InService() {
+				op.joining, op.draining = true, founder
+				r.Await(recoveryLimit, op.finish)
+			}
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+
+			first, second := r.Machines[3], r.Machines[4]
+			first.Kill()
+			second.Kill()
+			first.Disk = r.World.NewDisk()
+			first.Start()
+			second.Start()
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
+
 // The survivor had caught up, so the ledger allows no loss.
 func TestOverrideAfterALostMajority(t *testing.T) {
 	sim.Seeds(t, 5, func(seed uint64) sim.Result {
