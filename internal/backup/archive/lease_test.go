@@ -35,7 +35,9 @@ func TestSweepWaitsForALeaseUntilItLapses(t *testing.T) {
 		}
 		p.Sleep(leaseLife + time.Second)
 		require(sweep() == 1, "a sweep left garbage, or took a stranger's file")
-		require(Lost(lease.Renew(ctx)) && Lost(lease.Renew(ctx)), "a backup went on after a sweep")
+		for range 2 {
+			require(Lost(lease.Renew(ctx)), "a backup went on after a sweep")
+		}
 	})
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -21,7 +22,11 @@ func TestAFileWithNoSoundCopyShowsUntilOneReturns(t *testing.T) {
 	check(t, db.Seal(t.Context()))
 	var paths []string
 	eventually(t, func() error {
-		if paths, _ = filepath.Glob(filepath.Join(filepath.Dir(c.Nodes()[0].Dir), "*/slices/*.slice")); len(paths) < 3 {
+		all, _ := filepath.Glob(filepath.Join(filepath.Dir(c.Nodes()[0].Dir), "*/slices/*.slice"))
+		// A seal that lost its leader has left a dead file, from an earlier job.
+		newest := slices.MaxFunc(all, func(a, b string) int { return jobOf(a) - jobOf(b) })
+		paths = slices.DeleteFunc(all, func(path string) bool { return jobOf(path) != jobOf(newest) })
+		if len(paths) < 3 {
 			return errors.New("the third copy is not made")
 		}
 		return nil
@@ -52,4 +57,9 @@ func TestAFileWithNoSoundCopyShowsUntilOneReturns(t *testing.T) {
 	for _, url := range c.URLs() {
 		eventually(t, func() error { return (&admin.Client{URL: url}).Check(t.Context(), "/ready") })
 	}
+}
+
+func jobOf(path string) int {
+	job, _ := strconv.Atoi(strings.Split(filepath.Base(path), "-")[1])
+	return job
 }

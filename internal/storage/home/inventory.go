@@ -24,7 +24,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	}
 	r.jobsMu.Unlock()
 	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, manifest.Listing{Sound: req.Sound, Damaged: req.Damaged})
-	r.lacking.Report(req.Node, reply.Missing, s.Runtime.Now())
+	r.lacking.Report(req.Node, reply.Missing, req.Damaged, s.Runtime.Now())
 	return &reply, nil
 }
 

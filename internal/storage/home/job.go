@@ -39,6 +39,7 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	if entry == nil {
 		return &state.Result{Stale: true}, nil
 	}
+	r.lacking.Built(job, r.svc.Runtime.Now())
 	_, result, err := r.propose(ctx, entry, nil)
 	if err == nil && !result.Stale {
 		r.svc.metrics.jobSeconds.WithLabelValues(kind).Observe((r.svc.Runtime.Now() - began).Seconds())

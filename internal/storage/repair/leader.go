@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -37,21 +38,37 @@ func Misplaced(l *placement.Layout, f state.FileInfo) bool {
 type Lacking struct {
 	mu     sync.Mutex
 	byNode map[cluster.NodeID]lack
+	built  map[uint64]time.Duration // when the latest jobs stored their files
 }
 
+// lastCopyTime is how long a new file's last copy may be on its way. A job ends once enough copies are durable.
+const lastCopyTime = 10 * time.Second
+
 type lack struct {
-	files []cluster.FileRef
-	at    time.Duration
+	files   []cluster.FileRef
+	damaged []cluster.FileID
+	at      time.Duration
+}
+
+// Built notes that a job has stored its files.
+func (l *Lacking) Built(job uint64, now time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.built == nil {
+		l.built = map[uint64]time.Duration{}
+	}
+	maps.DeleteFunc(l.built, func(_ uint64, at time.Duration) bool { return now-at >= lastCopyTime })
+	l.built[job] = now
 }
 
 // Report replaces what a node lacks.
-func (l *Lacking) Report(node cluster.NodeID, files []cluster.FileRef, now time.Duration) {
+func (l *Lacking) Report(node cluster.NodeID, files []cluster.FileRef, damaged []cluster.FileID, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byNode == nil {
 		l.byNode = map[cluster.NodeID]lack{}
 	}
-	l.byNode[node] = lack{files, now}
+	l.byNode[node] = lack{files, damaged, now}
 }
 
 // Files returns the nodes that lack each file. It leaves out old reports, since the holder may have told another leader since.
@@ -64,7 +81,10 @@ func (l *Lacking) Files(now time.Duration) map[cluster.FileID][]cluster.NodeID {
 			continue
 		}
 		for _, ref := range lack.files {
-			nodes[ref.ID] = append(nodes[ref.ID], node)
+			at, isNew := l.built[ref.ID.Job]
+			if !isNew || now-at >= lastCopyTime || slices.Contains(lack.damaged, ref.ID) {
+				nodes[ref.ID] = append(nodes[ref.ID], node)
+			}
 		}
 	}
 	return nodes
