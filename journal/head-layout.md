@@ -53,3 +53,22 @@ all heads of a shape. The value stores are put off to one tight loop, so that th
 
 We did not measure the store loop apart from the rest. Transparent huge pages for the heap, tried because the misses
 looked like TLB misses, gave 0.62 and 0.57 against 0.57 and 0.60 without: nothing, so they are not used.
+
+## Packed fragments
+
+With a clock for each sensor nothing is shared. A point took 24 bytes and a run 52, and a million series needed 26 GiB of `--memory`.
+
+| Option | Verdict |
+|---|---|
+| A log of parts for each device | Not built. Writing is one copy, but a chart of one sensor takes a cache miss for each request in the head |
+| Raw columns, packed once they are long | Not built. The raw tail and its headers would be most of a 1,200-byte head |
+| A bit stream for each series, with state from point to point | Not built. About 3.9 bytes a point by arithmetic, but all three replicas would decode and encode each value |
+| Byte-aligned blocks, packed once by the gateway (chosen) | About 5 bytes a point. Replicas copy the values and encode only the times. The log and each hop shrink too, from 16 bytes a point to 7 |
+
+A head keeps its bytes' room across a seal, so a steady series allocates nothing. The shapes stay, as numbers: series with the same times still share the duplicate check and the order of late points.
+
+The price is that reads decode, where they took slices, and that a late point must walk the fragments. Heads over 2 kB get marks to skip by. One-point fragments are the worst case: `BenchmarkHead` took 74 ns a point
+with 60 fields, on a busier machine than the 48 above, and 112 with one field, against 170. Walking was a seventh of a node under 60-field lines, so heads of one shape now reuse the places of the first one's values.
+
+Runs were objects with a pointer from each series. Now a file has a table of rows, each only as wide as its differences need, and a device lists its files: 243 bytes a series became 172, and 52 a run about 10.
+A seal's entry still lists every run, but applying it touches each device and not each series.

@@ -25,6 +25,20 @@ A group seals every 10 minutes, so a week is 1,008 layers. Merging everything wh
 rewrite each point about 63 times (126 merges of half a week on average). We merge the longest stretch of neighbouring
 layers that is at least three times its largest member: 4.6 rewrites, counted by `TestCompactionBoundsLayersAndRewrites`.
 
+That held only for 1,008 seals. A large group seals every 2 or 3 minutes, and then the rule kept falling back on the smallest pair. We now start from that pair, and take in
+each neighbour that is at most 1.25 times the sum. Rewrites of a point, in a model with layers of nearly equal size:
+
+| Seals in a week | 1,008 | 3,400 | 7,500 |
+|---|---|---|---|
+| Three times the largest | 4.6 | 8.2 | 16.9 |
+| Neighbours up to 1 times the sum | 4.1 | 6.0 | 8.3 |
+| Up to 1.25 times (chosen) | 4.4 | 5.4 | 6.6 |
+| Up to 2 times | 4.4 | 5.8 | 7.1 |
+| The same as chosen, with 12 layers | 3.8 | 5.0 | 5.4 |
+| The fewest that 8 layers allow, by the binomial bound | 3.3 | 4.5 | 5.5 |
+
+More layers would save little, and cost each chart of the newest week a read for each. The last merge of a large group's week takes over an hour by arithmetic, so long merges run beside the others.
+
 The first plan chose layers by size alone. That can skip a layer in the middle, and the merged run then *interleaves*
 with it, which is the sampler's slow case. So layers are taken in the time order of the series that has the most runs.
 
