@@ -10,7 +10,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
+
+	"github.com/shardline/shardline/internal/tools/bench"
 )
 
 const (
@@ -85,5 +88,23 @@ func (e *engine) scan(query string, columns ...any) error {
 	}
 	return err
 }
+
+// chill restarts the engine, to empty its caches, and drops its data from the page cache.
+func (e *engine) chill(ctx context.Context) error {
+	if err := e.Close(); err != nil {
+		return err
+	}
+	fresh, err := startEngine(ctx, e.dir)
+	if err != nil {
+		return err
+	}
+	*e = *fresh
+	if _, err := e.run("TSV", slices.Repeat([]string{"SELECT count() FROM points"}, parallel)...); err != nil {
+		return err
+	}
+	return bench.Evict(filepath.Join(e.dir, "data"))
+}
+
+func (e *engine) reads() (bench.DiskReads, error) { return bench.ReadsOf(e.dir, e.process.Process.Pid) }
 
 func (e *engine) Close() error { return errors.Join(e.in.Close(), e.process.Wait()) }

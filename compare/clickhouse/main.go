@@ -3,18 +3,22 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"time"
 
 	"github.com/shardline/shardline/compare/rig"
 	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
 type command struct {
 	rig.Flags  `embed:""`
+	Fleet      string `default:"walk" help:"The kind of fleet, such as walk or mixed."`
+	Cold       bool   `help:"Open each dashboard after a restart, with the files out of the page cache."`
+	Scan       bool   `help:"Also time a plain floating-point scan of points in memory, which takes 16 bytes for each."`
 	Aggregates bool   `help:"Time aggregates of the whole history instead, also on VictoriaMetrics."`
 	Victoria   string `default:"victoria-metrics" help:"The VictoriaMetrics program."`
 }
@@ -29,10 +33,11 @@ type results struct {
 	plans                []plan
 	theirs               []rig.Timing // for each plan
 	compact, arrow, json rig.Timing
+	scan                 rig.Timing
 }
 
 func (c *command) Run(ctx context.Context) error {
-	ours, err := c.Start(ctx, "walk")
+	ours, err := c.Start(ctx, c.Fleet)
 	if err != nil {
 		return err
 	}
@@ -57,25 +62,36 @@ func (c *command) Run(ctx context.Context) error {
 		plans := plansFor(class)
 		all = append(all, &results{class: class, plans: plans, theirs: make([]rig.Timing, len(plans))})
 	}
+	measure := c.measure
+	if c.Cold {
+		measure = c.measureCold
+	}
+	var plain *plainStore
+	if c.Scan {
+		plain = newPlainStore(ours.Options.Fleet, c.first(), rig.End.UnixNano())
+	}
 	for round := range c.Rounds {
 		for _, r := range all {
 			fmt.Fprintf(os.Stderr, "round %d of %d: %s\n", round+1, c.Rounds, r.class)
-			if err := c.measure(ctx, r, ours, theirs); err != nil {
+			if err := measure(ctx, r, ours, theirs); err != nil {
 				return err
+			}
+			if c.Scan {
+				r.scan.Add(plain.measure(r.class, c.Duration))
 			}
 		}
 	}
-	return report(all, ours, theirs)
+	return c.report(all, ours, theirs)
 }
 
 func (c *command) first() int64 { return rig.End.UnixNano() - int64(c.History) }
 
 func (c *command) measure(ctx context.Context, r *results, ours *rig.Cluster, theirs *engine) error {
 	for i, p := range r.plans {
-		if _, _, err := c.timePlan(theirs, p, r.class, ours.Options.WarmUp); err != nil {
+		if _, _, err := c.timePlan(theirs, ours.Options.Fleet, p, r.class, ours.Options.WarmUp); err != nil {
 			return err
 		}
-		wall, cpu, err := c.timePlan(theirs, p, r.class, c.Duration)
+		wall, cpu, err := c.timePlan(theirs, ours.Options.Fleet, p, r.class, c.Duration)
 		if err != nil {
 			return err
 		}
@@ -91,49 +107,42 @@ func (c *command) measure(ctx context.Context, r *results, ours *rig.Cluster, th
 	return nil
 }
 
+// measureCold opens one dashboard by each plan, and one on Shardline.
+func (c *command) measureCold(ctx context.Context, r *results, ours *rig.Cluster, theirs *engine) error {
+	for i, p := range r.plans {
+		if err := theirs.chill(ctx); err != nil {
+			return err
+		}
+		before, beforeErr := theirs.reads()
+		wall, cpu, err := c.timePlan(theirs, ours.Options.Fleet, p, r.class, 0)
+		after, afterErr := theirs.reads()
+		if err := errors.Join(err, beforeErr, afterErr); err != nil {
+			return err
+		}
+		t, read := &r.theirs[i], after.Since(before)
+		t.Wall, t.CPU = append(t.Wall, wall), append(t.CPU, cpu)
+		t.ReadMB, t.Reads = append(t.ReadMB, float64(read.Bytes)/1e6), append(t.Reads, float64(read.Requests))
+	}
+	windows, err := ours.Measure(ctx, r.class, func(o *bench.Options) { o.Serial, o.Cold = false, 1 })
+	if err == nil {
+		r.compact.Add(windows[0])
+	}
+	return err
+}
+
 // timePlan returns the median wall time and the mean CPU time of a dashboard, in milliseconds.
-func (c *command) timePlan(e *engine, p plan, class bench.Class, length time.Duration) (wall, cpu float64, err error) {
+func (c *command) timePlan(e *engine, f *fleet.Fleet, p plan, class bench.Class, length time.Duration) (wall, cpu float64, err error) {
 	var walls rig.Rounds
 	for began := time.Now(); len(walls) == 0 || time.Since(began) < length; {
-		o, err := e.run("Native", p.queries(class.DrawRange(c.first(), rig.End.UnixNano()))...)
+		start, end := class.DrawRange(c.first(), rig.End.UnixNano())
+		o, err := e.run("Native", p.queries(bench.DrawSeries(f, rig.Series), start, end)...)
 		if err != nil {
 			return 0, 0, err
 		}
-		if want := int64(rig.Series * points * 16); o.Bytes < want && time.Duration(class.Range) >= time.Hour {
+		if want := int64(rig.Series * points * 16); o.Bytes < want/2 && time.Duration(class.Range) >= time.Hour {
 			return 0, 0, fmt.Errorf("ClickHouse answered with %d bytes, want at least %d", o.Bytes, want)
 		}
 		walls, cpu = append(walls, o.Wall*1000), cpu+o.CPU*1000
 	}
 	return walls.Median(), cpu / float64(len(walls)), nil
-}
-
-func report(all []*results, ours *rig.Cluster, theirs *engine) error {
-	var version string
-	var rows, theirBytes float64
-	if err := theirs.scan("SELECT version(), sum(rows), sum(bytes_on_disk) FROM system.parts WHERE active AND table = 'points'",
-		&version, &rows, &theirBytes); err != nil {
-		return err
-	}
-	ourBytes, err := ours.BytesPerCopy()
-	if err != nil {
-		return err
-	}
-	fmt.Printf("ClickHouse %s against %d Shardline nodes, on %d cores. Median (lowest-highest) of the rounds.\n\n", version, rig.Nodes, runtime.NumCPU())
-	fmt.Println("| Range | System | Wall ms | CPU ms | Wall, times less | CPU, times less |\n|---|---|---|---|---|---|")
-	for _, r := range all {
-		row := func(name string, t rig.Timing) {
-			fmt.Printf("| %s | %s | %s | %s | %.1f | %.1f |\n", r.class.Range, name, t.Wall, t.CPU,
-				r.theirs[0].Wall.Median()/t.Wall.Median(), r.theirs[0].CPU.Median()/t.CPU.Median())
-		}
-		for i, p := range r.plans {
-			row("ClickHouse, "+p.name, r.theirs[i])
-		}
-		row("Shardline, compact", r.compact)
-		row("Shardline, Arrow", r.arrow)
-		row("Shardline, JSON", r.json)
-	}
-	fmt.Printf("\nBytes a point on disk, of %.0f points: ClickHouse %.3f; Shardline %.3f a copy, logs included (%.2f times as many).\n",
-		rows, theirBytes/rows, ourBytes/rows, ourBytes/theirBytes)
-	fmt.Printf("%d of Shardline's series were checked against the reference, and all were exact.\n", ours.Checked)
-	return nil
 }

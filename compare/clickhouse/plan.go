@@ -31,19 +31,19 @@ func plansFor(class bench.Class) []plan {
 		return []plan{grouped, {"one GROUP BY", 1, ""}}
 	case length <= 24*time.Hour:
 		return []plan{grouped}
-	case length <= 7*24*time.Hour:
+	case length <= 14*24*time.Hour:
 		return []plan{{"a query a series", rig.Series, oneThread}, grouped}
 	}
 	return []plan{{"a query a series", rig.Series, oneThread}}
 }
 
-func (p plan) queries(start, end int64) []string {
+func (p plan) queries(board []int, start, end int64) []string {
 	sample := fmt.Sprintf("largestTriangleThreeBuckets(%d)(ts, value) FROM points "+
 		"WHERE ts >= fromUnixTimestamp64Nano(%d) AND ts < fromUnixTimestamp64Nano(%d)", points, start, end)
 	queries := make([]string, p.pieces)
 	for i := range queries {
 		var series []string
-		for s := rig.Series * i / p.pieces; s < rig.Series*(i+1)/p.pieces; s++ {
+		for _, s := range board[len(board)*i/p.pieces : len(board)*(i+1)/p.pieces] {
 			series = append(series, strconv.Itoa(s))
 		}
 		if len(series) == 1 {

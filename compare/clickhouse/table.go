@@ -12,22 +12,29 @@ import (
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
-const createTable = `CREATE OR REPLACE TABLE points (
+// tableFor has the codec that makes the fleet's values smallest, of ALP, Delta, Gorilla, FPC and none.
+func tableFor(f *fleet.Fleet) string {
+	codec := "ALP"
+	if f.Name() == "mixed" {
+		codec = "Delta"
+	}
+	return `CREATE OR REPLACE TABLE points (
 	series UInt16 CODEC(ZSTD(1)),
 	ts DateTime64(9, 'UTC') CODEC(Delta, ZSTD(1)),
-	value Float64 CODEC(ALP, ZSTD(1))
+	value Float64 CODEC(` + codec + `, ZSTD(1))
 ) ENGINE = MergeTree ORDER BY (series, ts) SETTINGS old_parts_lifetime = 0`
+}
 
 // load fills the table with the fleet's points in [start, end) and merges it, unless an earlier run did.
 func (e *engine) load(f *fleet.Fleet, start, end int64) error {
-	marker, contents := filepath.Join(e.dir, "loaded"), fmt.Sprintln(createTable, f.Name(), f.Len(), start, end)
+	marker, contents := filepath.Join(e.dir, "loaded"), fmt.Sprintln(tableFor(f), f.Name(), f.Len(), start, end)
 	if loaded, err := os.ReadFile(marker); err == nil && string(loaded) == contents {
 		return e.verify(f, start, end)
 	}
 	if err := os.RemoveAll(marker); err != nil {
 		return err
 	}
-	if _, err := e.run("TSV", createTable); err != nil {
+	if _, err := e.run("TSV", tableFor(f)); err != nil {
 		return err
 	}
 	staging := filepath.Join(e.dir, "staging")

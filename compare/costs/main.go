@@ -157,12 +157,10 @@ func (c *command) measureCold(ctx context.Context, walk *rig.Cluster) (string, e
 		return "", fmt.Errorf("cold: %w", err)
 	}
 	var timing rig.Timing
-	var readMB rig.Rounds
 	for _, w := range windows {
 		timing.Add(w)
-		readMB = append(readMB, w.ReadBytesPerDashboard/1e6)
 	}
 	size, err := walk.BytesPerCopy()
 	return fmt.Sprintf("cold %s: %s ms wall, %s ms CPU; read %s MB, which is %.0f%% of the series' %.0f MB",
-		class, timing.Wall, timing.CPU, readMB, readMB.Median()*1e6/size*100, size/1e6), err
+		class, timing.Wall, timing.CPU, timing.ReadMB, timing.ReadMB.Median()*1e6/size*100, size/1e6), err
 }

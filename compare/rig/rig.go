@@ -15,6 +15,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/fleet"
@@ -35,6 +36,7 @@ type Setup struct {
 	Dir    string `required:"" type:"path" help:"Where to keep the data."`
 	Rounds int    `default:"3" help:"How often to take each measurement, in turn with the others."`
 	Port   int    `help:"The nodes' first port (default: any that are free)."`
+	Memory int64  `placeholder:"GIB" help:"Each node's memory in GiB, of which an eighth holds copies of popular series (default: a share of the machine's)."`
 	Binary string `type:"existingfile" help:"The shardline program to measure (default: build this checkout)."`
 }
 
@@ -46,7 +48,7 @@ func (s *Setup) StartNodes(ctx context.Context, nodes int, dir string) (*bench.T
 			return nil, err
 		}
 	}
-	return bench.Start(ctx, local.Options{Binary: s.Binary, Nodes: nodes, Dir: dir, Port: s.Port})
+	return bench.Start(ctx, local.Options{Binary: s.Binary, Nodes: nodes, Dir: dir, Port: s.Port, Memory: s.Memory << 30})
 }
 
 // Validate is called by the flag parser.
@@ -60,6 +62,7 @@ func (s *Setup) Validate() error {
 // Flags are the flags of the comparisons of dashboards.
 type Flags struct {
 	Setup    `embed:""`
+	Devices  int            `help:"How many devices to load (default: the fewest that fill a dashboard)."`
 	History  bench.Length   `default:"90d" help:"How much history to load."`
 	Ranges   []bench.Length `default:"1h,1d,7d,90d" help:"The dashboards' ranges. Those longer than the history are left out."`
 	Duration time.Duration  `default:"3s" help:"How long each measurement lasts."`
@@ -96,11 +99,15 @@ type Cluster struct {
 
 // Start starts the cluster for a shape, and loads what it lacks.
 func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
-	c := &Cluster{Options: bench.DefaultOptions(), Dir: filepath.Join(f.Dir, shape+"-"+f.History.String())}
+	one, err := fleet.New(shape, 1, 0)
+	if err != nil {
+		return nil, err
+	}
+	devices := max(f.Devices, (Series+one.Fields()-1)/one.Fields())
+	c := &Cluster{Options: bench.DefaultOptions(), Dir: filepath.Join(f.Dir, fmt.Sprintf("%s-%d-%s", shape, devices, f.History))}
 	o := &c.Options
-	o.History, o.End, o.Serial, o.Duration, o.WarmUp, o.Checks = f.History, End, true, f.Duration, f.Duration/3, 1
-	var err error
-	if o.Fleet, err = fleet.New(shape, Series, o.Seed); err != nil {
+	o.History, o.End, o.Serial, o.Duration, o.WarmUp, o.Checks, o.Uniform = f.History, End, true, f.Duration, f.Duration/3, 1, true
+	if o.Fleet, err = fleet.New(shape, devices, o.Seed); err != nil {
 		return nil, err
 	}
 	if c.Target, err = f.StartNodes(ctx, Nodes, c.Dir); err != nil {
@@ -109,7 +116,7 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	load := c.Options
 	load.LoadOnly, load.Progress = true, bench.ProgressBar("loading "+shape)
 	if _, err = bench.Run(ctx, c.Target, load); err == nil {
-		_, err = c.WaitIdle(ctx)
+		err = c.waitFinished(ctx)
 	}
 	if err == nil {
 		err = c.Warm()
@@ -120,6 +127,19 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	}
 	o.NoLoad = true
 	return c, nil
+}
+
+// waitFinished waits until the files have their tiers, and the nodes are idle.
+func (c *Cluster) waitFinished(ctx context.Context) error {
+	node := admin.Client{URL: c.Local.URLs()[0]}
+	for {
+		if _, err := c.WaitIdle(ctx); err != nil {
+			return err
+		}
+		if status, err := node.Status(ctx); err != nil || status.UnfinishedBytes == 0 {
+			return err
+		}
+	}
 }
 
 // Measure runs one class, and returns its windows. A wrong answer or a failed request is an error.
@@ -145,12 +165,14 @@ func (c *Cluster) BytesPerCopy() (float64, error) {
 	return float64(size) / Copies, err
 }
 
-// Timing is the measurements of one kind of dashboard, one for each round, in milliseconds.
-type Timing struct{ Wall, CPU Rounds }
+// Timing is the measurements of one kind of dashboard, one for each round. Times are in milliseconds, and only
+// cold dashboards have reads.
+type Timing struct{ Wall, CPU, ReadMB, Reads Rounds }
 
 // Add adds a round.
 func (t *Timing) Add(w bench.Window) {
 	t.Wall, t.CPU = append(t.Wall, w.Dashboards.P50), append(t.CPU, w.CPUPerDashboard*1000)
+	t.ReadMB, t.Reads = append(t.ReadMB, w.ReadBytesPerDashboard/1e6), append(t.Reads, w.ReadsPerDashboard)
 }
 
 // Rounds is one figure from each round.

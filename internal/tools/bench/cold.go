@@ -21,13 +21,13 @@ func (r *run) measureCold(ctx context.Context) error {
 			}
 			r.restart(ctx, time.Now())
 			err := r.window(ctx, window{name: "cold " + c.String()}, 0, func(in *window) error {
-				before, err := r.readBytes()
+				before, err := r.diskReads()
 				if err != nil {
 					return err
 				}
 				r.open(ctx, r.draw(w, class, time.Now()))
-				after, err := r.readBytes()
-				in.readBytes = after - before
+				after, err := r.diskReads()
+				in.reads = after.Since(before)
 				return err
 			})
 			if err != nil {
@@ -61,35 +61,46 @@ func (r *run) chill(ctx context.Context) error {
 	return r.target.eachFile(evict)
 }
 
-func (r *run) readBytes() (int64, error) {
-	var total int64
-	for _, node := range r.target.Local.Nodes() {
-		n, err := diskReadBytes(node.PID)
-		if err != nil {
-			return 0, err
-		}
-		total += n
-	}
-	return total, nil
+// DiskReads counts reads from storage.
+type DiskReads struct{ Bytes, Requests int64 }
+
+// Since returns the reads after some earlier count.
+func (r DiskReads) Since(before DiskReads) DiskReads {
+	return DiskReads{r.Bytes - before.Bytes, r.Requests - before.Requests}
 }
+
+func (r *run) diskReads() (DiskReads, error) {
+	var pids []int
+	nodes := r.target.Local.Nodes()
+	for _, node := range nodes {
+		pids = append(pids, node.PID)
+	}
+	return ReadsOf(nodes[0].Dir, pids...)
+}
+
+// Evict drops the files under a directory from the page cache.
+func Evict(dir string) error { return eachFileIn(dir, evict) }
 
 // eachFile visits the files of a local cluster's nodes. It passes over those that vanish meanwhile.
 func (t *Target) eachFile(visit func(path string) error) error {
 	for _, node := range t.Local.Nodes() {
-		err := filepath.WalkDir(node.Dir, func(path string, entry fs.DirEntry, err error) error {
-			if err == nil && entry.Type().IsRegular() {
-				err = visit(path)
-			}
-			if errors.Is(err, fs.ErrNotExist) {
-				return nil
-			}
-			return err
-		})
-		if err != nil {
+		if err := eachFileIn(node.Dir, visit); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func eachFileIn(dir string, visit func(path string) error) error {
+	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			err = visit(path)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	})
 }
 
 // DiskBytes returns the size of all files of a local cluster's nodes, logs included.

@@ -8,4 +8,5 @@ var errNotLinux = errors.New("cold dashboards can be measured only on Linux")
 
 func evict(string) error { return errNotLinux }
 
-func diskReadBytes(int) (int64, error) { return 0, errNotLinux }
+// ReadsOf needs Linux.
+func ReadsOf(string, ...int) (DiskReads, error) { return DiskReads{}, errNotLinux }

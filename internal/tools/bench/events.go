@@ -85,7 +85,7 @@ type window struct {
 	start, end time.Time
 	usage      Usage
 	bulkPoints int64
-	readBytes  int64 // by all nodes from disk, in cold dashboards
+	reads      DiskReads // by all nodes, in cold dashboards
 }
 
 // windowOf returns the window that a request belongs to, or -1. That is the first fault that it

@@ -33,6 +33,8 @@ type Window struct {
 	CPUPerDashboard float64 `json:"cpu_s_per_dashboard,omitempty"`
 	// ReadBytesPerDashboard is what all nodes read from disk for each cold dashboard.
 	ReadBytesPerDashboard float64 `json:"read_bytes_per_dashboard,omitempty"`
+	// ReadsPerDashboard is the requests that their disk served meanwhile, for any process.
+	ReadsPerDashboard float64 `json:"reads_per_dashboard,omitempty"`
 
 	// Refreshes are those of the live boards, and are not among the dashboards.
 	Refreshes      Views   `json:"refreshes,omitzero"`
@@ -133,7 +135,8 @@ func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
 		w.Burst = v
 	}
 	if answered := float64(w.Dashboards.Count - w.Dashboards.Errors); answered > 0 {
-		w.CPUPerDashboard, w.ReadBytesPerDashboard = w.Usage.CPUSeconds/answered, float64(in.readBytes)/answered
+		w.CPUPerDashboard, w.ReadBytesPerDashboard = w.Usage.CPUSeconds/answered, float64(in.reads.Bytes)/answered
+		w.ReadsPerDashboard = float64(in.reads.Requests) / answered
 	}
 
 	var writes []attempt

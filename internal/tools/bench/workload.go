@@ -69,6 +69,11 @@ func (b board) series(f *fleet.Fleet) []int {
 	return all
 }
 
+// DrawSeries returns the indexes of the series of a board of some width, as Uniform draws them.
+func DrawSeries(f *fleet.Fleet, width int) []int {
+	return newBoard(f, rand.Uint64N(boardCount), width).series(f)
+}
+
 // panels cuts the board along its longer side, into at most n pieces.
 func (b board) panels(n int) []board {
 	side := max(len(b.devices), len(b.fields))
