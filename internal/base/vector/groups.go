@@ -11,7 +11,8 @@ const (
 	// GroupLen is how many fields share a width.
 	GroupLen = 16
 	// widthCodes is how many codes there are for widths.
-	widthCodes = 32
+	widthCodes  = 32
+	maxCodeBits = 5
 )
 
 // Groups describes signed fields of up to 32 bits, lowest bit first, in groups that each have their own width.
@@ -21,6 +22,7 @@ type Groups struct {
 	Start, Step     int32
 	Least, CodeBits uint8
 	Stepwise        bool
+	Ahead           []byte // as in Packing
 }
 
 // CodedWidth returns the width that a code stands for. No field of such a width straddles five bytes.
@@ -50,14 +52,50 @@ func PaddedGroups(n int) int { return (n + GroupLen - 1) &^ (GroupLen - 1) }
 // are arbitrary. src has Overread bytes after the limit.
 func (g *Groups) Decode(dst []int32, src []byte, limit int) (size int) {
 	_, _ = dst[:PaddedGroups(len(dst))][0], src[limit+Overread-1]
-	codes := ((len(dst)+GroupLen-1)/GroupLen*int(g.CodeBits) + 7) / 8
+	codes := g.codesSize(len(dst))
 	switch {
-	case codes > limit || g.CodeBits > 8:
+	case codes > limit || g.CodeBits > maxCodeBits:
 		return limit + 1
 	case tier == Portable:
 		return g.decodeGo(dst, src, codes, limit)
 	}
-	return g.decodeAsm(dst, src, codes, limit)
+	return g.decodeAsm(&dst[0], len(dst), src, codes, limit, nil, toFields)
+}
+
+func (g *Groups) codesSize(n int) int {
+	return int((uint(n+GroupLen-1)/GroupLen*uint(g.CodeBits) + 7) / 8)
+}
+
+// form is what the decoder makes of the numbers.
+type form int
+
+const (
+	toFields form = iota
+	toSingles
+	toIntegers
+	toDecimals
+)
+
+// Unpack is Decode and then Widen, for a Start and Step of zero. If p is nil it is Decode and then WidenSingles.
+func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size int) {
+	codes := g.codesSize(len(dst))
+	if _, _ = dst[:padded(len(dst))][0], src[limit+Overread-1]; tier == AVX512 && codes <= limit && g.CodeBits <= maxCodeBits {
+		switch to := (*int32)(unsafe.Pointer(&dst[0])); { //nolint:gosec // for assembly
+		case p == nil:
+			return g.decodeAsm(to, len(dst), src, codes, limit, nil, toSingles)
+		case !p.Decimal:
+			return g.decodeAsm(to, len(dst), src, codes, limit, p, toIntegers)
+		case p.Unit == 1 && uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<32)>>33|uint64(len(dst))>>16 == 0: // a float64 holds the line
+			return g.decodeAsm(to, len(dst), src, codes, limit, p, toDecimals)
+		}
+	}
+	fields := tail(dst)
+	if size = g.Decode(fields, src, limit); p == nil {
+		WidenSingles(Values(dst), fields)
+	} else {
+		Widen(dst, fields, p)
+	}
+	return size
 }
 
 func (g *Groups) decodeGo(dst []int32, src []byte, at, limit int) int {
@@ -80,8 +118,8 @@ func (g *Groups) decodeGo(dst []int32, src []byte, at, limit int) int {
 	return at
 }
 
-// Tail returns memory for len(dst) numbers that Widen or WidenSingles may turn into dst. It lies within dst's room.
-func Tail(dst []int64) []int32 {
+// tail returns memory for len(dst) numbers that Widen or WidenSingles may turn into dst. It lies within dst's room.
+func tail(dst []int64) []int32 {
 	room := dst[:padded(len(dst))]
 	halves := unsafe.Slice((*int32)(unsafe.Pointer(unsafe.SliceData(room))), 2*len(room)) //nolint:gosec // same size, no pointers
 	return halves[len(halves)-PaddedGroups(len(dst)):][:len(dst)]
@@ -128,4 +166,10 @@ func RoundToSingles(v []float64) {
 	for i, x := range v {
 		v[i] = float64(float32(x))
 	}
+}
+
+// AllEqual reports whether one or more fields are the same.
+func AllEqual(fields []int32) bool {
+	b := unsafe.Slice((*byte)(unsafe.Pointer(&fields[0])), 4*len(fields)) //nolint:gosec // same size, no pointers
+	return string(b[4:]) == string(b[:len(b)-4])
 }

@@ -13,107 +13,280 @@ DATA ·counting32+48(SB)/8, $0x0000000d0000000c
 DATA ·counting32+56(SB)/8, $0x0000000f0000000e
 GLOBL ·counting32(SB), RODATA|NOPTR, $64
 
-// Both decoders keep the codes in R8, the next code's bit in R9, a code's size in R10, the least code in R11, the
-// layouts in R12, the next group's bytes in SI and the last place for them in R13.
-#define BEGIN \
-	MOVBLZX Groups_CodeBits(AX), R10 \
-	MOVBLZX Groups_Least(AX), R11    \
-	LEAQ    ·groupLayouts(SB), R12   \
-	ADDQ    R8, SI                   \
-	ADDQ    R8, R13                  \
-	XORL    R9, R9
+DATA ·wideConsts+0(SB)/4, $0x80000000          // 2^31
+DATA ·wideConsts+4(SB)/4, $0x5555              // the low halves of 64-bit lanes
+DATA ·wideConsts+8(SB)/8, $8
+DATA ·wideConsts+16(SB)/8, $0x4330000000000000 // 2^52, as a float
+DATA ·wideConsts+24(SB)/8, $0x0010000080000000 // 2^52 + 2^31
+GLOBL ·wideConsts(SB), RODATA|NOPTR, $32
 
-// LAYOUT points BX at the next group's layout, and puts its width in DX.
+// Both decoders keep the place of the next eight codes in R8 and those at hand in R14, a code's size in R10, the least
+// code's layout in R11, the next group's bytes in SI and the last place for them in R13. R15 is the complement of a mask
+// that takes a code from R14 as an offset among the layouts.
+#define BEGIN \
+	MOVBLZX Groups_CodeBits(AX), R10   \
+	MOVBLZX Groups_Least(AX), R11      \
+	ANDL    $(const_widthCodes-1), R11 \
+	SHLL    $8, R11                    \
+	LEAQ    ·groupLayouts(SB), BX      \
+	ADDQ    BX, R11                    \
+	MOVQ    $-256, R15                 \
+	SHLXQ   R10, R15, R15              \
+	ORQ     $255, R15                  \
+	ADDQ    R8, SI                     \
+	ADDQ    R8, R13
+
+#define CODES \
+	MOVQ (R8), R14 \
+	SHLQ $8, R14   \
+	ADDQ R10, R8   \
+	MOVL $8, R9
+
+// LAYOUT sets BX to the offset of the next group's layout.
 #define LAYOUT \
-	MOVL  R9, BX                    \
-	SHRL  $3, BX                    \
-	MOVL  R9, DX                    \
-	ANDL  $7, DX                    \
-	SHRXL DX, (R8)(BX*1), BX        \
-	BZHIL R10, BX, BX               \
-	ADDL  R10, R9                   \
-	ADDL  R11, BX                   \
-	ANDL  $(const_widthCodes-1), BX \
-	SHLL  $8, BX                    \
-	ADDQ  R12, BX                   \
-	MOVQ  groupLayout_width(BX), DX
+	ANDNQ R14, R15, BX \
+	SHRXQ R10, R14, R14
 
 // NEXT goes on to the next group, if there is one within the limit.
-#define NEXT(loop) \
-	LEAQ (SI)(DX*2), SI \
-	ADDQ $64, DI        \
-	SUBQ $16, CX        \
-	JLE  last           \
-	CMPQ SI, R13        \
-	JBE  loop           \
-	JMP  done
+#define NEXT(eight, loop, bytes) \
+	ADDQ bytes, DI \
+	SUBQ $16, CX   \
+	JLE  last      \
+	CMPQ SI, R13   \
+	JA   done      \
+	DECL R9        \
+	JNZ  loop      \
+	JMP  eight
 
-// SIZE gives back the whole bytes that the last group lacks, and leaves the size in SI.
-#define SIZE \
-last:            \
-	IMULQ DX, CX \
-	ADDQ  $7, CX \
-	SARQ  $3, CX \
-	ADDQ  CX, SI \
-done:            \
-	SUBQ  R8, SI \
+// END gives back the whole bytes that the last group lacks.
+#define END \
+last:                                      \
+	IMULQ groupLayout_width(R11)(BX*1), CX \
+	ADDQ  $7, CX                           \
+	SARQ  $3, CX                           \
+	ADDQ  CX, SI                           \
+done:                                      \
 	VZEROUPPER
 
-#define FIELDS512 \
-	LAYOUT                                     \
-	VMOVDQU64    groupLayout_gather(BX), Z0    \
-	VPERMB       (SI), Z0, Z0                  \
-	VPSLLVD      groupLayout_left(BX), Z0, Z0  \
-	VPSRAVD.BCST groupLayout_right(BX), Z0, Z0
+#define FIELDS(z) \
+	LAYOUT                                          \
+	VMOVDQU64    groupLayout_gather(R11)(BX*1), z   \
+	VPERMB       (SI), z, z                         \
+	VPSLLVD      groupLayout_left(R11)(BX*1), z, z  \
+	VPSRAVD.BCST groupLayout_right(R11)(BX*1), z, z \
+	ADDQ         groupLayout_size(R11)(BX*1), SI
 
-// DOUBLE turns sums of the last few fields into sums of twice as many. before holds the previous group's.
-#define DOUBLE(keep, before) \
-	VALIGND   keep, before, Z0, Z1 \
-	VMOVDQA64 Z0, before           \
-	VPADDD    Z1, Z0, Z0
+// WINDOWS leaves in Z0 the sums of the last sixteen fields. On the way it leaves those of one, two, four and eight in
+// a1 to a8. The previous group's are in b1 to b8.
+#define WINDOWS(a1, a2, a4, a8, b1, b2, b4, b8) \
+	FIELDS(a1)              \
+	VALIGND $15, b1, a1, Z0 \
+	VPADDD  Z0, a1, a2      \
+	VALIGND $14, b2, a2, Z0 \
+	VPADDD  Z0, a2, a4      \
+	VALIGND $12, b4, a4, Z0 \
+	VPADDD  Z0, a4, a8      \
+	VALIGND $8, b8, a8, Z0  \
+	VPADDD  Z0, a8, Z0
 
-TEXT ·groups512(SB), NOSPLIT, $0-56
-	MOVQ         groups+0(FP), AX
-	MOVQ         dst+8(FP), DI
-	MOVQ         n+16(FP), CX
-	MOVQ         src+24(FP), R8
-	MOVQ         at+32(FP), SI
-	MOVQ         limit+40(FP), R13
+// Each of these leaves a group's numbers in Z6. Z7 and Z9 are the line and its move from group to group.
+#define DIRECT(a1, a2, a4, a8, b1, b2, b4, b8) \
+	FIELDS(Z6) \
+	VPADDD Z24, Z6, Z6
+
+#define DIRECT_ON_LINE(a1, a2, a4, a8, b1, b2, b4, b8) \
+	FIELDS(Z6)        \
+	VPADDD Z9, Z7, Z7 \
+	VPADDD Z7, Z6, Z6
+
+#define STEPWISE(a1, a2, a4, a8, b1, b2, b4, b8) \
+	WINDOWS(a1, a2, a4, a8, b1, b2, b4, b8) \
+	VPADDD Z0, Z6, Z6
+
+#define STEPWISE_ON_LINE(a1, a2, a4, a8, b1, b2, b4, b8) \
+	WINDOWS(a1, a2, a4, a8, b1, b2, b4, b8) \
+	VPADDD Z9, Z0, Z0                       \
+	VPADDD Z0, Z6, Z6
+
+// Each of these stores a group's first or second eight numbers. They have 2^31 added, and are spread over 64-bit lanes
+// by Z22 or Z23. Z7 and Z9 are the line and its move from eight to eight.
+#define INTEGERS(spread, z, at) \
+	VPERMD.Z  Z6, spread, K1, Z1 \
+	VPMULLQ   Z10, Z1, Z1        \
+	VPADDQ    Z7, Z1, Z1         \
+	VPADDQ    Z9, Z7, Z7         \
+	VMOVDQU64 Z1, (at)(DI)
+
+// The high halves of z make each number a float, with 2^52 more added.
+#define DECIMALS(spread, z, at) \
+	VPERMD      Z6, spread, K1, z \
+	VADDPD      Z7, z, Z1         \
+	VADDPD      Z9, Z7, Z7        \
+	VMULPD      Z13, Z1, Z8       \
+	VFMADD213PD Z8, Z12, Z1       \
+	VMOVDQU64   Z1, (at)(DI)
+
+#define LOW_INTEGERS(at) INTEGERS(Z22, Z20, at)
+#define HIGH_INTEGERS(at) INTEGERS(Z23, Z21, at)
+#define LOW_DECIMALS(at) DECIMALS(Z22, Z20, at)
+#define HIGH_DECIMALS(at) DECIMALS(Z23, Z21, at)
+
+#define LOW_SINGLES(at) \
+	VCVTPS2PD Y6, Z1 \
+	VMOVDQU64 Z1, (at)(DI)
+
+#define HIGH_SINGLES(at) \
+	VEXTRACTI64X4 $1, Z6, Y0 \
+	VCVTPS2PD     Y0, Z1     \
+	VMOVDQU64     Z1, (at)(DI)
+
+// These store a group, which is number k of eight, in two halves or as it is.
+#define WIDE(low, high, k) \
+	low(k*128) \
+	high(k*128+64)
+
+#define NARROW(low, high, k) VMOVDQU64 Z6, (k*64)(DI)
+
+#define PAIR(decode, put, low, high, k) \
+	PREFETCHT0 (R12)                           \
+	PREFETCHT0 (R12)(AX*1)                     \
+	LEAQ       (R12)(AX*2), R12                \
+	decode(Z16, Z17, Z18, Z19, Z2, Z3, Z4, Z5) \
+	put(low, high, k)                              \
+	decode(Z2, Z3, Z4, Z5, Z16, Z17, Z18, Z19) \
+	put(low, high, (k+1))
+
+// EIGHTS decodes eight groups at a time while at least DX numbers are left, and then falls through for one group.
+#define EIGHTS(decode, put, low, high, bytes, eight, one) \
+eight:                          \
+	CODES                       \
+	CMPQ CX, DX                 \
+	JL   one                    \
+	PAIR(decode, put, low, high, 0) \
+	PAIR(decode, put, low, high, 2) \
+	PAIR(decode, put, low, high, 4) \
+	PAIR(decode, put, low, high, 6) \
+	ADDQ $(8*bytes), DI         \
+	SUBQ $128, CX               \
+	JE   done                   \
+	CMPQ SI, R13                \
+	JBE  eight                  \
+	JMP  done                   \
+one:                            \
+	PREFETCHT0 (R12)            \
+	ADDQ AX, R12                \
+	decode(Z16, Z17, Z18, Z19, Z2, Z3, Z4, Z5) \
+	VMOVDQA64 Z16, Z2           \
+	VMOVDQA64 Z17, Z3           \
+	VMOVDQA64 Z18, Z4           \
+	VMOVDQA64 Z19, Z5
+
+#define TO_FIELDS(decode, eight, one) \
+	EIGHTS(decode, NARROW, none, none, 64, eight, one) \
+	NARROW(none, none, 0)                             \
+	NEXT(eight, one, $64)
+
+#define TO_WIDE(decode, low, high, eight, one) \
+	EIGHTS(decode, WIDE, low, high, 128, eight, one) \
+	low(0)                                       \
+	CMPQ CX, $8                                  \
+	JG   3(PC)                                   \
+	SUBQ $16, CX                                 \
+	JMP  last                                    \
+	high(64)                                     \
+	NEXT(eight, one, $128)
+
+// STRIDE spreads the bytes to prefetch over a leaf's sixteen groups, or takes a cache line for each group.
+#define STRIDE \
+	MOVQ    (Groups_Ahead+8)(AX), AX \
+	TESTQ   AX, AX                   \
+	CMOVQEQ SI, R12                  \
+	ADDQ    $15, AX                  \
+	SHRQ    $4, AX                   \
+	MOVL    $64, R14                 \
+	CMPQ    AX, R14                  \
+	CMOVQGT R14, AX
+
+TEXT ·groups512(SB), NOSPLIT, $0-80
+	MOVQ  groups+0(FP), AX
+	MOVQ  dst+8(FP), DI
+	MOVQ  n+16(FP), CX
+	MOVQ  src+24(FP), R8
+	MOVQ  at+32(FP), SI
+	MOVQ  limit+40(FP), R13
 	BEGIN
+	VPXOR X2, X2, X2
+	VPXOR X3, X3, X3
+	VPXOR X4, X4, X4
+	VPXOR X5, X5, X5
+	MOVQ  Groups_Ahead(AX), R12
+	MOVQ  many+64(FP), DX
+	MOVB  Groups_Stepwise(AX), R9
+	CMPQ  to+56(FP), $const_toIntegers
+	JGE   wide
+
 	VPBROADCASTD Groups_Step(AX), Z9
 	VPMULLD      ·counting32(SB), Z9, Z7
 	VPADDD.BCST  Groups_Start(AX), Z7, Z7
 	VPSLLD       $4, Z9, Z9
-	CMPB         Groups_Stepwise(AX), $0
-	JE           direct
-	VPXOR        X2, X2, X2
-	VPXOR        X3, X3, X3
-	VPXOR        X4, X4, X4
-	VPXOR        X5, X5, X5
 	VPSUBD       Z9, Z7, Z7
+	VMOVDQA64    Z7, Z6
+	STRIDE
+	CMPQ         to+56(FP), $const_toSingles
+	JE           singles
+	TESTB        R9, R9
+	JZ           field8
+	TO_FIELDS(STEPWISE_ON_LINE, fieldStep8, fieldStep)
+	TO_FIELDS(DIRECT_ON_LINE, field8, field)
 
-	// A number is the one a group before it, plus the last sixteen fields.
-	PCALIGN $64
-stepwise:
-	FIELDS512
-	DOUBLE($15, Z2)
-	DOUBLE($14, Z3)
-	DOUBLE($12, Z4)
-	DOUBLE($8, Z5)
-	VPADDD    Z9, Z0, Z0
-	VPADDD    Z0, Z7, Z7
-	VMOVDQU64 Z7, (DI)
-	NEXT(stepwise)
+singles:
+	TESTB R9, R9
+	JZ    single8
+	TO_WIDE(STEPWISE_ON_LINE, LOW_SINGLES, HIGH_SINGLES, singleStep8, singleStep)
+	TO_WIDE(DIRECT_ON_LINE, LOW_SINGLES, HIGH_SINGLES, single8, single)
 
-	PCALIGN $64
-direct:
-	FIELDS512
-	VPADDD    Z7, Z0, Z0
-	VPADDD    Z9, Z7, Z7
-	VMOVDQU64 Z0, (DI)
-	NEXT(direct)
-	SIZE
-	MOVQ      SI, size+48(FP)
+wide:
+	VPBROADCASTD ·wideConsts+0(SB), Z24
+	VMOVDQA64    Z24, Z6
+	VMOVDQU64    ·counting(SB), Z22
+	VPADDQ.BCST  ·wideConsts+8(SB), Z22, Z23
+	KMOVW        ·wideConsts+4(SB), K1
+	MOVQ         p+48(FP), BX
+	VPBROADCASTQ Packing_Step(BX), Z9
+	VPMULLQ      ·counting(SB), Z9, Z7
+	VPADDQ.BCST  Packing_Base(BX), Z7, Z7
+	VPSLLQ       $3, Z9, Z9
+	VPBROADCASTQ Packing_Unit(BX), Z10
+	STRIDE
+	CMPQ         to+56(FP), $const_toDecimals
+	JE           decimals
+	VPSLLQ       $31, Z10, Z0
+	VPSUBQ       Z0, Z7, Z7
+	TESTB        R9, R9
+	JZ           integer8
+	TO_WIDE(STEPWISE, LOW_INTEGERS, HIGH_INTEGERS, integerStep8, integerStep)
+	TO_WIDE(DIRECT, LOW_INTEGERS, HIGH_INTEGERS, integer8, integer)
+
+decimals:
+	MOVBLZX      Packing_Digits(BX), BX
+	ANDL         $const_MaxDigits, BX
+	SHLL         $4, BX
+	LEAQ         ·reciprocals(SB), R14
+	VBROADCASTSD (R14)(BX*1), Z12
+	VBROADCASTSD 8(R14)(BX*1), Z13
+	VPSUBQ.BCST  ·wideConsts+24(SB), Z7, Z7
+	VCVTQQ2PD    Z7, Z7
+	VCVTQQ2PD    Z9, Z9
+	VPBROADCASTQ ·wideConsts+16(SB), Z20
+	VMOVDQA64    Z20, Z21
+	TESTB        R9, R9
+	JZ           decimal8
+	TO_WIDE(STEPWISE, LOW_DECIMALS, HIGH_DECIMALS, decimalStep8, decimalStep)
+	TO_WIDE(DIRECT, LOW_DECIMALS, HIGH_DECIMALS, decimal8, decimal)
+
+	END
+	SUBQ src+24(FP), SI
+	MOVQ SI, size+72(FP)
 	RET
 
 // FIELDS256 loads the eight fields at from into Y0.
@@ -124,13 +297,20 @@ direct:
 	VPSLLVD     Y3, Y0, Y0               \
 	VPSRAVD     Y4, Y0, Y0
 
-#define LAYOUT256 \
-	LAYOUT                                      \
-	VMOVDQU      groupLayout_halfGather(BX), Y2 \
-	VMOVDQU      groupLayout_left(BX), Y3       \
-	VPBROADCASTD groupLayout_right(BX), Y4      \
-	MOVQ         groupLayout_half(BX), AX       \
-	LEAQ         (SI)(DX*1), BX
+// LAYOUT256 begins a loop, and leaves the bytes of the group's two halves in DX and R12.
+#define LAYOUT256(eight, loop) \
+eight:                                                 \
+	CODES                                              \
+loop:                                                  \
+	LAYOUT                                             \
+	VMOVDQU      groupLayout_halfGather(R11)(BX*1), Y2 \
+	VMOVDQU      groupLayout_left(R11)(BX*1), Y3       \
+	VPBROADCASTD groupLayout_right(R11)(BX*1), Y4      \
+	MOVQ         groupLayout_half(R11)(BX*1), AX       \
+	MOVQ         groupLayout_width(R11)(BX*1), R12     \
+	MOVQ         SI, DX                                \
+	ADDQ         SI, R12                               \
+	ADDQ         groupLayout_size(R11)(BX*1), SI
 
 #define DIRECT256(from, to) \
 	FIELDS256(from)    \
@@ -169,92 +349,21 @@ TEXT ·groups256(SB), NOSPLIT, $0-56
 	VPSLLD       $3, Y9, Y9
 	VPBROADCASTD ·counting32+28(SB), Y8
 	CMPB         Groups_Stepwise(AX), $0
-	JE           direct
+	JE           direct8
 
-stepwise:
-	LAYOUT256
-	STEPWISE256(SI, 0)
-	STEPWISE256(BX, 32)
-	NEXT(stepwise)
+	LAYOUT256(stepwise8, stepwise)
+	STEPWISE256(DX, 0)
+	STEPWISE256(R12, 32)
+	NEXT(stepwise8, stepwise, $64)
 
-direct:
-	LAYOUT256
-	DIRECT256(SI, 0)
-	DIRECT256(BX, 32)
-	NEXT(direct)
-	SIZE
+	LAYOUT256(direct8, direct)
+	DIRECT256(DX, 0)
+	DIRECT256(R12, 32)
+	NEXT(direct8, direct, $64)
+
+	END
+	SUBQ src+24(FP), SI
 	MOVQ SI, size+48(FP)
-	RET
-
-// NUMBERS turns the next eight fields into numbers in Z0.
-#define NUMBERS \
-	VPMOVSXDQ (SI), Z0    \
-	VPMULLQ   Z10, Z0, Z0 \
-	VPADDQ    Z7, Z0, Z0  \
-	VPADDQ    Z9, Z7, Z7
-
-#define DIVIDE \
-	VMULPD      Z13, Z0, Z1 \
-	VFMADD213PD Z1, Z12, Z0
-
-#define EMIT \
-	VMOVDQU64  Z0, (DI) \
-	PREFETCHT0 (R12)    \
-	ADDQ       R13, R12 \
-	ADDQ       $32, SI  \
-	ADDQ       $64, DI  \
-	SUBQ       $8, CX
-
-TEXT ·widen512(SB), NOSPLIT, $0-56
-	MOVQ         dst+0(FP), DI
-	MOVQ         n+8(FP), CX
-	MOVQ         fields+16(FP), SI
-	MOVQ         p+24(FP), AX
-	MOVQ         r+32(FP), BX
-	MOVQ         ahead+40(FP), R12
-	MOVQ         stride+48(FP), R13
-	VPBROADCASTQ Packing_Step(AX), Z9
-	VPMULLQ      ·counting(SB), Z9, Z7
-	VPADDQ.BCST  Packing_Base(AX), Z7, Z7
-	VPSLLQ       $3, Z9, Z9
-	VPBROADCASTQ Packing_Unit(AX), Z10
-	CMPB         Packing_Decimal(AX), $0
-	JE           integers
-	VBROADCASTSD (BX), Z12
-	VBROADCASTSD 8(BX), Z13
-	CMPQ         Packing_Unit(AX), $1
-	JNE          decimals
-
-	// The line is within 2^31 of the numbers, so floating point holds it exactly.
-	VCVTQQ2PD Z7, Z7
-	VCVTQQ2PD Z9, Z9
-	PCALIGN   $64
-
-plainDecimals:
-	VCVTDQ2PD (SI), Z0
-	VADDPD    Z7, Z0, Z0
-	VADDPD    Z9, Z7, Z7
-	DIVIDE
-	EMIT
-	JG        plainDecimals
-	VZEROUPPER
-	RET
-
-decimals:
-	NUMBERS
-	VCVTQQ2PD Z0, Z0
-	DIVIDE
-	EMIT
-	JG        decimals
-	VZEROUPPER
-	RET
-	PCALIGN   $64
-
-integers:
-	NUMBERS
-	EMIT
-	JG integers
-	VZEROUPPER
 	RET
 
 // A signed field times the unit is the field times its signed low half, plus the low half of its product with the rest.

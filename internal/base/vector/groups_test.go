@@ -16,9 +16,9 @@ func bitsAt(b []byte, at, n int) (x int64) {
 
 func TestGroupsDecodeAnyBytes(t *testing.T) {
 	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
-		g := Groups{int32(r.Uint32()), int32(r.Uint32()), uint8(r.IntN(64)), uint8(r.IntN(7)), r.IntN(2) == 0}
+		g := Groups{int32(r.Uint32()), int32(r.Uint32()), uint8(r.IntN(64)), uint8(r.IntN(maxCodeBits + 1)), r.IntN(2) == 0, nil}
 		limit := 5*n + 8
-		src, got := randomBytes(r, limit+Overread), make([]int32, n, PaddedGroups(n))
+		src, got := randomBytes(r, limit+Overread+r.IntN(1000)), make([]int32, n, PaddedGroups(n))
 		size := g.Decode(got, src, limit)
 		at, sum := (PaddedGroups(n)/GroupLen*int(g.CodeBits)+7)&^7, int32(0)
 		for i := range got {
@@ -52,8 +52,12 @@ func TestGroupsComeBack(t *testing.T) {
 			}
 			codes = append(codes, WidthCode(int64(slices.Min(group)), int64(slices.Max(group))))
 		}
-		b := AppendGroups(slices.Clone(codes), fields, codes)
-		size := (&Groups{CodeBits: 8}).Decode(got, append(b, randomBytes(r, Overread)...), len(b))
+		b := make([]byte, (len(codes)*maxCodeBits+7)/8)
+		for bit := range len(codes) * maxCodeBits {
+			b[bit/8] |= codes[bit/maxCodeBits] >> (bit % maxCodeBits) & 1 << (bit % 8)
+		}
+		b = AppendGroups(b, fields, codes)
+		size := (&Groups{CodeBits: maxCodeBits}).Decode(got, slices.Concat(b, randomBytes(r, Overread)), len(b))
 		if size != len(b) || !slices.Equal(got, fields) {
 			t.Fatalf("%d of %d bytes give %v, want %v", size, len(b), got, fields)
 		}
@@ -68,12 +72,12 @@ func TestWidenInPlace(t *testing.T) {
 		}
 		got, want := make([]int64, n, padded(n)), make([]int64, n)
 		for i := range want {
-			Tail(got)[i] = int32(r.Uint32())
-			if want[i] = p.Base + p.Step*int64(i) + p.Unit*int64(Tail(got)[i]); p.Decimal {
+			tail(got)[i] = int32(r.Uint32())
+			if want[i] = p.Base + p.Step*int64(i) + p.Unit*int64(tail(got)[i]); p.Decimal {
 				want[i] = int64(math.Float64bits(float64(want[i]) / math.Pow10(int(p.Digits))))
 			}
 		}
-		if Widen(got, Tail(got), &p); !slices.Equal(got, want) {
+		if Widen(got, tail(got), &p); !slices.Equal(got, want) {
 			t.Fatalf("%+v gives %v, want %v", p, got, want)
 		}
 	})
@@ -84,11 +88,59 @@ func TestSinglesWidenAndRound(t *testing.T) {
 		got, rounded := make([]float64, n, padded(n)), make([]float64, n, padded(n))
 		for i := range got {
 			rounded[i] = math.Ldexp(r.NormFloat64(), r.IntN(280)-160)
-			Tail(Bits(got))[i] = int32(math.Float32bits(float32(rounded[i])))
+			tail(Bits(got))[i] = int32(math.Float32bits(float32(rounded[i])))
 		}
-		WidenSingles(got, Tail(Bits(got)))
+		WidenSingles(got, tail(Bits(got)))
 		if RoundToSingles(rounded); !slices.Equal(Bits(got), Bits(rounded)) {
 			t.Fatalf("widened to %v, but rounded to %v", got, rounded)
 		}
 	})
+}
+
+func TestGroupsUnpackAsInTwoSteps(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		g := Groups{Least: uint8(r.IntN(12)), CodeBits: uint8(r.IntN(3)), Stepwise: r.IntN(2) == 0}
+		p := &Packing{Base: int64(r.Uint64()), Step: int64(r.Uint64()), Unit: int64(r.Uint64())}
+		switch r.IntN(3) {
+		case 0:
+			p = &Packing{Base: p.Base >> 18, Step: p.Step >> (26 + r.IntN(38)), Unit: 1 + r.Int64N(3), Decimal: true, Digits: uint8(r.IntN(MaxDigits + 1))}
+		case 1:
+			p, g.Start, g.Step = nil, 1<<30, r.Int32N(1000)
+		}
+		limit := 5*n + 8
+		src, fields := randomBytes(r, limit+Overread+r.IntN(1000)), make([]int32, n, PaddedGroups(n))
+		got, want := make([]int64, padded(n)+1), make([]int64, n, padded(n))
+		size := g.Decode(fields, src, limit)
+		if p == nil {
+			WidenSingles(Values(want), fields)
+		} else {
+			Widen(want, fields, p)
+		}
+		if g.Unpack(got[:n], src, limit, p) != size || !slices.Equal(got[:n], want) || got[padded(n)] != 0 {
+			t.Fatalf("%+v and %+v give %v, want %v", g, p, got, want)
+		}
+	})
+}
+
+// BenchmarkGroups decodes 256 fields of about a byte.
+func BenchmarkGroups(b *testing.B) {
+	src, dst := randomBytes(rand.New(rand.NewPCG(1, 2)), 2048), make([]int64, 256)
+	p := Packing{Unit: 1, Width: 8, Decimal: true, Digits: 2}
+	steps, direct := Groups{Least: 7, CodeBits: 1, Stepwise: true}, Groups{Least: 7, CodeBits: 1}
+	for _, c := range []struct {
+		name   string
+		decode func()
+	}{
+		{"plain", func() { Unpack(dst, src, &p) }},
+		{"direct", func() { direct.Unpack(dst, src, 512, &p) }},
+		{"stepwise", func() { steps.Unpack(dst, src, 512, &p) }},
+		{"directFields", func() { direct.Decode(tail(dst), src, 512) }},
+		{"stepwiseFields", func() { steps.Decode(tail(dst), src, 512) }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			for b.Loop() {
+				c.decode()
+			}
+		})
+	}
 }

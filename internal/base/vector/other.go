@@ -28,11 +28,13 @@ func ranksAsm(*[RankWindow]int64, int64, int64, int64) (int, int, int) { panic("
 func guessAsm(*Guesses, *Guess, int) int                               { panic("unreachable") }
 func accumulateAsm(*int64, int)                                        { panic("unreachable") }
 
-func (*Groups) decodeAsm([]int32, []byte, int, int) int { panic("unreachable") }
-func widenAsm([]int64, []int32, *Packing)               { panic("unreachable") }
-func widenSinglesAsm(*float64, int, *int32)             { panic("unreachable") }
-func roundToSinglesAsm(*float64, int)                   { panic("unreachable") }
+func (*Groups) decodeAsm(*int32, int, []byte, int, int, *Packing, form) int { panic("unreachable") }
+func widenAsm([]int64, []int32, *Packing)                                   { panic("unreachable") }
+func widenSinglesAsm(*float64, int, *int32)                                 { panic("unreachable") }
+func roundToSinglesAsm(*float64, int)                                       { panic("unreachable") }
 
 func packGroupAsm([]byte, []int32, uint)                                        { panic("unreachable") }
 func quotientsAsm(*Multiples, *int64, *int64, int) (int64, int64, int64, int64) { panic("unreachable") }
 func groupSpreadsAsm(*Spread, *Spread, *int64, int, int64, int64, uint)         { panic("unreachable") }
+func coarsenAsm(*float32, *Coarse, int) float32                                 { panic("unreachable") }
+func skimAsm(*Skim, *int32, int, float32) int                                   { panic("unreachable") }

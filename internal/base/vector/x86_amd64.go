@@ -5,6 +5,7 @@ package vector
 import (
 	"hash/crc32"
 	"math"
+	"math/bits"
 
 	"golang.org/x/sys/cpu"
 )
@@ -109,7 +110,7 @@ func spreadAhead(ahead []byte, n int) (from *byte, stride int) {
 	const cacheLine = 64
 	vectors := padded(n) / Lanes
 	if len(ahead) > 0 && len(ahead) < cacheLine*vectors {
-		return &ahead[0], int(uint32(len(ahead))/uint32(vectors)) + 1
+		return &ahead[0], len(ahead)>>(bits.Len(uint(vectors))-1) + 1
 	}
 	if len(ahead) > 0 {
 		Prefetch(ahead)

@@ -11,9 +11,9 @@ import (
 type cursor struct {
 	b       []byte
 	at, end int
-	ahead   []byte  // to prefetch while the points are decoded
-	share   int     // how much of it the next column takes
-	scratch []int32 // for a leaf's column that is not wanted whole
+	ahead   []byte          // to prefetch while the points are decoded
+	share   int             // how much of it the next column takes
+	scratch *[LeafLen]int32 // for a leaf's column that is not wanted whole
 }
 
 // take returns the next n bytes, or nil if the unit has fewer.
@@ -63,40 +63,43 @@ func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
 	var p vector.Packing
 	var g vector.Groups
 	isGrouped := c.head(&p, &g)
+	if c.at > c.end {
+		return false
+	}
 	p.Decimal, p.Digits = m&modeDecimal != 0, uint8(m&modeDigits)
 	p.Ahead, c.ahead = c.ahead[:c.share], c.ahead[c.share:]
-	single := m.isSingle()
-	if !isGrouped {
-		fields := c.at
+	g.Ahead = p.Ahead
+	switch fields, whole := c.b[c.at:], len(dst) == n && n > 0; {
+	case !isGrouped:
 		if c.at += p.Size(n); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
 			return false
 		}
+		if p.Base += p.Step * int64(from); m.isSingle() && p.Width == 0 && p.Step == 0 {
+			p.Base, m = singleToBits(p.Base), 0
+		}
+		vector.Unpack(dst, fields[p.Size(from):], &p)
+	case whole && m.isSingle() && p.Unit == 1:
+		g.Start, g.Step = int32(p.Base), int32(p.Step)
+		c.at += g.Unpack(dst, fields, c.end-c.at, nil)
+		return c.at <= c.end
+	case whole:
+		c.at += g.Unpack(dst, fields, c.end-c.at, &p)
+	case c.groups(c.scratch[:n], &g):
 		p.Base += p.Step * int64(from)
-		vector.Unpack(dst, c.b[fields+p.Size(from):], &p)
-	} else {
-		fields := vector.Tail(dst)
-		if len(dst) < n {
-			fields = c.scratch[:n]
-		}
-		if single && p.Unit == 1 {
-			g.Start, g.Step = int32(p.Base), int32(p.Step)
-			vector.Prefetch(p.Ahead)
-			ok := c.groups(fields, &g)
-			vector.WidenSingles(vector.Values(dst), fields[from:])
-			return ok
-		}
-		if !c.groups(fields, &g) {
-			return false
-		}
-		p.Base += p.Step * int64(from)
-		vector.Widen(dst, fields[from:], &p)
+		vector.Widen(dst, c.scratch[from:], &p)
+	default:
+		return false
 	}
-	if single {
+	if m.isSingle() {
 		for i, k := range dst {
-			dst[i] = int64(math.Float64bits(float64(math.Float32frombits(uint32(k)))))
+			dst[i] = singleToBits(k)
 		}
 	}
-	return true
+	return c.at <= c.end
+}
+
+func singleToBits(k int64) int64 {
+	return int64(math.Float64bits(float64(math.Float32frombits(uint32(k)))))
 }
 
 // skip passes over a leaf's column of n integers.

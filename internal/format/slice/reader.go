@@ -29,6 +29,7 @@ type Reader struct {
 	lastLeaf   int // the slot last used
 	pages      [maxLevels + 1]*pageCache
 	lastRanked int // the level 1 page in which Rank last ended
+	streamed   int // the leaf after those last read in turn
 	glimpse    glimpse
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
@@ -59,7 +60,7 @@ type pageCache struct {
 // Reset points the Reader at a run, and forgets all that it decoded.
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
-	r.leafKeys, r.lastRanked, r.glimpse.to, r.later = [leafSlots]int{}, -1, 0, nil
+	r.leafKeys, r.lastRanked, r.streamed, r.glimpse.to, r.later = [leafSlots]int{}, -1, -2, 0, nil
 	if r.scratch == nil {
 		r.scratch = new([LeafLen]int32)
 	}
@@ -111,7 +112,7 @@ var noUnit [2 * vector.Overread]byte
 
 // open sets c to a unit, or to nothing if the unit is out of bounds or unreadable.
 func (r *Reader) open(c *cursor, u unitID) {
-	c.b, c.scratch = noUnit[:], r.scratch[:]
+	c.b, c.scratch = noUnit[:], r.scratch
 	from, to, err := r.locate(u, 1)
 	if r.err = err; from+crcSize >= to || to > r.run.table {
 		return
@@ -205,14 +206,11 @@ func (r *Reader) readUnitsAhead(u unitID, j int) {
 
 func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*LeafLen) }
 
-// decodeLeaf also starts loading as many bytes from a little further on, if leaves are being read in turn.
-func (r *Reader) decodeLeaf(index int, t []int64, v []float64, inTurn bool) error {
+func (r *Reader) decodeLeaf(index int, t []int64, v []float64) error {
 	u := unitID{index: index}
 	var c cursor
 	c.ahead, r.later = r.later, nil
-	if r.open(&c, u); inTurn && 4*c.end < len(c.b) {
-		c.ahead = c.b[3*c.end : 4*c.end]
-	}
+	r.open(&c, u)
 	return r.check(u, &c, c.points(t, v))
 }
 
@@ -225,7 +223,7 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 			r.leaves[slot] = new(leaf)
 		}
 		r.leafKeys[slot] = 0
-		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n], false); err != nil {
+		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n]); err != nil {
 			return nil, nil, err
 		}
 		r.leafKeys[slot] = index + 1
@@ -277,6 +275,11 @@ func (r *Reader) AppendPoints(t []int64, v []float64, i, j int) ([]int64, []floa
 
 // Read fills v with the values from point i on, and t with their times unless it is nil.
 func (r *Reader) Read(t []int64, v []float64, i int) error {
+	var whole leafStream
+	var c cursor
+	if first, end := (i+LeafLen-1)/LeafLen, (i+len(v))/LeafLen; first < end {
+		r.openLeaves(&whole, first, end)
+	}
 	for at := 0; at < len(v); {
 		index, skip := (i+at)/LeafLen, (i+at)%LeafLen
 		end := min(len(v), at+LeafLen-skip)
@@ -285,7 +288,8 @@ func (r *Reader) Read(t []int64, v []float64, i int) error {
 			times = t[at:end]
 		}
 		if end-at == LeafLen {
-			if err := r.decodeLeaf(index, times, v[at:end], true); err != nil {
+			u := r.next(&whole, &c)
+			if err := r.check(u, &c, c.points(times, v[at:end])); err != nil {
 				return err
 			}
 		} else {

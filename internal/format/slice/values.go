@@ -39,7 +39,21 @@ func (m mode) limit() int64 {
 
 func (m mode) isSingle() bool { return m&(modeDecimal|modeNarrow) == modeNarrow }
 
-func (m mode) power() float64 { return math.Pow10(int(m & modeDigits)) }
+var powers = [modeDigits + 1]float64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15}
+
+func (m mode) power() float64 { return powers[m&modeDigits] }
+
+// value returns what k stands for, in a mode other than zero.
+func (m mode) value(k int64) float64 {
+	if m&modeDecimal == 0 {
+		return float64(math.Float32frombits(uint32(k)))
+	}
+	v := float64(k) / powers[m&modeDigits]
+	if m&modeNarrow != 0 {
+		return float64(float32(v))
+	}
+	return v
+}
 
 // widen returns m with enough decimal places for v, if there can be enough.
 func (m mode) widen(v float64) (mode, bool) {

@@ -28,7 +28,7 @@ func TestTallPyramids(t *testing.T) {
 			var part sample.Part
 			part.Reset([]slice.Run{buildRun(t, ts, vs)}, nil, nil, ts[777], math.MaxInt64)
 			c := trial{t, r, &part, ts[777:], vs[777:]}
-			for _, bucket := range []int{len(c.t) / 2, 28_000, 5200, 1570, 730} {
+			for _, bucket := range []int{len(c.t) / 2, 28_000, 5200, 1570, 730, 400} {
 				m := 2 + len(c.t)/bucket
 				wantT, wantV := reference.Chart(chart.LTTB, c.t, c.v, math.MinInt64, math.MaxInt64, m)
 				wantPoints(t, fmt.Sprint(m), lttb(nil, &part, lttbEdges(len(c.t), m)), wantT, wantV)
@@ -71,6 +71,7 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 	answers := func() (all []string) {
 		for _, ask := range []func() any{
 			func() any { return lttb(nil, &part, lttbEdges(39_000, 12)) },
+			func() any { return lttb(nil, &part, lttbEdges(39_000, 300)) },
 			func() any { return part.AppendM4(nil, []int{0, 100, 9000, 30_000}) },
 			func() any { return part.AppendRanks(nil, []int64{ts[900], ts[20_000]}) },
 			func() any { return part.AppendGaps(nil, 1_039_000_000, 3) },
@@ -89,7 +90,7 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 		}
 		return all
 	}
-	want, noticed := answers(), make([]int, 5)
+	want, noticed := answers(), make([]int, 6)
 	for i := 0; i < len(data); i += 1 + r.IntN(60) {
 		data[i] ^= 0x10 // in place, as in a mapped file
 		for k, got := range answers() {

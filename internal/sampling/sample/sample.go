@@ -41,6 +41,7 @@ type Part struct {
 	ranks     []int
 	others    manifest.Holes
 	decoded   decoded
+	skimmer   *skimmer
 	spare     columns // for merging
 	search    search
 	sifting   sifting
@@ -86,6 +87,9 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 	p.splits.forget()
 	p.sifting.on, p.sifting.aim, p.sifting.timed, p.sifting.misses = false, Aim{}, p.sifting.timed[:0], Misses{}
 	p.search.patience, p.search.setback, p.decoded.start, p.decoded.end = 0, 0, 0, 0
+	if p.skimmer != nil {
+		p.skimmer.source = nil
+	}
 	defer p.catch()
 	if p.farthest == nil {
 		p.farthest = new(vector.Farthest)

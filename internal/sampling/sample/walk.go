@@ -77,8 +77,19 @@ func (p *Part) plainBuckets(edges []int, n int) int {
 func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 	var pace pacer
 	p.readAhead(edges, 0.25)
-	for k := 0; k < len(picks); {
-		n := smallBuckets(edges[k:]) - 1 // the last is only looked ahead to
+	var rest skimRest
+	skimAt := 0 // the next bucket at which to try
+	if !suitsSkim(edges) {
+		skimAt = len(picks)
+	}
+	for k := 0; k < len(picks); anchor = picks[k-1] {
+		if k >= skimAt {
+			n := p.skim(picks[k:], edges[k:], anchor)
+			if k, skimAt = k+n, k+n+rest.after(n); n > 0 {
+				continue
+			}
+		}
+		n := min(smallBuckets(edges[k:])-1, skimAt-k) // the last is only looked ahead to
 		if n > 0 {
 			p.scan(picks[k:k+n], edges[k:k+n+2], anchor)
 		} else {
@@ -88,7 +99,6 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 			picks[k], n = p.pick(edges[k], edges[k+1], anchor, end.after(edges[k+1:])), 1
 		}
 		k += n
-		anchor = picks[k-1]
 	}
 }
 

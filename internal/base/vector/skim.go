@@ -1,0 +1,98 @@
+package vector
+
+import "math"
+
+// SkimLen is how many numbers a Coarse column has.
+const SkimLen = 256
+
+// Skims reports whether Skim is faster than Walk with the instructions in use.
+func Skims() bool { return tier == AVX512 }
+
+// Coarse says how to estimate a column in float32. Number i is Offset + Step*i + Unit*Fields[i] or, if Singles, Offset
+// plus the float32 that has the field's bits.
+type Coarse struct {
+	Fields             *[SkimLen]int32
+	Offset, Step, Unit float32
+	Singles            bool
+}
+
+// Counting is 0, 1, 2 and so on.
+var Counting = func() (all [16 * SkimLen]float32) {
+	for i := range all {
+		all[i] = float32(i)
+	}
+	return all
+}()
+
+// Coarsen writes the numbers of one or more columns to dst, and returns their greatest magnitude.
+func Coarsen(dst []float32, columns []Coarse) (largest float32) {
+	if dst = dst[:SkimLen*len(columns)]; tier == AVX512 {
+		return coarsenAsm(&dst[0], &columns[0], len(columns))
+	}
+	for k, c := range columns {
+		for i, field := range c.Fields {
+			x := c.Offset + c.Step*float32(i) + c.Unit*float32(field)
+			if c.Singles {
+				x = c.Offset + math.Float32frombits(uint32(field))
+			}
+			dst[k*SkimLen+i], largest = x, max(largest, x, -x)
+		}
+	}
+	return largest
+}
+
+// Skim is LTTB over estimates of the points. docs/error-bound.md says how good they must be.
+type Skim struct {
+	// X and Y hold the buckets, which are later than the anchor.
+	X, Y []float32
+	// Edges bound the buckets, counting from Base for X[0]. The last bucket is only looked ahead to.
+	Edges            []int
+	Base             int
+	AnchorX, AnchorY float32
+	// SizeX and SizeY are between 2^-40 and 2^60, and bound the magnitudes, the anchor's too. No estimate is off by over
+	// twelve roundings at that size.
+	SizeX, SizeY float32
+	// Places is a power of two, at most 2*MaxBucket, and no bucket has more points.
+	Places uint32
+}
+
+// Run is as for Walk.
+func (s *Skim) Run(picks []int32) int {
+	n := len(s.Edges) - 2
+	_, _, _ = picks[n-1], s.X[s.Edges[0]-s.Base], s.Y[:len(s.X)][s.Edges[n+1]-s.Base-1]
+	keep := 1 - float32(s.Places)*0x1p-21 - 0x1p-21
+	if tier == AVX512 {
+		return skimAsm(s, &picks[0], n, keep)
+	}
+	return s.runGo(picks[:n], keep)
+}
+
+func (s *Skim) runGo(picks []int32, keep float32) int {
+	anchorX, anchorY, mask := s.AnchorX, s.AnchorY, s.Places-1
+	for k := range picks {
+		i, j, end := s.Edges[k]-s.Base, s.Edges[k+1]-s.Base, s.Edges[k+2]-s.Base
+		run, rise := mean32(s.X[j:end])-anchorX, mean32(s.Y[j:end])-anchorY
+		shift := rise*anchorX - run*anchorY
+		var top, second uint32
+		for at := i; at < j; at++ {
+			key := math.Float32bits(shift-rise*s.X[at]+run*s.Y[at])&(math.MaxInt32&^mask) | (mask - uint32(at-i))
+			top, second = max(top, key), max(second, min(top, key))
+		}
+		area, doubt := math.Float32frombits(top), float32(end-j+768)*0x1p-26
+		margin := doubt * (s.SizeX*(max(rise, -rise)+area/run) + run*s.SizeY)
+		if !(32*doubt*s.SizeX < run && math.Float32frombits(second) < area*keep-margin) {
+			return k
+		}
+		pick := i + int(mask-top&mask)
+		picks[k], anchorX, anchorY = int32(pick), s.X[pick], s.Y[pick]
+	}
+	return len(picks)
+}
+
+func mean32(x []float32) float32 {
+	var sum float64
+	for _, y := range x {
+		sum += float64(y)
+	}
+	return float32(sum / float64(len(x)))
+}

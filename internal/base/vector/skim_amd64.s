@@ -1,0 +1,239 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+DATA ·skimConsts+0(SB)/4, $0x7fffffff  // all but the sign
+DATA ·skimConsts+4(SB)/4, $0x32800000  // 2^-26
+DATA ·skimConsts+8(SB)/4, $0x37400000  // 768 * 2^-26
+DATA ·skimConsts+12(SB)/4, $0x42000000 // 32
+DATA ·skimConsts+16(SB)/4, $16
+GLOBL ·skimConsts(SB), RODATA|NOPTR, $20
+
+// GREATEST leaves in every lane of z the greatest of them. None is negative.
+#define GREATEST(z) \
+	VSHUFF64X2 $0x4e, z, z, Z15 \
+	VPMAXUD    Z15, z, z        \
+	VSHUFF64X2 $0xb1, z, z, Z15 \
+	VPMAXUD    Z15, z, z        \
+	VPSHUFD    $0x4e, z, Z15    \
+	VPMAXUD    Z15, z, z        \
+	VPSHUFD    $0xb1, z, Z15    \
+	VPMAXUD    Z15, z, z
+
+// KEEP stores Z0, and keeps the greatest magnitudes in z.
+#define KEEP(at, z) \
+	VMOVUPS  Z0, at(DI)(AX*1) \
+	VRANGEPS $0x0b, Z0, z, z
+
+#define FIELDS(at, z) \
+	VMOVUPS     at(R8)(AX*1), Z0 \
+	VCVTDQ2PS   at(SI)(AX*1), Z1 \
+	VFMADD213PS Z2, Z3, Z0       \
+	VFMADD231PS Z1, Z4, Z0       \
+	KEEP(at, z)
+
+#define SINGLES(at, z) \
+	VADDPS at(SI)(AX*1), Z2, Z0 \
+	KEEP(at, z)
+
+TEXT ·coarsenAsm(SB), NOSPLIT, $0-28
+	MOVQ  dst+0(FP), DI
+	MOVQ  columns+8(FP), BX
+	MOVQ  n+16(FP), CX
+	LEAQ  ·Counting(SB), R8
+	VPXOR X5, X5, X5
+	VPXOR X6, X6, X6
+
+column:
+	MOVQ         Coarse_Fields(BX), SI
+	VBROADCASTSS Coarse_Offset(BX), Z2
+	XORL         AX, AX
+	CMPB         Coarse_Singles(BX), $0
+	JNE          singles
+	VBROADCASTSS Coarse_Step(BX), Z3
+	VBROADCASTSS Coarse_Unit(BX), Z4
+
+fields:
+	FIELDS(0, Z5)
+	FIELDS(64, Z6)
+	FIELDS(128, Z5)
+	FIELDS(192, Z6)
+	ADDQ $256, AX
+	CMPQ AX, $(4*const_SkimLen)
+	JL   fields
+	JMP  next
+
+singles:
+	SINGLES(0, Z5)
+	SINGLES(64, Z6)
+	SINGLES(128, Z5)
+	SINGLES(192, Z6)
+	ADDQ $256, AX
+	CMPQ AX, $(4*const_SkimLen)
+	JL   singles
+
+next:
+	ADDQ    AX, DI
+	ADDQ    $Coarse__size, BX
+	DECQ    CX
+	JNZ     column
+	VPMAXUD Z6, Z5, Z5
+	GREATEST(Z5)
+	VMOVSS  X5, largest+24(FP)
+	VZEROUPPER
+	RET
+
+// TAIL takes the points from AX up to CX. It sets BX to the index of their last vector, and K1 to the lanes that it has.
+#define TAIL \
+	SUBQ  AX, CX      \
+	LEAQ  -1(CX), BX  \
+	ANDQ  $-16, BX    \
+	MOVL  CX, DX      \
+	SUBL  BX, DX      \
+	BZHIL DX, R13, DX \
+	KMOVW DX, K1      \
+	ADDQ  AX, BX
+
+// MEANS leaves in every lane of Z20, Z21 and Z22 the mean time, the mean value and the size of the bucket at an edge.
+// Both sums are folded at once: the times' in the low half of a vector, and the values' in the high half.
+#define MEANS(edge, sixteen, more) \
+	MOVQ         (edge)(R9), AX         \
+	MOVQ         (edge+8)(R9), CX       \
+	TAIL                                \
+	VPBROADCASTD CX, Z22                \
+	VCVTDQ2PS    Z22, Z22               \
+	VMOVUPS.Z    (SI)(BX*4), K1, Z20    \
+	VMOVUPS.Z    (DI)(BX*4), K1, Z21    \
+	JMP          more                   \
+sixteen:                                \
+	VADDPS       (SI)(AX*4), Z20, Z20   \
+	VADDPS       (DI)(AX*4), Z21, Z21   \
+	ADDQ         $16, AX                \
+more:                                   \
+	CMPQ         AX, BX                 \
+	JL           sixteen                \
+	VSHUFF64X2   $0x44, Z21, Z20, Z0    \
+	VSHUFF64X2   $0xee, Z21, Z20, Z1    \
+	VADDPS       Z0, Z1, Z1             \
+	VSHUFF64X2   $0xb1, Z1, Z1, Z0      \
+	VADDPS       Z0, Z1, Z1             \
+	VPERMILPS    $0x4e, Z1, Z0          \
+	VADDPS       Z0, Z1, Z1             \
+	VPERMILPS    $0xb1, Z1, Z0          \
+	VADDPS       Z0, Z1, Z1             \
+	VDIVPS       Z22, Z1, Z1            \
+	VSHUFF64X2   $0x00, Z1, Z1, Z20     \
+	VSHUFF64X2   $0xff, Z1, Z1, Z21
+
+// RANK keeps each lane's greatest of Z1 in Z10, and its next greatest in Z11.
+#define RANK \
+	VPMINUD Z1, Z10, Z0  \
+	VPMAXUD Z1, Z10, Z10 \
+	VPMAXUD Z0, Z11, Z11
+
+// R8 is the Skim, R9 the bucket's place in Edges, R10 the buckets done, R12 the mask of a place, Z7 and Z9 the anchor,
+// Z14 the bits of a key that hold an area, and Z16 the places in a first vector. SI and DI are shifted so that edges
+// index them. Means are taken a bucket early, so that a pick waits only for the one before it.
+TEXT ·skimAsm(SB), NOSPLIT, $0-40
+	MOVQ         s+0(FP), R8
+	MOVQ         picks+8(FP), R11
+	MOVQ         Skim_Edges(R8), R9
+	MOVQ         Skim_X(R8), SI
+	MOVQ         Skim_Y(R8), DI
+	MOVQ         Skim_Base(R8), AX
+	SHLQ         $2, AX
+	SUBQ         AX, SI
+	SUBQ         AX, DI
+	XORQ         R10, R10
+	MOVL         $-1, R13
+	MOVL         Skim_Places(R8), R12
+	DECL         R12
+	VPBROADCASTD R12, Z16
+	VPANDND.BCST ·skimConsts+0(SB), Z16, Z14
+	VPSUBD       ·counting32(SB), Z16, Z16
+	VPBROADCASTD ·skimConsts+16(SB), Z17
+	VMOVSS       keep+24(FP), X8
+	VBROADCASTSS Skim_AnchorX(R8), Z7
+	VBROADCASTSS Skim_AnchorY(R8), Z9
+	MEANS(8, firstSums, moreFirstSums)
+
+bucket:
+	VSUBPS      Z7, Z20, Z2 // run
+	VSUBPS      Z9, Z21, Z3 // rise
+	VMULPS      Z9, Z2, Z4
+	VFMSUB231PS Z7, Z3, Z4
+	VMOVAPS     X22, X13
+	LEAQ        1(R10), AX
+	CMPQ        AX, n+16(FP)
+	JGE         areas
+	MEANS(16, sums, moreSums)
+
+areas:
+	MOVQ      (R9), AX
+	MOVQ      8(R9), CX
+	TAIL
+	VMOVDQA64 Z16, Z12
+	VPXOR     X10, X10, X10
+	VPXOR     X11, X11, X11
+	JMP       more
+
+sixteen:
+	VMOVUPS      (SI)(AX*4), Z1
+	VFNMADD213PS Z4, Z3, Z1
+	VFMADD231PS  (DI)(AX*4), Z2, Z1
+	VPTERNLOGD   $0xea, Z12, Z14, Z1 // Z1&Z14 | Z12
+	RANK
+	VPSUBD       Z17, Z12, Z12
+	ADDQ         $16, AX
+
+more:
+	CMPQ         AX, BX
+	JL           sixteen
+	VMOVUPS.Z    (SI)(AX*4), K1, Z1
+	VFNMADD213PS Z4, Z3, Z1
+	VFMADD231PS  (DI)(AX*4), Z2, K1, Z1
+	VPTERNLOGD.Z $0xea, Z12, Z14, K1, Z1
+	RANK
+	VMOVDQA64    Z10, Z5
+	GREATEST(Z5)
+	VMOVD        X5, AX
+	ANDNL        R12, AX, AX
+	ADDQ         (R9), AX
+
+	// The pick is proved if no other area reaches the limit.
+	VMOVSS       ·skimConsts+8(SB), X0
+	VFMADD231SS  ·skimConsts+4(SB), X13, X0 // doubt
+	VMULSS       Skim_SizeX(R8), X0, X1
+	VMULSS       ·skimConsts+12(SB), X1, X4
+	VUCOMISS     X4, X2
+	JBE          stop
+	VDIVSS       X2, X1, X4
+	VSUBSS       X4, X8, X4                 // the share of the top to keep
+	VANDPS.BCST  ·skimConsts+0(SB), X3, X3
+	VMULSS       Skim_SizeY(R8), X2, X2
+	VMULSS       X0, X2, X2
+	VFMADD231SS  X1, X3, X2                 // margin
+	VFMSUB132SS  X4, X2, X5
+	VBROADCASTSS X5, Z5
+	VCMPPS       $0x15, Z5, Z10, K2
+	VCMPPS       $0x15, Z5, Z11, K3
+	KMOVW        K2, BX
+	KMOVW        K3, DX
+	BLSRL        BX, BX
+	ORL          BX, DX
+	JNZ          stop
+
+	VBROADCASTSS (SI)(AX*4), Z7
+	VBROADCASTSS (DI)(AX*4), Z9
+	SUBQ         Skim_Base(R8), AX
+	MOVL         AX, (R11)(R10*4)
+	ADDQ         $8, R9
+	INCQ         R10
+	CMPQ         R10, n+16(FP)
+	JL           bucket
+
+stop:
+	MOVQ R10, done+32(FP)
+	VZEROUPPER
+	RET

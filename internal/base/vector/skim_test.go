@@ -1,0 +1,58 @@
+package vector
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestCoarsen(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		columns := make([]Coarse, 1+n%3)
+		got, want, wantLargest := make([]float32, SkimLen*len(columns)), []float32{}, float32(0)
+		for k := range columns { // whole numbers, so that nothing is rounded
+			c := Coarse{new([SkimLen]int32), float32(r.IntN(2000) - 1000), float32(r.IntN(9) - 4), float32(r.IntN(100)), r.IntN(2) == 0}
+			for i := range c.Fields {
+				c.Fields[i] = r.Int32N(2000) - 1000
+				x := c.Offset + c.Step*float32(i) + c.Unit*float32(c.Fields[i])
+				if c.Singles {
+					x, c.Fields[i] = c.Offset+float32(c.Fields[i]), int32(math.Float32bits(float32(c.Fields[i])))
+				}
+				want, wantLargest = append(want, x), max(wantLargest, x, -x)
+			}
+			columns[k] = c
+		}
+		if largest := Coarsen(got, columns); largest != wantLargest || !slices.Equal(got, want) {
+			t.Fatalf("got %v up to %v, want %v up to %v", got, largest, want, wantLargest)
+		}
+	})
+}
+
+// TestSkimAgreesWithWalk moves each estimate as far from the truth as a Skim allows.
+func TestSkimAgreesWithWalk(t *testing.T) {
+	const size, buckets, base = 1 << 12, 5, 1000
+	proved, all := 0, 0
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		w := Walk{Edges: []int{base}, Base: base, AnchorT: -1, Whole: true}
+		s := Skim{Base: base, AnchorX: -1, SizeX: size, SizeY: size, Places: 512}
+		blur := func(x float64) float32 { return float32(x + float64(r.IntN(3)-1)*11*size*0x1p-24) }
+		for range buckets {
+			w.Edges = append(w.Edges, w.Edges[len(w.Edges)-1]+1+r.IntN(min(n, 512)))
+		}
+		for i := range w.Edges[buckets] - base {
+			w.T, w.V = append(w.T, int64(i)), append(w.V, float64(r.IntN(300)-150))
+			s.X, s.Y = append(s.X, blur(float64(i))), append(s.Y, blur(w.V[i]))
+		}
+		var got, want [buckets - 1]int32
+		s.Edges = w.Edges
+		done := s.Run(got[:])
+		if w.Run(want[:]); !slices.Equal(got[:done], want[:done]) {
+			t.Fatalf("edges %v give %v, want %v", w.Edges, got[:done], want)
+		}
+		proved, all = proved+done, all+len(got)
+	})
+	if proved < all/2 {
+		t.Fatalf("only %d of %d picks were proved", proved, all)
+	}
+}

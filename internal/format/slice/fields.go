@@ -1,0 +1,136 @@
+package slice
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// Fields is a column of a leaf that is decoded only as far as 32-bit fields. That is enough to estimate all of its
+// numbers, and to give any one exactly.
+type Fields struct {
+	room             *[LeafLen]int32
+	fields           *[LeafLen]int32 // room, or noFields
+	base, step, unit int64
+	mode             mode
+}
+
+var noFields [LeafLen]int32
+
+// Use gives the column its memory.
+func (f *Fields) Use(room *[LeafLen]int32) { f.room = room }
+
+// Number returns number i.
+func (f *Fields) Number(i int) int64 {
+	return f.base + f.step*int64(i) + f.unit*int64(f.fields[uint8(i)])
+}
+
+// Value returns what a number of a column of values stands for.
+func (f *Fields) Value(number int64) float64 { return f.mode.value(number) }
+
+// Level reports whether the numbers [i, j) are known to be the same.
+func (f *Fields) Level(i, j int) bool {
+	return f.step == 0 && (f.fields == &noFields || vector.AllEqual(f.fields[i:j]))
+}
+
+// EstimateTimes sets coarse to give the times of the leaves from first on, less an origin. It returns a bound on the
+// terms other than the fields'.
+func (f *FieldRing) EstimateTimes(coarse []vector.Coarse, first int, origin int64) (size float64) {
+	var most uint64
+	for k := range coarse {
+		t := f.At(first + k)
+		most = max(most, t.estimate(&coarse[k], float64(t.base-origin), 1))
+	}
+	return math.Float64frombits(most)
+}
+
+// EstimateValues is the same for the values, and an origin that a float32 holds. The size also covers the difference
+// between a decimal and its value.
+func (f *FieldRing) EstimateValues(coarse []vector.Coarse, first int, origin float64) (size float64) {
+	var most uint64
+	rounding := 0x1p-24
+	for k := range coarse {
+		switch v := f.At(first + k); {
+		case !v.mode.isSingle():
+			if v.mode&modeNarrow != 0 {
+				rounding = 1
+			}
+			grain := grains[v.mode&modeDigits]
+			most = max(most, v.estimate(&coarse[k], float64(v.base)*grain-origin, grain))
+		case v.fields == &noFields:
+			most = max(most, v.estimate(&coarse[k], v.Value(v.base)-origin, 0))
+		default:
+			coarse[k] = vector.Coarse{Fields: v.fields, Offset: float32(-origin), Singles: true}
+		}
+	}
+	return max(math.Float64frombits(most), math.Abs(origin)*rounding)
+}
+
+var grains = [modeDigits + 1]float64{1, 1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7, 1e-8, 1e-9, 1e-10, 1e-11, 1e-12, 1e-13, 1e-14, 1e-15}
+
+// estimate returns the bits of the line's greatest magnitude, which order as it does.
+func (f *Fields) estimate(c *vector.Coarse, offset, grain float64) (size uint64) {
+	step := float64(f.step) * grain
+	c.Fields, c.Offset, c.Step, c.Unit, c.Singles = f.fields, float32(offset), float32(step), float32(float64(f.unit)*grain), false
+	return max(math.Float64bits(offset)<<1, math.Float64bits(offset+step*(LeafLen-1))<<1) >> 1
+}
+
+// FieldRing holds the columns of leaf k at k%len.
+type FieldRing [16]Fields
+
+// At returns a leaf's column.
+func (f *FieldRing) At(leaf int) *Fields { return &f[uint(leaf)%uint(len(f))] }
+
+// Fields decodes the values of the leaves [first, end), and their times unless t is nil. It returns where it stopped,
+// which is at the first leaf that has no such form.
+func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
+	var leaves leafStream
+	var c cursor
+	r.openLeaves(&leaves, first, end)
+	for index := first; index < end; index++ {
+		u, n := r.next(&leaves, &c), r.leafLen(index)
+		if t == nil && !c.skip(n) || t != nil && !c.fields(t.At(index), 0, n) {
+			return index, r.err // damage too is found when the leaf is decoded whole
+		}
+		m := mode(c.b[c.at])
+		if c.at++; m&(modeDecimal|modeNarrow) == 0 || m&modePatched != 0 || !c.fields(v.At(index), m, n) {
+			return index, r.err
+		}
+		if err := r.check(u, &c, c.at == c.end); err != nil {
+			return index, err
+		}
+	}
+	return end, nil
+}
+
+func (c *cursor) fields(f *Fields, m mode, n int) bool {
+	var p vector.Packing
+	var g vector.Groups
+	isGrouped := c.head(&p, &g)
+	f.fields, f.base, f.step, f.unit, f.mode = &noFields, p.Base, p.Step, p.Unit, m
+	if m != 0 {
+		g.Ahead = c.ahead
+	}
+	switch {
+	case m&modeDecimal != 0 && uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<50)>>51|uint64(p.Unit)>>30 != 0: // it might wrap
+		return false
+	case !isGrouped:
+		vector.Prefetch(g.Ahead)
+		return p.Width == 0 && c.at <= c.end && (p.Step == 0 || !m.isSingle())
+	case m.isSingle() && p.Unit == 1:
+		g.Start, g.Step, f.base, f.step = int32(p.Base), int32(p.Step), 0, 0
+	}
+	if f.fields = f.room; !c.groups(f.room[:n], &g) {
+		return false
+	}
+	if m.isSingle() && p.Unit != 1 {
+		for i := range n {
+			f.room[i] = int32(f.Number(i))
+		}
+		f.base, f.step, f.unit = 0, 0, 1
+	}
+	for i := n; i < LeafLen; i++ {
+		f.room[i] = f.room[n-1]
+	}
+	return true
+}

@@ -1,0 +1,216 @@
+package sample
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
+)
+
+const (
+	// Buckets of minSkim to maxSkim points are first searched in float32 estimates. Beyond that the pyramid is faster.
+	minSkim, maxSkim = 20, 720
+	// The estimates are made for at most so many leaves and buckets at a time. More buckets would blur each.
+	skimLeaves, skimBuckets = len(slice.FieldRing{}), 48
+	// A skim that makes fewer than goodSkim picks was hardly worth it, and the next waits longer, up to longestRest buckets.
+	goodSkim, longestRest = 6, 256
+)
+
+// skimmer holds some leaves of one source as fields, and estimates of their points.
+type skimmer struct {
+	x, y   [skimLeaves * slice.LeafLen]float32
+	room   [skimLeaves][2][slice.LeafLen]int32
+	t, v   slice.FieldRing
+	coarse [skimLeaves]vector.Coarse
+	picks  [skimBuckets]int32
+
+	source     *source
+	first, end int    // the leaves held
+	shift      int    // from an index in the Part to that in the run
+	start      int64  // of the run
+	step       uint64 // between its points, if even
+	originT    int64
+	originV    float64
+	skim       vector.Skim
+	size       struct{ x, y float64 }
+}
+
+// skimRest spaces out the tries at skimming where they fail.
+type skimRest struct{ buckets int }
+
+// after is told how many picks a skim made, and returns how many buckets to search otherwise.
+func (r *skimRest) after(picks int) int {
+	if picks >= goodSkim {
+		r.buckets /= 4
+	} else {
+		r.buckets = min(r.buckets+r.buckets/2+1, longestRest)
+	}
+	return max(r.buckets-1, 1)
+}
+
+func suitsSkim(edges []int) bool {
+	points, buckets := edges[len(edges)-1]-edges[0], len(edges)-1
+	return vector.Skims() && points >= minSkim*buckets && points <= maxSkim*buckets
+}
+
+// skim fills picks for as long as estimates prove them, and returns how many it did. The last edge only ends a bucket
+// that is looked ahead to.
+func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
+	for len(edges)-done > 2 {
+		n := p.loadSkim(edges[done:], anchor)
+		if n < 2 {
+			break
+		}
+		got := p.skimmer.run(picks[done:], edges[done:done+n+1], anchor)
+		if done += got; got < n-1 {
+			break
+		}
+		anchor = picks[done-1]
+	}
+	return done
+}
+
+// loadSkim makes sure of estimates for the first buckets, and returns how many have them.
+func (p *Part) loadSkim(edges []int, anchor Point) (buckets int) {
+	g := p.groupOf(edges[0])
+	if len(g.sources) > 1 || g.sources[0].isLoose() || edges[2] > g.end {
+		return 0
+	}
+	if p.skimmer == nil {
+		p.skimmer = newSkimmer()
+	}
+	s, src := p.skimmer, &g.sources[0]
+	shift := src.from - g.start
+	first := (edges[0] + shift) / slice.LeafLen
+	if s.source != src || first < s.first || first > s.end {
+		s.source, s.shift, s.first, s.end, s.step = src, shift, first, first, src.run.Step()
+		s.start, _ = src.run.Span()
+	}
+	held := edges[2]+shift <= s.end*slice.LeafLen
+	end := first + skimLeaves
+	if held {
+		end = s.end
+	}
+	n := s.fit(edges, min(g.end, end*slice.LeafLen-shift))
+	if !held && n >= 2 {
+		s.decode(first, (edges[n]+shift+slice.LeafLen-1)/slice.LeafLen)
+		if edges[2]+shift > s.end*slice.LeafLen {
+			s.source = nil // it has no estimates
+			return 0
+		}
+		for s.estimate(anchor); edges[n]+shift > s.end*slice.LeafLen; {
+			n--
+		}
+	}
+	return n
+}
+
+// fit returns how many of the first buckets may be skimmed together without passing a limit.
+func (s *skimmer) fit(edges []int, limit int) (n int) {
+	places, from := 0, edges[0]
+	for _, end := range edges[1:min(len(edges), skimBuckets+1)] {
+		if end > limit || end-from > 2*vector.MaxBucket {
+			break
+		}
+		n, places, from = n+1, places|(end-from-1), end
+	}
+	s.skim.Places = 1 << bits.Len(uint(places))
+	return n
+}
+
+func newSkimmer() *skimmer {
+	s := new(skimmer)
+	for k := range s.room {
+		s.t[k].Use(&s.room[k][0])
+		s.v[k].Use(&s.room[k][1])
+	}
+	return s
+}
+
+// decode moves on to the leaves [first, end), but stops at one that has no fields.
+func (s *skimmer) decode(first, end int) {
+	t := &s.t
+	if s.step != 0 {
+		t = nil
+	}
+	stop, err := s.source.open().Fields(s.end, end, t, &s.v)
+	must(err)
+	s.first, s.end = first, stop
+}
+
+// estimate measures the leaves' points from the first time, and from about the anchor's value.
+func (s *skimmer) estimate(anchor Point) {
+	coarse := s.coarse[:s.end-s.first]
+	n := len(coarse) * slice.LeafLen
+	s.originT, s.originV = s.time(s.first*slice.LeafLen), float64(float32(min(max(anchor.V, -0x1p100), 0x1p100)))
+	s.skim.X, s.skim.Y, s.skim.Base = vector.Counting[:n], s.y[:n], s.first*slice.LeafLen-s.shift
+	if s.size.x = float64(n); s.step == 0 {
+		s.skim.X, s.size.x = s.x[:n], s.t.EstimateTimes(coarse, s.first, s.originT)
+		s.size.x = max(s.size.x, float64(vector.Coarsen(s.x[:], coarse)))
+	}
+	s.size.y = s.v.EstimateValues(coarse, s.first, s.originV)
+	s.size.y = max(s.size.y, float64(vector.Coarsen(s.y[:], coarse)), 0x1p-40)
+}
+
+// time returns that of the run's point i.
+func (s *skimmer) time(i int) int64 {
+	if s.step != 0 {
+		return s.start + int64(s.step*uint64(i))
+	}
+	return s.t.At(i / slice.LeafLen).Number(i & (slice.LeafLen - 1))
+}
+
+// points fills dst with the points at some indexes among the estimates.
+func (s *skimmer) points(dst []Point, indexes []int32) {
+	first := uint(s.first * slice.LeafLen)
+	for k, index := range indexes[:len(dst)] {
+		i := first + uint(index)
+		leaf, at := int(i/slice.LeafLen), int(i%slice.LeafLen)
+		v := s.v.At(leaf)
+		dst[k] = Point{s.start + int64(s.step*uint64(i)), v.Value(v.Number(at))}
+		if s.step == 0 {
+			dst[k].T = s.t.At(leaf).Number(at)
+		}
+	}
+}
+
+// run is Part.skim for buckets that have estimates.
+func (s *skimmer) run(picks []Point, edges []int, anchor Point) (done int) {
+	for len(edges)-done > 2 {
+		n := 0
+		if i := edges[done] + s.shift; s.isLevel(i, edges[done+2]+s.shift, anchor.V) { // every area is zero
+			s.picks[0], n = int32(i-s.first*slice.LeafLen), 1
+		} else if s.aim(i, anchor) {
+			s.skim.Edges = edges[done:]
+			n = s.skim.Run(s.picks[:])
+		}
+		if n == 0 {
+			break
+		}
+		s.points(picks[done:done+n], s.picks[:n])
+		done += n
+		anchor = picks[done-1]
+	}
+	return done
+}
+
+// aim sets the anchor of the bucket that begins at the run's point i, and reports whether the numbers suit a Skim.
+func (s *skimmer) aim(i int, anchor Point) bool {
+	x, y := vector.Since(anchor.T, s.originT)/float64(max(s.step, 1)), anchor.V-s.originV
+	sizeX, sizeY := max(s.size.x, math.Abs(x)), max(s.size.y, math.Abs(y))
+	s.skim.AnchorX, s.skim.AnchorY, s.skim.SizeX, s.skim.SizeY = float32(x), float32(y), float32(sizeX), float32(sizeY)
+	_, last := s.source.run.Span()
+	return anchor.T < s.time(i) && sizeX < 0x1p60 && sizeY < 0x1p60 && uint64(last-s.originT) < 1<<62
+}
+
+// isLevel reports whether the run's points [i, j) are known to have one value.
+func (s *skimmer) isLevel(i, j int, value float64) bool {
+	for ; i < j; i = i | (slice.LeafLen - 1) + 1 {
+		f, at := s.v.At(i/slice.LeafLen), i%slice.LeafLen
+		if f.Value(f.Number(at)) != value || !f.Level(at, min(at+j-i, slice.LeafLen)) {
+			return false
+		}
+	}
+	return true
+}
