@@ -29,9 +29,13 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 	for _, long := range []admission.Cost{{Cores: time.Second}, {Cores: time.Millisecond, Disk: time.Second}, {Bytes: 40 << 20}} {
 		simulate(t, func(p *sim.Process) {
 			l := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20})
-			first, _ := enter(p, l, "flood", long)
+			var held []*admission.Permit
+			for long.Bytes == 0 && len(held) < 3 || len(held) == 0 {
+				permit, _ := enter(p, l, "flood", long)
+				held = append(held, permit)
+			}
 			if _, err := enter(p, l, "flood", long); !errors.Is(err, admission.ErrOverloaded) {
-				t.Errorf("%+v: a second one got %v", long, err)
+				t.Errorf("%+v: one more got %v", long, err)
 			}
 			began := p.Now()
 			other, _ := enter(p, l, "other", long)
@@ -39,7 +43,7 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 			if other == nil || small == nil || p.Now() > began {
 				t.Errorf("%+v: another client or a small request had to wait", long)
 			}
-			for _, permit := range []*admission.Permit{first, other, small} {
+			for _, permit := range append(held, other, small) {
 				permit.Release()
 			}
 			if s := l.State(); !s.Idle {
@@ -51,8 +55,8 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 
 func TestOutageIsNoOverload(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		l, cost := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 20 << 20}
-		for range 3 {
+		l, cost := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 10 << 20}
+		for range 6 {
 			permit, err := enter(p, l, "a", cost)
 			if err != nil {
 				t.Errorf("behind requests that wait for a lost node: %v", err)

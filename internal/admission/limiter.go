@@ -242,7 +242,7 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 		if waited < 3*patience && (waited > patience || predicted < patience/5) {
 			return nil
 		}
-		predicted *= 2
+		predicted += predicted / 2
 	}
 	if c.floods(r.Client, now) {
 		patience /= 2
@@ -276,7 +276,7 @@ func (l *Limiter) predict(r *Request, f *line, inClass, inLine int) time.Duratio
 
 // light reports whether a class has too little work, running and queued, to be the cause of its own wait.
 func (c *class) light(cost Cost) bool {
-	return c.came-c.left < few && c.work.most()+c.queued+cost.work().most() < 4*tuning.LeastLimit
+	return c.came-c.left < 8*few && c.work.most()+c.queued+cost.work().most() < 4*tuning.LeastLimit
 }
 
 // stalled reports whether a request waits for memory, and requests that a fault has stopped hold most of it.
@@ -309,9 +309,12 @@ func (l *Limiter) mayStart(f *line, cost Cost) bool {
 	if l.Aging && c.running >= few && f.work != (work{}) && c.meanAge(l.rt.Now()) > tuning.Jam+cost.Cores {
 		return false
 	}
+	// A limit that another's flood has brought down must not make a modest client's requests wait for each other.
+	const modest = 3
+	spared := f.running < modest && !c.floods(f.key.Client, l.rt.Now())
 	for r, amount := range cost.work() {
 		// However much one flow has, it leaves room for a second.
-		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size || c.work[r] >= 2*size && c.flows >= 2 && (c.flows > 2 || f.running == 0)) {
+		if size := l.limits[r].size; amount > 0 && (f.work[r] >= size && !spared || c.work[r] >= 2*size && c.flows >= 2 && (c.flows > 2 || f.running == 0)) {
 			return false
 		}
 	}

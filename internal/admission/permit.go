@@ -202,7 +202,7 @@ func (p *Permit) settle(finished bool) {
 			limit.grow(cost, p.queued[r], inFlight, now)
 		}
 	}
-	if len(p.line.waiters) == 0 && !c.floods(p.req.Client, now) { // the queues that it met were others' doing
+	if !c.floods(p.req.Client, now) && (!p.req.Patient || len(p.line.waiters) == 0) { // the queues that it met were others' doing
 		rest = 0
 	}
 	if finished {
