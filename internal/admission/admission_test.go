@@ -30,7 +30,7 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 		simulate(t, func(p *sim.Process) {
 			l := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20})
 			var held []*admission.Permit
-			for long.Bytes == 0 && len(held) < 3 || len(held) == 0 {
+			for long.Bytes == 0 && len(held) < 2 || len(held) == 0 {
 				permit, _ := enter(p, l, "flood", long)
 				held = append(held, permit)
 			}

@@ -66,6 +66,7 @@ type Limiter struct {
 	served    int64   // what the class that last got memory had got before
 	bytes     holding
 	waiters   int
+	stalls    int           // requests that wait for a lost node or file
 	waitersAt time.Duration // when one last left the queue
 }
 
@@ -227,7 +228,8 @@ func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time
 // judge is the one rule of refusal, for a request with so many before it in its class and in its flow.
 func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	c, now := &l.classes[f.key.Class], l.rt.Now()
-	if r.Patient || l.stalled(f, r.Cost.Bytes) {
+	// The retries of many stalled queries can fill the cores, and that is the fault's doing.
+	if r.Patient || l.stalled(f, r.Cost.Bytes) || l.stalls >= few/2 && !l.Aging {
 		return nil
 	}
 	if !c.floods(r.Client, now) {
@@ -310,7 +312,7 @@ func (l *Limiter) mayStart(f *line, cost Cost) bool {
 		return false
 	}
 	// A limit that another's flood has brought down must not make a modest client's requests wait for each other.
-	const modest = 3
+	const modest = 2
 	spared := f.running < modest && !c.floods(f.key.Client, l.rt.Now())
 	for r, amount := range cost.work() {
 		// However much one flow has, it leaves room for a second.
@@ -367,6 +369,9 @@ func (l *Limiter) dequeue(p *Permit) {
 
 // forget is for a Permit that holds nothing any more.
 func (l *Limiter) forget(p *Permit) {
+	if p.stalled {
+		l.stalls--
+	}
 	p.line.permits--
 	if p.line.permits == 0 {
 		delete(l.flows, p.line.key)

@@ -23,7 +23,7 @@ func (l *Limiter) State() State {
 	return State{
 		Limit:    Cost{Cores: l.limits[cores].size, Disk: l.limits[disk].size, Bytes: l.memory.capacity(l.bytes.held)},
 		InFlight: Cost{Cores: all[cores], Disk: all[disk], Bytes: l.bytes.held},
-		Waiting:  l.waiters, Idle: len(l.flows)+len(l.clients) == 0 && all == work{} && l.bytes == holding{},
+		Waiting:  l.waiters, Idle: len(l.flows)+len(l.clients)+l.stalls == 0 && all == work{} && l.bytes == holding{},
 	}
 }
 

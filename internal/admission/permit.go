@@ -112,6 +112,7 @@ func (p *Permit) Change(ctx context.Context, cost Cost, beforeWait func()) error
 		return nil
 	}
 	p.req.Cost, p.req.Patient = cost, p.req.Patient || p.stalled
+	p.stalled = false
 	return p.wait(ctx, beforeWait)
 }
 
@@ -165,6 +166,7 @@ func (p *Permit) Stall() {
 			p.stop()
 			p.setBytes(0)
 			p.stalled = true
+			p.l.stalls++
 			p.setBytes(bytes)
 		}
 	})
