@@ -38,3 +38,4 @@ func quotientsAsm(*Multiples, *int64, *int64, int) (int64, int64, int64, int64) 
 func groupSpreadsAsm(*Spread, *Spread, *int64, int, int64, int64, uint)         { panic("unreachable") }
 func coarsenAsm(*float32, *Coarse, int) float32                                 { panic("unreachable") }
 func skimAsm(*Skim, *int32, int, float32) int                                   { panic("unreachable") }
+func cornersAsm(*int32, *float32, *int, int, int)                               { panic("unreachable") }

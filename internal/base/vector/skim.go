@@ -96,3 +96,26 @@ func mean32(x []float32) float32 {
 	}
 	return float32(sum / float64(len(x)))
 }
+
+// Corners writes four indexes in y for each bucket between the edges, which count from base for y[0]: those of its first
+// number, its first lowest and first highest in their order, and its last. No bucket is empty.
+func Corners(dst []int32, y []float32, edges []int, base int) {
+	n := len(edges) - 1
+	if _, _, _ = dst[4*n-1], y[edges[0]-base], y[edges[n]-base-1]; tier == AVX512 {
+		cornersAsm(&dst[0], &y[0], &edges[0], n, base)
+		return
+	}
+	for k := range n {
+		i, j := edges[k]-base, edges[k+1]-base
+		low, high := i, i
+		for at := i; at < j; at++ {
+			if y[at] < y[low] {
+				low = at
+			}
+			if y[at] > y[high] {
+				high = at
+			}
+		}
+		copy(dst[4*k:], []int32{int32(i), int32(min(low, high)), int32(max(low, high)), int32(j - 1)})
+	}
+}

@@ -95,8 +95,19 @@ next:
 	KMOVW DX, K1      \
 	ADDQ  AX, BX
 
+// FOLD_HALVES combines the lanes of a into each of the low half of Z1, and those of b into each of the high half.
+#define FOLD_HALVES(op, a, b) \
+	VSHUFF64X2 $0x44, b, a, Z0   \
+	VSHUFF64X2 $0xee, b, a, Z1   \
+	op         Z0, Z1, Z1        \
+	VSHUFF64X2 $0xb1, Z1, Z1, Z0 \
+	op         Z0, Z1, Z1        \
+	VPERMILPS  $0x4e, Z1, Z0     \
+	op         Z0, Z1, Z1        \
+	VPERMILPS  $0xb1, Z1, Z0     \
+	op         Z0, Z1, Z1
+
 // MEANS leaves in every lane of Z20, Z21 and Z22 the mean time, the mean value and the size of the bucket at an edge.
-// Both sums are folded at once: the times' in the low half of a vector, and the values' in the high half.
 #define MEANS(edge, sixteen, more) \
 	MOVQ         (edge)(R9), AX         \
 	MOVQ         (edge+8)(R9), CX       \
@@ -113,15 +124,7 @@ sixteen:                                \
 more:                                   \
 	CMPQ         AX, BX                 \
 	JL           sixteen                \
-	VSHUFF64X2   $0x44, Z21, Z20, Z0    \
-	VSHUFF64X2   $0xee, Z21, Z20, Z1    \
-	VADDPS       Z0, Z1, Z1             \
-	VSHUFF64X2   $0xb1, Z1, Z1, Z0      \
-	VADDPS       Z0, Z1, Z1             \
-	VPERMILPS    $0x4e, Z1, Z0          \
-	VADDPS       Z0, Z1, Z1             \
-	VPERMILPS    $0xb1, Z1, Z0          \
-	VADDPS       Z0, Z1, Z1             \
+	FOLD_HALVES(VADDPS, Z20, Z21)       \
 	VDIVPS       Z22, Z1, Z1            \
 	VSHUFF64X2   $0x00, Z1, Z1, Z20     \
 	VSHUFF64X2   $0xff, Z1, Z1, Z21
@@ -235,5 +238,75 @@ more:
 
 stop:
 	MOVQ R10, done+32(FP)
+	VZEROUPPER
+	RET
+
+// BETTER keeps each lane's lowest and highest of Z0 in Z2 and Z3, and the first indexes that had them in Z4 and Z5.
+#define BETTER \
+	VCMPPS    $0x11, Z2, Z0, K2 \
+	VCMPPS    $0x1e, Z3, Z0, K3 \
+	VMINPS    Z0, Z2, Z2        \
+	VMAXPS    Z0, Z3, Z3        \
+	VMOVDQA32 Z6, K2, Z4        \
+	VMOVDQA32 Z6, K3, Z5
+
+// Lanes past a bucket's end take its first number, and so never beat it.
+TEXT ·cornersAsm(SB), NOSPLIT, $0-40
+	MOVQ         dst+0(FP), DI
+	MOVQ         y+8(FP), SI
+	MOVQ         edges+16(FP), R9
+	MOVQ         n+24(FP), R10
+	MOVQ         base+32(FP), R12
+	MOVL         $-1, R13
+	VPBROADCASTD ·skimConsts+16(SB), Z17
+	VPTERNLOGD   $0xff, Z17, Z17, Z18
+	VPXORD.BCST  ·skimConsts+0(SB), Z18, Z19 // the sign
+
+bucket:
+	MOVQ         (R9), AX
+	MOVQ         8(R9), CX
+	SUBQ         R12, AX
+	SUBQ         R12, CX
+	MOVL         AX, (DI)
+	LEAL         -1(CX), DX
+	MOVL         DX, 12(DI)
+	TAIL
+	VBROADCASTSS (SI)(AX*4), Z7
+	VMOVAPS      Z7, Z2
+	VMOVAPS      Z7, Z3
+	VPBROADCASTD AX, Z4
+	VMOVDQA32    Z4, Z5
+	VPADDD       ·counting32(SB), Z4, Z6
+	JMP          more
+
+sixteen:
+	VMOVUPS (SI)(AX*4), Z0
+	BETTER
+	VPADDD  Z17, Z6, Z6
+	ADDQ    $16, AX
+
+more:
+	CMPQ          AX, BX
+	JL            sixteen
+	VBLENDMPS     (SI)(AX*4), Z7, K1, Z0
+	BETTER
+	VPXORD        Z19, Z3, Z3
+	FOLD_HALVES(VMINPS, Z2, Z3)
+	VSHUFF64X2    $0x00, Z1, Z1, Z0
+	VSHUFF64X2    $0xff, Z1, Z1, Z1
+	VCMPPS        $12, Z0, Z2, K2
+	VCMPPS        $12, Z1, Z3, K3
+	VMOVDQA32     Z18, K2, Z4
+	VMOVDQA32     Z18, K3, Z5
+	FOLD_HALVES(VPMINUD, Z4, Z5)
+	VEXTRACTI32X4 $2, Z1, X0
+	VPMINUD       X0, X1, X2
+	VPMAXUD       X0, X1, X3
+	VMOVD         X2, 4(DI)
+	VMOVD         X3, 8(DI)
+	ADDQ          $16, DI
+	ADDQ          $8, R9
+	DECQ          R10
+	JNZ           bucket
 	VZEROUPPER
 	RET

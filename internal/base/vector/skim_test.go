@@ -56,3 +56,27 @@ func TestSkimAgreesWithWalk(t *testing.T) {
 		t.Fatalf("only %d of %d picks were proved", proved, all)
 	}
 }
+
+func TestCorners(t *testing.T) {
+	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
+		const base = 77
+		var y []float32
+		var want []int32
+		edges, choices := []int{base}, 1+r.IntN(2*n)
+		for range 3 {
+			v := make([]float64, 1+r.IntN(n))
+			for i := range v {
+				v[i] = float64(r.IntN(choices)) * float64(1-2*r.IntN(2)) // with both zeros
+				y = append(y, float32(v[i]))
+			}
+			first := len(y) - len(v)
+			low, high := extremesGo(v)
+			want = append(want, int32(first), int32(first+min(low, high)), int32(first+max(low, high)), int32(len(y)-1))
+			edges = append(edges, base+len(y))
+		}
+		got := make([]int32, len(want))
+		if Corners(got, y, edges, base); !slices.Equal(got, want) {
+			t.Fatalf("edges %v give %v, want %v", edges, got, want)
+		}
+	})
+}

@@ -66,6 +66,27 @@ func (f *FieldRing) EstimateValues(coarse []vector.Coarse, first int, origin flo
 	return max(math.Float64frombits(most), math.Abs(origin)*rounding)
 }
 
+// OrderValues sets y to numbers that order exactly as the values of the leaves from first on do, if it can.
+func (f *FieldRing) OrderValues(y []float32, coarse []vector.Coarse, first int) bool {
+	const exactBelow = 1 << 22 // so that each term is a whole number that a float32 holds
+	var most uint64
+	m, origin := f.At(first).mode, f.At(first).base
+	for k := range coarse {
+		switch v := f.At(first + k); {
+		case v.mode != m:
+			return false
+		case !m.isSingle():
+			most = max(most, v.estimate(&coarse[k], float64(v.base-origin), 1))
+		case v.fields == &noFields:
+			v.estimate(&coarse[k], v.Value(v.base), 0)
+		default:
+			coarse[k] = vector.Coarse{Fields: v.fields, Singles: true}
+		}
+	}
+	largest := vector.Coarsen(y, coarse)
+	return m.isSingle() || largest < exactBelow && math.Float64frombits(most) < exactBelow
+}
+
 var grains = [modeDigits + 1]float64{1, 1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7, 1e-8, 1e-9, 1e-10, 1e-11, 1e-12, 1e-13, 1e-14, 1e-15}
 
 // estimate returns the bits of the line's greatest magnitude, which order as it does.

@@ -42,9 +42,20 @@ func (r *Reader) guessRanks(ranks []int, times []int64, last, step int) (found i
 		}
 	}
 	for ; err == nil && found < len(times) && spans(held, times[found]); found++ {
-		ranks[found] = index*LeafLen + Search(held, times[found])
+		ranks[found] = index*LeafLen + searchNear(held, times[found], last+(found+1)*step-index*LeafLen)
 	}
 	return found, err
+}
+
+// searchNear is Search with a guess.
+func searchNear(times []int64, t int64, guess int) int {
+	const doubt = 4
+	if from := max(min(guess-doubt, len(times)-2*doubt-1), 0); len(times) > 2*doubt && times[from] < t && t <= times[from+2*doubt] {
+		x := (*[2 * doubt]int64)(times[from:])
+		at := 4 & -earlier(x[4], t)
+		return from + at + 1 + earlier(x[(at+1)&7], t) + earlier(x[(at+2)&7], t) + earlier(x[(at+3)&7], t)
+	}
+	return Search(times, t)
 }
 
 func (r *Reader) evenRank(t int64) int { return min(int(uint64(t-1-r.run.first)/r.step)+1, r.run.n) }

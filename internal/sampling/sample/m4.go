@@ -5,10 +5,15 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
-// minGlimpsed is the smallest bucket whose edge leaves seldom hold its lowest or highest point.
-const minGlimpsed = 1500
+const (
+	// minGlimpsed is the smallest bucket whose edge leaves seldom hold its lowest or highest point.
+	minGlimpsed = 1500
+	// minSkimM4 is the smallest bucket whose four points are quicker to decode alone.
+	minSkimM4 = 40
+)
 
 // AppendM4 appends the first, last, lowest and highest point of each bucket [edges[k], edges[k+1]),
 // each once and in time order. Buckets may be empty.
@@ -18,8 +23,20 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 	}
 	defer p.catch()
 	p.readAhead(edges, 1) // every edge's leaf is opened
+	var rest skimRest
+	skimAt := len(edges) // how many edges are left at the next try
+	if len(edges) < 3 || !suitsSkim(edges, minSkimM4) {
+		skimAt = 0
+	}
 	for len(edges) > 1 {
-		n := smallBuckets(edges)
+		if len(edges) <= skimAt {
+			var n int
+			all, n = p.skimM4(all, edges)
+			edges = edges[n:]
+			skimAt = len(edges) - rest.after(n)
+			continue
+		}
+		n := smallBuckets(edges[:min(len(edges), len(edges)-skimAt+1)])
 		if n == 0 {
 			p.prefetch(0, edges[min(3, len(edges)-1)]-1)
 			e := p.extremes(edges[0], edges[1])
@@ -39,6 +56,29 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 		all, edges = appendScannedM4(all, t, v, edges[:n+1]), edges[n:]
 	}
 	return all
+}
+
+// skimM4 is AppendM4 for as many of the first buckets as have fields that can be compared, and returns how many.
+func (p *Part) skimM4(dst []Point, edges []int) (all []Point, done int) {
+	for len(edges)-done > 2 {
+		n := p.loadSkim(edges[done:])
+		if n == 0 {
+			break
+		}
+		s := p.skimmer
+		if s.estimated = false; !s.v.OrderValues(s.y[:], s.coarse[:s.end-s.first], s.first) {
+			break
+		}
+		vector.Corners(s.picks[:], s.y[:], edges[done:done+n+1], s.first*slice.LeafLen-s.shift)
+		kept := 1
+		for _, i := range s.picks[1 : 4*n] {
+			s.picks[kept], kept = i, kept+differ(int(i), int(s.picks[kept-1]))
+		}
+		dst = slices.Grow(dst, kept)
+		s.points(dst[len(dst):len(dst)+kept], s.picks[:kept])
+		dst, done = dst[:len(dst)+kept], done+n
+	}
+	return dst, done
 }
 
 func appendScannedM4(dst []Point, t []int64, v []float64, edges []int) []Point {

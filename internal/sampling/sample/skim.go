@@ -23,13 +23,14 @@ type skimmer struct {
 	room   [skimLeaves][2][slice.LeafLen]int32
 	t, v   slice.FieldRing
 	coarse [skimLeaves]vector.Coarse
-	picks  [skimBuckets]int32
+	picks  [4 * skimBuckets]int32
 
 	source     *source
 	first, end int    // the leaves held
 	shift      int    // from an index in the Part to that in the run
 	start      int64  // of the run
 	step       uint64 // between its points, if even
+	estimated  bool   // x, y and the fields below are for the leaves held
 	originT    int64
 	originV    float64
 	skim       vector.Skim
@@ -49,18 +50,21 @@ func (r *skimRest) after(picks int) int {
 	return max(r.buckets-1, 1)
 }
 
-func suitsSkim(edges []int) bool {
+func suitsSkim(edges []int, least int) bool {
 	points, buckets := edges[len(edges)-1]-edges[0], len(edges)-1
-	return vector.Skims() && points >= minSkim*buckets && points <= maxSkim*buckets
+	return vector.Skims() && points >= least*buckets && points <= maxSkim*buckets
 }
 
 // skim fills picks for as long as estimates prove them, and returns how many it did. The last edge only ends a bucket
 // that is looked ahead to.
 func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 	for len(edges)-done > 2 {
-		n := p.loadSkim(edges[done:], anchor)
+		n := p.loadSkim(edges[done:])
 		if n < 2 {
 			break
+		}
+		if !p.skimmer.estimated {
+			p.skimmer.estimate(anchor)
 		}
 		got := p.skimmer.run(picks[done:], edges[done:done+n+1], anchor)
 		if done += got; got < n-1 {
@@ -71,8 +75,11 @@ func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 	return done
 }
 
-// loadSkim makes sure of estimates for the first buckets, and returns how many have them.
-func (p *Part) loadSkim(edges []int, anchor Point) (buckets int) {
+// loadSkim makes sure of the fields of the first two buckets or more, if it can, and returns how many have them.
+func (p *Part) loadSkim(edges []int) (buckets int) {
+	if edges[0] == edges[2] {
+		return 0
+	}
 	g := p.groupOf(edges[0])
 	if len(g.sources) > 1 || g.sources[0].isLoose() || edges[2] > g.end {
 		return 0
@@ -87,21 +94,16 @@ func (p *Part) loadSkim(edges []int, anchor Point) (buckets int) {
 		s.source, s.shift, s.first, s.end, s.step = src, shift, first, first, src.run.Step()
 		s.start, _ = src.run.Span()
 	}
-	held := edges[2]+shift <= s.end*slice.LeafLen
-	end := first + skimLeaves
-	if held {
-		end = s.end
+	if edges[2]+shift <= s.end*slice.LeafLen {
+		return s.fit(edges, min(g.end, s.end*slice.LeafLen-shift))
 	}
-	n := s.fit(edges, min(g.end, end*slice.LeafLen-shift))
-	if !held && n >= 2 {
-		s.decode(first, (edges[n]+shift+slice.LeafLen-1)/slice.LeafLen)
-		if edges[2]+shift > s.end*slice.LeafLen {
-			s.source = nil // it has no estimates
-			return 0
-		}
-		for s.estimate(anchor); edges[n]+shift > s.end*slice.LeafLen; {
-			n--
-		}
+	n := s.fit(edges, min(g.end, (first+skimLeaves)*slice.LeafLen-shift))
+	if n < 2 {
+		return 0
+	}
+	s.decode(first, (edges[n]+shift+slice.LeafLen-1)/slice.LeafLen)
+	for n > 0 && edges[n]+shift > s.end*slice.LeafLen {
+		n--
 	}
 	return n
 }
@@ -110,7 +112,7 @@ func (p *Part) loadSkim(edges []int, anchor Point) (buckets int) {
 func (s *skimmer) fit(edges []int, limit int) (n int) {
 	places, from := 0, edges[0]
 	for _, end := range edges[1:min(len(edges), skimBuckets+1)] {
-		if end > limit || end-from > 2*vector.MaxBucket {
+		if end > limit || uint(end-from-1) >= 2*vector.MaxBucket {
 			break
 		}
 		n, places, from = n+1, places|(end-from-1), end
@@ -136,13 +138,14 @@ func (s *skimmer) decode(first, end int) {
 	}
 	stop, err := s.source.open().Fields(s.end, end, t, &s.v)
 	must(err)
-	s.first, s.end = first, stop
+	s.first, s.end, s.estimated = first, stop, false
 }
 
 // estimate measures the leaves' points from the first time, and from about the anchor's value.
 func (s *skimmer) estimate(anchor Point) {
 	coarse := s.coarse[:s.end-s.first]
 	n := len(coarse) * slice.LeafLen
+	s.estimated = true
 	s.originT, s.originV = s.time(s.first*slice.LeafLen), float64(float32(min(max(anchor.V, -0x1p100), 0x1p100)))
 	s.skim.X, s.skim.Y, s.skim.Base = vector.Counting[:n], s.y[:n], s.first*slice.LeafLen-s.shift
 	if s.size.x = float64(n); s.step == 0 {

@@ -67,10 +67,8 @@ func appendSteps[T int | int64](dst []T, base int64, length, cells, lift uint64,
 	x, remainder := bits.Div64(hi+carry, lo, cells)
 	whole, part := length/cells, length%cells
 	for range to - from {
-		x, remainder = x+whole, remainder+part
-		if remainder >= cells {
-			x, remainder = x+1, remainder-cells
-		}
+		over, short := bits.Sub64(remainder+part, cells, 0) // a branch here would often be mispredicted
+		x, remainder = x+whole+1-short, over+cells&-short
 		dst = append(dst, T(base+int64(x)))
 	}
 	return dst
