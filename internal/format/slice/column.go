@@ -12,8 +12,8 @@ import (
 // arithmetic wraps, so every column is lossless, however badly the line fits.
 const maxColumn = PageLen * MaxCandidates
 
-// minGrouped is the shortest column that may be grouped.
-const minGrouped = 8
+// minGrouped is the shortest column that may be grouped. A shorter one would gain next to nothing for the time.
+const minGrouped = vector.GroupLen + 1
 
 // column is a fitted column, ready to write.
 type column struct {

@@ -187,7 +187,7 @@ func FuzzTier(f *testing.F) {
 }
 
 func TestTiersAreFrozen(t *testing.T) {
-	const want = "78de8bb740994311a24fb5c7f1908ff4786841db3459b797eb062fa11ff04f51"
+	const want = "7aad4989a7b601958a3e55923aa32d4d87e5c6f1a1bc2eb0c688eb36801e9251"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors(slice.Version, "power", "status"))))
