@@ -18,7 +18,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   sweep-lease backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
-  paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder
+  paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -114,6 +114,10 @@ choose() {
   leaderless-reminder)
     tests=(./internal/sim/promises -run 'KnowsNoMember')
     set -- replication/control/warden.go 's.remindReplica(ctx)' ''
+    ;;
+  write-outage)
+    tests=(./internal/sim/overload -run 'AfterAnOutage')
+    set -- node/node.go 'router.OnOutage(n.Door.Outage)' ''
     ;;
   slow-clock)
     tests=(./internal/storage/home)

@@ -30,7 +30,9 @@ func (l *Load) sideDoors(ctx context.Context, b *board) {
 			l.selectAll(b)
 		}
 	default:
-		l.lookUp(b)
+		if !l.client.Earlier.Load() { // it also listed series whose points only lay around the range
+			l.lookUp(b)
+		}
 	}
 }
 

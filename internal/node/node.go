@@ -168,6 +168,7 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
+	router.OnOutage(n.Door.Outage)
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,

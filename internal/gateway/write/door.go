@@ -1,9 +1,11 @@
 package write
 
 import (
+	"container/list"
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -46,6 +48,15 @@ type Door struct {
 	limiter *admission.Limiter
 	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
 	write   func(context.Context, []batch.Part) ([]batch.Outcome, error)
+
+	mu     sync.Mutex
+	inside list.List // of entry, oldest first
+}
+
+// entry is a write that has been let in.
+type entry struct {
+	permit *admission.Permit
+	began  time.Duration
 }
 
 type size struct{ bytes, points int64 }
@@ -103,6 +114,7 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
 	defer cancel()
 	began := d.rt.Now()
+	defer d.track(entry{permit, began})()
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	// Whatever is slow, cores, disks or a full head, shows in this one time.
 	permit.Queued(max(0, d.rt.Now()-began-tuning.WriteTime-req.Cost.Cores), 0)
@@ -110,4 +122,26 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 		permit.Finish()
 	}
 	return outcomes, err
+}
+
+func (d *Door) track(e entry) (leave func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	place := d.inside.PushBack(e)
+	return func() {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.inside.Remove(place)
+	}
+}
+
+// Outage says that calls hang because nodes are out of reach. The writes that are late give up their places.
+// If their wait counted as queueing, the door would still be shut when the nodes are back.
+func (d *Door) Outage() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	late := d.rt.Now() - tuning.WriteTime
+	for first := d.inside.Front(); first != nil && first.Value.(entry).began < late; first = d.inside.Front() {
+		d.inside.Remove(first).(entry).permit.Stall()
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
@@ -88,9 +89,27 @@ func (r *Router) watch() {
 		for _, a := range due {
 			r.doubtPath(a.group, a.target)
 			r.probe(a.group, a.target)
+			r.noteOutage(a.group)
 		}
 	}
 }
+
+// noteOutage is for a group to which a call hangs. If a majority of it is down, the cause is no queue.
+func (r *Router) noteOutage(group cluster.GroupID) {
+	members, down := r.cfg.Topology().Group(group).Members(), 0
+	r.cfg.Peers.Doubt(members...)
+	for _, node := range members {
+		if r.cfg.Peers.Status(node).Health == liveness.Down {
+			down++
+		}
+	}
+	if f := r.onOutage.Load(); f != nil && 2*down >= len(members) {
+		(*f)()
+	}
+}
+
+// OnOutage has f called several times a second while a call hangs on a group whose majority is down.
+func (r *Router) OnOutage(f func()) { r.onOutage.Store(&f) }
 
 // probe asks a group's members, but one, who leads. That also has idle ones look for a failure.
 // A member that still owes an answer is not asked again, or on a busy cluster the probes would make more calls hang.

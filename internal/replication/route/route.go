@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -34,7 +35,8 @@ type Config struct {
 
 // Router remembers who leads each group.
 type Router struct {
-	cfg Config
+	cfg      Config
+	onOutage atomic.Pointer[func()]
 
 	mu       sync.Mutex
 	groups   map[cluster.GroupID]*belief
