@@ -238,8 +238,12 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 			return nil
 		}
 	}
-	predicted := l.predict(r, f, inClass, inLine)
 	patience, waited := r.Timeout/tuning.WaitShare, now-r.Began
+	// Their turns do not tell a burst or a short stall from a jam, so those who are let into the queue stay until one is refused.
+	if l.Aging && !c.floods(r.Client, now) && waited >= r.pause() && waited < 2*patience {
+		return nil
+	}
+	predicted := l.predict(r, f, inClass, inLine)
 	if waited > patience*2/3 { // the last moment for a prompt refusal: it stays only if its turn is surely near
 		if waited < 3*patience && (waited > patience || predicted < patience/5) {
 			return nil

@@ -1,0 +1,113 @@
+package write
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/batch"
+)
+
+// doorRun offers writes to a cluster that stores one after another, and counts what becomes of them.
+type doorRun struct {
+	door *Door
+	each time.Duration // the cluster's time for one write
+
+	mu                      sync.Mutex
+	freeAt                  time.Time
+	stored                  int
+	slowest, slowestRefusal time.Duration
+}
+
+// bubble is the real runtime on the clock of package synctest.
+type bubble struct {
+	sched.Runtime
+	began time.Time
+}
+
+func (b bubble) Now() time.Duration { return time.Since(b.began) }
+
+func newDoorRun(each time.Duration) *doorRun {
+	r := &doorRun{each: each}
+	r.door = NewDoor(bubble{sched.Real, time.Now()}, 2, prometheus.NewRegistry(), r.store)
+	return r
+}
+
+func (r *doorRun) store(context.Context, []batch.Part) ([]batch.Outcome, error) {
+	r.mu.Lock()
+	wait := max(time.Until(r.freeAt), 0) + r.each
+	r.freeAt = time.Now().Add(wait)
+	r.mu.Unlock()
+	time.Sleep(wait)
+	return nil, nil
+}
+
+func (r *doorRun) offer(t *testing.T, writes int, every time.Duration) {
+	var all sync.WaitGroup
+	for range writes {
+		all.Go(func() { r.write(t) })
+		time.Sleep(every)
+	}
+	all.Wait()
+}
+
+func (r *doorRun) write(t *testing.T) {
+	const points = 12_000
+	began, from := time.Now(), Sender{Client: "agent", Bytes: 20 * points}
+	err := r.door.Check(from)
+	if err == nil {
+		_, err = r.door.Write(t.Context(), from, []batch.Part{{Points: points}})
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if err != nil {
+		r.slowestRefusal = max(r.slowestRefusal, time.Since(began))
+		return
+	}
+	r.stored, r.slowest = r.stored+1, max(r.slowest, time.Since(began))
+}
+
+func TestOverloadIsShedEarlyAndKeepsTheClusterBusy(t *testing.T) {
+	for _, each := range []time.Duration{2 * time.Millisecond, 50 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const capacity = 5000
+			r := newDoorRun(each)
+			r.offer(t, 3*capacity, each/3)
+			if r.stored < capacity || r.slowestRefusal > time.Second || r.slowest >= timeout {
+				t.Errorf("at %v a write: %d stored, the slowest in %v; the slowest refusal in %v", each, r.stored, r.slowest, r.slowestRefusal)
+			}
+			before := r.stored
+			r.offer(t, 100, 2*each)
+			if r.stored != before+100 {
+				t.Errorf("after the overload, %d writes of 100 were stored", r.stored-before)
+			}
+		})
+	}
+}
+
+func TestABurstRefusesNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDoorRun(2 * time.Millisecond)
+		r.offer(t, 500, 100*time.Microsecond)
+		if r.stored != 500 {
+			t.Errorf("%d writes of 500 were stored", r.stored)
+		}
+	})
+}
+
+func TestAStallRefusesNoWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDoorRun(2 * time.Millisecond)
+		r.offer(t, 1000, 4*time.Millisecond)
+		r.freeAt = time.Now().Add(400 * time.Millisecond)
+		r.offer(t, 1000, 4*time.Millisecond)
+		if r.stored != 2000 {
+			t.Errorf("%d writes of 2,000 were stored", r.stored)
+		}
+	})
+}
