@@ -79,7 +79,8 @@ func TestDeleteAndCorrect(t *testing.T) {
 	s.wantText(s.refused("admin", "delete", `{turbine=""}`, "--yes"), "no name and no value")
 	for _, side := range []string{"start", "end"} {
 		s.wantText(s.refused("admin", "delete", "power", "--"+side, "", "--yes"), "is blank")
-		r := must(http.Post(s.URLs()[0]+"/api/v1/admin/delete", "application/json", strings.NewReader(`{"series":["power"],"`+side+`":""}`)))
+		r, err := http.Post(s.URLs()[0]+"/api/v1/admin/delete", "application/json", strings.NewReader(`{"series":["power"],"`+side+`":""}`))
+		s.check(err)
 		s.wantText(string(must(io.ReadAll(r.Body))), side+": it is blank")
 		s.check(r.Body.Close())
 	}

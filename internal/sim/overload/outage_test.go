@@ -23,7 +23,7 @@ func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
 			for _, m := range away {
 				m.Process.Pause()
 			}
-			for end := w.Now() + w.Between(2*time.Second, 9*time.Second); w.Now() < end; r.Sleep(w.Between(0, 60*time.Millisecond)) {
+			for end := w.Now() + w.Between(2*time.Second, 9*time.Second); w.Now() < end; r.Sleep(w.Between(0, 20*time.Millisecond)) {
 				r.start(next(), func(outcome) {})
 			}
 			for _, m := range away {
