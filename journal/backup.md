@@ -37,8 +37,19 @@ store and the others pull from it. All three reading the store would be simpler,
 ## Pruning
 
 A running backup counts on objects that no catalogue lists. Publishing its list first does not help, as a sweep may have read the lists
-already. So the two exclude each other by leases in the store, which needs no conditional write. One gap is left: a sweep that is
-frozen for two minutes between renewing its lease and deleting. Closing it takes a delete that the store fences.
+already. So the two exclude each other by leases in the store, which needs no conditional write.
+
+That left a gap: a sweep frozen for two minutes between renewing its lease and deleting took files from a backup begun since.
+
+| Option | Verdict |
+|---|---|
+| A delete that the store fences | Neither a directory nor every S3 store has one |
+| The sweep lists its keys first, and a backup takes the next free name for a listed one | Once the list has gone the first name is used again, and a repeated `DELETE` that was held up can still strike it |
+| The same lists, and a random number in each key | Chosen. No clock matters. An image names each file's number, and an unchanged group still uploads nothing |
+
+Random names lost something that we had not planned for: storing a missing file again used to mend the older backups. `--recheck` now takes the
+names that they list. A backup that is itself frozen past its lease, just before it stores its catalogue, and is then killed before it can take that
+back, can still leave a catalogue that `verify` finds incomplete. It never reports success.
 
 ## Speed
 

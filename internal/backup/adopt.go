@@ -56,7 +56,7 @@ func (st *step) place(ctx context.Context, f *archive.File, ref cluster.FileRef,
 	if last := len(holders) - 1; last >= copies && st.Peers.Status(holders[last]).Health == liveness.Down {
 		holders = holders[:last]
 	}
-	load := loadRequest{Ticket: st.req.Ticket, Source: f.Ref, File: ref}
+	load := loadRequest{Ticket: st.req.Ticket, Source: object{f.Ref, f.Upload}, File: ref}
 	load.File.Holders = nil
 	var failure error
 	for ; len(holders) >= copies && load.File.Holders == nil; holders = holders[1:] {
@@ -100,7 +100,7 @@ func (s *Service) serveLoad(ctx context.Context, req *loadRequest) (*loadReply, 
 	defer s.accepting.Release()
 	err := s.Files.Accept(ctx, &req.File, func(file io.Writer) error {
 		w := bufio.NewWriterSize(file, int(min(req.File.Size, 2<<20))) // Linux caches such writes in huge pages
-		if err := s.download(ctx, &req.Ticket, archive.SliceBlob(req.Ticket.ClusterID, &req.Source), w); err != nil {
+		if err := s.download(ctx, &req.Ticket, archive.SliceBlob(req.Ticket.ClusterID, &req.Source.Ref, req.Source.Upload), w); err != nil {
 			return err
 		}
 		return w.Flush()

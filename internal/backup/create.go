@@ -42,7 +42,8 @@ func (a *action) create(ctx context.Context) error {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
 	a.begin("uploading")
-	if err := (&uploads{action: a, cut: cut, entries: c.Groups, stored: map[cluster.FileID]bool{}}).run(ctx); err != nil {
+	u := &uploads{action: a, cut: cut, fresh: archive.Upload(a.Runtime.Rand()), entries: c.Groups, stored: map[cluster.FileID]bool{}}
+	if err := u.run(ctx); err != nil {
 		return err
 	}
 	c.Version = a.Control.Topology().InUse()

@@ -38,49 +38,54 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := s.Home.Leads(req.Group); err != nil { // only the leader is sure to catch up soon
 		return nil, err
 	}
-	listed, err := to.List(ctx, archive.GroupDir(req.Ticket.ClusterID, req.Group))
+	stored, err := archive.TakeInventory(ctx, to, req.Ticket.ClusterID, req.Group, req.Recheck)
 	if err != nil {
 		return nil, err
 	}
-	d := &describer{Service: s, req: req, to: to, sizes: map[string]int64{}, files: map[cluster.FileID]*archive.File{}}
-	for _, o := range listed {
-		d.sizes[o.Key] = o.Size
-	}
+	d := &describer{Service: s, req: req, to: to, stored: stored, files: map[cluster.FileID]*archive.File{}}
 	if err := d.readSeries(ctx); err != nil {
 		return nil, err
 	}
 	if err := d.listFiles(); err != nil {
 		return nil, err
 	}
-	var data []byte
-	data, d.reply.Entry = d.image.Encode()
-	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, d.reply.Entry.ImageBytes, d.reply.Entry.ImageChecksum)
-	return &d.reply, d.put(ctx, blob, data)
+	return &d.reply, d.putImage(ctx)
 }
 
 // describer makes the image of one group.
 type describer struct {
 	*Service
-	req   *describeRequest
-	to    store.Store
-	sizes map[string]int64 // of the objects that the store has
-	files map[cluster.FileID]*archive.File
-	image archive.Image
-	reply describeReply
+	req    *describeRequest
+	to     store.Store
+	stored archive.Inventory
+	files  map[cluster.FileID]*archive.File
+	image  archive.Image
+	reply  describeReply
 
 	loose       *slice.Builder // nil while it has no points
 	looseRuns   []manifest.RunInfo
 	loosePoints int
 }
 
-func (d *describer) has(blob archive.Blob) bool {
-	return !d.req.Recheck && d.sizes[blob.Key] == blob.Size
+// name sets a file's upload, and reports whether the store has the file.
+func (d *describer) name(f *archive.File) (has bool) {
+	f.Upload, has = d.stored.Find(archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, d.req.Upload))
+	return has && !d.req.Recheck
+}
+
+func (d *describer) putImage(ctx context.Context) error {
+	data, entry := d.image.Encode()
+	entry.ImageUpload = d.req.Upload
+	upload, has := d.stored.Find(archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry))
+	entry.ImageUpload = upload
+	d.reply.Entry = entry
+	if has && !d.req.Recheck {
+		return nil
+	}
+	return d.put(ctx, archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry), data)
 }
 
 func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) error {
-	if d.has(blob) {
-		return nil
-	}
 	ctx, cancel := d.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
 	defer cancel()
 	d.reply.Uploaded.Files++
@@ -152,8 +157,12 @@ func (d *describer) flushLoose(ctx context.Context) error {
 	data := d.loose.Finish()
 	id := cluster.FileID{Group: d.req.Group, Seq: uint32(len(d.image.Files))}
 	f := archive.File{Ref: cluster.FileRef{ID: id, Size: int64(len(data)), Checksum: xxhash.Sum64(data)}, Runs: manifest.JoinRuns(d.looseRuns)}
+	has := d.name(&f)
 	d.image.Files, d.loose, d.looseRuns, d.loosePoints = append(d.image.Files, f), nil, nil, 0
-	return d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref), data)
+	if has {
+		return nil
+	}
+	return d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, f.Upload), data)
 }
 
 // listFiles adds the sealed files to the image.
@@ -173,9 +182,10 @@ func (d *describer) listFiles() error {
 			points += int64(run.Count)
 		}
 		f.Ref.Holders, f.Window, f.Runs, f.Whole = nil, info.Window, manifest.JoinRuns(f.Runs), f.Whole && points == info.Points
+		has := d.name(f)
 		d.image.Files = append(d.image.Files, *f)
-		if !d.has(archive.SliceBlob(d.req.Ticket.ClusterID, info.Ref)) {
-			d.reply.Missing = append(d.reply.Missing, *info.Ref)
+		if !has {
+			d.reply.Missing = append(d.reply.Missing, object{*info.Ref, f.Upload})
 		}
 	}
 	if len(d.files) > 0 {

@@ -8,7 +8,8 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple ticket describeRequest describeReply uploadRequest tally stepRequest stepReply loadRequest loadReply
+//msgp:vartuple ticket describeRequest describeReply object uploadRequest tally stepRequest stepReply loadRequest loadReply
+//msgp:replace archive.Upload with:uint64
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -37,17 +38,24 @@ type describeRequest struct {
 	Group   cluster.GroupID
 	Index   uint64
 	Recheck bool
+	Upload  archive.Upload // for new objects
+}
+
+// object is a slice file in the store.
+type object struct {
+	Ref    cluster.FileRef
+	Upload archive.Upload
 }
 
 type describeReply struct {
 	Entry    archive.Group
 	Uploaded tally
-	Missing  []cluster.FileRef // from the store
+	Missing  []object // from the store
 }
 
 type uploadRequest struct {
 	Ticket  ticket
-	File    cluster.FileRef
+	File    object
 	Recheck bool
 }
 
@@ -77,7 +85,7 @@ type stepReply struct {
 
 type loadRequest struct {
 	Ticket ticket
-	Source cluster.FileRef // in the backup
+	Source object
 	File   cluster.FileRef // its Holders are the nodes to pull from, or none for the store
 }
 

@@ -3,6 +3,7 @@
 package backup
 
 import (
+	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -23,11 +24,14 @@ func (z *describeReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt64(o, z.Uploaded.Bytes)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
-		o, err = z.Missing[za0001].MarshalMsg(o)
+		// array header, size 2
+		o = append(o, 0x92)
+		o, err = z.Missing[za0001].Ref.MarshalMsg(o)
 		if err != nil {
-			err = msgp.WrapError(err, "Missing", za0001)
+			err = msgp.WrapError(err, "Missing", za0001, "Ref")
 			return
 		}
+		o = msgp.AppendUint64(o, uint64(z.Missing[za0001].Upload))
 	}
 	return
 }
@@ -92,13 +96,43 @@ func (z *describeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Missing) >= int(zb0003) {
 			z.Missing = (z.Missing)[:zb0003]
 		} else {
-			z.Missing = make([]cluster.FileRef, zb0003)
+			z.Missing = make([]object, zb0003)
 		}
 		for za0001 := range z.Missing {
-			bts, err = z.Missing[za0001].UnmarshalMsg(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Missing", za0001)
 				return
+			}
+			for zb0004 > 0 {
+				bts, err = z.Missing[za0001].Ref.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Missing", za0001, "Ref")
+					return
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				{
+					var zb0005 uint64
+					zb0005, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Missing", za0001, "Upload")
+						return
+					}
+					z.Missing[za0001].Upload = archive.Upload(zb0005)
+				}
+				if zb0004--; zb0004 == 0 {
+					break
+				}
+				for ; zb0004 > 0; zb0004-- {
+					bts, err = msgp.Skip(bts)
+					if err != nil {
+						err = msgp.WrapError(err)
+						return
+					}
+				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -120,7 +154,7 @@ func (z *describeReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *describeReply) Msgsize() (s int) {
 	s = 1 + z.Entry.Msgsize() + 1 + msgp.Int64Size + msgp.Int64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Missing {
-		s += z.Missing[za0001].Msgsize()
+		s += 1 + z.Missing[za0001].Ref.Msgsize() + msgp.Uint64Size
 	}
 	return
 }
@@ -128,8 +162,8 @@ func (z *describeReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -138,6 +172,7 @@ func (z *describeRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o = msgp.AppendBool(o, z.Recheck)
+	o = msgp.AppendUint64(o, uint64(z.Upload))
 	return
 }
 
@@ -186,6 +221,18 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0003 uint64
+			zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upload")
+				return
+			}
+			z.Upload = archive.Upload(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -200,7 +247,7 @@ func (z *describeRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *describeRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Ticket.Msgsize() + msgp.Uint32Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size
 	return
 }
 
@@ -258,11 +305,14 @@ func (z *loadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ticket")
 		return
 	}
-	o, err = z.Source.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Source.Ref.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "Source")
+		err = msgp.WrapError(err, "Source", "Ref")
 		return
 	}
+	o = msgp.AppendUint64(o, uint64(z.Source.Upload))
 	o, err = z.File.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "File")
@@ -288,10 +338,40 @@ func (z *loadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Source.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Source")
 			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.Source.Ref.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Source", "Ref")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Source", "Upload")
+					return
+				}
+				z.Source.Upload = archive.Upload(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -318,7 +398,68 @@ func (z *loadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *loadRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + z.Source.Msgsize() + z.File.Msgsize()
+	s = 1 + z.Ticket.Msgsize() + 1 + z.Source.Ref.Msgsize() + msgp.Uint64Size + z.File.Msgsize()
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *object) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Ref.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Ref")
+		return
+	}
+	o = msgp.AppendUint64(o, uint64(z.Upload))
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *object) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Ref.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Ref")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint64
+			zb0002, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Upload")
+				return
+			}
+			z.Upload = archive.Upload(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *object) Msgsize() (s int) {
+	s = 1 + z.Ref.Msgsize() + msgp.Uint64Size
 	return
 }
 
@@ -771,11 +912,14 @@ func (z *uploadRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Ticket")
 		return
 	}
-	o, err = z.File.MarshalMsg(o)
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.File.Ref.MarshalMsg(o)
 	if err != nil {
-		err = msgp.WrapError(err, "File")
+		err = msgp.WrapError(err, "File", "Ref")
 		return
 	}
+	o = msgp.AppendUint64(o, uint64(z.File.Upload))
 	o = msgp.AppendBool(o, z.Recheck)
 	return
 }
@@ -797,10 +941,40 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.File.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "File")
 			return
+		}
+		for zb0002 > 0 {
+			bts, err = z.File.Ref.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "File", "Ref")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			{
+				var zb0003 uint64
+				zb0003, bts, err = msgp.ReadUint64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "File", "Upload")
+					return
+				}
+				z.File.Upload = archive.Upload(zb0003)
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -827,6 +1001,6 @@ func (z *uploadRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *uploadRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + z.File.Msgsize() + msgp.BoolSize
+	s = 1 + z.Ticket.Msgsize() + 1 + z.File.Ref.Msgsize() + msgp.Uint64Size + msgp.BoolSize
 	return
 }

@@ -95,7 +95,7 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, req.Entry.ImageBytes, req.Entry.ImageChecksum)
+	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, &req.Entry)
 	limited, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
 	defer cancel()
 	image, err := archive.ReadImage(limited, from, blob, archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos})
@@ -185,7 +185,7 @@ func (st *step) run(ctx context.Context) error {
 }
 
 func (st *step) blobOf(f *archive.File) archive.Blob {
-	return archive.SliceBlob(st.req.Ticket.ClusterID, &f.Ref)
+	return archive.SliceBlob(st.req.Ticket.ClusterID, &f.Ref, f.Upload)
 }
 
 // eachFile goes on past missing and damaged files, and notes them.

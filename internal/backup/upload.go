@@ -20,6 +20,7 @@ import (
 type uploads struct {
 	*action
 	cut     cluster.Cut
+	fresh   archive.Upload
 	entries []archive.Group
 
 	mu      sync.Mutex
@@ -30,6 +31,7 @@ type uploads struct {
 
 type upload struct {
 	file  cluster.FileRef
+	as    archive.Upload
 	taken bool
 }
 
@@ -67,7 +69,7 @@ func (u *uploads) run(ctx context.Context) error {
 }
 
 func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
-	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck})
+	reply, err := callLeader(ctx, u.Service, group, describeMethod, &describeRequest{u.ticket, group, u.cut[group], u.req.Recheck, u.fresh})
 	if err != nil {
 		return err
 	}
@@ -76,9 +78,9 @@ func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
 	u.entries[group] = reply.Entry
 	u.update(func(p *backups.Progress, r *backups.Result) {
 		r.Files, r.Bytes = r.Files+reply.Uploaded.Files, r.Bytes+reply.Uploaded.Bytes
-		for _, file := range reply.Missing {
-			if !u.stored[file.ID] {
-				u.waiting, p.Total = append(u.waiting, &upload{file: file}), p.Total+file.Size
+		for _, o := range reply.Missing {
+			if !u.stored[o.Ref.ID] {
+				u.waiting, p.Total = append(u.waiting, &upload{file: o.Ref, as: o.Upload}), p.Total+o.Ref.Size
 			}
 		}
 	})
@@ -113,7 +115,7 @@ func (u *uploads) drain(ctx context.Context, node cluster.NodeID, queue *[]*uplo
 		if w == nil {
 			break
 		}
-		sent, err := call(ctx, u.Service, node, uploadMethod, &uploadRequest{u.ticket, w.file, u.req.Recheck})
+		sent, err := call(ctx, u.Service, node, uploadMethod, &uploadRequest{u.ticket, object{w.file, w.as}, u.req.Recheck})
 		if isFinal(err) {
 			return err
 		}
@@ -162,13 +164,13 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 		return nil, err
 	}
 	defer s.uploading.Release()
-	blob := archive.SliceBlob(req.Ticket.ClusterID, &req.File)
+	blob := archive.SliceBlob(req.Ticket.ClusterID, &req.File.Ref, req.File.Upload)
 	if req.Recheck {
 		if err := s.download(ctx, &req.Ticket, blob, io.Discard); !archive.IsDamage(err) {
 			return &tally{}, err
 		}
 	}
-	file, err := s.Files.OpenUncached(ctx, req.File.ID)
+	file, err := s.Files.OpenUncached(ctx, req.File.Ref.ID)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +180,7 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 	paced := &pacedReader{m, file}
 	if err := to.Put(ctx, blob.Key, blob.Size, blob.Checked(paced)); err != nil {
 		if archive.IsDamage(err) {
-			s.Files.Doubt(&req.File)
+			s.Files.Doubt(&req.File.Ref)
 		}
 		return nil, err
 	}

@@ -158,10 +158,12 @@ func TestBackupRefusesADirectoryThatIsNotShared(t *testing.T) {
 	s.fails("node-2 does not share", "backup", "--to", "file:///proc/self/cwd/backups")
 }
 
+var upload = regexp.MustCompile(`-[0-9a-f]{16}\.slice$`)
+
 // gate passes requests on to an S3 server. While it is shut, it holds up those for slice files once some have passed.
 type gate struct {
 	current atomic.Pointer[shutting]
-	puts    sync.Map // how often each path was stored
+	puts    sync.Map // how often each file was stored, under any upload
 }
 
 type shutting struct {
@@ -199,7 +201,7 @@ func (g *gate) before(server string) http.Handler {
 			defer func() { s.passed <- struct{}{} }()
 		}
 		if r.Method == http.MethodPut {
-			count, _ := g.puts.LoadOrStore(r.URL.Path, new(atomic.Int64))
+			count, _ := g.puts.LoadOrStore(upload.ReplaceAllString(r.URL.Path, ".slice"), new(atomic.Int64))
 			count.(*atomic.Int64).Add(1)
 		}
 		proxy.ServeHTTP(w, r)

@@ -1,9 +1,10 @@
 // Package archive is the format of backups in a store, and the rules by which they share it.
 //
-//	backups/ID.json                          a Catalogue; written last, so a backup with one is whole
-//	data/CLUSTER/GROUP/JOB-SEQ-CHECKSUM.slice   a slice file; JOB is 0 for unsealed points
-//	data/CLUSTER/GROUP/CHECKSUM.image           an Image: the group's series, and which points of which files count
-//	leases/KIND-ID-NONCE-COUNT               who is at work; see Lease
+//	backups/ID.json                                    a Catalogue; written last, so a backup with one is whole
+//	data/CLUSTER/GROUP/JOB-SEQ-CHECKSUM-UPLOAD.slice   a slice file; JOB is 0 for unsealed points
+//	data/CLUSTER/GROUP/CHECKSUM-UPLOAD.image           an Image: the group's series, and which points of which files count
+//	leases/KIND-ID-NONCE-COUNT                         who is at work; see Lease
+//	condemned/NONCE                                    keys that a sweep may yet delete, one to a line
 //
 // Objects under data never change, and backups share them.
 package archive
@@ -15,7 +16,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"path"
 	"regexp"
+	"strconv"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -26,7 +30,7 @@ import (
 const dataDir = "data"
 
 // ownKey matches what a prune may delete. Anything else in the store is left alone.
-var ownKey = regexp.MustCompile(`^(` + dataDir + `/[0-9a-f]{16}/\d+/(\d+-\d+-[0-9a-f]{16}\.slice|[0-9a-f]{16}\.image)|` +
+var ownKey = regexp.MustCompile(`^(` + dataDir + `/[0-9a-f]{16}/\d+/(\d+-\d+(-[0-9a-f]{16}){2}\.slice|[0-9a-f]{16}-[0-9a-f]{16}\.image)|` +
 	store.Incoming + `/[0-9a-f]{16}\.part)$`)
 
 // GroupDir returns where the objects of one group of a cluster lie.
@@ -42,13 +46,22 @@ type Blob struct {
 }
 
 // SliceBlob returns the object of a slice file.
-func SliceBlob(clusterID uint64, ref *cluster.FileRef) Blob {
-	return Blob{fmt.Sprintf("%s/%d-%d-%016x.slice", GroupDir(clusterID, ref.ID.Group), ref.ID.Job, ref.ID.Seq, ref.Checksum), ref.Size, ref.Checksum}
+func SliceBlob(clusterID uint64, ref *cluster.FileRef, upload Upload) Blob {
+	key := fmt.Sprintf("%s/%d-%d-%016x-%016x.slice", GroupDir(clusterID, ref.ID.Group), ref.ID.Job, ref.ID.Seq, ref.Checksum, upload)
+	return Blob{key, ref.Size, ref.Checksum}
 }
 
 // ImageBlob returns the object of a group's image.
-func ImageBlob(clusterID uint64, group cluster.GroupID, size int64, checksum uint64) Blob {
-	return Blob{fmt.Sprintf("%s/%016x.image", GroupDir(clusterID, group), checksum), size, checksum}
+func ImageBlob(clusterID uint64, group cluster.GroupID, entry *Group) Blob {
+	key := fmt.Sprintf("%s/%016x-%016x.image", GroupDir(clusterID, group), entry.ImageChecksum, entry.ImageUpload)
+	return Blob{key, entry.ImageBytes, entry.ImageChecksum}
+}
+
+// splitKey takes the upload out of a blob's key.
+func splitKey(key string) (stem string, _ Upload) {
+	at := strings.LastIndexByte(key, '-')
+	upload, _ := strconv.ParseUint(strings.TrimSuffix(key[at+1:], path.Ext(key)), 16, 64) // ownKey has checked it
+	return key[:at], Upload(upload)
 }
 
 // Damage says that an object is missing or wrong.

@@ -109,7 +109,7 @@ func FuzzImage(f *testing.F) {
 			return
 		}
 		for i := range m.Files {
-			if key := SliceBlob(1, &m.Files[i].Ref).Key; !ownKey.MatchString(key) || m.Describe(&m.Files[i]) == "" {
+			if key := SliceBlob(1, &m.Files[i].Ref, m.Files[i].Upload).Key; !ownKey.MatchString(key) || m.Describe(&m.Files[i]) == "" {
 				t.Fatalf("an image names the object %s", key)
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"regexp"
 	"strings"
@@ -69,7 +68,7 @@ func NewID(now time.Time, random uint64, earlier []string) string {
 
 // Image returns the object of a group's image.
 func (c *Catalogue) Image(group cluster.GroupID) Blob {
-	return ImageBlob(c.ClusterID, group, c.Groups[group].ImageBytes, c.Groups[group].ImageChecksum)
+	return ImageBlob(c.ClusterID, group, &c.Groups[group])
 }
 
 // Summary describes the backup.
@@ -137,15 +136,10 @@ func IDs(ctx context.Context, from store.Store) (ids []string, _ error) {
 // ReadCatalogue fails with a Damage if the catalogue is missing or wrong.
 func ReadCatalogue(ctx context.Context, from store.Store, id string) (*Catalogue, error) {
 	key := CatalogueKey(id)
-	body, err := from.Get(ctx, key)
+	data, err := readSmall(ctx, from, key, maxCatalogueBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, &Damage{key, "is missing"}
 	}
-	if err != nil {
-		return nil, err
-	}
-	defer body.Close()
-	data, err := io.ReadAll(io.LimitReader(body, maxCatalogueBytes))
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,7 @@ func TestSweepWaitsForALeaseUntilItLapses(t *testing.T) {
 			return deleted
 		}
 		lease, err := TakeLease(ctx, in, p, Use, "")
-		require(err == nil && Put(ctx, in, ImageBlob(1, 0, 1, 2).Key, []byte{1}) == nil && Put(ctx, in, "data/notes.txt", []byte{1}) == nil, "a put failed")
+		require(err == nil && Put(ctx, in, ImageBlob(1, 0, &Group{}).Key, []byte{1}) == nil && Put(ctx, in, "data/notes.txt", []byte{1}) == nil, "a put failed")
 		for range 10 {
 			p.Sleep(leaseLife - time.Second)
 			require(sweep() == 0, "a sweep took what a running backup has uploaded")

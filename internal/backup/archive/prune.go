@@ -66,18 +66,25 @@ func markNeeded(ctx context.Context, in store.Store, id string, needed map[strin
 		return err
 	}
 	for g := range cluster.GroupID(len(c.Groups)) {
-		blob := c.Image(g)
-		if needed[blob.Key] {
-			continue
-		}
-		image, err := ReadImage(ctx, in, blob, c.Shape(g))
-		if err != nil {
+		if err := markGroup(ctx, in, c, g, needed); err != nil {
 			return err
 		}
-		needed[blob.Key] = true
-		for i := range image.Files {
-			needed[SliceBlob(c.ClusterID, &image.Files[i].Ref).Key] = true
-		}
+	}
+	return nil
+}
+
+func markGroup(ctx context.Context, in store.Store, c *Catalogue, g cluster.GroupID, needed map[string]bool) error {
+	blob := c.Image(g)
+	if needed[blob.Key] {
+		return nil
+	}
+	needed[blob.Key] = true
+	image, err := ReadImage(ctx, in, blob, c.Shape(g))
+	if err != nil {
+		return err
+	}
+	for i := range image.Files {
+		needed[SliceBlob(c.ClusterID, &image.Files[i].Ref, image.Files[i].Upload).Key] = true
 	}
 	return nil
 }
@@ -106,24 +113,10 @@ func SweepGarbage(ctx context.Context, in store.Store, rt sched.Runtime, deleted
 		total += o.Size
 	}
 	for some := range slices.Chunk(garbage, deletesPerRenewal) {
-		if err := deleteLeased(ctx, lease, some); err != nil {
+		if err := deleteCondemned(ctx, lease, some); err != nil {
 			return false, err
 		}
 		deleted(some, total)
 	}
 	return true, nil
-}
-
-// deleteLeased gives up long before the lease can lapse.
-func deleteLeased(ctx context.Context, lease *Lease, objects []store.Object) error {
-	ctx, cancel := lease.rt.WithTimeout(ctx, leaseLife/2)
-	defer cancel()
-	if err := lease.Renew(ctx); err != nil {
-		return err
-	}
-	keys := make([]string, len(objects))
-	for i, o := range objects {
-		keys[i] = o.Key
-	}
-	return lease.store.Delete(ctx, keys...)
 }

@@ -30,8 +30,12 @@ type File struct {
 	Window int64
 	Runs   []manifest.RunInfo
 	// Whole says that all its points count and lie in Window, so that a cluster can use it as it is.
-	Whole bool
+	Whole  bool
+	Upload Upload
 }
+
+// Upload is a random number that an attempt at a backup puts in the keys of the objects that it adds.
+type Upload uint64
 
 // Group names a group's image, and says how much that lists.
 type Group struct {
@@ -40,4 +44,5 @@ type Group struct {
 	Series        int64  `json:"series"`
 	Files         int64  `json:"files"`
 	Bytes         int64  `json:"bytes"`
+	ImageUpload   Upload `json:"image_upload,string"`
 }

@@ -182,7 +182,7 @@ func readGroup(from store.Store, c *archive.Catalogue, g cluster.GroupID, points
 		return err
 	}
 	for _, f := range image.Files {
-		data, err := archive.SliceBlob(c.ClusterID, &f.Ref).Read(context.Background(), from)
+		data, err := archive.SliceBlob(c.ClusterID, &f.Ref, f.Upload).Read(context.Background(), from)
 		if err != nil {
 			return err
 		}

@@ -1,0 +1,88 @@
+package promises
+
+import (
+	"context"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/node"
+)
+
+// freezer is the store of a sweep that freezes at one of its changes. Once it thaws, that change is made, however late.
+type freezer struct {
+	store.Store
+	rig            *rig
+	at             func(key string) bool
+	frozen, thawed bool
+}
+
+func (f *freezer) pass(key string) {
+	f.frozen = f.frozen || f.at(key)
+	for f.frozen && !f.thawed {
+		f.rig.Sleep(time.Second)
+	}
+}
+
+func (f *freezer) Put(_ context.Context, key string, size int64, body io.Reader) error {
+	f.pass(key)
+	return f.Store.Put(context.Background(), key, size, body)
+}
+
+func (f *freezer) Delete(_ context.Context, keys ...string) error {
+	f.pass(keys[0])
+	return f.Store.Delete(context.Background(), keys...)
+}
+
+// The objects of a dropped backup are garbage to the sweep, and just what the next backup needs.
+func TestBackupsOutliveAFrozenPrune(t *testing.T) {
+	for _, prefix := range []string{"condemned/", "data/"} {
+		for seed := range uint64(3) {
+			result := simulate(seed, []int{1, 3}, func(r *rig) { r.backUpBesideFrozenPrune(prefix) })
+			if result.Err != nil {
+				t.Errorf("frozen at %s, seed %d: %v", prefix, seed, result.Err)
+			}
+		}
+	}
+}
+
+func (r *rig) backUpBesideFrozenPrune(prefix string) {
+	ctx, main := context.Background(), r.World.Main()
+	backUp := func() *backups.Result {
+		result, err := r.act(backups.Request{Action: backups.Create}, 10*time.Minute, ignoreProgress)
+		r.Must(err)
+		return result
+	}
+	for range 20 {
+		r.writeSome()
+	}
+	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+	r.Sleep(time.Minute) // merges end
+	in, err := store.Open(backupPlace, r.backups.Mount(main), main)
+	r.Must(err)
+	r.Must(in.Delete(ctx, archive.CatalogueKey(backUp().Backups[0].ID)))
+
+	f, ended := &freezer{Store: in, rig: r, at: func(key string) bool { return strings.HasPrefix(key, prefix) }}, false
+	main.Go(func() {
+		_, _ = archive.SweepGarbage(ctx, f, main, func([]store.Object, int64) {})
+		ended = true
+	})
+	for !f.frozen {
+		r.Sleep(time.Second)
+	}
+	backUp()
+	for f.thawed = true; !ended; {
+		r.Sleep(time.Second)
+	}
+	r.readBackups()
+	if again := backUp(); again.Files > 0 {
+		r.World.Failf("the next backup uploaded %d files again", again.Files)
+	}
+	if lists, _ := in.List(ctx, "condemned"); len(lists) > 0 {
+		r.World.Failf("a sweep that ended left %v", lists)
+	}
+}
