@@ -2,10 +2,15 @@ package server_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/node/local"
 )
 
 // A limit on the size of files makes every write fail, as a full disk would.
@@ -32,4 +37,52 @@ func TestNodeComesBackWhenItsDiskDoes(t *testing.T) {
 	atRest(t, c.URLs()[0], always)
 	c.KillNode(1)
 	check(t, verify(c.URLs()[0], int(l.writes.Load())))
+}
+
+func TestBallastOpensANodeOnADiskThatStaysFull(t *testing.T) {
+	t.Parallel()
+	disk, dir := t.TempDir(), t.TempDir()
+	t.Cleanup(func() { showLogs(t, dir) })
+	if err := unix.Mount("tmpfs", disk, "tmpfs", 0, "size=256m"); err != nil {
+		t.Skip("a small disk cannot be mounted: ", err)
+	}
+	t.Cleanup(func() { check(t, unix.Unmount(disk, unix.MNT_DETACH)) })
+	check(t, os.Symlink(disk, filepath.Join(dir, "node-0"))) // its log stays outside
+	c, err := local.Start(t.Context(), local.Options{Binary: binary, Nodes: 1, Dir: dir, Slice: time.Minute, Groups: 6})
+	check(t, err)
+	t.Cleanup(c.Stop)
+	url, ballast := c.URLs()[0], filepath.Join(disk, "ballast")
+	hasBallast := func() error {
+		var info unix.Stat_t
+		if err := unix.Stat(ballast, &info); err != nil || info.Blocks == 0 {
+			return errors.Join(errors.New("there is no ballast"), err)
+		}
+		return nil
+	}
+	const writes = 50
+	for i := range writes {
+		check(t, write(url, i))
+	}
+	eventually(t, hasBallast)
+
+	c.KillNode(0)
+	filler := filepath.Join(disk, "filler")
+	if err := os.WriteFile(filler, make([]byte, 256<<20), 0o600); !errors.Is(err, unix.ENOSPC) {
+		t.Fatalf("filling the disk: %v", err)
+	}
+	check(t, c.StartNode(0))
+	eventually(t, func() error {
+		if hasBallast() == nil {
+			_ = seal(url) // a node gives it up when a write fails
+			return errors.New("the node keeps its ballast")
+		}
+		return verify(url, writes)
+	})
+	if err := write(url, writes); err == nil || !strings.Contains(err.Error(), "disk") {
+		t.Errorf("a write to the full disk gave: %v", err)
+	}
+
+	check(t, os.Remove(filler))
+	eventually(t, func() error { return errors.Join(hasBallast(), write(url, writes)) })
+	check(t, verify(url, writes+1))
 }
