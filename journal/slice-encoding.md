@@ -12,7 +12,7 @@ one form gives evenly spaced times for nothing, jitter in milliseconds, counters
 unit of 2^29). Decimals go through it as integers, with patches for odd values.
 
 We did not build deltas or XOR coding. On paper deltas would save about 0.2 bytes a point on the walk, but they chain each
-value to the last, and we are under the limit without them: 1.62.
+value to the last, and we are under the limit without them: 1.62. Format 2 [has them](grouped-columns.md).
 
 Decoding a decimal needs a correctly rounded division. Multiplying by a two-float reciprocal with a fused add provably
 gives the same bits, and the portable code still divides, so the tests compare the two.
@@ -20,7 +20,7 @@ gives the same bits, and the portable code still divides, so the tests compare t
 ## Searching the packed integers
 
 Not built. Decoding was 26% of a 7-day chart and 13% of a 90-day one, which bounds the gain, and every mode of the codec
-would need its own search and its own error bound.
+would need its own search and its own error bound. A [later design](skimming.md) has one of each.
 
 ## Vector code
 
