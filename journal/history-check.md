@@ -60,3 +60,46 @@ refused to serve at all. With one `sync` just after it was created, it came back
   `query`'s `TestUnreachableRangesAreExact` is the sharper test.
 - A failed fsync, and `admin override`, are left to `consensus` and `server`.
 - The load is light: it is no test of overload or of the latency targets.
+
+## Long series
+
+Boards are small, so no run of theirs has a tier, and every read came from the page cache. Tiers, holes, refreshes, retention
+and restores had each been tested, but not on one series at once.
+
+| Option | Verdict |
+|---|---|
+| Make some boards long | Not built: each chart is followed by a raw read, which would put 800,000 points in the record |
+| Let several clients change the long device | Not built: small sheets already race deletes against writes |
+| One writer, a plain model, and verdicts in the record | Chosen. The states form a sequence, so a read must equal one of those that were current while it ran |
+
+A late copy of an unanswered write may undo a delete, as the promise allows. So the writer waits 15 s after any failure before it takes points away.
+A retention rule's cut-off moves with the clock, so it is put in a silence of four hours.
+
+`fadvise` leaves mapped pages alone, so `--cold` first pages them out with `process_madvise`. One run had 17,539 reads that missed the cache.
+
+A build with a wrong bound in its sieves (`sieve-guess`) passed a run of a minute, and we feared that no tier was in use. A build with
+coverage showed that every function of the sieve's search had run. A bound that is slightly wrong seldom changes a pick, so that stays
+the job of `stitch`'s tests.
+
+## What it found in 0.3.0
+
+| Finding | By | Fix |
+|---|---|---|
+| For 3 s after a split had healed, a gateway refused 20 writes a second as an overload. Writes that hung across the cut had counted as queueing. | `split` | The router tells the door when a group's majority is down, and late writes give up their places |
+| The control group never had a leader again. One replica's disk knew only removed nodes, another had restarted, and only a leader sent reminders. | `TestDeletes`, 1 seed of 1,500 | Replicas with no leader remind each other |
+| A delete with a blank `--end` took all time. | By hand | It is refused |
+| A burst that the cluster stores in 1 s lost 46 writes of 500 to 503. | 0.2.0's test of its write gate, which had been dropped with that gate | A write that is let into the queue stays there until a flood is evident |
+
+No run found a wrong chart or a lost point.
+
+For the split we first dropped a write's wait when it ended, if there had been an outage meanwhile. That was too late: while the writes hung
+they kept their places, and in the simulation about two seeds in five still had refusals.
+
+That old test also wanted no refusal in a stall of 700 ms at half load, and nine in ten refusals of a flood to come on arrival. The door now outlasts
+400 ms, and refuses about four in ten after a wait of up to 0.7 s.
+
+| Tried, to meet the old test | Result |
+|---|---|
+| A timeout of 8 to 12 s in place of 5 | 34 to 52 writes of the stall still refused |
+| Never refuse a write that is in the queue | 21 still refused, and in a simulated flood answers took 4 s and some refusals 3 s |
+| Refuse none until the oldest has waited 0.9 s | None refused in the stall, but the same slow refusals in a flood |
