@@ -30,6 +30,8 @@ It got cores that take time, shared by any number of nodes. Each line was a fail
 
 We changed the controller three times for write latencies of 4 s that were the model's own: it charged a bundle's parts to one core in turn, and probes by their bytes.
 
+Refusing writes only on arrival, once their queue had stood for 0.4 s, passed the simulation. On real nodes the p99 of answers and refusals rose to 5 s, so we dropped it.
+
 At three times the capacity, 6 gateways now answer 93 to 99% of it, with or without a paused node, and 300 on 16 cores about 90%. The p99 of refusals is 0.5 to 0.8 s.
 
 ## Memory
@@ -56,6 +58,7 @@ That is the likely cause. With reads that hold no core, the same start has a p99
 
 - Beside the `huge` flood on two shared cores, another client's requests still pass 1 s now and then. Encoding JSON takes no turn on a core, and no query's queueing includes it.
 - Leaders do not take turns over writes, so a flood of writes delays charts at each hop.
-- With the host four times oversubscribed, the history check's backlogs after faults were refused as `overloaded` by the hundred.
+- With the host four times oversubscribed, the history check got `overloaded` by the hundred during faults. One cause is mended: queries for a lost file kept their
+  shares while each holder in turn looked for it (756 refusals, then 3).
 - Where one request for each gateway is several seconds of the whole cluster's work, a flood's first wave times out. Refusing on the workers' backlog by class might mend that.
 - There are 25 parameters, not 20, and the controller keeps a few small ratios beside its code.

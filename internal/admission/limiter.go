@@ -245,7 +245,7 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 	}
 	predicted := l.predict(r, f, inClass, inLine)
 	if waited > patience*2/3 { // the last moment for a prompt refusal: it stays only if its turn is surely near
-		if waited < 3*patience && (waited > patience || predicted < patience/5) {
+		if (waited < 3*patience || l.stalls > 0) && (waited > patience || predicted < patience/5) {
 			return nil
 		}
 		predicted += predicted / 2

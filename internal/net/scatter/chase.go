@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 )
 
@@ -77,6 +78,15 @@ func (r *round) giveUp(c *call, worst liveness.Health, cause string) {
 		r.countMove(cause)
 		r.move(orphans, worst)
 	}
+}
+
+// refusedBy notes a node that could not do some tasks. One such node is routine, but two mean that data is out of
+// reach, and each further copy may take long to say so.
+func (r *round) refusedBy(node cluster.NodeID) {
+	if r.s.refuser != 0 && r.s.refuser != node {
+		r.s.observer.Stalled()
+	}
+	r.s.refuser = node
 }
 
 func (r *round) countMove(cause string) {

@@ -48,6 +48,7 @@ type Session struct {
 
 	d        *Dispatcher
 	observer Observer
+	refuser  cluster.NodeID // see round.refusedBy
 	salt     uint64
 	views    []view // by NodeID
 }

@@ -320,6 +320,7 @@ func (r *round) receive(c *call) error {
 		r.s.LastFailure = fmt.Errorf("node %d: %w", c.node, failure)
 		if c.err == nil {
 			r.s.d.Peers.Shun(c.node)
+			r.refusedBy(c.node)
 		}
 		r.giveUp(c, liveness.Down, "failed")
 	} else if first := c.hedgeFor; first != nil && !first.over && 2*(r.s.d.rt.Now()-c.sent) < c.sent-first.sent {
