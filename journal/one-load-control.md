@@ -59,6 +59,6 @@ That is the likely cause. With reads that hold no core, the same start has a p99
 - Beside the `huge` flood on two shared cores, another client's requests still pass 1 s now and then. Encoding JSON takes no turn on a core, and no query's queueing includes it.
 - Leaders do not take turns over writes, so a flood of writes delays charts at each hop.
 - With the host four times oversubscribed, the history check got `overloaded` by the hundred during faults. One cause is mended: queries for a lost file kept their
-  shares while each holder in turn looked for it (756 refusals, then 3).
+  shares while each holder in turn looked for it (756 refusals in `missing-slices`, then 3 and 67 in two runs on a busy host).
 - Where one request for each gateway is several seconds of the whole cluster's work, a flood's first wave times out. Refusing on the workers' backlog by class might mend that.
 - There are 25 parameters, not 20, and the controller keeps a few small ratios beside its code.
