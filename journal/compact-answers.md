@@ -1,0 +1,46 @@
+# A compact answer
+
+## The problem
+
+A dashboard was 4.8 MB as Arrow, and the same 16 bytes a point crossed between nodes. Two thirds of a one-hour dashboard's
+CPU was kernel and runtime, and zstd had already lost: 19 ms for 2.9 MB ([answers-on-the-wire](answers-on-the-wire.md)).
+The encoding had to cost less than the bytes it saves, which is about 2 ms a dashboard, or 7 ns a point.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The slice file's columns | Not reused. Their headers take about 20 bytes a column, and a patch has four columns in 45 bytes. A public format would also have frozen the stored one. The unpacking loop is shared |
+| XOR or varint streams | Not built. They branch on every point, and XOR does badly on decimals |
+| Send the index of each pick | Not built. It needs the raw times, which the client lacks |
+| **Fixed-width fields in blocks of 256** | Differences from the first number or from the one before, whichever is narrower, over their common divisor |
+
+Picks are nearly random within their buckets, so a time takes about log2 of a bucket's ticks, and entropy coding could save
+a bit or two at most. That is why jittered nanoseconds cost 2.5 bytes more than whole seconds at any range.
+
+- **The divisor** is guessed from eight differences. Dividing by multiplying with the inverse maps any non-multiple above
+  every true quotient, so the packing loop proves the guess by tracking its largest field. No division runs per point.
+- **Sentinels** are what LTTB picks most: at 90 days nearly every other pick of `sentinel` is 3e38. A list of patches, as
+  slices have, would cost 10 bytes each. A bitmap and a second column cost one bit, and the fleet comes out smaller than the walk.
+  Encoding such a block restarts the vector loop at each one, and takes 18 ns a point.
+- **Equal questions must give equal bytes**, whatever the pieces. So only a series of one piece is passed on undecoded.
+  Others are decoded and encoded again at the gateway, for about 4 ns a point.
+
+| Encoder, on the walk | ns a point | Decoding |
+|---|---|---|
+| Portable | 8.7 | 4.7 |
+| AVX2, with packing in scalar BMI2 | 4.2 | 2.9 |
+| AVX-512 | 1.7 | 2.4 |
+
+Those are from `BenchmarkTiers` on a busy machine. The first version had only AVX-512. On a machine without it the portable
+loops were then 15% of a one-hour dashboard, which is how the AVX2 ones came to be written.
+
+## What it did not fix
+
+An open of an hour is now mostly the walk itself: 27% in `walk512`, whose buckets of two or three points each wait for the
+pick before, against 14% in system calls and futexes, and 3% in the encoder.
+
+Twenty panels cost about 0.9 ms a request more than one, in HTTP, the cut, two calls and waking threads. No part of that is over
+a tenth. Smaller answers made the single request cheaper and left this as it was, so the ratio barely moved. A ratio of 1.4 needs about
+0.3 ms, which is less than the calls take. It would need requests at one gateway to share their rounds, and panels that go to
+different gateways would still not.
