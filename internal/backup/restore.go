@@ -67,6 +67,9 @@ func parseSelectors(texts []string) ([]series.Selector, error) {
 	if len(texts) > most {
 		return nil, cluster.Errorf(cluster.BadRequest, "series: there may be %d selectors", most)
 	}
+	if err := new(series.Budget).AddSelectors(texts...); err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+	}
 	selectors := make([]series.Selector, len(texts))
 	for i, text := range texts {
 		var err error

@@ -132,11 +132,25 @@ func (l ruleList) with(change admin.RetentionChange) (ruleList, error) {
 	default:
 		at, changed = len(l), append(changed, rule)
 	}
+	if err := changed.checkPrice(); err != nil && len(changed) > len(l) {
+		return nil, err
+	}
 	err := changed.checkReached(at)
 	if rest := l.find(""); err == nil && len(changed) > len(l) && rest >= 0 && l.checkReached(rest) == nil {
 		err = changed.checkReached(rest + 1)
 	}
 	return changed, err
+}
+
+// checkPrice holds the rules to the budget of one request, since every group keeps them compiled.
+func (l ruleList) checkPrice() error {
+	var budget series.Budget
+	for _, r := range l {
+		if err := budget.AddSelectors(r.Selector); err != nil {
+			return cluster.Errorf(cluster.BadRequest, "selector: %v", err)
+		}
+	}
+	return nil
 }
 
 // checkReached fails if a rule cannot be read, or if earlier rules leave it no series.

@@ -28,6 +28,7 @@ func TestRetentionChanges(t *testing.T) {
 		"dropped":                 {drop, `[a] {x="1"} [] 90;[a]  [{x="1"} {x="2"}] 70;`},
 		"shadowed":                {set(`a{x="3"}`, 99), `error: match a,`},
 		"shadowed by two":         {set(`{x=~"1|2"}`, 99), `error: match {x="1"} or {x="2"},`},
+		"too costly":              {set("{x=~`[a-z][a-z][a-c]"+strings.Repeat("y", 20_000)+strings.Repeat("|", 3000)+"`}", 99), `error: once compiled`},
 		"it shadows the rest":     {set(`{__name__=~".+"}`, 99), `error: the rule for the rest would never apply`},
 	} {
 		changed, err := rules.with(c.change)

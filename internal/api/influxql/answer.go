@@ -46,7 +46,7 @@ func marshal(v any) []byte {
 	return text
 }
 
-// writeResults sends InfluxDB's JSON, one table at a time. A failed write means that the client has left.
+// writeResults sends InfluxDB's JSON, a row at a time. A failed write means that the client has left.
 func writeResults(w io.Writer, results []result, unit time.Duration) {
 	out := bufio.NewWriterSize(w, 64<<10)
 	b := []byte(`{"results":[`)
@@ -58,11 +58,10 @@ func writeResults(w io.Writer, results []result, unit time.Duration) {
 		} else if len(r.tables) > 0 {
 			b = append(b, `,"series":[`...)
 			for j := range r.tables {
-				b = r.tables[j].appendJSON(appendComma(b, j), unit)
-				if _, err := out.Write(b); err != nil {
+				var err error
+				if b, err = r.tables[j].writeJSON(out, appendComma(b, j), unit); err != nil {
 					return
 				}
-				b = b[:0]
 			}
 			b = append(b, ']')
 		}
@@ -79,10 +78,12 @@ func appendComma(b []byte, index int) []byte {
 	return b
 }
 
-func (tb *table) appendJSON(b []byte, unit time.Duration) []byte {
+// writeJSON writes b and then the table, but for its end, which it returns in b's memory.
+func (tb *table) writeJSON(out io.Writer, b []byte, unit time.Duration) ([]byte, error) {
 	b = append(b, marshal(tb)...)
 	if len(tb.t) == 0 {
-		return b
+		_, err := out.Write(b)
+		return b[:0], err
 	}
 	b = append(b[:len(b)-1], `,"values":[`...)
 	for i, t := range tb.t {
@@ -96,8 +97,12 @@ func (tb *table) appendJSON(b []byte, unit time.Duration) []byte {
 			b = c.appendCell(append(b, ','), i)
 		}
 		b = append(b, ']')
+		if _, err := out.Write(b); err != nil {
+			return nil, err
+		}
+		b = b[:0]
 	}
-	return append(b, "]}"...)
+	return append(b, "]}"...), nil
 }
 
 func (c cells) appendCell(b []byte, row int) []byte {

@@ -54,6 +54,9 @@ func (s *session) expand(ctx context.Context, st *ql.SelectStatement) (*ql.Selec
 			}
 		}
 	}
+	if err := checkExpansion(st, known); err != nil {
+		return nil, err
+	}
 	st, err := st.RewriteFields(known)
 	switch {
 	case err != nil:

@@ -51,8 +51,7 @@ type grouped struct {
 
 // split sorts charts into groups. InfluxDB would merge a group's series into one before sampling it, which
 // the store cannot do, so a group with two series of a field is an error.
-func (g grouping) split(charts []grouped) ([][]grouped, error) {
-	keys := g.expand(charts)
+func split(charts []grouped, keys []string) ([][]grouped, error) {
 	for i := range charts {
 		c := &charts[i]
 		c.measurement, c.tags = nameOf(c.Series, measurementLabel), map[string]string{}

@@ -64,6 +64,8 @@ type session struct {
 	snapshot string
 	releases []func() // of the answers that its tables refer to
 	cells    int      // in those tables
+	tags     int      // of their groups
+	listed   int      // rows of SHOW statements
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -87,6 +89,12 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Retry-After", "1")
 			writeError(w, http.StatusServiceUnavailable, describe(cluster.AsError(err)))
 			return
+		}
+		if err == nil {
+			err = s.spendListed(tables)
+		}
+		if err != nil {
+			tables = nil
 		}
 		results = append(results, result{tables: tables, err: err})
 	}

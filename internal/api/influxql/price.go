@@ -8,6 +8,14 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
+const (
+	maxFields     = 64
+	maxDimensions = series.MaxLabels
+	maxTerms      = 256 // of one field
+	// A term of an expression takes about termBytes.
+	termBytes, maxExpansionBytes = 64, 32 << 20
+)
+
 // price refuses a query whose patterns and parameters would take too much memory. It must come before the
 // parser, which compiles each pattern as it meets it.
 //
@@ -34,9 +42,66 @@ func price(query string, params map[string]any) error {
 			continue
 		}
 		if from >= 0 {
-			err = all.AddPattern(query[from:i])
+			err = all.AddPattern(asScanned(query[from:i]))
 		}
 		from = i + 1
 	}
 	return err
+}
+
+// asScanned returns a pattern as the parser will compile it. What is malformed before that may be sound, and costly, after.
+func asScanned(pattern string) string {
+	return strings.ReplaceAll(string([]rune(pattern)), `\/`, "/")
+}
+
+// checkShape refuses a SELECT whose lists would multiply the work for each series or row too much.
+func checkShape(st *ql.SelectStatement) error {
+	switch {
+	case len(st.Fields) > maxFields:
+		return refuse("SELECT has %d fields, and the limit is %d", len(st.Fields), maxFields)
+	case len(st.Dimensions) > maxDimensions:
+		return refuse("GROUP BY has %d items, and the limit is %d", len(st.Dimensions), maxDimensions)
+	}
+	for _, f := range st.Fields {
+		if terms, _ := measureField(f); terms > maxTerms {
+			return refuse("a field of SELECT has %d terms and operators, and the limit is %d", terms, maxTerms)
+		}
+	}
+	return nil
+}
+
+// checkExpansion must come before RewriteFields, which copies an item with a wildcard or pattern for each name.
+func checkExpansion(st *ql.SelectStatement, known schema) error {
+	bytes := 0
+	for _, f := range st.Fields {
+		if terms, expands := measureField(f); expands {
+			bytes += ((terms+1)*termBytes + len(f.Name())) * (len(known.fields) + len(known.tags))
+		}
+	}
+	for _, d := range st.Dimensions {
+		if expandsToNames(d.Expr) {
+			bytes += 2 * termBytes * len(known.tags)
+		}
+	}
+	if bytes > maxExpansionBytes {
+		return refuse("over %d fields and %d tag keys, the wildcards and patterns would expand too far: use fewer, or name the fields",
+			len(known.fields), len(known.tags))
+	}
+	return nil
+}
+
+func measureField(f *ql.Field) (terms int, expands bool) {
+	ql.WalkFunc(f.Expr, func(n ql.Node) {
+		terms++
+		expands = expands || expandsToNames(n)
+	})
+	return terms, expands
+}
+
+func expandsToNames(n ql.Node) bool {
+	switch n.(type) {
+	case *ql.Wildcard, *ql.RegexLiteral:
+		return true
+	}
+	return false
 }

@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	maxFields = 64
 	// fieldTag tells apart the tables of a statement that selects several fields.
 	fieldTag = "_field"
 	usage    = `write SELECT lttb("field", 1500), or likewise lttb_time or m4`
@@ -96,11 +95,11 @@ func parseSelect(st *ql.SelectStatement) ([]field, grouping, error) {
 }
 
 func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]table, error) {
-	switch {
-	case st.Target != nil:
+	if st.Target != nil {
 		return nil, refuse("SELECT INTO is not supported")
-	case len(st.Fields) > maxFields:
-		return nil, refuse("SELECT has %d fields, and the limit is %d", len(st.Fields), maxFields)
+	}
+	if err := checkShape(st); err != nil {
+		return nil, err
 	}
 	sel, err := s.choose(ctx, clauses{policy: policyChoice{name: s.policy}, from: st.Sources, where: st.Condition, zone: st.Location})
 	if err != nil {
@@ -132,7 +131,11 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 			charts = append(charts, grouped{Line: line, field: i})
 		}
 	}
-	runs, err := groups.split(charts)
+	keys := groups.expand(charts)
+	if err := s.spendTags(len(charts), len(keys)); err != nil {
+		return nil, err
+	}
+	runs, err := split(charts, keys)
 	if err != nil {
 		return nil, err
 	}

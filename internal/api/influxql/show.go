@@ -16,6 +16,19 @@ import (
 // maxListed bounds the rows that a SHOW statement finds, before its OFFSET and LIMIT.
 var maxListed = 100_000
 
+// spendListed bounds the rows of all of a request's SHOW statements, which wait in memory until the last has run.
+func (s *session) spendListed(tables []table) error {
+	rows := s.listed
+	for i := range tables {
+		rows += len(tables[i].Rows)
+	}
+	if most := 4 * maxListed; rows > most {
+		return refuse("the request's SHOW statements would list over %d rows in all: narrow them, or send them apart", most)
+	}
+	s.listed = rows
+	return nil
+}
+
 // list returns the reductions of all the selected series, or an error if they are too many.
 func (s *session) list(ctx context.Context, sel selection, reduce chart.Reduction) ([]series.Series, error) {
 	scope, err := s.scope(sel)

@@ -26,6 +26,17 @@ func (s *session) spend(rows, columns int) error {
 	return nil
 }
 
+// maxTags bounds the tags of one request's groups. Each group has every key of GROUP BY, if only with an empty value.
+const maxTags = 1 << 19
+
+func (s *session) spendTags(groups, keys int) error {
+	if groups*keys > maxTags-s.tags {
+		return refuse("the answer's groups would have over %d tags in all: GROUP BY fewer tags, or choose fewer series", maxTags)
+	}
+	s.tags += groups * keys
+	return nil
+}
+
 // tableSelect is a SELECT that InfluxDB has too: of raw points or of aggregates, with one table for each group.
 type tableSelect struct {
 	session    *session
@@ -72,6 +83,11 @@ func tabulate[M any](q *tableSelect, members []M, seriesOf func(M) series.Series
 			key = append(key, series.Value(s.Device, tag))
 		}
 		id := strings.Join(key, "\xff")
+		if groups[id] == nil {
+			if err := q.session.spendTags(1, len(q.keys)); err != nil {
+				return nil, err
+			}
+		}
 		groups[id], keys[id] = append(groups[id], m), key
 	}
 	ids := slices.SortedFunc(maps.Keys(keys), func(a, b string) int { return slices.Compare(keys[a], keys[b]) })

@@ -12,6 +12,8 @@ const (
 	unicodeClassCost = 50
 	// A pattern is kept as a list if it has no more values than this, or than it spells out.
 	shortList = 256
+	// garbagePerByte is how much the compiler may copy and drop for each byte of the price.
+	garbagePerByte = 64
 
 	// These are upper bounds on memory, which TestPriceCoversMemory checks.
 	patternBytes     = 2048
@@ -41,13 +43,15 @@ func measurePattern(text string) pattern {
 	}
 	size := measure(re)
 	p.cost += size.cost
+	p.bytes = size.copied / garbagePerByte
 	count, length := countValues(re, true, true)
 	if count <= float64(max(shortList, strings.Count(text, "|")+1)) {
 		// A list is compiled too, but that is garbage at once, and has no repetition to make it large.
-		p.list, p.bytes = re, int64(count*listedBytes+length*1.25)
+		p.list, p.bytes = re, p.bytes+int64(count*listedBytes+length*1.25)
 		return p
 	}
-	if p.bytes = patternBytes + size.bytes; size.choices {
+	p.bytes += patternBytes + size.bytes
+	if size.choices {
 		p.bytes += shortList * int64(size.size) // the compiler may list the values of a part
 	}
 	return p
@@ -74,12 +78,13 @@ type extent struct {
 	size, cost int
 	choices    bool
 	bytes      int64
+	copied     int64 // by the compiler, which lists the values of a concatenation anew for each of its parts
 }
 
 func measure(re *syntax.Regexp) (e extent) {
 	for _, sub := range re.Sub {
 		s := measure(sub)
-		e = extent{e.size + s.size, e.cost + s.cost, e.choices || s.choices, e.bytes + s.bytes}
+		e = extent{e.size + s.size, e.cost + s.cost, e.choices || s.choices, e.bytes + s.bytes, e.copied + s.copied}
 	}
 	e.bytes += instructionBytes
 	switch re.Op {
@@ -91,6 +96,11 @@ func measure(re *syntax.Regexp) (e extent) {
 		times := max(re.Min, re.Max, 1)
 		e.size *= times
 		e.cost, e.bytes = e.size, 2*e.bytes*int64(times)
+	case syntax.OpConcat:
+		e.size = max(e.size, 1)
+		if e.choices {
+			e.copied += int64(max(0, len(re.Sub)-garbagePerByte)) * int64(e.size) * shortList
+		}
 	case syntax.OpCapture:
 		e.bytes += instructionBytes // one for each end
 	case syntax.OpCharClass, syntax.OpAlternate:
@@ -148,23 +158,27 @@ func appendValues(values []string, re *syntax.Regexp) []string {
 		}
 		return values
 	case syntax.OpConcat:
-		heads := []string{""}
-		for _, sub := range re.Sub {
-			var longer []string
-			for _, tail := range appendValues(nil, sub) {
-				for _, head := range heads {
-					longer = append(longer, head+tail)
-				}
-			}
-			heads = longer
-		}
-		return append(values, heads...)
+		return appendProduct(values, re.Sub)
 	}
 	for _, sub := range re.Sub {
 		values = appendValues(values, sub)
 	}
 	if re.Op == syntax.OpQuest || len(re.Sub) == 0 {
 		values = append(values, "")
+	}
+	return values
+}
+
+// appendProduct appends the values of a concatenation. It goes by halves, or each part would copy all the text before it.
+func appendProduct(values []string, parts []*syntax.Regexp) []string {
+	if len(parts) == 1 {
+		return appendValues(values, parts[0])
+	}
+	heads, tails := appendProduct(nil, parts[:len(parts)/2]), appendProduct(nil, parts[len(parts)/2:])
+	for _, head := range heads {
+		for _, tail := range tails {
+			values = append(values, head+tail)
+		}
 	}
 	return values
 }

@@ -203,3 +203,24 @@ func BenchmarkParseSelector(b *testing.B) {
 		})
 	}
 }
+
+func TestPriceCoversGarbage(t *testing.T) {
+	for parts, fits := range map[int]bool{300: true, 5000: false} {
+		var budget Budget
+		text := "{a=~`[a-p][a-p]" + strings.Repeat("(x)", parts) + "`}"
+		if err := budget.AddSelectors(text); (err == nil) != fits {
+			t.Errorf("%d parts: %v", parts, err)
+		}
+		if !fits {
+			continue
+		}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		sel, err := ParseSelector(text)
+		runtime.ReadMemStats(&after)
+		took := int64(after.TotalAlloc - before.TotalAlloc)
+		if err != nil || len(sel[0].OneOf) != 256 || took > 2*garbagePerByte*budget.Bytes() {
+			t.Errorf("%d parts took %d bytes at a price of %d: %v", parts, took, budget.Bytes(), err)
+		}
+	}
+}

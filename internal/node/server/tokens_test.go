@@ -40,3 +40,26 @@ func TestExpiryIsReportedInTime(t *testing.T) {
 		}
 	}
 }
+
+// A file that is accepted gives sound tokens, and means the same when it is written out plainly.
+func FuzzTokenFile(f *testing.F) {
+	f.Add("\ufeffexport SHARDLINE_WRITE_TOKEN=\"0123456789abcdef\"\r\n# a remark\nSHARDLINE_READ_TOKEN='0123456789abcdef=='\n")
+	f.Fuzz(func(t *testing.T, file string) {
+		tokens, err := ParseTokens([]byte(file))
+		if err != nil {
+			return
+		}
+		var plain strings.Builder
+		for role, list := range [][]string{tokens.Read, tokens.Write, tokens.Admin} {
+			for _, token := range list {
+				if len(token) < minTokenLength {
+					t.Fatalf("%q gave the token %q", file, token)
+				}
+				fmt.Fprintf(&plain, "%s='%s'\n", TokenVariables[role], token)
+			}
+		}
+		if again, err := ParseTokens([]byte(plain.String())); err != nil || fmt.Sprint(again) != fmt.Sprint(tokens) {
+			t.Fatalf("%q gave %v, and then %v, %v", file, tokens, again, err)
+		}
+	})
+}

@@ -1,7 +1,12 @@
 package importer
 
 import (
+	"archive/zip"
+	"bytes"
 	"fmt"
+	"io"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,7 +21,7 @@ func must[T any](v T, err error) T {
 }
 
 // workbook has a sheet for each table. formats gives the first columns their number formats.
-func workbook(t *testing.T, from1904 bool, formats []string, tables ...[][]any) string {
+func workbook(t testing.TB, from1904 bool, formats []string, tables ...[][]any) string {
 	t.Helper()
 	book := excelize.NewFile()
 	check := func(err error) {
@@ -58,4 +63,28 @@ func TestWorkbooks(t *testing.T) {
 	expect(t, two, Options{}, "!--sheet")
 	expect(t, two, Options{Sheet: "Sheet2"}, twoPoints)
 	expect(t, two[:len(two)/2], Options{}, "!Excel")
+}
+
+// The fuzzer changes the parts inside a sound archive, or it would never get past the checksums.
+func FuzzWorkbook(f *testing.F) {
+	whole := workbook(f, false, []string{"d-mmm"}, [][]any{{"when", "kw"}, {45371.5, 1.5}, {45372.5, 2.5}})
+	parts, path := must(zip.NewReader(strings.NewReader(whole), int64(len(whole)))).File, filepath.Join(f.TempDir(), "file")
+	for i, part := range parts {
+		if strings.HasPrefix(part.Name, "xl/") && !strings.Contains(part.Name, "theme") {
+			f.Add(uint8(i), must(io.ReadAll(must(part.Open()))))
+		}
+	}
+	f.Fuzz(func(t *testing.T, changed uint8, content []byte) {
+		var file bytes.Buffer
+		out := zip.NewWriter(&file)
+		for i, part := range parts {
+			if i == int(changed)%len(parts) {
+				must(must(out.Create(part.Name)).Write(content))
+			} else {
+				must(0, out.Copy(part))
+			}
+		}
+		must(0, out.Close())
+		checkInLittleMemory(t, path, file.Bytes())
+	})
 }
