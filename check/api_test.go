@@ -198,7 +198,8 @@ func testBudget(t *testing.T, c *cluster) {
 	}
 	must(t, c.bulk(0, series.Series{Name: "huge"}, times, make([]float64, len(times))))
 	d := c.chart(`"series":["huge"],"points":5000000,`+allTime).expect(t, 422, `"code":"over_budget"`).decode(t)
-	if t.Log(d.Message); d.Limit != 64<<20 || d.Needed <= d.Limit {
+	t.Log(d.Message)
+	if d.Limit != 64<<20 || d.Needed <= d.Limit {
 		t.Errorf("needs %d of %d bytes", d.Needed, d.Limit)
 	}
 	c.raw("huge").expect(t, 200, `"raw_points":5000000`)

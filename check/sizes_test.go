@@ -123,7 +123,8 @@ func TestDashboardIsTheSameOnAnyCluster(t *testing.T) {
 			c.try(0, "POST /api/v1/admin/seal", "").expect(t, 204)
 			var all []int
 			for i := range nodes {
-				if all = append(all, i); nodes > 1 {
+				all = append(all, i)
+				if nodes > 1 {
 					c.kill(i)
 					dashboard(t, c, (i+1)%nodes, i%len(methods))
 					c.restart(i)

@@ -58,7 +58,8 @@ func (s *Sums) UnmarshalJSON(text []byte) error {
 	err := json.Unmarshal(text, &sums)
 	*s = make(Sums, len(sums))
 	for i, sum := range sums {
-		if (*s)[i] = math.NaN(); sum != nil {
+		(*s)[i] = math.NaN()
+		if sum != nil {
 			(*s)[i] = *sum
 		}
 	}

@@ -148,7 +148,8 @@ func (w *BulkWriter) Add(s Series, t []int64, v []float64) error {
 		if err := w.filling.addAll([]Points{{Series: s, T: t[:n], V: v[:n]}}); err != nil {
 			return err
 		}
-		if t, v = t[n:], v[n:]; w.filling.points == w.opts.BatchPoints || w.filling.columns == MaxBatchColumns {
+		t, v = t[n:], v[n:]
+		if w.filling.points == w.opts.BatchPoints || w.filling.columns == MaxBatchColumns {
 			if err := w.flush(); err != nil {
 				return err
 			}
@@ -169,7 +170,8 @@ func (w *BulkWriter) Send(batch []Points, answered func(WriteResult, *Error)) er
 
 func (w *BulkWriter) flush() error {
 	b := w.filling
-	if w.filling = nil; b == nil {
+	w.filling = nil
+	if b == nil {
 		return nil
 	}
 	return w.start(b, nil)

@@ -229,7 +229,8 @@ func (r *reply) cost() Cost {
 
 // reserve gives the chart columns for so many points.
 func (c *Chart) reserve(points int) {
-	if c.columns, _ = spareColumns.Get().(*columns); cap(c.columns.t) < points {
+	c.columns, _ = spareColumns.Get().(*columns)
+	if cap(c.columns.t) < points {
 		*c.columns = columns{t: make([]int64, 0, points), v: make([]float64, 0, points)}
 	}
 }

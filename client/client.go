@@ -68,7 +68,8 @@ func New(cfg Config) (*Client, error) {
 	transport := cfg.Transport
 	if transport == nil {
 		var err error
-		if transport, err = NewTransport(cfg.CAFile); err != nil {
+		transport, err = NewTransport(cfg.CAFile)
+		if err != nil {
 			return nil, err
 		}
 	}

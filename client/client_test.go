@@ -218,7 +218,8 @@ func TestSilenceFollowsTheRoundTrips(t *testing.T) {
 		{0, time.Second, true, DefaultSilence},
 	} {
 		now = now.Add(step.after)
-		if s.saw(step.took, step.check, now); s.limit() != step.want {
+		s.saw(step.took, step.check, now)
+		if s.limit() != step.want {
 			t.Fatalf("after %+v the limit is %v", step, s.limit())
 		}
 	}
@@ -228,7 +229,8 @@ func TestRetriedWriteKeepsItsTimestamps(t *testing.T) {
 	bodies := make(chan string, 3)
 	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
 		body, _ := io.ReadAll(r.Body)
-		if bodies <- string(body); len(bodies) < cap(bodies) {
+		bodies <- string(body)
+		if len(bodies) < cap(bodies) {
 			refuseWith(503, `{"code":"unavailable","message":"later"}`)(w, r)
 			return
 		}

@@ -44,7 +44,8 @@ func ExampleClient_NewBulkWriter() {
 	to := c.NewBulkWriter(ctx, client.BulkOptions{})
 	for err == nil {
 		var p client.Points
-		if p, err = from.Next(); err == nil {
+		p, err = from.Next()
+		if err == nil {
 			p.Labels["turbine"] = "north-7"
 			err = to.Add(p.Series, p.T, p.V)
 		}

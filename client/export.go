@@ -60,7 +60,8 @@ func (e *Export) open() error {
 			return fmt.Errorf("%s answered an export with status %d", r.node.url, r.status)
 		}
 		e.stop, e.skip = e.client.watch(r), e.delivered
-		if e.in, err = arrowio.NewReader(bufio.NewReader(r.stream)); err == nil || !e.mayResume() {
+		e.in, err = arrowio.NewReader(bufio.NewReader(r.stream))
+		if err == nil || !e.mayResume() {
 			return err
 		}
 	}

@@ -95,7 +95,8 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
 	switch {
 	case resp.StatusCode >= http.StatusMultipleChoices:
 		var body []byte
-		if body, r.err = io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes)); r.err == nil {
+		body, r.err = io.ReadAll(io.LimitReader(resp.Body, maxErrorBytes))
+		if r.err == nil {
 			r.err = parseError(resp, body)
 		}
 	case call.discards:
@@ -104,7 +105,8 @@ func (c *Client) attempt(ctx context.Context, n *node, call *call) *reply {
 		r.body, _ = bodies.Get().(*bytes.Buffer)
 		r.body.Reset()
 		r.body.Grow(int(min(max(resp.ContentLength, 0), maxPreallocBytes)) + bytes.MinRead)
-		if r.size, err = r.body.ReadFrom(resp.Body); err != nil {
+		r.size, err = r.body.ReadFrom(resp.Body)
+		if err != nil {
 			r.err = fmt.Errorf("read the answer from %s: %w", n.url, err)
 		}
 	}

@@ -106,7 +106,8 @@ func (l *Line) splice(front columns, until int64) {
 	upTo := func(t int64) int { return sort.Search(len(l.T), func(i int) bool { return l.T[i] > t }) }
 	from := upTo(front.t[len(front.t)-1])
 	to := max(from, upTo(until))
-	if l.T = replaceFirst(l.T[:to], from, front.t); front.v != nil {
+	l.T = replaceFirst(l.T[:to], from, front.t)
+	if front.v != nil {
 		l.V = replaceFirst(l.V[:to], from, front.v)
 	}
 	l.Gaps = slices.DeleteFunc(l.Gaps, func(g Gap) bool { return g.T[0] < front.t[0] || g.T[1] > until })

@@ -36,7 +36,8 @@ func (s *silence) limit() time.Duration {
 func (s *silence) saw(took time.Duration, check bool, now time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	switch took = min(took, s.most/2); {
+	took = min(took, s.most/2)
+	switch {
 	case s.seenAt.IsZero() || check && took >= s.slowest:
 		s.slowest, s.seenAt = took, now
 	case took < s.slowest:

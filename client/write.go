@@ -63,7 +63,8 @@ func stamped(lines []byte, now int64) []byte {
 	for len(lines) > 0 {
 		n, _ := LineLength(lines)
 		line := lines[:n]
-		if lines = lines[n:]; !LacksTimestamp(line) {
+		lines = lines[n:]
+		if !LacksTimestamp(line) {
 			out = append(out, line...)
 			continue
 		}

@@ -12,7 +12,8 @@ import (
 // besideChart returns a question of the kinds that sit beside a chart: its aggregates, or its neighbours.
 func (b *board) besideChart() history.Question {
 	q := b.question()
-	if q.Arrow = false; rand.IntN(3) == 0 {
+	q.Arrow = false
+	if rand.IntN(3) == 0 {
 		q.Neighbours = true
 		return q
 	}
@@ -27,7 +28,8 @@ func addAggregation(request map[string]any, q history.Question) {
 	for f := range q.Functions.All() {
 		names = append(names, f.String())
 	}
-	if request["functions"] = names; q.Every > 0 {
+	request["functions"] = names
+	if q.Every > 0 {
 		request["every"] = q.Every
 	}
 }
@@ -54,7 +56,10 @@ func (n naming) decodeAggregates(op *history.Op, body []byte) error {
 		for f := range op.Functions.All() {
 			if f == chart.Count {
 				read(f.String(), &table.Count)
-			} else if read(f.String(), &table.Values[f]); f.Selects() {
+				continue
+			}
+			read(f.String(), &table.Values[f])
+			if f.Selects() {
 				read(f.String()+"_t", &table.Times[f])
 			}
 		}

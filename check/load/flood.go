@@ -142,7 +142,8 @@ func judge(outcome *history.Outcome, c call, header http.Header, body io.Reader)
 	}
 	var refusal struct{ Code string }
 	err = json.Unmarshal(text, &refusal)
-	if outcome.Code = refusal.Code; refusal.Code == "overloaded" && header.Get("Retry-After") == "" {
+	outcome.Code = refusal.Code
+	if refusal.Code == "overloaded" && header.Get("Retry-After") == "" {
 		return fmt.Errorf("no Retry-After with %s", text)
 	}
 	return err

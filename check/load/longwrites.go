@@ -71,7 +71,8 @@ func (d *longDevice) change(ctx context.Context, next long.State, atomic bool, t
 	}
 	end := d.Change(next, atomic)
 	for !try() {
-		if d.unanswered = time.Now(); !sleep(ctx, 200*time.Millisecond) {
+		d.unanswered = time.Now()
+		if !sleep(ctx, 200*time.Millisecond) {
 			return
 		}
 	}
@@ -160,7 +161,8 @@ func (d *longDevice) command(ctx context.Context, what string, args ...string) f
 		op := &history.Op{ID: int(c.lastOp.Add(1)), Node: c.pick().id, Call: c.Record.Now(), Status: 200}
 		op.Kind, op.Method = history.LongChange, what
 		err := c.Command(ctx, append(args, "--url", c.all()[op.Node].url)...)
-		if op.Return = c.Record.Now(); err != nil {
+		op.Return = c.Record.Now()
+		if err != nil {
 			op.Status, op.Error = 0, err.Error()
 		}
 		if !errors.Is(ctx.Err(), context.Canceled) {

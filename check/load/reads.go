@@ -79,7 +79,8 @@ func (l *Load) probe(n *node, b *board, failed *history.Op) {
 			}
 		}
 		q.Neighbours = false // they would be in the parts that were listed
-		if q.Objects = 1 << s; q.Start < q.End {
+		q.Objects = 1 << s
+		if q.Start < q.End {
 			probes.Go(func() { l.ask(n, b, &history.Op{Question: q, At: failed.At, Probes: failed.ID}) })
 		}
 	}

@@ -38,7 +38,8 @@ func (l *Load) follow(ctx context.Context, b *board) {
 		if op.Status == http.StatusOK {
 			l.ask(l.client.pick(), b, &history.Op{Question: b.whole(), At: op.Snapshot})
 		}
-		if q.Start += width * rand.Int64N(2); q.Method != "m4" {
+		q.Start += width * rand.Int64N(2)
+		if q.Method != "m4" {
 			q.Start += rand.Int64N(width + 1)
 		}
 		if !sleep(ctx, rand.N(400*time.Millisecond)) {

@@ -149,8 +149,10 @@ func (n naming) decode(op *history.Op, r reply, body []byte) error {
 	}
 	if op.Batch != 0 {
 		var err error
-		if op.Replays, err = strconv.Atoi(r.header.Get("X-Shardline-Replays")); err != nil {
-			if op.Replays = -1; r.status == http.StatusNoContent {
+		op.Replays, err = strconv.Atoi(r.header.Get("X-Shardline-Replays"))
+		if err != nil {
+			op.Replays = -1
+			if r.status == http.StatusNoContent {
 				return errors.New("no replay count")
 			}
 		}

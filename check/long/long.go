@@ -35,7 +35,8 @@ func (s State) Invent(random *rand.Rand, start, end int64) State {
 		made[field].T, made[field].V = append(made[field].T, t), append(made[field].V, v)
 	}
 	for t := (start + second - 1) / second * second; t < end; t += second {
-		if level += random.NormFloat64(); random.IntN(700) == 0 {
+		level += random.NormFloat64()
+		if random.IntN(700) == 0 {
 			step = float64(random.IntN(4))
 		}
 		jitter := t / second * 2654435761 % 4294967296 / 4096 % 20 * int64(time.Millisecond)

@@ -268,7 +268,8 @@ func (c *Cluster) await(ctx context.Context, nodes ...int) error {
 func (c *Cluster) Stop() error {
 	var err error
 	for i, n := range c.nodes {
-		if c.kill(i); c.opts.Tmpfs {
+		c.kill(i)
+		if c.opts.Tmpfs {
 			err = errors.Join(err, n.removeDisk())
 		}
 	}

@@ -17,7 +17,8 @@ func (n *node) keepCold(pid int, ended <-chan struct{}) {
 			n.mounted.Lock()
 			n.evictionErr = errors.Join(n.evictionErr, n.evict(pid))
 			stop := n.evictionErr != nil
-			if n.mounted.Unlock(); stop {
+			n.mounted.Unlock()
+			if stop {
 				return
 			}
 		}

@@ -191,7 +191,8 @@ func (s *strike) dead() error {
 		second.Fault = &history.Fault{Kind: "dead, then kill", Nodes: s.spared[:1], From: record.Now()}
 		err := errors.Join(second.crash(), s.await(s.ctx, second.Nodes...))
 		second.To = record.Now()
-		if record.Fault(second.Fault); err != nil {
+		record.Fault(second.Fault)
+		if err != nil {
 			return err
 		}
 	}

@@ -67,7 +67,8 @@ func (s *strike) awaitStatus(wanted func(*admin.Status) bool) error {
 		if json.Unmarshal(out, &status) != nil {
 			continue
 		}
-		if last = out; wanted(&status) {
+		last = out
+		if wanted(&status) {
 			return nil
 		}
 	}
@@ -103,7 +104,8 @@ func (s *strike) override() error {
 	})
 	s.From = s.Client.Record.Now()
 	s.kill(s.Nodes...)
-	if resume(); err != nil {
+	resume()
+	if err != nil {
 		return err
 	}
 	s.sleep(3 * time.Second)

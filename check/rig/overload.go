@@ -15,7 +15,8 @@ import (
 func overload(flood func(*load.Flood)) func(*strike) error {
 	return func(s *strike) (err error) {
 		if s.plant == nil {
-			if s.plant, err = load.NewPlant(s.ctx, s.Client); err != nil {
+			s.plant, err = load.NewPlant(s.ctx, s.Client)
+			if err != nil {
 				return err
 			}
 		}

@@ -48,7 +48,8 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 		line := history.Line{S: s}
 		if i := slices.IndexFunc(raw, func(l history.Line) bool { return l.S == s }); i >= 0 {
 			line.T, line.V = reference.Clip(raw[i].T, raw[i].V, q.Start, q.End)
-			if line.Raw = int64(len(line.T)); q.Neighbours {
+			line.Raw = int64(len(line.T))
+			if q.Neighbours {
 				line.Before, line.After = reference.Neighbours(raw[i].T, raw[i].V, q.Start, q.End)
 			}
 		}

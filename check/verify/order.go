@@ -126,7 +126,8 @@ func (g *graph) addTime() {
 	slices.Sort(ends)
 	ends = slices.Compact(ends)
 	for i := range ends {
-		if g.add(nil, 0, math.MaxInt64); i > 0 {
+		g.add(nil, 0, math.MaxInt64)
+		if i > 0 {
 			g.edge(events+i-1, events+i)
 		}
 	}

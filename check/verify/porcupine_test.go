@@ -83,7 +83,8 @@ func TestVerdictsMatchPorcupine(t *testing.T) {
 					answer.Status, answer.Code, answer.RefusedCount = 400, "refused_points", len(in.refused)
 					answer.Refused = append(answer.Refused, history.Refusal{Line: line, Reason: "conflict", S: lost.S, T: lost.T})
 				}
-				if in.unknown = random.IntN(4) == 0; in.unknown {
+				in.unknown = random.IntN(4) == 0
+				if in.unknown {
 					unavailable(answer)
 					op.Return = math.MaxInt64
 				}
@@ -100,7 +101,8 @@ func TestVerdictsMatchPorcupine(t *testing.T) {
 			passed++
 		}
 	}
-	if t.Logf("%d of %d histories have an order", passed, histories); passed < histories/5 || passed > histories*4/5 {
+	t.Logf("%d of %d histories have an order", passed, histories)
+	if passed < histories/5 || passed > histories*4/5 {
 		t.Error("the histories are too one-sided to tell much")
 	}
 }

@@ -177,7 +177,8 @@ func (b *board) checkReplays(batch *history.Batch, parts [history.Devices]*write
 			b.fail(Replays, "%s counts %d replays among %d points of batch %d, which stored %d", describe(op), op.Replays, matching, batch.ID, won)
 			return
 		}
-		if claimed += fresh; fresh > 0 {
+		claimed += fresh
+		if fresh > 0 {
 			earliest = min(earliest, op.Call)
 		}
 	}

@@ -44,14 +44,16 @@ func (*benchCommand) Help() string {
 }
 
 func (c *benchCommand) Run(ctx context.Context) (err error) {
-	if c.Fleet, err = fleet.New(c.Kind, c.Devices, c.Seed); err != nil {
+	c.Fleet, err = fleet.New(c.Kind, c.Devices, c.Seed)
+	if err != nil {
 		return err
 	}
 	if err := c.Complete(); err != nil {
 		return err
 	}
 	if c.Dir == "" && len(c.URL) == 0 {
-		if c.Dir, err = os.MkdirTemp("", "shardline-bench-"); err != nil {
+		c.Dir, err = os.MkdirTemp("", "shardline-bench-")
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, os.RemoveAll(c.Dir)) }()

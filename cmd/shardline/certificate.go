@@ -16,7 +16,8 @@ import (
 const certificateLife = 825 * 24 * time.Hour
 
 func newKey() (key *ecdsa.PrivateKey, keyPEM []byte, err error) {
-	if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+	key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
 		return nil, nil, err
 	}
 	der, err := x509.MarshalPKCS8PrivateKey(key)

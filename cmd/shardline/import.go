@@ -92,7 +92,8 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	var cluster *client.Client
 	if !c.DryRun {
-		if cluster, err = c.dialChecked(ctx); err != nil {
+		cluster, err = c.dialChecked(ctx)
+		if err != nil {
 			return explain(err)
 		}
 		defer cluster.Close()

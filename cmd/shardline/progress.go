@@ -26,7 +26,8 @@ func (b *transferBar) show(phase string, done, total int64) {
 				progressbar.OptionSetSpinnerChangeInterval(0), progressbar.OptionThrottle(100*time.Millisecond))
 		}
 	}
-	if b.done = done; b.bar != nil {
+	b.done = done
+	if b.bar != nil {
 		_ = b.bar.Set64(done) // it fails only to draw
 	}
 }

@@ -54,7 +54,8 @@ func (c *command) Run(ctx context.Context) error {
 	for _, shape := range c.Shapes {
 		if err == nil && c.wants("shapes") && shape != "walk" {
 			var note string
-			if note, err = c.measureShape(ctx, shape); err == nil {
+			note, err = c.measureShape(ctx, shape)
+			if err == nil {
 				notes = append(notes, note)
 			}
 		}

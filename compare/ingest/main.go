@@ -114,7 +114,8 @@ func (c *command) measure(ctx context.Context, t *trial) (err error) {
 	case t.order == "":
 		o.History = bench.Length(21 * 24 * time.Hour)
 	}
-	if o.Fleet, err = fleet.New(t.fleet, t.devices, o.Seed); err != nil {
+	o.Fleet, err = fleet.New(t.fleet, t.devices, o.Seed)
+	if err != nil {
 		return err
 	}
 	dir, err := os.MkdirTemp(c.Dir, "ingest-")

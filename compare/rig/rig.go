@@ -107,15 +107,18 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	c := &Cluster{Options: bench.DefaultOptions(), Dir: filepath.Join(f.Dir, fmt.Sprintf("%s-%d-%s", shape, devices, f.History))}
 	o := &c.Options
 	o.History, o.End, o.Serial, o.Duration, o.WarmUp, o.Checks, o.Uniform = f.History, End, true, f.Duration, f.Duration/3, 1, true
-	if o.Fleet, err = fleet.New(shape, devices, o.Seed); err != nil {
+	o.Fleet, err = fleet.New(shape, devices, o.Seed)
+	if err != nil {
 		return nil, err
 	}
-	if c.Target, err = f.StartNodes(ctx, Nodes, c.Dir); err != nil {
+	c.Target, err = f.StartNodes(ctx, Nodes, c.Dir)
+	if err != nil {
 		return nil, err
 	}
 	load := c.Options
 	load.LoadOnly, load.Progress = true, bench.ProgressBar("loading "+shape)
-	if _, err = bench.Run(ctx, c.Target, load); err == nil {
+	_, err = bench.Run(ctx, c.Target, load)
+	if err == nil {
 		err = c.waitFinished(ctx)
 	}
 	if err == nil {

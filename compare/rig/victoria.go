@@ -21,13 +21,15 @@ type Victoria struct {
 // StartVictoria runs the program on loopback with its data in dir. A port of zero is any that is free.
 func StartVictoria(ctx context.Context, program, dir string, port int, flags ...string) (_ *Victoria, err error) {
 	if port == 0 {
-		if port, err = local.FreePorts(1); err != nil {
+		port, err = local.FreePorts(1)
+		if err != nil {
 			return nil, err
 		}
 	}
 	address := "127.0.0.1:" + strconv.Itoa(port)
 	v := &Victoria{URL: "http://" + address}
-	if v.Target, err = bench.Connect(client.Config{URLs: []string{address}}); err != nil {
+	v.Target, err = bench.Connect(client.Config{URLs: []string{address}})
+	if err != nil {
 		return nil, err
 	}
 	v.process = exec.CommandContext(ctx, program, append(flags, "-storageDataPath", dir, "-httpListenAddr", address, "-loggerLevel", "ERROR")...)

@@ -52,7 +52,8 @@ func (d *disk) read(a, b int) {
 			d.reads++
 		}
 		for k, cached := range part {
-			if part[k] = true; !cached {
+			part[k] = true
+			if !cached {
 				d.bytes += pageBytes
 			}
 		}

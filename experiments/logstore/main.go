@@ -118,7 +118,8 @@ func main() {
 		for range batchEntries {
 			entry := raftlog.Entry{Position: raftlog.Position{Term: 1, Index: uint64(n/groups + 1)}, Data: data}
 			updates = append(updates, raftlog.Update{Group: cluster.GroupID(n % groups), Entries: []raftlog.Entry{entry}})
-			if n++; n%(truncateBytes/size) == 0 {
+			n++
+			if n%(truncateBytes/size) == 0 {
 				check(s.truncate(uint64(n / groups)))
 			}
 		}

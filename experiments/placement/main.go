@@ -111,7 +111,8 @@ func moved(shares []placement.Share, before, after rule) float64 {
 	for _, s := range shares {
 		old := before(s.Group, s.Window)
 		for _, n := range after(s.Group, s.Window) {
-			if total += float64(s.Bytes); !slices.Contains(old, n) {
+			total += float64(s.Bytes)
+			if !slices.Contains(old, n) {
 				bytes += float64(s.Bytes)
 			}
 		}

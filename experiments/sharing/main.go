@@ -74,7 +74,8 @@ func (v *viewer) refresh(spec *stitch.Spec) error {
 	job := stitch.NewChart(spec, pieces, stitch.Strategy{})
 	for {
 		var round stitch.Round
-		if job.Ask(&round); len(round.Steps) == 0 {
+		job.Ask(&round)
+		if len(round.Steps) == 0 {
 			return nil
 		}
 		for _, step := range round.Steps {
@@ -84,12 +85,14 @@ func (v *viewer) refresh(spec *stitch.Spec) error {
 				k.origin = spec.Start
 			}
 			answer, hit := v.cache[k]
-			if v.work += step.Work; hit {
+			v.work += step.Work
+			if hit {
 				v.saved += step.Work
 			} else {
 				var err error
 				v.worker.Part.Reset(v.shards[k.shard].Runs, nil, nil, piece.First, piece.Last)
-				if answer, err = v.worker.Answer(nil, spec, step.Question); err != nil {
+				answer, err = v.worker.Answer(nil, spec, step.Question)
+				if err != nil {
 					return err
 				}
 				if v.cache != nil {

@@ -366,7 +366,8 @@ func (l *Limiter) dequeue(p *Permit) {
 		c.lines = slices.Delete(c.lines, i, i+1)
 	}
 	f.left, c.left, c.queued = f.left+1, c.left+1, c.queued-p.req.Cost.work().most()
-	if l.waiters--; p.granted != nil {
+	l.waiters--
+	if p.granted != nil {
 		l.waitersAt = l.rt.Now()
 	}
 }

@@ -49,7 +49,8 @@ func (p *Permit) addWork(times int) {
 
 func (p *Permit) setBytes(bytes int64) {
 	for _, h := range []*holding{&p.l.bytes, &p.line.client.bytes} {
-		if h.held += bytes - p.bytes; p.stalled {
+		h.held += bytes - p.bytes
+		if p.stalled {
 			h.stalled += bytes - p.bytes
 		}
 	}

@@ -29,7 +29,8 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 	}
 	req := &chart.AggregateRequest{Scope: *scope}
 	if in.Every != "" {
-		if req.Every, err = parseNanos(in.Every); err != nil {
+		req.Every, err = parseNanos(in.Every)
+		if err != nil {
 			return nil, badField("every", "%.32q is not a positive duration such as \"10m\", or an integer of nanoseconds", in.Every)
 		}
 	}

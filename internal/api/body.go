@@ -86,7 +86,8 @@ type capped struct {
 
 func (c *capped) Read(p []byte) (int, error) {
 	n, err := c.r.Read(p)
-	if c.read += int64(n); c.read > c.limit {
+	c.read += int64(n)
+	if c.read > c.limit {
 		return 0, tooLarge(c.limit)
 	}
 	return n, err
@@ -150,7 +151,8 @@ func (in *input) readAll(ctx context.Context, dst []byte, weight int64) ([]byte,
 	for {
 		dst = slices.Grow(dst, max(4<<10, len(dst)/4))
 		n, err := in.Read(dst[len(dst):cap(dst)])
-		if dst = dst[:len(dst)+n]; err != nil && !errors.Is(err, io.EOF) {
+		dst = dst[:len(dst)+n]
+		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, orBadRequest(err, "body")
 		}
 		if tooMuch := in.atLeast(ctx, weight*int64(len(dst))); tooMuch != nil || err != nil {

@@ -75,13 +75,15 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true}, lease: in.lease, database: database,
 		waiting: make([]*load, s.Groups()), flying: make([]bool, s.Groups()), landed: make(chan *load),
 	}
-	if err = l.read(in); err == nil {
+	err = l.read(in)
+	if err == nil {
 		l.sendAll()
 	}
 	for l.inFlight > 0 {
 		l.land()
 	}
-	if err = cmp.Or(l.err, err); err != nil {
+	err = cmp.Or(l.err, err)
+	if err != nil {
 		return orBadRequest(err, "body")
 	}
 	return s.answerWrite(w, &l.report)
@@ -94,7 +96,8 @@ func (l *loader) read(in *input) error {
 	})
 	for err == nil {
 		var row *chart.Line
-		switch row, err = rows.Next(); {
+		row, err = rows.Next()
+		switch {
 		case errors.Is(err, io.EOF):
 			return in.finish()
 		case errors.Is(err, arrowio.ErrBadSeries):
@@ -108,7 +111,8 @@ func (l *loader) read(in *input) error {
 
 // refuse counts the next n points, and lists them as one.
 func (l *loader) refuse(n int, refusal func() batch.Refusal) {
-	if l.report.Refused += n; len(l.report.First) < batch.ListedRefusals && n > 0 {
+	l.report.Refused += n
+	if len(l.report.First) < batch.ListedRefusals && n > 0 {
 		l.report.First = append(l.report.First, refusal())
 	}
 	l.points += n
@@ -123,7 +127,8 @@ func (l *loader) refuseRow(row *chart.Line, why error) error {
 
 func (l *loader) addRow(row *chart.Line) (err error) {
 	s := row.Series
-	if s.Device, err = l.database.Label(s.Device); err != nil {
+	s.Device, err = l.database.Label(s.Device)
+	if err != nil {
 		return l.refuseRow(row, err)
 	}
 	group := cluster.HomeOf(s.Device, len(l.waiting))

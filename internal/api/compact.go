@@ -57,7 +57,8 @@ func newCompactSource(h http.Header, in *chartJSON, req *chart.Request, answer *
 	}
 	s, b := &compactSource{lines: answer.Lines, answer: answer}, buffers.get()
 	b.Write(s.encoder.AppendHeader(b.AvailableBuffer(), &basis, len(answer.Lines)))
-	if s.first = s.fill(b); len(s.lines) == 0 {
+	s.first = s.fill(b)
+	if len(s.lines) == 0 {
 		h.Set("Content-Length", strconv.Itoa(b.Len()))
 	}
 	return s

@@ -66,11 +66,13 @@ func preferredEncoding(header string) (name string, chosen bool) {
 	weights := map[string]float64{}
 	for item := range strings.SplitSeq(strings.ToLower(strings.ReplaceAll(header, " ", "")), ",") {
 		coding, q, found := strings.Cut(item, ";q=")
-		if weights[coding] = 1; found {
+		weights[coding] = 1
+		if found {
 			weights[coding], _ = strconv.ParseFloat(q, 64) // zero if malformed
 		}
 	}
-	if name = "zstd"; weights["gzip"] > weights[name] {
+	name = "zstd"
+	if weights["gzip"] > weights[name] {
 		name = "gzip"
 	}
 	plain, ranked := weights["identity"]

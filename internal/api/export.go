@@ -53,7 +53,8 @@ func (e *exports) remove(client string) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.total--
-	if e.byClient[client]--; e.byClient[client] == 0 {
+	e.byClient[client]--
+	if e.byClient[client] == 0 {
 		delete(e.byClient, client)
 	}
 }

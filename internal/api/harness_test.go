@@ -86,7 +86,8 @@ func (s *store) lines(scope *chart.Scope) (lines []chart.Line) {
 }
 
 func (s *store) Chart(_ context.Context, req *chart.Request) (*chart.Answer, error) {
-	if s.request = req; s.err != nil {
+	s.request = req
+	if s.err != nil {
 		return nil, s.err
 	}
 	s.answers.Add(1)

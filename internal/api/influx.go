@@ -16,7 +16,8 @@ const writePathV3 = "/api/v3/write_lp"
 
 // writeParams parses the query string. A pair that cannot be read is an error, since it may be the database.
 func writeParams(r *http.Request) (params url.Values, database series.Database, err error) {
-	if params, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+	params, err = url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
 		return nil, database, badField("query string", "%v", err)
 	}
 	db, bucket := params.Get("db"), params.Get("bucket")
@@ -44,7 +45,8 @@ func lineOptionsOf(r *http.Request) (lineOptions, error) {
 	if r.URL.Path == writePathV3 {
 		precision, opts.allOrNone = cmp.Or(precision, "auto"), params.Get("accept_partial") == "false"
 	}
-	if opts.Precision, err = lineproto.ParsePrecision(precision); err != nil {
+	opts.Precision, err = lineproto.ParsePrecision(precision)
+	if err != nil {
 		return opts, badField("precision", "%v", err)
 	}
 	// Telegraf's v1 output can add only a header, and its v3 output only a parameter.

@@ -50,7 +50,8 @@ func TestStringsAreSkippedOnRequest(t *testing.T) {
 	h := start(t, Config{})
 	const line = `system a=1,uptime_format="1 day",b=2 1`
 	for _, r := range []reply{h.do("POST /write?strings=skip", line), h.do("POST /write", line, "X-Shardline-Strings", "skip")} {
-		if h.want(r, 204); r.header.Get("X-Shardline-Skipped") != "1" {
+		h.want(r, 204)
+		if r.header.Get("X-Shardline-Skipped") != "1" {
 			t.Errorf("headers: %v", r.header)
 		}
 	}

@@ -39,8 +39,10 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 	if len(scope.Selectors) == 0 {
 		scope.Selectors = []string{chart.EverySeries}
 	}
-	if limit = defaultListed; params.Has("limit") {
-		if limit, err = strconv.Atoi(params.Get("limit")); err != nil || limit < 1 || limit > maxListed {
+	limit = defaultListed
+	if params.Has("limit") {
+		limit, err = strconv.Atoi(params.Get("limit"))
+		if err != nil || limit < 1 || limit > maxListed {
 			return nil, 0, badField("limit", "it must be an integer from 1 to %d", maxListed)
 		}
 	}
@@ -54,7 +56,8 @@ func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (snapshot 
 		return "", nil, false, err
 	}
 	scope.Client = clientOf(r)
-	if snapshot, found, err = querier.Series(r.Context(), scope, limit+1); err != nil {
+	snapshot, found, err = querier.Series(r.Context(), scope, limit+1)
+	if err != nil {
 		return "", nil, false, withUnreachable(err, scope)
 	}
 	return snapshot, found[:min(len(found), limit)], len(found) > limit, nil
@@ -90,7 +93,8 @@ func (s *seriesSource) next() *bytes.Buffer {
 	for ; len(s.rest) > 0 && b.Len() < 128<<10; s.head, s.rest = ",", s.rest[1:] {
 		b.Write(append(chartjson.AppendSeries(append(append(b.AvailableBuffer(), s.head...), '{'), s.rest[0]), '}'))
 	}
-	if s.done = len(s.rest) == 0; s.done {
+	s.done = len(s.rest) == 0
+	if s.done {
 		b.WriteString(strings.TrimSuffix(s.head, ",") + "]}\n")
 	}
 	return b

@@ -89,7 +89,8 @@ func countPoints(stream string) (n int, err error) {
 	r, err := arrowio.NewReader(strings.NewReader(stream))
 	for err == nil {
 		var line *chart.Line
-		if line, err = r.Next(); err == nil {
+		line, err = r.Next()
+		if err == nil {
 			n += len(line.T)
 		}
 	}
@@ -165,7 +166,8 @@ func TestOneClientCannotTakeAllExports(t *testing.T) {
 	if a, b, c := fill("a"), fill("b"), fill("c"); a != maxExports || b != spareExports || c != 0 {
 		t.Fatalf("three clients got %d, %d and %d exports", a, b, c)
 	}
-	if running.remove("a"); fill("a") != 0 || fill("c") != 1 {
+	running.remove("a")
+	if fill("a") != 0 || fill("c") != 1 {
 		t.Fatal("a free place should go to the client that has none")
 	}
 }

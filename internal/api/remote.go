@@ -38,7 +38,8 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	defer s.workspaces.put(ws)
 
 	ctx := r.Context()
-	if ws.buffer, err = in.readAll(ctx, ws.buffer[:0], 2); err != nil {
+	ws.buffer, err = in.readAll(ctx, ws.buffer[:0], 2)
+	if err != nil {
 		return err
 	}
 	sent := len(ws.buffer)

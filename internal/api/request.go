@@ -116,14 +116,16 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	}
 	if in.Align {
 		var ok bool
-		if req.Start, req.End, ok = chart.AlignColumns(req.Start, req.End, req.Points); !ok || req.Method != chart.M4 {
+		req.Start, req.End, ok = chart.AlignColumns(req.Start, req.End, req.Points)
+		if !ok || req.Method != chart.M4 {
 			return nil, badField("align", "it needs the method m4, and a range that stays within 1677 to 2262")
 		}
 	}
 	if in.Gaps == autoGaps {
 		req.GapNanos = chart.VisibleGap(req.Start, req.End, req.Points)
 	} else if in.Gaps != "" {
-		if req.GapNanos, err = parseNanos(in.Gaps); err != nil {
+		req.GapNanos, err = parseNanos(in.Gaps)
+		if err != nil {
 			return nil, badField("gaps", "%.32q is not \"auto\", a positive duration such as \"10m\", or an integer of nanoseconds", in.Gaps)
 		}
 	}
@@ -183,7 +185,8 @@ type selectorList struct {
 }
 
 func (l *selectorList) add(text, field string) error {
-	if l.bytes += len(text); l.bytes > maxSelectorBytes || len(l.scope.Selectors) == maxSelectors {
+	l.bytes += len(text)
+	if l.bytes > maxSelectorBytes || len(l.scope.Selectors) == maxSelectors {
 		return badField(field, "a request may have at most %d selectors, of %d bytes in all", maxSelectors, maxSelectorBytes)
 	}
 	if err := l.budget.AddSelectors(text); err != nil {
@@ -206,17 +209,20 @@ func (l *selectorList) compile() error {
 // parseSettings reads all of a scope but its series. The range defaults to all time.
 func parseSettings(start, end, snapshot, timeout string, now time.Time) (scope *chart.Scope, err error) {
 	scope = &chart.Scope{Snapshot: snapshot, Timeout: chart.DefaultTimeout}
-	if scope.Start, err = parseTime(start, now, math.MinInt64); err != nil {
+	scope.Start, err = parseTime(start, now, math.MinInt64)
+	if err != nil {
 		return nil, badField("start", "%v", err)
 	}
-	if scope.End, err = parseTime(end, now, math.MaxInt64); err != nil {
+	scope.End, err = parseTime(end, now, math.MaxInt64)
+	if err != nil {
 		return nil, badField("end", "%v", err)
 	}
 	if scope.End <= scope.Start {
 		return nil, badField("end", "it must be after start, but start is %d and end is %d", scope.Start, scope.End)
 	}
 	if timeout != "" {
-		if scope.Timeout, err = chart.ParseDuration(timeout); err != nil || scope.Timeout <= 0 || scope.Timeout > chart.MaxTimeout {
+		scope.Timeout, err = chart.ParseDuration(timeout)
+		if err != nil || scope.Timeout <= 0 || scope.Timeout > chart.MaxTimeout {
 			return nil, badField("timeout", "%.32q is not a positive duration of at most %s, such as \"5s\"", timeout, chart.MaxTimeout)
 		}
 	}

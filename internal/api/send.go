@@ -47,7 +47,8 @@ func (s *server) send(w *response, chunks source, release func()) {
 			timer.Reset(left)
 		}
 		_, err := w.write(chunk.Bytes(), patience)
-		if recycle(chunk); err != nil {
+		recycle(chunk)
+		if err != nil {
 			return
 		}
 		if timer.Stop() {
@@ -66,7 +67,8 @@ func (o *outbox) next() (chunk *bytes.Buffer, patience time.Duration) {
 	case o.sent < o.end:
 		chunk = buffers.get()
 		n, err := chunk.ReadFrom(io.NewSectionReader(o.file, o.sent, min(o.end-o.sent, 128<<10)))
-		if o.sent += n; err != nil || n == 0 {
+		o.sent += n
+		if err != nil || n == 0 {
 			o.server.Log.Error("cannot read a spooled answer", "error", err)
 			panic(http.ErrAbortHandler)
 		}
@@ -98,7 +100,8 @@ func (o *outbox) releaseAnswer() {
 		return
 	}
 	o.source.close()
-	if o.source = nil; o.release != nil {
+	o.source = nil
+	if o.release != nil {
 		o.release()
 	}
 }
@@ -126,7 +129,8 @@ func (o *outbox) append(chunk []byte) (err error) {
 		return errSpoolFull
 	}
 	if o.file == nil {
-		if o.file, err = os.CreateTemp(o.server.SpoolDir, "shardline-answer-"); err != nil {
+		o.file, err = os.CreateTemp(o.server.SpoolDir, "shardline-answer-")
+		if err != nil {
 			return err
 		}
 		if err := os.Remove(o.file.Name()); err != nil {

@@ -66,7 +66,8 @@ func (ws *workspace) parseLines(ctx context.Context, in *input, sentBytes int64)
 		data := slices.Grow(buffer, size-len(buffer))
 		for len(data) < size && !ended {
 			n, err := in.Read(data[len(data):size])
-			if ended = errors.Is(err, io.EOF); err != nil && !ended {
+			ended = errors.Is(err, io.EOF)
+			if err != nil && !ended {
 				return err
 			}
 			data = data[:len(data)+n]

@@ -34,7 +34,8 @@ func TestLineProtocol(t *testing.T) {
 	h := start(t, Config{})
 	h.want(h.do("POST /write?db=wind&precision=u", "scada,turbine=T7 power=1.5 1\n"), 204)
 	replay := h.do("POST /api/v2/write?bucket=wind&org=x&precision=ns", zipped("scada,turbine=T7 power=1.5 1000"), "Content-Encoding", "gzip")
-	if h.want(replay, 204); replay.header.Get("X-Shardline-Replays") != "1" {
+	h.want(replay, 204)
+	if replay.header.Get("X-Shardline-Replays") != "1" {
 		t.Errorf("replays: %v", replay.header)
 	}
 	h.want(h.do("POST /write?db=wind", "scada,turbine=T7 a=\"x\",power=2,b=NaN,c=-0 1000\n#\nnonsense\nscada power=1 -5000"), 400,
@@ -66,7 +67,8 @@ func TestFailureOutranksRefusals(t *testing.T) {
 	for _, err := range []error{errors.New("partial write: unable to parse"), cluster.Errorf(cluster.BadRequest, "no")} {
 		h.err = err
 		r := h.do("POST /write", "bad\nm v=1 1")
-		if h.want(r, 503, "unavailable"); strings.Contains(r.body, "partial write") || strings.Contains(r.body, "unable to parse") {
+		h.want(r, 503, "unavailable")
+		if strings.Contains(r.body, "partial write") || strings.Contains(r.body, "unable to parse") {
 			t.Errorf("Telegraf would drop the batch on %s", r.body)
 		}
 	}
@@ -115,7 +117,8 @@ func TestRemoteWriteHeaders(t *testing.T) {
 	message := "\x22\x00\x22\x08__name__\x22\x02up" + "\x2a\x08\x0a\x02\x01\x02\x12\x02\x10\x05" // up=0 at 5 ms
 	body := string(snappy.Encode(nil, []byte(message)))
 	r := h.do("POST /api/v1/write?db=p", body, "Content-Type", v2, "Content-Encoding", "snappy")
-	if h.want(r, 204); r.header.Get("X-Prometheus-Remote-Write-Samples-Written") != "1" {
+	h.want(r, 204)
+	if r.header.Get("X-Prometheus-Remote-Write-Samples-Written") != "1" {
 		t.Errorf("headers: %v", r.header)
 	}
 	h.want(h.chartOf("up"), 200, `{"_db":"p"},"raw_points":1,"t":[5000000],"v":[0]`)

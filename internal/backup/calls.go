@@ -91,7 +91,8 @@ func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]
 		tries := 0
 		reply, err = route.ToLeader(ctx, s.Control.Router(), group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
 			reply, err := call(ctx, s, leader, method, req)
-			if tries++; err != nil && tries > 2*cluster.Copies && ctx.Err() == nil && !isFinal(err) { // persist judges how long to search
+			tries++
+			if err != nil && tries > 2*cluster.Copies && ctx.Err() == nil && !isFinal(err) { // persist judges how long to search
 				return nil, cluster.Errorf(cluster.Overloaded, "no leader answers: %v", err)
 			}
 			return reply, err

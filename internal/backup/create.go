@@ -96,7 +96,8 @@ func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archi
 	renew := func() error {
 		var lost error
 		err := a.persistBriefly(ctx, func(ctx context.Context) error {
-			if lost = lease.Renew(ctx); archive.Lost(lost) {
+			lost = lease.Renew(ctx)
+			if archive.Lost(lost) {
 				return nil
 			}
 			return lost

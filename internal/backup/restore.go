@@ -44,7 +44,8 @@ func (a *action) selection() (steps stepRequest, err error) {
 		return steps, err
 	}
 	if req.Start != "" {
-		if steps.First, err = chart.ParseTime(req.Start, now); err != nil {
+		steps.First, err = chart.ParseTime(req.Start, now)
+		if err != nil {
 			return steps, cluster.Errorf(cluster.BadRequest, "start: %v", err)
 		}
 	}
@@ -73,7 +74,8 @@ func parseSelectors(texts []string) ([]series.Selector, error) {
 	selectors := make([]series.Selector, len(texts))
 	for i, text := range texts {
 		var err error
-		if selectors[i], err = series.ParseSelector(text); err != nil {
+		selectors[i], err = series.ParseSelector(text)
+		if err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}

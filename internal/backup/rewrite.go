@@ -32,7 +32,8 @@ func (st *step) rewrite(ctx context.Context, _ int, f *archive.File) error {
 	}
 	defer release()
 	w := &rewriter{step: st, source: f}
-	if w.file, err = slice.Open(data); err != nil {
+	w.file, err = slice.Open(data)
+	if err != nil {
 		return w.unreadable(err)
 	}
 	for i := range f.Runs {

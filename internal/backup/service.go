@@ -162,7 +162,8 @@ func (s *Service) Do(ctx context.Context, req *backups.Request, report func(back
 	case req.Action == backups.Restore && req.Abandon:
 		run = a.abandon
 	default:
-		if a.store, err = s.Open(req.Store); err != nil {
+		a.store, err = s.Open(req.Store)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -205,7 +206,8 @@ func (a *action) note(format string, args ...any) {
 
 func (a *action) stopWhenCutOff(ctx context.Context) {
 	for missed := 0; sched.Sleep(ctx, a.Runtime, time.Second) == nil; {
-		if missed++; a.Control.InContact() {
+		missed++
+		if a.Control.InContact() {
 			missed = 0
 		}
 		if missed > 5 {

@@ -102,7 +102,8 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if p, err = newPlan(image, req); err != nil {
+	p, err = newPlan(image, req)
+	if err != nil {
 		return nil, err
 	}
 	if p.adoptable > 0 {
@@ -110,7 +111,8 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 		for i, one := range image.Series {
 			numbered[i] = state.Numbered{ID: one.ID, Series: one.Name}
 		}
-		if p.defined, err = s.Home.Define(ctx, req.Group, numbered); err != nil {
+		p.defined, err = s.Home.Define(ctx, req.Group, numbered)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -120,7 +120,8 @@ func (u *uploads) drain(ctx context.Context, node cluster.NodeID, queue *[]*uplo
 			return err
 		}
 		u.finish(w, node, sent, err)
-		if failures++; err == nil {
+		failures++
+		if err == nil {
 			failures = 0
 		}
 	}
@@ -132,7 +133,8 @@ func (u *uploads) take(queue *[]*upload, node cluster.NodeID) *upload {
 	defer u.mu.Unlock()
 	for len(*queue) > 0 {
 		w := (*queue)[0]
-		if *queue = (*queue)[1:]; !w.taken && slices.Contains(w.file.Holders, node) {
+		*queue = (*queue)[1:]
+		if !w.taken && slices.Contains(w.file.Holders, node) {
 			w.taken = true
 			return w
 		}

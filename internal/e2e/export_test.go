@@ -85,7 +85,8 @@ func TestClientWritesAndChartsPastEachPausedNode(t *testing.T) {
 			s.check(err)
 			answer, err := s.client.Chart(t.Context(), &client.ChartRequest{Scope: client.Scope{Selectors: []string{"f"}, Start: "now-1h", End: "now+1h"}})
 			s.check(err)
-			if written++; answer.Lines[0].RawPoints != written {
+			written++
+			if answer.Lines[0].RawPoints != written {
 				t.Fatalf("%d writes left %d points", written, answer.Lines[0].RawPoints)
 			}
 		}

@@ -100,7 +100,8 @@ func TestKilledImportFinishesWhenRunAgain(t *testing.T) {
 	first := s.command(binary, "import", path)
 	s.check(first.Start())
 	for deadline := time.Now().Add(time.Minute); len(must(s.client.Series(t.Context(), client.Filter{})).Series) == 0; {
-		if time.Sleep(5 * time.Millisecond); time.Now().After(deadline) {
+		time.Sleep(5 * time.Millisecond)
+		if time.Now().After(deadline) {
 			t.Fatal("the import stores nothing")
 		}
 	}

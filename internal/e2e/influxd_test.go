@@ -213,7 +213,8 @@ func TestStatementsAgreeWithInfluxd(t *testing.T) {
 	for i, season := range seasons {
 		lines := farmLines(rng, season)
 		s.postInflux(ours+"/write?db=farm", lines)
-		if s.postInflux(theirs+"/write?db=farm", lines); i == 0 {
+		s.postInflux(theirs+"/write?db=farm", lines)
+		if i == 0 {
 			s.check(s.client.Seal(t.Context()))
 		}
 	}
@@ -228,7 +229,8 @@ func TestStatementsAgreeWithInfluxd(t *testing.T) {
 		}
 		want, theirRefusal := ask(theirs, statement)
 		if difference := cmp.Or(refusal, theirRefusal, differs(got, want)); difference != "" {
-			if wrong++; wrong <= 25 {
+			wrong++
+			if wrong <= 25 {
 				t.Errorf("%s\n\tgave %s", statement, difference)
 			}
 		}

@@ -67,7 +67,8 @@ func (q *query) aggregate(ctx context.Context) (*chart.Aggregates, error) {
 		return nil, err
 	}
 	if waited {
-		if groups, bill, err = q.planAggregate(ctx); err != nil {
+		groups, bill, err = q.planAggregate(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -19,7 +19,8 @@ import (
 func (n *testNode) aggregate(req *chart.AggregateRequest) (err error) {
 	n.do(func() {
 		var got *chart.Aggregates
-		if got, err = n.gateway.Aggregate(context.Background(), req); err != nil {
+		got, err = n.gateway.Aggregate(context.Background(), req)
+		if err != nil {
 			return
 		}
 		defer got.Release()
@@ -90,7 +91,8 @@ func TestAggregatesAndNeighboursEqualReferenceWhileNodesFail(t *testing.T) {
 		var times [][]int64
 		for range 1 + w.rng.IntN(4) {
 			s := w.addAwkward([]string{"a", "b"}[w.rng.IntN(2)])
-			if times = append(times, slices.Clone(s.t)); w.rng.IntN(3) == 0 {
+			times = append(times, slices.Clone(s.t))
+			if w.rng.IntN(3) == 0 {
 				w.erase(s)
 			}
 		}

@@ -44,7 +44,8 @@ func BenchmarkBudget(b *testing.B) {
 func (w *world) shape(name string, n int) ([]int64, []float64) {
 	t, v, level := make([]int64, n), make([]float64, n), w.rng.Float64()
 	for i := range t {
-		switch t[i] = 1.7e18 + int64(i)*1e9; name {
+		t[i] = 1.7e18 + int64(i)*1e9
+		switch name {
 		case "walk":
 			level += w.rng.NormFloat64()
 			v[i] = math.Round(level*100) / 100
@@ -76,7 +77,8 @@ func (w *world) measure(b *testing.B, req *chart.Request) (cost chart.Cost, peak
 		done := false
 		n.process.Go(func() {
 			answer, err := n.gateway.Chart(context.Background(), req)
-			if done = true; err != nil {
+			done = true
+			if err != nil {
 				w.Failf("%v", err)
 				return
 			}

@@ -79,7 +79,8 @@ func TestThreeTimesCapacity(t *testing.T) {
 					w.Main().Sleep(100 * time.Millisecond)
 					each = min(each, busy()-before)
 				}
-				if capacity = float64(c.machines*c.cores) / each.Seconds(); c.pause {
+				capacity = float64(c.machines*c.cores) / each.Seconds()
+				if c.pause {
 					gateways, capacity = gateways[1:], capacity*float64(c.nodes-1)/float64(c.nodes)
 				}
 				for began, settled := w.Now(), false; w.Now() < began+lasting; {

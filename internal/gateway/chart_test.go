@@ -242,7 +242,8 @@ func TestBudget(t *testing.T) {
 			defer q.end()
 			q.cut, q.spec.Method, q.spec.Points = w.cut, req.Method, req.Points
 			var groups []*groupPlan
-			if groups, err = q.resolve(context.Background(), wire.ResolveRequest{Selectors: req.Selectors}, nil); err == nil {
+			groups, err = q.resolve(context.Background(), wire.ResolveRequest{Selectors: req.Selectors}, nil)
+			if err == nil {
 				_, err = q.price(groups)
 			}
 		})

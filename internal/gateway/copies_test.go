@@ -50,7 +50,8 @@ func TestPopularChartIsSampledAtItsGateway(t *testing.T) {
 func TestLongRunsAreNotCopiedForAFewCharts(t *testing.T) {
 	w, gateway := farFromGateway(1, 4, 50_000, 0)
 	w.run(t, func() {
-		if gateway.watch(request("a", 100), 20); gateway.gateway.cfg.Caches.Runs.Size() > 0 {
+		gateway.watch(request("a", 100), 20)
+		if gateway.gateway.cfg.Caches.Runs.Size() > 0 {
 			w.Failf("%d bytes were copied", gateway.gateway.cfg.Caches.Runs.Size())
 		}
 	})
@@ -62,7 +63,8 @@ func TestCopiesStayWithinTheirLimit(t *testing.T) {
 	c.Limit = 48 << 10
 	w.run(t, func() {
 		for range 10 {
-			if gateway.watch(request("a", 300), 1); c.Size() > c.Limit {
+			gateway.watch(request("a", 300), 1)
+			if c.Size() > c.Limit {
 				w.Failf("the copies take %d bytes", c.Size())
 			}
 		}
@@ -70,7 +72,8 @@ func TestCopiesStayWithinTheirLimit(t *testing.T) {
 			w.Failf("the copies take %d bytes, and %d files were fetched", c.Size(), w.fetches)
 		}
 		c.Cold = func() bool { return true }
-		if gateway.watch(request("a", 300), 1); c.Size() > c.Limit/32 {
+		gateway.watch(request("a", 300), 1)
+		if c.Size() > c.Limit/32 {
 			w.Failf("a cold node's copies take %d bytes", c.Size())
 		}
 	})

@@ -245,7 +245,8 @@ func (n testStore) ReadFor(_ context.Context, _ paged.Task, refs []cluster.FileR
 		if n.damaged || n.w.lost[ref.ID] {
 			return slice.ErrDamaged
 		}
-		if n.w.sliceReads++; !slices.Contains(ref.Holders, n.id) {
+		n.w.sliceReads++
+		if !slices.Contains(ref.Holders, n.id) {
 			n.w.fetches++
 		}
 		files[i] = n.w.files[ref.ID]
@@ -268,7 +269,8 @@ func (n *testNode) chart(req *chart.Request) (cost chart.Cost, took time.Duratio
 		began := n.w.Now()
 		var answer *chart.Answer
 		answer, err = n.gateway.Chart(context.Background(), req)
-		if took = n.w.Now() - began; err == nil {
+		took = n.w.Now() - began
+		if err == nil {
 			if wrong := n.w.compare(req, answer); wrong != nil {
 				n.w.Failf("%+v: %v", req, wrong)
 			}

@@ -50,7 +50,8 @@ func TestHeadsAreRightForAnyRangeAndWrite(t *testing.T) {
 	h := gateway.gateway.cfg.Caches.Heads
 	w.run(t, func() {
 		for i := range int64(600) {
-			if h.Limit = 1 << 20; i/100%2 == 1 {
+			h.Limit = 1 << 20
+			if i/100%2 == 1 {
 				h.Limit = 9000 // room for one
 			}
 			if w.rng.IntN(2) == 0 {
@@ -62,7 +63,8 @@ func TestHeadsAreRightForAnyRangeAndWrite(t *testing.T) {
 				req.Start = w.rng.Int64N(700 + 4*i)
 				req.End = req.Start + 1 + w.rng.Int64N(1000)
 			}
-			if gateway.mustChart(req); i%100 == 99 && (h.Size() > h.Limit || h.Size() == 0) {
+			gateway.mustChart(req)
+			if i%100 == 99 && (h.Size() > h.Limit || h.Size() == 0) {
 				w.Failf("the heads take %d bytes of %d", h.Size(), h.Limit)
 			}
 		}
@@ -72,7 +74,8 @@ func TestHeadsAreRightForAnyRangeAndWrite(t *testing.T) {
 func TestARequestNamesOnlySoManyHeads(t *testing.T) {
 	w, gateway := farFromGateway(cache.HeadsPerGroup+20, 0, 0, 10)
 	w.run(t, func() {
-		if gateway.watch(request("a", 100), 3); len(gateway.gateway.cfg.Caches.Heads.Spans(0)) != cache.HeadsPerGroup {
+		gateway.watch(request("a", 100), 3)
+		if len(gateway.gateway.cfg.Caches.Heads.Spans(0)) != cache.HeadsPerGroup {
 			w.Failf("the gateway wants %d heads", len(gateway.gateway.cfg.Caches.Heads.Spans(0)))
 		}
 	})

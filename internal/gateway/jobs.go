@@ -34,7 +34,8 @@ func (s *steps) reset() {
 
 func (s *steps) release() {
 	const mostKept = 2048
-	if s.reset(); cap(s.tasks) <= mostKept {
+	s.reset()
+	if cap(s.tasks) <= mostKept {
 		clear(s.req.Tasks[:cap(s.req.Tasks)])
 		s.q, s.ctx = nil, nil
 		spareSteps.Put(s)
@@ -74,7 +75,8 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 			}
 			p.active = still
 		}
-		if s.tasks = tasks; len(tasks) == 0 {
+		s.tasks = tasks
+		if len(tasks) == 0 {
 			return nil
 		}
 		err := q.runRound(ctx, s, tasks)
@@ -113,7 +115,8 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 			Work: step.Work, Bytes: step.Bytes, Question: step.Question, Holes: pc.holes,
 		}
 		if !pc.atHome {
-			if t.Loose = pc.loose; pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {
+			t.Loose = pc.loose
+			if pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {
 				t.First, t.Last = 1, 0
 			}
 		}

@@ -109,7 +109,8 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 		}
 		if len(p.jobs) > 1 {
 			var ok bool
-			if line.Gaps, ok = p.jobs[1].(*stitch.Gaps).Result(); !ok {
+			line.Gaps, ok = p.jobs[1].(*stitch.Gaps).Result()
+			if !ok {
 				return wire.OverBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
 					p.Series, q.spec.MaxGaps, time.Duration(q.spec.GapNanos))
 			}

@@ -46,7 +46,8 @@ func (q *query) planSides(ctx context.Context, bill *wire.Bill) error {
 		if err != nil {
 			return err
 		}
-		if bill.Bytes += s.bill.Bytes; s.nearest == chart.Last {
+		bill.Bytes += s.bill.Bytes
+		if s.nearest == chart.Last {
 			bill.Bytes += wire.SeriesBytes * max(0, s.bill.Series-lines)
 		}
 	}

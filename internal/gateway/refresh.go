@@ -75,7 +75,8 @@ func (q *query) matchHeld(plans []plan) (release func()) {
 		if !ok || q.since(p.group.at.Group) == 0 {
 			continue
 		}
-		if h.Change, ok = q.spec.ChangeOf(&q.holding.lines[index], p.UnchangedBefore); ok {
+		h.Change, ok = q.spec.ChangeOf(&q.holding.lines[index], p.UnchangedBefore)
+		if ok {
 			p.held, h.index = h, index
 		}
 	}

@@ -27,7 +27,8 @@ func TestOnlyAnEarlierSnapshotOfTheSameLogIsPatched(t *testing.T) {
 		ask := func() (answer *chart.Answer) {
 			w.nodes[0].do(func() {
 				var err error
-				if answer, err = w.nodes[0].gateway.Chart(context.Background(), req); err != nil {
+				answer, err = w.nodes[0].gateway.Chart(context.Background(), req)
+				if err != nil {
 					w.Failf("%v", err)
 				}
 			})

@@ -104,7 +104,8 @@ func (r *resolution) accept(task int32, data []byte) error {
 		r.q.gw.cfg.Caches.Heads.Restore(ask.Group, &g.Series[i])
 	}
 	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
-	if r.groups[task] = g; g.Bill.Series > 0 {
+	r.groups[task] = g
+	if g.Bill.Series > 0 {
 		r.q.resolved = append(r.q.resolved, g)
 	}
 	return nil

@@ -57,7 +57,8 @@ type sampler struct {
 // start splits a plan into pieces, and replaces its jobs.
 func (s *sampler) start(p *plan) {
 	q := s.q
-	if s.here = s.here[:0]; p.splits == 0 && p.held == nil {
+	s.here = s.here[:0]
+	if p.splits == 0 && p.held == nil {
 		s.here = q.visit(s.here, p)
 	}
 	q.splitPieces(p, p.splits < mergedSplits, s.here)
@@ -77,7 +78,8 @@ func (s *sampler) start(p *plan) {
 			q.nodes.Assign(pc.Nodes[0], pc.Weight) // for withSelf
 		}
 	}
-	if p.jobs = []stitch.Job{job}; q.spec.GapNanos > 0 {
+	p.jobs = []stitch.Job{job}
+	if q.spec.GapNanos > 0 {
 		p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, s.shapes))
 	}
 	p.active = slices.Clone(p.jobs)

@@ -65,7 +65,8 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (selected 
 		selected, lacking := q.gw.labels.Match(wanted, labeled)
 		return selected, lacking > 0
 	default:
-		if selected = q.askScout(ctx, wire.ScoutRequest{Selectors: selectors, Labeled: labeled}); selected != nil {
+		selected = q.askScout(ctx, wire.ScoutRequest{Selectors: selectors, Labeled: labeled})
+		if selected != nil {
 			return selected, false
 		}
 	}

@@ -53,7 +53,8 @@ func decodeToken(token string, topo *cluster.Topology) (cluster.Cut, error) {
 // openSnapshot sets q.cut to a fresh cut, or to the one that the scope's token names.
 func (q *query) openSnapshot(ctx context.Context) (err error) {
 	if q.scope.Snapshot != "" {
-		if q.cut, err = decodeToken(q.scope.Snapshot, q.topo); err != nil || covers(q.gw.cfg.Control.KnownCut(), q.cut) {
+		q.cut, err = decodeToken(q.scope.Snapshot, q.topo)
+		if err != nil || covers(q.gw.cfg.Control.KnownCut(), q.cut) {
 			return err
 		}
 	}

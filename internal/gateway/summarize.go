@@ -63,12 +63,14 @@ func (s *summarizer) nextWave() (wave []plan, err error) {
 	of, p := s.q.spec.Aggregation, new(wire.SeriesPlan)
 	for segments, bytes := 0, int64(0); len(s.groups) > 0 && segments < waveSegments && bytes < waveWindowBytes; {
 		if len(s.rest) == 0 {
-			if s.groups, s.packer = s.groups[1:], (wire.PlanPacker{}); len(s.groups) > 0 {
+			s.groups, s.packer = s.groups[1:], (wire.PlanPacker{})
+			if len(s.groups) > 0 {
 				s.rest = s.groups[0].Packed
 			}
 			continue
 		}
-		if s.rest, err = s.packer.Next(p, s.rest); err != nil {
+		s.rest, err = s.packer.Next(p, s.rest)
+		if err != nil {
 			return nil, err
 		}
 		if len(p.Runs) == 0 && !slices.ContainsFunc(p.Segments, func(s wire.Segment) bool { return s.AtHome }) {

@@ -49,7 +49,8 @@ func (q *query) outOfReach(plans []plan) (gaps []cluster.Gap) {
 		for _, s := range p.Segments {
 			lost := s.AtHome && allDown(p.group.replicas.Nodes) ||
 				slices.ContainsFunc(runs[:s.Runs], func(run uint32) bool { return allDown(q.report.holders(&p.group.Files[run])) })
-			switch runs = runs[s.Runs:]; {
+			runs = runs[s.Runs:]
+			switch {
 			case lost && joined:
 				gaps[len(gaps)-1].End = max(s.Last, s.Last+1)
 			case lost:

@@ -60,7 +60,8 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		if g.worksWithout(lost) {
 			continue
 		}
-		if heirs[g.id], err = n.chooseHeir(ctx, t, g, lost); errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
+		heirs[g.id], err = n.chooseHeir(ctx, t, g, lost)
+		if errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
 			// Its nodes stay members, so that one can come back from a backup.
 			abandoned = slices.DeleteFunc(abandoned, func(id cluster.NodeID) bool { return slices.Contains(g.members, id) })
 			noHeirs = errors.Join(noHeirs, err)

@@ -161,7 +161,8 @@ func (l ruleList) checkReached(at int) error {
 			continue
 		}
 		var err error
-		if selectors[i], err = series.ParseSelector(r.Selector); err != nil {
+		selectors[i], err = series.ParseSelector(r.Selector)
+		if err != nil {
 			return cluster.Errorf(cluster.BadRequest, "selector: %v", err)
 		}
 	}

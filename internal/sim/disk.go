@@ -64,7 +64,8 @@ func (d *Disk) losePower(n *inode) {
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		if old := n.syncedEntries[name]; old != n.entries[name] && w.Chance(0.6) {
-			if n.entries[name] = old; old == nil {
+			n.entries[name] = old
+			if old == nil {
 				delete(n.entries, name)
 			}
 		}

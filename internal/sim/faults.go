@@ -91,7 +91,8 @@ func (f *Fleet) strike(fault fault, m *Machine, moment string) {
 			return
 		}
 		f.Logf("%s at node %d %s", fault.name, m.ID, moment)
-		if f.Counts[fault.name]++; moment != "" {
+		f.Counts[fault.name]++
+		if moment != "" {
 			f.Counts["fault at "+moment]++
 		}
 		f.striking++
@@ -167,7 +168,8 @@ func (f *Fleet) outage(m *Machine, meanwhile func()) {
 func (f *Fleet) blackout(*Machine) {
 	for _, m := range f.InService() {
 		m.Kill()
-		if m.Disk.LosePower(); !m.busy {
+		m.Disk.LosePower()
+		if !m.busy {
 			m.busy = true
 			f.World.main.Go(func() { f.outage(m, func() {}) })
 		}

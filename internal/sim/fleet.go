@@ -112,7 +112,8 @@ func (m *Machine) Start() {
 		w.main.Go(func() {
 			if m.Process == p {
 				m.Kill()
-				if w.main.Sleep(w.Between(0, time.Second)); !m.busy {
+				w.main.Sleep(w.Between(0, time.Second))
+				if !m.busy {
 					m.Start()
 				}
 			}

@@ -191,7 +191,8 @@ func (f *file) copyAt(p []byte, offset int64) (int, error) {
 
 func (f *file) Read(p []byte) (int, error) {
 	n, err := f.copyAt(p, f.offset)
-	if f.offset += int64(n); n > 0 {
+	f.offset += int64(n)
+	if n > 0 {
 		return n, nil
 	}
 	return 0, err

@@ -152,7 +152,8 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 
 func (c *call) hangUp() {
 	n := c.from.net
-	if c.over = true; c.cancel != nil {
+	c.over = true
+	if c.cancel != nil {
 		n.world.after(n.MaxDelay, c.cancel)
 	}
 }
@@ -164,7 +165,8 @@ func (c *call) serve(method string, request []byte) {
 		return
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	if c.cancel = func() { peer.process.call(cancel) }; c.over {
+	c.cancel = func() { peer.process.call(cancel) }
+	if c.over {
 		c.hangUp()
 	}
 	peer.serving = append(peer.serving, c)

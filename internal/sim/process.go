@@ -79,7 +79,8 @@ func (p *Process) Go(f func()) {
 		t.next, t.stop = iter.Pull(func(yield func(struct{}) bool) {
 			for t.yield = yield; ; {
 				w.guard(t.run)
-				if t.run = nil; !yield(struct{}{}) {
+				t.run = nil
+				if !yield(struct{}{}) {
 					return
 				}
 			}

@@ -87,7 +87,8 @@ func (w *World) Run(main func()) error {
 			}
 			continue
 		}
-		if instant++; instant > maxInstantSteps {
+		instant++
+		if instant > maxInstantSteps {
 			w.Failf("busy loop: time does not advance")
 		}
 		w.runStep()

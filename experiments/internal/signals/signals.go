@@ -30,7 +30,8 @@ var Names = []string{"wind_speed", "winding_temp_1", "vibration_1", "status", "e
 func Generate(name string) (*Signal, error) {
 	f, err := fleet.New(name, 1, 1)
 	if err != nil {
-		if f, err = fleet.New("scada", 1, 1); err != nil {
+		f, err = fleet.New("scada", 1, 1)
+		if err != nil {
 			return nil, err
 		}
 	}

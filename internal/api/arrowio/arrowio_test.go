@@ -133,7 +133,8 @@ func realStreams(t testing.TB) map[string][]byte {
 	streams := map[string][]byte{}
 	for _, name := range []string{"polars", "polars_struct", "duckdb", "duckdb_views"} {
 		var err error
-		if streams[name], err = os.ReadFile("testdata/" + name + ".arrows"); err != nil {
+		streams[name], err = os.ReadFile("testdata/" + name + ".arrows")
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -182,7 +183,8 @@ func FuzzReader(f *testing.F) {
 		})
 		for err == nil || errors.Is(err, ErrBadSeries) {
 			var line *chart.Line
-			if line, err = r.Next(); err == nil && (len(line.T) != len(line.V) || line.Series.Name == "") {
+			line, err = r.Next()
+			if err == nil && (len(line.T) != len(line.V) || line.Series.Name == "") {
 				t.Fatalf("bad row %v", line)
 			}
 		}

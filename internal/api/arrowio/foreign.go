@@ -104,7 +104,8 @@ func convert[From int32 | int64 | float32, To int64 | float64](m *messages, from
 	converted := make([]To, len(from))
 	for i, v := range from {
 		var err error
-		if converted[i], err = to(v); err != nil {
+		converted[i], err = to(v)
+		if err != nil {
 			return nil, err
 		}
 	}

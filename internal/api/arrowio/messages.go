@@ -61,7 +61,8 @@ func (m *messages) Message() (*ipc.Message, error) {
 	if err != nil {
 		return nil, err
 	}
-	if m.used = 0; !m.use(bodyBytes) {
+	m.used = 0
+	if !m.use(bodyBytes) {
 		return nil, m.err
 	}
 	if int64(cap(m.body)) < bodyBytes {
@@ -75,7 +76,8 @@ func (m *messages) Message() (*ipc.Message, error) {
 }
 
 func (m *messages) read(dst []byte) bool {
-	if _, m.err = io.ReadFull(m.r, dst); errors.Is(m.err, io.EOF) || errors.Is(m.err, io.ErrUnexpectedEOF) {
+	_, m.err = io.ReadFull(m.r, dst)
+	if errors.Is(m.err, io.EOF) || errors.Is(m.err, io.ErrUnexpectedEOF) {
 		m.err = errCutShort
 	}
 	return m.err == nil
@@ -87,7 +89,8 @@ func (m *messages) use(bytes int64) bool {
 		m.err = fmt.Errorf("a record batch is over the limit of %d bytes: send smaller batches", MaxBatchBytes)
 		return false
 	}
-	if m.used += bytes; m.used > m.reserved && m.reserve != nil {
+	m.used += bytes
+	if m.used > m.reserved && m.reserve != nil {
 		m.err, m.reserved = m.reserve(m.used-m.reserved), m.used
 	}
 	return m.err == nil

@@ -47,7 +47,8 @@ func NewReader(r io.Reader) (*Reader, error) { return NewBoundedReader(r, nil) }
 func NewBoundedReader(r io.Reader, reserve func(bytes int64) error) (*Reader, error) {
 	in := &Reader{messages: messages{r: r, reserve: reserve}}
 	var err error
-	if in.ipc, err = ipc.NewReaderFromMessageReader(&in.messages, ipc.WithAllocator(&in.messages)); err != nil {
+	in.ipc, err = ipc.NewReaderFromMessageReader(&in.messages, ipc.WithAllocator(&in.messages))
+	if err != nil {
 		return nil, cmp.Or(in.messages.err, err)
 	}
 	schema := in.ipc.Schema()
@@ -108,7 +109,8 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 	for r.batch == nil || r.row >= int(r.batch.NumRows()) {
 		clear(r.times[:])
 		clear(r.values[:])
-		if r.batch = nil; !r.ipc.Next() {
+		r.batch = nil
+		if !r.ipc.Next() {
 			return nil, cmp.Or(r.messages.err, r.ipc.Err(), io.EOF)
 		}
 		if err := r.setBatch(r.ipc.RecordBatch()); err != nil {
@@ -117,13 +119,15 @@ func (r *Reader) Next() (line *chart.Line, err error) {
 	}
 	defer func() { r.row++ }()
 	line = &r.line
-	if line.T, line.V = items(r, &r.times, colT), items(r, &r.values, colV); len(line.T) != len(line.V) {
+	line.T, line.V = items(r, &r.times, colT), items(r, &r.values, colV)
+	if len(line.T) != len(line.V) {
 		return nil, fmt.Errorf("an Arrow row has %d times and %d values", len(line.T), len(line.V))
 	}
 	if r.Header.Chart {
 		line.RawPoints = r.column(colRawPoints).(*array.Int64).Value(r.row)
 	}
-	if line.Gaps = line.Gaps[:0]; r.Header.Gaps {
+	line.Gaps = line.Gaps[:0]
+	if r.Header.Gaps {
 		for t, v := items(r, &r.times, colGapT), items(r, &r.values, colGapV); len(t) > 0; t, v = t[2:], v[2:] {
 			line.Gaps = append(line.Gaps, chart.Gap{BeforeT: t[0], AfterT: t[1], BeforeV: v[0], AfterV: v[1]})
 		}
@@ -182,7 +186,8 @@ func (r *Reader) readSeries() (err error) {
 	if r.index[colLabels] >= 0 {
 		r.labels = appendLabels(r.labels, r.column(colLabels), r.row)
 	}
-	if r.device, err = series.AppendDevice(r.device[:0], r.labels); err != nil {
+	r.device, err = series.AppendDevice(r.device[:0], r.labels)
+	if err != nil {
 		return err
 	}
 	s := &r.line.Series

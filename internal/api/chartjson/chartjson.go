@@ -94,10 +94,12 @@ func (p Chunk) appendLine(dst []byte, line *chart.Line, from, to int) []byte {
 
 // appendList appends the part of list that lies in [from, to). each writes a comma after every item.
 func appendList[T any](dst []byte, list []T, from, to int, each func([]byte, []T) []byte) []byte {
-	if from, to = max(from, 0), min(to, len(list)); from >= to {
+	from, to = max(from, 0), min(to, len(list))
+	if from >= to {
 		return dst
 	}
-	if dst = each(dst, list[from:to]); to == len(list) {
+	dst = each(dst, list[from:to])
+	if to == len(list) {
 		dst = dst[:len(dst)-1]
 	}
 	return dst

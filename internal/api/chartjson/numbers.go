@@ -46,7 +46,8 @@ func appendTimes(dst []byte, times []int64) []byte {
 		}
 		rest := uint64(t) - base
 		middle := rest / 1e8
-		if rest -= middle * 1e8; rest != tail {
+		rest -= middle * 1e8
+		if rest != tail {
 			tail, tailText = rest, tables.eight(rest)
 		}
 		out := (*[20]byte)(dst[at:])

@@ -40,7 +40,8 @@ func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table
 	if err != nil || start >= q.sel.end {
 		return nil, err
 	}
-	if a.windows, err = q.interval.windows(start, q.sel.end, q.st.Location); err != nil {
+	a.windows, err = q.interval.windows(start, q.sel.end, q.st.Location)
+	if err != nil {
 		return nil, err
 	}
 	names := map[chart.Functions][]string{}
@@ -111,13 +112,15 @@ func (a *aggregation) columns(group []summary) (t []int64, inputs []cells, err e
 		})
 	}
 	for i := range all {
-		if all[i], err = a.rows(all[i], a.list.inputs[i]); err != nil {
+		all[i], err = a.rows(all[i], a.list.inputs[i])
+		if err != nil {
 			return nil, nil, err
 		}
 		t = append(t, all[i].t...)
 	}
 	slices.Sort(t)
-	if t = slices.Compact(t); a.descending {
+	t = slices.Compact(t)
+	if a.descending {
 		slices.Reverse(t)
 	}
 	if err := a.session.spend(len(t), len(all)); err != nil {
@@ -144,11 +147,13 @@ func mergeWindows(all []summary, visit func(*chart.Window, *exact.Total)) {
 	var total, part exact.Total
 	for k, i := range order {
 		w := in.At(in.Functions, int(i))
-		if merged.T = w.T; in.Functions.Adds() {
+		merged.T = w.T
+		if in.Functions.Adds() {
 			_, _ = part.Decode(in.Totals[in.TotalAt[i]:]) // this process encoded it
 			total.Merge(&part)
 		}
-		if merged.Merge(&w); k+1 == len(order) || in.T[order[k+1]] != w.T {
+		merged.Merge(&w)
+		if k+1 == len(order) || in.T[order[k+1]] != w.T {
 			visit(&merged, &total)
 			merged, total = chart.Window{}, exact.Total{}
 		}

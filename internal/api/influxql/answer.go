@@ -59,7 +59,8 @@ func writeResults(w io.Writer, results []result, unit time.Duration) {
 			b = append(b, `,"series":[`...)
 			for j := range r.tables {
 				var err error
-				if b, err = r.tables[j].writeJSON(out, appendComma(b, j), unit); err != nil {
+				b, err = r.tables[j].writeJSON(out, appendComma(b, j), unit)
+				if err != nil {
 					return
 				}
 			}

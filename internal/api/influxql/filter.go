@@ -74,7 +74,8 @@ func (f filter) and(g filter) filter {
 	var both filter
 	for _, a := range f {
 		for _, b := range g {
-			if both = append(both, slices.Concat(a, b)); len(both) > maxAlternatives {
+			both = append(both, slices.Concat(a, b))
+			if len(both) > maxAlternatives {
 				return both
 			}
 		}

@@ -121,7 +121,8 @@ func (q *tableSelect) join(group []chart.Line) (t []int64, inputs []cells, err e
 	var rows []row
 	devices := make([]int, len(group))
 	for i, line := range group {
-		if devices[i] = i; i > 0 && line.Series.Device == group[i-1].Series.Device {
+		devices[i] = i
+		if i > 0 && line.Series.Device == group[i-1].Series.Device {
 			devices[i] = devices[i-1]
 		}
 		for _, at := range line.T {

@@ -152,7 +152,8 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 				slices.Reverse(times)
 				slices.Reverse(values)
 			}
-			if t.t, t.cells = page(times, st.Offset, st.Limit), []cells{{v: page(values, st.Offset, st.Limit)}}; len(t.t) > 0 {
+			t.t, t.cells = page(times, st.Offset, st.Limit), []cells{{v: page(values, st.Offset, st.Limit)}}
+			if len(t.t) > 0 {
 				tables = append(tables, t)
 			}
 		}

@@ -40,7 +40,8 @@ func (s *session) list(ctx context.Context, sel selection, reduce chart.Reductio
 	if err != nil {
 		return nil, err
 	}
-	if s.snapshot = snapshot; len(found) > maxListed {
+	s.snapshot = snapshot
+	if len(found) > maxListed {
 		return nil, refuse("over %d rows match: narrow the statement with FROM or WHERE", maxListed)
 	}
 	return found, nil

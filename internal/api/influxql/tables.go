@@ -51,23 +51,27 @@ type tableSelect struct {
 func (s *session) selectTables(ctx context.Context, st *ql.SelectStatement, sel selection) ([]table, error) {
 	q := &tableSelect{session: s, sel: sel, descending: !st.TimeAscending()}
 	var err error
-	if q.interval, err = takeInterval(st, s.now); err != nil {
+	q.interval, err = takeInterval(st, s.now)
+	if err != nil {
 		return nil, err
 	}
 	if _, err := parseGrouping(st.Dimensions); err != nil {
 		return nil, err
 	}
-	if q.st, err = s.expand(ctx, st); err != nil {
+	q.st, err = s.expand(ctx, st)
+	if err != nil {
 		return nil, err
 	}
-	if q.list, err = parseSelectList(q.st); err != nil {
+	q.list, err = parseSelectList(q.st)
+	if err != nil {
 		return nil, err
 	}
 	groups, err := parseGrouping(q.st.Dimensions)
 	if err != nil {
 		return nil, err
 	}
-	if q.keys = groups.expand(nil); st.IsRawQuery {
+	q.keys = groups.expand(nil)
+	if st.IsRawQuery {
 		return s.selectRaw(ctx, q)
 	}
 	return s.selectAggregates(ctx, q)

@@ -31,7 +31,8 @@ func takeInterval(st *ql.SelectStatement, now time.Time) (in interval, err error
 		if !ok || every.Val <= 0 {
 			return in, refuse("GROUP BY time() needs a positive duration, such as 10m")
 		}
-		if in.every = every.Val; len(call.Args) == 1 {
+		in.every = every.Val
+		if len(call.Args) == 1 {
 			continue
 		}
 		switch offset := call.Args[1].(type) {
@@ -90,7 +91,8 @@ func (in interval) nextEdge(t time.Time) time.Time {
 			return edge
 		}
 		shift := zoneOffset(change) - zoneOffset(t)
-		if t, edge = change, edge.Add(-shift); shift.Abs() >= in.every {
+		t, edge = change, edge.Add(-shift)
+		if shift.Abs() >= in.every {
 			edge = change.Add(wait(change) % in.every)
 		} else if edge.Before(change) {
 			edge = change

@@ -86,7 +86,8 @@ func TestAgreesWithInflux(t *testing.T) {
 		line := randomLine(rng)
 		got := parse(line, Options{}, len(line))
 		if want, ok := byInflux(line); ok {
-			if accepted++; !slices.Equal(got, want) {
+			accepted++
+			if !slices.Equal(got, want) {
 				t.Fatalf("%q\ngot  %q\nwant %q", line, got, want)
 			}
 		} else if last := got[len(got)-1]; strings.Contains(last, "{") {

@@ -115,7 +115,8 @@ func (c *deviceCache) translate(line []byte) int {
 			return 0
 		}
 		out[at], out[equals], previous = 0xff, 0xff, name
-		if at = plainEnd(key, equals+1); at == equals+1 {
+		at = plainEnd(key, equals+1)
+		if at == equals+1 {
 			return 0
 		}
 	}
@@ -166,7 +167,8 @@ func (c *deviceCache) build(key []byte) (err error) {
 			return errTag
 		}
 		start := len(c.text)
-		if at++; at < len(key) && key[at] == '=' { // Influx lets a value begin with one
+		at++
+		if at < len(key) && key[at] == '=' { // Influx lets a value begin with one
 			c.text, at = append(c.text, '='), at+1
 		}
 		next(keyStops, keyStops)
@@ -176,7 +178,8 @@ func (c *deviceCache) build(key []byte) (err error) {
 		}
 		c.labels = append(c.labels, series.RawLabel{Name: name, Value: value})
 	}
-	if c.device, err = series.AppendDevice(c.device[:0], c.labels); err != nil {
+	c.device, err = series.AppendDevice(c.device[:0], c.labels)
+	if err != nil {
 		return badSeries{err}
 	}
 	return nil
@@ -230,7 +233,8 @@ func (c *nameCache) read(b *batch.Builder, text []byte) (batch.NameID, int, erro
 		return *hashed, n, nil
 	}
 	var n int
-	if c.text, n = token(c.text[:0], text, 0, keyStops, nameEscapes); n == 0 || n == len(text) || text[n] != '=' {
+	c.text, n = token(c.text[:0], text, 0, keyStops, nameEscapes)
+	if n == 0 || n == len(text) || text[n] != '=' {
 		return 0, 0, errField
 	}
 	n++

@@ -188,7 +188,8 @@ func (c *clock) parse(text []byte) (int64, error) {
 	t, ok := parseDigits(text)
 	if !ok {
 		var err error
-		if t, err = strconv.ParseInt(view(text), 10, 64); errors.Is(err, strconv.ErrRange) {
+		t, err = strconv.ParseInt(view(text), 10, 64)
+		if errors.Is(err, strconv.ErrRange) {
 			return 0, errTimeOverflow
 		} else if err != nil || text[0] == '+' {
 			return 0, errTimestamp

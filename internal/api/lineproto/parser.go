@@ -107,7 +107,8 @@ func (p *Parser) Parse(data []byte, last bool) int {
 	for len(rest) > 0 {
 		if p.skipping {
 			_, after, found := bytes.Cut(rest, newline)
-			if rest, p.skipping = after, !found; found {
+			rest, p.skipping = after, !found
+			if found {
 				p.line++
 			}
 			continue
@@ -135,7 +136,8 @@ var newline = []byte{'\n'}
 // lineEnd returns the end of the text of the physical line that holds data[from], and the start of the next.
 func (p *Parser) lineEnd(data []byte, from int) (end, next int, ok bool) {
 	i := bytes.IndexByte(data[from:], '\n')
-	if end, next = from+i, from+i+1; i < 0 {
+	end, next = from+i, from+i+1
+	if i < 0 {
 		end, next = len(data), len(data)
 	}
 	if end > from && data[end-1] == '\r' {
@@ -159,7 +161,8 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	}
 	// A mistake in the labels is held back until the fields are read, since only they show where the line ends.
 	device, n, mistake := p.devices.read(p.builder, data[at:end])
-	if at = skipBlanks(data[:end], at+n); at == end {
+	at = skipBlanks(data[:end], at+n)
+	if at == end {
 		return next, 1, errNoFields
 	}
 	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
@@ -177,14 +180,16 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 			}
 			if closed > end {
 				breaks += bytes.Count(data[at:closed], newline)
-				if end, next, ok = p.lineEnd(data, closed); !ok {
+				end, next, ok = p.lineEnd(data, closed)
+				if !ok {
 					return 0, 0, errNeedMore
 				}
 			}
 			at = closed
 		} else {
 			var v float64
-			if v, at, reason = readValue(data[:end], at); reason == "" && err == nil {
+			v, at, reason = readValue(data[:end], at)
+			if reason == "" && err == nil {
 				p.ids, p.values = append(p.ids, name), append(p.values, v)
 			}
 		}

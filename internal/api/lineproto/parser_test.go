@@ -70,7 +70,8 @@ func TestCases(t *testing.T) {
 	for _, c := range cases {
 		for _, chunkBytes := range []int{1, 7, 1000} {
 			got := strings.Join(parse(c.body, Options{Now: 99}, chunkBytes), "|")
-			if got = strings.ReplaceAll(got, `_measurement="m"`, "@"); got != c.want {
+			got = strings.ReplaceAll(got, `_measurement="m"`, "@")
+			if got != c.want {
 				t.Errorf("%s in chunks of %d:\ngot  %s\nwant %s", c.name, chunkBytes, got, c.want)
 			}
 		}
@@ -128,7 +129,8 @@ func BenchmarkRequest(b *testing.B) {
 			for b.Loop() {
 				builder.Reset()
 				p.Reset(&builder, &batch.Report{}, Options{})
-				if p.Parse(body, true); builder.Points() != points {
+				p.Parse(body, true)
+				if builder.Points() != points {
 					b.Fatal(builder.Points())
 				}
 				builder.Split(16)

@@ -25,8 +25,10 @@ func (f *fields) next() bool {
 	}
 	var n int
 	f.size, f.bytes = -1, nil
-	if f.number, f.kind, n = protowire.ConsumeTag(f.rest); n > 0 {
-		switch f.rest = f.rest[n:]; f.kind {
+	f.number, f.kind, n = protowire.ConsumeTag(f.rest)
+	if n > 0 {
+		f.rest = f.rest[n:]
+		switch f.kind {
 		case protowire.VarintType:
 			f.value, f.size = protowire.ConsumeVarint(f.rest)
 		case protowire.Fixed64Type:

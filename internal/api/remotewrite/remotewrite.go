@@ -140,7 +140,8 @@ func (d *Decoder) timeSeries(message []byte) error {
 			case math.IsInf(v, 0):
 				refuse(batch.NonFinite, new(ms*1e6), "")
 			default:
-				if d.Builder.Add(name, ms*1e6, v); d.Builder.Points()%4096 == 0 {
+				d.Builder.Add(name, ms*1e6, v)
+				if d.Builder.Points()%4096 == 0 {
 					if err := d.Grown(); err != nil {
 						return err
 					}

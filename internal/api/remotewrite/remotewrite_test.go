@@ -66,7 +66,8 @@ func TestBothVersions(t *testing.T) {
 		for _, refusal := range d.Report.First {
 			got += fmt.Sprint(refusal.Line, " ", refusal.Reason, "; ")
 		}
-		if got += fmt.Sprint(d.Report.Skipped, " skipped"); got != want {
+		got += fmt.Sprint(d.Report.Skipped, " skipped")
+		if got != want {
 			t.Errorf("version %d: got %s", version, got)
 		}
 		if _, err := decode(version, message[:len(message)-1]); err == nil {

@@ -91,7 +91,8 @@ type checker struct {
 func (c *checker) Read(p []byte) (int, error) {
 	n, err := c.r.Read(p)
 	_, _ = c.hash.Write(p[:n])
-	switch c.read += int64(n); {
+	c.read += int64(n)
+	switch {
 	case c.read > c.blob.Size:
 		return 0, &Damage{c.blob.Key, fmt.Sprintf("has more than its %d bytes", c.blob.Size)}
 	case c.read < c.blob.Size && err == io.EOF: // a wrapped one is a broken connection

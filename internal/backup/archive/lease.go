@@ -84,7 +84,8 @@ func (l *Lease) Renew(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if l.ended = !held; l.ended {
+	l.ended = !held
+	if l.ended {
 		return errLeaseLost
 	}
 	l.count++

@@ -45,7 +45,8 @@ func (d *directory) Put(ctx context.Context, key string, size int64, body io.Rea
 	if err == nil {
 		err = file.Sync()
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = d.fs.Rename(aside, final)
 	}
 	if err != nil {
@@ -82,7 +83,8 @@ func (d *directory) appendObjects(ctx context.Context, objects []Object, dir str
 	for i := 0; i < len(names) && err == nil; i++ {
 		key := path.Join(dir, names[i])
 		var info vfs.FileInfo
-		switch info, err = d.fs.Stat(path.Join(d.root, key)); {
+		info, err = d.fs.Stat(path.Join(d.root, key))
+		switch {
 		case errors.Is(err, fs.ErrNotExist):
 			objects, err = append(objects, Object{Key: key}), nil
 		case err != nil:

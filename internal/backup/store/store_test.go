@@ -71,7 +71,8 @@ func checkStore(t *testing.T, s store.Store) {
 		body, err := s.Get(ctx, key)
 		check(t, err)
 		got, err := io.ReadAll(body)
-		if check(t, errors.Join(err, body.Close())); !bytes.Equal(got, data) {
+		check(t, errors.Join(err, body.Close()))
+		if !bytes.Equal(got, data) {
 			t.Errorf("an object of %d bytes came back changed", size)
 		}
 		want, keys = append(want, fmt.Sprint(key, " ", size)), append(keys, key)

@@ -42,7 +42,8 @@ func TestReuseAndTrim(t *testing.T) {
 		t.Fatalf("%d bytes are kept", keeps())
 	}
 	pool.trim()
-	if pool.trim(); keeps() != 0 {
+	pool.trim()
+	if keeps() != 0 {
 		t.Fatalf("%d bytes are kept while idle", keeps())
 	}
 }

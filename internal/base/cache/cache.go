@@ -45,7 +45,8 @@ func (c *Cache[K, V]) Put(key K, value V, bytes int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.entries.Remove(key)
-	if bytes += entryBytes; bytes > c.limit/2 {
+	bytes += entryBytes
+	if bytes > c.limit/2 {
 		return
 	}
 	c.entries.Add(key, entry[V]{value, bytes})

@@ -26,7 +26,8 @@ func (s *Total) Quotient(n int64) float64 {
 	at := len(limbs)
 	for q[0] == 0 {
 		var digit uint64
-		if at--; at >= 0 {
+		at--
+		if at >= 0 {
 			digit = digits[at]
 		}
 		q[0], q[1] = q[1], q[2]

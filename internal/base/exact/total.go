@@ -86,7 +86,8 @@ func (s *Total) AddAll(v []float64) {
 		}
 		s.addShifted(sum&limbMask, e)
 		s.addShifted(sum>>limbBits, e+limbBits)
-		if v = v[n:]; n < 4 { // exponents change often here, so stop guessing for a while
+		v = v[n:]
+		if n < 4 { // exponents change often here, so stop guessing for a while
 			n = min(len(v), 16)
 			for _, x := range v[:n] {
 				s.Add(x)
@@ -184,7 +185,8 @@ func (s *Total) grow(lo, hi uint8, load uint16) {
 		s.lo, s.hi = lo, hi
 	}
 	s.lo, s.hi = min(s.lo, lo), max(s.hi, hi)
-	if s.load += load; s.load > maxLoad {
+	s.load += load
+	if s.load > maxLoad {
 		s.carry()
 	}
 }

@@ -13,7 +13,8 @@ func bypass(file vfs.File, on bool) {
 	if err != nil {
 		return
 	}
-	if flags &^= unix.O_DIRECT; on {
+	flags &^= unix.O_DIRECT
+	if on {
 		flags |= unix.O_DIRECT
 	}
 	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags) // a file system that cannot do it says so here

@@ -43,7 +43,8 @@ func (r *Reader) Read(p []byte) (int, error) {
 	if len(r.unread) == 0 && r.err == nil {
 		var n int
 		n, r.err = r.file.Read(r.chunk[:])
-		if r.unread = r.chunk[:n]; n%alignment != 0 {
+		r.unread = r.chunk[:n]
+		if n%alignment != 0 {
 			bypass(r.file, false) // the end is near, and the offset is no longer aligned
 		}
 	}

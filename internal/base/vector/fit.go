@@ -17,7 +17,8 @@ func (m *Multiples) Quotient(x int64) int64 { return (x - m.First) >> (m.twos % 
 
 // Quotients writes one for each number. It bounds them, their offsets from the line, and zero.
 func (m *Multiples) Quotients(dst, x []int64) (flat, sloped Spread) {
-	if dst = dst[:len(x)]; tier == AVX512 && len(x) > 0 {
+	dst = dst[:len(x)]
+	if tier == AVX512 && len(x) > 0 {
 		flat.Low, flat.High, sloped.Low, sloped.High = quotientsAsm(m, &dst[0], &x[0], len(x))
 		return flat, sloped
 	}

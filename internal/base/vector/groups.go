@@ -27,7 +27,8 @@ type Groups struct {
 
 // CodedWidth returns the width that a code stands for. No field of such a width straddles five bytes.
 func CodedWidth(code uint8) int {
-	if code %= widthCodes; code > 26 {
+	code %= widthCodes
+	if code > 26 {
 		return min(28+4*int(code-27), 32)
 	}
 	return int(code)
@@ -79,7 +80,8 @@ const (
 // Unpack is Decode and then Widen, for a Start and Step of zero. If p is nil it is Decode and then WidenSingles.
 func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size int) {
 	codes := g.codesSize(len(dst))
-	if _, _ = dst[:padded(len(dst))][0], src[limit+Overread-1]; tier == AVX512 && codes <= limit && g.CodeBits <= maxCodeBits {
+	_, _ = dst[:padded(len(dst))][0], src[limit+Overread-1]
+	if tier == AVX512 && codes <= limit && g.CodeBits <= maxCodeBits {
 		switch to := (*int32)(unsafe.Pointer(&dst[0])); { //nolint:gosec // for assembly
 		case p == nil:
 			return g.decodeAsm(to, len(dst), src, codes, limit, nil, toSingles)
@@ -90,7 +92,8 @@ func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size in
 		}
 	}
 	fields := tail(dst)
-	if size = g.Decode(fields, src, limit); p == nil {
+	size = g.Decode(fields, src, limit)
+	if p == nil {
 		WidenSingles(Values(dst), fields)
 	} else {
 		Widen(dst, fields, p)
@@ -159,7 +162,8 @@ func WidenSingles(dst []float64, singles []int32) {
 
 // RoundToSingles rounds each value to float32. v has room as for Unpack.
 func RoundToSingles(v []float64) {
-	if _ = v[:padded(len(v))]; tier != Portable && len(v) > 0 {
+	_ = v[:padded(len(v))]
+	if tier != Portable && len(v) > 0 {
 		roundToSinglesAsm(&v[0], len(v))
 		return
 	}

@@ -28,7 +28,8 @@ var groupLayouts = func() (all [widthCodes + 1<<maxCodeBits]groupLayout) {
 		for k := range GroupLen {
 			l.left[k] = uint32(32 - width - k*width%8)
 			for b := range 4 {
-				if l.gather[4*k+b] = byte(k*width/8 + b); k < 8 {
+				l.gather[4*k+b] = byte(k*width/8 + b)
+				if k < 8 {
 					l.halfGather[4*k+b] = byte(k*width/8 + b - k/4*(width/2))
 				}
 			}

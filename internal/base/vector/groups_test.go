@@ -35,7 +35,8 @@ func TestGroupsDecodeAnyBytes(t *testing.T) {
 		if size != (at+7)/8 {
 			t.Fatalf("%+v: %d numbers took %d bytes, want %d", g, n, size, (at+7)/8)
 		}
-		if limit = r.IntN(size + 1); limit < size && g.Decode(got, src[:limit+Overread], limit) <= limit {
+		limit = r.IntN(size + 1)
+		if limit < size && g.Decode(got, src[:limit+Overread], limit) <= limit {
 			t.Fatalf("%+v: %d bytes passed for %d", g, limit, size)
 		}
 	})
@@ -67,17 +68,20 @@ func TestGroupsComeBack(t *testing.T) {
 func TestWidenInPlace(t *testing.T) {
 	eachTier(t, func(t *testing.T, r *rand.Rand, n int) {
 		p := Packing{Base: int64(r.Uint64()), Step: int64(r.Uint64()), Unit: int64(r.Uint64())}
-		if p.Decimal = r.IntN(2) == 0; p.Decimal {
+		p.Decimal = r.IntN(2) == 0
+		if p.Decimal {
 			p = Packing{Base: p.Base >> 18, Step: p.Step >> 30, Unit: 1 + r.Int64N(3), Decimal: true, Digits: uint8(r.IntN(MaxDigits + 1))}
 		}
 		got, want := make([]int64, n, padded(n)), make([]int64, n)
 		for i := range want {
 			tail(got)[i] = int32(r.Uint32())
-			if want[i] = p.Base + p.Step*int64(i) + p.Unit*int64(tail(got)[i]); p.Decimal {
+			want[i] = p.Base + p.Step*int64(i) + p.Unit*int64(tail(got)[i])
+			if p.Decimal {
 				want[i] = int64(math.Float64bits(float64(want[i]) / math.Pow10(int(p.Digits))))
 			}
 		}
-		if Widen(got, tail(got), &p); !slices.Equal(got, want) {
+		Widen(got, tail(got), &p)
+		if !slices.Equal(got, want) {
 			t.Fatalf("%+v gives %v, want %v", p, got, want)
 		}
 	})
@@ -91,7 +95,8 @@ func TestSinglesWidenAndRound(t *testing.T) {
 			tail(Bits(got))[i] = int32(math.Float32bits(float32(rounded[i])))
 		}
 		WidenSingles(got, tail(Bits(got)))
-		if RoundToSingles(rounded); !slices.Equal(Bits(got), Bits(rounded)) {
+		RoundToSingles(rounded)
+		if !slices.Equal(Bits(got), Bits(rounded)) {
 			t.Fatalf("widened to %v, but rounded to %v", got, rounded)
 		}
 	})

@@ -25,7 +25,8 @@ func TestGuessesAreTheSameOnEveryProcessor(t *testing.T) {
 		want := slices.Clone(buckets)
 		Limit(Portable)
 		made := chain.Run(want)
-		if Limit(AVX512); chain.Run(buckets) != made || !reflect.DeepEqual(buckets, want) {
+		Limit(AVX512)
+		if chain.Run(buckets) != made || !reflect.DeepEqual(buckets, want) {
 			t.Fatalf("got %v, want %v", buckets, want)
 		}
 	}

@@ -16,7 +16,8 @@ const shortest = 8
 // stops at the first value that has no such k below limit in magnitude, and returns how many it did. limit is at most 2^50.
 func Decimals(dst []int64, v []float64, power float64, limit int64, narrow bool) int {
 	i := 0
-	if dst = dst[:len(v)]; tier > Portable && len(v) >= shortest {
+	dst = dst[:len(v)]
+	if tier > Portable && len(v) >= shortest {
 		i = decimalsAsm(dst, v, power, limit, narrow)
 	}
 	for ; i < len(v); i++ {
@@ -40,7 +41,8 @@ func Decimals(dst []int64, v []float64, power float64, limit int64, narrow bool)
 // Singles is like Decimals for values that a float32 holds. dst gets its bits.
 func Singles(dst []int64, v []float64) int {
 	i := 0
-	if dst = dst[:len(v)]; tier > Portable && len(v) >= shortest {
+	dst = dst[:len(v)]
+	if tier > Portable && len(v) >= shortest {
 		i = singlesAsm(dst, v)
 	}
 	for ; i < len(v); i++ {
@@ -58,7 +60,8 @@ type Spread struct{ Low, High int64 }
 
 // Spreads takes two or more numbers. It bounds how the later ones differ from the first, and from the one before.
 func Spreads(x []int64) (offsets, steps Spread) {
-	if _ = x[1]; tier > Portable && len(x) >= shortest {
+	_ = x[1]
+	if tier > Portable && len(x) >= shortest {
 		offsets.Low, offsets.High, steps.Low, steps.High = spreadsAsm(x)
 		return offsets, steps
 	}
@@ -102,7 +105,8 @@ type Fields struct {
 // Pack writes a field (difference - Low) / unit for each of two or more numbers but the first, as Unpack reads
 // them. It returns the greatest field. If that is wider than Width, what it wrote is arbitrary.
 func Pack(dst []byte, x []int64, f *Fields) (greatest uint64) {
-	if _, _ = x[1], dst[((len(x)-1)*f.Width+7)/8+Overwrite-1]; tier > Portable && len(x) >= shortest && f.Width < 64 {
+	_, _ = x[1], dst[((len(x)-1)*f.Width+7)/8+Overwrite-1]
+	if tier > Portable && len(x) >= shortest && f.Width < 64 {
 		return packAsm(dst, x, f)
 	}
 	var pending uint64
@@ -113,7 +117,8 @@ func Pack(dst []byte, x []int64, f *Fields) (greatest uint64) {
 			from = y
 		}
 		greatest, pending = max(greatest, field), pending|field<<(used%64)
-		if used += width; used >= 64 {
+		used += width
+		if used >= 64 {
 			binary.LittleEndian.PutUint64(dst, pending)
 			dst, used = dst[8:], used-64
 			pending = field >> (width - used)

@@ -17,7 +17,8 @@ func Ranks(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int) {
 // Accumulate replaces each number by the sum up to it. x needs the capacity for a multiple of Lanes, and may be
 // overwritten that far.
 func Accumulate(x []int64) {
-	if _ = x[:padded(len(x))]; tier == AVX512 && len(x) > 0 {
+	_ = x[:padded(len(x))]
+	if tier == AVX512 && len(x) > 0 {
 		accumulateAsm(&x[0], len(x))
 		return
 	}

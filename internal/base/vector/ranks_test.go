@@ -40,7 +40,8 @@ func TestAccumulate(t *testing.T) {
 			sum += x[i]
 			want = append(want, sum)
 		}
-		if Accumulate(x); !slices.Equal(x, want) {
+		Accumulate(x)
+		if !slices.Equal(x, want) {
 			t.Fatalf("got %v, want %v", x, want)
 		}
 	}

@@ -26,7 +26,8 @@ var Counting = func() (all [16 * SkimLen]float32) {
 
 // Coarsen writes the numbers of one or more columns to dst, and returns their greatest magnitude.
 func Coarsen(dst []float32, columns []Coarse) (largest float32) {
-	if dst = dst[:SkimLen*len(columns)]; tier == AVX512 {
+	dst = dst[:SkimLen*len(columns)]
+	if tier == AVX512 {
 		return coarsenAsm(&dst[0], &columns[0], len(columns))
 	}
 	for k, c := range columns {
@@ -101,7 +102,8 @@ func mean32(x []float32) float32 {
 // number, its first lowest and first highest in their order, and its last. No bucket is empty.
 func Corners(dst []int32, y []float32, edges []int, base int) {
 	n := len(edges) - 1
-	if _, _, _ = dst[4*n-1], y[edges[0]-base], y[edges[n]-base-1]; tier == AVX512 {
+	_, _, _ = dst[4*n-1], y[edges[0]-base], y[edges[n]-base-1]
+	if tier == AVX512 {
 		cornersAsm(&dst[0], &y[0], &edges[0], n, base)
 		return
 	}

@@ -47,7 +47,8 @@ func TestSkimAgreesWithWalk(t *testing.T) {
 		var got, want [buckets - 1]int32
 		s.Edges = w.Edges
 		done := s.Run(got[:])
-		if w.Run(want[:]); !slices.Equal(got[:done], want[:done]) {
+		w.Run(want[:])
+		if !slices.Equal(got[:done], want[:done]) {
 			t.Fatalf("edges %v give %v, want %v", w.Edges, got[:done], want)
 		}
 		proved, all = proved+done, all+len(got)
@@ -75,7 +76,8 @@ func TestCorners(t *testing.T) {
 			edges = append(edges, base+len(y))
 		}
 		got := make([]int32, len(want))
-		if Corners(got, y, edges, base); !slices.Equal(got, want) {
+		Corners(got, y, edges, base)
+		if !slices.Equal(got, want) {
 			t.Fatalf("edges %v give %v, want %v", edges, got, want)
 		}
 	})

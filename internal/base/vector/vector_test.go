@@ -160,14 +160,16 @@ func TestResidualsStopAtTheFirstStrayPoint(t *testing.T) {
 			ts[i], vs[i] = 1e18+7*int64(i), float64(3*i-1000)+want[i]/4
 		}
 		if stray := r.IntN(2 * n); stray < n {
-			if want = want[:stray]; r.IntN(4) == 0 {
+			want = want[:stray]
+			if r.IntN(4) == 0 {
 				ts[stray]++
 			} else {
 				vs[stray] += []float64{0.125, MaxResidual, -0x1p62, 1e308}[r.IntN(4)]
 			}
 		}
 		got := make([]float64, n)
-		if got = got[:ramp.Residuals(got, ts, vs)]; !slices.Equal(got, want) {
+		got = got[:ramp.Residuals(got, ts, vs)]
+		if !slices.Equal(got, want) {
 			t.Fatalf("got %d residuals of %d, want %d", len(got), n, len(want))
 		}
 	})

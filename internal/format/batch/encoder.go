@@ -71,7 +71,8 @@ func (e *encoder) finish(names *dictionary) []byte {
 		header = appendText(header, names.at(uint32(name)))
 	}
 	data := e.body[e.headerRoom-len(header):]
-	if copy(data, header); len(data) < keptBodyBytes {
+	copy(data, header)
+	if len(data) < keptBodyBytes {
 		return bytes.Clone(data)
 	}
 	e.body = nil

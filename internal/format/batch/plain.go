@@ -34,7 +34,8 @@ func (r *Reader) readPlainTimes() bool {
 			at += size
 			step += unzigzag(change)
 		}
-		if t += step; t < times[i-1] {
+		t += step
+		if t < times[i-1] {
 			return r.fail("times out of order")
 		}
 		times[i] = t

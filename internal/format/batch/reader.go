@@ -111,7 +111,8 @@ func (r *Reader) Next() bool {
 		return false
 	}
 	r.Ordinal, r.points = r.Ordinal+uint32(len(r.T)), r.rest
-	if r.NewTimes = tag&flagTimes != 0; r.NewTimes && !r.readTimes() {
+	r.NewTimes = tag&flagTimes != 0
+	if r.NewTimes && !r.readTimes() {
 		return false
 	}
 	if !r.skipValues() {
@@ -142,7 +143,8 @@ func (r *Reader) Keep() (t []int64, v []float64) {
 func (r *Reader) Err() error { return r.err }
 
 func (r *Reader) readSeries(tag uint64) bool {
-	if r.NewDevice = tag&flagDevice != 0; tag>>flagBits >= uint64(len(r.names)) || len(r.T) == 0 && !r.NewDevice {
+	r.NewDevice = tag&flagDevice != 0
+	if tag>>flagBits >= uint64(len(r.names)) || len(r.T) == 0 && !r.NewDevice {
 		return r.fail("bad column tag")
 	}
 	r.NameIndex = int(tag >> flagBits)

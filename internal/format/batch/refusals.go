@@ -52,7 +52,8 @@ type Report struct {
 // Refuse counts something that a parser left out of b. It calls describe only if the refusal is listed.
 // Calls come in line order.
 func (r *Report) Refuse(b *Builder, describe func() Refusal) {
-	if r.Refused++; len(r.First) < ListedRefusals {
+	r.Refused++
+	if len(r.First) < ListedRefusals {
 		refusal := describe()
 		refusal.position = 2 * uint64(b.Points())
 		r.First = append(r.First, refusal)

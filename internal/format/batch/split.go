@@ -93,7 +93,8 @@ func (b *Builder) encode(parts []Part, first uint32, partCount int) {
 			if len(t) > 1 || s.nextStrip[head] != none {
 				t, v, scratch = b.column(head)
 			}
-			if e.column(device, i == 0, p.name, t, v); scratch {
+			e.column(device, i == 0, p.name, t, v)
+			if scratch {
 				e.copyTimes()
 			}
 		}

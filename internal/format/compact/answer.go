@@ -53,7 +53,8 @@ func (e *Encoder) AppendLine(dst []byte, l *chart.Line) []byte {
 	} else {
 		dst = appendSeries(binary.AppendUvarint(append(dst, 0), l.Key), l.Series)
 	}
-	if dst = binary.AppendUvarint(dst, uint64(l.RawPoints)); l.Packed != nil {
+	dst = binary.AppendUvarint(dst, uint64(l.RawPoints))
+	if l.Packed != nil {
 		dst = append(dst, l.Packed...)
 	} else {
 		dst = AppendPoints(dst, e.origin, l.T, l.V)
@@ -75,7 +76,8 @@ func (e *Encoder) AppendLine(dst []byte, l *chart.Line) []byte {
 func (e *Encoder) AppendNeighbours(dst []byte, lines []chart.Line) []byte {
 	for i := range lines {
 		for _, p := range [...]*chart.Point{lines[i].Before, lines[i].After} {
-			if e.t, e.v = e.t[:0], e.v[:0]; p != nil {
+			e.t, e.v = e.t[:0], e.v[:0]
+			if p != nil {
 				e.t, e.v = append(e.t, p.T), append(e.v, p.V)
 			}
 			dst = AppendPoints(dst, e.origin, e.t, e.v)
@@ -134,18 +136,22 @@ func Parse(data []byte, held int) (*Answer, error) {
 	a.Lines = make([]Line, 0, min(count, len(data)/leastLine))
 	for len(a.Lines) < count && !r.bad {
 		l := Line{Of: -1}
-		if step := r.number(); step == 0 {
+		step := r.number()
+		patched += step
+		switch {
+		case step == 0:
 			l.Key, l.Name, l.Labels = r.uvarint(), r.text(), map[string]string{}
 			for range r.count(1) {
 				name := r.text()
 				l.Labels[name] = r.text()
 			}
-		} else if patched += step; patched < 1 || patched > int64(held) || used[patched-1] {
+		case patched < 1 || patched > int64(held) || used[patched-1]:
 			r.fail()
-		} else {
+		default:
 			l.Of, used[patched-1] = int(patched-1), true
 		}
-		if l.RawPoints, l.Points = int64(r.uvarint()), r.points(); l.Of >= 0 {
+		l.RawPoints, l.Points = int64(r.uvarint()), r.points()
+		if l.Of >= 0 {
 			l.Until, l.Tail = Origin(a.Start)+r.number(), r.points()
 		}
 		if a.GapNanos != 0 {

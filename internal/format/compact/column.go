@@ -12,7 +12,8 @@ import (
 const stepwise = 0x80 // in the byte that has the fields' width
 
 func appendColumn(dst []byte, x []int64, from int64) []byte {
-	if dst = appendNumber(dst, x[0]-from); len(x) == 1 {
+	dst = appendNumber(dst, x[0]-from)
+	if len(x) == 1 {
 		return dst
 	}
 	spread, steps := vector.Spreads(x)
@@ -49,7 +50,8 @@ func appendHead(dst []byte, f *vector.Fields) []byte {
 // commonUnit returns the greatest divisor of unit that also divides the differences, less f.Low.
 func commonUnit(x []int64, f *vector.Fields, unit uint64) uint64 {
 	for i, from := 1, x[0]; i < len(x) && unit > 1; i++ {
-		if unit = gcd(uint64(x[i]-from-f.Low), unit); f.Stepwise {
+		unit = gcd(uint64(x[i]-from-f.Low), unit)
+		if f.Stepwise {
 			from = x[i]
 		}
 	}
@@ -70,12 +72,14 @@ func (r *reader) column(dst []int64, n int, from int64) {
 	var head byte
 	if n > 1 {
 		head = r.byte()
-		if p.Base, p.Width = r.number(), int(head&^stepwise); p.Width > 0 {
+		p.Base, p.Width = r.number(), int(head&^stepwise)
+		if p.Width > 0 {
 			p.Unit = r.number()
 		}
 	}
 	fields := r.rest
-	if r.take(p.Size(n - 1)); p.Width != vector.ValidWidth(p.Width) {
+	r.take(p.Size(n - 1))
+	if p.Width != vector.ValidWidth(p.Width) {
 		r.fail()
 	}
 	if dst == nil || r.bad {
@@ -85,11 +89,13 @@ func (r *reader) column(dst []int64, n int, from int64) {
 		copy(r.block.padded[:], fields[:size])
 		fields = r.block.padded[:]
 	}
-	if dst[0] = first; head&stepwise == 0 {
+	dst[0] = first
+	if head&stepwise == 0 {
 		p.Base += first
 	}
 	rest := dst[1:n]
-	if vector.Unpack(rest, fields, &p); head&stepwise != 0 {
+	vector.Unpack(rest, fields, &p)
+	if head&stepwise != 0 {
 		for i, step := range rest {
 			first += step
 			rest[i] = first

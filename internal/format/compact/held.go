@@ -43,7 +43,8 @@ func AppendHeldLine(dst []byte, b *chart.Basis, l *chart.HeldLine) []byte {
 	if l.RawPoints {
 		head |= 1
 	}
-	if dst = append(binary.AppendUvarint(dst, l.Key), head); len(l.Marks) == 0 {
+	dst = append(binary.AppendUvarint(dst, l.Key), head)
+	if len(l.Marks) == 0 {
 		return dst
 	}
 	var unit uint64

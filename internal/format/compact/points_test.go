@@ -51,7 +51,8 @@ func sensorValues(rng *rand.Rand, n int) []float64 {
 	usual, odd, every := kind(), kind(), 1<<rng.IntN(12)
 	v := make([]float64, n)
 	for i := range v {
-		if v[i] = usual(); rng.IntN(every) == 0 {
+		v[i] = usual()
+		if rng.IntN(every) == 0 {
 			v[i] = odd()
 		}
 	}

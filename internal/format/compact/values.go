@@ -72,7 +72,8 @@ func guessMode(v []float64) mode {
 	}
 	narrow, single, all := modeNarrow, true, true
 	for i := 0; i < len(v) && single; i += stride {
-		if single = float64(float32(v[i])) == v[i]; all {
+		single = float64(float32(v[i])) == v[i]
+		if all {
 			narrow, all = narrow.widen(v[i])
 		}
 	}
@@ -98,7 +99,8 @@ type block struct {
 func (b *block) split(v []float64, m mode) (odd int) {
 	clear(b.bitmap[:])
 	for i := 0; ; i, odd = i+1, odd+1 {
-		if i += m.integers(b.integers[i-odd:], v[i:]); i == len(v) {
+		i += m.integers(b.integers[i-odd:], v[i:])
+		if i == len(v) {
 			return odd
 		}
 		b.odd[odd] = int64(math.Float64bits(v[i]))
@@ -109,7 +111,8 @@ func (b *block) split(v []float64, m mode) (odd int) {
 func (b *block) appendValues(dst []byte, v []float64) []byte {
 	m, odd := guessMode(v), 0
 	for m != modeBits {
-		if odd = b.split(v, m); odd <= len(v)/16 {
+		odd = b.split(v, m)
+		if odd <= len(v)/16 {
 			break
 		}
 		// The guess may have seen only round values.
@@ -160,7 +163,8 @@ func (r *reader) values(dst []float64, n int) {
 	if b != nil {
 		integers, oddBits = b.integers[:], b.odd[:]
 	}
-	if r.column(integers, n-odd, 0); odd > 0 {
+	r.column(integers, n-odd, 0)
+	if odd > 0 {
 		r.column(oddBits, odd, 0)
 	}
 	if m >= 2*modeOdd {

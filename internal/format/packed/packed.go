@@ -55,7 +55,8 @@ func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 func uvarint(src []byte, at int) (x uint64, next int) {
 	for shift := 0; at < len(src) && shift < 64; at, shift = at+1, shift+7 {
 		b := src[at]
-		if x |= uint64(b&0x7f) << shift; b < 0x80 {
+		x |= uint64(b&0x7f) << shift
+		if b < 0x80 {
 			return x, at + 1
 		}
 	}

@@ -12,7 +12,8 @@ func checkTimes(t *testing.T, times []int64, base int64) (size int) {
 	t.Helper()
 	data := AppendTimes(nil, times, base)
 	var block Times
-	if size = block.Open(data, base); size != len(data) || !slices.Equal(block.Append(nil), times) || block.Last() != times[len(times)-1] {
+	size = block.Open(data, base)
+	if size != len(data) || !slices.Equal(block.Append(nil), times) || block.Last() != times[len(times)-1] {
 		t.Fatalf("%v from %d came back as %v, up to %d, in %d of %d bytes", times, base, block.Append(nil), block.Last(), size, len(data))
 	}
 	if block.Open(data[:size-1], base) != 0 {
@@ -53,7 +54,8 @@ func TestBlocksComeBackBitForBit(t *testing.T) {
 		}
 		usual, rare := draws[rng.IntN(len(draws))], draws[rng.IntN(len(draws))]
 		for i := range values {
-			if values[i] = usual(); rng.IntN(8) == 0 {
+			values[i] = usual()
+			if rng.IntN(8) == 0 {
 				values[i] = rare()
 			}
 		}

@@ -38,7 +38,8 @@ func kindOf(values []float64) kind {
 	k, largest := decimal, math.Float64frombits(sizeBits)
 	for _, v := range values {
 		for math.Float64bits(k.rounded(v)/scales[k&lastKind]) != math.Float64bits(v) {
-			if k++; k > last || largest*scales[k&lastKind] >= maxInteger {
+			k++
+			if k > last || largest*scales[k&lastKind] >= maxInteger {
 				return other
 			}
 		}
@@ -110,7 +111,8 @@ func ValuesSize(src []byte, n int) int {
 	default:
 		_, size = uvarint(src, 1)
 	}
-	if size += (n - 1) * int(widthOf(src[0]>>4)); size > len(src) {
+	size += (n - 1) * int(widthOf(src[0]>>4))
+	if size > len(src) {
 		return 0
 	}
 	return size

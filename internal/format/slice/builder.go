@@ -54,7 +54,8 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 	for len(t) > 0 {
 		n := min(len(t), LeafLen-len(b.t))
 		b.t, b.v, b.run.n = append(b.t, t[:n]...), append(b.v, v[:n]...), b.run.n+n
-		if t, v = t[n:], v[n:]; len(b.t) == LeafLen {
+		t, v = t[n:], v[n:]
+		if len(b.t) == LeafLen {
 			b.endLeaf(true)
 		}
 	}
@@ -107,7 +108,8 @@ func (b *Builder) endLeaf(withNode bool) {
 		gap := uint64(b.t[i] - b.t[i-1])
 		s.gap, shortest, wrapped = max(s.gap, gap), min(shortest, gap), wrapped+b.t[i]
 	}
-	if s.even = shortest >= s.gap; index == 0 {
+	s.even = shortest >= s.gap
+	if index == 0 {
 		b.step = int64(s.gap)
 	}
 	b.run.even = b.run.even && s.even && b.t[0] == b.run.first+b.step*int64(index*LeafLen) &&
@@ -122,7 +124,8 @@ func (b *Builder) endLeaf(withNode bool) {
 
 func (b *Builder) addNode(level int, s *summary, t []int64, v []float64, indexOf func(int) int) {
 	l := &b.levels[level]
-	if l.add(&b.huller, s, t, v, indexOf); len(l.nodes) == PageLen {
+	l.add(&b.huller, s, t, v, indexOf)
+	if len(l.nodes) == PageLen {
 		b.endPage(level, level < maxLevels)
 	}
 }
@@ -146,7 +149,8 @@ func (s *shelf) add(data []byte, seed uint32) {
 }
 
 func (b *Builder) endRun() {
-	if b.begin(); b.run.n == 0 {
+	b.begin()
+	if b.run.n == 0 {
 		return
 	}
 	top := LevelsFor(b.run.n)

@@ -53,7 +53,8 @@ func (c *column) fit(x []int64, how fitting) {
 	c.Packing = vector.Packing{Base: x[0] + low*unit, Step: slope * unit, Unit: unit, Width: width}
 	if how != plain && len(x) >= minGrouped && c.grouped.fit(fields, x[0], unit, slope, how == low32Bit) {
 		// A little is given for the form that charts search faster.
-		if c.isGrouped = c.grouped.bytes <= c.Size(len(x))*17/16; c.isGrouped {
+		c.isGrouped = c.grouped.bytes <= c.Size(len(x))*17/16
+		if c.isGrouped {
 			return
 		}
 	}
@@ -130,7 +131,8 @@ func (c *column) append(b []byte) []byte {
 	width := uint(c.Width)
 	for _, f := range c.fields {
 		pending |= uint64(f) << (used % 64)
-		if used += width; used >= 64 {
+		used += width
+		if used >= 64 {
 			le.PutUint64(b[at:], pending)
 			at, used = at+8, used-64
 			pending = uint64(f) >> (width - used)

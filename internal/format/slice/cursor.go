@@ -71,10 +71,12 @@ func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
 	g.Ahead = p.Ahead
 	switch fields, whole := c.b[c.at:], len(dst) == n && n > 0; {
 	case !isGrouped:
-		if c.at += p.Size(n); c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
+		c.at += p.Size(n)
+		if c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
 			return false
 		}
-		if p.Base += p.Step * int64(from); m.isSingle() && p.Width == 0 && p.Step == 0 {
+		p.Base += p.Step * int64(from)
+		if m.isSingle() && p.Width == 0 && p.Step == 0 {
 			p.Base, m = singleToBits(p.Base), 0
 		}
 		vector.Unpack(dst, fields[p.Size(from):], &p)

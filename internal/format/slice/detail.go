@@ -77,7 +77,8 @@ func (d *detailCode) fit(t []int64, v []float64, blockLen int, step int64) {
 	for _, x := range v {
 		used |= math.Float64bits(x)
 	}
-	if d.shift = uint8(bits.TrailingZeros64(used)); d.even {
+	d.shift = uint8(bits.TrailingZeros64(used))
+	if d.even {
 		return
 	}
 	d.unit = commonUnit(t)
@@ -93,7 +94,8 @@ func (d *detailCode) key(v float64, raw bool) (k int64, ok bool) {
 	if raw {
 		return int64(math.Float64bits(v)) >> d.shift, true
 	}
-	if k, ok = d.mode.integer(v, d.power); !ok || d.mode == 0 {
+	k, ok = d.mode.integer(v, d.power)
+	if !ok || d.mode == 0 {
 		return 0, false
 	}
 	return k, true
@@ -164,7 +166,8 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 		n, raw = int(min(head>>1, MaxDetail-1))+1, head&1 != 0
 	}
 	indexes, t, v := dst.indexes[:n], dst.t[:n], dst.v[:n]
-	if dst.T, dst.V = t, v; n == 0 {
+	dst.T, dst.V = t, v
+	if n == 0 {
 		return true
 	}
 	index := from.index + int32(r.number(5))
@@ -174,13 +177,15 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 		index += int32(step) + 1
 		indexes[k] = index
 	}
-	if dst.level = !r.numbers(t, d.orders[1]); dst.level {
+	dst.level = !r.numbers(t, d.orders[1])
+	if dst.level {
 		v = v[:1]
 	}
 	key, _ := d.key(from.v, raw)
 	power := d.power
 	for k, step := range t[:len(v)] {
-		switch key += unzigzag(uint64(step)); {
+		key += unzigzag(uint64(step))
+		switch {
 		case raw:
 			v[k] = math.Float64frombits(uint64(key) << d.shift)
 		case d.mode&modeNarrow != 0:

@@ -42,11 +42,13 @@ func TestExtractHidesNoDamage(t *testing.T) {
 	for i := range data {
 		data[i] ^= 0x41
 		extracted, err := run.Extract(len(data))
-		if data[i] ^= 0x41; err == nil {
+		data[i] ^= 0x41
+		if err == nil {
 			copied := openRun(t, extracted, 7)
 			var gotT []int64
 			var gotV []float64
-			if gotT, gotV, err = copied.AppendPoints(nil, nil, 0, len(ts)); err == nil && (!slices.Equal(gotT, ts) || !slices.Equal(gotV, vs)) {
+			gotT, gotV, err = copied.AppendPoints(nil, nil, 0, len(ts))
+			if err == nil && (!slices.Equal(gotT, ts) || !slices.Equal(gotV, vs)) {
 				t.Fatalf("damage at offset %d changed the points", i)
 			}
 		}

@@ -114,7 +114,8 @@ func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
 			return index, r.err // damage too is found when the leaf is decoded whole
 		}
 		m := mode(c.b[c.at])
-		if c.at++; m&(modeDecimal|modeNarrow) == 0 || m&modePatched != 0 || !c.fields(v.At(index), m, n) {
+		c.at++
+		if m&(modeDecimal|modeNarrow) == 0 || m&modePatched != 0 || !c.fields(v.At(index), m, n) {
 			return index, r.err
 		}
 		if err := r.check(u, &c, c.at == c.end); err != nil {
@@ -141,7 +142,8 @@ func (c *cursor) fields(f *Fields, m mode, n int) bool {
 	case m.isSingle() && p.Unit == 1:
 		g.Start, g.Step, f.base, f.step = int32(p.Base), int32(p.Step), 0, 0
 	}
-	if f.fields = f.room; !c.groups(f.room[:n], &g) {
+	f.fields = f.room
+	if !c.groups(f.room[:n], &g) {
 		return false
 	}
 	if m.isSingle() && p.Unit != 1 {

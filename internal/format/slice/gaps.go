@@ -28,14 +28,16 @@ func (l *GapList) append(b []byte) []byte {
 // Gaps sets l to a list that has every gap longer than nanos, if the run has such a list. It may have others too.
 func (r *Reader) Gaps(l *GapList, nanos uint64) (ok bool, err error) {
 	t := &r.run.tier
-	if l.Gaps, l.Others = l.Gaps[:0], r.run.LongestGap(); l.Others <= nanos || !r.run.HasTier() {
+	l.Gaps, l.Others = l.Gaps[:0], r.run.LongestGap()
+	if l.Others <= nanos || !r.run.HasTier() {
 		return l.Others <= nanos, nil
 	}
 	b, err := r.run.bytes(t.gaps, t.head, 0)
 	if err != nil {
 		return false, err
 	}
-	if b = b[:t.head-t.gaps]; len(b) < 8+crcSize || !sealed(b, unitID{level: gapsKind}.seed(r.run.id)) {
+	b = b[:t.head-t.gaps]
+	if len(b) < 8+crcSize || !sealed(b, unitID{level: gapsKind}.seed(r.run.id)) {
 		return false, damaged("list of gaps", t.gaps)
 	}
 	for l.Others, b = le.Uint64(b), b[8:]; len(b) >= gapSize; b = b[gapSize:] {

@@ -15,7 +15,8 @@ type bitWriter struct {
 // put writes the low bits of x, at most 32.
 func (w *bitWriter) put(x uint64, width uint) {
 	w.pending |= x & (1<<(width%64) - 1) << (w.used % 64)
-	if w.used += width; w.used >= 32 {
+	w.used += width
+	if w.used >= 32 {
 		w.b, w.pending, w.used = le.AppendUint32(w.b, uint32(w.pending)), w.pending>>32, w.used-32
 	}
 }
@@ -149,7 +150,8 @@ func (r *bitReader) numbers(dst []int64, usual uint8) bool {
 			r.at = at
 			word, left = r.peek(), 56
 			more = uint(bits.TrailingZeros64(word))
-			if size = more + k + max(more, 1); size > left {
+			size = more + k + max(more, 1)
+			if size > left {
 				dst[i] = int64(r.longNumber(k))
 				at, left = r.at, 0
 				continue

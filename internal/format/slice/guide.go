@@ -26,7 +26,8 @@ func (r *Reader) guideRecord(index int) ([]byte, error) {
 
 // locateLeaves returns the offsets of the leaves [a, b).
 func (r *Reader) locateLeaves(a, b int) (from, to int, err error) {
-	if from, err = r.leafStart(a); err == nil {
+	from, err = r.leafStart(a)
+	if err == nil {
 		to, err = r.leafStart(b)
 	}
 	return from, to, err
@@ -110,7 +111,8 @@ func (r *Reader) rankByGuide(t int64) (int, error) {
 		default:
 			return index*LeafLen + Search(times, t), nil
 		}
-		if stride *= 2; index < low || index >= high {
+		stride *= 2
+		if index < low || index >= high {
 			index = (low + high) / 2
 		}
 	}

@@ -73,7 +73,8 @@ func (h *huller) candidates(t []int64, v []float64) (kept []int32, slack, spread
 	spread = h.offsets[top] - h.offsets[bottom] + 2*doubt
 	h.above = chain(t, v, records(h.above, h.offsets, top, 1, 2*doubt), 1)
 	h.below = chain(t, v, records(h.below, h.offsets, bottom, -1, 2*doubt), -1)
-	if h.kept = union(h.kept[:0], h.above, h.below); len(h.kept) <= MaxCandidates {
+	h.kept = union(h.kept[:0], h.above, h.below)
+	if len(h.kept) <= MaxCandidates {
 		return h.kept, 0, spread
 	}
 	kept = append(h.kept[:0], 0, last/4, last/2, last-last/4, last, int32(low), int32(high))
@@ -149,7 +150,8 @@ func chain(t []int64, v []float64, indexes []int32, side int) []int32 {
 func union(dst, a, b []int32) []int32 {
 	for len(a) > 0 {
 		i := min(a[0], b[0])
-		if dst = append(dst, i); a[0] == i {
+		dst = append(dst, i)
+		if a[0] == i {
 			a = a[1:]
 		}
 		if b[0] == i {

@@ -34,7 +34,8 @@ func (p *SievePage) place(m *Mark) {
 		from = Search(p.T, first)
 	}
 	a, b, c := vector.Ranks((*[vector.RankWindow]int64)(p.T[from:from+vector.RankWindow]), first, m.Until, next)
-	if m.First, m.Next, m.End = from+a, from+b, from+c; c == vector.RankWindow {
+	m.First, m.Next, m.End = from+a, from+b, from+c
+	if c == vector.RankWindow {
 		m.First, m.Next, m.End = Search(p.T, first), Search(p.T, m.Until), Search(p.T, next)
 	}
 	p.placed = m.First
@@ -109,7 +110,8 @@ func (p *SievePage) evenSum(i int) Estimate {
 func (p *SievePage) estimate(m *Mark) {
 	i, j := p.Covers(m.Block)
 	whole := p.n >> (p.bits % 64)
-	if m.V = p.values.at(m.Block, whole, m.Rank-i, j-i, m.Doubt); p.step == 0 {
+	m.V = p.values.at(m.Block, whole, m.Rank-i, j-i, m.Doubt)
+	if p.step == 0 {
 		m.T = p.times.at(m.Block, whole, m.Rank-i, j-i, m.Doubt)
 	}
 }

@@ -130,7 +130,8 @@ func (p *Page) decode(c *cursor) bool {
 	}
 	p.T, p.V = p.T[:n], p.V[:n]
 	ok := c.points(p.T, p.V)
-	if p.step = 0; even {
+	p.step = 0
+	if even {
 		p.step = max(uint64(p.T[n-1]-p.T[0])/uint64(max(p.end-p.first-1, 1)), 1)
 	}
 	return ok

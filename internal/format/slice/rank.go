@@ -7,7 +7,8 @@ func (r *Reader) Ranks(ranks []int, times []int64) (err error) {
 	for k := 0; k < len(times) && err == nil; {
 		if !r.run.even && k >= 2 && times[k] > r.run.first && times[k] <= r.run.last {
 			var found int
-			if found, err = r.guessRanks(ranks[k:], times[k:], ranks[k-1], ranks[k-1]-ranks[k-2]); found > 0 || err != nil {
+			found, err = r.guessRanks(ranks[k:], times[k:], ranks[k-1], ranks[k-1]-ranks[k-2])
+			if found > 0 || err != nil {
 				k += found
 				continue
 			}

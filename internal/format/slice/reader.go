@@ -64,7 +64,8 @@ func (r *Reader) Reset(run *Run) {
 	if r.scratch == nil {
 		r.scratch = new([LeafLen]int32)
 	}
-	if r.guide.key = 0; r.sieve != nil {
+	r.guide.key = 0
+	if r.sieve != nil {
 		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
 	}
 	for level := 0; level <= r.top; level++ {
@@ -114,11 +115,13 @@ var noUnit [2 * vector.Overread]byte
 func (r *Reader) open(c *cursor, u unitID) {
 	c.b, c.scratch = noUnit[:], r.scratch
 	from, to, err := r.locate(u, 1)
-	if r.err = err; from+crcSize >= to || to > r.run.table {
+	r.err = err
+	if from+crcSize >= to || to > r.run.table {
 		return
 	}
 	b, err := r.run.bytes(from, to, r.run.table)
-	if r.err = err; err == nil {
+	r.err = err
+	if err == nil {
 		c.b, c.end = b, to-from-crcSize
 	}
 }
@@ -153,7 +156,8 @@ func (r *Reader) PrefetchLater(index int) {
 	if len(r.later) > 0 {
 		vector.Prefetch(r.later)
 	}
-	if r.later = nil; index < r.firsts[1] {
+	r.later = nil
+	if index < r.firsts[1] {
 		r.later = r.toPrefetch(unitID{index: index})
 	}
 }
@@ -219,7 +223,8 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 	n, slot := r.leafLen(index), slices.Index(r.leafKeys[:], index+1)
 	if slot < 0 {
 		slot = r.leafClock % leafSlots
-		if r.leafClock++; r.leaves[slot] == nil {
+		r.leafClock++
+		if r.leaves[slot] == nil {
 			r.leaves[slot] = new(leaf)
 		}
 		r.leafKeys[slot] = 0
@@ -328,7 +333,8 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	p.end = min(p.first+PageLen<<p.bits, r.run.n)
 	u := unitID{level: level, index: index}
 	var c cursor
-	if r.open(&c, u); 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
+	r.open(&c, u)
+	if 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
 		c.ahead = c.b[c.end : 2*c.end+256]
 	}
 	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && !r.run.HasTier() && at+PageLen*offsetSize < len(r.run.file.data) {

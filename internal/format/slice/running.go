@@ -133,7 +133,8 @@ func usualBend(sums []float64) float64 {
 
 // median sorts x. It is zero for no numbers.
 func median(x []float64) float64 {
-	if slices.Sort(x); len(x) == 0 {
+	slices.Sort(x)
+	if len(x) == 0 {
 		return 0
 	}
 	return x[len(x)/2]

@@ -69,7 +69,8 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	start, blockLen := len(w.data), 1<<w.BlockBits
 	blocks := (len(d.T)-1)/blockLen + 1
 	step, even := evenStep(d.T)
-	if step = max(step, 1); !even {
+	step = max(step, 1)
+	if !even {
 		step = 0
 	}
 	// The sums count from a value that is not a sentinel.
@@ -174,7 +175,8 @@ func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft, step int64) []byte 
 			keys, ends = append(keys, int64(detail.Block*detailKinds+int(detail.Kind))), append(ends, int64(len(data)))
 		}
 	}
-	if b = le.AppendUint16(b, uint16(len(keys))); len(keys) == 0 {
+	b = le.AppendUint16(b, uint16(len(keys)))
+	if len(keys) == 0 {
 		return b
 	}
 	return append(w.encoder.appendIntegers(w.encoder.appendIntegers(code.append(b), keys), ends), data...)

@@ -120,7 +120,8 @@ func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, e
 	if from < 0 || from > to || to > int64(len(p.details)) || candidate >= len(p.T) {
 		return false, damaged("detail", p.first)
 	}
-	if start.v = p.V[candidate]; !p.code.decodeDetail(dst, p.details[from:to], start) {
+	start.v = p.V[candidate]
+	if !p.code.decodeDetail(dst, p.details[from:to], start) {
 		return false, damaged("detail", p.first)
 	}
 	n := sort.Search(len(dst.T), func(k int) bool {
@@ -176,7 +177,8 @@ func (p *SievePage) decodeDetails(c *cursor) bool {
 		return false
 	}
 	n := min(int(le.Uint16(count)), PageBlocks*detailKinds)
-	if p.keys, p.ends = resized(p.keys, n), resized(p.ends, n); n == 0 {
+	p.keys, p.ends = resized(p.keys, n), resized(p.ends, n)
+	if n == 0 {
 		return true
 	}
 	code := c.take(detailCodeSize)

@@ -53,7 +53,8 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 	p.bits, p.index, p.first = s.BlockBits, index, index*s.PageLen()
 	p.n = min(s.PageLen(), r.run.n-p.first)
 	c := cursor{end: to - from - crcSize}
-	if c.b, err = r.run.file.bytes(from, to, s.to); err != nil {
+	c.b, err = r.run.file.bytes(from, to, s.to)
+	if err != nil {
 		return nil, err
 	}
 	vector.Prefetch(c.b[to-from : min(2*(to-from), s.to-from)]) // the next page is about as long

@@ -137,7 +137,8 @@ func TestManyRuns(t *testing.T) {
 			t.Fatalf("series %d starts at %d: %v", id, first, err)
 		}
 	}
-	if f, err = Open(b.Finish()); err != nil || f.runs != 0 {
+	f, err = Open(b.Finish())
+	if err != nil || f.runs != 0 {
 		t.Fatalf("an empty file gives %v", err)
 	}
 }
@@ -179,7 +180,8 @@ func TestSizes(t *testing.T) {
 	} {
 		const n = 300_000
 		got := float64(len(build(slicetest.Make(rand.New(rand.NewPCG(1, 2)), c.times, c.values, n)))) / n
-		if t.Logf("%s %s: %.3f", c.times, c.values, got); got > c.most {
+		t.Logf("%s %s: %.3f", c.times, c.values, got)
+		if got > c.most {
 			t.Errorf("%s %s takes %.3f bytes a point, want at most %v", c.times, c.values, got, c.most)
 		}
 	}
@@ -226,13 +228,15 @@ func readAll(data []byte) (digest string, failed error) {
 	var r Reader
 	for id := range uint32(5) {
 		run, err := f.Run(id)
-		if failed = errors.Join(failed, err); err != nil {
+		failed = errors.Join(failed, err)
+		if err != nil {
 			continue
 		}
 		r.Reset(&run)
 		for k := range unitsAt(0, run.n) {
 			t, v, err := r.Leaf(k)
-			if failed = errors.Join(failed, err); err == nil {
+			failed = errors.Join(failed, err)
+			if err == nil {
 				rank, _ := r.Rank(t[0] + 1000)
 				fmt.Fprint(hash, rank, t[0], v[0])
 			}
@@ -241,7 +245,8 @@ func readAll(data []byte) (digest string, failed error) {
 			for k := range unitsAt(level, run.n) {
 				_, pageErr := r.Page(level, k)
 				sums, err := r.Sums(level, k)
-				if failed = errors.Join(failed, pageErr, err); err == nil {
+				failed = errors.Join(failed, pageErr, err)
+				if err == nil {
 					sums.AddTo(new(exact.Int128), new(exact.Total), 0, 1)
 				}
 			}

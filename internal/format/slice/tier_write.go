@@ -48,7 +48,8 @@ func (t *Tier) With(sieves ...*SieveWriter) *Tier {
 		with.sieves[k] = w.Sieve
 		with.sieves[k].from = len(with.data)
 		with.data = append(with.data, w.finish()...)
-		if with.sieves[k].to = len(with.data); w.Lead > 0 && k+1 < len(sieves) {
+		with.sieves[k].to = len(with.data)
+		if w.Lead > 0 && k+1 < len(sieves) {
 			with.data = append(append(with.data, t.data...), t.leafData[:t.LeafBytes()*min(w.Lead, t.n)/t.n]...)
 			with.sieves[k].copied = len(with.data) - with.sieves[k].to
 		}
@@ -79,7 +80,8 @@ func (t *Tier) addGaps(r *Reader) error {
 		}
 		for i, at := range times {
 			g.BeforeT, g.BeforeV, g.AfterT, g.AfterV = g.AfterT, g.AfterV, at, values[i]
-			if t.longestGap = max(t.longestGap, g.Nanos()); g.Nanos() > max(least, list.Others) {
+			t.longestGap = max(t.longestGap, g.Nanos())
+			if g.Nanos() > max(least, list.Others) {
 				list.Gaps = append(list.Gaps, g)
 			} else {
 				list.Others = max(list.Others, g.Nanos())

@@ -73,7 +73,8 @@ func guessMode(v []float64) mode {
 		hits, misses := 0, 0
 		for i := 0; i < len(v) && misses < 3; i += len(v)/8 + 1 {
 			var ok bool
-			if m, ok = m.widen(v[i]); ok {
+			m, ok = m.widen(v[i])
+			if ok {
 				hits++
 			} else {
 				misses++
@@ -112,7 +113,8 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 	m := guessMode(v)
 	if m != 0 {
 		m = e.toIntegers(v, m)
-		if e.column.fit(e.integers, e.forms()); len(e.patches) == 0 {
+		e.column.fit(e.integers, e.forms())
+		if len(e.patches) == 0 {
 			return e.column.append(append(b, byte(m)))
 		}
 	}
@@ -125,7 +127,8 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 
 // fitBinary fits e.other to the values' bits, and returns the mode.
 func (e *encoder) fitBinary(v []float64) mode {
-	if e.singles = resize(e.singles, len(v)); !e.version1 && vector.Singles(e.singles, v) == len(v) {
+	e.singles = resize(e.singles, len(v))
+	if !e.version1 && vector.Singles(e.singles, v) == len(v) {
 		e.other.fit(e.singles, low32Bit)
 		return modeNarrow
 	}
@@ -143,7 +146,8 @@ func (e *encoder) toIntegers(v []float64, m mode) mode {
 	for i, x := range v {
 		k, ok := m.integer(x, power)
 		if ok {
-			if e.integers[i] = k; firstGood < 0 {
+			e.integers[i] = k
+			if firstGood < 0 {
 				firstGood = i
 			}
 			continue
@@ -170,11 +174,13 @@ func (c *cursor) points(t []int64, v []float64) bool { return c.somePoints(t, v,
 
 // somePoints is like points for a unit that ends with n of them. from is a multiple of eight.
 func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
-	if c.share = len(c.ahead) / 2; t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
+	c.share = len(c.ahead) / 2
+	if t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
 		return false
 	}
 	m := mode(c.b[c.at])
-	if c.at, c.share = c.at+1, len(c.ahead); !c.columnPart(vector.Bits(v), m, from, n) {
+	c.at, c.share = c.at+1, len(c.ahead)
+	if !c.columnPart(vector.Bits(v), m, from, n) {
 		return false
 	}
 	if m&(modeDecimal|modeNarrow) == modeDecimal|modeNarrow {
@@ -188,7 +194,8 @@ func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
 			if i >= n {
 				return false
 			}
-			if i -= from; i >= 0 && i < len(v) {
+			i -= from
+			if i >= 0 && i < len(v) {
 				v[i] = math.Float64frombits(le.Uint64(patches[2:]))
 			}
 		}

@@ -94,7 +94,10 @@ func (c *Client) sendBundle(b *bundle) {
 		receipt := new(home.WriteReceipt)
 		if msgp.IsNil(reply) {
 			reply, err = msgp.ReadNilBytes(reply)
-		} else if reply, err = receipt.UnmarshalMsg(reply); err == nil {
+			continue
+		}
+		reply, err = receipt.UnmarshalMsg(reply)
+		if err == nil {
 			b.parcels[i].receipt = receipt
 		}
 	}
@@ -104,7 +107,8 @@ func (c *Client) sendBundle(b *bundle) {
 func (c *Client) deliver(ctx context.Context, p *parcel) (*home.WriteReceipt, error) {
 	return route.ToLeader(ctx, c.cfg.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*home.WriteReceipt, error) {
 		if b := p.bundle; b != nil {
-			if p.bundle = nil; b.to == leader && c.cfg.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
+			p.bundle = nil
+			if b.to == leader && c.cfg.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
 				return p.receipt, nil
 			}
 			b.cancel() // it may be stuck on this part, which must not hold up the others

@@ -66,7 +66,8 @@ func (l *Line) longestUsual() float64 {
 	short := pace{count: float64(l.RawPoints-1) - float64(len(gaps)), sum: float64(span)}
 	if short.count > 0 {
 		mean := short.sum / short.count
-		if short.squares = short.sum * mean; !onGrid(steps, mean) {
+		short.squares = short.sum * mean
+		if !onGrid(steps, mean) {
 			short.squares *= 2 // as if they were exponential
 		}
 	}

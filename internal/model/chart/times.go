@@ -42,7 +42,8 @@ func ParseDuration(text string) (time.Duration, error) {
 		length, _ := new(big.Rat).SetString(term[1]) // it is a decimal
 		length.Mul(length, big.NewRat(int64(durationUnits[term[2]]), 1))
 		sum.Add(sum, new(big.Int).Quo(length.Num(), length.Denom()))
-		if rest = rest[len(term[0]):]; rest == "" && sum.IsInt64() {
+		rest = rest[len(term[0]):]
+		if rest == "" && sum.IsInt64() {
 			return time.Duration(sum.Int64()), nil
 		}
 	}

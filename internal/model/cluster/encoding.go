@@ -52,7 +52,8 @@ func split(data []byte) (fields []field) {
 		if isMap {
 			key, data, _ = msgp.ReadMapKeyZC(data)
 		}
-		if rest, err = msgp.Skip(data); err == nil {
+		rest, err = msgp.Skip(data)
+		if err == nil {
 			fields, data = append(fields, field{string(key), data[:len(data)-len(rest)]}), rest
 		}
 	}

@@ -50,14 +50,16 @@ func (b *Budget) addSelector(text string) error {
 	lexer := parser.Lex(text)
 	for lexer.NextItem(&item); item.Typ != parser.EOF && item.Typ != parser.ERROR; lexer.NextItem(&item) {
 		if item.Typ == parser.STRING {
-			if matchers++; matchers > MaxMatchers {
+			matchers++
+			if matchers > MaxMatchers {
 				return fmt.Errorf("the selector has more than %d quoted strings", MaxMatchers)
 			}
 		}
 		if item.Typ == parser.STRING && inRegex {
 			unquoted, _ := strutil.Unquote(item.Val) // the parser reports a failure
 			more, err := b.addPattern(unquoted)
-			if cost += more; cost > MaxRegexCost {
+			cost += more
+			if cost > MaxRegexCost {
 				return errTooCostly
 			}
 			if err != nil {
@@ -91,7 +93,8 @@ func (b *Budget) addPattern(text string) (cost int, err error) {
 
 // Add charges for other memory that the request's selection takes.
 func (b *Budget) Add(bytes int64) error {
-	if b.bytes += bytes; b.bytes > MaxRequestBytes && !b.unlimited {
+	b.bytes += bytes
+	if b.bytes > MaxRequestBytes && !b.unlimited {
 		return errOverBudget
 	}
 	return nil

@@ -65,7 +65,8 @@ func parsingBytes(text string) int64 {
 	classes := unicodeClasses(text)
 	if strings.Contains(text, "(?") {
 		for _, end := range strings.Split(text, "-")[1:] {
-			if end = strings.TrimPrefix(end, `\`); strings.HasPrefix(end, "x{") || end != "" && end[0] >= 0xe0 {
+			end = strings.TrimPrefix(end, `\`)
+			if strings.HasPrefix(end, "x{") || end != "" && end[0] >= 0xe0 {
 				classes++
 			}
 		}

@@ -125,7 +125,8 @@ func (r *round) retry(now time.Duration) {
 	var idle, running []int32
 	for _, i := range r.stranded {
 		t := &r.tasks[i]
-		if t.tried, t.stranded = t.running, false; t.Running() {
+		t.tried, t.stranded = t.running, false
+		if t.Running() {
 			running = append(running, i)
 		} else {
 			idle = append(idle, i)

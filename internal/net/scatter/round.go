@@ -292,7 +292,8 @@ func (r *round) collect() error {
 
 // receive takes the results of a call, and sends the tasks that failed elsewhere.
 func (r *round) receive(c *call) error {
-	if c.over = true; c.err == nil && c.reply.Arrived != nil {
+	c.over = true
+	if c.err == nil && c.reply.Arrived != nil {
 		c.reply.Arrived()
 	}
 	failure, left := c.err, r.left

@@ -96,7 +96,8 @@ func (c *conn) offer(b *burst) (done bool) {
 			return true
 		})
 	}
-	if done = b.written == len(b.head) && len(b.tail) == 0; done {
+	done = b.written == len(b.head) && len(b.tail) == 0
+	if done {
 		buffers.Put(b.head)
 	}
 	return done

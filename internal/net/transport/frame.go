@@ -60,7 +60,8 @@ func readFrameHeader(r *bufio.Reader, limit int) (name string, size int, err err
 	if int64(claimed) > int64(limit) {
 		return "", 0, fmt.Errorf("a frame has %d bytes, want at most %d", claimed, limit)
 	}
-	if header, err = r.Peek(frameHeaderBytes + int(header[4])); err != nil {
+	header, err = r.Peek(frameHeaderBytes + int(header[4]))
+	if err != nil {
 		return "", 0, err
 	}
 	name = string(header[frameHeaderBytes:])

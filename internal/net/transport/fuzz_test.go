@@ -52,7 +52,8 @@ func FuzzFragments(f *testing.F) {
 		l := &link{calls: map[uint64]*call{0: calls[0], 1: calls[1]}}
 		l.fail(l.readReplies(reader(data), fuzzLimit))
 		for id, c := range calls {
-			if <-c.done; c.err == nil && !bytes.HasPrefix(joined[uint64(id)], c.reply.body) {
+			<-c.done
+			if c.err == nil && !bytes.HasPrefix(joined[uint64(id)], c.reply.body) {
 				t.Errorf("call %d got %q out of %q", id, c.reply.body, joined[uint64(id)])
 			}
 			_ = decodeRefusal(c.reply.body)

@@ -83,7 +83,8 @@ func (n *Network) runLane(l *lane) {
 		select {
 		case <-l.wake:
 			used = true
-			if messages = n.take(l, messages); deliver(messages) != nil {
+			messages = n.take(l, messages)
+			if deliver(messages) != nil {
 				return
 			}
 			clear(messages)
@@ -137,7 +138,8 @@ func (c *conn) writeMessages(messages [][]byte) error {
 			c.sent.Add(int64(len(m)))
 		}
 		var last []byte
-		if messages = messages[count:]; len(messages) > 0 {
+		messages = messages[count:]
+		if len(messages) > 0 {
 			last, messages = messages[0], messages[1:]
 			if err := checkSize("", last); err != nil {
 				return err

@@ -71,7 +71,8 @@ func (t *Transport) call(ctx context.Context, to endpoint, method string, reques
 func (t *Transport) begin(to endpoint, c *call) (l *link, id uint64, err error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if l = t.links[to]; l == nil {
+	l = t.links[to]
+	if l == nil {
 		l = &link{ready: make(chan struct{}), calls: map[uint64]*call{}}
 		t.links[to] = l
 		go t.connectLink(l, to)

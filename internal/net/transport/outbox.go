@@ -100,7 +100,8 @@ func (o *outbox) withdraw(id uint64) (unseen bool) {
 		return false
 	}
 	p := o.remove(e)
-	if unseen = p.sent == 0; unseen { // otherwise a fragment may be in the middle of its write
+	unseen = p.sent == 0
+	if unseen { // otherwise a fragment may be in the middle of its write
 		p.recycle()
 	}
 	return unseen
@@ -156,7 +157,8 @@ func (o *outbox) next(withLarge bool) (b burst, finished *parcel, ok bool) {
 		count, size = count+1, size+parcelAt(e).headerBytes()+parcelAt(e).total
 	}
 	large := o.large.Front()
-	if withLarge = withLarge && large != nil; withLarge {
+	withLarge = withLarge && large != nil
+	if withLarge {
 		size += parcelAt(large).headerBytes()
 	}
 	b.head = buffers.Get(size)[:0]
@@ -171,7 +173,8 @@ func (o *outbox) next(withLarge bool) (b burst, finished *parcel, ok bool) {
 		b.tail = p.body[p.sent:min(p.sent+fragmentBytes, p.total)]
 		b.head = p.appendHeader(b.head, len(b.tail))
 		o.conn.sent.Add(int64(len(b.tail)))
-		if p.sent += len(b.tail); p.sent == p.total {
+		p.sent += len(b.tail)
+		if p.sent == p.total {
 			finished = o.remove(large)
 		} else {
 			o.large.MoveToBack(large)

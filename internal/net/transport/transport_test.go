@@ -80,7 +80,8 @@ func TestConcurrentCallsGetTheirOwnReplies(t *testing.T) {
 					}
 					ctx, cancel := context.WithTimeout(t.Context(), limit)
 					reply, err := from.Call(ctx, to.Self(), "slow", bytes.Clone(request))
-					if cancel(); err == nil && !bytes.Equal(reply, request) || err != nil && limit == time.Minute {
+					cancel()
+					if err == nil && !bytes.Equal(reply, request) || err != nil && limit == time.Minute {
 						t.Errorf("sent %d bytes, got %d and %v", len(request), len(reply), err)
 					}
 				}

@@ -97,14 +97,17 @@ func (o *Options) complete() (err error) {
 		return errors.New("a cluster needs at least one node")
 	}
 	if o.Binary == "" {
-		if o.Binary, err = os.Executable(); err != nil {
+		o.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
-	if o.Binary, err = filepath.Abs(o.Binary); err != nil {
+	o.Binary, err = filepath.Abs(o.Binary)
+	if err != nil {
 		return err
 	}
-	if o.Dir, err = filepath.Abs(o.Dir); err != nil {
+	o.Dir, err = filepath.Abs(o.Dir)
+	if err != nil {
 		return err
 	}
 	if o.Memory == 0 {

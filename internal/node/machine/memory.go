@@ -86,7 +86,8 @@ func (p *pacer) collected() {
 	elapsed := max(time.Since(p.last).Seconds(), 0.25)
 	p.room = min(max(int64(float64(p.room)/elapsed), minRoom), p.maxRoom)
 	p.last = time.Now()
-	if p.quiet.Stop(); p.room > minRoom {
+	p.quiet.Stop()
+	if p.room > minRoom {
 		p.quiet.Reset(quietAfter)
 	}
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}

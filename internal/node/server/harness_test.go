@@ -103,7 +103,8 @@ func spawn(t *testing.T, env []string, args ...string) (*exec.Cmd, *bufio.Reader
 	check(t, cmd.Start())
 	t.Cleanup(func() {
 		_ = cmd.Process.Signal(syscall.SIGTERM)
-		if _ = cmd.Wait(); t.Failed() {
+		_ = cmd.Wait()
+		if t.Failed() {
 			t.Logf("%v:\n%s", args, log)
 		}
 	})
@@ -125,7 +126,8 @@ func join(t *testing.T, c *local.Cluster, name string, seed int) string {
 func atRest(t *testing.T, url string, ok func(*admin.Status) bool, expected ...string) (s *admin.Status) {
 	t.Helper()
 	eventually(t, func() (err error) {
-		if s, err = (&admin.Client{URL: url}).Status(t.Context()); err == nil && (s.Moving > 0 || !slices.Equal(s.Problems, expected) || !ok(s)) {
+		s, err = (&admin.Client{URL: url}).Status(t.Context())
+		if err == nil && (s.Moving > 0 || !slices.Equal(s.Problems, expected) || !ok(s)) {
 			err = fmt.Errorf("not at rest: %+v", s)
 		}
 		return err

@@ -27,7 +27,8 @@ func (l *lobby) find(ctx context.Context) (membership, error) {
 		var failure error
 		for g := range l.greetAll(ctx, false, lead) {
 			if g.err == nil && g.topology != nil {
-				if g.err = l.join(ctx, g.addr, g.topology); g.err == nil {
+				g.err = l.join(ctx, g.addr, g.topology)
+				if g.err == nil {
 					break
 				}
 			}
@@ -42,7 +43,8 @@ func (l *lobby) find(ctx context.Context) (membership, error) {
 			logged = time.Now()
 			l.cfg.Log.Warn("waiting for a cluster at the seeds, or for `shardline create`", "seeds", l.cfg.Seeds, "error", failure)
 		}
-		if _ = sched.Real.Wait(ctx, l.wake, pause); ctx.Err() != nil {
+		_ = sched.Real.Wait(ctx, l.wake, pause)
+		if ctx.Err() != nil {
 			return membership{}, ctx.Err()
 		}
 	}
@@ -71,7 +73,8 @@ func (l *lobby) join(ctx context.Context, addr string, t *cluster.Topology) erro
 		if err != nil {
 			return fmt.Errorf("join through %s: %w", addr, err)
 		}
-		if known, ok = t.Named(l.self.Name); !ok {
+		known, ok = t.Named(l.self.Name)
+		if !ok {
 			return fmt.Errorf("%s was removed as it joined", l.self.Name)
 		}
 	}

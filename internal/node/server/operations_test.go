@@ -70,7 +70,8 @@ func TestJoinDrainAndRemoveFailNoRequest(t *testing.T) {
 	mustRun(t, "admin", "remove", s.Nodes[leader].Name, "--url", c.URLs()[leader])
 	l.advance(t, 5)
 	l.stop()
-	if s = atRest(t, url, always); len(s.Nodes) != 3 {
+	s = atRest(t, url, always)
+	if len(s.Nodes) != 3 {
 		t.Errorf("the members are %+v", s.Nodes)
 	}
 	c.StopNode(leader)

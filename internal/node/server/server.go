@@ -61,20 +61,24 @@ func Run(ctx context.Context, cfg Config) error {
 	defer lock.Close()
 
 	s := &server{cfg: cfg, shares: shares, self: self}
-	if s.credentials, err = loadCredentials(&cfg); err != nil {
+	s.credentials, err = loadCredentials(&cfg)
+	if err != nil {
 		return err
 	}
 	s.starting, s.started = context.WithTimeout(ctx, startHold)
 	defer s.started()
-	if s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log); err != nil {
+	s.transport, err = transport.Listen(cfg.Listen, cfg.Secret, cfg.Log)
+	if err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
 	defer s.transport.Close()
-	if s.lobby, err = newLobby(s); err != nil {
+	s.lobby, err = newLobby(s)
+	if err != nil {
 		return err
 	}
 	s.refuse("this node is waiting for its cluster; `shardline create` makes a new one")
-	if s.web, err = s.serveHTTP(); err != nil {
+	s.web, err = s.serveHTTP()
+	if err != nil {
 		return err
 	}
 	cfg.Log.Info("started", "name", self.Name, "http", cfg.HTTP, "listen", cfg.Listen, "version", cfg.Version)
@@ -84,7 +88,8 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	go s.credentials.follow(running)
 	defer context.AfterFunc(ctx, func() { s.shutDown(); stop() })()
-	if err = s.keepRunning(running); running.Err() != nil {
+	err = s.keepRunning(running)
+	if running.Err() != nil {
 		cfg.Log.Info("stopped")
 		return nil
 	}

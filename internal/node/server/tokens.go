@@ -18,7 +18,8 @@ var TokenVariables = [...]string{"SHARDLINE_READ_TOKEN", "SHARDLINE_WRITE_TOKEN"
 // TokenVariable returns the one of TokenVariables that a line of a token file sets, or "".
 func TokenVariable(line string) string {
 	name, _, _ := strings.Cut(strings.TrimPrefix(strings.TrimSpace(line), "export "), "=")
-	if name = strings.TrimSpace(name); slices.Contains(TokenVariables[:], name) {
+	name = strings.TrimSpace(name)
+	if slices.Contains(TokenVariables[:], name) {
 		return name
 	}
 	return ""

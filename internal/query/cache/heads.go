@@ -121,7 +121,8 @@ func (h *Heads) Restore(group cluster.GroupID, p *wire.SeriesPlan) {
 	size := p.Omitted * stitch.PointBytes
 	from += size
 	first := sort.Search(points.Len(), func(i int) bool { return points.Time(i) >= s.First })
-	switch points = points[first*stitch.PointBytes:]; {
+	points = points[first*stitch.PointBytes:]
+	switch {
 	case len(points) < size || xxhash.Sum64(points[:size]) != p.OmittedSum:
 		s.AtHome, s.Loose, p.Loose = true, 0, p.Loose[:from]
 		h.Note(group, p, false)

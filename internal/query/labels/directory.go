@@ -104,7 +104,8 @@ func (d *Directory) Needs(selectors []string) []Need {
 	wanted := make([]Need, len(selectors))
 	for i, text := range selectors {
 		selector, _ := series.ParseSelector(text) // the gateway has checked it
-		if wanted[i] = needsOf(selector); wanted[i] == nil {
+		wanted[i] = needsOf(selector)
+		if wanted[i] == nil {
 			return nil
 		}
 	}
@@ -119,7 +120,8 @@ func (d *Directory) Match(wanted []Need, labeled cluster.Cut) (selected []bool, 
 	selected = make([]bool, len(labeled))
 	for g := range selected {
 		list := current(lists, labeled, g)
-		if selected[g] = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets); list == nil {
+		selected[g] = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets)
+		if list == nil {
 			stale++
 		}
 	}

@@ -76,7 +76,8 @@ func decodeReply(data []byte) (*Reply, error) {
 	}
 	at := len(data) - len(rest)
 	for i, size := range header.Sizes {
-		switch at = Aligned(at, size); {
+		at = Aligned(at, size)
+		switch {
 		case size < 0 && len(header.Errors) > 0:
 			r.Results[i].Err, header.Errors = &header.Errors[0], header.Errors[1:]
 		case size >= 0 && size <= len(data)-at:

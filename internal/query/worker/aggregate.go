@@ -22,13 +22,15 @@ func (d *describer) describePacked(reading *home.Reading) []byte {
 			d.travel = len(view.T)
 		}
 		d.plan.Series, d.segments, d.runs = d.plan.Series[:0], d.segments[:0], d.runs[:0]
-		if d.add(&view); len(d.plan.Series) == 0 {
+		d.add(&view)
+		if len(d.plan.Series) == 0 {
 			continue
 		}
 		var bill wire.Bill
 		plan.Packed, bill = packer.Append(plan.Packed, &d.plan.Series[0], of)
 		plan.Bill.Add(bill)
-		if d.bytes += bill.Bytes; d.bytes > chart.BudgetBytes {
+		d.bytes += bill.Bytes
+		if d.bytes > chart.BudgetBytes {
 			plan.Packed = plan.Packed[:0]
 		}
 	}

@@ -50,7 +50,8 @@ func (c *crew) take() *chunk {
 		c.taken++
 		return c.chunks[c.taken-1]
 	}
-	if c.running--; c.running == 0 {
+	c.running--
+	if c.running == 0 {
 		close(c.done)
 	}
 	return nil

@@ -45,7 +45,8 @@ func (w *wantedHeads) omit(p *wire.SeriesPlan) {
 		return
 	}
 	points := stitch.Points(p.Loose[from:])
-	if p.Omitted = sort.Search(points.Len(), func(i int) bool { return points.Time(i) > w.spans[at].Last }); p.Omitted > 0 {
+	p.Omitted = sort.Search(points.Len(), func(i int) bool { return points.Time(i) > w.spans[at].Last })
+	if p.Omitted > 0 {
 		size := p.Omitted * stitch.PointBytes
 		p.OmittedSum, p.Loose = xxhash.Sum64(points[:size]), slices.Delete(p.Loose, from, from+size)
 	}

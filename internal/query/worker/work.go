@@ -116,7 +116,8 @@ func (call *workCall) runChunk(ctx context.Context, c *chunk) {
 	}
 	behind := err
 	if err == nil {
-		if err = call.answer(ctx, c); err == nil {
+		err = call.answer(ctx, c)
+		if err == nil {
 			return
 		}
 	}
@@ -157,7 +158,8 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 	for i := c.from; i < c.to; i++ {
 		for _, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
 			kept := call.worker.cfg.Caches.Runs.Find(&call.Files[file], call.Tasks[i].ID)
-			if src.kept = append(src.kept, kept); kept == nil {
+			src.kept = append(src.kept, kept)
+			if kept == nil {
 				src.index = append(src.index, file)
 			}
 		}
@@ -174,7 +176,8 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 	heads, err := call.readHeads(ctx, c, s)
 	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
 		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
-		if err = call.load(sh.task, s, src, kept, heads); err == nil {
+		err = call.load(sh.task, s, src, kept, heads)
+		if err == nil {
 			err = call.answerTask(sh.task, s, c)
 			sched.Spend(call.worker.rt, wire.WorkTime(int64(call.Tasks[sh.task].Work)))
 		}
@@ -199,7 +202,8 @@ func (call *workCall) answerTask(i int, s *scratch, c *chunk) error {
 	out := &c.out[len(c.out)-1]
 	from := wire.Aligned(len(*out), t.Bytes)
 	data, err := s.Answer((*out)[from:from], call.spec, t.Question)
-	if call.results[i].Data = data; from+len(data) <= cap(*out) { // else the answer has moved to new memory
+	call.results[i].Data = data
+	if from+len(data) <= cap(*out) { // else the answer has moved to new memory
 		*out = (*out)[:from+len(data)]
 	}
 	return err

@@ -54,7 +54,8 @@ func (r *replica) apply(m *pb.Message) {
 		data, isChange := e.Data, e.GetType() == pb.EntryConfChange
 		if isChange {
 			// Others act on the new membership, so a restart must not forget that it was committed.
-			if data = nil; r.host.store(raftlog.Update{}) != nil {
+			data = nil
+			if r.host.store(raftlog.Update{}) != nil {
 				return
 			}
 		}

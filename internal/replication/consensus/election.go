@@ -51,7 +51,8 @@ func (r *replica) tick(now, elapsed time.Duration) time.Duration {
 
 func (r *replica) tickElection(now, elapsed time.Duration) time.Duration {
 	if r.leader != 0 {
-		if r.unheard += elapsed; r.unheard < lostLimit && !r.host.peers.silent(r.leader) {
+		r.unheard += elapsed
+		if r.unheard < lostLimit && !r.host.peers.silent(r.leader) {
 			return never
 		}
 		r.host.log.Info("the leader is silent", "group", r.group, "leader", r.leader)

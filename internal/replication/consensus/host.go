@@ -121,7 +121,8 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	if h.metrics = newMetrics(h, cfg.Metrics); damaged {
+	h.metrics = newMetrics(h, cfg.Metrics)
+	if damaged {
 		h.metrics.damage.Inc()
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())

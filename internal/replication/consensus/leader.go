@@ -213,7 +213,8 @@ func (r *replica) tickLeader(now, elapsed time.Duration) {
 	}
 	r.steer(now, followers)
 	r.mark = r.commit
-	if r.quiet += elapsed; r.beats > 0 || r.quiet >= quietInterval {
+	r.quiet += elapsed
+	if r.beats > 0 || r.quiet >= quietInterval {
 		r.beats, r.quiet = max(r.beats-1, 0), 0
 		r.raft.Tick()
 	}

@@ -76,7 +76,8 @@ func (h *Host) Start(group cluster.GroupID, sm StateMachine, peers []cluster.Nod
 			h.log.Error("a checkpoint is damaged; the replica will be rebuilt from its peers", "group", group, "error", err)
 			h.metrics.damage.Inc()
 			h.disk.SetCheckpointAside(group, index)
-			if stored, err = h.dropData(newStorage(h, group, stored)); err != nil {
+			stored, err = h.dropData(newStorage(h, group, stored))
+			if err != nil {
 				return err
 			}
 			created = false
@@ -209,7 +210,8 @@ func (h *Host) Override(ctx context.Context, group cluster.GroupID, minIndex uin
 		return err
 	}
 	empty := false
-	if old.do(func() { empty = old.store.last().Index == 0 }); empty {
+	old.do(func() { empty = old.store.last().Index == 0 })
+	if empty {
 		return cluster.Errorf(cluster.BadRequest, "node %d has no data of group %d; choose a node that has", h.self, group)
 	}
 	next, err := old.override(minIndex)
@@ -235,18 +237,21 @@ func (r *replica) override(minIndex uint64) (*replica, error) {
 		err  error
 	)
 	if index := s.state.Checkpoint.Position.Index; from < index { // it came from a leader just now
-		if data, err = h.disk.ReadCheckpoint(r.group, index); err == nil {
+		data, err = h.disk.ReadCheckpoint(r.group, index)
+		if err == nil {
 			from, err = index, r.sm.Restore(index, data)
 		}
 	}
 	// Every stored entry may have been acknowledged, so all of them count.
 	for err == nil && from < s.last().Index {
 		entries, _ := s.Entries(from+1, s.last().Index+1, cacheBytes)
-		if err = context.Cause(h.ctx); err != nil {
+		err = context.Cause(h.ctx)
+		if err != nil {
 			break
 		}
 		for _, e := range entries {
-			if from, data = e.GetIndex(), e.Data; e.GetType() != pb.EntryNormal {
+			from, data = e.GetIndex(), e.Data
+			if e.GetType() != pb.EntryNormal {
 				data = nil
 			}
 			r.sm.Apply(from, e.GetTerm(), data)

@@ -128,18 +128,21 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 	// It grows by steps, so that one pause of this process does not make it slow to notice the next failure.
 	ps.jitter, ps.judged = max(ps.jitter, min(late, 2*ps.jitter+starvedAfter/2, maxLeniency/4)), now
 	leniency := ps.leniencyLocked()
-	if ps.eagerSince = min(ps.eagerSince+late, now); eager && !ps.eager {
+	ps.eagerSince = min(ps.eagerSince+late, now)
+	if eager && !ps.eager {
 		ps.eagerSince = now
 	}
 	ps.eager, next = eager, never
 	ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool { return !p.watched && now > p.askedTill })
 	for _, p := range ps.list {
 		p.heard = min(p.heard+late, now)
-		if p.deadline = p.heard + idleLimit; eager {
+		p.deadline = p.heard + idleLimit
+		if eager {
 			p.deadline = min(p.deadline, max(p.heard+silenceLimit, ps.eagerSince+rousingLimit))
 		}
 		p.deadline += leniency
-		if p.unheard = p.watched && (p.unheard || now >= p.deadline); p.watched && !p.unheard {
+		p.unheard = p.watched && (p.unheard || now >= p.deadline)
+		if p.watched && !p.unheard {
 			next = min(next, p.deadline)
 		}
 		if p.silent() || stalled(p.disk-leniency, ownDisk) {

@@ -117,7 +117,8 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 			return
 		}
 	case pb.MsgAppResp, pb.MsgHeartbeatResp:
-		if r.noteFollower(from, senderBehind); r.acksOwnRemovalFromThree(m) {
+		r.noteFollower(from, senderBehind)
+		if r.acksOwnRemovalFromThree(m) {
 			return
 		}
 	}

@@ -18,7 +18,8 @@ func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []
 	r, err := h.replica(group)
 	var p *proposal
 	for p == nil && err == nil {
-		if err = r.awaitLead(ctx, func(v *view) bool { return v.open }); err != nil {
+		err = r.awaitLead(ctx, func(v *view) bool { return v.open })
+		if err != nil {
 			break
 		}
 		running := r.do(func() {

@@ -43,7 +43,8 @@ func (r *rig) recover(g *group) {
 func (r *rig) moveAndRelease(g *group, want ...cluster.NodeID) {
 	r.move(g, want...)
 	r.Await(10*time.Second, func() error {
-		if r.release(g); len(g.layout.Leaving) > 0 {
+		r.release(g)
+		if len(g.layout.Leaving) > 0 {
 			return errors.New("the move has not ended")
 		}
 		return nil
@@ -235,7 +236,8 @@ func TestFailingDiskAcknowledgesNothingAndRecovers(t *testing.T) {
 			if r.propose(1, g, 10, time.Second) == nil {
 				r.World.Failf("a proposal succeeded")
 			}
-			if r.Sleep(time.Second); len(r.exits) == 0 || r.exits[0] == nil {
+			r.Sleep(time.Second)
+			if len(r.exits) == 0 || r.exits[0] == nil {
 				r.World.Failf("Run did not fail: %v", r.exits)
 			}
 			disk.Full, disk.Failing = false, false

@@ -99,7 +99,8 @@ func (r *rig) follow(m *sim.Machine, n *node) error {
 	for _, g := range r.groups {
 		layout, moves := g.layout, g.moves
 		if !slices.Contains(layout.Members(), m.ID) {
-			if delete(n.machines, g.id); n.Status(g.id).Running || slices.Contains(n.Stored(), g.id) {
+			delete(n.machines, g.id)
+			if n.Status(g.id).Running || slices.Contains(n.Stored(), g.id) {
 				if err := n.Remove(g.id); err != nil {
 					return err
 				}
@@ -280,7 +281,8 @@ func (m *machine) Snapshot() []byte {
 }
 
 func (m *machine) Restore(index uint64, data []byte) error {
-	if m.index, m.hash = index, 0; len(data) > 0 {
+	m.index, m.hash = index, 0
+	if len(data) > 0 {
 		m.hash = binary.LittleEndian.Uint64(data[len(data)-8:])
 		m.rig.Counts["checkpoints restored"]++
 	}

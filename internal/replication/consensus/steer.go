@@ -144,7 +144,8 @@ func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
 	sound, best := 0, uint64(0)
 	for _, f := range s.followers {
 		if !f.silent && s.members.IsVoter(f.id) && stalled(disk, f.disk) {
-			if sound++; f.match > best && !f.behind {
+			sound++
+			if f.match > best && !f.behind {
 				heir, best = f.id, f.match
 			}
 		}

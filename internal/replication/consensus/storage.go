@@ -157,7 +157,8 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	size := uint64(0)
 	for i, e := range found {
 		const framingBytes = 32
-		if size += uint64(e.Size) + framingBytes; size > maxSize && i > 0 {
+		size += uint64(e.Size) + framingBytes
+		if size > maxSize && i > 0 {
 			found = found[:i]
 			break
 		}

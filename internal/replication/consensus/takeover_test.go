@@ -74,7 +74,8 @@ func TestTakeOverWhenIdle(t *testing.T) {
 					r.Must(r.on(id, time.Second, func(_ context.Context, n *node) error { n.Rouse(); return nil }))
 				}
 			}
-			if r.Sleep(limit); r.leader(g) == 1 {
+			r.Sleep(limit)
+			if r.leader(g) == 1 {
 				r.World.Failf("no take-over after %v", limit)
 			}
 		})

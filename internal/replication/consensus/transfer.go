@@ -80,13 +80,15 @@ func (r *replica) pushCheckpoint(m *pb.Message, index uint64) error {
 			return r.errNotLeader(0)
 		}
 		limit := chunkLimit
-		if c.Data = data[c.Offset:min(c.Offset+h.tuning.ChunkBytes, c.Size)]; c.Offset+int64(len(c.Data)) == c.Size {
+		c.Data = data[c.Offset:min(c.Offset+h.tuning.ChunkBytes, c.Size)]
+		if c.Offset+int64(len(c.Data)) == c.Size {
 			c.Sum, limit = xxhash.Sum64(data), chunkLimit*time.Duration(2+c.Size/10e6)
 			c.Message, _ = proto.Marshal(m)
 		}
 		ctx, cancel := h.rt.WithTimeout(h.ctx, limit)
 		_, err := chunkMethod.Call(ctx, h.net, to, &c)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 	}

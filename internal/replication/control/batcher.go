@@ -39,12 +39,14 @@ func (b *batcher[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
 	if idle {
 		b.rt.Go(b.drain)
 	}
-	if err = b.rt.Wait(ctx, r.done, sched.Forever); err == nil {
+	err = b.rt.Wait(ctx, r.done, sched.Forever)
+	if err == nil {
 		return r.out, r.err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if r.waiters--; r.waiters == 0 {
+	r.waiters--
+	if r.waiters == 0 {
 		if r.cancel != nil {
 			r.cancel()
 		} else {

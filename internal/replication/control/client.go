@@ -183,7 +183,8 @@ func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (non
 		if bytes.Equal(before, after) {
 			break
 		}
-		if _, err = c.ask(ctx, methodPropose, command{Topology: after}); bytes.Equal(after, c.Topology().Encode()) {
+		_, err = c.ask(ctx, methodPropose, command{Topology: after})
+		if bytes.Equal(after, c.Topology().Encode()) {
 			break
 		}
 	}

@@ -54,7 +54,8 @@ func TestLabeledRisesUnlessTheNewEntriesAreQuiet(t *testing.T) {
 		{50, 0, 50},
 	} {
 		apply(s, command{Cover: []cluster.Position{{Group: 1, Index: step.index, Quiet: step.quiet}}})
-		if s = restored(t, s.Snapshot()); !slices.Equal(s.news(0).Labeled, cluster.Cut{0, step.want, 0}) {
+		s = restored(t, s.Snapshot())
+		if !slices.Equal(s.news(0).Labeled, cluster.Cut{0, step.want, 0}) {
 			t.Fatalf("after %+v, got %v", step, s.labeled)
 		}
 	}
@@ -119,7 +120,8 @@ func TestRoundEndsWithItsLastCaller(t *testing.T) {
 		}
 		for i, want := range []int{1, 1, 2} {
 			leave[i]()
-			if synctest.Wait(); ended != want {
+			synctest.Wait()
+			if ended != want {
 				t.Errorf("%d rounds have ended after caller %d left, want %d", ended, i, want)
 			}
 		}
@@ -162,7 +164,8 @@ func TestMoveEndsOnlyWhenNoReplicaCouldUndoIt(t *testing.T) {
 		view := route.Replica{CaughtUp: true, Voters: []cluster.NodeID{4, 2, 1}, TopologyVersion: 5}
 		views := []route.Replica{view, view, view, {}}
 		views[0].Leading = true
-		if c.change(views); judge(g, 5, g.Members(), views) != c.want {
+		c.change(views)
+		if judge(g, 5, g.Members(), views) != c.want {
 			t.Errorf("%s: the verdict is not %d", name, c.want)
 		}
 	}

@@ -53,7 +53,8 @@ func FuzzSnapshot(f *testing.F) {
 		for g, index := range s.cut {
 			cover = append(cover, cluster.Position{Group: cluster.GroupID(g), Index: index + 1})
 		}
-		if apply(s, command{Cover: cover}); !s.cut.Covers(cover) {
+		apply(s, command{Cover: cover})
+		if !s.cut.Covers(cover) {
 			t.Fatalf("%v does not cover %v", s.cut, cover)
 		}
 		again := restored(t, s.Snapshot())

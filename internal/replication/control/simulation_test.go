@@ -187,7 +187,8 @@ func TestFailedLeaderIsAbandonedAsSoonAsItIsDeposed(t *testing.T) {
 					clear(r.slowest[:])
 					outage.Begin(r.Machines[leader-1])
 					r.Sleep(3 * time.Second)
-					if r.slowest[leader] = 0; slices.Max(r.slowest[:]) > 500*time.Millisecond {
+					r.slowest[leader] = 0
+					if slices.Max(r.slowest[:]) > 500*time.Millisecond {
 						r.Must(fmt.Errorf("the nodes waited %v", r.slowest[1:]))
 					}
 				})

@@ -45,7 +45,8 @@ func decode(data []byte, into msgp.Unmarshaler) error {
 
 // decodeCommand also returns the command's topology, if it has one.
 func decodeCommand(data []byte) (c command, t *cluster.Topology, err error) {
-	if err = decode(data, &c); err == nil && len(c.Topology) > 0 {
+	err = decode(data, &c)
+	if err == nil && len(c.Topology) > 0 {
 		t, err = cluster.DecodeTopology(c.Topology)
 	}
 	return c, t, err
@@ -116,7 +117,8 @@ func (s *state) Restore(_ uint64, data []byte) error {
 		err error
 	)
 	if len(data) > 0 {
-		if err = decode(data, &n); err == nil && len(n.Topology) > 0 {
+		err = decode(data, &n)
+		if err == nil && len(n.Topology) > 0 {
 			t, err = cluster.DecodeTopology(n.Topology)
 		}
 		if err != nil {
@@ -128,7 +130,8 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cut, s.labeled = n.Cut, n.Labeled; len(s.labeled) == 0 {
+	s.cut, s.labeled = n.Cut, n.Labeled
+	if len(s.labeled) == 0 {
 		s.labeled = s.cut // in a new or overridden cluster, any entry may have brought a label
 	}
 	s.setTopology(t, n.Topology)

@@ -35,7 +35,8 @@ func (s *Service) Run(ctx context.Context) {
 			s.since, s.absent, term = now, nil, current
 			s.mu.Unlock()
 		}
-		if last = now; err != nil {
+		last = now
+		if err != nil {
 			s.remindReplica(ctx)
 			continue
 		}

@@ -137,7 +137,8 @@ func (h *Holders) place(phase uint64) []cluster.NodeID {
 			}
 		}
 		own := rank(side, seed, shortList)
-		if take(own, share); len(chosen) < h.copies {
+		take(own, share)
+		if len(chosen) < h.copies {
 			tried := len(own)
 			own = rank(side, seed, len(side))
 			take(own[tried:], share)

@@ -44,7 +44,8 @@ func settle(t *testing.T, top *cluster.Topology) (moves int) {
 			started += len(top.Group(id).Leaving)
 			top.SetGroup(id, cluster.Group{Replicas: top.Group(id).Replicas})
 		}
-		if moves += started; started > 2 || round > 1000 {
+		moves += started
+		if started > 2 || round > 1000 {
 			t.Fatalf("round %d started %d moves", round, started)
 		}
 	}
@@ -57,7 +58,8 @@ func TestAnyClusterGetsSeparateCopies(t *testing.T) {
 		domains := 1 + rng.IntN(6)
 		top := layout(1+rng.IntN(10), domains)
 		for range 5 {
-			if top = top.Next(); rng.IntN(2) == 0 && len(activeNodes(top)) > cluster.Copies {
+			top = top.Next()
+			if rng.IntN(2) == 0 && len(activeNodes(top)) > cluster.Copies {
 				top.Nodes[rng.IntN(len(top.Nodes))].State = cluster.NodeState(rng.IntN(3))
 			} else {
 				top = grow(top, fmt.Sprint(rng.IntN(domains+1)))
@@ -103,7 +105,8 @@ func TestNodesHaveFewPartners(t *testing.T) {
 			}
 		}
 		partners := 2 * float64(len(pairs)) / float64(nodes)
-		if t.Logf("%d nodes have %.1f partners each", nodes, partners); partners > 5 {
+		t.Logf("%d nodes have %.1f partners each", nodes, partners)
+		if partners > 5 {
 			t.Error("want at most 5")
 		}
 	}

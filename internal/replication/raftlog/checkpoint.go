@@ -45,12 +45,14 @@ func (l *Log) WriteCheckpoint(group cluster.GroupID, cp Checkpoint, data []byte)
 	_, err = file.Write(head)
 	for first := true; err == nil && (first || len(data) > 0); first = false {
 		n := min(len(data), syncStepBytes)
-		if _, err = file.Write(data[:n]); err == nil {
+		_, err = file.Write(data[:n])
+		if err == nil {
 			err = file.SyncData()
 		}
 		data = data[n:]
 	}
-	if err = errors.Join(err, file.Close()); err == nil {
+	err = errors.Join(err, file.Close())
+	if err == nil {
 		err = l.publish(temp, path)
 	}
 	if err != nil {

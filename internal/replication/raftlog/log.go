@@ -171,7 +171,8 @@ func (l *Log) startSegment() error {
 	for _, group := range slices.Sorted(maps.Keys(l.states)) {
 		l.putState(group)
 	}
-	if err = l.commit(); err == nil {
+	err = l.commit()
+	if err == nil {
 		err = l.publish(path+tempSuffix, path)
 	}
 	if err != nil {
@@ -202,7 +203,8 @@ func (l *Log) Trim(before uint64) error {
 // Close releases the open segment.
 func (l *Log) Close() error {
 	file := l.file
-	if l.file = nil; file == nil {
+	l.file = nil
+	if file == nil {
 		return nil
 	}
 	return file.Close()

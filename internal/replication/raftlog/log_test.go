@@ -112,7 +112,8 @@ func TestTornTailLosesOnlyItsBatch(t *testing.T) {
 				t.Fatalf("torn at %d: got %+v, want the first two batches", cut, g)
 			}
 			check(t, l.Close())
-			if _, groups = open(t, l.cfg); len(groups[5].Entries) != 2 {
+			_, groups = open(t, l.cfg)
+			if len(groups[5].Entries) != 2 {
 				t.Fatalf("torn at %d: a second start gave %+v", cut, groups[5])
 			}
 		}

@@ -51,7 +51,8 @@ func Open(cfg Config) (*Log, Groups, error) {
 		l.states[id] = new(g.State)
 	}
 	// Deleting comes before writing, as the disk may be full; but only a durable name justifies it.
-	if err = durable.SyncDir(cfg.FS, cfg.Dir); err == nil {
+	err = durable.SyncDir(cfg.FS, cfg.Dir)
+	if err == nil {
 		err = l.removeLeftovers(names)
 	}
 	if err == nil {
@@ -72,7 +73,8 @@ func (l *Log) replay(names []string, groups Groups) error {
 			continue
 		}
 		s := &segment{number: number, path: l.segmentPath(number)}
-		if s.data, err = readFile(l.cfg.FS, s.path); err != nil {
+		s.data, err = readFile(l.cfg.FS, s.path)
+		if err != nil {
 			return fmt.Errorf("read the log: %w", err)
 		}
 		if err := s.replay(groups); err != nil {
@@ -103,10 +105,12 @@ func (l *Log) resync(s *segment) error {
 	if err != nil {
 		return fmt.Errorf("sync the log: %w", err)
 	}
-	if _, err = file.WriteAt(s.data[s.lastBatch:s.valid], s.lastBatch); err == nil {
+	_, err = file.WriteAt(s.data[s.lastBatch:s.valid], s.lastBatch)
+	if err == nil {
 		err = file.SyncData()
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return fmt.Errorf("sync %s: %w", s.path, err)
 	}
 	return nil
@@ -131,7 +135,8 @@ func (s *segment) replay(groups Groups) error {
 	for {
 		block := uint32(reader.Offset() / blockBytes)
 		next, err := reader.Next()
-		if body.Reset(); err == nil {
+		body.Reset()
+		if err == nil {
 			_, err = body.ReadFrom(next)
 		}
 		rec := body.Bytes()
@@ -169,7 +174,8 @@ func (s *segment) decode(rec []byte, block uint32) (u Update, err error) {
 	u.Group = cluster.GroupID(binary.LittleEndian.Uint32(rec[1:]))
 	switch rec[0] {
 	case kindHeader:
-		if _, err = s.header.UnmarshalMsg(rec[1:]); s.header.Version > formatVersion {
+		_, err = s.header.UnmarshalMsg(rec[1:])
+		if s.header.Version > formatVersion {
 			return u, fmt.Errorf("%s has format version %d; this program reads up to %d", s.path, s.header.Version, formatVersion)
 		}
 	case kindEntry:
@@ -184,7 +190,8 @@ func (s *segment) decode(rec []byte, block uint32) (u Update, err error) {
 		u.Entries = []Entry{e}
 	case kindState:
 		u.State = new(State)
-		if _, err = msgp.Skip(rec[5:]); err == nil { // or a wrong length could ask for any amount of memory
+		_, err = msgp.Skip(rec[5:])
+		if err == nil { // or a wrong length could ask for any amount of memory
 			_, err = u.State.UnmarshalMsg(rec[5:])
 		}
 	case kindReset:

@@ -136,7 +136,8 @@ func (r *Router) setPath(target, via cluster.NodeID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	old := r.paths[target]
-	if r.paths[target] = via; old == via {
+	r.paths[target] = via
+	if old == via {
 		return
 	}
 	for _, a := range r.attempts {

@@ -140,7 +140,8 @@ func (r *Router) awaitTurn(ctx context.Context, group cluster.GroupID, start tim
 		}
 		r.mu.Lock()
 		b := r.belief(group)
-		if turn = b.answeredAt > failedAt || rt.Now() >= b.nextSearch; turn {
+		turn = b.answeredAt > failedAt || rt.Now() >= b.nextSearch
+		if turn {
 			b.nextSearch = rt.Now() + searchPause
 		}
 		r.mu.Unlock()

@@ -14,7 +14,8 @@ func Aggregate(t []int64, v []float64, start, end, every int64) []chart.Window {
 			return start
 		}
 		x := big.NewInt(at)
-		if x.Sub(x, new(big.Int).Mod(x, big.NewInt(every))); x.Cmp(big.NewInt(start)) < 0 {
+		x.Sub(x, new(big.Int).Mod(x, big.NewInt(every)))
+		if x.Cmp(big.NewInt(start)) < 0 {
 			return start
 		}
 		return x.Int64()

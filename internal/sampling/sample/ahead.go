@@ -44,7 +44,8 @@ func (s *source) readAhead(i, j int, bucket, misses float64) {
 	}
 	// A lower level is opened at every edge, so all of it is cheaper while a bucket has only a few pages of it.
 	for level := max(1, slice.LevelsFor(int(bucket))); level > 0 && !scanned; level-- {
-		if s.open().ReadAhead(level, i, j); bucket > fewPages*float64(int(1)<<slice.NodeBits(level)) {
+		s.open().ReadAhead(level, i, j)
+		if bucket > fewPages*float64(int(1)<<slice.NodeBits(level)) {
 			break
 		}
 	}

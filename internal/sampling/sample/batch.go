@@ -94,7 +94,8 @@ func (b *batch) fill(p *Part, edges []int) int {
 // mark sets mark k, if the edge is in the group and the two pages.
 func (b *batch) mark(p *Part, k, edge int) bool {
 	m, page := &b.marks[k], b.pageOf(&b.marks[k-1])
-	if b.ends[k] = edge; edge >= 0 {
+	b.ends[k] = edge
+	if edge >= 0 {
 		b.ends[k] += b.shift
 	}
 	if edge >= 0 && b.ends[k] > b.to || edge < 0 && p.sifting.timed[^edge].group != b.group {
@@ -143,7 +144,8 @@ func (b *batch) pick(p *Part, picks []Point, edges []int, anchor Point) {
 			s.own, s.next = append(s.own[:0], share{}), append(s.next[:0], share{})
 			b.share(&s.own[0], k)
 			b.share(&s.next[0], k+1)
-			if anchor = p.pickSifted(anchor, ahead{i: edges[k+1], j: edges[k+2]}); anchor.T != guess.T {
+			anchor = p.pickSifted(anchor, ahead{i: edges[k+1], j: edges[k+2]})
+			if anchor.T != guess.T {
 				guessed = k + 1
 			}
 		}

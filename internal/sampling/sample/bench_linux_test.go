@@ -70,7 +70,8 @@ func weeklyFiles(t []int64, v []float64, late bool) (files [][]byte) {
 			builders[1].Add(1, t[i+99:i+100], v[i+99:i+100])
 		}
 		builders[0].Add(1, t[i:j], v[i:j])
-		if files = append(files, builders[0].Finish()); late {
+		files = append(files, builders[0].Finish())
+		if late {
 			files = append(files, builders[1].Finish())
 		}
 	}
@@ -133,7 +134,8 @@ func (c *charter) draw(b *testing.B, runs []slice.Run, method string, length tim
 		noError(b, c.part.Err())
 		return
 	}
-	if c.edges, c.times = c.edges[:0], c.times[:0]; method == "lttb" {
+	c.edges, c.times = c.edges[:0], c.times[:0]
+	if method == "lttb" {
 		step := math.Nextafter(float64(n-2)/float64(chartPoints-2), math.Inf(1))
 		for i := range chartPoints - 1 {
 			c.edges = append(c.edges, 1+int(float64(i)*step))

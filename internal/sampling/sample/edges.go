@@ -21,7 +21,8 @@ type timedEdge struct {
 //
 // An edge that is appended need not be a rank, and is only for the methods of the Part that take edges.
 func (p *Part) AppendEdges(edges []int, times []int64, end int) (all []int) {
-	if all = edges; p.err != nil {
+	all = edges
+	if p.err != nil {
 		return all
 	}
 	defer p.catch()
@@ -55,7 +56,8 @@ func (p *Part) timedAmong(g *group, times []int64) (a, b int) {
 		return 0, 0
 	}
 	complete, err := s.open().Gaps(&p.gaps, step)
-	if must(err); !complete {
+	must(err)
+	if !complete {
 		return 0, 0
 	}
 	// Where the source is cut out of its run, its first and last are only bounds. It has a point within a step of
@@ -174,7 +176,8 @@ func (p *Part) appendShare(dst []share, src *source, start, end int, last *share
 	}
 	dst = dst[:len(dst)+1]
 	s := &dst[len(dst)-1]
-	if s.source, s.start, s.end, s.sifted = src, start, end, false; src.sieve == nil {
+	s.source, s.start, s.end, s.sifted = src, start, end, false
+	if src.sieve == nil {
 		return dst
 	}
 	if last != nil && last.source == src && last.end == start {

@@ -5,7 +5,8 @@ import "github.com/shardline/shardline/internal/format/slice"
 // AppendGaps appends the two points around each gap longer than nanos, for at most limit gaps. It skips
 // what the pyramids show to have no gap, and scans the rest.
 func (p *Part) AppendGaps(dst []Point, nanos int64, limit int) (all []Point) {
-	if all = dst; p.err != nil {
+	all = dst
+	if p.err != nil {
 		return all
 	}
 	defer p.catch()

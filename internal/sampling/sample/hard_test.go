@@ -78,7 +78,8 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 			func() any { var s sample.Sum; part.Sum(&s, 5, 25_000); return s.Append(nil) },
 		} {
 			answer := "damaged"
-			if part.Reset([]slice.Run{run}, nil, nil, ts[300], ts[39_299]); part.Err() == nil {
+			part.Reset([]slice.Run{run}, nil, nil, ts[300], ts[39_299])
+			if part.Err() == nil {
 				if got := fmt.Sprint(ask()); part.Err() == nil {
 					answer = got
 				}
@@ -111,7 +112,8 @@ func TestRunsThatShareATimeAreDamage(t *testing.T) {
 	run := buildRun(t, []int64{1, 2, 3}, []float64{1, 2, 3})
 	var part sample.Part
 	part.Reset([]slice.Run{run}, []int64{2}, []float64{5}, 0, 9)
-	if part.At(1); !errors.Is(part.Err(), slice.ErrDamaged) {
+	part.At(1)
+	if !errors.Is(part.Err(), slice.ErrDamaged) {
 		t.Fatalf("got %v", part.Err())
 	}
 }

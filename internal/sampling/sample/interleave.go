@@ -41,7 +41,8 @@ func (s *splitter) appendSpans(dst []span, g *group, i, j int) []span {
 	all := dst[from:]
 	dst = dst[:from]
 	for k, rank := range s.find(g, j) {
-		if all[k].j = rank; all[k].i < rank {
+		all[k].j = rank
+		if all[k].i < rank {
 			dst = append(dst, all[k])
 		}
 	}
@@ -108,7 +109,8 @@ func (s *split) seek(g *group, i int, t int64, rank int) {
 		default:
 			must(errSharedTime)
 		}
-		if spacing *= 2; s.rank != rank {
+		spacing *= 2
+		if s.rank != rank {
 			spacing = math.Abs(float64(uint64(max(s.t, t)-min(s.t, t))) / float64(s.rank-rank))
 		}
 		t, rank = s.t, s.rank

@@ -18,7 +18,8 @@ const (
 // AppendM4 appends the first, last, lowest and highest point of each bucket [edges[k], edges[k+1]),
 // each once and in time order. Buckets may be empty.
 func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
-	if all = dst; p.err != nil {
+	all = dst
+	if p.err != nil {
 		return all
 	}
 	defer p.catch()
@@ -66,7 +67,8 @@ func (p *Part) skimM4(dst []Point, edges []int) (all []Point, done int) {
 			break
 		}
 		s := p.skimmer
-		if s.estimated = false; !s.v.OrderValues(s.y[:], s.coarse[:s.end-s.first], s.first) {
+		s.estimated = false
+		if !s.v.OrderValues(s.y[:], s.coarse[:s.end-s.first], s.first) {
 			break
 		}
 		vector.Corners(s.picks[:], s.y[:], edges[done:done+n+1], s.first*slice.LeafLen-s.shift)

@@ -53,7 +53,8 @@ func (r *Rounded) Shorten() { r.widen(r.sum.v.Shorten(longDigits, keptDigits)) }
 
 // Append encodes r, with its slack raised to a power of two.
 func (r *Rounded) Append(dst []byte) []byte {
-	if dst = r.sum.Append(dst); r.slack == 0 {
+	dst = r.sum.Append(dst)
+	if r.slack == 0 {
 		return append(dst, 0)
 	}
 	_, exponent := math.Frexp(r.slack)
@@ -70,7 +71,8 @@ func (r *Rounded) Decode(src []byte) ([]byte, error) {
 	if size <= 0 || biased > 1000+slackBias {
 		return nil, exact.ErrEncoding
 	}
-	if r.slack = 0; biased > 0 {
+	r.slack = 0
+	if biased > 0 {
 		r.slack = math.Ldexp(1, int(biased)-slackBias)
 	}
 	return src[size:], nil
@@ -89,7 +91,8 @@ func (r *Rounded) Larger(p, q, anchor Point) (larger, sure bool) {
 		return Larger(p, q, anchor, &r.sum), true
 	}
 	low, high := r.ends()
-	if larger = Larger(p, q, anchor, &low); !larger {
+	larger = Larger(p, q, anchor, &low)
+	if !larger {
 		p, q = q, p
 	}
 	// p is now the winner at the low end: outright if larger, and else at least on a tie.
@@ -103,7 +106,8 @@ func (p *Part) WalkRounded(dst []Point, edges []int, anchor Point, after *Rounde
 		return p.Walk(dst, edges, anchor, &after.sum), true
 	}
 	low, high := after.ends()
-	if all = p.Walk(dst, edges, anchor, &low); len(edges) > 2 {
+	all = p.Walk(dst, edges, anchor, &low)
+	if len(edges) > 2 {
 		anchor = all[len(all)-2]
 	}
 	n := len(all)

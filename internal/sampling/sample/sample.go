@@ -136,7 +136,8 @@ func (p *Part) addSource(s source, first, last int64) {
 	if last < s.last {
 		s.to, s.last = added.rank(last+1), last
 	}
-	if *added = s; s.from >= s.to {
+	*added = s
+	if s.from >= s.to {
 		p.sources = p.sources[:len(p.sources)-1]
 	}
 }

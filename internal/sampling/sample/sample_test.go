@@ -163,7 +163,8 @@ func (c trial) checkAccess() {
 		want.Add(points[k])
 	}
 	wantPoints(c, "AppendPoints", points, c.t[i:j], c.v[i:j])
-	if c.part.Sum(&got, i, j); !bytes.Equal(got.Append(nil), want.Append(nil)) {
+	c.part.Sum(&got, i, j)
+	if !bytes.Equal(got.Append(nil), want.Append(nil)) {
 		c.Fatalf("Sum(%d, %d) is %x, want %x", i, j, got.Append(nil), want.Append(nil))
 	}
 	times := []int64{math.MinInt64, math.MaxInt64}

@@ -72,7 +72,8 @@ type closedNode struct {
 // prove the pick.
 func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 	s := &p.search
-	if s.patience--; s.patience <= 0 {
+	s.patience--
+	if s.patience <= 0 {
 		s.start = rough
 	}
 	s.anchor, s.next = anchor, next
@@ -86,7 +87,8 @@ func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 	if slice.LevelsFor(next.beyond-next.j) > 1 { // then the pages at the edges are not neighbours
 		p.prefetch(1, next.beyond-1)
 	}
-	if p.learn(start); next.sum == nil && s.mayBeFlat() {
+	p.learn(start)
+	if next.sum == nil && s.mayBeFlat() {
 		if all := p.extremes(i, next.j); all.low.V == anchor.V && all.high.V == anchor.V {
 			return all.first
 		}
@@ -97,7 +99,8 @@ func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 			s.setback /= 2
 			return pick
 		}
-		if p.learn(fine); s.failed {
+		p.learn(fine)
+		if s.failed {
 			s.startAt(fine)
 			p.gather(i, j)
 		}
@@ -126,7 +129,8 @@ func (p *Part) learn(want precision) {
 	sum := s.next.sum
 	if sum == nil {
 		sum, p.next = &p.next, Sum{}
-		if p.addBetween(sum, s.next.i, s.next.j); s.next.rest != nil {
+		p.addBetween(sum, s.next.i, s.next.j)
+		if s.next.rest != nil {
 			sum.Merge(s.next.rest)
 		}
 	}
@@ -142,13 +146,15 @@ func (s *search) proved() (pick Point, ok bool) {
 	if s.failed || len(s.list.t) > maxRoughList {
 		return Point{}, false
 	}
-	if pick = s.list.at(0); len(s.list.t) == 1 {
+	pick = s.list.at(0)
+	if len(s.list.t) == 1 {
 		return pick, true
 	}
 	var since, offset [maxRoughList]float64
 	best := 0
 	for i := range s.list.t {
-		if since[i], offset[i] = s.line.locate(s.list.at(i)); math.Abs(offset[i]) > math.Abs(offset[best]) {
+		since[i], offset[i] = s.line.locate(s.list.at(i))
+		if math.Abs(offset[i]) > math.Abs(offset[best]) {
 			best = i
 		}
 	}
@@ -201,7 +207,8 @@ func (p *Part) gather(i, j int) {
 func (p *Part) openClosed(from int) {
 	s := &p.search
 	end := from + len(slices.DeleteFunc(s.closed[from:], func(c closedNode) bool { return c.bound < s.floor }))
-	if s.closed = s.closed[:end]; end-from > 1 {
+	s.closed = s.closed[:end]
+	if end-from > 1 {
 		slices.SortFunc(s.closed[from:], func(a, b closedNode) int { return cmp.Compare(b.bound, a.bound) })
 	}
 	// On a smooth curve, the next bucket's pick lies about as far in.
@@ -225,7 +232,8 @@ func (p *Part) visit(rest span, level int) {
 	for rest.i < rest.j && !s.failed {
 		p.makeRoom()
 		c := rest.head(level)
-		if rest.i = c.j; level > 0 {
+		rest.i = c.j
+		if level > 0 {
 			p.visitNodes(c)
 			continue
 		}
@@ -322,7 +330,8 @@ func (p *Part) setAsideSlack(c stretch, page *slice.Page, k, start, end int) {
 		for page.Start(k+1) <= start+int(i) {
 			k++
 		}
-		if next = page.Start(k+1) - start; page.Node(k).Slack() > 0 {
+		next = page.Start(k+1) - start
+		if page.Node(k).Slack() > 0 {
 			p.setAside(c, page, k, start)
 		}
 	}

@@ -54,7 +54,8 @@ func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 		if !p.siftsBetween(edges[k], edges[min(k+2, len(edges)-1)]) {
 			return k
 		}
-		if s.own, s.next = s.next, s.own[:0]; next.sum == nil {
+		s.own, s.next = s.next, s.own[:0]
+		if next.sum == nil {
 			s.next = p.appendShares(s.next, next.i, next.j, &s.own[len(s.own)-1])
 		}
 		anchor = p.pickSifted(anchor, next)
@@ -66,7 +67,8 @@ func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 // pickSifted is pick for the bucket whose shares are in p.sifting.
 func (p *Part) pickSifted(anchor Point, next ahead) Point {
 	s := &p.search
-	if s.anchor, s.next = anchor, next; next.sum != nil {
+	s.anchor, s.next = anchor, next
+	if next.sum != nil {
 		p.learn(perfect)
 	} else {
 		p.estimateSifted()
@@ -88,7 +90,8 @@ func (p *Part) pickSifted(anchor Point, next ahead) Point {
 	if len(s.list.t) == 0 {
 		must(errNoCandidate)
 	}
-	if s.prune(); len(s.list.t) > 1 {
+	s.prune()
+	if len(s.list.t) > 1 {
 		p.refine()
 		s.prune()
 	}
@@ -132,7 +135,8 @@ func (p *Part) estimateSifted() {
 			continue
 		}
 		if rest != &p.sifting.plain {
-			if p.sifting.plain = (Sum{}); rest != nil {
+			p.sifting.plain = (Sum{})
+			if rest != nil {
 				p.sifting.plain = *rest
 			}
 			rest = &p.sifting.plain
@@ -224,7 +228,8 @@ func (s *share) marksIn(index int) (from, to *slice.Mark) {
 // blocksIn returns a page, and the first and last of its blocks that the share touches.
 func (s *share) blocksIn(index int) (page *slice.SievePage, a, b int) {
 	page = s.page(index)
-	if b = page.Blocks() - 1; index == s.to.Page {
+	b = page.Blocks() - 1
+	if index == s.to.Page {
 		b = s.to.Block
 	}
 	if index == s.from.Page {
@@ -404,7 +409,8 @@ func (p *Part) openDetail(c cut) (found bool) {
 	m, d := c.mark(), p.sifting.detail
 	page := c.page(m.Page)
 	found, err := page.Detail(d, m, c.kind)
-	if must(err); !found {
+	must(err)
+	if !found {
 		return false
 	}
 	p.offer(d.T, d.V)

@@ -67,7 +67,8 @@ func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 			p.skimmer.estimate(anchor)
 		}
 		got := p.skimmer.run(picks[done:], edges[done:done+n+1], anchor)
-		if done += got; got < n-1 {
+		done += got
+		if got < n-1 {
 			break
 		}
 		anchor = picks[done-1]
@@ -148,7 +149,8 @@ func (s *skimmer) estimate(anchor Point) {
 	s.estimated = true
 	s.originT, s.originV = s.time(s.first*slice.LeafLen), float64(float32(min(max(anchor.V, -0x1p100), 0x1p100)))
 	s.skim.X, s.skim.Y, s.skim.Base = vector.Counting[:n], s.y[:n], s.first*slice.LeafLen-s.shift
-	if s.size.x = float64(n); s.step == 0 {
+	s.size.x = float64(n)
+	if s.step == 0 {
 		s.skim.X, s.size.x = s.x[:n], s.t.EstimateTimes(coarse, s.first, s.originT)
 		s.size.x = max(s.size.x, float64(vector.Coarsen(s.x[:], coarse)))
 	}

@@ -132,14 +132,16 @@ func (s *source) end(last bool) Point {
 // readLeaves starts to read the points [i, j) of a source that uses its sieve, if that is cheaper than the several
 // reads of a way through the pyramid. It reports whether it did.
 func (s *source) readLeaves(i, j int) bool {
-	if i, j = max(i, 0), min(j, s.size); s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*slice.ReadBytes {
+	i, j = max(i, 0), min(j, s.size)
+	if s.sieve == nil || i >= j || float64(j-i)*s.run.LeafBytesPerPoint() > 4*slice.ReadBytes {
 		return false
 	}
 	if i > s.missedTo+slice.LeafLen {
 		s.missed++
 	}
 	// The writer's trial charts may have been unlike this one.
-	if s.missedTo = j; float64(s.missed-patientMisses)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
+	s.missedTo = j
+	if float64(s.missed-patientMisses)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
 		j = max(j, s.to)
 	}
 	s.open().ReadAhead(0, i, j)
@@ -207,7 +209,8 @@ func (p *Part) addCover(s span, level, lowest int) {
 	whole := s
 	if level > lowest {
 		mask := 1<<slice.NodeBits(level) - 1
-		if whole.i = (s.i + mask) &^ mask; s.j < s.size {
+		whole.i = (s.i + mask) &^ mask
+		if s.j < s.size {
 			whole.j &^= mask
 		}
 		if whole.i >= whole.j {

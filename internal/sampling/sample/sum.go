@@ -89,7 +89,8 @@ func (p *Part) Sum(dst *Sum, start, end int) {
 			dst.n = int64(max(end-start, 1))
 		}
 	}()
-	if *dst = (Sum{}); p.err != nil {
+	*dst = (Sum{})
+	if p.err != nil {
 		return
 	}
 	defer p.catch()

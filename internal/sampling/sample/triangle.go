@@ -45,7 +45,8 @@ func (tr *triangle) best(f *vector.Farthest, t []int64, v []float64, reach float
 	f.Find(t, v, &tr.line.Line, reach, 2*slop)
 	i := f.First
 	if f.First < f.Last {
-		if i = tr.bestWrapped(t, v, f, slop); i < 0 {
+		i = tr.bestWrapped(t, v, f, slop)
+		if i < 0 {
 			i, _ = tr.bestBig(t, v, f.Near)
 		}
 	}
@@ -112,7 +113,8 @@ func bestInBinade(t []int64, v []float64, run, rise, origin int64) int {
 	best, bestArea, differ := 0, int64(-1), int64(0)
 	for i, x := range values {
 		area := run*x - rise*t[i] - origin
-		if area = max(area, -area); area > bestArea || area == bestArea && t[i] < t[best] {
+		area = max(area, -area)
+		if area > bestArea || area == bestArea && t[i] < t[best] {
 			best, bestArea = i, area
 		}
 		differ |= x ^ values[0]

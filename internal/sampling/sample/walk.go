@@ -85,7 +85,8 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 	for k := 0; k < len(picks); anchor = picks[k-1] {
 		if k >= skimAt {
 			n := p.skim(picks[k:], edges[k:], anchor)
-			if k, skimAt = k+n, k+n+rest.after(n); n > 0 {
+			k, skimAt = k+n, k+n+rest.after(n)
+			if n > 0 {
 				continue
 			}
 		}
@@ -130,7 +131,8 @@ func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, an
 			walk.Edges, walk.AnchorT, walk.AnchorV = edges, anchor.T, anchor.V
 			n = walk.Run(indexes)
 		}
-		if stuck = n > 0; !stuck {
+		stuck = n > 0
+		if !stuck {
 			n = p.decoded.straight.run(indexes, t, v, edges, base, anchor)
 		}
 		for k, i := range indexes[:n] {

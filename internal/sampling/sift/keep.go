@@ -242,7 +242,8 @@ func (k *keeper) offer(kind slice.DetailKind, points []int32, share float64) {
 	chance := (float64(b.wins[kind]) + priorWins) / float64(b.trials[kind/slice.Ending]+1)
 	edges := float64(k.blockLen()) / (1.5 * float64(k.Points)) // that a chart has in the block
 	worth := int(chance * share * edges * readBytes / bytePrice)
-	if points = k.arena[from:]; len(points) <= min(slice.MaxDetail, 64*worth) {
+	points = k.arena[from:]
+	if len(points) <= min(slice.MaxDetail, 64*worth) {
 		k.draft.Details = append(k.draft.Details, slice.DetailDraft{Block: int(k.start) >> k.BlockBits, Kind: kind, Points: points, Worth: worth})
 	}
 }

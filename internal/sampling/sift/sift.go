@@ -72,7 +72,8 @@ func Run(run *slice.Run, shapes ...slice.Sieve) (slice.Run, error) {
 	var sieves []*slice.SieveWriter
 	for k := 0; k < len(shapes) && err == nil; k++ {
 		var w *slice.SieveWriter
-		if w, err = s.sieve(run, shapes[k], math.MaxInt); w != nil {
+		w, err = s.sieve(run, shapes[k], math.MaxInt)
+		if w != nil {
 			w.Lead = w.Points
 			sieves = append(sieves, w)
 		}
@@ -161,7 +162,8 @@ func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.S
 	}
 	s.sketch = sketch{Sieve: shape, origin: first, blocks: s.sketch.blocks[:0]}
 	for i := 0; i < run.Len(); i += shape.PageLen() {
-		if s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+shape.PageLen())); err != nil {
+		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+shape.PageLen()))
+		if err != nil {
 			return nil, err
 		}
 		if low, high := vector.Extremes(s.v); max(-s.v[low], s.v[high]) > largest {
@@ -176,10 +178,12 @@ func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.S
 	w := run.NewSieveWriter(shape)
 	for i := 0; i < run.Len(); i += shape.PageLen() {
 		n := min(run.Len()-i, shape.PageLen())
-		if s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+n+1)); err != nil {
+		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+n+1))
+		if err != nil {
 			return nil, err
 		}
-		if w.AddPage(s.keeper.page(i, s.t[:n], s.v[:n], s.t[len(s.t)-1])); w.Size() > limit {
+		w.AddPage(s.keeper.page(i, s.t[:n], s.v[:n], s.t[len(s.t)-1]))
+		if w.Size() > limit {
 			return nil, nil
 		}
 	}

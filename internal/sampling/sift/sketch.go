@@ -117,7 +117,8 @@ func (s *sketch) guess() {
 		for b := range ends {
 			ends[b] = b + width
 		}
-		if walkAll(width); byTime && k%2 == 0 {
+		walkAll(width)
+		if byTime && k%2 == 0 {
 			s.endsByTime(ends, s.Nanos/100*int64(hundredths))
 			walkAll(width)
 		}
@@ -204,7 +205,8 @@ func (s *sketch) widen() {
 		// A level line must lie well inside the range of a flat stretch.
 		size := max(math.Abs(r.low), math.Abs(r.high))
 		pad := float64(margin*(r.high-r.low)) + float64(size*0x1p-20) + 0x1p-120
-		if s.groups[g] = noSlopes; size+pad < math.MaxFloat32/2 {
+		s.groups[g] = noSlopes
+		if size+pad < math.MaxFloat32/2 {
 			stored := slice.SlopesAround(r.low-pad, r.high+pad)
 			s.groups[g] = slopes{float64(stored.Low), float64(stored.High)}
 		}

@@ -77,7 +77,8 @@ func AppendWindows(table *chart.Table, of *chart.Aggregation, answers ...[]byte)
 				continue
 			}
 			closeWindow()
-			if open, unrounded = next, hasTotal; hasTotal {
+			open, unrounded = next, hasTotal
+			if hasTotal {
 				total = part
 			}
 		}
@@ -118,7 +119,8 @@ func (r *reader) window(w *chart.Window, total *exact.Total, functions chart.Fun
 	w.T, w.Count, hasTotal = r.time(), r.int64(), r.flag()
 	if hasTotal {
 		var err error
-		if r.rest, err = total.Decode(r.rest); err != nil {
+		r.rest, err = total.Decode(r.rest)
+		if err != nil {
 			r.fail()
 		}
 	}
@@ -182,7 +184,8 @@ func (w *Worker) findWindows() {
 	// Most windows may be empty, so go by the points.
 	for i := 0; i < n && w.Part.Err() == nil; i = max(i+1, w.edges[len(w.edges)-1]) {
 		start, end := windows.Of(w.Part.At(i).T)
-		if w.times = append(w.times, start); end < last {
+		w.times = append(w.times, start)
+		if end < last {
 			w.edges = w.Part.AppendRanks(w.edges, []int64{end + 1})
 		} else {
 			w.edges = append(w.edges, n)

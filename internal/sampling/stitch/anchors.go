@@ -74,14 +74,16 @@ func (c *Chart) askWalks(r *Round) {
 			if ok && (exit.sure || guessing) {
 				exits = addEntry(exits, exit)
 			}
-			if lost = lost || !ok; ok && exit.sure && !exit.partial {
+			lost = lost || !ok
+			if ok && exit.sure && !exit.partial {
 				p.settle(w, exit)
 				c.settled, c.entry = i+1, exit
 			}
 		}
 		if lost && guessing && p.touched > 1 {
 			if len(p.walks) == 0 {
-				if ask(entry{kind: startHigh}); c.way != OneGuess {
+				ask(entry{kind: startHigh})
+				if c.way != OneGuess {
 					ask(entry{kind: startLow})
 				}
 			}
@@ -153,7 +155,8 @@ func (p *walked) exit(e entry, w *walk) (exit entry, ok bool) {
 		return p.exitOf(w, e.sure && !e.partial), true
 	}
 	// The piece lies inside one bucket. All such pieces are asked at once, and their candidates meet here.
-	if e.partial = e.partial || w == nil; !e.partial {
+	e.partial = e.partial || w == nil
+	if !e.partial {
 		if candidate := w.picks.at(0); e.kind == startAnchor || p.beats(candidate, e) {
 			e.kind, e.rival = startRival, candidate
 		}

@@ -149,7 +149,8 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		if c.way != Probe {
 			c.zigzag = c.zigzag || p.zigzags()
 		} else if piece == 1 {
-			if c.way = Relay; p.walks[len(p.walks)-1].met >= 0 {
+			c.way = Relay
+			if p.walks[len(p.walks)-1].met >= 0 {
 				c.way = OneGuess
 			}
 		}
@@ -223,7 +224,8 @@ func (c *Chart) askSurveys(r *Round) {
 			p.place.offset, p.place.total = offset, total
 			offset += p.Count
 			if i == 0 { // nobody needs its sums, and the counts tell the rest
-				if p.touched = 1; p.Count > 1 {
+				p.touched = 1
+				if p.Count > 1 {
 					p.touched, p.lastKey = 3, 1+countGrid(total, c.spec.Points).cell(p.Count-1)
 				}
 				continue
@@ -244,7 +246,8 @@ func (c *Chart) lookAhead() {
 	buf := make([]byte, 0, 64*len(c.pieces))
 	for i := len(c.pieces) - 1; i >= 0; i-- {
 		p := &c.pieces[i]
-		if p.open = p.lastKey == key; p.open {
+		p.open = p.lastKey == key
+		if p.open {
 			rest, next = near, far
 		} else {
 			rest, next = sample.Rounded{}, near
@@ -252,7 +255,8 @@ func (c *Chart) lookAhead() {
 		r := reader{rest: p.sums}
 		r.sum(&near)
 		r.sum(&far)
-		switch key = p.firstKey; p.touched {
+		key = p.firstKey
+		switch p.touched {
 		case 1:
 			near.Merge(&rest)
 			far = next
@@ -297,7 +301,8 @@ func (c *Chart) Result(t []int64, v []float64) ([]int64, []float64) {
 			t, v = append(append(t, p.picks.t...), p.more.t...), append(append(v, p.picks.v...), p.more.v...)
 			continue
 		}
-		if t, v = p.final.AppendTo(t, v, c.spec.origin()); c.spec.Method == chart.M4 && from > 0 {
+		t, v = p.final.AppendTo(t, v, c.spec.origin())
+		if c.spec.Method == chart.M4 && from > 0 {
 			t, v = mergeColumn(timeGrid(c.spec), t, v, from)
 		}
 	}

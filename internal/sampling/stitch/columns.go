@@ -28,7 +28,8 @@ func (w *Worker) setColumns() {
 
 func (r *reader) packed() compact.Points {
 	p, rest, err := compact.CutPoints(r.rest)
-	if r.rest = rest; err != nil {
+	r.rest = rest
+	if err != nil {
 		r.fail()
 	}
 	return p

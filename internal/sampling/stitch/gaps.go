@@ -30,7 +30,8 @@ func NewGaps(spec *Spec, pieces []Piece) *Gaps {
 
 // Ask implements Job.
 func (g *Gaps) Ask(r *Round) {
-	if g.rounds++; g.rounds > 2 || g.rounds == 2 && g.inner() > g.spec.MaxGaps {
+	g.rounds++
+	if g.rounds > 2 || g.rounds == 2 && g.inner() > g.spec.MaxGaps {
 		return
 	}
 	for i, p := range g.pieces {

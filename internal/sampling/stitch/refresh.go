@@ -63,10 +63,12 @@ func (s *Spec) ChangeOf(held *chart.HeldLine, unchangedBefore int64) (Change, bo
 	g, walks := timeGrid(s), s.walks(held)
 	c := Change{HeldLine: held, FrontTo: s.cellStart(g, usualCells), doubt: min(unchangedBefore, marks[len(marks)-1])}
 	for i := len(marks) - 1; i >= 0 && marks[i] >= s.Start; i-- {
-		if c.anchor = marks[i]; c.anchor >= unchangedBefore {
+		c.anchor = marks[i]
+		if c.anchor >= unchangedBefore {
 			continue
 		}
-		if c.TailFrom = c.anchor; s.Method == chart.M4 {
+		c.TailFrom = c.anchor
+		if s.Method == chart.M4 {
 			c.TailFrom = s.cellStart(g, g.cell(c.anchor))
 		}
 		if !walks {
@@ -132,7 +134,8 @@ func (f *Refresh) Start(spec *Spec, pieces []Piece, c Change) {
 	f.front = front{Refresh: f}
 	f.running = append(f.room.running[:0], stretch{job: &f.front, pieces: f.pieces})
 	tail := f.clip(f.pieces[len(pieces):], c.TailFrom, spec.Last())
-	if f.failed = len(tail.pieces) == 0; f.failed {
+	f.failed = len(tail.pieces) == 0
+	if f.failed {
 		return
 	}
 	if spec.GapNanos > 0 {
@@ -203,7 +206,8 @@ func (f *Refresh) Ask(r *Round) {
 				still = append(still, s)
 			}
 		}
-		if f.running = still; len(r.Steps) > asked {
+		f.running = still
+		if len(r.Steps) > asked {
 			return
 		}
 		f.goFurther()
@@ -232,7 +236,8 @@ func (f *Refresh) goFurther() {
 		f.front.t, f.front.v = f.further.Result(nil, nil)
 		f.front.trim()
 	}
-	if f.failed = len(f.front.t) == 0; f.failed || f.front.ended {
+	f.failed = len(f.front.t) == 0
+	if f.failed || f.front.ended {
 		return
 	}
 	limit := s.cellStart(g, g.cell(f.front.t[0])+1)
@@ -240,7 +245,8 @@ func (f *Refresh) goFurther() {
 		// Each try takes several rounds, so it passes two marks.
 		marks := f.frontMarks()
 		next, _ := slices.BinarySearch(marks, f.front.t[len(f.front.t)-1]+1)
-		if f.failed = next == len(marks) || f.tries == len(marks); f.failed {
+		f.failed = next == len(marks) || f.tries == len(marks)
+		if f.failed {
 			return
 		}
 		limit = s.cellStart(g, g.cell(marks[min(next+1, len(marks)-1)])+sureCells)
@@ -277,7 +283,8 @@ func (f *Refresh) Result(line *chart.Line, patch *chart.Patch) bool {
 	var gaps []chart.Gap
 	if f.gaps != nil {
 		var ok bool
-		if gaps, ok = f.gaps.Result(); !ok {
+		gaps, ok = f.gaps.Result()
+		if !ok {
 			return false
 		}
 	}
@@ -341,7 +348,8 @@ func (f *front) Accept(piece int, answer []byte) error {
 
 // trim keeps, of the chart of a start of the series, the picks that the rest cannot change, up to a mark if they meet one.
 func (f *front) trim() {
-	if f.ended = f.spec.Method == chart.M4 || len(f.t) == 0; f.ended {
+	f.ended = f.spec.Method == chart.M4 || len(f.t) == 0
+	if f.ended {
 		return
 	}
 	g, marks, n := timeGrid(f.spec), f.frontMarks(), 1

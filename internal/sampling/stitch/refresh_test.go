@@ -15,7 +15,8 @@ import (
 func freshLine(spec *Spec, all columns) (l chart.Line) {
 	raw, _ := reference.Clip(all.t, all.v, spec.Start, spec.End)
 	l.T, l.V = reference.Chart(spec.Method, all.t, all.v, spec.Start, spec.End, spec.Points)
-	if l.RawPoints = int64(len(raw)); spec.GapNanos > 0 {
+	l.RawPoints = int64(len(raw))
+	if spec.GapNanos > 0 {
 		l.Gaps = reference.Gaps(all.t, all.v, spec.Start, spec.End, spec.GapNanos)
 	}
 	return l

@@ -69,7 +69,8 @@ func siftable(rng *rand.Rand, n int) ([]int64, []float64) {
 			if i/97%7 != 3 {
 				level = level*0.999 + rng.NormFloat64()
 			}
-			if v[i] = min(math.Round(level/grain)*grain, ceiling); rng.IntN(oneIn) == 0 {
+			v[i] = min(math.Round(level/grain)*grain, ceiling)
+			if rng.IntN(oneIn) == 0 {
 				v[i] = sentinel
 			}
 		}
@@ -92,7 +93,8 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 		case 0:
 			s = newShard(tb, t[i:j], v[i:j], 2, rng)
 		case 1, 2: // some points came late
-			if to = min(to, from+200); i < from && from < to {
+			to = min(to, from+200)
+			if i < from && from < to {
 				late := newShard(tb, t[from:to], v[from:to], 1, rng)
 				s.runs = newShard(tb, slices.Concat(t[i:from], t[to:j]), slices.Concat(v[i:from], v[to:j]), 1, nil).runs
 				s.runs, s.t, s.v = append(s.runs, late.runs...), late.t, late.v
@@ -102,7 +104,8 @@ func sifted(tb testing.TB, rng *rand.Rand, t []int64, v []float64, points int) (
 			if slice.LevelsFor(s.runs[k].Len()) > 0 && rng.IntN(8) > 0 {
 				shape.BlockBits = uint8(rng.IntN(int(math.Log2(float64(points))) + 1))
 				var err error
-				if s.runs[k], err = sift.Run(&s.runs[k], shape, slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits}); err != nil {
+				s.runs[k], err = sift.Run(&s.runs[k], shape, slice.Sieve{Points: 3 * shape.Points, Nanos: 3 * shape.Nanos, BlockBits: shape.BlockBits})
+				if err != nil {
 					tb.Fatal(err)
 				}
 			}

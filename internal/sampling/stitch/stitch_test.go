@@ -59,7 +59,8 @@ func punch(tb testing.TB, rng *rand.Rand, shards []shard, times []int64, values 
 	gone := map[int64]bool{}
 	for i := range shards {
 		s := &shards[i]
-		if s.Holes = rng.IntN(2) == 0; !s.Holes {
+		s.Holes = rng.IntN(2) == 0
+		if !s.Holes {
 			continue
 		}
 		s.holes = make([]manifest.Holes, len(s.runs))
@@ -104,7 +105,8 @@ type tally struct{ rounds, steps, bytes int }
 func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost tally) {
 	for {
 		var r Round
-		if job.Ask(&r); len(r.Steps) == 0 {
+		job.Ask(&r)
+		if len(r.Steps) == 0 {
 			return cost
 		}
 		cost.rounds++

@@ -104,7 +104,8 @@ func (w *Worker) survey(dst []byte, at place, inFull bool) ([]byte, error) {
 	n := w.Part.Len()
 	ends, touched := [3]int{0, w.end(&b, 0), n}, 1
 	if ends[1] < n {
-		if ends[2], touched = w.end(&b, ends[1]), 2; ends[2] < n {
+		ends[2], touched = w.end(&b, ends[1]), 2
+		if ends[2] < n {
 			touched = 3
 		}
 	}

@@ -15,7 +15,8 @@ func (w *Worker) front(dst []byte, r *reader) []byte {
 		w.marks = append(w.marks, r.time())
 	}
 	ended := false
-	if w.picks = w.picks[:0]; w.Part.Len() > 0 {
+	w.picks = w.picks[:0]
+	if w.Part.Len() > 0 {
 		w.picks = append(w.picks, w.Part.At(0))
 		if w.spec.Method == chart.M4 {
 			ended = w.firstColumn()
@@ -31,7 +32,8 @@ func (w *Worker) front(dst []byte, r *reader) []byte {
 func (w *Worker) firstColumn() bool {
 	g := timeGrid(w.spec)
 	w.times = append(w.times[:0], w.spec.cellStart(g, g.cell(w.spec.clamp(w.picks[0].T))+1))
-	if w.edges = w.Part.AppendRanks(append(w.edges[:0], 0), w.times); w.edges[1] == w.Part.Len() {
+	w.edges = w.Part.AppendRanks(append(w.edges[:0], 0), w.times)
+	if w.edges[1] == w.Part.Len() {
 		return false
 	}
 	w.picks = w.Part.AppendM4(w.picks[:0], w.edges)

@@ -87,7 +87,8 @@ func (w *Worker) pickFirst(r *reader) {
 			w.pick(anchor, 1)
 			rival := r.point()
 			larger, sure := w.walk.after.Larger(w.picks[0], rival, anchor)
-			if w.walk.doubt = w.walk.doubt || !sure; !larger {
+			w.walk.doubt = w.walk.doubt || !sure
+			if !larger {
 				w.picks[0] = rival
 			}
 		}

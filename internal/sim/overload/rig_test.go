@@ -175,7 +175,8 @@ func (r *rig) offer(lasting time.Duration, streams ...*stream) {
 			for ; w.Now() < end; r.Sleep(time.Duration(w.Rand.ExpFloat64() / s.rate * float64(time.Second))) {
 				open++
 				r.start(s.next(), func(o outcome) {
-					switch open--; {
+					open--
+					switch {
 					case o.status < 300:
 						s.answered = append(s.answered, o)
 					case strings.Contains(o.text, `"code":"overloaded"`):

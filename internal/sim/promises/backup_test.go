@@ -73,7 +73,8 @@ func (r *rig) act(req backups.Request, limit time.Duration, report func(backups.
 		result, err = n.Backups.Do(ctx, &req, report)
 		return err
 	})
-	if r.Logf("%s: %v", req.Action, err); err != nil {
+	r.Logf("%s: %v", req.Action, err)
+	if err != nil {
 		r.Counts[string(req.Action)+" that failed"]++
 		return nil, err
 	}

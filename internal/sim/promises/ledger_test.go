@@ -79,7 +79,8 @@ func (l *ledger) mayExpire(s *slot) bool {
 	for _, m := range l.Machines {
 		skews = append(skews, m.MaxSkew)
 	}
-	if slices.Sort(skews); !l.oneClock {
+	slices.Sort(skews)
+	if !l.oneClock {
 		skews = skews[:len(skews)-1]
 	}
 	return s.t < sim.Epoch.Add(l.World.Now()+slices.Max(skews)-keep).UnixNano()

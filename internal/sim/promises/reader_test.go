@@ -83,7 +83,8 @@ func (r *rig) read(first, second *sim.Machine, pause time.Duration) error {
 	w, req, began := r.World, r.newChart(), r.World.Now()
 	req.Neighbours = w.Chance(0.2)
 	lines, token, err := r.chart(first, req)
-	if r.tally("charts", err); err != nil {
+	r.tally("charts", err)
+	if err != nil {
 		return err
 	}
 	ended := w.Now()
@@ -93,7 +94,8 @@ func (r *rig) read(first, second *sim.Machine, pause time.Duration) error {
 		r.Counts["expired tokens"]++
 		return err
 	}
-	if r.tally("snapshots checked", err); err != nil {
+	r.tally("snapshots checked", err)
+	if err != nil {
 		return err
 	}
 	r.ledger.snapshot(raw, began, ended)
@@ -120,7 +122,8 @@ func (r *rig) expected(req chart.Request, raw []chart.Line) (lines []chart.Line)
 		if !slices.Contains(req.Exact, s) && (req.Selectors == nil || len(inRange) == 0 && line.Before == nil) {
 			continue
 		}
-		if line.T, line.V = reference.Chart(req.Method, all.T, all.V, req.Start, req.End, req.Points); req.GapNanos > 0 {
+		line.T, line.V = reference.Chart(req.Method, all.T, all.V, req.Start, req.End, req.Points)
+		if req.GapNanos > 0 {
 			line.Gaps = reference.Gaps(all.T, all.V, req.Start, req.End, req.GapNanos)
 		}
 		lines = append(lines, line)
@@ -173,7 +176,8 @@ func (r *rig) exportSlowly() {
 		r.Counts["expired exports"]++
 		return
 	}
-	if r.tally("slow exports", err); err == nil {
+	r.tally("slow exports", err)
+	if err == nil {
 		r.ledger.snapshot(lines, began, ended)
 	}
 }

@@ -121,11 +121,13 @@ func (r *rig) newViewer() *viewer {
 
 func (v *viewer) refresh() {
 	req, end := v.req, sim.Epoch.Add(v.present())
-	if req.Start, req.End = end.Add(-v.length).UnixNano(), end.UnixNano(); req.Method == chart.M4 {
+	req.Start, req.End = end.Add(-v.length).UnixNano(), end.UnixNano()
+	if req.Method == chart.M4 {
 		req.Start, req.End, _ = chart.AlignColumns(req.Start, req.End, req.Points)
 	}
 	lines, token, err := v.chart(v.Any(), req)
-	if v.tally("refreshes", err); err != nil {
+	v.tally("refreshes", err)
+	if err != nil {
 		return
 	}
 	held := &chart.Held{Basis: chart.Basis{

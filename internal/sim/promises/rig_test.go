@@ -93,11 +93,13 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	if err != nil {
 		return err
 	}
-	if r.nodes[m.Process] = n; !r.created[m.ID] {
+	r.nodes[m.Process] = n
+	if !r.created[m.ID] {
 		r.created[m.ID] = true
 		m.Backup()
 	}
-	if err = n.Run(ctx); errors.Is(err, node.ErrRemoved) {
+	err = n.Run(ctx)
+	if errors.Is(err, node.ErrRemoved) {
 		r.World.Main().Go(m.Retire)
 	}
 	return err

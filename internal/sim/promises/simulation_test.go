@@ -89,7 +89,8 @@ type operator struct {
 
 func (op *operator) do(name string, f func(context.Context, *node.Node) error) error {
 	err := op.on(op.Any(), requestLimit, f)
-	if op.Logf("%s: %v", name, err); err == nil {
+	op.Logf("%s: %v", name, err)
+	if err == nil {
 		op.Counts[name]++
 	}
 	return err

@@ -65,7 +65,8 @@ func TestVersionRisesOnlyWhenAllAreReadyForIt(t *testing.T) {
 			r.roll([]*sim.Machine{last}, newer)
 			r.requireVersion(newer)
 			r.restartAs(last, older)
-			if r.Sleep(3 * time.Second); r.nodes[last.Process] != nil {
+			r.Sleep(3 * time.Second)
+			if r.nodes[last.Process] != nil {
 				r.Must(fmt.Errorf("node %d runs a release that does not know the cluster's version", last.ID))
 			}
 			r.roll([]*sim.Machine{last}, newer)

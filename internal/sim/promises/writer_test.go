@@ -78,7 +78,8 @@ func (r *rig) write(m *sim.Machine, points []point) error {
 		outcomes, err = n.Writer.Write(ctx, parts)
 		return err
 	})
-	if r.tally("writes", err); err != nil {
+	r.tally("writes", err)
+	if err != nil {
 		return err
 	}
 	for i, part := range parts {
@@ -87,7 +88,8 @@ func (r *rig) write(m *sim.Machine, points []point) error {
 			s, value := slots[index], points[index].value
 			switch {
 			case slices.Contains(outcomes[i].TooOld, uint32(ordinal)):
-				if r.Counts["points too old"]++; !l.mayExpire(s) {
+				r.Counts["points too old"]++
+				if !l.mayExpire(s) {
 					r.World.Failf("%v was refused as too old", s)
 				}
 			case slices.Contains(outcomes[i].Conflicts, uint32(ordinal)):
@@ -103,7 +105,8 @@ func (r *rig) write(m *sim.Machine, points []point) error {
 				l.holds(s, value, r.World.Now())
 			}
 		}
-		if r.Counts["replays"] += outcomes[i].Replays; outcomes[i].Replays < least || outcomes[i].Replays > most {
+		r.Counts["replays"] += outcomes[i].Replays
+		if outcomes[i].Replays < least || outcomes[i].Replays > most {
 			r.World.Failf("a write counted %d replays, want %d to %d", outcomes[i].Replays, least, most)
 		}
 		if part.Points >= bulkPoints {

@@ -113,7 +113,8 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, rate int64) erro
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
-		if err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, rate) }); err == nil {
+		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, rate) })
+		if err == nil {
 			return nil
 		}
 	}
@@ -185,7 +186,8 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 	})
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if delete(s.syncing, ref.ID); err != nil {
+	delete(s.syncing, ref.ID)
+	if err != nil {
 		return err
 	}
 	s.fetchedBytes.Add(float64(ref.Size))

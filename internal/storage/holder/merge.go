@@ -66,7 +66,8 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 			}
 			part.ResetCut(runs, holes, nil, nil, series.KeepFrom, math.MaxInt64)
 			for i := 0; i < part.Len() && ctx.Err() == nil; i += mergeStepPoints {
-				if t, v = part.AppendPoints(t[:0], v[:0], i, min(i+mergeStepPoints, part.Len())); part.Err() != nil {
+				t, v = part.AppendPoints(t[:0], v[:0], i, min(i+mergeStepPoints, part.Len()))
+				if part.Err() != nil {
 					break
 				}
 				if err := w.Add(ctx, m.Window, series.Series, t, v); err != nil {

@@ -58,7 +58,8 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		h := &held[i]
 		if h.mapping == nil {
 			var err error
-			if h.mapping, err = s.open(ctx, session, &refs[i]); err != nil {
+			h.mapping, err = s.open(ctx, session, &refs[i])
+			if err != nil {
 				return err
 			}
 		}
@@ -114,7 +115,8 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		}
 		// Where no better copy is to be had, a damaged one still serves the parts whose checksums hold.
 		var m *mapping
-		if m, err = s.mapFile(session, c, ref); err == nil {
+		m, err = s.mapFile(session, c, ref)
+		if err == nil {
 			return s.keep(c, m), nil
 		}
 		if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {

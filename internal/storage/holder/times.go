@@ -39,10 +39,12 @@ func (s *Store) serveTimes(ctx context.Context, req *findRequest) (*manifest.Tim
 		if run.Len() > maxUnionWork {
 			return errIrregular
 		}
-		if t, v, err = run.AppendPoints(t[:0], v[:0], 0, run.Len()); err != nil || manifest.Includes(union, t) {
+		t, v, err = run.AppendPoints(t[:0], v[:0], 0, run.Len())
+		if err != nil || manifest.Includes(union, t) {
 			return cmp.Or(err, ctx.Err())
 		}
-		if work += len(union) + len(t); work > maxUnionWork {
+		work += len(union) + len(t)
+		if work > maxUnionWork {
 			return errIrregular
 		}
 		union = append(union, t...)

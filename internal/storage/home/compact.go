@@ -83,7 +83,8 @@ func (r *replica) compact(ctx context.Context) error {
 		after := r.compactor.long.inputsUpTo(window)
 		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.svc.Tuning.FilePoints), after)
 		if merge == nil {
-			if w.checked = true; w.quiet && after == 0 {
+			w.checked = true
+			if w.quiet && after == 0 {
 				r.state.Settle(window, w.version)
 			}
 			continue
@@ -100,7 +101,8 @@ func (r *replica) compact(ctx context.Context) error {
 		if err := r.merge(ctx, merge, points); err != nil {
 			return err
 		}
-		if merged++; merged == compactionsPerTurn {
+		merged++
+		if merged == compactionsPerTurn {
 			break
 		}
 	}

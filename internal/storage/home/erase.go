@@ -34,7 +34,8 @@ func (s *Service) serveDelete(ctx context.Context, req *deleteRequest) (*deleteR
 		return nil, err
 	}
 	e := &erasure{replica: r, req: req, done: req.Counted}
-	if e.target, err = req.target(); err != nil {
+	e.target, err = req.target()
+	if err != nil {
 		return nil, err
 	}
 	// A device that is passed over must have had no points at some moment after the delete began.
@@ -84,7 +85,8 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 	}
 	defer e.svc.deleting.Release()
 	if !e.listed {
-		if e.devices, err = e.state.Devices(e.target, e.done.Next); err != nil {
+		e.devices, err = e.state.Devices(e.target, e.done.Next)
+		if err != nil {
 			return err
 		}
 		e.listed = true
@@ -100,7 +102,8 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 			entry, views = e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
 		}
 	}
-	if entry.Sealed, err = e.svc.countSealed(ctx, views, e.target.Last); err != nil {
+	entry.Sealed, err = e.svc.countSealed(ctx, views, e.target.Last)
+	if err != nil {
 		return err
 	}
 	if !e.req.DryRun {
@@ -125,7 +128,8 @@ func (req *deleteRequest) target() (*state.Target, error) {
 			continue
 		}
 		var err error
-		if selectors[i], err = series.ParseSelector(text); err != nil {
+		selectors[i], err = series.ParseSelector(text)
+		if err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}

@@ -48,14 +48,16 @@ func (r *replica) finishLayer(ctx context.Context) {
 		return (w == nil || w.quiet || window == c.newest) && c.long.inputsUpTo(window) == 0 &&
 			r.svc.Space.Check(holders.Of(r.group, window), space.Tight) == nil
 	})
-	if c.finisher.more = merge != nil; merge == nil {
+	c.finisher.more = merge != nil
+	if merge == nil {
 		return
 	}
 	ended := func() {}
 	if !r.svc.isIdle() {
 		ended = r.svc.takeRewriteTurn()
 	}
-	if merge.Sift = true; ended != nil {
+	merge.Sift = true
+	if ended != nil {
 		r.mergeIn(ctx, place, merge, points, ended)
 	}
 }

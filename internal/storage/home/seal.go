@@ -90,7 +90,8 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	if stats.HeadPoints > 0 && stats.SealedThrough >= index {
 		return nil
 	}
-	if r.scatter.beginSeal(r.state.SeriesCount()); stats.HeadPoints == 0 {
+	r.scatter.beginSeal(r.state.SeriesCount())
+	if stats.HeadPoints == 0 {
 		r.scatter.endSeal()
 		return nil
 	}
@@ -102,7 +103,8 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 			return nil, err
 		}
 		err := r.state.EachUnsealed(job, add)
-		if r.svc.sealing.Release(); err != nil {
+		r.svc.sealing.Release()
+		if err != nil {
 			return nil, err
 		}
 		files, err := finish()

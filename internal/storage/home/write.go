@@ -53,7 +53,8 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 	var parcels []parcel
 	for len(request) > 0 {
 		var p parcel
-		if request, err = p.header.UnmarshalMsg(request); err == nil {
+		request, err = p.header.UnmarshalMsg(request)
+		if err == nil {
 			p.part, request, err = msgp.ReadBytesZC(request)
 		}
 		if err != nil {
@@ -119,7 +120,8 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	}
 	var hits []manifest.Hit
 	if len(lookups.Probes) > 0 {
-		if hits, err = r.svc.Store.Find(ctx, lookups.Files, lookups.Probes); err != nil {
+		hits, err = r.svc.Store.Find(ctx, lookups.Files, lookups.Probes)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -155,7 +157,8 @@ func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 		begin.Define = append(begin.Define, series.Series{Name: string(reader.Name), Device: string(reader.Device)})
 		for t := reader.T; reader.NewTimes && len(t) > 0; {
 			window, n := state.FirstWindow(t, sliceNanos)
-			if windows[window], t = true, t[n:]; len(windows) > maxWindows {
+			windows[window], t = true, t[n:]
+			if len(windows) > maxWindows {
 				return nil
 			}
 		}

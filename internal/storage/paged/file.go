@@ -66,7 +66,8 @@ func (p *Pager) Open(path string) (*File, error) {
 	if file.Fd() == vfs.InvalidFd || size == 0 {
 		f.Data, f.copied = make([]byte, size), make([]bool, f.pages)
 	} else {
-		if f.Data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		f.Data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+		if err != nil {
 			return nil, err
 		}
 		_ = unix.Madvise(f.Data, unix.MADV_RANDOM) // the kernel is to read only what it is asked for

@@ -207,7 +207,8 @@ func TestPageTablesAreCounted(t *testing.T) {
 		if got := f.pager.TableBytes() - before; got != tableBytes {
 			t.Errorf("three neighbours took %d bytes", got)
 		}
-		if f.Release(); f.pager.TableBytes() != 0 {
+		f.Release()
+		if f.pager.TableBytes() != 0 {
 			t.Errorf("%d bytes are left", f.pager.TableBytes())
 		}
 	})

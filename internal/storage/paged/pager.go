@@ -129,7 +129,8 @@ func (p *Pager) enqueue(cost int64) time.Duration {
 // timed runs a read that has its turn, and learns the disk's speed from it.
 func (p *Pager) timed(cost int64, read func() error) error {
 	p.mu.Lock()
-	if p.running++; p.running == 1 {
+	p.running++
+	if p.running == 1 {
 		p.progressAt = p.rt.Now()
 	}
 	p.mu.Unlock()

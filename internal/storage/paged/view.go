@@ -136,7 +136,8 @@ func (v *View) start(s span) {
 		if part.len() == 0 {
 			continue
 		}
-		if part = v.file.absent(part); part.len() > 0 {
+		part = v.file.absent(part)
+		if part.len() > 0 {
 			v.pending = append(v.pending, v.session.queue(v.file, part))
 		}
 	}
@@ -155,7 +156,8 @@ func (s *Session) queue(f *File, pages span) *read {
 		defer close(r.done)
 		defer f.Release()
 		defer p.enqueue(-cost)
-		if r.err = p.gate.Acquire(ctx, flow, born, cost); r.err != nil {
+		r.err = p.gate.Acquire(ctx, flow, born, cost)
+		if r.err != nil {
 			return
 		}
 		defer p.gate.Release(flow, cost)

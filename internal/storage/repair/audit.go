@@ -212,7 +212,8 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest
 		return restoreErr
 	}
 	// A job that began before this start may still count on a copy that the disk has lost.
-	if since = cmp.Or(since, inventory.Applied); restoring && inventory.OldestJob != 0 && inventory.OldestJob <= since {
+	since = cmp.Or(since, inventory.Applied)
+	if restoring && inventory.OldestJob != 0 && inventory.OldestJob <= since {
 		a.mu.Lock()
 		a.unrestored[group] = since
 		a.mu.Unlock()

@@ -54,7 +54,8 @@ func (a *Auditor) Balance(ctx context.Context) {
 			continue
 		}
 		shares, err := weighAll(ctx, cfg, len(t.Groups))
-		if rest = max(weighEvery, weighRest*time.Duration(len(shares)+len(t.Groups))); err != nil {
+		rest = max(weighEvery, weighRest*time.Duration(len(shares)+len(t.Groups)))
+		if err != nil {
 			continue
 		}
 		var total float64

@@ -48,7 +48,8 @@ func (rd *reading) compare(view *View, r *record, runs []run) (outlined bool) {
 			before = min(before, t.First)
 		}
 	}
-	if view.UnchangedBefore = before; outlined {
+	view.UnchangedBefore = before
+	if outlined {
 		view.Outline = outline
 	}
 	return outlined
@@ -83,7 +84,8 @@ func (h *head) outline(first, last int64, since, upTo uint64) (o Outline, earlie
 			}
 			from, to, count = t[i], t[j-1], j-i
 		}
-		if o.add(from, to, count); w.index > since {
+		o.add(from, to, count)
+		if w.index > since {
 			earliestNew = min(earliestNew, from)
 		}
 	}

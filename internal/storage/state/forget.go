@@ -46,7 +46,8 @@ func (s *State) Vacancies() (vacant []uint32, leaving int) {
 		rest := s.index.from(id)
 		more = len(rest) > devicesPerPause
 		for _, r := range rest[:min(len(rest), devicesPerPause)] {
-			switch id = r.id + 1; {
+			id = r.id + 1
+			switch {
 			case !r.leaving() || s.claimed(r.id):
 			case r.vacant():
 				vacant = append(vacant, r.id)

@@ -53,7 +53,8 @@ func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int
 	}
 	h.data = h.data[:n+bytes]
 	copy(h.data[n+copy(h.data[n:], start):], values)
-	if h.index = index; n == 0 || last > h.last {
+	h.index = index
+	if n == 0 || last > h.last {
 		h.last = last
 	}
 	if n/markBytes != (n+bytes)/markBytes && n+bytes >= longHead {
@@ -179,7 +180,8 @@ func (h *head) appendStored(found []point, times []int64) []point {
 		rest, v := times, vBlock[:0]
 		for i, t := range w.times.Append(tBlock[:0]) {
 			skip, ok := slices.BinarySearch(rest, t)
-			if rest = rest[skip:]; !ok {
+			rest = rest[skip:]
+			if !ok {
 				continue
 			}
 			if len(v) == 0 {

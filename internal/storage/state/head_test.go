@@ -76,7 +76,8 @@ func checkSelection(t *testing.T, h *head, model map[int64]stored, s *selection,
 		}
 	}
 	for range 2 { // the second time, it knows the shape
-		if s.of(h); !slices.Equal(s.t, want.t) || !slices.Equal(s.v, want.v) || !slices.Equal(s.index, want.index) {
+		s.of(h)
+		if !slices.Equal(s.t, want.t) || !slices.Equal(s.v, want.v) || !slices.Equal(s.index, want.index) {
 			t.Fatalf("[%d, %d] up to %d: got %v, want %v", s.first, s.last, s.upTo, s.t, want.t)
 		}
 	}

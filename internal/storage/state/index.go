@@ -132,7 +132,8 @@ func (x *index) add(s series.Series) *record {
 			list := x.byLabel[hash]
 			x.byLabel[hash] = postingList{uint32(len(x.postings)), list.count + 1}
 			x.postings = append(x.postings, posting{d, list.last})
-			if x.bytes += postingBytes; list.count == 0 {
+			x.bytes += postingBytes
+			if list.count == 0 {
 				x.bytes += labelBytes
 			}
 		}
@@ -183,7 +184,8 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 		return x.byID(col.Series)
 	}
 	if c.device == nil || c.device.key != string(col.Device) {
-		if c.move(x, col.Device); c.device == nil {
+		c.move(x, col.Device)
+		if c.device == nil {
 			return nil
 		}
 	}
@@ -222,11 +224,13 @@ func (c *cursor) move(x *index, key []byte) {
 	from := c.device
 	c.next, c.unordered = 0, false
 	if from != nil {
-		if c.device = from.next.Load(); c.device != nil && c.device.key == string(key) {
+		c.device = from.next.Load()
+		if c.device != nil && c.device.key == string(key) {
 			return
 		}
 	}
-	if c.device = x.devices[string(key)]; from != nil {
+	c.device = x.devices[string(key)]
+	if from != nil {
 		from.next.Store(c.device)
 	}
 }

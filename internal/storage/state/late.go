@@ -62,7 +62,8 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 			clear(l.absent)
 			l.First, l.Last = min(l.First, col.T[0]), max(l.Last, col.T[len(col.T)-1])
 		}
-		if longestName = max(longestName, len(col.Name)); col.NewDevice {
+		longestName = max(longestName, len(col.Name))
+		if col.NewDevice {
 			l.labelBytes += len(col.Device)
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}

@@ -171,7 +171,8 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 		}
 		m.touch(f)
 		delete(m.unplaced, f)
-		if m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead); len(m.byWindow[f.window]) == 0 {
+		m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead)
+		if len(m.byWindow[f.window]) == 0 {
 			delete(m.byWindow, f.window)
 		}
 		for d := range s.index.devicesOf(f) {

@@ -47,7 +47,8 @@ func TestIndexBytesIsCloseToTheHeap(t *testing.T) {
 			for id := range int64(count) {
 				built.Runs = append(built.Runs, manifest.RunInfo{Series: uint32(id), Count: 1, First: job, Last: job + job%2*id})
 			}
-			if built.Runs = manifest.JoinRuns(built.Runs); job == 0 {
+			built.Runs = manifest.JoinRuns(built.Runs)
+			if job == 0 {
 				checkEstimate(t, name, s, before)
 			}
 			s.addFiles([]manifest.Built{built}, Lifetime{})
@@ -122,7 +123,8 @@ func TestAFloodOfRefusalsForgetsTheOldestLists(t *testing.T) {
 	if rs.listBytes > maxListBytes || plain.Replays != 3 || oldest.Replays != Forgotten || !slices.Equal(newest.Conflicts, everyOther) {
 		t.Errorf("%d bytes of lists, %+v, %+v and %d conflicts", rs.listBytes, plain, oldest, len(newest.Conflicts))
 	}
-	if rs.forget(100); rs.listBytes != 0 || len(rs.listed)+len(rs.byID) != 0 {
+	rs.forget(100)
+	if rs.listBytes != 0 || len(rs.listed)+len(rs.byID) != 0 {
 		t.Errorf("%d bytes of lists are left", rs.listBytes)
 	}
 }

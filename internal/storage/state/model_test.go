@@ -432,7 +432,8 @@ func TestEveryReadableIndexAgreesWithAPlainModel(t *testing.T) {
 			if passing := w.s.PassingBytes() + pinned; passing != 0 {
 				t.Errorf("%d bytes are counted for old snapshots, which are all gone", passing)
 			}
-			if w.restart(); w.s.IndexBytes() != before {
+			w.restart()
+			if w.s.IndexBytes() != before {
 				t.Errorf("the index was counted as %d bytes, and as %d once restored", before, w.s.IndexBytes())
 			}
 		})

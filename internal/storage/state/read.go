@@ -128,7 +128,8 @@ const devicesPerPause = 1024
 // pause lets waiting entries in now and then, and reports whether the read can go on. They change nothing that
 // is visible at its index, unless they make that unreadable.
 func (rd *reading) pause() bool {
-	if rd.tried++; rd.tried%devicesPerPause != 0 {
+	rd.tried++
+	if rd.tried%devicesPerPause != 0 {
 		return true
 	}
 	s, restores := rd.s, rd.s.restores
@@ -191,7 +192,8 @@ func (rd *reading) choose() ([]*record, error) {
 		}
 		records = append(records, r)
 	}
-	if dedupe(); tooMany() {
+	dedupe()
+	if tooMany() {
 		return nil, cluster.Errorf(cluster.OverBudget, "more than %d series match", sel.MaxSeries)
 	}
 	return records, nil

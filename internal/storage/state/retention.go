@@ -29,7 +29,8 @@ func parseRules(plain []Rule, known rules) rules {
 			continue
 		}
 		var err error
-		if parsed[i].selector, err = series.ParseSelector(r.Selector); err != nil {
+		parsed[i].selector, err = series.ParseSelector(r.Selector)
+		if err != nil {
 			// A rule that cannot be read might have protected anything: keep all that no earlier rule matches.
 			parsed[i].KeepFrom = math.MinInt64
 		}

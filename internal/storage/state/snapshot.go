@@ -79,7 +79,8 @@ func (s *State) decode(data []byte) error {
 	)
 	for range header.Series {
 		var stored storedSeries
-		if data, err = stored.UnmarshalMsg(data); err != nil {
+		data, err = stored.UnmarshalMsg(data)
+		if err != nil {
 			return err
 		}
 		if !stored.SameDevice {

@@ -119,7 +119,8 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		shape = r.head.shape
 		whole = s.addColumn(r, &sv) && unjudged && len(col.T) <= packed.BlockLen
 	}
-	if s.reader.Reset(nil); len(part) > 1<<20 {
+	s.reader.Reset(nil)
+	if len(part) > 1<<20 {
 		s.scratch, s.heads = scratch{}, headWriter{shapes: s.heads.shapes}
 	}
 	s.receipts.add(sv.receipt)

@@ -128,7 +128,8 @@ func (c *checker) record(err error) {
 	case errors.Is(err, errTooLong):
 		c.result.Skipped++
 	default:
-		if c.result.Wrong++; c.result.Wrong <= maxProblems {
+		c.result.Wrong++
+		if c.result.Wrong <= maxProblems {
 			c.result.Problems = append(c.result.Problems, err.Error())
 		}
 	}
@@ -162,7 +163,8 @@ func (c *checker) checkWhole(_ context.Context, a claim) error {
 	if int64(len(t)) != a.rawPoints {
 		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, len(t))
 	}
-	if t, v = reference.Chart(a.method, t, v, a.start, a.end, c.points); len(t) != len(a.t) {
+	t, v = reference.Chart(a.method, t, v, a.start, a.end, c.points)
+	if len(t) != len(a.t) {
 		return fmt.Errorf("%d points came, want %d", len(a.t), len(t))
 	}
 	for k := range t {

@@ -31,7 +31,8 @@ func ReadsOf(dir string, pids ...int) (r DiskReads, err error) {
 		}
 		var n int64
 		_, after, _ := strings.Cut(string(counters), "\nread_bytes:")
-		if _, err = fmt.Sscan(after, &n); err != nil {
+		_, err = fmt.Sscan(after, &n)
+		if err != nil {
 			return r, err
 		}
 		r.Bytes += n

@@ -63,7 +63,8 @@ func TestLinePlansCoverEveryPointOnce(t *testing.T) {
 				t.Errorf("%s, %s: devices are covered for %d to %d ns", name, order, slices.Min(covered), slices.Max(covered))
 			}
 			sender := newLineSender(nil, o.Fleet)
-			if sender.render(measured[0]); sender.points != o.BatchPoints {
+			sender.render(measured[0])
+			if sender.points != o.BatchPoints {
 				t.Errorf("%s, %s: a request has %d points, want %d", name, order, sender.points, o.BatchPoints)
 			}
 		}

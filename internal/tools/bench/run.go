@@ -123,7 +123,8 @@ func (r *run) load(ctx context.Context) error {
 	} else if r.History == 0 && !r.StartAt.IsZero() {
 		r.loadedUntil = r.StartAt.UnixNano()
 	}
-	if r.origin = r.loadedUntil - int64(r.History); r.origin < 0 {
+	r.origin = r.loadedUntil - int64(r.History)
+	if r.origin < 0 {
 		return errors.New("the history cannot begin before 1970")
 	}
 	if r.History == 0 || r.NoLoad {
@@ -184,7 +185,8 @@ func (r *run) measure(ctx context.Context) error {
 			return fmt.Errorf("--start-at passed %s before the generator was ready", began.Sub(r.StartAt).Round(time.Millisecond))
 		}
 		r.announce("wait for the start")
-		if began = r.StartAt; !sleepUntil(ctx, began) {
+		began = r.StartAt
+		if !sleepUntil(ctx, began) {
 			return ctx.Err()
 		}
 	}

@@ -74,7 +74,8 @@ func summarizeWaits(attempts []attempt) Waits {
 	for _, a := range attempts {
 		waits = append(waits, a.wait())
 		if a.err != nil {
-			if w.Errors++; w.Errors == 1 {
+			w.Errors++
+			if w.Errors == 1 {
 				w.FirstError = a.err.Error()
 			}
 		}
@@ -144,7 +145,8 @@ func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
 		if windowOf(windows, write.attempt) != i {
 			continue
 		}
-		if writes = append(writes, write.attempt); write.err == nil {
+		writes = append(writes, write.attempt)
+		if write.err == nil {
 			w.Points, w.Replays = w.Points+int64(write.points), w.Replays+int64(write.replays)
 		}
 	}

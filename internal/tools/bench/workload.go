@@ -131,7 +131,8 @@ func newWorkload(f *fleet.Fleet, classes []Class, uniform bool) *workload {
 func (w *workload) drawClass() int {
 	total, class := 0, 0
 	for i, c := range w.classes {
-		if total += c.Weight; w.IntN(total) < c.Weight {
+		total += c.Weight
+		if w.IntN(total) < c.Weight {
 			class = i
 		}
 	}
@@ -146,7 +147,8 @@ func (w *workload) board(class int, rank uint64) board {
 // draw returns a dashboard of a class within [first, last).
 func (w *workload) draw(class int, first, last int64, live bool) dashboard {
 	c, d := w.classes[class], dashboard{class: class, board: w.board(class, w.rank())}
-	if d.start, d.end = c.DrawRange(first, last); live && w.Float64() < liveShare {
+	d.start, d.end = c.DrawRange(first, last)
+	if live && w.Float64() < liveShare {
 		d.start, d.end = last-(d.end-d.start), last
 	}
 	return d

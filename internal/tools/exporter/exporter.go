@@ -57,7 +57,8 @@ func (c *counter) Write(p []byte) (int, error) {
 func Write(ctx context.Context, c *client.Client, scope client.Scope, format Format, w io.Writer, progress func(Totals)) (Totals, error) {
 	out := &counter{Writer: w}
 	totals, err := write(ctx, c, scope, format, out, progress)
-	if totals.Bytes = out.bytes.Load(); err != nil && totals.Bytes > 0 {
+	totals.Bytes = out.bytes.Load()
+	if err != nil && totals.Bytes > 0 {
 		_, _ = io.WriteString(w, brokenEnds[format]) // if this fails, so did the output
 	}
 	return totals, err
@@ -176,10 +177,12 @@ func ToFile(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(partial); err == nil {
+	err = write(partial)
+	if err == nil {
 		err = partial.Sync()
 	}
-	if err = errors.Join(err, partial.Close()); err == nil {
+	err = errors.Join(err, partial.Close())
+	if err == nil {
 		err = os.Rename(partial.Name(), path)
 	}
 	if err != nil {

@@ -30,7 +30,8 @@ func export(t *testing.T, n int, finishes bool, format Format, w io.Writer) erro
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s"})
-		if _ = out.WritePoints(series.Series{Name: "a"}, times, values); finishes {
+		_ = out.WritePoints(series.Series{Name: "a"}, times, values)
+		if finishes {
 			_ = out.Close()
 		}
 	}))
@@ -57,7 +58,8 @@ func TestNoCutOrDamagedBackupImports(t *testing.T) {
 	}
 	for n := b.Len() / 2; n < b.Len(); n += 7 {
 		damaged := slices.Clone(b.Bytes())
-		if damaged[n] ^= 0x55; imports(t, damaged) {
+		damaged[n] ^= 0x55
+		if imports(t, damaged) {
 			t.Errorf("damage to byte %d went unseen", n)
 		}
 	}

@@ -47,7 +47,8 @@ func newParquetWriter(ctx context.Context, out io.Writer, in *client.Export) (*p
 	}
 	removed := os.Remove(spool.Name()) // the open file outlives its name
 	stream, err := newArrowWriter(spool, ArrowZstd, in)
-	if err = errors.Join(removed, err); err != nil {
+	err = errors.Join(removed, err)
+	if err != nil {
 		return nil, errors.Join(err, spool.Close())
 	}
 	return &parquetWriter{arrowWriter: stream, ctx: ctx, out: out, spool: spool, labels: map[string]bool{}}, nil
@@ -175,7 +176,8 @@ func (f *flatTable) addRun(words []parquet.Value, t []int64, v []float64) error 
 			return err
 		}
 	}
-	if f.rows += len(t); f.rows < groupRows {
+	f.rows += len(t)
+	if f.rows < groupRows {
 		return nil
 	}
 	f.rows = 0

@@ -46,9 +46,11 @@ func (read reading) ahead() reading {
 			defer close(full)
 			b := new(block)
 			readErr = read(phase, func(r *row) error {
-				if b.add(r); b.bytes >= blockBytes {
+				b.add(r)
+				if b.bytes >= blockBytes {
 					full <- b
-					if b = <-empty; b == nil {
+					b = <-empty
+					if b == nil {
 						return errAbandoned
 					}
 				}

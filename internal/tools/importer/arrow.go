@@ -54,7 +54,8 @@ func (j *job) readArrow(phase string, visit func(*chart.Line) error) error {
 		}
 		for err == nil {
 			var line *chart.Line
-			if line, err = in.Next(); err == nil {
+			line, err = in.Next()
+			if err == nil {
 				err = visit(line)
 			}
 		}

@@ -77,7 +77,8 @@ func parseEpoch(s, unit string) (int64, error) {
 	}
 	sign := integer[:skipSign(integer, 0)]
 	digits := "0" + integer[len(sign):] + fraction
-	if shift -= len(fraction); shift >= 0 {
+	shift -= len(fraction)
+	if shift >= 0 {
 		digits += strings.Repeat("0", shift)
 	} else if kept := max(len(digits)+shift, 1); strings.Trim(digits[kept:], "0") == "" {
 		digits = digits[:kept]

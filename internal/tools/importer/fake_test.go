@@ -35,7 +35,8 @@ func newFakeCluster(t testing.TB) *fakeCluster {
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
 	var err error
-	if f.client, err = client.New(client.Config{URLs: []string{server.URL}}); err != nil {
+	f.client, err = client.New(client.Config{URLs: []string{server.URL}})
+	if err != nil {
 		t.Fatal(err)
 	}
 	return f

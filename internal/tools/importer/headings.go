@@ -55,7 +55,8 @@ func (p *top) valueColumns() []int {
 		if c == p.key {
 			continue
 		}
-		if all = append(all, c); slices.ContainsFunc(data, func(r row) bool { return isNumeric(r.cell(c)) }) {
+		all = append(all, c)
+		if slices.ContainsFunc(data, func(r row) bool { return isNumeric(r.cell(c)) }) {
 			numeric = append(numeric, c)
 		}
 	}
@@ -72,7 +73,8 @@ func (p *top) rank(r *row, numeric []int) headingRank {
 	filled, bracketed := 0, 0
 	for _, c := range numeric {
 		if cell := r.cell(c); cell != "" {
-			if filled++; strings.ContainsAny(cell[:1], "[(") {
+			filled++
+			if strings.ContainsAny(cell[:1], "[(") {
 				bracketed++
 			}
 		}
@@ -116,7 +118,8 @@ func (p *top) completeNames(at int, numeric []int) []string {
 		upper, lower, group := &p.rows[min(at, other)], &p.rows[max(at, other)], ""
 		joined := slices.Clone(names)
 		for _, c := range numeric {
-			if group = cmp.Or(upper.cell(c), group); c < len(joined) {
+			group = cmp.Or(upper.cell(c), group)
+			if c < len(joined) {
 				joined[c] = strings.TrimSpace(group + " " + lower.cell(c))
 			}
 		}

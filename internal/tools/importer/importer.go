@@ -97,12 +97,14 @@ type job struct {
 func Run(ctx context.Context, c *client.Client, path string, stdin io.Reader, opts Options) (*Report, error) {
 	j := &job{Options: opts, client: c, report: &Report{Unit: "line"}}
 	var err error
-	if j.source, err = openSource(ctx, path, stdin, opts.Progress); err != nil {
+	j.source, err = openSource(ctx, path, stdin, opts.Progress)
+	if err != nil {
 		return j.report, err
 	}
 	defer j.source.Close()
 	if j.Format == Detect {
-		if j.Format, err = j.source.format(j.Encoding); err != nil {
+		j.Format, err = j.source.format(j.Encoding)
+		if err != nil {
 			return j.report, err
 		}
 	}

@@ -60,7 +60,8 @@ var errEnoughRows = errors.New("enough rows")
 // keepFirst returns a visitor that gathers up to n rows in s.
 func (s *sample) keepFirst(n int) func(*row) error {
 	return func(r *row) error {
-		if *s = append(*s, row{line: r.line, cells: slices.Clone(r.cells)}); len(*s) == n {
+		*s = append(*s, row{line: r.line, cells: slices.Clone(r.cells)})
+		if len(*s) == n {
 			return errEnoughRows
 		}
 		return nil
@@ -121,7 +122,8 @@ func (p *top) findData() error {
 	}
 	from := 0
 	if p.HeadingLine > 0 {
-		if from = 1 + slices.IndexFunc(p.rows, func(r row) bool { return r.line == p.HeadingLine }); from == 0 {
+		from = 1 + slices.IndexFunc(p.rows, func(r row) bool { return r.line == p.HeadingLine })
+		if from == 0 {
 			return fmt.Errorf("--heading-line %d is blank or past the first %d rows", p.HeadingLine, topRows)
 		}
 	}
@@ -148,11 +150,13 @@ func (p *top) findDates(from int) bool {
 					others++
 				}
 			case r.numbersBeside(c) > 0:
-				if dates, measured = dates+1, measured+1; measured == 1 {
+				dates, measured = dates+1, measured+1
+				if measured == 1 {
 					first, others = i, 0
 				}
 			default: // the numbers may start below the top
-				if dates++; first < 0 {
+				dates++
+				if first < 0 {
 					first = i
 				}
 			}

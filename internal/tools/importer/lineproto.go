@@ -78,7 +78,8 @@ func (j *job) importLineProtocol(ctx context.Context) error {
 	var where lineContext
 	err = j.readLines(loading, func(number int, line []byte) error {
 		before := where
-		if where = where.after(line); where != before || len(body) >= requestBytes {
+		where = where.after(line)
+		if where != before || len(body) >= requestBytes {
 			if err := send(number); err != nil {
 				return err
 			}

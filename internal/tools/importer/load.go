@@ -34,7 +34,8 @@ func (j *job) load(ctx context.Context, t *table, times *timeline, columns []*co
 	}
 	times.rewind()
 	err := t.rows(loading, func(r *row) error {
-		if l.add(r); !l.sender.full() {
+		l.add(r)
+		if !l.sender.full() {
 			return nil
 		}
 		clear(l.devices)

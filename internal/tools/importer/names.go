@@ -93,7 +93,8 @@ func (w *nameWatch) observe(r *row, at float64) {
 			c.changes, c.offBeat = c.changes+1, c.offBeat+oneIf(offBeat)
 		}
 		last.cells[i] = hash
-		if c.recurs = c.recurs || c.seen[hash]; !c.recurs && len(c.seen) < maxWatched {
+		c.recurs = c.recurs || c.seen[hash]
+		if !c.recurs && len(c.seen) < maxWatched {
 			c.seen[hash] = true
 		}
 	}

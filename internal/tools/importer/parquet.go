@@ -64,7 +64,8 @@ func (j *job) openParquet(times *timeline) (t *table, err error) {
 		name, column := strings.Join(path, "."), newParquetColumn(leaf.Node.Type())
 		// The library does not pass on that two bytes are a float16.
 		if typ := leaf.Node.Type(); leaf.MaxRepetitionLevel > 0 || typ.Kind() == parquet.FixedLenByteArray && typ.Length() == 2 && !isDecimal(typ) {
-			if name = path[0]; !slices.Contains(j.SkipColumns, name) {
+			name = path[0]
+			if !slices.Contains(j.SkipColumns, name) {
 				return nil, fmt.Errorf("the column %q holds lists, maps or float16, which import cannot read: pass --skip-column %q", name, name)
 			}
 		}

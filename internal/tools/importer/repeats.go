@@ -43,7 +43,8 @@ func (p *repeats) observe(r *row, when string) {
 	}
 	cells := make([]uint64, len(p.table.values))
 	for i, c := range p.table.values {
-		if cells[i] = xxhash.Sum64String(r.cell(c)); r.floats != nil {
+		cells[i] = xxhash.Sum64String(r.cell(c))
+		if r.floats != nil {
 			cells[i] ^= math.Float64bits(r.floats[c])
 		}
 	}
@@ -80,7 +81,8 @@ func (p *repeats) check(columns []*column, times *timeline) error {
 	differing := 0
 	var first *sampledTime
 	for _, s := range p.times {
-		if differing += s.differing; s.differing > 0 && (first == nil || s.againLine < first.againLine) {
+		differing += s.differing
+		if s.differing > 0 && (first == nil || s.againLine < first.againLine) {
 			first = s
 		}
 	}
@@ -91,7 +93,8 @@ func (p *repeats) check(columns []*column, times *timeline) error {
 	for i, c := range columns {
 		differs, distinct := 0, map[uint64]bool{}
 		for _, s := range p.times {
-			if distinct[s.cells[i]] = true; s.differs != nil {
+			distinct[s.cells[i]] = true
+			if s.differs != nil {
 				differs += s.differs[i]
 			}
 		}

@@ -84,7 +84,8 @@ func (s *source) replace(write func(io.Writer) error) error {
 	removed := os.Remove(file.Name())
 	written := write(file)
 	size, err := file.Seek(0, io.SeekCurrent)
-	if err = errors.Join(removed, written, err); err != nil {
+	err = errors.Join(removed, written, err)
+	if err != nil {
 		return errors.Join(err, file.Close())
 	}
 	s.Close()
@@ -110,7 +111,8 @@ func (m *meter) Read(p []byte) (int, error) {
 		return 0, err
 	}
 	n, err := io.NewSectionReader(m.file, 0, m.size).ReadAt(p, m.done)
-	if m.done += int64(n); m.phase != "" {
+	m.done += int64(n)
+	if m.phase != "" {
 		m.progress(m.phase, m.done, m.size)
 	}
 	return n, err
@@ -154,7 +156,8 @@ func (s *source) readText(phase, encodingName string, use func(io.Reader) error)
 	stated := encoding.Nop
 	if encodingName != "" {
 		var err error
-		if stated, err = htmlindex.Get(encodingName); err != nil {
+		stated, err = htmlindex.Get(encodingName)
+		if err != nil {
 			return fmt.Errorf("--encoding %q is unknown: try utf-8, utf-16le, windows-1252 or shift_jis", encodingName)
 		}
 	}
@@ -200,7 +203,8 @@ func (s *source) format(encodingName string) (Format, error) {
 	for rest := head[:min(len(head), readBytes)]; len(rest) > 0 && points+others < topRows; {
 		n, _ := client.LineLength(rest)
 		line := bytes.TrimSpace(rest[:n])
-		if rest = rest[n:]; linePoint.Match(line) {
+		rest = rest[n:]
+		if linePoint.Match(line) {
 			points++
 		} else if !isPreamble(line) {
 			others++

@@ -115,7 +115,8 @@ func (c *cursor) date(st *stamp) bool {
 		if k > 0 && !c.dateSeparator() && digits[k-1] > 0 && (c.done() || isDigit(c.s[c.i])) {
 			return false
 		}
-		if value[k], digits[k] = c.monthName(), -1; value[k] < 0 {
+		value[k], digits[k] = c.monthName(), -1
+		if value[k] < 0 {
 			value[k], digits[k] = c.number(8)
 		}
 		if k == 0 && digits[0] == 8 { // 20240131
@@ -142,7 +143,8 @@ func (c *cursor) date(st *stamp) bool {
 	default:
 		st.day, st.month, st.swappable = value[0], value[1], digits[1] > 0
 	}
-	if st.year, st.shortYear = value[2], digits[2] == 2; st.shortYear {
+	st.year, st.shortYear = value[2], digits[2] == 2
+	if st.shortYear {
 		st.year = 1969 + (st.year+31)%100 // as POSIX has it: 69 is 1969, and 68 is 2068
 	}
 	return st.valid() || st.swappable && st.swapped().valid()
@@ -184,7 +186,8 @@ func (c *cursor) clock(st *stamp) bool {
 		if separated && c.s[c.i-1] != c.s[c.i-4] {
 			return false
 		}
-		if second, digits = c.number(2); digits != 2 {
+		second, digits = c.number(2)
+		if digits != 2 {
 			return false
 		}
 		if c.take(".,") {
@@ -200,7 +203,8 @@ func (c *cursor) clock(st *stamp) bool {
 		if hour > 12 {
 			return false
 		}
-		if hour %= 12; pm {
+		hour %= 12
+		if pm {
 			hour += 12
 		}
 	}
@@ -215,7 +219,8 @@ func (c *cursor) halfOfDay(letter string) bool {
 		return false
 	}
 	c.take(".")
-	if c.skipSpace(); !c.take("Mm") {
+	c.skipSpace()
+	if !c.take("Mm") {
 		c.i = start
 		return false
 	}
@@ -224,7 +229,8 @@ func (c *cursor) halfOfDay(letter string) bool {
 }
 
 func (c *cursor) zone(st *stamp) bool {
-	if c.skipSpace(); c.done() {
+	c.skipSpace()
+	if c.done() {
 		return true
 	}
 	st.zoned = c.take("Zz") || c.takeWord("UTC") || c.takeWord("GMT")

@@ -33,7 +33,8 @@ func (c *column) observe(r *row) {
 	if r.floats != nil && !math.IsNaN(r.floats[c.index]) {
 		f = dotted
 	}
-	if c.counts[f]++; c.counts[f] == 1 {
+	c.counts[f]++
+	if c.counts[f] == 1 {
 		c.examples[f].keepFirst(r.line, cell)
 	}
 }
@@ -109,7 +110,8 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 		}
 	}
 	columns = slices.DeleteFunc(columns, func(c *column) bool { return t.isBookkeeping(c.name) })
-	if columns, err = j.keepNumeric(columns); err != nil {
+	columns, err = j.keepNumeric(columns)
+	if err != nil {
 		return nil, err
 	}
 	return columns, j.settleDecimals(columns, t.likelyDot)
@@ -160,7 +162,8 @@ func (j *job) settleDecimals(columns []*column, likelyDot bool) error {
 	unit, anyComma := j.report.Unit, false
 	for _, c := range columns {
 		dot, comma := c.examples[dotted], c.examples[commaed]
-		switch c.decimal = '.'; {
+		c.decimal = '.'
+		switch {
 		case j.Decimal != 0:
 			c.decimal = j.Decimal
 		case dot.line > 0 && comma.line > 0:

@@ -142,7 +142,8 @@ func quoteAll(names []string) string {
 }
 
 func (t *table) assignRoles(opts *Options, labels map[string]string) (err error) {
-	if t.tags, err = t.find("--tag-column", opts.TagColumns); err != nil {
+	t.tags, err = t.find("--tag-column", opts.TagColumns)
+	if err != nil {
 		return err
 	}
 	for i, c := range t.tags {

@@ -163,7 +163,8 @@ func (tl *timeline) settle(report *Report) error {
 				tl.place, tl.numbers.lowLine, tl.numbers.low)
 		default:
 			var err error
-			if tl.epoch, err = tl.numbers.unit(tl.place, "s, ms, us, ns or excel, or name another column with --time-column"); err != nil {
+			tl.epoch, err = tl.numbers.unit(tl.place, "s, ms, us, ns or excel, or name another column with --time-column")
+			if err != nil {
 				return err
 			}
 			report.note("times count %s since 1970, the only unit that gives likely dates", tl.epoch)

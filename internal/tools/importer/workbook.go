@@ -150,7 +150,8 @@ func sheetRows(book *excelize.File, sheet string, stored bool) reading {
 		}
 		defer rows.Close()
 		for r := (row{}); err == nil && rows.Next(); {
-			if r.cells, err = rows.Columns(excelize.Options{RawCellValue: stored}); err == nil {
+			r.cells, err = rows.Columns(excelize.Options{RawCellValue: stored})
+			if err == nil {
 				err = visit(&r)
 			}
 		}
@@ -166,7 +167,8 @@ func (j *job) writeSheet(w io.Writer, book *excelize.File, sheet string) error {
 	}
 	defer marked.Close()
 	properties, err := book.GetWorkbookProps()
-	if err = errors.Join(err, markTimes(marked)); err != nil {
+	err = errors.Join(err, markTimes(marked))
+	if err != nil {
 		return err
 	}
 	from1904 := properties.Date1904 != nil && *properties.Date1904
@@ -189,7 +191,8 @@ func (j *job) writeSheet(w io.Writer, book *excelize.File, sheet string) error {
 		for c, cell := range r.cells {
 			r.cells[c] = spellCell(cell, marks.cell(c), from1904)
 		}
-		if width = max(width, len(r.cells)); len(r.cells) > 0 { // a sheet leaves out a row's last empty cells
+		width = max(width, len(r.cells))
+		if len(r.cells) > 0 { // a sheet leaves out a row's last empty cells
 			r.cells = append(r.cells, make([]string, width-len(r.cells))...)
 		}
 		return cmp.Or(j.source.ctx.Err(), out.Write(r.cells))

@@ -36,7 +36,8 @@ func AggregateTable(w io.Writer, a *client.Aggregates, functions []client.Functi
 func eachAggregateRow(a *client.Aggregates, functions []client.Function, zone *time.Location, write func(cells []string)) {
 	cells := []string{"series", "time"}
 	for _, f := range functions {
-		if cells = append(cells, string(f)); f != client.Count && f != client.Sum && f != client.Mean {
+		cells = append(cells, string(f))
+		if f != client.Count && f != client.Sum && f != client.Mean {
 			cells = append(cells, string(f)+"_time")
 		}
 	}
@@ -45,7 +46,8 @@ func eachAggregateRow(a *client.Aggregates, functions []client.Function, zone *t
 		s := &a.Series[i]
 		name := s.String()
 		for k, t := range s.T {
-			if cells = append(cells[:0], name, ""); t != math.MinInt64 { // the one window of all time has no start
+			cells = append(cells[:0], name, "")
+			if t != math.MinInt64 { // the one window of all time has no start
 				cells[1] = string(appendTime(nil, t, zone))
 			}
 			for _, f := range functions {
@@ -78,7 +80,8 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 	if math.IsNaN(values[k]) {
 		return append(cells, "")
 	}
-	if cells = append(cells, string(appendValue(nil, values[k]))); times != nil {
+	cells = append(cells, string(appendValue(nil, values[k])))
+	if times != nil {
 		cells = append(cells, string(appendTime(nil, times[k], zone)))
 	}
 	return cells

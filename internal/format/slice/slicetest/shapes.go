@@ -61,7 +61,8 @@ var TimeShapes = []Times{
 	{"islands", func(r *rand.Rand, t []int64) {
 		cut := r.IntN(len(t) + 1)
 		for i := range t {
-			if t[i] = math.MinInt64 + int64(i); i >= cut {
+			t[i] = math.MinInt64 + int64(i)
+			if i >= cut {
 				t[i] = math.MaxInt64 - int64(len(t)-i)
 			}
 		}
