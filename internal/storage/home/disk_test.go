@@ -71,6 +71,24 @@ func TestExportKeepsOnlyItsOwnFiles(t *testing.T) {
 	})
 }
 
+// With two renewals in a snapshot's life, one may be lost.
+func TestAnExportRenewsItsSnapshotWithTimeToSpare(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.must(r.noise(r.now(), 100))
+		_, err := r.export(func() {
+			for range 10 {
+				before := r.holds
+				r.process.Sleep(chart.SnapshotLife / 2)
+				r.require(r.holds > before, "half of a snapshot's life passed with no renewal")
+			}
+		})
+		r.must(err)
+		after := r.holds
+		r.process.Sleep(chart.SnapshotLife)
+		r.require(r.holds == after, "the snapshot is renewed after the export")
+	})
+}
+
 func TestExportGivesWayBeforeWritesDo(t *testing.T) {
 	onOneNode(t, func(r *rig) {
 		r.disk.Capacity = 16 << 20

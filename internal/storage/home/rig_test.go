@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
@@ -29,13 +30,26 @@ type rig struct {
 	world   *sim.World
 	metrics *prometheus.Registry
 	disk    *sim.Disk
+	holds   int // calls that renew a snapshot
+}
+
+type countingNet struct {
+	rpc.Network
+	rig *rig
+}
+
+func (c countingNet) Call(ctx context.Context, to cluster.NodeID, method string, request []byte) ([]byte, error) {
+	if method == "home.Hold" {
+		c.rig.holds++
+	}
+	return c.Network.Call(ctx, to, method, request)
 }
 
 // Run implements sim.Program.
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	r.metrics = prometheus.NewRegistry()
 	n, err := node.Open(node.Config{
-		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: r.metrics, Create: true,
+		Runtime: m.Process, Net: countingNet{m.Net, r}, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: r.metrics, Create: true,
 		Topology: placement.NewTopology(1, []cluster.Node{{Name: "a", Addr: "a", Domain: "a"}}, 1, week),
 		Memory:   tuning.Shares{Heads: 2 << 20, Queries: 256 << 20}, Cores: 2, DiskReserve: diskReserve,
 	})
