@@ -51,6 +51,9 @@ Random names lost something that we had not planned for: storing a missing file 
 names that they list. A backup that is itself frozen past its lease, just before it stores its catalogue, and is then killed before it can take that
 back, can still leave a catalogue that `verify` finds incomplete. It never reports success.
 
+A backup that is stopped just after storing its catalogue takes it back. A prune in that moment counted it as the one to keep, and left none.
+So `--keep` passes over a backup while it has a lease.
+
 ## Speed
 
 Two mistakes made an idle node crawl at the busy rate, 36 MiB/s. It counted background reads of the disk as queries. And it kept itself busy for

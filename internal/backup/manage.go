@@ -112,9 +112,13 @@ func (a *action) chooseDropped(ctx context.Context) ([]backups.Summary, error) {
 	if byAge := req.Keep != 0 || req.KeepWithin != 0; req.Keep < 0 || req.KeepWithin < 0 || byAge == (req.Backup != "") {
 		return nil, cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
 	}
+	if req.Backup == "" {
+		settled, err := archive.Settled(ctx, a.store)
+		return archive.Outdated(settled, req.Keep, req.KeepWithin), err
+	}
 	all, err := archive.Summaries(ctx, a.store)
-	if err != nil || req.Backup == "" {
-		return archive.Outdated(all, req.Keep, req.KeepWithin), err
+	if err != nil {
+		return nil, err
 	}
 	named := slices.DeleteFunc(all, func(b backups.Summary) bool { return b.ID != req.Backup })
 	if len(named) == 0 {

@@ -151,11 +151,16 @@ func (l *Lease) Rivals(ctx context.Context, kind Kind) (bool, error) {
 	}
 }
 
+// uses reports whether a lease is for making or reading a backup.
+func uses(lease store.Object, id string) bool {
+	return strings.HasPrefix(lease.Key, fmt.Sprintf("%s/%s-%s-", leaseDir, Use, id))
+}
+
 // Evict ends the lease of a backup whose node has failed. If that node lives, its backup fails.
 func Evict(ctx context.Context, in store.Store, id string) error {
 	leases, err := in.List(ctx, leaseDir)
 	for _, o := range leases {
-		if err == nil && validID.MatchString(id) && strings.HasPrefix(o.Key, fmt.Sprintf("%s/%s-%s-", leaseDir, Use, id)) {
+		if err == nil && validID.MatchString(id) && uses(o, id) {
 			err = in.Delete(ctx, o.Key)
 		}
 	}

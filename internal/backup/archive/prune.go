@@ -32,6 +32,24 @@ func Outdated(all []backups.Summary, keep int, within time.Duration) (outdated [
 	return outdated
 }
 
+// Settled describes the backups that nobody is at work on, oldest first. One that is being published may yet be
+// taken back, so it must not stand in for an older one. One that is being read must stay.
+func Settled(ctx context.Context, in store.Store) ([]backups.Summary, error) {
+	// A maker takes its catalogue back before it gives up its lease. So one that is there both before and after stays.
+	before, err := IDs(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	leases, err := in.List(ctx, leaseDir)
+	if err != nil {
+		return nil, err
+	}
+	all, err := Summaries(ctx, in)
+	return slices.DeleteFunc(all, func(b backups.Summary) bool {
+		return !slices.Contains(before, b.ID) || slices.ContainsFunc(leases, func(o store.Object) bool { return uses(o, b.ID) })
+	}), err
+}
+
 // Garbage returns the objects that no backup lists, leaving out the backups that are about to go.
 func Garbage(ctx context.Context, in store.Store, going []string) ([]store.Object, error) {
 	ids, err := IDs(ctx, in)

@@ -86,3 +86,31 @@ func (r *rig) backUpBesideFrozenPrune(prefix string) {
 		r.World.Failf("a sweep that ended left %v", lists)
 	}
 }
+
+// A backup that is stopped just after it has stored its catalogue takes that back.
+func TestAPruneCountsOnNoBackupThatMayYetFail(t *testing.T) {
+	result := simulate(1, []int{1}, func(r *rig) {
+		ctx, main := context.Background(), r.World.Main()
+		in, err := store.Open(backupPlace, r.backups.Mount(main), main)
+		r.Must(err)
+		var ids []string
+		for range 2 {
+			r.writeSome()
+			made, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
+			r.Must(err)
+			ids = append(ids, made.Backups[0].ID)
+		}
+		maker, err := archive.TakeLease(ctx, in, main, archive.Use, ids[1])
+		r.Must(err)
+		_, err = r.act(backups.Request{Action: backups.Prune, Keep: 1}, time.Minute, ignoreProgress)
+		r.Must(err)
+		r.Must(in.Delete(ctx, archive.CatalogueKey(ids[1])))
+		maker.Release()
+		if _, kept := r.readBackups()[ids[0]]; !kept {
+			r.World.Failf("no backup is left")
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}
