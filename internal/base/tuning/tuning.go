@@ -10,6 +10,11 @@ const (
 	// PingPatience is how long a ping may take, beyond what messages have lately spent on their way. With PingAfter
 	// it is what a paused node costs a chart.
 	PingPatience = 25 * time.Millisecond
+	// ConnectionLife is how long a connection stays without a call, at least.
+	ConnectionLife = 45 * time.Second
+	// DialPatience is what a ping gets on top when it must connect first. That takes three more round trips, and in a
+	// large cluster a chart opens a hundred connections at once.
+	DialPatience = 75 * time.Millisecond
 	// DownAfter is how much longer a quiet node has before it counts as down. It outlasts a garbage collection.
 	DownAfter = 250 * time.Millisecond
 	// FirstShun is how long a node that failed is asked last. It doubles with each relapse, up to LongestShun,
@@ -33,6 +38,8 @@ const (
 	LongestRetry = time.Second
 	// CallCost is how much idler a node must be to be worth one more call.
 	CallCost = 500 * time.Microsecond
+	// DialCost is how much idler it must be to be worth a new connection, whose handshake both ends pay for.
+	DialCost = 10 * time.Millisecond
 	// MoveCost is how much idler than the gateway it must be, as moving a result costs a good part of making it.
 	MoveCost = 12 * time.Millisecond
 	// CacheCost is how much busier a series' own holder may be before another reads the series from disk.

@@ -65,6 +65,9 @@ func (t *Table) ping(id cluster.NodeID, p *peer, now time.Duration) {
 	}
 	p.pinging, p.pinged = true, now
 	patience, ended := t.patience(), make(chan struct{})
+	if p.stranger(now) {
+		patience += tuning.DialPatience
+	}
 	t.rt.Go(func() {
 		ctx, cancel := t.rt.WithTimeout(context.Background(), patience+tuning.DownAfter+tuning.LongestRetry)
 		defer cancel()

@@ -77,6 +77,9 @@ type peer struct {
 	delay    time.Duration // how much longer than that its latest answer was
 }
 
+// stranger reports whether the node has been silent for so long that its connection may have been closed.
+func (p *peer) stranger(now time.Duration) bool { return now-p.heard > tuning.ConnectionLife }
+
 // New returns a Table that answers pings.
 func New(cfg Config) *Table {
 	cfg.Log, cfg.Cores = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), max(1, cfg.Cores)
@@ -111,6 +114,7 @@ type Status struct {
 	CoreWait time.Duration // the part of that which it has reported for its cores
 	Delay    time.Duration // how long its latest answer was held up on its way
 	Cold     bool
+	Stranger bool // a call would have to connect first
 }
 
 // Status also has a node that is down pinged now and then, so that no request pays to find it back.
@@ -122,7 +126,7 @@ func (t *Table) Status(id cluster.NodeID) Status {
 	if id == t.Self() {
 		p.load, p.reported = own, now
 	}
-	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold}
+	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold, Stranger: id != t.Self() && p.stranger(now)}
 	if now-p.reported <= tuning.ReportLife {
 		s.CoreWait, s.Delay = t.PerCore(p.load.Work), p.delay
 	}

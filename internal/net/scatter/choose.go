@@ -221,6 +221,9 @@ func (s *Session) choose(t *Task, r reach) int {
 		if id != self && v.call == nil {
 			price += tuning.CallCost - tuning.CallCost/2*time.Duration(min(v.offers, offersForHalfPrice))/offersForHalfPrice
 		}
+		if v.Stranger && v.call == nil {
+			price += tuning.DialCost
+		}
 		if i >= t.Near {
 			price += 2 * tier
 		}

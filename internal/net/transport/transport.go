@@ -15,12 +15,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 const (
-	idleTimeout = 45 * time.Second
 	// stallTimeout ends a connection whose peer has stopped acknowledging. Otherwise TCP's back-off would
 	// keep it silent for minutes after a partition has healed.
 	stallTimeout = 4 * time.Second
@@ -53,7 +53,7 @@ type Transport struct {
 
 // Listen starts answering on addr. With a secret, it talks only to those that have the same, over TLS.
 func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
-	t = &Transport{log: log, idleTimeout: idleTimeout, links: map[endpoint]*link{}, dialer: net.Dialer{
+	t = &Transport{log: log, idleTimeout: tuning.ConnectionLife, links: map[endpoint]*link{}, dialer: net.Dialer{
 		Timeout:         connectTimeout,
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: keepAlive, Interval: time.Second, Count: 3},
 		Control:         tune,
