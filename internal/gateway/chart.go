@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -14,6 +15,14 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	if err := check(req); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
+	if fronts := gw.fronts(); fronts != nil {
+		return gw.relay(ctx, req, fronts)
+	}
+	return gw.chartHere(ctx, req, chart.BudgetBytes)
+}
+
+// chartHere plans a chart at this gateway. One that is within the budget, but needs more than mostBytes, is errTooLarge.
+func (gw *Gateway) chartHere(ctx context.Context, req *chart.Request, mostBytes int64) (*chart.Answer, error) {
 	q, err := gw.begin(&req.Scope)
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)
@@ -24,7 +33,10 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	q.follow(req.Held)
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
-	answer, err := q.chart(limited)
+	answer, err := q.chart(limited, mostBytes)
+	if errors.Is(err, errTooLarge) {
+		return nil, err
+	}
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
@@ -48,7 +60,7 @@ func check(req *chart.Request) error {
 	return nil
 }
 
-func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
+func (q *query) chart(ctx context.Context, mostBytes int64) (*chart.Answer, error) {
 	if err := q.admit(ctx); err != nil {
 		return nil, err
 	}
@@ -58,6 +70,9 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 			q.learn() // even its plan may be costly
 		}
 		return nil, err
+	}
+	if bill.Bytes > mostBytes {
+		return nil, errTooLarge
 	}
 	spare := spareBytes(bill, q.spec.Method)
 	cost := chartCost(bill, q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes))

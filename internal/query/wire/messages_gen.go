@@ -185,6 +185,87 @@ func (z *Bill) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *ChartReply) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o, err = z.Answer.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Answer")
+		return
+	}
+	if z.Err == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Err.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Err")
+			return
+		}
+	}
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *ChartReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.Answer.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Answer")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Err = nil
+		} else {
+			if z.Err == nil {
+				z.Err = new(cluster.Error)
+			}
+			bts, err = z.Err.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Err")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *ChartReply) Msgsize() (s int) {
+	s = 1 + z.Answer.Msgsize()
+	if z.Err == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Err.Msgsize()
+	}
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *CopyReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 1
