@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"sync"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -15,14 +14,6 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	if err := check(req); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
-	if fronts := gw.fronts(); fronts != nil {
-		return gw.relay(ctx, req, fronts)
-	}
-	return gw.chartHere(ctx, req, chart.BudgetBytes)
-}
-
-// chartHere plans a chart at this gateway. One that is within the budget, but needs more than mostBytes, is errTooLarge.
-func (gw *Gateway) chartHere(ctx context.Context, req *chart.Request, mostBytes int64) (*chart.Answer, error) {
 	q, err := gw.begin(&req.Scope)
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)
@@ -33,10 +24,7 @@ func (gw *Gateway) chartHere(ctx context.Context, req *chart.Request, mostBytes 
 	q.follow(req.Held)
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
-	answer, err := q.chart(limited, mostBytes)
-	if errors.Is(err, errTooLarge) {
-		return nil, err
-	}
+	answer, err := q.chart(limited)
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
@@ -60,7 +48,7 @@ func check(req *chart.Request) error {
 	return nil
 }
 
-func (q *query) chart(ctx context.Context, mostBytes int64) (*chart.Answer, error) {
+func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err := q.admit(ctx); err != nil {
 		return nil, err
 	}
@@ -70,9 +58,6 @@ func (q *query) chart(ctx context.Context, mostBytes int64) (*chart.Answer, erro
 			q.learn() // even its plan may be costly
 		}
 		return nil, err
-	}
-	if bill.Bytes > mostBytes {
-		return nil, errTooLarge
 	}
 	spare := spareBytes(bill, q.spec.Method)
 	cost := chartCost(bill, q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes))

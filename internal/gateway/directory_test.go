@@ -19,7 +19,7 @@ func (n *testNode) finds(selector string, want int) (requests int, took time.Dur
 	n.do(func() {
 		began := n.w.Now()
 		req := &chart.Request{Scope: chart.Scope{Selectors: []string{selector}, End: 10}, Method: chart.LTTB, Points: 5}
-		answer, err := n.gateway.chartHere(context.Background(), req, chart.BudgetBytes)
+		answer, err := n.gateway.Chart(context.Background(), req)
 		if err != nil || len(answer.Lines) != want {
 			n.w.Failf("%s: got %+v and %v, want %d series", selector, answer, err, want)
 			return

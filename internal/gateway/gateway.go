@@ -2,8 +2,7 @@
 //
 // A query reads a cut (snapshot.go), waits for its turn (admit.go), asks a replica of each home group where its
 // series' points are (resolve.go), reserves memory (budget.go), splits each series into pieces (plan.go) and runs
-// package stitch's jobs on them (jobs.go). Package worker is the other side of those calls. In a large cluster a
-// quiet gateway passes its charts on to another (front.go).
+// package stitch's jobs on them (jobs.go). Package worker is the other side of those calls.
 package gateway
 
 import (
@@ -71,7 +70,6 @@ type Gateway struct {
 	costs   *costs
 	limiter *admission.Limiter
 	queries atomic.Int64 // open at this gateway
-	traffic traffic
 }
 
 const (
@@ -94,7 +92,6 @@ func New(cfg Config) *Gateway {
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,
 		Local: cfg.Home.Labels, Rank: gw.peers.Rank,
 	})
-	cfg.Endpoint.Handle(wire.ChartMethod, gw.serveChart)
 	return gw
 }
 

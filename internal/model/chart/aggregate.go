@@ -153,6 +153,12 @@ type AggregateRequest struct {
 	Aggregation
 }
 
+// Point is a stored point.
+type Point struct {
+	T int64
+	V float64
+}
+
 // Window is what is known of the points in one window.
 type Window struct {
 	T       int64 // its start, or the range's if that is later

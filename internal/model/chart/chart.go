@@ -10,9 +10,6 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-//go:generate go tool msgp -file chart.go -o chart_gen.go -io=false -tests=false
-//msgp:vartuple Scope Request Point Gap Line Cost Answer
-
 // Method is a way to choose the points of a chart.
 type Method string
 
@@ -52,7 +49,7 @@ type Scope struct {
 	Start, End int64           // half-open, in Unix nanoseconds
 	Snapshot   string          // a token, or "" for a fresh snapshot
 	Timeout    time.Duration
-	Reduce     Reduction `msg:"-"` // of the selectors' matches, in a listing only
+	Reduce     Reduction // of the selectors' matches, in a listing only
 	Client     string    // groups requests for fair queueing
 }
 
@@ -89,12 +86,6 @@ type Request struct {
 	Neighbours bool
 }
 
-// Point is a stored point.
-type Point struct {
-	T int64
-	V float64
-}
-
 // Gap is two neighbouring raw points that lie far apart.
 type Gap struct {
 	BeforeT, AfterT int64
@@ -112,7 +103,7 @@ type Line struct {
 	Before, After *Point
 
 	Key    uint64 // names the series in Held, for as long as the cluster has it; zero if the line is empty
-	Packed []byte `msg:",allownil"` // if not nil, the points in the compact encoding, in place of T and V
+	Packed []byte // if not nil, the points in the compact encoding, in place of T and V
 	Patch  *Patch
 }
 
@@ -139,5 +130,5 @@ type Answer struct {
 	Neighbours bool // were asked for
 	Cost       Cost
 	// Release must be called once the answer is sent. It frees its budget and its buffers.
-	Release func() `msg:"-"`
+	Release func()
 }

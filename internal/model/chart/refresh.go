@@ -5,9 +5,6 @@ import (
 	"math/bits"
 )
 
-//go:generate go tool msgp -file refresh.go -o refresh_gen.go -io=false -tests=false
-//msgp:vartuple Basis Held HeldLine Patch
-
 // Basis is the question and the snapshot of an answer.
 type Basis struct {
 	Snapshot   string

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -13,14 +12,13 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
-//msgp:vartuple Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest ChartReply
+//msgp:vartuple Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
 //msgp:replace cluster.GroupID with:uint32
 
 const (
 	ResolveMethod = "query.Resolve" // ResolveRequest; each result is a GroupPlan
 	WorkMethod    = "query.Work"    // WorkRequest; each result is a stitch.Worker's answer
 	ScoutMethod   = "query.Scout"   // ScoutRequest; the one result has a byte for each group, 1 if it may match
-	ChartMethod   = "query.Chart"   // chart.Request; the one result is a ChartReply, or empty if that would be too large
 )
 
 var LabelsMethod = rpc.NewMethod[LabelsRequest, LabelsReply]("query.Labels")
@@ -204,10 +202,4 @@ const ChunkWork = 10_000
 // WorkTime returns about how long a core takes over some WorkTask.Work.
 func WorkTime(work int64) time.Duration {
 	return time.Duration(work) * 500 * time.Microsecond / ChunkWork
-}
-
-// ChartReply is a front's answer to a chart, or the error that its client is to get.
-type ChartReply struct {
-	Answer chart.Answer
-	Err    *cluster.Error
 }
