@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/sim"
@@ -66,6 +67,38 @@ func TestColdSeriesKeepToTheirOwners(t *testing.T) {
 		}
 		if sent, _ := read(900*ms, 0, 0); sent[2] > 0 {
 			w.Failf("with one far busier: %v", sent)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWorkKeepsToOpenConnections(t *testing.T) {
+	w := sim.NewWorld(1)
+	net, d := w.NewNetwork(), &disks{p: w.Main()}
+	var peers *liveness.Table
+	for id := cluster.NodeID(4); id >= 1; id-- {
+		peers = liveness.New(liveness.Config{Runtime: d.p, Net: net.Attach(id, d.p)})
+	}
+	dispatcher := New(d.p, peers)
+	// run has talked only to node 3 lately, and returns how many of 6 tasks that is sent.
+	run := func(work time.Duration) int {
+		d.p.Sleep(2 * tuning.ConnectionLife)
+		_ = peers.Ping(context.Background(), 3)
+		tasks := make([]Task, 6)
+		for i := range tasks {
+			tasks[i] = Task{Sites: AnyOf([]cluster.NodeID{2, 3, 4}), Work: work}
+		}
+		d.sent = [5]int{}
+		if err := dispatcher.NewSession(nil).Run(context.Background(), d, tasks); err != nil {
+			w.Failf("%v", err)
+		}
+		return d.sent[3]
+	}
+	err := w.Run(func() {
+		if small, large := run(time.Millisecond), run(50*time.Millisecond); small != 6 || large != 2 {
+			w.Failf("the connected node got %d small tasks and %d large ones, want 6 and 2", small, large)
 		}
 	})
 	if err != nil {
