@@ -36,7 +36,7 @@ func TestNodeThatKnowsNoMemberIsFound(t *testing.T) {
 
 // The same for the first node to join, while the control group waits for it because another replica has restarted.
 func TestReplicaThatKnowsNoMemberIsFoundWithoutALeader(t *testing.T) {
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+	sim.Seeds(t, 10, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			op := operator{rig: r}
 			for _, founder := range r.InService() {
