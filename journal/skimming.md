@@ -49,7 +49,10 @@ ramps, or where leaves have patches or 64-bit fields, the tries are spaced out u
 
 So it stops at 720 points a bucket, where we had expected 1,280.
 
-**We are at twice the floor, and had expected 140 ns.** Of a week's chart, decoding is now 30%, the search 17%, converting 8% and checksums 6%. The rest is Go:
+Two later changes took the walk's week from 210 to 200 and then 188, and its day from 50 to 47. The fields of times and values had alternated by the KiB, so an evenly
+spaced run's values fell in half of the cache's sets. And its times need no sum. With the second came a tighter margin, and two vectors a turn.
+
+**We are at nearly twice the floor, and had expected 140 ns.** Of a week's chart, decoding is now 30%, the search 17%, converting 8% and checksums 6%. The rest is Go:
 finding each leaf, reading its headers and making its three coefficients. Decoding takes 6 cycles a group where its operations would take 4. Each group loads three
 vectors of layout, and a direct column with no running sum still takes 4.5, so we suspect the loads.
 
@@ -60,6 +63,8 @@ vectors of layout, and a direct column with no running sum still takes 4.5, so w
 | Aligned loads, with masks at both ends of a bucket | The same as unaligned ones with one mask |
 | Taking each mean a bucket early | 52 to 50 ns at a day, with the above and the next |
 | Prefetching 4 KiB ahead instead of three leaves | As above |
+| Counting even times from each bucket's start, to touch less of their table | 193 against 192 |
+| 10 leaves at a time instead of 16 | 198 against 192 |
 
 There is no AVX2 version, so those processors search in float64, and pay for the running sums.
 Not tried: parsing headers in assembly, 16-bit lanes for narrow steps, and two series in lock step to hide the wait at a day.

@@ -44,7 +44,7 @@ func Coarsen(dst []float32, columns []Coarse) (largest float32) {
 
 // Skim is LTTB over estimates of the points. docs/error-bound.md says how good they must be.
 type Skim struct {
-	// X and Y hold the buckets, which are later than the anchor.
+	// X and Y hold the buckets, which are later than the anchor. It is quickest if X begins where Counting does.
 	X, Y []float32
 	// Edges bound the buckets, counting from Base for X[0]. The last bucket is only looked ahead to.
 	Edges            []int
@@ -61,7 +61,7 @@ type Skim struct {
 func (s *Skim) Run(picks []int32) int {
 	n := len(s.Edges) - 2
 	_, _, _ = picks[n-1], s.X[s.Edges[0]-s.Base], s.Y[:len(s.X)][s.Edges[n+1]-s.Base-1]
-	keep := 1 - float32(s.Places)*0x1p-21 - 0x1p-21
+	keep := 1 - float32(s.Places)*0x1p-22 - 0x1p-21
 	if tier == AVX512 {
 		return skimAsm(s, &picks[0], n, keep)
 	}
@@ -79,9 +79,9 @@ func (s *Skim) runGo(picks []int32, keep float32) int {
 			key := math.Float32bits(shift-rise*s.X[at]+run*s.Y[at])&(math.MaxInt32&^mask) | (mask - uint32(at-i))
 			top, second = max(top, key), max(second, min(top, key))
 		}
-		area, doubt := math.Float32frombits(top), float32(end-j+768)*0x1p-26
+		area, doubt := math.Float32frombits(top), float32(end-j+720)*0x3p-28
 		margin := doubt * (s.SizeX*(max(rise, -rise)+area/run) + run*s.SizeY)
-		if !(32*doubt*s.SizeX < run && math.Float32frombits(second) < area*keep-margin) {
+		if !(64*doubt*s.SizeX < run && math.Float32frombits(second) < area*keep-margin) {
 			return k
 		}
 		pick := i + int(mask-top&mask)

@@ -4,22 +4,23 @@
 #include "textflag.h"
 
 DATA ·skimConsts+0(SB)/4, $0x7fffffff  // all but the sign
-DATA ·skimConsts+4(SB)/4, $0x32800000  // 2^-26
-DATA ·skimConsts+8(SB)/4, $0x37400000  // 768 * 2^-26
-DATA ·skimConsts+12(SB)/4, $0x42000000 // 32
+DATA ·skimConsts+4(SB)/4, $0x32400000  // 3 * 2^-28
+DATA ·skimConsts+8(SB)/4, $0x37070000  // 720 * 3 * 2^-28
+DATA ·skimConsts+12(SB)/4, $0x42800000 // 64
 DATA ·skimConsts+16(SB)/4, $16
-GLOBL ·skimConsts(SB), RODATA|NOPTR, $20
+DATA ·skimConsts+20(SB)/4, $0x3f000000 // 1/2
+GLOBL ·skimConsts(SB), RODATA|NOPTR, $24
 
-// GREATEST leaves in every lane of z the greatest of them. None is negative.
-#define GREATEST(z) \
+// FOLD combines the sixteen lanes of z, and leaves the result in all of them.
+#define FOLD(op, z) \
 	VSHUFF64X2 $0x4e, z, z, Z15 \
-	VPMAXUD    Z15, z, z        \
+	op         Z15, z, z        \
 	VSHUFF64X2 $0xb1, z, z, Z15 \
-	VPMAXUD    Z15, z, z        \
+	op         Z15, z, z        \
 	VPSHUFD    $0x4e, z, Z15    \
-	VPMAXUD    Z15, z, z        \
+	op         Z15, z, z        \
 	VPSHUFD    $0xb1, z, Z15    \
-	VPMAXUD    Z15, z, z
+	op         Z15, z, z
 
 // KEEP stores Z0, and keeps the greatest magnitudes in z.
 #define KEEP(at, z) \
@@ -79,7 +80,7 @@ next:
 	DECQ    CX
 	JNZ     column
 	VPMAXUD Z6, Z5, Z5
-	GREATEST(Z5)
+	FOLD(VPMAXUD, Z5)
 	VMOVSS  X5, largest+24(FP)
 	VZEROUPPER
 	RET
@@ -108,32 +109,68 @@ next:
 	op         Z0, Z1, Z1
 
 // MEANS leaves in every lane of Z20, Z21 and Z22 the mean time, the mean value and the size of the bucket at an edge.
-#define MEANS(edge, sixteen, more) \
-	MOVQ         (edge)(R9), AX         \
-	MOVQ         (edge+8)(R9), CX       \
-	TAIL                                \
-	VPBROADCASTD CX, Z22                \
-	VCVTDQ2PS    Z22, Z22               \
-	VMOVUPS.Z    (SI)(BX*4), K1, Z20    \
-	VMOVUPS.Z    (DI)(BX*4), K1, Z21    \
-	JMP          more                   \
-sixteen:                                \
-	VADDPS       (SI)(AX*4), Z20, Z20   \
-	VADDPS       (DI)(AX*4), Z21, Z21   \
-	ADDQ         $16, AX                \
-more:                                   \
-	CMPQ         AX, BX                 \
-	JL           sixteen                \
-	FOLD_HALVES(VADDPS, Z20, Z21)       \
-	VDIVPS       Z22, Z1, Z1            \
-	VSHUFF64X2   $0x00, Z1, Z1, Z20     \
-	VSHUFF64X2   $0xff, Z1, Z1, Z21
+// Where times count the points, their mean needs no sum, and the values take both accumulators.
+#define MEANS(edge, sixteen, more, even, thirtyTwo, moreEven, summed) \
+	MOVQ         (edge)(R9), AX            \
+	MOVQ         (edge+8)(R9), CX          \
+	TAIL                                   \
+	VPBROADCASTD CX, Z22                   \
+	VCVTDQ2PS    Z22, Z22                  \
+	VMOVUPS.Z    (DI)(BX*4), K1, Z21       \
+	TESTQ        R14, R14                  \
+	JZ           even                      \
+	VMOVUPS.Z    (SI)(BX*4), K1, Z20       \
+	JMP          more                      \
+sixteen:                                   \
+	VADDPS       (SI)(AX*4), Z20, Z20      \
+	VADDPS       (DI)(AX*4), Z21, Z21      \
+	ADDQ         $16, AX                   \
+more:                                      \
+	CMPQ         AX, BX                    \
+	JL           sixteen                   \
+	FOLD_HALVES(VADDPS, Z20, Z21)          \
+	VDIVPS       Z22, Z1, Z1               \
+	VSHUFF64X2   $0x00, Z1, Z1, Z20        \
+	VSHUFF64X2   $0xff, Z1, Z1, Z21        \
+	JMP          summed                    \
+even:                                      \
+	MOVQ         AX, DX                    \
+	SUBQ         Skim_Base(R8), DX         \
+	LEAQ         -1(CX)(DX*2), DX          \
+	VPBROADCASTD DX, Z20                   \
+	VCVTDQ2PS    Z20, Z20                  \
+	VMULPS.BCST  ·skimConsts+20(SB), Z20, Z20 \
+	VPXOR        X1, X1, X1                \
+	ADDQ         $16, AX                   \
+	JMP          moreEven                  \
+thirtyTwo:                                 \
+	VADDPS       -64(DI)(AX*4), Z21, Z21   \
+	VADDPS       (DI)(AX*4), Z1, Z1        \
+	ADDQ         $32, AX                   \
+moreEven:                                  \
+	CMPQ         AX, BX                    \
+	JL           thirtyTwo                 \
+	JG           2(PC)                     \
+	VADDPS       -64(DI)(AX*4), Z21, Z21   \
+	VADDPS       Z1, Z21, Z21              \
+	FOLD(VADDPS, Z21)                      \
+	VDIVPS       Z22, Z21, Z21             \
+summed:
 
 // RANK keeps each lane's greatest of Z1 in Z10, and its next greatest in Z11.
 #define RANK \
 	VPMINUD Z1, Z10, Z0  \
 	VPMAXUD Z1, Z10, Z10 \
 	VPMAXUD Z0, Z11, Z11
+
+// AREAS ranks the keys of sixteen points.
+#define AREAS(at) \
+	VMOVUPS      at(SI)(AX*4), Z1     \
+	VFNMADD213PS Z4, Z3, Z1           \
+	VFMADD231PS  at(DI)(AX*4), Z2, Z1 \
+	VPTERNLOGD   $0xea, Z12, Z14, Z1  \
+	RANK                              \
+	VPSUBD       Z17, Z12, Z12
 
 // R8 is the Skim, R9 the bucket's place in Edges, R10 the buckets done, R12 the mask of a place, Z7 and Z9 the anchor,
 // Z14 the bits of a key that hold an area, and Z16 the places in a first vector. SI and DI are shifted so that edges
@@ -144,6 +181,8 @@ TEXT ·skimAsm(SB), NOSPLIT, $0-40
 	MOVQ         Skim_Edges(R8), R9
 	MOVQ         Skim_X(R8), SI
 	MOVQ         Skim_Y(R8), DI
+	LEAQ         ·Counting(SB), R14
+	SUBQ         SI, R14             // zero if the times count the points
 	MOVQ         Skim_Base(R8), AX
 	SHLQ         $2, AX
 	SUBQ         AX, SI
@@ -159,7 +198,7 @@ TEXT ·skimAsm(SB), NOSPLIT, $0-40
 	VMOVSS       keep+24(FP), X8
 	VBROADCASTSS Skim_AnchorX(R8), Z7
 	VBROADCASTSS Skim_AnchorY(R8), Z9
-	MEANS(8, firstSums, moreFirstSums)
+	MEANS(8, firstSums, moreFirstSums, firstEven, firstEvenSums, moreFirstEvenSums, firstSummed)
 
 bucket:
 	VSUBPS      Z7, Z20, Z2 // run
@@ -170,7 +209,7 @@ bucket:
 	LEAQ        1(R10), AX
 	CMPQ        AX, n+16(FP)
 	JGE         areas
-	MEANS(16, sums, moreSums)
+	MEANS(16, sums, moreSums, even, evenSums, moreEvenSums, summed)
 
 areas:
 	MOVQ      (R9), AX
@@ -179,27 +218,29 @@ areas:
 	VMOVDQA64 Z16, Z12
 	VPXOR     X10, X10, X10
 	VPXOR     X11, X11, X11
+	ADDQ      $16, AX
 	JMP       more
 
-sixteen:
-	VMOVUPS      (SI)(AX*4), Z1
-	VFNMADD213PS Z4, Z3, Z1
-	VFMADD231PS  (DI)(AX*4), Z2, Z1
-	VPTERNLOGD   $0xea, Z12, Z14, Z1 // Z1&Z14 | Z12
-	RANK
-	VPSUBD       Z17, Z12, Z12
-	ADDQ         $16, AX
+thirtyTwo:
+	AREAS(-64)
+	AREAS(0)
+	ADDQ $32, AX
 
 more:
-	CMPQ         AX, BX
-	JL           sixteen
+	CMPQ AX, BX
+	JL   thirtyTwo
+	JG   last
+	AREAS(-64)
+
+last:
+	MOVQ         BX, AX
 	VMOVUPS.Z    (SI)(AX*4), K1, Z1
 	VFNMADD213PS Z4, Z3, Z1
 	VFMADD231PS  (DI)(AX*4), Z2, K1, Z1
 	VPTERNLOGD.Z $0xea, Z12, Z14, K1, Z1
 	RANK
 	VMOVDQA64    Z10, Z5
-	GREATEST(Z5)
+	FOLD(VPMAXUD, Z5)
 	VMOVD        X5, AX
 	ANDNL        R12, AX, AX
 	ADDQ         (R9), AX

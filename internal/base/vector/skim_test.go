@@ -46,6 +46,9 @@ func TestSkimAgreesWithWalk(t *testing.T) {
 		}
 		var got, want [buckets - 1]int32
 		s.Edges = w.Edges
+		if r.IntN(2) == 0 {
+			s.X = Counting[:len(s.X)]
+		}
 		done := s.Run(got[:])
 		w.Run(want[:])
 		if !slices.Equal(got[:done], want[:done]) {

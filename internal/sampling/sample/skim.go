@@ -20,7 +20,7 @@ const (
 // skimmer holds some leaves of one source as fields, and estimates of their points.
 type skimmer struct {
 	x, y   [skimLeaves * slice.LeafLen]float32
-	room   [skimLeaves][2][slice.LeafLen]int32
+	room   [2][skimLeaves][slice.LeafLen]int32
 	t, v   slice.FieldRing
 	coarse [skimLeaves]vector.Coarse
 	picks  [4 * skimBuckets]int32
@@ -124,9 +124,9 @@ func (s *skimmer) fit(edges []int, limit int) (n int) {
 
 func newSkimmer() *skimmer {
 	s := new(skimmer)
-	for k := range s.room {
-		s.t[k].Use(&s.room[k][0])
-		s.v[k].Use(&s.room[k][1])
+	for k := range skimLeaves {
+		s.t[k].Use(&s.room[0][k])
+		s.v[k].Use(&s.room[1][k])
 	}
 	return s
 }
