@@ -29,7 +29,9 @@ Memory is no limit: the bucket is 420 bytes. At a day, with 58 points, the floor
 
 The first margin that we derived was a constant times the product of the two ranges. On paper a tenth of a day's buckets would have failed it.
 The one that we use has the bucket's own run and rise, and the old search is then 1 to 2% of the profile. Where skims keep failing, as on arcs and
-ramps, or where leaves have patches or 64-bit fields, the tries are spaced out up to 256 buckets.
+ramps, or where leaves have patches or 64-bit fields, the tries are spaced out up to 512 buckets.
+At first each try decoded 16 leaves and counted as good after 6 picks. That made a counter's day slower than no skim at all, 84 ns against 71, so a try is now good
+after 2,048 points, and after a bad one begins with 4 buckets. With uneven times and buckets under 100 points a skim gains nothing, and is not tried.
 
 `m4` needs no margin, as its estimates are exact: [error-bound.md](../docs/error-bound.md#skimming).
 

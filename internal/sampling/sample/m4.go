@@ -33,8 +33,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 		if len(edges) <= skimAt {
 			var n int
 			all, n = p.skimM4(all, edges)
-			edges = edges[n:]
-			skimAt = len(edges) - rest.after(n)
+			edges, skimAt = edges[n:], len(edges)-n-rest.after(edges[n]-edges[0])
 			continue
 		}
 		n := smallBuckets(edges[:min(len(edges), len(edges)-skimAt+1)])

@@ -11,10 +11,13 @@ import (
 const (
 	// Buckets of minSkim to maxSkim points are first searched in float32 estimates. Beyond that the pyramid is faster.
 	minSkim, maxSkim = 20, 720
+	// minUnevenSkim is minSkim where times must be estimated too.
+	minUnevenSkim = 100
 	// The estimates are made for at most so many leaves and buckets at a time. More buckets would blur each.
 	skimLeaves, skimBuckets = len(slice.FieldRing{}), 48
-	// A skim that makes fewer than goodSkim picks was hardly worth it, and the next waits longer, up to longestRest buckets.
-	goodSkim, longestRest = 6, 256
+	// A skim that ends within goodSkim points has cost more than it saved. The next waits longer, up to longestRest
+	// buckets, and begins with timidSkim.
+	goodSkim, longestRest, timidSkim = 2048, 512, 4
 )
 
 // skimmer holds some leaves of one source as fields, and estimates of their points.
@@ -25,6 +28,7 @@ type skimmer struct {
 	coarse [skimLeaves]vector.Coarse
 	picks  [4 * skimBuckets]int32
 
+	reach      int // how many buckets to decode next
 	source     *source
 	first, end int    // the leaves held
 	shift      int    // from an index in the Part to that in the run
@@ -40,12 +44,12 @@ type skimmer struct {
 // skimRest spaces out the tries at skimming where they fail.
 type skimRest struct{ buckets int }
 
-// after is told how many picks a skim made, and returns how many buckets to search otherwise.
-func (r *skimRest) after(picks int) int {
-	if picks >= goodSkim {
-		r.buckets /= 4
+// after is told how many points a skim passed, and returns how many buckets to search otherwise.
+func (r *skimRest) after(points int) int {
+	if points >= goodSkim {
+		r.buckets /= 2
 	} else {
-		r.buckets = min(r.buckets+r.buckets/2+1, longestRest)
+		r.buckets = min(2*r.buckets+1, longestRest)
 	}
 	return max(r.buckets-1, 1)
 }
@@ -53,6 +57,14 @@ func (r *skimRest) after(picks int) int {
 func suitsSkim(edges []int, least int) bool {
 	points, buckets := edges[len(edges)-1]-edges[0], len(edges)-1
 	return vector.Skims() && points >= least*buckets && points <= maxSkim*buckets
+}
+
+// leastSkim returns the smallest bucket that is worth skimming for LTTB from point i on.
+func (p *Part) leastSkim(i int) int {
+	if _, step := p.spacing(i, i+1); step == 0 {
+		return minUnevenSkim
+	}
+	return minSkim
 }
 
 // skim fills picks for as long as estimates prove them, and returns how many it did. The last edge only ends a bucket
@@ -72,6 +84,9 @@ func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 			break
 		}
 		anchor = picks[done-1]
+	}
+	if p.skimmer != nil && edges[done]-edges[0] < goodSkim {
+		p.skimmer.reach = timidSkim
 	}
 	return done
 }
@@ -98,7 +113,8 @@ func (p *Part) loadSkim(edges []int) (buckets int) {
 	if edges[2]+shift <= s.end*slice.LeafLen {
 		return s.fit(edges, min(g.end, s.end*slice.LeafLen-shift))
 	}
-	n := s.fit(edges, min(g.end, (first+skimLeaves)*slice.LeafLen-shift))
+	n := s.fit(edges[:min(len(edges), s.reach+1)], min(g.end, (first+skimLeaves)*slice.LeafLen-shift))
+	s.reach = min(2*s.reach, skimBuckets)
 	if n < 2 {
 		return 0
 	}
@@ -123,7 +139,7 @@ func (s *skimmer) fit(edges []int, limit int) (n int) {
 }
 
 func newSkimmer() *skimmer {
-	s := new(skimmer)
+	s := &skimmer{reach: skimBuckets}
 	for k := range skimLeaves {
 		s.t[k].Use(&s.room[0][k])
 		s.v[k].Use(&s.room[1][k])

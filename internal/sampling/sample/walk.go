@@ -79,13 +79,13 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 	p.readAhead(edges, 0.25)
 	var rest skimRest
 	skimAt := 0 // the next bucket at which to try
-	if !suitsSkim(edges, minSkim) {
+	if !suitsSkim(edges, p.leastSkim(edges[0])) {
 		skimAt = len(picks)
 	}
 	for k := 0; k < len(picks); anchor = picks[k-1] {
 		if k >= skimAt {
 			n := p.skim(picks[k:], edges[k:], anchor)
-			k, skimAt = k+n, k+n+rest.after(n)
+			k, skimAt = k+n, k+n+rest.after(edges[k+n]-edges[k])
 			if n > 0 {
 				continue
 			}
