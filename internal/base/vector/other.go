@@ -25,6 +25,7 @@ func decimalsAsm([]int64, []float64, float64, int64, bool) int         { panic("
 func singlesAsm([]int64, []float64) int                                { panic("unreachable") }
 func spreadsAsm([]int64) (int64, int64, int64, int64)                  { panic("unreachable") }
 func ranksAsm(*[RankWindow]int64, int64, int64, int64) (int, int, int) { panic("unreachable") }
+func rivalsAsm(*Lead, *int64, *float64, int) int                       { panic("unreachable") }
 func guessAsm(*Guesses, *Guess, int) int                               { panic("unreachable") }
 func accumulateAsm(*int64, int)                                        { panic("unreachable") }
 

@@ -204,6 +204,9 @@ func binadeAsm(v *float64, n int, top uint64) (sum, union uint64)
 func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
 
 //go:noescape
+func rivalsAsm(l *Lead, t *int64, v *float64, n int) (rivals int)
+
+//go:noescape
 func guessAsm(chain *Guesses, buckets *Guess, n int) (made int)
 
 //go:noescape

@@ -153,7 +153,7 @@ func (b *batch) pick(p *Part, picks []Point, edges []int, anchor Point) {
 	}
 }
 
-// isProved reports whether bucket k's guess is inside it, and by lemma 1 farther than every other candidate.
+// isProved reports whether bucket k's guess is inside it, and by lemma 1 or 2 farther than every other candidate.
 func (b *batch) isProved(k int, anchor Point) bool {
 	g, s, from, to := &b.guesses[k], &b.sums[k], &b.marks[k], &b.marks[k+1]
 	if g.Pick < g.From || g.Pick >= g.To {
@@ -176,5 +176,6 @@ func (b *batch) isProved(k int, anchor Point) bool {
 	} else if !b.pages[0].Serves(from.Block, slice.PageBlocks-1, low, high) || !b.pages[1].Serves(0, to.Block, low, high) {
 		return false
 	}
-	return g.Top*(1-0x1p-39)-g.Second > 2.001*g.Run*l.slop(l.reachOf(g.T[0], g.T[len(g.T)-1]))
+	reach := l.reachOf(g.T[0], g.T[len(g.T)-1])
+	return g.Top*(1-0x1p-39)-g.Second > 2.001*g.Run*l.slop(reach) || l.leadsAll(g.T, g.V, g.Pick, reach)
 }

@@ -40,11 +40,12 @@ func (p *Part) siftsBetween(start, end int) bool {
 }
 
 // sift fills picks from the first buckets, while they or the ones after them have sieves, and returns how many.
+// If that is all, p.search is left with the last one's line.
 func (p *Part) sift(picks []Point, edges []int, anchor Point, end ending) int {
 	s := &p.sifting
 	s.next = p.appendShares(s.next[:0], edges[0], edges[1], nil)
 	for k := 0; k < len(picks); k++ {
-		if len(s.next) == 1 && s.next[0].sifted {
+		if len(s.next) == 1 && s.next[0].sifted && k+1 < len(picks) {
 			own := s.next[0]
 			if n := p.siftBatches(picks[k:], edges[k:], anchor, &own); n > 0 {
 				k, anchor, s.next = k+n, picks[k+n-1], append(s.next[:0], own)

@@ -25,6 +25,21 @@ func (p *Part) WalkOpen(dst []Point, edges []int, anchor Point, rest *Rounded) (
 	return p.WalkRounded(dst, edges[:n], anchor, &after)
 }
 
+// Contest returns the pick of a bucket that begins in an earlier Part, where its best point is rival. The three edges bound
+// the rest of it and the next bucket. ok is false unless sieves settle it, which spares that bucket's exact sum.
+func (p *Part) Contest(edges []int, anchor, rival Point) (pick Point, ok bool) {
+	if p.err != nil || p.plainBuckets(edges, 1) > 0 {
+		return Point{}, false
+	}
+	defer p.catch()
+	var own [1]Point
+	p.sift(own[:], edges, anchor, ending{})
+	if p.search.line.beats(rival, own[0]) {
+		return rival, true
+	}
+	return own[0], p.search.line.beats(own[0], rival)
+}
+
 // ending is what follows a walk's last edge: a whole bucket, or the rest of the last one, or nothing that matters.
 type ending struct{ beyond, rest *Sum }
 

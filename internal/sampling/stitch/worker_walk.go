@@ -81,17 +81,28 @@ func (w *Worker) pickFirst(r *reader) {
 	default:
 		anchor := r.point()
 		w.picks = w.picks[:0]
-		if kind != startRival {
-			w.extend(anchor, 1)
+		if kind == startRival {
+			w.contest(anchor, r.point())
 		} else {
-			w.pick(anchor, 1)
-			rival := r.point()
-			larger, sure := w.walk.after.Larger(w.picks[0], rival, anchor)
-			w.walk.doubt = w.walk.doubt || !sure
-			if !larger {
-				w.picks[0] = rival
-			}
+			w.extend(anchor, 1)
 		}
+	}
+}
+
+// contest sets w.picks to the first bucket's pick, given the best point that earlier pieces have in it.
+func (w *Worker) contest(anchor, rival sample.Point) {
+	if len(w.edges) > 3 { // the piece holds all of the next bucket
+		pick, ok := w.Part.Contest(w.edges[:3], anchor, rival)
+		if ok {
+			w.picks = append(w.picks, pick)
+			return
+		}
+	}
+	w.pick(anchor, 1)
+	larger, sure := w.walk.after.Larger(w.picks[0], rival, anchor)
+	w.walk.doubt = w.walk.doubt || !sure
+	if !larger {
+		w.picks[0] = rival
 	}
 }
 
