@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -91,6 +92,21 @@ func TestDamagedCopyIsDropped(t *testing.T) {
 	w.run(t, func() {
 		if cost := gateway.watch(request("a", 2000), 1); cost.Hedges == 0 || c.Size() > 0 {
 			w.Failf("the chart cost %+v, and left %d bytes", cost, c.Size())
+		}
+	})
+}
+
+func TestABugInATaskFailsOnlyItsQuery(t *testing.T) {
+	w, gateway := farFromGateway(1, 1, 1000, 0)
+	w.run(t, func() {
+		for _, buggy := range []bool{true, false} {
+			for _, n := range w.nodes {
+				n.buggy = buggy
+			}
+			_, _, err := gateway.chart(request("a", 100))
+			if failed := err != nil && strings.Contains(err.Error(), "a bug in sampling"); failed != buggy || !buggy && err != nil {
+				w.Failf("buggy is %v, and the error %v", buggy, err)
+			}
 		}
 	})
 }

@@ -56,6 +56,7 @@ type stored struct {
 
 // testNode is a node's Control, Home and Store.
 type testNode struct {
+	buggy    bool // its tasks panic
 	w        *world
 	id       cluster.NodeID
 	process  *sim.Process
@@ -82,6 +83,11 @@ func newWorld(seed uint64, nodes, groups int) *world {
 		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: 2, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
 			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Caches: caches, Cores: 2,
+			Bug: func(err error, stack []byte) {
+				if !n.buggy {
+					w.Failf("%v\n%s", err, stack)
+				}
+			},
 		})
 		n.gateway = New(Config{
 			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Control: n, Home: n, Caches: caches, MemoryBytes: 160 << 20, Cores: 2,
@@ -249,7 +255,9 @@ func (n testStore) ReadFor(_ context.Context, _ paged.Task, refs []cluster.FileR
 		if !slices.Contains(ref.Holders, n.id) {
 			n.w.fetches++
 		}
-		files[i] = n.w.files[ref.ID]
+		if !n.buggy {
+			files[i] = n.w.files[ref.ID]
+		}
 	}
 	if n.diskWait > 0 && len(refs) > 0 {
 		n.process.Sleep(n.diskWait)

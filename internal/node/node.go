@@ -62,6 +62,7 @@ type Config struct {
 	BackupFS vfs.FS
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
+	Bug      func(err error, stack []byte) // see worker.Config
 
 	// Topology is any committed layout of the cluster. The disk's copy is used if it is newer.
 	Topology *cluster.Topology
@@ -173,6 +174,7 @@ func Open(cfg Config) (*Node, error) {
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
+		Bug: cfg.Bug,
 	})
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,

@@ -182,6 +182,9 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	defer network.Close()
 	metrics := s.newMetrics()
 	n, err := node.Open(node.Config{
+		Bug: func(err error, stack []byte) {
+			s.cfg.Log.Error("a task has panicked", "error", err, "stack", string(stack))
+		},
 		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: metrics,
 		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
 		Memory: s.shares, DiskReserve: s.cfg.DiskReserve,

@@ -171,9 +171,10 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 	}
 }
 
-func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) error {
+func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) (err error) {
 	s, c := scratchPool.Get().(*scratch), sh.chunk
 	heads, err := call.readHeads(ctx, c, s)
+	defer call.worker.contain(&err)
 	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
 		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
 		err = call.load(sh.task, s, src, kept, heads)

@@ -48,6 +48,8 @@ type Config struct {
 	Cores    int
 	// Tasks is how many may be open at once: on a core, or parked with their scratch memory until the disk answers.
 	Tasks int
+	// Bug, if set, is told of a panic in a task, which then fails only that task.
+	Bug   func(err error, stack []byte)
 	Scans int // groups whose series may be listed at once, as each takes memory
 }
 
