@@ -35,12 +35,15 @@ a bit or two at most. That is why jittered nanoseconds cost 2.5 bytes more than 
 Those are from `BenchmarkTiers` on a busy machine. The first version had only AVX-512. On a machine without it the portable
 loops were then 15% of a one-hour dashboard, which is how the AVX2 ones came to be written.
 
+On 32 idle cores with AVX2, 200 series of an hour cost 21 ms of CPU as compact, 27 as Arrow and 36 as JSON, against 95 for
+ClickHouse's cheapest plan and 135 for its usual one. A day cost 65, 69 and 74, against 649.
+
 ## What it did not fix
 
 An open of an hour is now mostly the walk itself: 27% in `walk512`, whose buckets of two or three points each wait for the
 pick before, against 14% in system calls and futexes, and 3% in the encoder.
 
 Twenty panels cost about 0.9 ms a request more than one, in HTTP, the cut, two calls and waking threads. No part of that is over
-a tenth. Smaller answers made the single request cheaper and left this as it was, so the ratio barely moved. A ratio of 1.4 needs about
+a tenth. They cost 1.6 times one request at an hour, 1.36 at a day and 1.05 at a week. A ratio of 1.4 at an hour needs about
 0.3 ms, which is less than the calls take. It would need requests at one gateway to share their rounds, and panels that go to
 different gateways would still not.

@@ -59,6 +59,13 @@ Two ways on were weighed and not built. Doing the whole refresh at the replica w
 also holds the files at both ends for every series of the board. Holding the start still for a step would skip five fronts
 in six, for about a quarter less.
 
+## Many boards
+
+25,000 boards of `scada` took 8.5 ms a refresh and 21 of those 32 cores, so 40,000 would need 34, and the generator 2 more. They
+collapsed, on six nodes and on three: each board waits on a connection of its own, the generator took 6 cores, and
+writes waited as long as refreshes, for 20 to 80 s. Why admission did not shed that was not found out. Files were still getting
+their sieves in the later runs, and each board's first refresh came about a minute after its open.
+
 ## Reads
 
 200 series of the walk after a restart with nothing cached, through all six gateways. The ranges lay in the past, so the
