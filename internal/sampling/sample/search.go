@@ -211,8 +211,9 @@ func (p *Part) openClosed(from int) {
 	if end-from > 1 {
 		slices.SortFunc(s.closed[from:], func(a, b closedNode) int { return cmp.Compare(b.bound, a.bound) })
 	}
-	// On a smooth curve, the next bucket's pick lies about as far in.
-	for k := from; k < min(end, from+2) && s.known > rough; k++ {
+	// On a smooth curve, the next bucket's pick lies about as far in. Only edges that are ranks tell how far that is.
+	ranked := s.next.i >= 0 && s.next.j >= 0
+	for k := from; k < min(end, from+2) && s.known > rough && ranked; k++ {
 		c := &s.closed[k]
 		if index := (c.i + s.next.j - s.next.i) >> slice.NodeBits(c.level); c.level == 1 {
 			c.open().PrefetchLater(index)
