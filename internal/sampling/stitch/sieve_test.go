@@ -33,6 +33,40 @@ func TestSievesChangeNoPick(t *testing.T) {
 	}
 }
 
+// A large bucket that its run's sieve does not serve is searched through the pyramid, while the next ends at a time whose rank is not known.
+func TestSievesBesideAPyramid(t *testing.T) {
+	t.Parallel()
+	const n, second = 200_000, int64(1e9)
+	var w Worker
+	for seed := range uint64(4) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		times, values := make([]int64, n), make([]float64, n)
+		for i := range times {
+			times[i], values[i] = int64(i)*second+rng.Int64N(second/50), values[max(i-1, 0)]+rng.NormFloat64()
+		}
+		withSieve := func(i, j, points int) slice.Run {
+			run, err := sift.Run(&newShard(t, times[i:j], values[i:j], 1, nil).runs[0], slice.Sieve{Points: points, Nanos: int64(points) * second, BlockBits: 8})
+			if err != nil {
+				t.Fatal(err)
+			}
+			return run
+		}
+		all, split := []shard{newShard(t, times, values, 1, nil)}, n/4+rng.IntN(n/4)
+		all[0].runs = []slice.Run{withSieve(0, split, n), withSieve(split, n, 4000)}
+		for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime} {
+			spec := &Spec{Method: method, Start: -rng.Int64N(n * second / 4), End: n * second, Points: 15 + rng.IntN(20)}
+			shards, pieces := clip(all, spec)
+			job := NewChart(spec, pieces, Strategy{})
+			drive(t, &w, job, spec, shards)
+			gotT, gotV := job.Result(nil, nil)
+			wantT, wantV := reference.Chart(method, times, values, spec.Start, spec.End, spec.Points)
+			if !awkward.Same(gotT, gotV, wantT, wantV) {
+				t.Fatalf("seed %d, %+v:\n got %v\nwant %v", seed, spec, gotT, wantT)
+			}
+		}
+	}
+}
+
 // FuzzSieves takes each byte of its input as a step in time and a step in value, which makes many ties.
 func FuzzSieves(f *testing.F) {
 	f.Add(uint64(1), []byte("the quick brown fox jumps over the lazy dog"))
