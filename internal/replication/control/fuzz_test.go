@@ -1,8 +1,8 @@
 package control
 
 import (
+	"bytes"
 	"encoding/binary"
-	"reflect"
 	"slices"
 	"testing"
 
@@ -16,11 +16,20 @@ import (
 // hugeList is the MessagePack header of a list of 2^32-1 items.
 const hugeList = "\xdd\xff\xff\xff\xff"
 
+// sameTopology compares the known fields and the others, but not the bytes that each was decoded from.
+func sameTopology(a, b *cluster.Topology) bool {
+	if a == nil || b == nil {
+		return a == b
+	}
+	return bytes.Equal(must(a.MarshalMsg(nil)), must(b.MarshalMsg(nil))) && bytes.Equal(a.Encode(), b.Encode())
+}
+
 // FuzzTopologyFile adds the checksum itself, or no input would reach the decoder.
 func FuzzTopologyFile(f *testing.F) {
 	const header = fileMagic + "\x01\x00\x00\x00" + "\x02\x00\x00\x00"
 	f.Add(must(threeNodes().MarshalMsg([]byte(header))))
 	f.Add([]byte(header + "\x81\xa5Nodes" + hugeList))
+	f.Add([]byte(header + "\x81\xa5Later\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := vfs.NewMem()
 		if err := durable.WriteFile(fs, "/t", binary.LittleEndian.AppendUint64(slices.Clone(data), xxhash.Sum64(data))); err != nil {
@@ -33,7 +42,7 @@ func FuzzTopologyFile(f *testing.F) {
 		if err := SaveTopology(fs, "/t", self, loaded); err != nil {
 			t.Fatal(err)
 		}
-		if id, again, err := LoadTopology(fs, "/t"); err != nil || id != self || !reflect.DeepEqual(again, loaded) {
+		if id, again, err := LoadTopology(fs, "/t"); err != nil || id != self || !sameTopology(again, loaded) {
 			t.Fatalf("saved %+v, loaded %+v, %v", loaded, again, err)
 		}
 	})
@@ -58,7 +67,7 @@ func FuzzSnapshot(f *testing.F) {
 			t.Fatalf("%v does not cover %v", s.cut, cover)
 		}
 		again := restored(t, s.Snapshot())
-		if !slices.Equal(again.cut, s.cut) || !slices.Equal(again.labeled, s.labeled) || !reflect.DeepEqual(again.topology, s.topology) {
+		if !slices.Equal(again.cut, s.cut) || !slices.Equal(again.labeled, s.labeled) || !sameTopology(again.topology, s.topology) {
 			t.Fatalf("restored %+v from a snapshot of %+v", again.news(0), s.news(0))
 		}
 	})
