@@ -67,6 +67,20 @@ as long as any transfer was waiting, which with eight was for ever. Now, on one 
 Beside 40 dashboards a second on cached data, a backup moved 30 MiB/s, and p99 was 44, 32 and 30 ms, against 60, 38 and 27 ms without it.
 The directory had 3 MiB of its 2 GiB in the page cache afterwards.
 
+Uploads to SeaweedFS first ran at 100 MiB/s, against 680 for a restore. We suspected signing, but the cause was the measurement: for 15 s after it
+starts, SeaweedFS makes no second volume, and uploads wait. Its first 400 MiB took 15 to 18 s, and each later 400 MiB one or two. With the server warm,
+and files of 2 MiB, on a machine with a load of 55 to 85:
+
+| MiB/s, three runs in turn | First series | Second series |
+|---|---|---|
+| 8 uploads at once | 202, 273, 343 | 305, 356, 417 |
+| 8, with no signature on the body | 292, 315, 444 | |
+| 16, which we chose | | 471, 417, 512 |
+| 32 | 286, 323, 427 | 493, 487, 500 |
+| 8, to a directory | 411, 393, 424 | 448, 436, 388 |
+
+The body is signed only over plain HTTP, for 1.4 CPU-seconds a GiB against 0.4. That stays, since nothing else checks those bytes on their way.
+
 A time limit for each file, by its size, would fail every upload once yielding made it slow enough. Transfers now end only when they stall.
 
 At the 1.8 bytes a point measured here, 20 trillion points are 36 TB. On 100 nodes that each move 100 MB/s, that comes to an hour for a first backup,

@@ -47,8 +47,8 @@ type Config struct {
 	Busy      func() bool // whether queries are at work on this node now
 }
 
-// streams is how many files a node moves at once in each direction. It takes several to keep a disk or a link busy.
-const streams = 8
+// A node moves several files at once, to keep a disk or a link busy. An S3 server takes a file far more slowly than it gives one.
+const streams, uploadStreams = 8, 16
 
 // Service is one node's part in backups.
 type Service struct {
@@ -68,7 +68,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, pacer: pacer{rt: cfg.Runtime, busy: cfg.Busy},
-		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(streams),
+		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(uploadStreams),
 		downloading: sched.NewSemaphore(streams), accepting: sched.NewSemaphore(streams), pulling: sched.NewSemaphore(streams),
 		rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		stores:    map[ticket]store.Store{}, plans: map[string]*plan{},

@@ -101,7 +101,7 @@ func (u *uploads) pass(ctx context.Context) bool {
 		}
 	}
 	nodes := slices.Sorted(maps.Keys(queues))
-	_ = u.each(len(nodes)*streams, func(i int) error {
+	_ = u.each(len(nodes)*uploadStreams, func(i int) error {
 		return u.drain(ctx, nodes[i%len(nodes)], queues[nodes[i%len(nodes)]])
 	})
 	u.waiting = slices.DeleteFunc(u.waiting, func(w *upload) bool { return w.taken })
