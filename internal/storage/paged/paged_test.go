@@ -213,3 +213,15 @@ func TestPageTablesAreCounted(t *testing.T) {
 		}
 	})
 }
+
+// A spinning disk takes longer than stallLimit for the reads that it has at once.
+func TestASlowDiskIsNotAStalledOne(t *testing.T) {
+	simulate(t, func(p *sim.Process, disk *sim.Disk, f *File) {
+		disk.Reads.Each = 12 * time.Millisecond
+		const readers = 200
+		_ = sched.Each(p, readers, readers, func(i int) error {
+			need(t, f.viewFor(new(task)), i<<17, i<<17+300, 0)
+			return nil
+		})
+	})
+}

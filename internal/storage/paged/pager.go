@@ -118,6 +118,13 @@ func (p *Pager) stalled() bool {
 	return p.running > 0 && p.rt.Now()-p.progressAt >= stallLimit
 }
 
+// patience returns how long one read may take while others end. A slow disk needs long for all that are in flight.
+func (p *Pager) patience() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(stallLimit, time.Duration(2*inFlight*p.busy/max(p.done, 1)))
+}
+
 // enqueue returns about how long the read will keep the disk busy.
 func (p *Pager) enqueue(cost int64) time.Duration {
 	p.mu.Lock()
