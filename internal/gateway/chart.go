@@ -73,7 +73,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	if waited {
-		if groups, _, err = q.plan(ctx); err != nil {
+		groups, _, err = q.plan(ctx)
+		if err != nil {
 			return nil, err
 		}
 	}

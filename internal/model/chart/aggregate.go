@@ -137,7 +137,8 @@ func (a *Aggregation) OnlyEnds() bool { return a.Single() && a.Functions&^SetOf(
 func (a *Aggregation) WindowBytes() int64 {
 	size := int64(8)
 	for f := range a.Functions.All() {
-		if size += 8; f.Selects() {
+		size += 8
+		if f.Selects() {
 			size += 8
 		}
 	}

@@ -45,7 +45,8 @@ func AlignColumns(start, end int64, points int) (alignedStart, alignedEnd int64,
 		return 0, 0, false
 	}
 	w := int64(width)
-	if alignedEnd = end - end%w; end%w > 0 {
+	alignedEnd = end - end%w
+	if end%w > 0 {
 		alignedEnd += w
 	}
 	hi, length := bits.Mul64(width, uint64(points))

@@ -59,13 +59,15 @@ func Listen(addr, secret string, log *slog.Logger) (t *Transport, err error) {
 		Control:         tune,
 	}}
 	if secret != "" {
-		if t.tls, err = mutualTLS(secret); err != nil {
+		t.tls, err = mutualTLS(secret)
+		if err != nil {
 			return nil, err
 		}
 	}
 	config := net.ListenConfig{Control: tune, KeepAlive: 2 * keepAlive} // accepted sockets inherit the options
 	config.SetMultipathTCP(false)                                       // which that kind lacks
-	if t.listener, err = config.Listen(context.Background(), "tcp", addr); err != nil {
+	t.listener, err = config.Listen(context.Background(), "tcp", addr)
+	if err != nil {
 		return nil, err
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -151,7 +153,8 @@ func (t *Transport) welcome(c *conn) (ctx context.Context, read func(), err erro
 	}
 	ctx, methods, n := t.ctx, &t.lobby, t.network.Load()
 	if g.route != (route{}) || g.lane != "" {
-		if err = n.admit(g.route); err == nil {
+		err = n.admit(g.route)
+		if err == nil {
 			ctx, methods = n.ctx, &n.methods
 		}
 	}
