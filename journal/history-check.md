@@ -85,6 +85,7 @@ the job of `stitch`'s tests.
 
 | Finding | By | Fix |
 |---|---|---|
+| One `lttb-time` chart ended both nodes that tried it. A prefetch did arithmetic on an edge that was a time, and so asked for a negative leaf. The sieves' tests had no bucket large enough for a pyramid. | `--long`, after about 3,000 charts | It looks only at ranks. `TestSievesBesideAPyramid` has such buckets |
 | For 3 s after a split had healed, a gateway refused 20 writes a second as an overload. Writes that hung across the cut had counted as queueing. | `split` | The router tells the door when a group's majority is down, and late writes give up their places |
 | The control group never had a leader again. One replica's disk knew only removed nodes, another had restarted, and only a leader sent reminders. | `TestDeletes`, 1 seed of 1,500 | Replicas with no leader remind each other |
 | A delete with a blank `--end` took all time. | By hand | It is refused |
