@@ -201,7 +201,10 @@ func (t *Table) Grow(functions Functions, n int) {
 	for f := range functions.All() {
 		if f == Count {
 			t.Count = slices.Grow(t.Count, n)
-		} else if t.Values[f] = slices.Grow(t.Values[f], n); f.Selects() {
+			continue
+		}
+		t.Values[f] = slices.Grow(t.Values[f], n)
+		if f.Selects() {
 			t.Times[f] = slices.Grow(t.Times[f], n)
 		}
 	}
@@ -213,7 +216,10 @@ func (t *Table) Append(functions Functions, w *Window) {
 	for f := range functions.All() {
 		if f == Count {
 			t.Count = append(t.Count, w.Count)
-		} else if t.Values[f] = append(t.Values[f], w.Results[f].V); f.Selects() {
+			continue
+		}
+		t.Values[f] = append(t.Values[f], w.Results[f].V)
+		if f.Selects() {
 			t.Times[f] = append(t.Times[f], w.Results[f].T)
 		}
 	}
@@ -225,7 +231,10 @@ func (t *Table) At(functions Functions, i int) Window {
 	for f := range functions.All() {
 		if f == Count {
 			w.Count = t.Count[i]
-		} else if w.Results[f].V = t.Values[f][i]; f.Selects() {
+			continue
+		}
+		w.Results[f].V = t.Values[f][i]
+		if f.Selects() {
 			w.Results[f].T = t.Times[f][i]
 		}
 	}
