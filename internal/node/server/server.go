@@ -111,6 +111,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
+	l = limitConnections(web, l, clientConnections())
 	if web.TLSConfig != nil {
 		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
 	} else {
