@@ -54,6 +54,24 @@ func (c *cursor) groups(dst []int32, g *vector.Groups) bool {
 	return c.at <= c.end
 }
 
+// smallColumn decodes the low 32 bits of len(dst) integers, which is quicker. dst has room for vector.PaddedGroups.
+// spare has room for as many whole ones, and may be overwritten.
+func (c *cursor) smallColumn(dst []int32, spare []int64) bool {
+	var p vector.Packing
+	var g vector.Groups
+	start := c.at
+	if isGrouped := c.head(&p, &g); isGrouped && p.Unit == 1 || !isGrouped && p.Width == 0 {
+		g.Start, g.Step = int32(p.Base), int32(p.Step)
+		return c.groups(dst, &g)
+	}
+	c.at = start
+	ok := c.column(spare[:len(dst)], 0)
+	for i := range dst {
+		dst[i] = int32(spare[i])
+	}
+	return ok
+}
+
 // column decodes len(dst) integers, or the values that they stand for in m. dst needs capacity as for
 // vector.Unpack.
 func (c *cursor) column(dst []int64, m mode) bool { return c.columnPart(dst, m, 0, len(dst)) }

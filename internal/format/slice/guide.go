@@ -14,9 +14,28 @@ func (t *tier) guideRecord() int { return guideHead + PageLen*int(t.guideBits)/8
 
 // guidePage is a decoded record.
 type guidePage struct {
-	key     int // one more than its index
-	offsets [PageLen + 1]int64
+	ends  [PageLen]int64 // of its leaves, from start
+	start int
 }
+
+// guideSlots is enough records for the edges of the two buckets that a search has open.
+const guideSlots = 4
+
+// guideCache holds a Reader's last records.
+type guideCache struct {
+	keys  [guideSlots]uint // one more than the index held
+	pages [guideSlots]guidePage
+}
+
+// held returns the record of a leaf, or nil.
+func (c *guideCache) held(leaf int) *guidePage {
+	if index := uint(leaf) / PageLen; c.keys[index%guideSlots] == index+1 {
+		return &c.pages[index%guideSlots]
+	}
+	return nil
+}
+
+func (g *guidePage) end(leaf int) int { return g.start + int(g.ends[uint(leaf)%PageLen]) }
 
 func (r *Reader) guideRecord(index int) ([]byte, error) {
 	t := &r.run.tier
@@ -26,9 +45,9 @@ func (r *Reader) guideRecord(index int) ([]byte, error) {
 
 // locateLeaves returns the offsets of the leaves [a, b).
 func (r *Reader) locateLeaves(a, b int) (from, to int, err error) {
-	from, err = r.leafStart(a)
+	from, err = r.leafEnd(a - 1)
 	if err == nil {
-		to, err = r.leafStart(b)
+		to, err = r.leafEnd(b - 1)
 	}
 	return from, to, err
 }
@@ -43,24 +62,29 @@ func (r *Reader) locateInHead(page int) (from, to int, err error) {
 	return t.head + int(le.Uint32(b)), t.head + int(le.Uint32(b[4:])), nil
 }
 
-// leafStart returns the offset of a leaf, or of the end of the last.
-func (r *Reader) leafStart(leaf int) (int, error) {
-	t, g := &r.run.tier, &r.guide
-	if leaf == r.firsts[1] {
+// leafEnd returns the offset after a leaf, and for leaf -1 that of the first.
+func (r *Reader) leafEnd(leaf int) (int, error) {
+	t := &r.run.tier
+	if leaf < 0 {
+		return t.leaves, nil
+	}
+	if leaf+1 == r.firsts[1] {
 		return t.leavesEnd, nil
 	}
-	if at := leaf - (g.key-1)*PageLen; g.key > 0 && uint(at) <= PageLen {
-		return int(g.offsets[at]), nil
+	if g := r.guide.held(leaf); g != nil {
+		return g.end(leaf), nil
 	}
-	b, err := r.guideRecord(leaf / PageLen)
+	index := leaf / PageLen
+	b, err := r.guideRecord(index)
 	if err != nil {
 		return 0, err
 	}
-	g.key, g.offsets[0] = leaf/PageLen+1, int64(t.leaves+uint40(b[8:]))
-	vector.Unpack(g.offsets[1:], b[guideHead:], &vector.Packing{Base: int64(t.leastLeaf), Unit: 1, Width: int(t.guideBits)})
-	g.offsets[1] += g.offsets[0]
-	vector.Accumulate(g.offsets[1:])
-	return int(g.offsets[leaf%PageLen]), nil
+	vector.Prefetch(b[t.guideRecord():min(len(b), 4*t.guideRecord())])
+	g := &r.guide.pages[index%guideSlots]
+	r.guide.keys[index%guideSlots], g.start = uint(index)+1, t.leaves+uint40(b[8:])
+	vector.Unpack(g.ends[:], b[guideHead:], &vector.Packing{Base: int64(t.leastLeaf), Unit: 1, Width: int(t.guideBits)})
+	vector.Accumulate(g.ends[:])
+	return g.end(leaf), nil
 }
 
 // guessLeaf returns the leaf that would hold a time of the run if times were even within each record of the guide.

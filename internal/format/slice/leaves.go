@@ -33,14 +33,14 @@ func (r *Reader) openLeaves(s *leafStream, first, end int) {
 func (r *Reader) next(s *leafStream, c *cursor) unitID {
 	u, to := unitID{index: s.index}, 0
 	s.index++
-	switch at := uint(s.index - (r.guide.key-1)*PageLen); {
+	switch g := r.guide.held(u.index); {
 	case s.end == 0:
 	case !r.run.HasTier():
 		to, s.table = uint40(s.table), s.table[offsetSize:]
-	case r.guide.key > 0 && at <= PageLen && s.index < r.firsts[1]:
-		to = int(r.guide.offsets[at])
+	case g != nil && s.index < r.firsts[1]:
+		to = g.end(u.index)
 	default:
-		to, _ = r.leafStart(s.index) // an error is met again
+		to, _ = r.leafEnd(u.index) // an error is met again
 	}
 	if to <= s.from+crcSize || to > s.end {
 		*c, s.end = cursor{}, 0

@@ -23,6 +23,9 @@ type Mark struct {
 	T, V Estimate
 }
 
+// placeStride leaves a window room for all the candidates of most blocks.
+const placeStride = vector.RankWindow / 2
+
 // place sets the mark's candidates, given its block and Until. Marks mostly come in order, and close together.
 func (p *SievePage) place(m *Mark) {
 	first, next := p.firstOf(m.Block), p.next+1
@@ -30,8 +33,11 @@ func (p *SievePage) place(m *Mark) {
 		next = p.firstOf(m.Block + 1)
 	}
 	from := p.placed
-	if from > 0 && p.T[from-1] >= first || from+vector.RankWindow < len(p.T) && p.T[from+vector.RankWindow-1] < next {
+	if from > 0 && p.T[from-1] >= first {
 		from = Search(p.T, first)
+	}
+	for from+vector.RankWindow < len(p.T) && p.T[from+vector.RankWindow-1] < next && p.T[from+placeStride-1] < first {
+		from += placeStride
 	}
 	a, b, c := vector.Ranks((*[vector.RankWindow]int64)(p.T[from:from+vector.RankWindow]), first, m.Until, next)
 	m.First, m.Next, m.End = from+a, from+b, from+c

@@ -34,7 +34,7 @@ type Reader struct {
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
 	scratch    *[LeafLen]int32
-	guide      guidePage
+	guide      guideCache
 	sieve      *sieveCache
 }
 
@@ -64,7 +64,7 @@ func (r *Reader) Reset(run *Run) {
 	if r.scratch == nil {
 		r.scratch = new([LeafLen]int32)
 	}
-	r.guide.key = 0
+	r.guide.keys = [guideSlots]uint{}
 	if r.sieve != nil {
 		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
 	}

@@ -12,7 +12,7 @@ import (
 type running struct {
 	quantum float64
 	ends    [PageBlocks + 1]int64 // in quanta
-	misses  [PageBlocks]int64     // codes for missOf
+	misses  [PageBlocks]int32     // codes for missOf
 	wild    []wildBlock
 }
 
@@ -29,10 +29,10 @@ const (
 )
 
 // missOf returns a number of quanta: 1/2, 3/4, 1, 3/2, 2, 3 and so on.
-func missOf(code int64) float64 { return math.Float64frombits(uint64(code+2*1022) << 51) }
+func missOf(code int32) float64 { return math.Float64frombits(uint64(code+2*1022) << 51) }
 
-func missCode(quanta float64) int64 {
-	return max(0, int64((math.Float64bits(quanta)>>51)+1)-2*1022)
+func missCode(quanta float64) int32 {
+	return max(0, int32((math.Float64bits(quanta)>>51)+1)-2*1022)
 }
 
 // curve returns the shape of the running sum in block b, in quanta. A fraction f into the block it is about
@@ -169,18 +169,18 @@ func (r *running) tame(x []float64, blockLen int) {
 }
 
 func (r *running) append(b []byte, e *encoder, blocks int) []byte {
-	var sizes [PageBlocks]int64
+	var sizes, misses [PageBlocks]int64
 	for k := range blocks {
-		sizes[k] = r.ends[k+1] - r.ends[k]
+		sizes[k], misses[k] = r.ends[k+1]-r.ends[k], int64(r.misses[k])
 	}
 	b = append(le.AppendUint16(b, uint16(math.Float64bits(r.quantum)>>52)), byte(len(r.wild)))
 	for _, w := range r.wild {
 		b = appendFloat(appendFloat(le.AppendUint16(b, uint16(w.block)), w.sum), w.size)
 	}
-	return e.appendIntegers(e.appendIntegers(b, sizes[:blocks]), r.misses[:blocks])
+	return e.appendIntegers(e.appendIntegers(b, sizes[:blocks]), misses[:blocks])
 }
 
-func (r *running) decode(c *cursor, blocks int) bool {
+func (r *running) decode(c *cursor, blocks int, spare []int64) bool {
 	head := c.take(3)
 	if head == nil {
 		return false
@@ -190,7 +190,7 @@ func (r *running) decode(c *cursor, blocks int) bool {
 		r.wild = append(r.wild, wildBlock{int(le.Uint16(w)), float(w[2:]), float(w[10:])})
 	}
 	ends := r.ends[1 : blocks+1]
-	if !c.column(ends, 0) || !c.column(r.misses[:blocks], 0) {
+	if !c.column(ends, 0) || !c.smallColumn(r.misses[:blocks], spare) {
 		return false
 	}
 	vector.Accumulate(ends)

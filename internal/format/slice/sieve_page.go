@@ -48,8 +48,8 @@ type SievePage struct {
 	times     running
 	blockPace float64               // blocks per nanosecond
 	firsts    [PageBlocks + 1]int64 // each block's first time
-	warps     [PageBlocks]int64     // how many points a guess at a rank from those can be off, less one
-	places    []int64               // how far each candidate's index in its block is from that guess
+	warps     [PageBlocks]int32     // how many points a guess at a rank from those can be off, less one
+	places    []int32               // how far each candidate's index in its block is from that guess
 
 	code       detailCode
 	keys, ends []int64
@@ -138,8 +138,8 @@ func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, e
 // endOfTime follows a page's candidates, for vector.Ranks.
 var endOfTime = [vector.RankWindow]int64(slices.Repeat([]int64{math.MaxInt64}, vector.RankWindow))
 
-// resized returns n numbers with the room that vector.Unpack needs.
-func resized[T any](x []T, n int) []T { return slices.Grow(x[:0], n+vector.Lanes)[:n] }
+// resized returns n numbers with the room that decoding needs.
+func resized[T any](x []T, n int) []T { return slices.Grow(x[:0], n+vector.GroupLen)[:n] }
 
 // decode reads a page whose first, n and bits are set.
 func (p *SievePage) decode(c *cursor) bool {
@@ -158,11 +158,12 @@ func (p *SievePage) decode(c *cursor) bool {
 	}
 	clear(p.level[:])
 	copy(p.level[:], c.take(int(head[len(head)-1])))
-	if p.step < 0 || !p.values.decode(c, p.blocks) {
+	p.T = resized(p.T, PageBlocks) // spare until the candidates come
+	if p.step < 0 || !p.values.decode(c, p.blocks, p.T) {
 		return false
 	}
 	if p.step == 0 {
-		if !p.times.decode(c, p.blocks) || !c.column(p.firsts[:p.blocks], 0) || !c.column(p.warps[:p.blocks], 0) {
+		if !p.times.decode(c, p.blocks, p.T) || !c.column(p.firsts[:p.blocks], 0) || !c.smallColumn(p.warps[:p.blocks], p.T) {
 			return false
 		}
 		p.firsts[p.blocks], p.blockPace = p.next, paceOf(p.n, p.start, p.next)/float64(int(1)<<p.bits)
@@ -196,7 +197,7 @@ func (p *SievePage) decodeCandidates(c *cursor, n int) bool {
 		return false
 	}
 	p.T, p.V, p.places, p.placed = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n), resized(p.places, n), 0
-	if n > 0 && (p.step == 0 && !c.column(p.places, 0) || !c.points(p.T, p.V)) {
+	if n > 0 && (p.step == 0 && !c.smallColumn(p.places, p.T) || !c.points(p.T, p.V)) {
 		return false
 	}
 	*(*[vector.RankWindow]int64)(p.T[n : n+vector.RankWindow]) = endOfTime

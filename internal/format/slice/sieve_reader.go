@@ -41,6 +41,7 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 	}
 	slot := index % sieveSlots
 	p := &r.sieve.pages[slot]
+	follows := r.sieve.last != nil && r.sieve.last.index+1 == index
 	r.sieve.keys[slot], r.sieve.last = 0, nil
 	rows, err := r.rows(s)
 	if err != nil {
@@ -56,6 +57,9 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 	c.b, err = r.run.file.bytes(from, to, s.to)
 	if err != nil {
 		return nil, err
+	}
+	if !follows {
+		vector.Prefetch(c.b[:to-from])
 	}
 	vector.Prefetch(c.b[to-from : min(2*(to-from), s.to-from)]) // the next page is about as long
 	if !p.decode(&c) || !sealed(c.b[:to-from], s.seed(r.run.id, index)) {
