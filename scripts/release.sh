@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Builds release archives and their checksums in dist/. It needs only Go, Git and tar.
+# Beside the program, each has the paths in scripts/release-files.
 # Usage: scripts/release.sh [VERSION [OS/ARCH...]]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -24,7 +25,7 @@ for target in "${targets[@]}"; do
   mkdir "$staging/$name"
   go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging/$name/shardline" ./cmd/shardline
   scripts/notices.sh >"$staging/$name/THIRD_PARTY_NOTICES"
-  git ls-files -z LICENSE README.md CHANGELOG.md docs examples '*.service' |
+  xargs git ls-files -z <scripts/release-files |
     tar --null -T - -cf - | tar -xf - -C "$staging/$name"
   tar -czf "dist/$name.tar.gz" -C "$staging" "$name"
   archives+=("$name.tar.gz")
