@@ -8,7 +8,7 @@ busy machine. The figures below are for that quarter, from single runs whose noi
 
 ## The roofline
 
-A post is 22 kB of text and 2 kB packed. What cannot be avoided, on a quiet core:
+A post is 22 kB of text and 2 kB packed. Our estimates of what cannot be avoided, on a quiet core:
 
 | For one post | µs | From |
 |---|---|---|
@@ -18,7 +18,7 @@ A post is 22 kB of text and 2 kB packed. What cannot be avoided, on a quiet core
 | Sealing, and 5.4 rewrites, at about 60 ns a point each | 115 | The slice builder's speed |
 
 That is 2.8 cores for 10,000 posts a second. The profile had little to do with it: half of all time was system calls and the scheduler, for
-1,200 syncs a second on each node and the messages and wake-ups around them. The rest was memory: a point took 24 bytes and a run 52, so heads were sealed every few seconds.
+1,100 syncs a second on each node and the messages and wake-ups around them. The rest was memory: a point took 24 bytes and a run 52, so heads were sealed every few seconds.
 
 | Step | Cores |
 |---|---|
@@ -52,7 +52,7 @@ Late and repeated posts are 2% of all, and at first went at once. Each costs thr
 
 ## Wrong guesses
 
-- **Late points.** One request in 100 is late, which left 17,000 late points in a group after each seal. The rule for 4,096 then sealed 75,000 series every 5 s. The limits
+- **Late points.** One request in 100 is late, which by arithmetic leaves 17,000 late points in a group after each seal. The rule for 4,096 then seals all its 75,000 series again within 5 s. The limits
   now grow with the series, and a series' first 64 late points do not count.
 - **Compaction.** Its rule was tuned on a seal every 10 minutes, and fell apart beyond that: see [storage-layout.md](storage-layout.md#compaction).
 - **The generator.** With thousands of calls at once through one failing-over client, its health checks queued behind the dials. It took every node for silent, doubled its requests, and ran out of
