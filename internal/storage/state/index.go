@@ -174,8 +174,9 @@ type cursor struct {
 	next      int
 	unordered bool
 
-	warmed *device
-	read   byte // keeps the compiler from dropping the loads of warm
+	warmed           *device
+	lastID, warmedTo uint32
+	read             byte // keeps the compiler from dropping the loads of warm
 }
 
 // find returns nil for an unknown series.
@@ -201,23 +202,32 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	return c.device.series[i]
 }
 
-// warm loads a device's records into the processor's cache, and if asked the ends of their heads. Each is a miss, and
-// a loop that does nothing else has many misses in flight at once.
-func (c *cursor) warm(d *device, heads bool) {
-	const mostSeries = 256 // a part is unlikely to have all of a larger device's
-	if d == c.warmed || len(d.series) == 1 || len(d.series) > mostSeries {
+// warm loads the records that are likely to follow r into the processor's cache, and if asked the ends of their heads.
+// Each is a miss, and a loop that does nothing else has many misses in flight at once.
+func (c *cursor) warm(x *index, r *record, heads bool) {
+	const (
+		mostSeries = 256 // a part is unlikely to have all of a larger device's
+		ahead      = 32  // devices of one series, which come in the order of their IDs once two have
+	)
+	records, previous := r.device.series, c.lastID
+	c.lastID = r.id
+	switch {
+	case len(records) == 1 && r.id == previous+1 && r.id >= c.warmedTo:
+		records = x.from(r.id)
+		records, c.warmedTo = records[:min(len(records), ahead)], r.id+ahead
+	case len(records) == 1 || len(records) > mostSeries || r.device == c.warmed:
 		return
 	}
 	var read byte
-	for _, r := range d.series {
+	for _, r := range records {
 		read += byte(r.keepFrom) + r.late
 	}
-	for i := 0; heads && i < len(d.series); i++ {
-		if data := d.series[i].head.data; len(data) < cap(data) {
+	for i := 0; heads && i < len(records); i++ {
+		if data := records[i].head.data; len(data) < cap(data) {
 			read += data[:cap(data)][len(data)]
 		}
 	}
-	c.warmed, c.read = d, read
+	c.warmed, c.read = r.device, read
 }
 
 func (c *cursor) move(x *index, key []byte) {

@@ -110,7 +110,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 			at.device = r.device
 		}
-		at.warm(r.device, true)
+		at.warm(&s.index, r, true)
 		if whole && !col.NewTimes && r.head.shape == shape && col.T[0] >= r.keepFrom {
 			s.HeadBytes += int64(s.heads.follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
@@ -157,7 +157,7 @@ func (s *State) Shorten(part []byte, l *Lookups) []byte {
 	var at cursor
 	numbered := batch.Numbered(part, func(col *batch.Column) (uint32, bool) {
 		if r := at.find(&s.index, col); r != nil {
-			at.warm(r.device, false)
+			at.warm(&s.index, r, false)
 			return r.id, true
 		}
 		return 0, false
