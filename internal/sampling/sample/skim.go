@@ -59,12 +59,23 @@ func suitsSkim(edges []int, least int) bool {
 	return vector.Skims() && points >= least*buckets && points <= maxSkim*buckets
 }
 
-// leastSkim returns the smallest bucket that is worth skimming for LTTB from point i on.
-func (p *Part) leastSkim(i int) int {
-	if _, step := p.spacing(i, i+1); step == 0 {
-		return minUnevenSkim
+// skimsLTTB reports whether some buckets are worth skimming for LTTB.
+func (p *Part) skimsLTTB(edges []int) bool {
+	if !suitsSkim(edges, minSkim) {
+		return false
 	}
-	return minSkim
+	_, step := p.spacing(edges[0], edges[0]+1)
+	return step != 0 || suitsSkim(edges, minUnevenSkim) || p.isLevelAround(edges[0])
+}
+
+// isLevelAround reports whether the leaf of point i has one value, as most do in a state signal. A skim passes such
+// buckets without a search.
+func (p *Part) isLevelAround(i int) bool {
+	s := p.spansOf(i, i+1)[0]
+	first := s.i &^ (slice.LeafLen - 1)
+	_, v := s.points(first, s.chunkEnd(first, s.size))
+	low, high := vector.Extremes(v)
+	return low == high
 }
 
 // skim fills picks for as long as estimates prove them, and returns how many it did. The last edge only ends a bucket

@@ -94,7 +94,7 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 	p.readAhead(edges, 0.25)
 	var rest skimRest
 	skimAt := 0 // the next bucket at which to try
-	if !suitsSkim(edges, p.leastSkim(edges[0])) {
+	if !p.skimsLTTB(edges) {
 		skimAt = len(picks)
 	}
 	for k := 0; k < len(picks); anchor = picks[k-1] {
