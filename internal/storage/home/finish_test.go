@@ -53,7 +53,7 @@ func TestACrashDuringARewriteLosesNothing(t *testing.T) {
 			unfinishedAt = middle
 		}
 	}
-	for before := 100 * time.Microsecond; before < 200*time.Millisecond; before = before * 3 / 2 {
+	for before := 100 * time.Microsecond; before < time.Second; before = before * 3 / 2 {
 		if crashAfter(t, finishedAt-before) {
 			t.Fatalf("the rewrite had ended %v before it did in another run", before)
 		}
