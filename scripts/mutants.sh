@@ -13,7 +13,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   stall held-up never-refuse fair-gate
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
-  sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-timed
+  sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
@@ -162,6 +162,8 @@ choose() {
     sieve-short) set -- sampling/sample/edges.go 'apart && long ||' 'apart && (long || true) ||' ;;
     sieve-guess) set -- sampling/sample/batch.go '> 2.001*g.Run*' '> 0.2*g.Run*' ;;
     sieve-timed) set -- sampling/sample/search.go 's.next.i >= 0 && s.next.j >= 0' 'true' ;;
+    sieve-leads) set -- sampling/sample/line.go 'Line: l.Line, Doubt: l.doubt}' 'Line: l.Line}' ;;
+    sieve-rival) set -- sampling/sample/walk.go 'own[0], p.search.line.beats(own[0], rival)' 'own[0], true' ;;
     sieve-level) set -- format/slice/sieve_page.go 'p.V[k] == v' 'true' ;;
     esac
     ;;
