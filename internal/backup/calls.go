@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/route"
 )
@@ -16,8 +15,7 @@ const (
 	// patience is how long something may keep failing. It outlasts the wait for replaced files to leave a disk.
 	patience = 90 * time.Second
 	// briefly bounds a call that moves little.
-	briefly    = 30 * time.Second
-	watchEvery = 250 * time.Millisecond
+	briefly = 30 * time.Second
 )
 
 // isFinal reports whether trying again cannot help.
@@ -67,15 +65,8 @@ func (s *Service) persistBriefly(ctx context.Context, try func(context.Context) 
 func call[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
 	node cluster.NodeID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
 ) (*Reply, error) {
-	watched, cancel := context.WithCancel(ctx)
+	watched, cancel := s.Peers.While(ctx, node)
 	defer cancel()
-	if since := s.Runtime.Now(); node != s.Net.Self() {
-		s.Runtime.Go(func() {
-			for sched.Sleep(watched, s.Runtime, watchEvery) == nil && s.Peers.Await(node, since) != liveness.Down {
-			}
-			cancel()
-		})
-	}
 	reply, err := method.Call(watched, s.Net, node, req)
 	if err != nil && watched.Err() != nil && ctx.Err() == nil {
 		return nil, cluster.Errorf(cluster.Unavailable, "%s does not answer", s.Control.Topology().Node(node).Name)

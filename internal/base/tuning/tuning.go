@@ -17,6 +17,8 @@ const (
 	DialPatience = 75 * time.Millisecond
 	// DownAfter is how much longer a quiet node has before it counts as down. It outlasts a garbage collection.
 	DownAfter = 250 * time.Millisecond
+	// GoneAfter is how long a node must stay down before a transfer of files to or from it is given up.
+	GoneAfter = 3 * time.Second
 	// FirstShun is how long a node that failed is asked last. It doubles with each relapse, up to LongestShun,
 	// so that a node that flaps is mostly left alone.
 	FirstShun, LongestShun = 250 * time.Millisecond, 16 * time.Second

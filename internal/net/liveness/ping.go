@@ -49,6 +49,25 @@ func (t *Table) Await(id cluster.NodeID, since time.Duration) Health {
 	return p.verdict
 }
 
+// While returns a context that ends once a node is gone, for a call that may take any time. That is longer than it takes
+// to be Down, since bulk transfers fill the links that the pings cross, and a wrong verdict would discard their work.
+func (t *Table) While(ctx context.Context, id cluster.NodeID) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	if id == t.Self() {
+		return ctx, cancel
+	}
+	since := t.rt.Now()
+	t.rt.Go(func() {
+		defer cancel()
+		for up := since; t.rt.Now()-up < tuning.GoneAfter && sched.Sleep(ctx, t.rt, tuning.DownAfter) == nil; {
+			if t.Await(id, since) != Down {
+				up = t.rt.Now()
+			}
+		}
+	})
+	return ctx, cancel
+}
+
 // Doubt has nodes pinged, unless they have just been heard.
 func (t *Table) Doubt(nodes ...cluster.NodeID) {
 	for _, id := range nodes {

@@ -27,9 +27,22 @@ const (
 	repairBytesPerSecond = 96 << 20
 )
 
+// gait is how a file is pulled.
+type gait struct {
+	rate     int64         // bytes a second at most, if not zero
+	patience time.Duration // for one chunk, before the next holder is asked
+}
+
+var (
+	prompt = gait{patience: chunkTimeout}
+	gentle = gait{rate: repairBytesPerSecond, patience: chunkTimeout}
+	// Many files that move as fast as they can fill a link or a disk, so that any one chunk takes long.
+	flatOut = gait{patience: time.Minute}
+)
+
 // Restore makes sure that a durable copy is here, at a pace that spares the queries.
 func (s *Store) Restore(ctx context.Context, ref *cluster.FileRef) error {
-	return s.fetch(ctx, ref, space.Copy, true)
+	return s.fetch(ctx, ref, space.Copy, gentle)
 }
 
 // CopyTo makes sure that another node has a durable copy, at the same pace.
@@ -39,7 +52,11 @@ func (s *Store) CopyTo(ctx context.Context, node cluster.NodeID, ref *cluster.Fi
 }
 
 func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, error) {
-	if err := s.fetch(ctx, &req.File, req.Use, req.Use == space.Copy); err != nil {
+	g := prompt
+	if req.Use == space.Copy {
+		g = gentle
+	}
+	if err := s.fetch(ctx, &req.File, req.Use, g); err != nil {
 		return nil, err
 	}
 	return s.serveConfirm(ctx, &req.File.ID)
@@ -56,7 +73,7 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 	if failures >= mostRefetches {
 		return errUnfetched
 	}
-	err := s.fetch(ctx, ref, space.Copy, false)
+	err := s.fetch(ctx, ref, space.Copy, prompt)
 	if err != nil && ctx.Err() == nil {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -68,19 +85,17 @@ func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
 var errUnfetched = errors.New("no holder could supply a copy a moment ago")
 
 // fetch pulls a file from the nodes that ref names, unless a sound copy is here.
-func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, paced bool) error {
+func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, g gait) error {
 	if s.Has(ref.ID) {
 		return nil
 	}
-	var rate int64
-	if paced {
+	if g.rate > 0 {
 		if err := s.repairing.Acquire(ctx, s.cfg.Runtime); err != nil {
 			return err
 		}
 		defer s.repairing.Release()
-		rate = repairBytesPerSecond
 	}
-	return s.ifAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, rate) })
+	return s.ifAbsent(ctx, ref, use, func() error { return s.pull(ctx, ref, g) })
 }
 
 // ifAbsent runs store, with the file's ID claimed and its room set aside, unless a sound copy is here.
@@ -101,7 +116,7 @@ func (s *Store) ifAbsent(ctx context.Context, ref *cluster.FileRef, use space.Us
 	return store()
 }
 
-func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, rate int64) error {
+func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 	s.mu.Lock()
 	offered := s.offers[ref.ID]
 	s.mu.Unlock()
@@ -113,7 +128,7 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, rate int64) erro
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
-		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, rate) })
+		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
 		if err == nil {
 			return nil
 		}
@@ -121,11 +136,13 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, rate int64) erro
 	return fmt.Errorf("fetch slice %v: %w", ref.ID, err)
 }
 
-func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, rate int64) error {
+func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {
+	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
+	defer stop()
 	for offset := int64(0); offset < ref.Size; offset += chunkBytes {
 		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(chunkBytes, ref.Size-offset)}).MarshalMsg(nil)
 		began := s.cfg.Runtime.Now()
-		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, chunkTimeout)
+		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, g.patience)
 		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)
 		cancel()
 		if err != nil {
@@ -136,7 +153,7 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 			return err
 		}
 		// A whole chunk that comes slowly shows a busy link or node, so repair takes at most a third of their time.
-		if err := s.pace(ctx, len(chunk), rate, 2*(s.cfg.Runtime.Now()-began)*time.Duration(len(chunk))/chunkBytes); err != nil {
+		if err := s.pace(ctx, len(chunk), g.rate, 2*(s.cfg.Runtime.Now()-began)*time.Duration(len(chunk))/chunkBytes); err != nil {
 			return err
 		}
 	}

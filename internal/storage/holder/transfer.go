@@ -37,5 +37,5 @@ func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.W
 
 // Fetch pulls a file of an open job from the nodes that ref names, as fast as they send it.
 func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) error {
-	return s.fetch(ctx, ref, space.Backfill, false)
+	return s.fetch(ctx, ref, space.Backfill, flatOut)
 }

@@ -1,0 +1,37 @@
+package holder
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+func TestRestoreWaitsForAFullLinkButNotForASilentNode(t *testing.T) {
+	for name, silent := range map[string]bool{"full link": false, "silent node": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t)
+			ref := c.mustBuild(t, 1, 0, 1)
+			ref.Holders = []cluster.NodeID{1}
+			source := c.stores[1]
+			source.cfg.Net.Handle(chunkMethod, func(ctx context.Context, from cluster.NodeID, data []byte) ([]byte, error) {
+				delay := chunkTimeout * 5 / 4
+				if silent {
+					delay = flatOut.patience / 2
+					c.down.Store(cluster.NodeID(1), true)
+				}
+				select {
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				case <-time.After(delay):
+					return source.serveChunk(ctx, from, data)
+				}
+			})
+			if err := c.stores[3].Fetch(t.Context(), &ref); (err != nil) != silent || c.stores[3].Has(ref.ID) == silent {
+				t.Fatalf("got %v", err)
+			}
+		})
+	}
+}
