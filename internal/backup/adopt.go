@@ -92,7 +92,7 @@ func (s *Service) serveLoad(ctx context.Context, req *loadRequest) (*loadReply, 
 			return nil, err
 		}
 		defer s.pulling.Release()
-		return &loadReply{}, s.Files.Fetch(ctx, &req.File)
+		return &loadReply{}, s.Files.Fetch(ctx, &req.File, s.pacer.link.take)
 	}
 	if err := s.accepting.Acquire(ctx, s.Runtime); err != nil {
 		return nil, err

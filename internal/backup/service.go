@@ -73,6 +73,7 @@ func New(cfg Config) *Service {
 		rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		stores:    map[ticket]store.Store{}, plans: map[string]*plan{},
 	}
+	s.pacer.link = newThrottle(cfg.Runtime, s.linkDelay)
 	cfg.Spool.clear()
 	s.registerMetrics()
 	checkMethod.Handle(cfg.Net, func(ctx context.Context, t *ticket) (*rpc.Empty, error) {

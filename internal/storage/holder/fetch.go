@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -31,13 +32,16 @@ const (
 type gait struct {
 	rate     int64         // bytes a second at most, if not zero
 	patience time.Duration // for one chunk, before the next holder is asked
+	steady   bool          // see steadyFile
+	// turn, if set, waits until a chunk of so many bytes may be asked for.
+	turn func(ctx context.Context, bytes int64) error
 }
 
 var (
 	prompt = gait{patience: chunkTimeout}
 	gentle = gait{rate: repairBytesPerSecond, patience: chunkTimeout}
-	// Many files that move as fast as they can fill a link or a disk, so that any one chunk takes long.
-	flatOut = gait{patience: time.Minute}
+	// Many files at once may fill a link or a disk, so that any one chunk takes long.
+	bulk = gait{patience: time.Minute, steady: true}
 )
 
 // Restore makes sure that a durable copy is here, at a pace that spares the queries.
@@ -121,14 +125,14 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 	offered := s.offers[ref.ID]
 	s.mu.Unlock()
 	if offered != nil {
-		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
+		return s.publish(ref, g, func(w io.Writer) error { _, err := w.Write(offered); return err })
 	}
 	err := errors.New("no other node holds it")
 	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
-		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
+		err = s.publish(ref, g, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
 		if err == nil {
 			return nil
 		}
@@ -140,6 +144,11 @@ func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, 
 	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
 	defer stop()
 	for offset := int64(0); offset < ref.Size; offset += chunkBytes {
+		if g.turn != nil {
+			if err := g.turn(ctx, min(chunkBytes, ref.Size-offset)); err != nil {
+				return err
+			}
+		}
 		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(chunkBytes, ref.Size-offset)}).MarshalMsg(nil)
 		began := s.cfg.Runtime.Now()
 		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, g.patience)
@@ -186,9 +195,12 @@ func (s *Store) serveChunk(ctx context.Context, _ cluster.NodeID, data []byte) (
 
 // publish stores what write produces, if it has ref's checksum. On success the file is durable under its
 // final name. The caller has claimed the ID.
-func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error {
+func (s *Store) publish(ref *cluster.FileRef, g gait, write func(io.Writer) error) error {
 	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size}
 	err := durable.Write(s.cfg.FS, s.path(c), func(file io.Writer) error {
+		if f, ok := file.(vfs.File); ok && g.steady {
+			file = steadyFile{s, f}
+		}
 		hash := xxhash.New()
 		if err := write(io.MultiWriter(hash, file)); err != nil {
 			return err

@@ -19,7 +19,7 @@ func TestRestoreWaitsForAFullLinkButNotForASilentNode(t *testing.T) {
 			source.cfg.Net.Handle(chunkMethod, func(ctx context.Context, from cluster.NodeID, data []byte) ([]byte, error) {
 				delay := chunkTimeout * 5 / 4
 				if silent {
-					delay = flatOut.patience / 2
+					delay = bulk.patience / 2
 					c.down.Store(cluster.NodeID(1), true)
 				}
 				select {
@@ -29,7 +29,7 @@ func TestRestoreWaitsForAFullLinkButNotForASilentNode(t *testing.T) {
 					return source.serveChunk(ctx, from, data)
 				}
 			})
-			if err := c.stores[3].Fetch(t.Context(), &ref); (err != nil) != silent || c.stores[3].Has(ref.ID) == silent {
+			if err := c.stores[3].Fetch(t.Context(), &ref, nil); (err != nil) != silent || c.stores[3].Has(ref.ID) == silent {
 				t.Fatalf("got %v", err)
 			}
 		})

@@ -48,6 +48,7 @@ type Store struct {
 	merging     sched.Semaphore
 	mergingLong sched.Semaphore // one fewer, so that short merges go on
 	repairing   sched.Semaphore
+	steady      sched.Semaphore // see steadyFile
 	damage      sched.Signal
 
 	fetchedBytes prometheus.Counter
@@ -84,6 +85,7 @@ func Open(cfg Config) (*Store, error) {
 		merging:     sched.NewSemaphore(2),
 		mergingLong: sched.NewSemaphore(1),
 		repairing:   sched.NewSemaphore(1),
+		steady:      sched.NewSemaphore(steadyWrites),
 		damage:      sched.NewSignal(),
 		copies:      map[cluster.FileID]*localCopy{},
 		busy:        map[cluster.FileID]chan struct{}{},

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/base/uncached"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -32,10 +34,34 @@ func (s *Store) Doubt(ref *cluster.FileRef) { s.suspect([]cluster.FileRef{*ref})
 
 // Accept durably stores a file of an open job, with the bytes that fill writes.
 func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.Writer) error) error {
-	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, fill) })
+	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, bulk, fill) })
 }
 
-// Fetch pulls a file of an open job from the nodes that ref names, as fast as they send it.
-func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) error {
-	return s.fetch(ctx, ref, space.Backfill, flatOut)
+// Fetch pulls a file of an open job from the nodes that ref names, as fast as turn allows, if that is not nil.
+func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef, turn func(ctx context.Context, bytes int64) error) error {
+	g := bulk
+	g.turn = turn
+	return s.fetch(ctx, ref, space.Backfill, g)
+}
+
+// steadyWrites is how many chunks of a restore may wait for the disk.
+const steadyWrites = 2
+
+// steadyFile syncs each write, in its turn. If whole files were synced at once, the log would wait behind them for
+// so long that the disk counted as stalled, and the node would give up its leads.
+type steadyFile struct {
+	s    *Store
+	file vfs.File
+}
+
+func (f steadyFile) Write(chunk []byte) (int, error) {
+	if err := f.s.steady.Acquire(context.Background(), f.s.cfg.Runtime); err != nil {
+		return 0, err
+	}
+	defer f.s.steady.Release()
+	n, err := f.file.Write(chunk)
+	if err != nil {
+		return n, err
+	}
+	return n, f.file.SyncData()
 }

@@ -1,0 +1,45 @@
+# What separate machines showed
+
+Virtual machines whose processors differ by up to a factor of two, which share hosts, and whose traffic goes through tunnels that use their cores.
+Each run was made once. [docs/scaling.md](../docs/scaling.md) has the set-ups.
+
+## Ticks need one clock
+
+Small posts leave their gateways together on a tick, so that they share messages and syncs. On one machine that worked. On 16, the full fleet took 15 cores,
+and each node synced its log 700 times a second: 17 times a tick. A profile had 27% in system calls and 19% in the scheduler, against 5% for parsing.
+The machines' clocks were from 32 ms behind to 16 ms ahead, so ticks of 25 ms on the wall clock never met.
+
+| | Cores | Syncs a second, all nodes | Write p50, ms |
+|---|---|---|---|
+| 25 ms on the wall clock | 14.8 | 11,300 | 39 |
+| 50 ms, leaders gather for 6 ms, a cut at most every 3 ms | 11.9 | 6,050 | 61 |
+| **50 ms on the control leader's clock** | 9.7 | 1,500 | 62 |
+
+Waiting longer without a common phase halved the syncs. The common phase cut them to a seventh.
+
+**The generators misled us twice.** In the first run two of four collapsed on their shared connections, while the other two reported plausible waits. We read those two
+before the others had finished. Then dashboards had a p99 of 213 ms, which we put down to the quarter of the fleet that posts on one tick. But the generators
+that opened them also sent that burst. From a machine of their own, and on the next build, the p99 was 33 to 60 ms.
+
+## A thousand nodes got slower
+
+The widest dashboards had taken 1.3 to 1.7 s at p99 while a machine was lost. They now took 1.3 to 2.2 s with no fault at all, and called 187 nodes where they had called 110.
+The new choice of nodes spreads a large query over all copies, and prices one more call at 0.5 ms. But a gateway with a chart every 14 s has hardly any connections,
+and a handshake costs more than the work that it saves. Handshakes were 27% of the nodes' CPU. A ping that had to connect was also late after 25 ms, so
+the gateway gave up on healthy nodes and connected to their copies too.
+
+| p99 of 1 hour, 1 day and 200 series, ms | The first seconds, all cold | A machine lost | Nodes for 200 series |
+|---|---|---|---|
+| Before | 735, 916, 1,339 | 665, 1,097, 1,451 | 187 |
+| **A new connection costs 10 ms, and its ping gets 75 ms more** | 788, 1,224, 1,130 | 399, 685, 735 | 80 |
+| That, with X25519 alone and connections kept for 3 minutes | 659, 1,022, 1,326 | 354, 556, 854 | |
+| That, with fronts | 821, 1,224, 1,686 | 446, 773, 1,224 | 81 |
+
+Cheaper handshakes and longer lives made no difference that one run can show, so the post-quantum key exchange stays.
+
+**Fronts lost, and we had expected them to win.** Fifty warm gateways had once given a p99 of 131 ms, so quiet gateways passed their charts to 45 nodes that stayed warm (commit `fe83ee3`).
+The median fell from 71 to 61 ms, but the tail grew. We did not find out why for certain. The fronts have one core each, and they began to fetch copies of popular runs, which doubled the bytes moved.
+In the simulated flood through 300 gateways, a request also timed out.
+
+Still short: the first seconds of a cluster that has never served a chart, and the two seconds after the control leader is lost, hold nearly all the slow charts.
+
