@@ -11,6 +11,8 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
+const opening = 500 * time.Millisecond
+
 func simulate(t *testing.T, main func(p *sim.Process)) {
 	t.Helper()
 	w := sim.NewWorld(1)
@@ -28,7 +30,7 @@ func enter(p *sim.Process, l *admission.Limiter, client string, cost admission.C
 func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 	for _, long := range []admission.Cost{{Cores: time.Second}, {Cores: time.Millisecond, Disk: time.Second}, {Bytes: 40 << 20}} {
 		simulate(t, func(p *sim.Process) {
-			l := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20})
+			l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
 			var held []*admission.Permit
 			for long.Bytes == 0 && len(held) < 2 || len(held) == 0 {
 				permit, _ := enter(p, l, "flood", long)
@@ -55,7 +57,7 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 
 func TestOutageIsNoOverload(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		l, cost := admission.NewLimiter(p, 2, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 10 << 20}
+		l, cost := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 10 << 20}
 		for range 6 {
 			permit, err := enter(p, l, "a", cost)
 			if err != nil {
@@ -103,6 +105,55 @@ func TestGateServesWhoHoldsLeast(t *testing.T) {
 		p.Sleep(time.Millisecond)
 		if !slices.Equal(order, []string{"flood", "flood", "other"}) {
 			t.Errorf("got %v", order)
+		}
+	})
+}
+
+func TestStreamsTakeWhatOthersLeave(t *testing.T) {
+	const streams, step, lasting = 16, 20 * time.Millisecond, 10 * time.Second
+	running := func(queued time.Duration) (mean float64) {
+		simulate(t, func(p *sim.Process) {
+			l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
+			for range streams {
+				p.Go(func() {
+					for p.Now() < lasting {
+						req := admission.Request{Client: "a", Cost: admission.Cost{Cores: time.Millisecond, Stream: true}, Began: p.Now(), Patient: true}
+						permit, _ := l.Enter(context.Background(), req, nil)
+						p.Sleep(step)
+						mean += step.Seconds() / lasting.Seconds()
+						permit.Queued(queued, 0)
+						permit.Release()
+					}
+				})
+			}
+			p.Sleep(2 * lasting)
+			if s := l.State(); !s.Idle || s.Limit.Cores != opening {
+				t.Errorf("at the end: %+v", s)
+			}
+		})
+		return mean
+	}
+	if calm, busy := running(time.Millisecond), running(50*time.Millisecond); calm < streams-1 || busy < 1 || busy > streams/4 {
+		t.Errorf("%.1f ran at once on a calm cluster, and %.1f on a busy one", calm, busy)
+	}
+}
+
+func TestQueueForMemoryThatDoesNotMoveIsRefusedPromptly(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, cost := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Millisecond, Bytes: 50 << 20}
+		sending, _ := enter(p, l, "a", cost)
+		sending.Finish()
+		refused := 0
+		for range 10 {
+			p.Go(func() {
+				if _, err := enter(p, l, "a", cost); errors.Is(err, admission.ErrOverloaded) {
+					refused++
+				}
+			})
+		}
+		p.Sleep(time.Second)
+		if refused != 10 {
+			t.Errorf("%d of 10 were refused within a second", refused)
 		}
 	})
 }

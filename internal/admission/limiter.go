@@ -102,6 +102,13 @@ func (c *class) meanAge(now time.Duration) time.Duration {
 	return (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
 }
 
+func (c *class) longestWait(now time.Duration) (wait time.Duration) {
+	for _, f := range c.lines {
+		wait = max(wait, now-f.waiters[0].req.Began)
+	}
+	return wait
+}
+
 // floods reports whether a client is among those who have lately asked too much of the class.
 func (c *class) floods(client string, now time.Duration) bool {
 	return now-c.crowdAt < tuning.Calm || now-c.refusedAt < tuning.Calm && c.refused == client
@@ -130,11 +137,10 @@ type line struct {
 	waiters []*Permit // oldest first
 }
 
-// NewLimiter returns a Limiter for a node of so many cores, whose requests may hold so much memory.
-func NewLimiter(rt sched.Runtime, nodeCores int, memory Memory) *Limiter {
+// NewLimiter returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
+func NewLimiter(rt sched.Runtime, opening time.Duration, memory Memory) *Limiter {
 	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, clients: map[string]*client{}, top: new(client), waitersAt: longAgo}
-	l.limits[cores] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
-	l.limits[disk] = newLimit(time.Duration(nodeCores) * tuning.OpeningLimit)
+	l.limits[cores], l.limits[disk] = newLimit(opening), newLimit(opening)
 	for c := range l.classes {
 		l.classes[c].refusedAt, l.classes[c].crowdAt = longAgo, longAgo
 	}
@@ -169,7 +175,19 @@ func (l *Limiter) Check(r Request) error {
 	if len(f.waiters) == 0 && l.mayStart(f, r.Cost) && l.fits(r.Cost.Bytes) {
 		return nil
 	}
-	return l.judge(&r, f, c.came-c.left, len(f.waiters))
+	return l.judge(&r, f, c.came-c.left, len(f.waiters), 0)
+}
+
+// CheckStream returns ErrOverloaded if a client may not begin another stream: its others are waiting for turns, and
+// requests are being refused. A stream that has begun is never refused, and one more would only slow them all.
+func (l *Limiter) CheckStream(client string) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f, now := l.flows[Flow{Client: client, Class: streams}], l.rt.Now()
+	if f != nil && len(f.waiters) > 0 && slices.ContainsFunc(l.classes[:], func(c class) bool { return now-c.refusedAt < tuning.Calm }) {
+		return ErrOverloaded
+	}
+	return nil
 }
 
 // Enter waits for the request's turn. If it has to wait, it calls beforeWait first, unless that is nil.
@@ -194,9 +212,10 @@ func (p *Permit) wait(ctx context.Context, beforeWait func()) error {
 	}
 	granted := make(chan struct{})
 	p.granted = granted
-	c := &l.classes[p.line.key.Class]
+	c, joined, left := &l.classes[p.line.key.Class], l.rt.Now(), p.line.left
 	for {
-		err := l.judge(&p.req, p.line, p.inClass-c.left, p.inLine-p.line.left)
+		pace := (l.rt.Now() - joined) / time.Duration(p.line.left-left+1)
+		err := l.judge(&p.req, p.line, p.inClass-c.left, p.inLine-p.line.left, pace)
 		if err == nil && ctx.Err() != nil {
 			err = ErrStalled
 		}
@@ -225,8 +244,9 @@ func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time
 	_ = l.rt.Wait(ctx, granted, limit)
 }
 
-// judge is the one rule of refusal, for a request with so many before it in its class and in its flow.
-func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
+// judge is the one rule of refusal, for a request with so many before it in its class and in its flow. While it has
+// waited, those in its flow have left at some pace.
+func (l *Limiter) judge(r *Request, f *line, inClass, inLine int, pace time.Duration) error {
 	c, now := &l.classes[f.key.Class], l.rt.Now()
 	// The retries of many stalled queries can fill the cores, and that is the fault's doing.
 	if r.Patient || l.stalled(f, r.Cost.Bytes) || l.stalls >= few/2 && !l.Aging {
@@ -239,13 +259,16 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int) error {
 		}
 	}
 	patience, waited := r.Timeout/tuning.WaitShare, now-r.Began
-	// Their turns do not tell a burst or a short stall from a jam, so those who are let into the queue stay until one is refused.
-	if l.Aging && !c.floods(r.Client, now) && waited >= r.pause() && waited < 2*patience {
+	// Their turns do not tell a burst or a short stall from a jam. So the first to be refused is one that comes to a
+	// queue which has stood for long, and until then those in it stay.
+	if l.Aging && !c.floods(r.Client, now) && waited < 2*patience && (waited >= r.pause() || c.longestWait(now) < patience/2) {
 		return nil
 	}
 	predicted := l.predict(r, f, inClass, inLine)
 	if waited > patience*2/3 { // the last moment for a prompt refusal: it stays only if its turn is surely near
-		if (waited < 3*patience || l.stalls > 0) && (waited > patience || predicted < patience/5) {
+		predicted = max(predicted, time.Duration(inLine)*pace) // turns say nothing of a wait for memory
+		near := predicted < patience/5 && !c.floods(r.Client, now)
+		if (waited < 3*patience || l.stalls > 0) && (waited > patience || near) {
 			return nil
 		}
 		predicted += predicted / 2
@@ -434,9 +457,9 @@ func (f *line) precedes(other *line) bool {
 	return f.waiters[0].req.Began < other.waiters[0].req.Began
 }
 
-// busiest returns the most that any class has in flight.
+// busiest returns the most that any class has in flight. Streams make do with the limit that the others find.
 func (l *Limiter) busiest() (w work) {
-	for i := range l.classes {
+	for i := range sizes {
 		for r := range w {
 			w[r] = max(w[r], l.classes[i].work[r])
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // Permit is a running request's share of cores, disks and memory. Its methods are safe for concurrent use, and
@@ -131,7 +132,7 @@ func (p *Permit) Meets(wait time.Duration) { p.update(func() { p.heed(work{cores
 // heed stops the growth of what is in flight. A flood's first requests take long to end, and the limit cannot wait for that.
 func (p *Permit) heed(waits work) {
 	for r, cost := range p.req.Cost.work() {
-		if limit := &p.l.limits[r]; p.running && !p.req.Backlog && cost > 0 && waits[r] > limit.target(cost) {
+		if limit := &p.l.limits[r]; p.running && !p.req.Backlog && !p.req.Cost.Stream && cost > 0 && waits[r] > limit.target(cost) {
 			limit.trim(p.congested(r, waits[r]), p.l.rt.Now())
 		}
 	}
@@ -140,7 +141,7 @@ func (p *Permit) heed(waits work) {
 func (p *Permit) congested(resource int, queued time.Duration) congested {
 	c := congested{cost: p.req.Cost.work()[resource], queued: queued}
 	for i := range p.l.classes {
-		if other := &p.l.classes[i]; other != p.class() {
+		if other := &p.l.classes[i]; other != p.class() && i != streams {
 			c.others = max(c.others, other.work[resource]/2)
 		}
 	}
@@ -199,13 +200,15 @@ func (p *Permit) settle(finished bool) {
 		limit, inFlight := &l.limits[r], max(p.beside[r], busiest[r])
 		switch {
 		case cost == 0 || p.req.Backlog:
+		case p.req.Cost.Stream: // one step meets one queue, where a chart or a write meets many
+			rest = max(rest, tuning.RestFactor*min(p.queued[r]-tuning.StreamTarget, tuning.Jam))
 		case p.queued[r] > limit.target(cost):
 			rest = max(rest, limit.shrink(p.congested(r, p.queued[r]), now))
 		case finished:
 			limit.grow(cost, p.queued[r], inFlight, now)
 		}
 	}
-	if !c.floods(p.req.Client, now) && (!p.req.Patient || len(p.line.waiters) == 0) { // the queues that it met were others' doing
+	if !p.req.Cost.Stream && !c.floods(p.req.Client, now) && (!p.req.Patient || len(p.line.waiters) == 0) { // the queues that it met were others' doing
 		rest = 0
 	}
 	if finished {

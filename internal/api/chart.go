@@ -63,7 +63,7 @@ func (s *server) chart(w *response, r *http.Request) error {
 	case arrowio.ContentType:
 		chunks = newArrowSource(answer, req.GapNanos > 0)
 	default:
-		chunks = &jsonSource{chunks: chartjson.Split(answer, req.GapNanos > 0), width: encoders(int(others))}
+		chunks = &jsonSource{chunks: chartjson.Split(answer, req.GapNanos > 0), width: encoders(int(others)), onCore: answer.OnCore}
 	}
 	if points > smallestCompressed && format != compact.ContentType {
 		if c := s.compressorFor(w, r); c != nil {

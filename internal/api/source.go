@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"runtime"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
@@ -30,15 +29,18 @@ func recycle(b *bytes.Buffer) {
 type jsonSource struct {
 	chunks  []chartjson.Chunk
 	width   int
+	onCore  func(func()) // see chart.Answer
 	started []chan *bytes.Buffer
 }
 
-// encodeChunk gives up the core afterwards. An encoder with a quick reader never blocks, so a few dozen large
-// answers would each run for 10 ms before every step of every other query.
-func encodeChunk(chunk chartjson.Chunk) *bytes.Buffer {
-	defer runtime.Gosched()
+func (s *jsonSource) encode(chunk chartjson.Chunk) *bytes.Buffer {
 	b := buffers.get()
-	*b = *bytes.NewBuffer(chunk.Append(b.AvailableBuffer()))
+	step := func() { *b = *bytes.NewBuffer(chunk.Append(b.AvailableBuffer())) }
+	if s.onCore == nil {
+		step()
+	} else {
+		s.onCore(step)
+	}
 	return b
 }
 
@@ -46,12 +48,12 @@ func (s *jsonSource) next() *bytes.Buffer {
 	if len(s.started) == 0 && len(s.chunks) > 0 && (s.width == 1 || len(s.chunks) == 1) {
 		chunk := s.chunks[0]
 		s.chunks = s.chunks[1:]
-		return encodeChunk(chunk)
+		return s.encode(chunk)
 	}
 	for ; len(s.chunks) > 0 && len(s.started) < s.width; s.chunks = s.chunks[1:] {
 		chunk, done := s.chunks[0], make(chan *bytes.Buffer, 1)
 		s.started = append(s.started, done)
-		go func() { done <- encodeChunk(chunk) }()
+		go func() { done <- s.encode(chunk) }()
 	}
 	if len(s.started) == 0 {
 		return nil

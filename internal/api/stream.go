@@ -37,7 +37,7 @@ func newStreamSource(encode func(io.Writer)) *streamSource {
 }
 
 func (s *streamSource) next() *bytes.Buffer {
-	defer runtime.Gosched() // as encodeChunk does
+	defer runtime.Gosched() // an encoder with a quick reader never blocks
 	chunk, _ := s.pull()
 	return chunk
 }

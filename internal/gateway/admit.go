@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -76,6 +77,27 @@ func (q *query) handOver(bytes int64, encoding time.Duration) (sent func()) {
 		permit.Finish()
 		permit.Release()
 		done.Notify()
+	}
+}
+
+// encoderTurns returns chart.Answer.OnCore. An encoder with a quick reader never blocks, so without turns a few large
+// answers would keep all threads from other queries, and from the messages of writes.
+func (q *query) encoderTurns() func(step func()) {
+	rt, cores, permit, born := q.gw.rt, q.gw.cfg.Turns, q.permit, q.began
+	if cores == nil {
+		return nil
+	}
+	flow := admission.Flow{Client: q.client, Class: q.cost.Class()}
+	var lastTurn atomic.Int64 // steps that wait side by side count once
+	return func(step func()) {
+		asked := rt.Now()
+		_ = cores.Acquire(context.Background(), flow, born, 1) // that context never ends
+		defer cores.Release(flow, 1)
+		now := rt.Now()
+		if waited := now - max(asked, time.Duration(lastTurn.Swap(int64(now)))); waited > tuning.CallCost {
+			permit.Queued(waited, 0)
+		}
+		step()
 	}
 }
 

@@ -86,13 +86,15 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	onCore := q.encoderTurns()
 	sent := q.handOver(held.bytes, encodingTime(held.points()))
 	release := sync.OnceFunc(func() {
 		wire.Recycle(held.buffers)
 		sent()
 	})
 	return &chart.Answer{
-		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(), Release: release,
+		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(),
+		OnCore: onCore, Release: release,
 	}, nil
 }
 

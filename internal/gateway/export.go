@@ -42,6 +42,9 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 	q.class, q.client = exportClass, q.client+" exports" // what slow readers hold must not count against their charts
 	x := &exporter{q: q, emit: emit}
 	x.batchNames, x.batchPoints = exportSizes(gw.cfg.MemoryBytes)
+	if err := gw.limiter.CheckStream(q.client); err != nil {
+		return gw.metrics.failed(ctx, q.refusal(err))
+	}
 	if err := x.step(ctx, q.openSnapshot); err != nil {
 		return err
 	}
@@ -88,6 +91,7 @@ type exporter struct {
 	pages  []*stitch.Page // of the next round
 	owners []*plan        // of each page
 	points int64
+	steps  int // that it has asked a turn for
 
 	batchNames  int
 	batchPoints int64
@@ -107,6 +111,9 @@ func (x *exporter) step(ctx context.Context, f func(context.Context) error) erro
 // inTurn is step for work that needs a permit, which the caller must release. An export that has begun cannot be
 // refused, so it waits as long as that takes.
 func (x *exporter) inTurn(ctx context.Context, cost admission.Cost, f func(context.Context) error) error {
+	const shortSteps = 3 // a listing and a few pages are a request like any other
+	x.steps++
+	cost.Stream = x.steps > shortSteps
 	x.q.cost, x.q.began = cost, x.q.gw.rt.Now()
 	req := x.q.asking()
 	req.Patient = true

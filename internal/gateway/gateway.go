@@ -57,6 +57,7 @@ type Config struct {
 	MemoryBytes int64        // what all queries together may hold on this node
 	Spare       tuning.Spare // see admission.Memory
 	Cores       int
+	Turns       *admission.Gate // on this node's cores, which its worker takes too; may be nil
 	Scatter     *scatter.Dispatcher
 }
 
@@ -85,7 +86,7 @@ func New(cfg Config) *Gateway {
 		rt:      cfg.Runtime,
 		peers:   cfg.Scatter.Peers,
 		costs:   newCosts(),
-		limiter: admission.NewLimiter(cfg.Runtime, cfg.Cores, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
+		limiter: admission.NewLimiter(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{

@@ -171,7 +171,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
 	router.OnOutage(n.Door.Outage)
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
-	worker.New(worker.Config{
+	work := worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
 		Bug: cfg.Bug,
@@ -179,7 +179,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
-		Scatter: dispatcher, Spare: cfg.Memory.Spare,
+		Turns: work.Turns(), Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
 	n.Backups = n.newBackups(peers, disk, endpoint)
 	methodLogEnd.Handle(cfg.Net, n.logEnd)

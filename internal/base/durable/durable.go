@@ -21,14 +21,19 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 	})
 }
 
-// Write has fill write a file aside, syncs it, renames it to path and syncs the directory.
+// Write has fill write a file aside, syncs it, renames it to path and syncs the directory. A fill that fails
+// before it writes leaves the disk alone.
 func Write(fs vfs.FS, path string, fill func(io.Writer) error) error {
 	aside := path + AsideSuffix
-	f, err := fs.Create(aside, vfs.WriteCategoryUnspecified)
-	if err != nil {
+	w := &lazyFile{fs: fs, path: aside}
+	err := fill(w)
+	if err == nil {
+		err = w.create()
+	}
+	f := w.file
+	if f == nil {
 		return err
 	}
-	err = fill(f)
 	if err == nil {
 		err = f.Sync()
 	}
@@ -41,6 +46,31 @@ func Write(fs vfs.FS, path string, fill func(io.Writer) error) error {
 		return fmt.Errorf("write %s: %w", aside, err)
 	}
 	return SyncDir(fs, fs.PathDir(path))
+}
+
+// lazyFile is created by its first Write.
+type lazyFile struct {
+	fs   vfs.FS
+	path string
+	file vfs.File
+}
+
+func (f *lazyFile) create() error {
+	if f.file != nil {
+		return nil
+	}
+	file, err := f.fs.Create(f.path, vfs.WriteCategoryUnspecified)
+	if err == nil {
+		f.file = file
+	}
+	return err
+}
+
+func (f *lazyFile) Write(p []byte) (int, error) {
+	if err := f.create(); err != nil {
+		return 0, err
+	}
+	return f.file.Write(p)
 }
 
 // MkdirAll makes a directory, and syncs those above it.

@@ -54,6 +54,8 @@ const (
 	// would leave cores idle between rounds. LoneTarget is added for a request that runs alone. Gateways meet the same
 	// queues, and their limits would drift apart if the small ones were not more patient.
 	QueueTarget, LoneTarget = 50 * time.Millisecond, 200 * time.Millisecond
+	// StreamTarget is the same for one step of an export. It is short, so that exports take what others leave.
+	StreamTarget = 20 * time.Millisecond
 	// TransitWeight multiplies the time that a call was held up on its way. Writes and heartbeats wait there too, at
 	// each of their many hops, while they pass the queue for cores.
 	TransitWeight = 4

@@ -66,7 +66,9 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 	write func(context.Context, []batch.Part) ([]batch.Outcome, error),
 ) *Door {
 	// A write has its memory before it is parsed, and so before its cost is known.
-	limiter := admission.NewLimiter(rt, cores, admission.Memory{})
+	// It also learns of a queue only when it ends, too late to stop a flood's first wave. So the door opens no wider
+	// than makes a queue that writes may meet anyway.
+	limiter := admission.NewLimiter(rt, time.Duration(cores)*tuning.QueueTarget, admission.Memory{})
 	limiter.Aging = true
 	limiter.Register(metrics, "writes")
 	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero

@@ -22,6 +22,7 @@ type doorRun struct {
 	freeAt                  time.Time
 	stored                  int
 	slowest, slowestRefusal time.Duration
+	longestQueue            time.Duration
 }
 
 // bubble is the real runtime on the clock of package synctest.
@@ -41,7 +42,7 @@ func newDoorRun(each time.Duration) *doorRun {
 func (r *doorRun) store(context.Context, []batch.Part) ([]batch.Outcome, error) {
 	r.mu.Lock()
 	wait := max(time.Until(r.freeAt), 0) + r.each
-	r.freeAt = time.Now().Add(wait)
+	r.freeAt, r.longestQueue = time.Now().Add(wait), max(r.longestQueue, wait)
 	r.mu.Unlock()
 	time.Sleep(wait)
 	return nil, nil
@@ -108,6 +109,17 @@ func TestAStallRefusesNoWrite(t *testing.T) {
 		r.offer(t, 1000, 4*time.Millisecond)
 		if r.stored != 2000 {
 			t.Errorf("%d writes of 2,000 were stored", r.stored)
+		}
+	})
+}
+
+// Whatever the door has let in stands before other clients' requests.
+func TestAFloodsFirstWaveWaitsAtTheDoor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDoorRun(30 * time.Millisecond)
+		r.offer(t, 500, 5*time.Millisecond)
+		if r.longestQueue > time.Second {
+			t.Errorf("the cluster had a queue of %v", r.longestQueue)
 		}
 	})
 }

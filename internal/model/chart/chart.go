@@ -129,6 +129,8 @@ type Answer struct {
 	Lines      []Line
 	Neighbours bool // were asked for
 	Cost       Cost
+	// OnCore runs a short step of encoding, which must not block, in the query's turn on a core. It may be nil.
+	OnCore func(step func())
 	// Release must be called once the answer is sent. It frees its budget and its buffers.
 	Release func()
 }

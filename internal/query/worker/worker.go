@@ -97,6 +97,9 @@ func (w *Worker) disk() (backlog time.Duration, cold bool) {
 // diskBound reports whether the open tasks wait more for the disk than for cores.
 func (w *Worker) diskBound() bool { return w.cfg.Store.Backlog() > w.cores.Wait() }
 
+// Turns returns the gate to this node's cores.
+func (w *Worker) Turns() *admission.Gate { return w.cores }
+
 // Idle reports whether the worker holds nothing for any query.
 func (w *Worker) Idle() bool {
 	return w.cores.Idle() && w.open.Idle() && w.cfg.Endpoint.Backlog.Load() == 0
