@@ -50,6 +50,32 @@ Ticks now follow the control leader's clock, which comes with every cut, and a l
 
 Late and repeated posts are 2% of all, and at first went at once. Each costs three syncs and a cut, so together they made more syncs than the ticks did. They now wait at their leader.
 
+On the 16 machines that gave 94 syncs a second a node and 9.7 cores (8.2 to 11.8), from 15, in a run too short for a merge. Merges took about 80 ns a point on the small cluster below, so
+a week's 5.4 rewrites should add 1.3 cores, and more with tiers. A tick of 100 ms might save a tenth, by the profile, but the writes' p99 has no room for it.
+
+## Against VictoriaMetrics
+
+`go run ./compare/ingest --dir DIR --history 30m --duration 48s --turbines 12000 --only peer,threaded,posts`, with `GOMAXPROCS=8`, on 32 cores under a load of 45 to 80 from other work.
+M points per CPU-second: the median of three rounds, in turn with 0.2.0, whose posts ran once. VictoriaMetrics 1.79.5 keeps one copy and does not sync.
+
+| Requests | VictoriaMetrics | 1 node | 3 copies | 0.2.0: 1 node | 3 copies |
+|---|---|---|---|---|---|
+| Live posts, 900,000 points/s | 0.35 | 0.69 (2.0x) | 0.39 (1.1x) | 0.44 | 0.22 |
+| 12,000 points, 60 a line | 0.68 | 1.93 (2.8x) | 0.75 (1.1x) | 2.12 | 0.77 |
+| 12,000 points, a device each | 0.62 | 1.06 (1.7x) | 0.51 (0.8x) | 1.16 | 0.58 |
+| A backfill of posts, oldest first | | | 0.28 | | 0.26 |
+| The same, threaded between sealed points | | | 0.19 | | 0.18 |
+
+We had hoped for 5x and 2.5x. That is 170 and 340 µs a post, where our estimate of the unavoidable is 280 for three copies.
+
+Large requests with shared times now cost up to a tenth more than before, and more on some runs: they lost their raw columns, and each value is packed, walked and unpacked. Loading single-series devices' heads ahead
+then won back 7% of the third row. A threaded backfill costs 1.5 times one in order, and 2.1 times live posts.
+
+## How little memory
+
+2,400 turbines posted for 40 minutes to 3 nodes of 300 MiB, which is 6.1 GiB for a million series, beside 4 dashboards a second. No node held over 239 MiB, the index stayed at a fullness of 0.80, and
+merges took 82 s in all. Heads were sealed about every 35 s, and the nodes used 1.3 to 1.9 cores. All points were stored, but in one of the eight spans 3,160 requests first got 503, for up to 4 s; we did not find out why. So the guide says 12.
+
 ## Wrong guesses
 
 - **Late points.** One request in 100 is late, which by arithmetic leaves 17,000 late points in a group after each seal. The rule for 4,096 then seals all its 75,000 series again within 5 s. The limits
