@@ -68,5 +68,6 @@ vectors of layout, and a direct column with no running sum still takes 4.5, so w
 | Counting even times from each bucket's start, to touch less of their table | 193 against 192 |
 | 10 leaves at a time instead of 16 | 198 against 192 |
 
-There is no AVX2 version, so those processors search in float64, and pay for the running sums.
+There is no AVX2 version, so those processors search in float64, and pay for the running sums: 805 ns against 682 for the walk's week, and the same as before
+for jittered float32. That is the first thing to build next. Counters and smooth curves, whose skims fail, pay about a fifth with AVX-512 too.
 Not tried: parsing headers in assembly, 16-bit lanes for narrow steps, and two series in lock step to hide the wait at a day.
