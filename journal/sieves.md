@@ -130,7 +130,7 @@ The walk at 90 days, in ns a bucket, survey and second walks included:
 | Batches: all that needs no anchor first, then a chain of guesses in assembly, then the proofs | 265, of which about 25 is the compact answer that had been added meanwhile |
 
 On three real nodes, 16 walks of 90 days took 14.5 to 15.4 ms of CPU against 19.2 to 21.1, in three alternating runs. We wanted half, and have 0.72. No step is over a fifth: decoding pages, the buckets
-that the batch cannot prove, the marks, the survey. Counters and state signals are slower than before, by up to 1.8 and 1.5 times, as nearly every bucket decodes a long detail.
+that the batch cannot prove, the marks, the survey. Counters and state signals are slower than before, by up to 1.8 and 1.5 times, as nearly every bucket decodes a long detail. [warm-charts](warm-charts.md) has what followed.
 
 Summing a vague mean exactly from the leaves was 70% of a 10 Hz sensor's time, for three buckets in 1,500. Floating point on the same points settles nearly all.
 
