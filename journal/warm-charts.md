@@ -42,7 +42,7 @@ We did not build a vector kernel for the marks, sums and proofs. Those are a fif
 
 ## The result
 
-Time over 0.2.0's, for `lttb`, before and after the first two changes. The columns up to 7 days also have a change to when skims give up. `mixed` is one sensor of each of 34 kinds, without five of the fastest, which gain most from sieves.
+Time over 0.2.0's, for `lttb`, before and after the first two changes. The columns up to 7 days also have a change to when skims give up. `mixed` is one sensor of each of 32 kinds. That leaves out five fast or turning kinds, which gain most from sieves.
 
 | | 1 hour | 1 day | 7 days | 30 days | 90 days |
 |---|---|---|---|---|---|
