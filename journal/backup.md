@@ -48,11 +48,18 @@ That left a gap: a sweep frozen for two minutes between renewing its lease and d
 | The same lists, and a random number in each key | Chosen. No clock matters. An image names each file's number, and an unchanged group still uploads nothing |
 
 Random names lost something that we had not planned for: storing a missing file again used to mend the older backups. `--recheck` now takes the
-names that they list. A backup that is itself frozen past its lease, just before it stores its catalogue, and is then killed before it can take that
-back, can still leave a catalogue that `verify` finds incomplete. It never reports success.
+names that they list.
 
-A backup that is stopped just after storing its catalogue takes it back. A prune in that moment counted it as the one to keep, and left none.
-So `--keep` passes over a backup while it has a lease.
+The same gap had a mirror. A backup stored its catalogue, renewed its lease, and took the catalogue back if that failed. One that was frozen past its
+lease just before, and killed just after, left a catalogue whose files had been swept, and `--keep` counted it.
+
+| Option | Verdict |
+|---|---|
+| `list` and `prune` check that a backup's objects are there | They would read every image, and a sweep under way can still take the objects afterwards |
+| A mark of "unfinished" that the backup deletes | A repeated `PUT` of the mark that was held up hides a backup which has reported success |
+| A draft of the catalogue, which sweeps spare; then the renewal; then the catalogue | Chosen. A catalogue is whole whenever it arrives, so none is taken back |
+
+The draft of a killed backup holds its objects until the prune's own rule would drop it. The prune then leaves a mark, since the catalogue may still come.
 
 ## Speed
 

@@ -15,7 +15,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   shared-window hidden-end hidden-latest
-  sweep-lease condemned condemn-first unsettled backup-holes adopt-twice adopt-clash pin reserve
+  sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder write-outage
@@ -35,13 +35,16 @@ choose() {
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
-  sweep-lease | condemn* | unsettled | backup-holes | adopt-*)
-    tests=(./internal/sim/promises -run '^TestBackups$|Prune')
+  sweep-lease | condemn* | unsettled | draft-* | backup-holes | adopt-*)
+    tests=(./internal/sim/promises -run '^TestBackups$|Prune|Frozen')
     case $1 in
     sweep-lease) set -- backup/archive/prune.go 'used || err != nil' 'used && err != nil' ;;
     condemned) set -- backup/archive/inventory.go '!condemned[o.Key]' 'condemned != nil' ;;
     condemn-first) set -- backup/archive/condemned.go 'lease.Renew(ctx); err != nil' 'lease.Renew(ctx); false' ;;
     unsettled) set -- backup/manage.go 'archive.Settled(' 'archive.Summaries(' ;;
+    draft-root) set -- backup/archive/prune.go 'drafted[o.Key] ||' '' ;;
+    draft-renew) set -- backup/archive/draft.go 'err != nil || lost != nil' 'err != nil' ;;
+    draft-void) set -- backup/archive/catalogue.go 'slices.Contains(void, id)' 'slices.Contains(void, "")' ;;
     backup-holes) set -- backup/describe.go 'view.Hidden.In(run.File.ID) == nil' 'true' ;;
     adopt-twice) set -- storage/state/adopt.go 'done.Step = e.Step' 'done.Step = 0' ;;
     adopt-clash) set -- storage/state/adopt.go 'if slices.ContainsFunc(e.Files, s.clashes) {' 'if slices.ContainsFunc(e.Files, s.clashes) && false {' ;;

@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -86,40 +84,15 @@ func (a *action) claimStore(ctx context.Context) (id string, lease *archive.Leas
 	return id, lease, err
 }
 
-// publish stores the catalogue, and leaves it only if no sweep can have run since the backup began.
+// publish stores the catalogue, and tells the cluster.
 func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archive.Lease) error {
-	data, err := c.Encode()
-	if err != nil {
+	if err := archive.Publish(ctx, lease, c, a.persistBriefly); err != nil {
 		return err
-	}
-	key := archive.CatalogueKey(c.ID)
-	renew := func() error {
-		var lost error
-		err := a.persistBriefly(ctx, func(ctx context.Context) error {
-			lost = lease.Renew(ctx)
-			if archive.Lost(lost) {
-				return nil
-			}
-			return lost
-		})
-		return cmp.Or(err, lost)
-	}
-	if err := renew(); err != nil {
-		return err
-	}
-	err = a.persistBriefly(ctx, func(ctx context.Context) error { return archive.Put(ctx, a.store, key, data) })
-	if err == nil {
-		err = renew()
-	}
-	if err != nil {
-		limited, cancel := a.Runtime.WithTimeout(context.WithoutCancel(ctx), briefly)
-		defer cancel()
-		return errors.Join(err, a.store.Delete(limited, key))
 	}
 	a.update(func(_ *backups.Progress, r *backups.Result) { r.Backups = append(r.Backups, c.Summary()) })
 	limited, cancel := a.Runtime.WithTimeout(ctx, briefly)
 	defer cancel()
-	err = a.Control.Edit(limited, func(t *cluster.Topology) error {
+	err := a.Control.Edit(limited, func(t *cluster.Topology) error {
 		t.LastBackup = c.Taken.Unix()
 		return nil
 	})

@@ -74,13 +74,12 @@ func (a *action) noSuchBackup() error {
 // prune drops catalogues, and then the objects that no other lists.
 func (a *action) prune(ctx context.Context) error {
 	a.begin("listing")
-	going, err := a.chooseDropped(ctx)
+	going, ids, err := a.chooseDropped(ctx)
 	if err != nil {
 		return notHere(err)
 	}
-	var ids, keys []string
 	for _, b := range going {
-		ids, keys = append(ids, b.ID), append(keys, archive.CatalogueKey(b.ID))
+		ids = append(ids, b.ID)
 	}
 	a.result.Backups = append(a.result.Backups, going...)
 	count := func(objects []store.Object, total int64) {
@@ -97,7 +96,7 @@ func (a *action) prune(ctx context.Context) error {
 		return notHere(err)
 	}
 	a.begin("deleting")
-	if err := a.store.Delete(ctx, keys...); err != nil {
+	if err := archive.Drop(ctx, a.store, ids); err != nil {
 		return notHere(err)
 	}
 	swept, err := archive.SweepGarbage(ctx, a.store, a.Runtime, count)
@@ -107,22 +106,25 @@ func (a *action) prune(ctx context.Context) error {
 	return notHere(err)
 }
 
-func (a *action) chooseDropped(ctx context.Context) ([]backups.Summary, error) {
+func (a *action) chooseDropped(ctx context.Context) (_ []backups.Summary, drafts []string, _ error) {
 	req := a.req
 	if byAge := req.Keep != 0 || req.KeepWithin != 0; req.Keep < 0 || req.KeepWithin < 0 || byAge == (req.Backup != "") {
-		return nil, cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
+		return nil, nil, cluster.Errorf(cluster.BadRequest, "a prune takes how many backups to keep or for how long, or else one backup to drop")
 	}
 	if req.Backup == "" {
 		settled, err := archive.Settled(ctx, a.store)
-		return archive.Outdated(settled, req.Keep, req.KeepWithin), err
+		if err == nil {
+			drafts, err = archive.OutdatedDrafts(ctx, a.store, settled, req.Keep, req.KeepWithin)
+		}
+		return archive.Outdated(settled, req.Keep, req.KeepWithin), drafts, err
 	}
 	all, err := archive.Summaries(ctx, a.store)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	named := slices.DeleteFunc(all, func(b backups.Summary) bool { return b.ID != req.Backup })
 	if len(named) == 0 {
-		return nil, a.noSuchBackup()
+		return nil, nil, a.noSuchBackup()
 	}
-	return named, nil
+	return named, nil, nil
 }

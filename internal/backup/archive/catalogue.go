@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 
 const (
 	catalogueDir      = "backups"
+	catalogueSuffix   = ".json"
 	catalogueFormat   = 1
 	maxCatalogueBytes = 16 << 20
 	idLayout          = "20060102T150405.000Z"
@@ -52,7 +54,7 @@ type envelope struct {
 }
 
 // CatalogueKey returns the key of a backup's catalogue.
-func CatalogueKey(id string) string { return catalogueDir + "/" + id + ".json" }
+func CatalogueKey(id string) string { return catalogueDir + "/" + id + catalogueSuffix }
 
 // NewID returns an ID that sorts after the given ones, whatever the clock says.
 func NewID(now time.Time, random uint64, earlier []string) string {
@@ -123,19 +125,31 @@ func DecodeCatalogue(data []byte) (*Catalogue, error) {
 }
 
 // IDs lists the whole backups in a store, oldest first.
-func IDs(ctx context.Context, from store.Store) (ids []string, _ error) {
+func IDs(ctx context.Context, from store.Store) ([]string, error) {
+	return listIDs(ctx, from, catalogueSuffix)
+}
+
+// listIDs lists the catalogues or the drafts that have not been given up.
+func listIDs(ctx context.Context, from store.Store, suffix string) ([]string, error) {
 	objects, err := from.List(ctx, catalogueDir)
-	for _, o := range objects {
-		if id := strings.TrimSuffix(strings.TrimPrefix(o.Key, catalogueDir+"/"), ".json"); validID.MatchString(id) && o.Key == CatalogueKey(id) {
-			ids = append(ids, id)
+	having := func(suffix string) (ids []string) {
+		for _, o := range objects {
+			if id, ok := strings.CutSuffix(strings.TrimPrefix(o.Key, catalogueDir+"/"), suffix); ok && validID.MatchString(id) {
+				ids = append(ids, id)
+			}
 		}
+		return ids
 	}
-	return ids, err
+	void := having(voidSuffix)
+	return slices.DeleteFunc(having(suffix), func(id string) bool { return slices.Contains(void, id) }), err
 }
 
 // ReadCatalogue fails with a Damage if the catalogue is missing or wrong.
 func ReadCatalogue(ctx context.Context, from store.Store, id string) (*Catalogue, error) {
-	key := CatalogueKey(id)
+	return readCatalogue(ctx, from, CatalogueKey(id), id)
+}
+
+func readCatalogue(ctx context.Context, from store.Store, key, id string) (*Catalogue, error) {
 	data, err := readSmall(ctx, from, key, maxCatalogueBytes)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, &Damage{key, "is missing"}

@@ -32,26 +32,27 @@ func Outdated(all []backups.Summary, keep int, within time.Duration) (outdated [
 	return outdated
 }
 
-// Settled describes the backups that nobody is at work on, oldest first. One that is being published may yet be
-// taken back, so it must not stand in for an older one. One that is being read must stay.
+// Settled describes the backups that nobody is at work on, oldest first. One that is being read must stay.
 func Settled(ctx context.Context, in store.Store) ([]backups.Summary, error) {
-	// A maker takes its catalogue back before it gives up its lease. So one that is there both before and after stays.
-	before, err := IDs(ctx, in)
+	all, err := Summaries(ctx, in)
 	if err != nil {
 		return nil, err
 	}
 	leases, err := in.List(ctx, leaseDir)
-	if err != nil {
-		return nil, err
-	}
-	all, err := Summaries(ctx, in)
-	return slices.DeleteFunc(all, func(b backups.Summary) bool {
-		return !slices.Contains(before, b.ID) || slices.ContainsFunc(leases, func(o store.Object) bool { return uses(o, b.ID) })
-	}), err
+	return slices.DeleteFunc(all, func(b backups.Summary) bool { return inUse(leases, b.ID) }), err
 }
 
-// Garbage returns the objects that no backup lists, leaving out the backups that are about to go.
+func inUse(leases []store.Object, id string) bool {
+	return slices.ContainsFunc(leases, func(o store.Object) bool { return uses(o, id) })
+}
+
+// Garbage returns the objects that no backup or draft lists, leaving out those that are about to go.
 func Garbage(ctx context.Context, in store.Store, going []string) ([]store.Object, error) {
+	// In this order, a backup that is published meanwhile is seen by its draft or by its catalogue.
+	drafted := map[string]bool{}
+	if err := markDrafts(ctx, in, going, drafted); err != nil {
+		return nil, err
+	}
 	ids, err := IDs(ctx, in)
 	if err != nil {
 		return nil, err
@@ -61,7 +62,11 @@ func Garbage(ctx context.Context, in store.Store, going []string) ([]store.Objec
 		if slices.Contains(going, id) {
 			continue
 		}
-		if err := markNeeded(ctx, in, id, needed); IsDamage(err) {
+		c, err := ReadCatalogue(ctx, in, id)
+		if err == nil {
+			err = markNeeded(ctx, in, c, needed)
+		}
+		if IsDamage(err) {
 			return nil, cluster.Errorf(cluster.BadRequest, "no space can be freed, since it is unknown what backup %s needs: %v. Drop that backup first", id, err)
 		} else if err != nil {
 			return nil, fmt.Errorf("backup %s: %w", id, err)
@@ -73,16 +78,12 @@ func Garbage(ctx context.Context, in store.Store, going []string) ([]store.Objec
 		if err != nil {
 			return nil, err
 		}
-		garbage = append(garbage, slices.DeleteFunc(objects, func(o store.Object) bool { return needed[o.Key] || !ownKey.MatchString(o.Key) })...)
+		garbage = append(garbage, slices.DeleteFunc(objects, func(o store.Object) bool { return needed[o.Key] || drafted[o.Key] || !ownKey.MatchString(o.Key) })...)
 	}
 	return garbage, nil
 }
 
-func markNeeded(ctx context.Context, in store.Store, id string, needed map[string]bool) error {
-	c, err := ReadCatalogue(ctx, in, id)
-	if err != nil {
-		return err
-	}
+func markNeeded(ctx context.Context, in store.Store, c *Catalogue, needed map[string]bool) error {
 	for g := range cluster.GroupID(len(c.Groups)) {
 		if err := markGroup(ctx, in, c, g, needed); err != nil {
 			return err

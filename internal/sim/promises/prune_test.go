@@ -87,8 +87,7 @@ func (r *rig) backUpBesideFrozenPrune(prefix string) {
 	}
 }
 
-// A backup that is stopped just after it has stored its catalogue takes that back.
-func TestAPruneCountsOnNoBackupThatMayYetFail(t *testing.T) {
+func TestAPruneSparesABackupThatIsBeingRead(t *testing.T) {
 	result := simulate(1, []int{1}, func(r *rig) {
 		ctx, main := context.Background(), r.World.Main()
 		in, err := store.Open(backupPlace, r.backups.Mount(main), main)
@@ -100,17 +99,88 @@ func TestAPruneCountsOnNoBackupThatMayYetFail(t *testing.T) {
 			r.Must(err)
 			ids = append(ids, made.Backups[0].ID)
 		}
-		maker, err := archive.TakeLease(ctx, in, main, archive.Use, ids[1])
+		reader, err := archive.TakeLease(ctx, in, main, archive.Use, ids[0])
 		r.Must(err)
 		_, err = r.act(backups.Request{Action: backups.Prune, Keep: 1}, time.Minute, ignoreProgress)
 		r.Must(err)
-		r.Must(in.Delete(ctx, archive.CatalogueKey(ids[1])))
-		maker.Release()
+		reader.Release()
 		if _, kept := r.readBackups()[ids[0]]; !kept {
-			r.World.Failf("no backup is left")
+			r.World.Failf("it was dropped")
 		}
 	})
 	if result.Err != nil {
 		t.Fatal(result.Err)
+	}
+}
+
+// A backup is frozen past its lease as it stores its draft or its catalogue, while prunes run. Then that one object
+// arrives, and nothing more.
+func TestAFrozenBackupIsWholeOrNone(t *testing.T) {
+	for _, c := range []struct {
+		suffix           string
+		outdated, listed bool
+	}{{".draft", false, false}, {".json", false, true}, {".json", true, false}} {
+		result := simulate(1, []int{1}, func(r *rig) { r.freezeBackup(c.suffix, c.outdated, c.listed) })
+		if result.Err != nil {
+			t.Errorf("%+v: %v", c, result.Err)
+		}
+	}
+}
+
+// undeletable is the store of a backup that is killed before it can take anything back.
+type undeletable struct{ store.Store }
+
+func (undeletable) Delete(context.Context, ...string) error { return nil }
+
+func (r *rig) freezeBackup(suffix string, outdated, listed bool) {
+	ctx, main := context.Background(), r.World.Main()
+	in, err := store.Open(backupPlace, r.backups.Mount(main), main)
+	r.Must(err)
+	backUp := func() string {
+		for range 20 {
+			r.writeSome()
+		}
+		made, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
+		r.Must(err)
+		return made.Backups[0].ID
+	}
+	prune := func() {
+		for range 2 { // the first ends the lease
+			_, err := r.act(backups.Request{Action: backups.Prune, Keep: 1}, time.Minute, ignoreProgress)
+			r.Must(err)
+		}
+	}
+	last := backUp()
+	c, err := archive.ReadCatalogue(ctx, in, backUp())
+	r.Must(err)
+	r.Must(in.Delete(ctx, archive.CatalogueKey(c.ID))) // it is now as it was after its uploads
+
+	f, ended := &freezer{Store: undeletable{in}, rig: r, at: func(key string) bool { return strings.HasSuffix(key, suffix) }}, false
+	lease, err := archive.TakeLease(ctx, f, main, archive.Use, c.ID)
+	r.Must(err)
+	main.Go(func() {
+		_ = archive.Publish(ctx, lease, c, func(ctx context.Context, step func(context.Context) error) error { return step(ctx) })
+		ended = true
+	})
+	r.Sleep(3 * time.Minute)
+	if outdated {
+		last = backUp()
+	}
+	prune()
+	for f.thawed = true; !ended; {
+		r.Sleep(time.Second)
+	}
+	if listed {
+		last = c.ID
+	}
+	if _, found := r.readBackups()[c.ID]; found != listed {
+		r.World.Failf("that it is listed is %v", found)
+	}
+	prune()
+	if _, kept := r.readBackups()[last]; !kept {
+		r.World.Failf("the newest whole backup is gone")
+	}
+	if _, err := in.Get(ctx, c.Image(0).Key); outdated && err == nil {
+		r.World.Failf("its image was not freed")
 	}
 }
