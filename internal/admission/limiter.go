@@ -134,6 +134,7 @@ type line struct {
 	client  *client
 	permits int
 	running int
+	started int       // ever
 	waiters []*Permit // oldest first
 }
 
@@ -212,9 +213,9 @@ func (p *Permit) wait(ctx context.Context, beforeWait func()) error {
 	}
 	granted := make(chan struct{})
 	p.granted = granted
-	c, joined, left := &l.classes[p.line.key.Class], l.rt.Now(), p.line.left
+	c, joined, started := &l.classes[p.line.key.Class], l.rt.Now(), p.line.started
 	for {
-		pace := (l.rt.Now() - joined) / time.Duration(p.line.left-left+1)
+		pace := (l.rt.Now() - joined) / time.Duration(p.line.started-started+1)
 		err := l.judge(&p.req, p.line, p.inClass-c.left, p.inLine-p.line.left, pace)
 		if err == nil && ctx.Err() != nil {
 			err = ErrStalled
@@ -245,7 +246,7 @@ func (l *Limiter) sleep(ctx context.Context, granted <-chan struct{}, limit time
 }
 
 // judge is the one rule of refusal, for a request with so many before it in its class and in its flow. While it has
-// waited, those in its flow have left at some pace.
+// waited, those in its flow have started at some pace.
 func (l *Limiter) judge(r *Request, f *line, inClass, inLine int, pace time.Duration) error {
 	c, now := &l.classes[f.key.Class], l.rt.Now()
 	// The retries of many stalled queries can fill the cores, and that is the fault's doing.
@@ -258,12 +259,14 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int, pace time.Dura
 			return nil
 		}
 	}
-	patience, waited := r.Timeout/tuning.WaitShare, now-r.Began
-	// Their turns do not tell a burst or a short stall from a jam. So the first to be refused is one that comes to a
-	// queue which has stood for long, and until then those in it stay.
-	if l.Aging && !c.floods(r.Client, now) && waited < 2*patience && (waited >= r.pause() || c.longestWait(now) < patience/2) {
-		return nil
+	if l.Aging {
+		if l.admitsAging(r, f, inClass, inLine, pace) {
+			return nil
+		}
+		c.refuse(r.Client, now)
+		return ErrOverloaded
 	}
+	patience, waited := r.Timeout/tuning.WaitShare, now-r.Began
 	predicted := l.predict(r, f, inClass, inLine)
 	if waited > patience*2/3 { // the last moment for a prompt refusal: it stays only if its turn is surely near
 		predicted = max(predicted, time.Duration(inLine)*pace) // turns say nothing of a wait for memory
@@ -415,6 +418,7 @@ func (l *Limiter) forget(p *Permit) {
 func (l *Limiter) grant() {
 	for p := l.next(); p != nil && l.fits(p.req.Cost.Bytes); p = l.next() {
 		l.dequeue(p)
+		p.line.started++
 		c := p.class()
 		l.served, c.served = max(l.served, c.served), c.served+p.req.Cost.Bytes
 		p.start()

@@ -2,6 +2,7 @@ package write
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -20,7 +21,7 @@ type doorRun struct {
 
 	mu                      sync.Mutex
 	freeAt                  time.Time
-	stored                  int
+	stored, shed, late      int
 	slowest, slowestRefusal time.Duration
 	longestQueue            time.Duration
 }
@@ -59,18 +60,24 @@ func (r *doorRun) offer(t *testing.T, writes int, every time.Duration) {
 
 func (r *doorRun) write(t *testing.T) {
 	const points = 12_000
-	began, from := time.Now(), Sender{Client: "agent", Bytes: 20 * points}
+	began, outcome, from := time.Now(), &r.stored, Sender{Client: "agent", Bytes: 20 * points}
 	err := r.door.Check(from)
 	if err == nil {
 		_, err = r.door.Write(t.Context(), from, []batch.Part{{Points: points}})
 	}
+	switch {
+	case errors.Is(err, ErrOverloaded) && time.Since(began) == 0:
+		outcome = &r.shed
+	case err != nil:
+		outcome = &r.late
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	*outcome++
 	if err != nil {
 		r.slowestRefusal = max(r.slowestRefusal, time.Since(began))
-		return
 	}
-	r.stored, r.slowest = r.stored+1, max(r.slowest, time.Since(began))
+	r.slowest = max(r.slowest, time.Since(began))
 }
 
 func TestOverloadIsShedEarlyAndKeepsTheClusterBusy(t *testing.T) {
@@ -79,8 +86,11 @@ func TestOverloadIsShedEarlyAndKeepsTheClusterBusy(t *testing.T) {
 			const capacity = 5000
 			r := newDoorRun(each)
 			r.offer(t, 3*capacity, each/3)
-			if r.stored < capacity || r.slowestRefusal > time.Second || r.slowest >= timeout {
-				t.Errorf("at %v a write: %d stored, the slowest in %v; the slowest refusal in %v", each, r.stored, r.slowest, r.slowestRefusal)
+			if r.stored < capacity || r.late > r.shed/10 || r.slowest >= timeout {
+				t.Errorf("at %v a write: %d stored, %d shed, %d refused after a wait, the slowest in %v", each, r.stored, r.shed, r.late, r.slowest)
+			}
+			if r.slowestRefusal > time.Second {
+				t.Errorf("at %v a write: a refusal took %v", each, r.slowestRefusal)
 			}
 			before := r.stored
 			r.offer(t, 100, 2*each)
@@ -91,24 +101,14 @@ func TestOverloadIsShedEarlyAndKeepsTheClusterBusy(t *testing.T) {
 	}
 }
 
-func TestABurstRefusesNoWrite(t *testing.T) {
+func TestABurstAndATakeOverRefuseNoWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newDoorRun(2 * time.Millisecond)
 		r.offer(t, 500, 100*time.Microsecond)
-		if r.stored != 500 {
-			t.Errorf("%d writes of 500 were stored", r.stored)
-		}
-	})
-}
-
-func TestAStallRefusesNoWrite(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newDoorRun(2 * time.Millisecond)
+		r.freeAt = time.Now().Add(700 * time.Millisecond)
 		r.offer(t, 1000, 4*time.Millisecond)
-		r.freeAt = time.Now().Add(400 * time.Millisecond)
-		r.offer(t, 1000, 4*time.Millisecond)
-		if r.stored != 2000 {
-			t.Errorf("%d writes of 2,000 were stored", r.stored)
+		if r.stored != 1500 {
+			t.Errorf("%d writes of 1,500 were stored", r.stored)
 		}
 	})
 }
