@@ -49,9 +49,8 @@ type Request struct {
 //
 // The limits follow the queues that running requests meet: see limit.
 type Limiter struct {
-	// Aging is for requests that meet no report of a queue, and learn of one only when they end. While many of a class
-	// are running, and have on average taken tuning.Jam, a flow that has some starts no more. Otherwise its quick requests
-	// would go on making room for ones that pile up at the busiest node. Set it before the first request.
+	// Aging is for requests that meet no report of a queue, and learn of one only when they end. See pilesUp and
+	// admitsAging. Set it before the first request.
 	Aging bool
 
 	rt sched.Runtime
@@ -338,7 +337,7 @@ func fitsIn(capacity, held, bytes int64) bool { return held <= capacity/8 || hel
 // mayStart leaves out the memory of other clients.
 func (l *Limiter) mayStart(f *line, cost Cost) bool {
 	c := &l.classes[f.key.Class]
-	if l.Aging && c.running >= few && f.work != (work{}) && c.meanAge(l.rt.Now()) > tuning.Jam+cost.Cores {
+	if l.Aging && c.pilesUp(f, cost, l.rt.Now()) {
 		return false
 	}
 	// A limit that another's flood has brought down must not make a modest client's requests wait for each other.
