@@ -63,8 +63,7 @@ type node struct {
 	disk, dir string // dir lies in disk
 	port      int
 	argv      []string
-	process   *os.Process
-	ended     chan struct{}
+	process   *local.Child // the latest, which may have ended
 
 	mounted     sync.Mutex // held to evict or unmount
 	evictionErr error
@@ -199,25 +198,18 @@ func (c *Cluster) add(port int) error {
 func (c *Cluster) start(nodes ...int) error {
 	for _, i := range nodes {
 		n := c.nodes[i]
-		log, err := os.OpenFile(n.disk+".log", os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+		cmd := exec.Command(c.binary, n.argv...)
+		cmd.Env, cmd.SysProcAttr = c.env, cmp.Or(local.DieWithParent(), new(syscall.SysProcAttr))
+		cmd.SysProcAttr.Setpgid = true
+		var err error
+		n.process, err = local.StartChild(cmd, n.disk+".log")
 		if err != nil {
 			return err
 		}
-		cmd := exec.Command(c.binary, n.argv...)
-		cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = c.env, log, log, childAttributes()
-		if err := errors.Join(cmd.Start(), log.Close()); err != nil {
-			return err
-		}
-		ended := make(chan struct{})
-		n.process, n.ended = cmd.Process, ended
-		go func() {
-			_ = cmd.Wait() // await reports a node that ends by itself
-			close(ended)
-		}()
 		if c.opts.Cold {
-			go n.keepCold(cmd.Process.Pid, ended)
+			go n.keepCold(n.process.Pid, n.process.Ended())
 		}
-		if err := c.network.attach(i, cmd.Process.Pid, loopback(n.port+2), loopback(n.port+1)); err != nil {
+		if err := c.network.attach(i, n.process.Pid, loopback(n.port+2), loopback(n.port+1)); err != nil {
 			return err
 		}
 	}
@@ -226,7 +218,7 @@ func (c *Cluster) start(nodes ...int) error {
 
 func (c *Cluster) signal(signal syscall.Signal, nodes ...int) {
 	for _, i := range nodes {
-		if p := c.nodes[i].process; p != nil {
+		if p := c.nodes[i].process; p.Running() {
 			_ = p.Signal(signal) // await reports a node that has ended
 		}
 	}
@@ -237,8 +229,7 @@ func (c *Cluster) end(signal syscall.Signal, nodes ...int) {
 	c.signal(signal, nodes...)
 	for _, i := range nodes {
 		if n := c.nodes[i]; n.process != nil {
-			<-n.ended
-			n.process = nil
+			<-n.process.Ended()
 			c.network.detach(i)
 		}
 	}
@@ -253,7 +244,7 @@ func (c *Cluster) await(ctx context.Context, nodes ...int) error {
 	for _, i := range nodes {
 		for n := c.nodes[i]; c.Client.Readiness(ctx, i) != http.StatusOK; {
 			select {
-			case <-n.ended:
+			case <-n.process.Ended():
 				return fmt.Errorf("%s ended by itself; see %s.log", n.name, n.disk)
 			case <-ctx.Done():
 				return fmt.Errorf("%s is not ready; see %s.log: %w", n.name, n.disk, ctx.Err())

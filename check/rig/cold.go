@@ -64,10 +64,8 @@ func (s *strike) loseDisk() error {
 }
 
 func (s *strike) stillRunning() error {
-	select {
-	case <-s.victim().ended:
+	if !s.victim().process.Running() {
 		return errors.New("the node has ended; see its log")
-	default:
-		return nil
 	}
+	return nil
 }

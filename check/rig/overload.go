@@ -67,9 +67,7 @@ func overloadWithout(flood func(*load.Flood), signal syscall.Signal) func(*strik
 func (c *Cluster) confine(nodes, own []int) error {
 	err := pin(os.Getpid(), own)
 	for _, i := range c.members {
-		select {
-		case <-c.nodes[i].ended:
-		default:
+		if c.nodes[i].process.Running() {
 			err = errors.Join(err, pin(c.nodes[i].process.Pid, nodes))
 		}
 	}

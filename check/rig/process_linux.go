@@ -8,15 +8,9 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"golang.org/x/sys/unix"
 )
-
-// childAttributes makes a node end with the check, even if that is killed.
-func childAttributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-}
 
 // sockets lists the inodes of a process's sockets. A dead process has none.
 func sockets(pid int) []uint32 {

@@ -5,10 +5,7 @@ package rig
 import (
 	"errors"
 	"net"
-	"syscall"
 )
-
-func childAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
 func sockets(int) []uint32 { return nil }
 

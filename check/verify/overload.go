@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/check/history"
+	"github.com/shardline/shardline/internal/base/percentile"
 )
 
 const (
@@ -35,10 +36,7 @@ func (f Flood) String() string {
 }
 
 func p99(waits []time.Duration) time.Duration {
-	if len(waits) == 0 {
-		return 0
-	}
-	return slices.Sorted(slices.Values(waits))[len(waits)*99/100].Round(time.Millisecond)
+	return percentile.Of(slices.Sorted(slices.Values(waits)), 99).Round(time.Millisecond)
 }
 
 // mayRefuse reports whether a request was a read in a crowd, which is as much the excess as any other.

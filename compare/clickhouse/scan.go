@@ -50,7 +50,7 @@ func cpuSeconds() float64 {
 	return time.Duration(u.Utime.Nano() + u.Stime.Nano()).Seconds()
 }
 
-func (s *plainStore) measure(class bench.Class, length time.Duration) (w bench.Window) {
+func (s *plainStore) measure(class bench.Class, length time.Duration) (w bench.Phase) {
 	var walls rig.Rounds
 	var answers [rig.Series][]byte
 	before := cpuSeconds()

@@ -146,7 +146,7 @@ func (c *Cluster) waitFinished(ctx context.Context) error {
 }
 
 // Measure runs one class, and returns its windows. A wrong answer or a failed request is an error.
-func (c *Cluster) Measure(ctx context.Context, class bench.Class, change func(*bench.Options)) ([]bench.Window, error) {
+func (c *Cluster) Measure(ctx context.Context, class bench.Class, change func(*bench.Options)) ([]bench.Phase, error) {
 	o := c.Options
 	o.Classes = []bench.Class{class}
 	change(&o)
@@ -173,7 +173,7 @@ func (c *Cluster) BytesPerCopy() (float64, error) {
 type Timing struct{ Wall, CPU, ReadMB, Reads Rounds }
 
 // Add adds a round.
-func (t *Timing) Add(w bench.Window) {
+func (t *Timing) Add(w bench.Phase) {
 	t.Wall, t.CPU = append(t.Wall, w.Dashboards.P50), append(t.CPU, w.CPUPerDashboard*1000)
 	t.ReadMB, t.Reads = append(t.ReadMB, w.ReadBytesPerDashboard/1e6), append(t.Reads, w.ReadsPerDashboard)
 }

@@ -68,9 +68,9 @@ func (b *Builder) Finish() []byte {
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
 	data := append(append(append(append(b.data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
 	if b.version() == 1 {
-		copy(data, seal(label, 0, 0))
+		copy(data, appendChecksum(label, 0, 0))
 	} else {
-		copy(data[len(data)-footerSize:], seal(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
+		copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
 	}
 	b.data, b.ids, b.entries, b.tiers, b.run = nil, b.ids[:0], b.entries[:0], b.tiers[:0], Run{}
 	return data
@@ -93,7 +93,7 @@ func (b *Builder) begin() {
 func (b *Builder) endLeaf(withNode bool) {
 	index, start := len(b.starts), len(b.data)
 	b.starts = append(b.starts, start)
-	b.data = seal(b.encoder.appendPoints(b.data, b.t, b.v), start, unitID{index: index}.seed(b.run.id))
+	b.data = appendChecksum(b.encoder.appendPoints(b.data, b.t, b.v), start, unitID{index: index}.seed(b.run.id))
 
 	if index > 0 && b.t[0] <= b.run.last {
 		panic("slice: times out of order")
@@ -145,7 +145,7 @@ func (b *Builder) endPage(level int, withNode bool) {
 
 // add takes the shelf's data with one more unit after it.
 func (s *shelf) add(data []byte, seed uint32) {
-	s.starts, s.data = append(s.starts, len(s.data)), seal(data, len(s.data), seed)
+	s.starts, s.data = append(s.starts, len(s.data)), appendChecksum(data, len(s.data), seed)
 }
 
 func (b *Builder) endRun() {
@@ -198,5 +198,5 @@ func (b *Builder) addEntry(table int) {
 	}
 	entry := appendUint40(appendUint40(b.entries, table), b.run.n)
 	entry = append(le.AppendUint64(le.AppendUint64(entry, uint64(b.run.first)), uint64(b.run.last)), flags)
-	b.ids, b.entries = le.AppendUint32(b.ids, b.run.id), seal(entry, len(b.entries), b.run.id)
+	b.ids, b.entries = le.AppendUint32(b.ids, b.run.id), appendChecksum(entry, len(b.entries), b.run.id)
 }

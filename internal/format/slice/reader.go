@@ -133,7 +133,7 @@ func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
 		return r.err
 	case c.end == 0:
 		return damaged("table", r.entry(u))
-	case !decoded || !sealed(c.b[:c.end+crcSize], u.seed(r.run.id)):
+	case !decoded || !checksumOK(c.b[:c.end+crcSize], u.seed(r.run.id)):
 		return damaged("unit", len(r.run.file.data)-len(c.b))
 	}
 	return nil

@@ -92,7 +92,7 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	}
 	b = w.appendCandidates(w.appendDetails(b, d, step), d, even)
 	w.table = le.AppendUint64(le.AppendUint32(w.table, uint32(start)), uint64(d.T[0]))
-	w.data = seal(b, start, w.seed(w.id, w.pages))
+	w.data = appendChecksum(b, start, w.seed(w.id, w.pages))
 	w.pages++
 }
 

@@ -38,14 +38,14 @@ const (
 
 var le = binary.LittleEndian
 
-// seal appends the checksum of b[from:]. The seed names the bytes, so that whole bytes in the wrong place
+// appendChecksum appends the checksum of b[from:]. The seed names the bytes, so that whole bytes in the wrong place
 // fail too, and the offsets that lead to them need no checksum of their own.
-func seal(b []byte, from int, seed uint32) []byte {
+func appendChecksum(b []byte, from int, seed uint32) []byte {
 	return le.AppendUint32(b, vector.Checksum(b[from:])^seed)
 }
 
-// sealed reports whether b ends with the checksum of the rest.
-func sealed(b []byte, seed uint32) bool {
+// checksumOK reports whether b ends with the checksum of the rest.
+func checksumOK(b []byte, seed uint32) bool {
 	body := len(b) - crcSize
 	return vector.Checksum(b[:body])^seed == le.Uint32(b[body:])
 }
@@ -107,7 +107,7 @@ func (f *File) label() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if string(b[:len(magic)]) != magic || !sealed(b[:size], 0) {
+	if string(b[:len(magic)]) != magic || !checksumOK(b[:size], 0) {
 		return nil, damaged("header or footer", at)
 	}
 	return b[:size], nil
@@ -190,7 +190,7 @@ func (f *File) entry(k int) (Run, error) {
 		last:  int64(le.Uint64(b[18:])),
 		even:  b[26]&flagEven != 0,
 	}
-	if !sealed(b, r.id) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
+	if !checksumOK(b, r.id) || r.n == 0 || r.first > r.last || uint64(r.last-r.first) < uint64(r.n-1) ||
 		r.table+(r.units()+1)*offsetSize > f.directory {
 		return Run{}, damaged("directory entry", at)
 	}

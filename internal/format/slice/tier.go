@@ -73,14 +73,14 @@ func (t *tier) append(b []byte, id uint32) []byte {
 		b = le.AppendUint32(le.AppendUint64(le.AppendUint32(b, uint32(s.Points)), uint64(s.Nanos)), uint32(s.Size()))
 		b = append(le.AppendUint32(b, uint32(s.copied)), s.BlockBits, s.Reach)
 	}
-	return seal(b, start, ^id)
+	return appendChecksum(b, start, ^id)
 }
 
 // decode reads the record of a run, and reports whether it is sound.
 func (t *tier) decode(b []byte, r *Run) bool {
 	t.leaves, t.leavesEnd, t.firstV, t.lastV, t.longestGap = uint40(b[4:]), uint40(b[9:]), float(b[14:]), float(b[22:]), le.Uint64(b[30:])
 	t.headPages, t.leastLeaf, t.guideBits, t.count = int(le.Uint32(b[44:])), int(le.Uint16(b[48:])), b[50], int(b[51])
-	if !sealed(b, ^r.id) || t.count > MaxSieves || t.guideBits > 16 {
+	if !checksumOK(b, ^r.id) || t.count > MaxSieves || t.guideBits > 16 {
 		return false
 	}
 	t.guide = t.leaves - unitsAt(1, r.n)*t.guideRecord()

@@ -93,7 +93,7 @@ func (t *Tier) addGaps(r *Reader) error {
 	}
 	trim()
 	slices.SortFunc(list.Gaps, func(a, b Gap) int { return cmp.Compare(a.BeforeT, b.BeforeT) })
-	t.lastV, t.data = g.AfterV, seal(list.append(nil), 0, unitID{level: gapsKind}.seed(r.run.id))
+	t.lastV, t.data = g.AfterV, appendChecksum(list.append(nil), 0, unitID{level: gapsKind}.seed(r.run.id))
 	return nil
 }
 

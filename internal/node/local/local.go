@@ -56,7 +56,7 @@ type Cluster struct {
 
 	mu    sync.Mutex
 	nodes []Node
-	procs []*process
+	procs []*Child
 }
 
 // shape is what a directory remembers of its cluster. Once it is saved, no cluster is created there again.
@@ -84,7 +84,7 @@ func Start(ctx context.Context, opts Options) (*Cluster, error) {
 	if err != nil {
 		return nil, fmt.Errorf("another cluster is running in %s: %w", opts.Dir, err)
 	}
-	c := &Cluster{opts: opts, lock: lock, procs: make([]*process, opts.Nodes)}
+	c := &Cluster{opts: opts, lock: lock, procs: make([]*Child, opts.Nodes)}
 	if err := c.start(ctx); err != nil {
 		c.Stop()
 		return nil, err

@@ -19,24 +19,7 @@ import (
 // stopGrace is how long a node has to finish its requests before it is killed.
 const stopGrace = 5 * time.Second
 
-type process struct {
-	*os.Process
-	exited chan struct{}
-}
-
-func (p *process) running() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
-}
-
-func (c *Cluster) node(i int) (Node, *process) {
+func (c *Cluster) node(i int) (Node, *Child) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.nodes[i], c.procs[i]
@@ -48,13 +31,7 @@ func (n Node) LogFile() string { return n.Dir + ".log" }
 // StartNode runs the argv of a stopped node. WaitReady tells when it has caught up.
 func (c *Cluster) StartNode(i int) error {
 	n, _ := c.node(i)
-	log, err := os.OpenFile(n.LogFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...)
-	cmd.Stdout, cmd.Stderr = log, log
 	// The environment may describe a real machine's node. These nodes speak plain HTTP on loopback.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(setting string) bool {
 		name, _, _ := strings.Cut(setting, "=")
@@ -64,14 +41,10 @@ func (c *Cluster) StartNode(i int) error {
 	if !c.opts.Outlive {
 		cmd.SysProcAttr = DieWithParent()
 	}
-	if err := cmd.Start(); err != nil {
+	p, err := StartChild(cmd, n.LogFile())
+	if err != nil {
 		return fmt.Errorf("start node %d: %w", i, err)
 	}
-	p := &process{cmd.Process, make(chan struct{})}
-	go func() {
-		_ = cmd.Wait() // the log says why it ended
-		close(p.exited)
-	}()
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.nodes[i].PID, c.procs[i] = p.Pid, p
@@ -86,17 +59,17 @@ func (c *Cluster) Signal(i int, sig os.Signal) error {
 
 // KillNode ends a node as a crash would, and waits for it.
 func (c *Cluster) KillNode(i int) {
-	if _, p := c.node(i); p.running() {
+	if _, p := c.node(i); p.Running() {
 		_ = p.Kill() // fails only if it has just ended
-		<-p.exited
+		<-p.Ended()
 	}
 }
 
 // StopNode asks a node to end, and waits for it.
 func (c *Cluster) StopNode(i int) {
 	n, p := c.node(i)
-	if p.running() {
-		terminate(p.Process, p.running)
+	if p.Running() {
+		terminate(p.Process, p.Running)
 	}
 	// A node that was started from its argv, or by a launcher since killed, is known only by its lock.
 	lock := filepath.Join(n.Dir, machine.LockFile)
@@ -124,7 +97,7 @@ func terminate(p *os.Process, running func() bool) {
 // died explains the end of a node that should be running, or returns nil.
 func (c *Cluster) died(i int) error {
 	n, p := c.node(i)
-	if p.running() {
+	if p.Running() {
 		return nil
 	}
 	return fmt.Errorf("node %d ended; %s says: %s", i, n.LogFile(), lastLine(n.LogFile()))

@@ -23,7 +23,7 @@ type liveBoard struct {
 }
 
 // keepBoards opens the boards, a few at a time, and returns once all are open. Each is then refreshed at its own
-// phase of the period, until stop is called.
+// moment in the period, until stop is called.
 func (r *run) keepBoards(ctx context.Context) (stop func()) {
 	running, cancel := context.WithCancel(ctx)
 	var boards, opening sync.WaitGroup

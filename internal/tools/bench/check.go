@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// checkStride spreads a class's checks over a window: its first dashboard, its 11th, and so on.
+	// checkStride spreads a class's checks over a phase: its first dashboard, its 11th, and so on.
 	checkStride = 10
 	// wholePoints is the most raw points of one series that a check holds in memory.
 	wholePoints = 10_000_000
@@ -59,17 +59,17 @@ type Checks struct {
 
 // checker keeps a sample of answers during a run, and checks them afterwards, when that disturbs nothing.
 type checker struct {
-	fleet     *fleet.Fleet
-	points    int
-	perWindow int
+	fleet    *fleet.Fleet
+	points   int
+	perPhase int
 
 	mu     sync.Mutex
-	seen   map[int]int // dashboards of each class in this window
+	seen   map[int]int // dashboards of each class in this phase
 	claims []claim
 	result Checks
 }
 
-func (c *checker) newWindow() {
+func (c *checker) newPhase() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seen = map[int]int{}
@@ -84,7 +84,7 @@ func (c *checker) wants(class int) bool {
 	}
 	n := c.seen[class]
 	c.seen[class]++
-	return n%checkStride == 0 && n/checkStride < c.perWindow
+	return n%checkStride == 0 && n/checkStride < c.perPhase
 }
 
 // keep compares the series of an answer with those asked for. It keeps for checking all that are

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// measureCold gives each dashboard a window of its own, on nodes that have just started with nothing cached.
+// measureCold gives each dashboard a phase of its own, on nodes that have just started with nothing cached.
 func (r *run) measureCold(ctx context.Context) error {
 	w := newWorkload(r.Fleet, r.Classes, r.Uniform)
 	for class, c := range r.Classes {
@@ -20,7 +20,7 @@ func (r *run) measureCold(ctx context.Context) error {
 				return err
 			}
 			r.restart(ctx, time.Now())
-			err := r.window(ctx, window{name: "cold " + c.String()}, 0, func(in *window) error {
+			err := r.phase(ctx, phase{name: "cold " + c.String()}, 0, func(in *phase) error {
 				before, err := r.diskReads()
 				if err != nil {
 					return err

@@ -78,8 +78,8 @@ func (l *eventLog) addWrite(w written) {
 	l.writes = append(l.writes, w)
 }
 
-// window is a stretch of a run that is reported by itself.
-type window struct {
+// phase is a stretch of a run that is reported by itself.
+type phase struct {
 	name       string
 	fault      bool
 	start, end time.Time
@@ -88,13 +88,13 @@ type window struct {
 	reads      DiskReads // by all nodes, in cold dashboards
 }
 
-// windowOf returns the window that a request belongs to, or -1. That is the first fault that it
-// overlaps, and else the window in which it was due.
-func windowOf(windows []window, a attempt) int {
-	if i := slices.IndexFunc(windows, func(w window) bool {
+// phaseOf returns the phase that a request belongs to, or -1. That is the first fault that it
+// overlaps, and else the phase in which it was due.
+func phaseOf(phases []phase, a attempt) int {
+	if i := slices.IndexFunc(phases, func(w phase) bool {
 		return w.fault && a.due.Before(w.end) && !a.done.Before(w.start)
 	}); i >= 0 {
 		return i
 	}
-	return slices.IndexFunc(windows, func(w window) bool { return !a.due.Before(w.start) && a.due.Before(w.end) })
+	return slices.IndexFunc(phases, func(w phase) bool { return !a.due.Before(w.start) && a.due.Before(w.end) })
 }

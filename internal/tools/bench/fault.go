@@ -21,7 +21,7 @@ const (
 	readyWithin = 2 * time.Minute
 )
 
-// Fault is something that happens to a node for a window.
+// Fault is something that happens to a node for a phase.
 type Fault struct {
 	action string
 	node   int
@@ -48,8 +48,8 @@ func (f *Fault) UnmarshalText(text []byte) error {
 
 func (r *run) injectFaults(ctx context.Context) error {
 	busiest := 0
-	if len(r.windows) > 0 {
-		busiest = r.windows[len(r.windows)-1].usage.BusiestNode
+	if len(r.phases) > 0 {
+		busiest = r.phases[len(r.phases)-1].usage.BusiestNode
 	}
 	for _, f := range r.Faults {
 		nodes := span{f.node, f.node + 1}
@@ -68,7 +68,7 @@ func (r *run) injectFaults(ctx context.Context) error {
 	return nil
 }
 
-// injectFault runs a window with the fault, and one for the recovery.
+// injectFault runs a phase with the fault, and one for the recovery.
 func (r *run) injectFault(ctx context.Context, action string, node int) error {
 	nothing := func() error { return nil }
 	name, cluster := fmt.Sprintf("%s node %d", action, node), r.target.Local
@@ -83,7 +83,7 @@ func (r *run) injectFault(ctx context.Context, action string, node int) error {
 	default:
 		name = "external fault"
 	}
-	err := r.window(ctx, window{name: name, fault: true}, r.FaultFor, func(w *window) error {
+	err := r.phase(ctx, phase{name: name, fault: true}, r.FaultFor, func(w *phase) error {
 		if err := begin(); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (r *run) injectFault(ctx context.Context, action string, node int) error {
 	if err != nil {
 		return err
 	}
-	return r.window(ctx, window{name: "after " + name}, r.RecoverFor, func(*window) error {
+	return r.phase(ctx, phase{name: "after " + name}, r.RecoverFor, func(*phase) error {
 		if err := restore(); err != nil || action == external {
 			return err
 		}

@@ -71,9 +71,9 @@ func TestLinePlansCoverEveryPointOnce(t *testing.T) {
 	}
 }
 
-func TestAFaultWindowTakesTheRequestsThatItDelays(t *testing.T) {
+func TestAFaultPhaseTakesTheRequestsThatItDelays(t *testing.T) {
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
-	windows := []window{{start: at(10), end: at(20)}, {start: at(20), end: at(30), fault: true}, {start: at(30), end: at(40)}}
+	phases := []phase{{start: at(10), end: at(20)}, {start: at(20), end: at(30), fault: true}, {start: at(30), end: at(40)}}
 	var log eventLog
 	for _, a := range []attempt{
 		{due: at(8), done: at(11)}, // in the warm-up
@@ -85,7 +85,7 @@ func TestAFaultWindowTakesTheRequestsThatItDelays(t *testing.T) {
 		log.addDashboard(opened{attempt: a})
 	}
 	for i, want := range []Waits{{1, 0, "", 1000, 1000, 1000}, {2, 1, "late", 4000, 6000, 6000}, {1, 0, "", 2000, 2000, 2000}} {
-		if got := log.summarize(windows, i, nil).Dashboards.Waits; got != want {
+		if got := log.summarize(phases, i, nil).Dashboards.Waits; got != want {
 			t.Errorf("window %d: got %+v, want %+v", i, got, want)
 		}
 	}

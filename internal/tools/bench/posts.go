@@ -50,11 +50,11 @@ func (w *feedWriter) post(ctx context.Context, t *Target, o *FeedOptions, first 
 	link := t.newUplink(device)
 	defer link.transport.CloseIdleConnections()
 	defer p.others.Wait()
-	phase := o.Every
+	spread := o.Every
 	if p.random.IntN(onTickOneIn) == 0 {
-		phase = min(phase, tickSpread)
+		spread = min(spread, tickSpread)
 	}
-	offset := p.upTo(phase)
+	offset := p.upTo(spread)
 	sender := &lineSender{fleet: o.Fleet, write: link.write}
 	for due := first.Add(o.Every - offset).Truncate(o.Every).Add(offset); ; due = due.Add(o.Every) {
 		// Those that flush together must not also render together.

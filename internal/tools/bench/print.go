@@ -41,7 +41,7 @@ func (r *Report) Print(out io.Writer) {
 	}
 }
 
-func (w *Window) print(out io.Writer) {
+func (w *Phase) print(out io.Writer) {
 	fmt.Fprintf(out, "\n== %s: %.1f s\n", w.Name, w.Seconds)
 	w.printWaits(out)
 	w.printRefreshes(out)
@@ -80,7 +80,7 @@ func (w *Window) print(out io.Writer) {
 	}
 }
 
-func (w *Window) printWaits(out io.Writer) {
+func (w *Phase) printWaits(out io.Writer) {
 	if w.Dashboards.Count+w.Writes.Count == 0 {
 		return
 	}
@@ -110,7 +110,7 @@ func (w *Window) printWaits(out io.Writer) {
 	_ = table.Flush() // like the other lines, a failed write has nowhere to be reported
 }
 
-func (w *Window) printRefreshes(out io.Writer) {
+func (w *Phase) printRefreshes(out io.Writer) {
 	rows := w.RefreshClasses
 	if len(rows) == 0 {
 		return

@@ -25,8 +25,8 @@ type run struct {
 	// The history covers [origin, loadedUntil), and the feed goes on from there.
 	origin, loadedUntil int64
 
-	windows []window
-	// Where the next window starts, and the counters then.
+	phases []phase
+	// Where the next phase starts, and the counters then.
 	mark      time.Time
 	markUsage usage
 	bursts    sync.WaitGroup
@@ -35,7 +35,7 @@ type run struct {
 }
 
 // Run loads what the target lacks of the history, puts it under load, and checks a sample of the answers.
-// If it fails or ctx ends after some windows, it returns those with the error.
+// If it fails or ctx ends after some phases, it returns those with the error.
 func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 	if err := o.Complete(); err != nil {
 		return nil, err
@@ -44,19 +44,19 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 		return nil, err
 	}
 	r := &run{Options: o, target: t}
-	r.checker = checker{fleet: o.Fleet, points: o.Points, perWindow: o.Checks}
+	r.checker = checker{fleet: o.Fleet, points: o.Points, perPhase: o.Checks}
 	err := r.load(ctx)
 	if err == nil && !o.LoadOnly {
 		err = r.measure(ctx)
 	}
-	if len(r.windows) == 0 && err != nil {
+	if len(r.phases) == 0 && err != nil {
 		return nil, err
 	}
 	report := &Report{Fleet: o.Fleet.Name(), Series: o.Fleet.Len(), Nodes: len(t.urls), HighestRate: r.highestRate}
-	for i := range r.windows {
-		report.Windows = append(report.Windows, r.log.summarize(r.windows, i, o.Classes))
+	for i := range r.phases {
+		report.Windows = append(report.Windows, r.log.summarize(r.phases, i, o.Classes))
 	}
-	report.requests = r.log.requests(r.windows, o.Classes)
+	report.requests = r.log.requests(r.phases, o.Classes)
 	r.announce("check")
 	report.Checks = r.checker.finish(ctx)
 	if err == nil {
@@ -89,16 +89,16 @@ func (r *run) progress(share float64) {
 	}
 }
 
-// restart leaves a gap before the next window.
+// restart leaves a gap before the next phase.
 func (r *run) restart(ctx context.Context, at time.Time) {
 	r.mark, r.markUsage = at, r.target.usage(ctx)
 }
 
-// window measures from the end of the last window until do has returned and length has passed.
-// If do is quick the window is exactly that long, so separate generators stay in step.
-func (r *run) window(ctx context.Context, w window, length time.Duration, do func(w *window) error) error {
+// phase measures from the end of the last phase until do has returned and length has passed.
+// If do is quick the phase is exactly that long, so separate generators stay in step.
+func (r *run) phase(ctx context.Context, w phase, length time.Duration, do func(w *phase) error) error {
 	r.announce(w.name)
-	r.checker.newWindow()
+	r.checker.newPhase()
 	w.start, w.end = r.mark, r.mark.Add(length)
 	if err := do(&w); err != nil {
 		return err
@@ -112,7 +112,7 @@ func (r *run) window(ctx context.Context, w window, length time.Duration, do fun
 	before := r.markUsage
 	r.restart(ctx, w.end)
 	w.usage = r.markUsage.since(before)
-	r.windows = append(r.windows, w)
+	r.phases = append(r.phases, w)
 	return nil
 }
 
@@ -141,7 +141,7 @@ func (r *run) load(ctx context.Context) error {
 		}
 	}
 	r.restart(ctx, time.Now())
-	return r.window(ctx, window{name: "load"}, 0, func(w *window) (err error) {
+	return r.phase(ctx, phase{name: "load"}, 0, func(w *phase) (err error) {
 		loader := Loader{Target: r.target, Fleet: r.Fleet, Part: r.Part, Window: r.Slice, Workers: r.Workers, Progress: r.Progress}
 		switch {
 		case r.Lines != "":
@@ -204,7 +204,7 @@ func (r *run) measure(ctx context.Context) error {
 			if r.Windows > 1 {
 				name = fmt.Sprintf("healthy %d", i+1)
 			}
-			if err := r.healthyWindow(ctx, name); err != nil {
+			if err := r.healthyPhase(ctx, name); err != nil {
 				return err
 			}
 		}
@@ -226,23 +226,23 @@ func (r *run) underLoad(ctx context.Context, rate float64, began time.Time, do f
 	return do()
 }
 
-func (r *run) healthyWindow(ctx context.Context, name string) error {
-	return r.window(ctx, window{name: name}, r.Duration, func(*window) error {
+func (r *run) healthyPhase(ctx context.Context, name string) error {
+	return r.phase(ctx, phase{name: name}, r.Duration, func(*phase) error {
 		r.bursts.Go(func() { r.burst(ctx) })
 		return nil
 	})
 }
 
-// stepUp counts each warm-up from the end of the last window, so separate generators stay in step.
-// Given several windows it takes that many steps, so that one generator's slow dashboard does not lighten the others' load.
+// stepUp counts each warm-up from the end of the last phase, so separate generators stay in step.
+// Given several phases it takes that many steps, so that one generator's slow dashboard does not lighten the others' load.
 func (r *run) stepUp(ctx context.Context, began time.Time) error {
 	slow := false
 	for rate, steps := r.Rate, 1; ; rate, began, steps = rate*r.StepUp, r.mark, steps+1 {
-		err := r.underLoad(ctx, rate, began, func() error { return r.healthyWindow(ctx, fmt.Sprintf("%.1f dashboards/s", rate)) })
+		err := r.underLoad(ctx, rate, began, func() error { return r.healthyPhase(ctx, fmt.Sprintf("%.1f dashboards/s", rate)) })
 		if err != nil {
 			return err
 		}
-		step := r.log.summarize(r.windows, len(r.windows)-1, r.Classes)
+		step := r.log.summarize(r.phases, len(r.phases)-1, r.Classes)
 		slow = slow || slices.ContainsFunc(step.Classes, func(v Views) bool { return v.Errors > 0 || v.P99 >= float64(slowP99.Milliseconds()) })
 		if !slow {
 			r.highestRate = rate
@@ -264,7 +264,7 @@ func (r *run) measureSerial(ctx context.Context) error {
 		}
 		openFor(r.WarmUp)
 		r.restart(ctx, time.Now())
-		if err := r.window(ctx, window{name: c.String()}, 0, func(*window) error { openFor(r.Duration); return nil }); err != nil {
+		if err := r.phase(ctx, phase{name: c.String()}, 0, func(*phase) error { openFor(r.Duration); return nil }); err != nil {
 			return err
 		}
 	}

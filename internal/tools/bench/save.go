@@ -8,18 +8,18 @@ import (
 	"time"
 )
 
-// request is a dashboard or a write that fell in a window.
+// request is a dashboard or a write that fell in a phase.
 type request struct {
 	attempt
-	window, class string
+	phase, class string
 }
 
-func (l *eventLog) requests(windows []window, classes []Class) (all []request) {
+func (l *eventLog) requests(phases []phase, classes []Class) (all []request) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	add := func(a attempt, class string) {
-		if i := windowOf(windows, a); i >= 0 {
-			all = append(all, request{a, windows[i].name, class})
+		if i := phaseOf(phases, a); i >= 0 {
+			all = append(all, request{a, phases[i].name, class})
 		}
 	}
 	for _, o := range l.dashboards {
@@ -51,7 +51,7 @@ func (r *Report) WriteRequests(out io.Writer) error {
 			failure = q.err.Error()
 		}
 		wait := strconv.FormatFloat(q.wait().Seconds()*1000, 'f', 3, 64)
-		rows = append(rows, []string{q.window, q.class, q.due.UTC().Format(time.RFC3339Nano), wait, failure})
+		rows = append(rows, []string{q.phase, q.class, q.due.UTC().Format(time.RFC3339Nano), wait, failure})
 	}
 	return csv.NewWriter(out).WriteAll(rows)
 }

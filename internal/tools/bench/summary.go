@@ -1,26 +1,27 @@
 package bench
 
 import (
-	"math"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/percentile"
 )
 
 // Report is the outcome of a run.
 type Report struct {
-	Fleet   string   `json:"fleet"`
-	Series  int      `json:"series"`
-	Nodes   int      `json:"nodes"`
-	Windows []Window `json:"windows"`
-	Checks  Checks   `json:"checks"`
+	Fleet   string  `json:"fleet"`
+	Series  int     `json:"series"`
+	Nodes   int     `json:"nodes"`
+	Windows []Phase `json:"windows"`
+	Checks  Checks  `json:"checks"`
 	// HighestRate is the last step's rate at which no dashboard failed and every class had a p99 under a second.
 	HighestRate float64 `json:"highest_rate,omitempty"`
 
 	requests []request
 }
 
-// Window is the figures of one stretch of a run.
-type Window struct {
+// Phase is the figures of one stretch of a run. Flags and reports call it a window.
+type Phase struct {
 	Name    string    `json:"name"`
 	Start   time.Time `json:"start"`
 	Seconds float64   `json:"seconds"`
@@ -81,8 +82,8 @@ func summarizeWaits(attempts []attempt) Waits {
 		}
 	}
 	slices.Sort(waits)
-	percentile := func(p float64) float64 { return waits[int(math.Ceil(p*float64(len(waits))))-1].Seconds() * 1000 }
-	w.P50, w.P99, w.Max = percentile(0.5), percentile(0.99), percentile(1)
+	millis := func(percent int) float64 { return percentile.Of(waits, percent).Seconds() * 1000 }
+	w.P50, w.P99, w.Max = millis(50), millis(99), millis(100)
 	return w
 }
 
@@ -111,17 +112,17 @@ func summarizeClasses(views []opened, classes []Class) (all Views, each []Views)
 	return summarizeViews("all", views, func(opened) bool { return true }), each
 }
 
-// summarize returns the figures of windows[i].
-func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
+// summarize returns the figures of phases[i].
+func (l *eventLog) summarize(phases []phase, i int, classes []Class) Phase {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	in := windows[i]
-	w := Window{Name: in.name, Start: in.start, Seconds: in.end.Sub(in.start).Seconds(), Usage: in.usage, Points: in.bulkPoints}
+	in := phases[i]
+	w := Phase{Name: in.name, Start: in.start, Seconds: in.end.Sub(in.start).Seconds(), Usage: in.usage, Points: in.bulkPoints}
 
 	var views, refreshes []opened
 	for _, o := range l.dashboards {
 		switch {
-		case windowOf(windows, o.attempt) != i:
+		case phaseOf(phases, o.attempt) != i:
 		case o.refresh:
 			refreshes = append(refreshes, o)
 		default:
@@ -142,7 +143,7 @@ func (l *eventLog) summarize(windows []window, i int, classes []Class) Window {
 
 	var writes []attempt
 	for _, write := range l.writes {
-		if windowOf(windows, write.attempt) != i {
+		if phaseOf(phases, write.attempt) != i {
 			continue
 		}
 		writes = append(writes, write.attempt)
