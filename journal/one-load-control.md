@@ -34,6 +34,25 @@ Refusing writes only on arrival, once their queue had stood for 0.4 s, passed th
 
 At three times the capacity, 6 gateways now answer 93 to 99% of it, with or without a paused node, and 300 on 16 cores about 90%. The p99 of refusals is 0.5 to 0.8 s.
 
+## Writes have their own rule of refusal
+
+Judged as queries are, at every look and by the running requests' age, writes fell behind 0.2.0: a stall of 700 ms at half load cost 503s, and at three times
+the capacity four refusals in ten came after a wait. A stall and a jam look alike until one of them ends. So nothing is refused until a write has waited 750 ms.
+Then 749 refusals come after a wait and 8,843 on arrival, and none in the stall. What to do with those that are in the queue by then took four tries, on the simulated flood:
+
+| A write that has waited 750 ms stays if | Slowest answer |
+|---|---|
+| its turn is 500 ms off, at the pace at which the queue has shrunk | 2.5 to 7.4 s: refusals passed for progress |
+| the same, at the pace at which writes have started | 2.2 to 5.1 s: the limit falls just then |
+| it is 333 ms off, by that pace and by the running writes' age | 2.0 to 3.4 s |
+| **the same, and nobody is being refused** | 1.5 to 2.5 s |
+
+Judging again from 500 ms on, in a flood, made a quarter of the refusals late.
+
+With a node paused, another client's small write took over 1 s on some seeds. It was no refusal: it spent up to 1.2 s behind the flood's pile at the busiest leader,
+and up to 0.7 s at the door, stopped by the age of the flood's writes. A flood now stops at 8 running writes of 200 ms, not 16 of 300, and a flow with fewer than 4 is not stopped.
+Turns at the leader would be the cure, but the simulation charges a write's whole cost in one place, so a gate there would have looked better than it is.
+
 ## Memory
 
 Three nodes of 256 MiB with every share full. Single runs on a busy machine; the highest node's peak.

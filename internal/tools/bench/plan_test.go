@@ -84,7 +84,7 @@ func TestAFaultPhaseTakesTheRequestsThatItDelays(t *testing.T) {
 	} {
 		log.addDashboard(opened{attempt: a})
 	}
-	for i, want := range []Waits{{1, 0, "", 1000, 1000, 1000}, {2, 1, "late", 4000, 6000, 6000}, {1, 0, "", 2000, 2000, 2000}} {
+	for i, want := range []Waits{{1, 0, "", 1000, 1000, 1000}, {2, 1, "late", 6000, 6000, 6000}, {1, 0, "", 2000, 2000, 2000}} {
 		if got := log.summarize(phases, i, nil).Dashboards.Waits; got != want {
 			t.Errorf("window %d: got %+v, want %+v", i, got, want)
 		}
