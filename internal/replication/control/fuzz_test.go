@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"encoding/binary"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -21,7 +22,14 @@ func sameTopology(a, b *cluster.Topology) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return bytes.Equal(must(a.MarshalMsg(nil)), must(b.MarshalMsg(nil))) && bytes.Equal(a.Encode(), b.Encode())
+	// Encodings alone would be equal also if the encoder lost a field.
+	x, y := reflect.ValueOf(*a), reflect.ValueOf(*b)
+	for i := range x.NumField() {
+		if x.Field(i).CanInterface() && !reflect.DeepEqual(x.Field(i).Interface(), y.Field(i).Interface()) {
+			return false
+		}
+	}
+	return bytes.Equal(a.Encode(), b.Encode())
 }
 
 // FuzzTopologyFile adds the checksum itself, or no input would reach the decoder.
@@ -30,6 +38,7 @@ func FuzzTopologyFile(f *testing.F) {
 	f.Add(must(threeNodes().MarshalMsg([]byte(header))))
 	f.Add([]byte(header + "\x81\xa5Nodes" + hugeList))
 	f.Add([]byte(header + "\x81\xa5Later\x01"))
+	f.Add([]byte(header + "\x81\xaaLastBackup\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		fs := vfs.NewMem()
 		if err := durable.WriteFile(fs, "/t", binary.LittleEndian.AppendUint64(slices.Clone(data), xxhash.Sum64(data))); err != nil {
