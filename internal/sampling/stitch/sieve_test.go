@@ -67,6 +67,37 @@ func TestSievesBesideAPyramid(t *testing.T) {
 	}
 }
 
+// The same for a small file with no tier, late in a long series, where a distance that mixes ranks and times leads out of the file.
+func TestSievesBesideASmallFile(t *testing.T) {
+	t.Parallel()
+	const before, small, n, second = 600_000, 6000, 640_000, int64(1e9)
+	rng := rand.New(rand.NewPCG(1, 4))
+	times, values := make([]int64, n), make([]float64, n)
+	for i := range times {
+		times[i], values[i] = int64(i)*second, float64(i/100%7+rng.IntN(2))
+		if i >= before+small {
+			times[i] += rng.Int64N(second / 50)
+		}
+	}
+	runOf := func(i, j int) slice.Run { return newShard(t, times[i:j], values[i:j], 1, nil).runs[0] }
+	last := runOf(before+small, n)
+	last, err := sift.Run(&last, slice.Sieve{Points: 500, Nanos: 500 * second, BlockBits: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	all := []shard{{Piece: Piece{Last: times[n-1], Count: n}, runs: []slice.Run{runOf(0, before), runOf(before, before+small), last}}}
+	for points := 200; points < 400; points += 25 {
+		spec := &Spec{Method: chart.LTTBTime, End: n * second, Points: points}
+		shards, pieces := clip(all, spec)
+		job := NewChart(spec, pieces, Strategy{})
+		drive(t, new(Worker), job, spec, shards)
+		gotT, gotV := job.Result(nil, nil)
+		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, points); !awkward.Same(gotT, gotV, wantT, wantV) {
+			t.Fatalf("%+v:\n got %v\nwant %v", spec, gotT, wantT)
+		}
+	}
+}
+
 // FuzzSieves takes each byte of its input as a step in time and a step in value, which makes many ties.
 func FuzzSieves(f *testing.F) {
 	f.Add(uint64(1), []byte("the quick brown fox jumps over the lazy dog"))
