@@ -3,9 +3,8 @@
 package node
 
 import (
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/tinylib/msgp/msgp"
 )
 
 // MarshalMsg implements msgp.Marshaler
