@@ -21,10 +21,12 @@ func clientConnections() int {
 func limitConnections(web *http.Server, l net.Listener, most int) net.Listener {
 	var open atomic.Int64
 	web.ConnState = func(_ net.Conn, state http.ConnState) {
-		if state == http.StateNew {
+		switch state {
+		case http.StateNew:
 			open.Add(1)
-		} else if state == http.StateClosed || state == http.StateHijacked {
+		case http.StateClosed, http.StateHijacked:
 			open.Add(-1)
+		case http.StateActive, http.StateIdle:
 		}
 	}
 	inner := web.Handler

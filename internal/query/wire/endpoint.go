@@ -22,12 +22,12 @@ type Endpoint struct {
 	// Backlog is the work that this node has taken and not finished.
 	Backlog atomic.Int64
 	pace    atomic.Int64 // how long a core has lately taken over ChunkWork
-	// Queued, if set, returns the work that waits for a core as measured, which shows what Backlog underrates.
-	Queued func() time.Duration
-	// Disk, if set, says how long the reads that are queued will take, and whether this node's files exceed its cache.
-	// It must be cheap, and be set before the first call.
-	Disk func() (backlog time.Duration, cold bool)
+	measure atomic.Pointer[func() liveness.Load]
 }
+
+// Measure has Load ask f for the queues as measured, which show what Backlog underrates. f must be cheap.
+// Pings are answered before the worker is there to call this.
+func (e *Endpoint) Measure(f func() liveness.Load) { e.measure.Store(&f) }
 
 // Worked notes how long some work took on cores, so that the backlog is told in true time. A pause weighs little.
 func (e *Endpoint) Worked(work int64, used time.Duration) {
@@ -38,13 +38,11 @@ func (e *Endpoint) Worked(work int64, used time.Duration) {
 
 // Load is what every reply and ping says of this node.
 func (e *Endpoint) Load() liveness.Load {
-	load := liveness.Load{Work: time.Duration(float64(e.Backlog.Load()) * float64(e.pace.Load()) / ChunkWork)}
-	if e.Queued != nil {
-		load.Work = max(load.Work, e.Queued())
+	var load liveness.Load
+	if f := e.measure.Load(); f != nil {
+		load = (*f)()
 	}
-	if e.Disk != nil {
-		load.Disk, load.Cold = e.Disk()
-	}
+	load.Work = max(load.Work, time.Duration(float64(e.Backlog.Load())*float64(e.pace.Load())/ChunkWork))
 	return load
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/query/cache"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -75,8 +76,7 @@ func New(cfg Config) *Worker {
 		_, unopened := w.open.State()
 		return float64(waiters + unopened)
 	})
-	cfg.Endpoint.Queued = func() time.Duration { return w.cores.Wait() * time.Duration(cfg.Cores) }
-	cfg.Endpoint.Disk = w.disk
+	cfg.Endpoint.Measure(w.queues)
 	cfg.Caches.Runs.Cold = cfg.Store.Cold
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
@@ -85,13 +85,14 @@ func New(cfg Config) *Worker {
 	return w
 }
 
-// disk returns how long work waits for the disk. Only open tasks can ask for reads, so most of a long queue is of tasks.
-func (w *Worker) disk() (backlog time.Duration, cold bool) {
-	backlog = w.cfg.Store.Backlog()
+// queues returns the work that waits for cores and for the disk. Only open tasks can ask for reads, so most of a long
+// queue for the disk is of tasks.
+func (w *Worker) queues() liveness.Load {
+	load := liveness.Load{Work: w.cores.Wait() * time.Duration(w.cfg.Cores), Disk: w.cfg.Store.Backlog(), Cold: w.cfg.Store.Cold()}
 	if w.diskBound() {
-		backlog += w.open.Wait()
+		load.Disk += w.open.Wait()
 	}
-	return backlog, w.cfg.Store.Cold()
+	return load
 }
 
 // diskBound reports whether the open tasks wait more for the disk than for cores.
