@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/route"
 )
@@ -14,6 +15,8 @@ import (
 const (
 	// patience is how long something may keep failing. It outlasts the wait for replaced files to leave a disk.
 	patience = 90 * time.Second
+	// ledFor is how long a live node must have had a call, for its failure to show a change of leader and not a lack of one.
+	ledFor = time.Second
 	// briefly bounds a call that moves little.
 	briefly = 30 * time.Second
 )
@@ -81,8 +84,12 @@ func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]
 	err := s.persist(ctx, func() (err error) {
 		tries := 0
 		reply, err = route.ToLeader(ctx, s.Control.Router(), group, func(ctx context.Context, leader cluster.NodeID) (*Reply, error) {
+			began := s.Runtime.Now()
 			reply, err := call(ctx, s, leader, method, req)
 			tries++
+			if s.Runtime.Now()-began > ledFor && (ctx.Err() != nil || cluster.Is(err, cluster.NotLeader)) && s.Peers.Status(leader).Health != liveness.Down {
+				tries = 0
+			}
 			if err != nil && tries > 2*cluster.Copies && ctx.Err() == nil && !isFinal(err) { // persist judges how long to search
 				return nil, cluster.Errorf(cluster.Overloaded, "no leader answers: %v", err)
 			}

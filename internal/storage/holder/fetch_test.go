@@ -2,6 +2,8 @@ package holder
 
 import (
 	"context"
+	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -33,5 +35,18 @@ func TestRestoreWaitsForAFullLinkButNotForASilentNode(t *testing.T) {
 				t.Fatalf("got %v", err)
 			}
 		})
+	}
+}
+
+func TestRestoreMovesNoFileTwice(t *testing.T) {
+	c := newTestCluster(t)
+	ref := c.mustBuild(t, 1, 0, 1)
+	ref.ID.Job, ref.Holders = 2, nil
+	if err := c.stores[1].Fetch(t.Context(), &ref, nil); err != nil || !c.stores[1].Has(ref.ID) {
+		t.Errorf("fetch: %v", err)
+	}
+	err := c.stores[2].Accept(t.Context(), &ref, func(io.Writer) error { return errors.New("read from the store") })
+	if err != nil || !c.stores[2].Has(ref.ID) {
+		t.Errorf("accept: %v", err)
 	}
 }

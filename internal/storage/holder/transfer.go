@@ -34,14 +34,47 @@ func (s *Store) Doubt(ref *cluster.FileRef) { s.suspect([]cluster.FileRef{*ref})
 
 // Accept durably stores a file of an open job, with the bytes that fill writes.
 func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.Writer) error) error {
+	if s.copyTwin(ctx, ref) {
+		return nil
+	}
 	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, bulk, fill) })
 }
 
 // Fetch pulls a file of an open job from the nodes that ref names, as fast as turn allows, if that is not nil.
 func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef, turn func(ctx context.Context, bytes int64) error) error {
+	if s.copyTwin(ctx, ref) {
+		return nil
+	}
 	g := bulk
 	g.turn = turn
 	return s.fetch(ctx, ref, space.Backfill, g)
+}
+
+// copyTwin stores a file from one here that has the same bytes, and reports whether it could. A change of leader
+// ends a job, and the next asks for the same files under new IDs. They need not cross the network again.
+func (s *Store) copyTwin(ctx context.Context, ref *cluster.FileRef) bool {
+	var twin *localCopy
+	s.mu.Lock()
+	for id, c := range s.copies {
+		if id.Group == ref.ID.Group && c.checksum == ref.Checksum && c.size == ref.Size && !c.damaged && (twin == nil || id.Job > twin.id.Job) {
+			twin = c
+		}
+	}
+	s.mu.Unlock()
+	if twin == nil {
+		return false
+	}
+	file, err := s.cfg.FS.Open(s.path(twin))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return s.ifAbsent(ctx, ref, space.Backfill, func() error {
+		return s.publish(ref, bulk, func(w io.Writer) error {
+			_, err := io.CopyBuffer(w, io.LimitReader(file, ref.Size), make([]byte, min(ref.Size, chunkBytes)))
+			return err
+		})
+	}) == nil
 }
 
 // steadyWrites is how many chunks of a restore may wait for the disk.
