@@ -43,3 +43,28 @@ In the simulated flood through 300 gateways, a request also timed out.
 
 Still short: the first seconds of a cluster that has never served a chart, and the two seconds after the control leader is lost, hold nearly all the slow charts.
 
+
+## A restore that never ended
+
+Five nodes of 2 cores, 2.07 billion points in 2.9 GiB, and SeaweedFS on a sixth machine. To learn what share of a disk or a link they use, we capped each at about 30 MB/s.
+Backups reached 97% and 91%. **Restores failed**, though they had been quick on one machine and with no cap. A restore filled the queues that the cluster itself needs.
+A step's files belong to its leader's job, so each change of leader threw the step away, and after 90 s of that the command gave up.
+
+| | Links of 240 Mbit/s (at best 77 s) | Disks of 30 MiB/s (at best 73 s) |
+|---|---|---|
+| As it was: 2 s for a chunk, and a node is given up after one late ping | Failed after 96 s, with nothing restored | Not done in 113 s |
+| A minute for a chunk, and 3 s for a node | Failed after 114 s, with 485 elections | Not done in 3 minutes, as stalled disks handed over their leads |
+| Each chunk is synced in its turn, two at a time. Transfers slow down when pings queue | Failed after 94 s, with 141 elections | **78 s**, and no election after the start |
+| A new job copies the files of the last from the disk, and a change of leader is not a failure | **154 s**, with 102 elections | Not run again |
+
+We took the first error at its word, and it named only the first of three causes.
+
+**The throttle does less than we hoped.** Against a plain queue in the simulation it uses 88 to 97% of a link, and the queue is long at about 1% of its looks. On the real link
+a restore still causes an election every 1.5 s, and a backup 63 in 24 s. We think that the sockets' buffers take several megabytes for each stream at full speed, which is
+much of a file, but did not check. So a restore reaches half of such a link. Opening fewer streams while the throttle limits is the next thing to try.
+
+## From 6 to 48 machines
+
+With all boards alike and twelve times the data that a gateway may copy, 6 machines answered 229 and 253 dashboards a second, and 48 answered 1,331 and 1,417: 73% and 70% of linear, where 85% was wanted.
+The busiest node was at 1.09 times the mean. A dashboard made 21 calls instead of 11, and cost the nodes 28 ms instead of 24. That alone would be 85%. The tunnels pay for each call too,
+which probably accounts for the rest. We changed nothing for it.
