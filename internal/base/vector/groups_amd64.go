@@ -72,12 +72,3 @@ func widenSinglesAsm(dst *float64, n int, singles *int32)
 
 //go:noescape
 func roundToSinglesAsm(v *float64, n int)
-
-//go:noescape
-func coarsenAsm(dst *float32, columns *Coarse, n int) (largest float32)
-
-//go:noescape
-func skimAsm(s *Skim, picks *int32, n int, keep float32) (done int)
-
-//go:noescape
-func cornersAsm(dst *int32, y *float32, edges *int, n, base int)

@@ -6,7 +6,7 @@ import "math"
 const SkimLen = 256
 
 // Skims reports whether Skim is faster than Walk with the instructions in use.
-func Skims() bool { return tier == AVX512 }
+func Skims() bool { return tier != Portable }
 
 // Coarse says how to estimate a column in float32. Number i is Offset + Step*i + Unit*Fields[i] or, if Singles, Offset
 // plus the float32 that has the field's bits.
@@ -27,7 +27,7 @@ var Counting = func() (all [16 * SkimLen]float32) {
 // Coarsen writes the numbers of one or more columns to dst, and returns their greatest magnitude.
 func Coarsen(dst []float32, columns []Coarse) (largest float32) {
 	dst = dst[:SkimLen*len(columns)]
-	if tier == AVX512 {
+	if tier != Portable {
 		return coarsenAsm(&dst[0], &columns[0], len(columns))
 	}
 	for k, c := range columns {
@@ -62,7 +62,7 @@ func (s *Skim) Run(picks []int32) int {
 	n := len(s.Edges) - 2
 	_, _, _ = picks[n-1], s.X[s.Edges[0]-s.Base], s.Y[:len(s.X)][s.Edges[n+1]-s.Base-1]
 	keep := 1 - float32(s.Places)*0x1p-22 - 0x1p-21
-	if tier == AVX512 {
+	if tier != Portable {
 		return skimAsm(s, &picks[0], n, keep)
 	}
 	return s.runGo(picks[:n], keep)
@@ -103,7 +103,7 @@ func mean32(x []float32) float32 {
 func Corners(dst []int32, y []float32, edges []int, base int) {
 	n := len(edges) - 1
 	_, _, _ = dst[4*n-1], y[edges[0]-base], y[edges[n]-base-1]
-	if tier == AVX512 {
+	if tier != Portable {
 		cornersAsm(&dst[0], &y[0], &edges[0], n, base)
 		return
 	}

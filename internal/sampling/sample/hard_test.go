@@ -8,6 +8,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/format/slice/slicetest"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -41,7 +42,9 @@ func TestTallPyramids(t *testing.T) {
 
 // TestNearTies puts points within a few units in the last place of a line at any slope and offset, and a
 // few at equal distances on both sides of it, so that only the error bounds keep the picks right.
-func TestNearTies(t *testing.T) {
+func TestNearTies(t *testing.T) { eachTier(t, testNearTies) }
+
+func testNearTies(t *testing.T, _ vector.Tier) {
 	var part sample.Part
 	for seed := range 60 * *seeds {
 		r := rand.New(rand.NewPCG(uint64(seed), 9))

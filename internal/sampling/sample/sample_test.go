@@ -106,14 +106,18 @@ type trial struct {
 	v    []float64
 }
 
-func TestPartEqualsReference(t *testing.T) {
+// eachTier runs a test with each set of instructions that the processor has.
+func eachTier(t *testing.T, test func(t *testing.T, tier vector.Tier)) {
+	t.Helper()
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
-		t.Run(fmt.Sprint("tier", tier), func(t *testing.T) { testEveryShape(t, uint64(tier)) })
+		t.Run(fmt.Sprint("tier", tier), func(t *testing.T) { test(t, tier) })
 	}
 }
 
-func testEveryShape(t *testing.T, salt uint64) {
+func TestPartEqualsReference(t *testing.T) { eachTier(t, testEveryShape) }
+
+func testEveryShape(t *testing.T, tier vector.Tier) {
 	for vi, values := range slicetest.ValueShapes {
 		t.Run(values.Name, func(t *testing.T) {
 			t.Parallel()
@@ -121,7 +125,7 @@ func testEveryShape(t *testing.T, salt uint64) {
 			for ti, times := range slicetest.TimeShapes {
 				for seed := range *seeds {
 					t.Run(fmt.Sprint(times.Name, seed), func(t *testing.T) {
-						r := rand.New(rand.NewPCG(uint64(seed)<<2|salt, uint64(vi<<8|ti)))
+						r := rand.New(rand.NewPCG(uint64(seed)<<2|uint64(tier), uint64(vi<<8|ti)))
 						n := 1 + r.IntN([]int{12, 300, 3000, 3000, 20000, 70000}[seed%6])
 						ts, vs := slicetest.Make(r, times.Name, values.Name, n)
 						runs, looseT, looseV := scatter(t, r, ts, vs)

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/format/slice/slicetest"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -57,13 +58,17 @@ func skimTrial(t *testing.T, part *sample.Part, seed uint64) {
 }
 
 func TestRivalsThatEstimatesBlur(t *testing.T) {
-	var part sample.Part
-	for seed := range uint64(60 * *seeds) {
-		skimTrial(t, &part, seed)
-	}
+	eachTier(t, func(t *testing.T, _ vector.Tier) {
+		var part sample.Part
+		for seed := range uint64(60 * *seeds) {
+			skimTrial(t, &part, seed)
+		}
+	})
 }
 
 func FuzzRivals(f *testing.F) {
 	f.Add(uint64(1))
-	f.Fuzz(func(t *testing.T, seed uint64) { skimTrial(t, new(sample.Part), seed) })
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		eachTier(t, func(t *testing.T, _ vector.Tier) { skimTrial(t, new(sample.Part), seed) })
+	})
 }

@@ -38,7 +38,7 @@ GLOBL ·skimConsts(SB), RODATA|NOPTR, $24
 	VADDPS at(SI)(AX*1), Z2, Z0 \
 	KEEP(at, z)
 
-TEXT ·coarsenAsm(SB), NOSPLIT, $0-28
+TEXT ·coarsen512(SB), NOSPLIT, $0-28
 	MOVQ  dst+0(FP), DI
 	MOVQ  columns+8(FP), BX
 	MOVQ  n+16(FP), CX
@@ -175,7 +175,7 @@ summed:
 // R8 is the Skim, R9 the bucket's place in Edges, R10 the buckets done, R12 the mask of a place, Z7 and Z9 the anchor,
 // Z14 the bits of a key that hold an area, and Z16 the places in a first vector. SI and DI are shifted so that edges
 // index them. Means are taken a bucket early, so that a pick waits only for the one before it.
-TEXT ·skimAsm(SB), NOSPLIT, $0-40
+TEXT ·skim512(SB), NOSPLIT, $0-40
 	MOVQ         s+0(FP), R8
 	MOVQ         picks+8(FP), R11
 	MOVQ         Skim_Edges(R8), R9
@@ -292,7 +292,7 @@ stop:
 	VMOVDQA32 Z6, K3, Z5
 
 // Lanes past a bucket's end take its first number, and so never beat it.
-TEXT ·cornersAsm(SB), NOSPLIT, $0-40
+TEXT ·corners512(SB), NOSPLIT, $0-40
 	MOVQ         dst+0(FP), DI
 	MOVQ         y+8(FP), SI
 	MOVQ         edges+16(FP), R9
