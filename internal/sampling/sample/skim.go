@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Buckets of minSkim to maxSkim points are first searched in float32 estimates. Beyond that the pyramid is faster.
-	minSkim, maxSkim = 20, 720
+	// Buckets of minSkim to vector.MaxSkim points are first searched in float32 estimates.
+	minSkim = 20
 	// minUnevenSkim is minSkim where times must be estimated too.
 	minUnevenSkim = 100
 	// The estimates are made for at most so many leaves and buckets at a time. More buckets would blur each.
@@ -56,7 +56,7 @@ func (r *skimRest) after(points int) int {
 
 func suitsSkim(edges []int, least int) bool {
 	points, buckets := edges[len(edges)-1]-edges[0], len(edges)-1
-	return vector.Skims() && points >= least*buckets && points <= maxSkim*buckets
+	return points >= least*buckets && points <= vector.MaxSkim()*buckets
 }
 
 // skimsLTTB reports whether some buckets are worth skimming for LTTB.
