@@ -68,6 +68,36 @@ vectors of layout, and a direct column with no running sum still takes 4.5, so w
 | Counting even times from each bucket's start, to touch less of their table | 193 against 192 |
 | 10 leaves at a time instead of 16 | 198 against 192 |
 
-There is no AVX2 version, so those processors search in float64, and pay for the running sums: 805 ns against 682 for the walk's week, and the same as before
-for jittered float32. That is the first thing to build next. Counters and smooth curves, whose skims fail, pay about a fifth with AVX-512 too.
+Counters and smooth curves, whose skims fail, pay about a fifth for the running sums.
 Not tried: parsing headers in assembly, 16-bit lanes for narrow steps, and two series in lock step to hide the wait at a day.
+
+## AVX2
+
+At first only AVX-512 skimmed, so other processors paid for the running sums and got nothing back. We could speed up their decoder or port the skim. The decoder
+had added only 100 ns to a week's 544, and the skim replaces both the widening to 64 bits and the search, so we ported that.
+
+Each sum takes two vectors, so that it has sixteen lanes and the proof stands as it is. A table of masks stands in for mask registers. `m4` keeps an index by an `and`
+and a maximum, as indexes only grow. The tests of near ties had run only with the best instructions; they now run with each set, and fail at once if the AVX2 margin is dropped.
+
+`BenchmarkChart -tier 1`, 5th percentile of ns a bucket, the least of five alternating runs of 400 charts. The host was a busy EPYC with AVX-512 left unused, and runs of one
+program differed by up to 60%. No processor that lacks AVX-512 was measured.
+
+| | 0.2.0 | Grouped, float64 | Skimmed |
+|---|---|---|---|
+| Walk, 1 day | 71 | 86 | 68 |
+| Walk, 7 days | 442 | 544 | 318 |
+| Walk, `m4`, 1 day | 92 | 102 | 73 |
+| Walk, `m4`, 7 days | 469 | 554 | 300 |
+| `scada` power, 1 day | 74 | 91 | 99 (73 in an earlier round) |
+| `scada` power, 7 days | 498 | 598 | 364 |
+| Jittered float32, 1 day, not skimmed | 107 | 123 | 122 |
+| Jittered float32, 7 days | 672 | 775 | 499 |
+| Counter, 1 day | 77 | 103 | 100 |
+| Counter, 7 days | 469 | 599 | 601 |
+| Counter, `m4`, 7 days | 432 | 547 | 304 |
+
+The limit of 720 points did not carry over. At 690 the skim took 890 ns against the pyramid's 740 for jittered float32, and 698 against 587 for a state signal. At 576 it
+tied for the first, and won for the second and the walk. So it stops at 600.
+
+Of the walk's week, decoding is now about 32%, the search 19%, converting 10% and checksums 10%. Counters under `lttb`, and jittered buckets under 100 points, still take
+14 to 30% more than in 0.2.0. Only a faster decoder would help them, which we did not try.
