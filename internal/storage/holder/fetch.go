@@ -66,24 +66,46 @@ func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, er
 	return s.serveConfirm(ctx, &req.File.ID)
 }
 
-// fetchForRead tries only so often, as thousands of queries may be waiting for a lost file.
+// fetchForRead tries only so often, as thousands of queries may be waiting for a lost file. Those that waited while
+// a try failed share its result: if each tried in turn, the last would hold its place at its gateway for seconds.
 func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
-	s.mu.Lock()
-	if now := s.cfg.Runtime.Now(); now >= s.unfetchedTil {
-		s.unfetched, s.unfetchedTil = map[cluster.FileID]int{}, now+refetchPeriod
+	if s.Has(ref.ID) {
+		return nil
 	}
-	failures := s.unfetched[ref.ID]
-	s.mu.Unlock()
-	if failures >= mostRefetches {
+	came := s.cfg.Runtime.Now()
+	if s.failedFetches(ref.ID).count >= mostRefetches {
 		return errUnfetched
 	}
-	err := s.fetch(ctx, ref, space.Copy, prompt)
-	if err != nil && ctx.Err() == nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.unfetched[ref.ID]++
+	return s.ifAbsent(ctx, ref, space.Copy, func() error {
+		before := s.failedFetches(ref.ID)
+		if before.latest > came {
+			return errUnfetched
+		}
+		err := s.pull(ctx, ref, prompt)
+		if err != nil && ctx.Err() == nil {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.unfetched[ref.ID] = failures{count: before.count + 1, latest: s.cfg.Runtime.Now()}
+		}
+		return err
+	})
+}
+
+// failures is the tries of reads to fetch one file.
+type failures struct {
+	count  int
+	latest time.Duration
+}
+
+func (s *Store) failedFetches(id cluster.FileID) failures {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.unfetched[id]
+	if now := s.cfg.Runtime.Now(); now >= s.unfetchedTil {
+		s.unfetched, s.unfetchedTil = map[cluster.FileID]failures{}, now+refetchPeriod
+		f.count = 0
 	}
-	return err
+	return f
 }
 
 var errUnfetched = errors.New("no holder could supply a copy a moment ago")

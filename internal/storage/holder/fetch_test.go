@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -48,5 +50,33 @@ func TestRestoreMovesNoFileTwice(t *testing.T) {
 	err := c.stores[2].Accept(t.Context(), &ref, func(io.Writer) error { return errors.New("read from the store") })
 	if err != nil || !c.stores[2].Has(ref.ID) {
 		t.Errorf("accept: %v", err)
+	}
+}
+
+func TestReadsOfALostFileShareOneFailure(t *testing.T) {
+	const readers = 40
+	c := newTestCluster(t)
+	lost := cluster.FileRef{ID: cluster.FileID{Job: 1}, Size: 100, Holders: []cluster.NodeID{1}}
+	var asked atomic.Int64
+	var begun, all sync.WaitGroup
+	begun.Add(readers)
+	c.before = func(_ cluster.NodeID, method string) {
+		if method == chunkMethod {
+			asked.Add(1)
+			begun.Wait()
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	for range readers {
+		all.Go(func() {
+			begun.Done()
+			if _, _, err := readAll(c.stores[3], lost); err == nil {
+				t.Error("a lost file was read")
+			}
+		})
+	}
+	all.Wait()
+	if asked.Load() > readers/4 {
+		t.Errorf("%d readers asked the holder %d times", readers, asked.Load())
 	}
 }

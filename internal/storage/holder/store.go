@@ -61,7 +61,7 @@ type Store struct {
 	offers  map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
 	syncing map[cluster.FileID]time.Duration // since when
 
-	unfetched    map[cluster.FileID]int // how often reads could not fetch them; forgotten at unfetchedTil
+	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
 	unfetchedTil time.Duration
 }
 
