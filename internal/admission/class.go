@@ -50,8 +50,9 @@ type Class uint8
 
 const (
 	sizes   = 6
-	streams = sizes // the class of those
-	classes = sizes + 1
+	streams = sizes     // the class of those
+	writes  = sizes + 1 // at a Gate, the class of the large steps of writes
+	classes = sizes + 2
 )
 
 // Class returns the cost's class. The smallest ends at 4 ms, and the largest begins at about a second.

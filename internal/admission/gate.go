@@ -82,6 +82,21 @@ func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size i
 	return err
 }
 
+// NewCoreGate runs no more steps than there are cores, so that the process's spare threads are free for messages and
+// for small writes.
+func NewCoreGate(rt sched.Runtime, cores int) *Gate { return NewGate(rt, int64(max(2, cores))) }
+
+// Write runs a step of a write, which works through so many bytes. A large one takes a turn, as the steps of queries do.
+// A nil Gate runs all at once.
+func (g *Gate) Write(bytes, large int, step func()) {
+	if g != nil && bytes >= large {
+		flow := Flow{Class: writes}
+		_ = g.Acquire(context.Background(), flow, g.rt.Now(), 1) // that context never ends
+		defer g.Release(flow, 1)
+	}
+	step()
+}
+
 // join returns no waiter if it could take size at once.
 func (g *Gate) join(key Flow, born time.Duration, size int64) (*flow, *waiter) {
 	g.mu.Lock()

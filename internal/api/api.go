@@ -63,6 +63,8 @@ type Config struct {
 	Spare tuning.Spare
 	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
 	Runtime sched.Runtime
+	// Turns, if set, shares the cores between parsing large writes and the node's other work.
+	Turns *admission.Gate
 	// SlowQuery is the wait above which a query is logged. The default is one second.
 	SlowQuery time.Duration
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/shardline/shardline/internal/admission"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
@@ -36,7 +37,7 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, opts.Options)
-	if err := ws.parseLines(r.Context(), in, r.ContentLength); err != nil {
+	if err := ws.parseLines(r.Context(), s.Turns, in, r.ContentLength); err != nil {
 		return orBadRequest(err, "body")
 	}
 	if opts.allOrNone && report.Refused > 0 {
@@ -48,9 +49,12 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	return s.answerWrite(w, &report)
 }
 
+// largeText is the bytes of lines that take a few hundred microseconds to parse.
+const largeText = 32 << 10
+
 // parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
 // stored, and on a tick hundreds are.
-func (ws *workspace) parseLines(ctx context.Context, in *input, sentBytes int64) error {
+func (ws *workspace) parseLines(ctx context.Context, turns *admission.Gate, in *input, sentBytes int64) error {
 	chunkBytes := 128 << 10
 	if sentBytes >= 0 && in.gzip == nil {
 		chunkBytes = int(min(int64(chunkBytes), sentBytes+1))
@@ -72,7 +76,7 @@ func (ws *workspace) parseLines(ctx context.Context, in *input, sentBytes int64)
 			}
 			data = data[:len(data)+n]
 		}
-		buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])]
+		turns.Write(len(data), largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -83,6 +85,7 @@ type Config struct {
 
 // Node is the parts of one node, which work while Run runs.
 type Node struct {
+	Turns   *admission.Gate // on the cores
 	Host    *consensus.Host
 	Control *control.Client
 	Store   *holder.Store
@@ -113,6 +116,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
+	n.Turns = admission.NewCoreGate(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	disk := space.NewDisk(cfg.FS, cfg.Dir, cfg.Topology.Node(cfg.Net.Self()).Name, cfg.DiskReserve, cfg.Metrics)
 	n.Space = space.NewWatch(space.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Disk: disk,
@@ -137,7 +141,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
-		DiskShort: func() bool { return n.Space.Level() > space.Plenty },
+		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -169,17 +173,18 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
+	n.Door.Starved = peers.Starved
 	router.OnOutage(n.Door.Outage)
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
-	work := worker.New(worker.Config{
+	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
-		Bug: cfg.Bug,
+		Turns: n.Turns, Bug: cfg.Bug,
 	})
 	n.Query = gateway.New(gateway.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
-		Turns: work.Turns(), Scatter: dispatcher, Spare: cfg.Memory.Spare,
+		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
 	n.Backups = n.newBackups(peers, disk, endpoint)
 	methodLogEnd.Handle(cfg.Net, n.logEnd)

@@ -44,6 +44,9 @@ type Sender struct {
 //
 // It decides for a whole request. If each group refused its own excess, nearly every request would lose some part.
 type Door struct {
+	// Starved, if set before the first write, reports whether the machines are short of cores.
+	Starved func() bool
+
 	rt      sched.Runtime
 	limiter *admission.Limiter
 	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
@@ -119,7 +122,11 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	defer d.track(entry{permit, began})()
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	// Whatever is slow, cores, disks or a full head, shows in this one time.
-	permit.Queued(max(0, d.rt.Now()-began-tuning.WriteTime-req.Cost.Cores), 0)
+	allowed := tuning.WriteTime
+	if req.Cost.Class() > 0 && d.Starved != nil && permit.Crowded() && d.Starved() {
+		allowed = 0 // these writes wait for no sync or distant replica, but for each other, and all else waits behind them
+	}
+	permit.Queued(max(0, d.rt.Now()-began-allowed-req.Cost.Cores), 0)
 	if err == nil {
 		permit.Finish()
 	}

@@ -80,7 +80,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 		},
-		Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
+		Turns: n.Turns, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
 	})
 }
 

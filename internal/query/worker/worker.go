@@ -47,6 +47,7 @@ type Config struct {
 	Caches   cache.Caches
 	Metrics  prometheus.Registerer
 	Cores    int
+	Turns    *admission.Gate // on those, if the worker shares them
 	// Tasks is how many may be open at once: on a core, or parked with their scratch memory until the disk answers.
 	Tasks int
 	// Bug, if set, is told of a panic in a task, which then fails only that task.
@@ -67,7 +68,7 @@ type Worker struct {
 func New(cfg Config) *Worker {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.Tasks = min(max(cfg.Tasks, 4*cfg.Cores), 32*cfg.Cores)
-	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: newCoreGate(cfg.Runtime, cfg.Cores), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
+	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: cmp.Or(cfg.Turns, admission.NewCoreGate(cfg.Runtime, cfg.Cores)), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
 	w.scans = admission.NewGate(cfg.Runtime, int64(cmp.Or(cfg.Scans, cfg.Cores)))
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
@@ -98,16 +99,7 @@ func (w *Worker) queues() liveness.Load {
 // diskBound reports whether the open tasks wait more for the disk than for cores.
 func (w *Worker) diskBound() bool { return w.cfg.Store.Backlog() > w.cores.Wait() }
 
-// Turns returns the gate to this node's cores.
-func (w *Worker) Turns() *admission.Gate { return w.cores }
-
 // Idle reports whether the worker holds nothing for any query.
 func (w *Worker) Idle() bool {
 	return w.cores.Idle() && w.open.Idle() && w.cfg.Endpoint.Backlog.Load() == 0
-}
-
-// newCoreGate runs no more steps than there are cores, so that the process's spare threads are free for
-// writes and heartbeats.
-func newCoreGate(rt sched.Runtime, cores int) *admission.Gate {
-	return admission.NewGate(rt, int64(max(2, cores)))
 }

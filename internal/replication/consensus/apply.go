@@ -49,6 +49,10 @@ func (r *replica) runTasks() {
 	}
 }
 
+// largeEntry is the bytes of several hundred points. Each group applies in a goroutine of its own, so without turns a
+// flood of such entries would keep every thread busy.
+const largeEntry = 2 << 10
+
 func (r *replica) apply(m *pb.Message) {
 	for i, e := range m.Entries {
 		data, isChange := e.Data, e.GetType() == pb.EntryConfChange
@@ -59,7 +63,8 @@ func (r *replica) apply(m *pb.Message) {
 				return
 			}
 		}
-		result := r.sm.Apply(e.GetIndex(), e.GetTerm(), data)
+		var result any
+		r.host.turns.Write(len(data), largeEntry, func() { result = r.sm.Apply(e.GetIndex(), e.GetTerm(), data) })
 		buffered := r.bufferedBytes()
 		running := r.do(func() {
 			r.applied, r.buffered = positionOf(e), buffered

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -50,6 +51,8 @@ type Config struct {
 	Tuning  Tuning
 	// DiskShort, if set, says when the log should give back room as soon as it can.
 	DiskShort func() bool
+	// Turns, if set, shares the cores between applying large entries and the node's other work.
+	Turns *admission.Gate
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -63,6 +66,7 @@ type Tuning struct {
 // Host is the replicas of one node.
 type Host struct {
 	rt      sched.Runtime
+	turns   *admission.Gate
 	net     rpc.Network
 	self    cluster.NodeID
 	log     *slog.Logger
@@ -107,8 +111,8 @@ func Open(cfg Config) (*Host, error) {
 			CheckpointEntries: cmp.Or(cfg.Tuning.CheckpointEntries, 20_000),
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
 		},
-		short: cfg.DiskShort,
-		wake:  sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
+		short: cfg.DiskShort, turns: cfg.Turns,
+		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
 	}
 	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand}

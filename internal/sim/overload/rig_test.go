@@ -69,7 +69,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	}
 	r.running[p] = &server{n, api.New(api.Config{
 		Backend: api.Backend{Querier: n.Query, Writer: n.Door, Seal: n.Home.Seal, Groups: func() int { return nodes }},
-		Runtime: p, MemoryBytes: shares.Writes,
+		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes,
 	})}
 	return n.Run(ctx)
 }
