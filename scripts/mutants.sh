@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stall held-up never-refuse fair-gate
+  stall held-up never-refuse fair-gate stream-rest still-queue shared-failure
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -100,6 +100,18 @@ choose() {
   never-refuse)
     tests=(./internal/sim/overload -run Floods/writes)
     set -- admission/limiter.go 'if waited+predicted <= patience {' 'if waited+predicted <= 100*patience {'
+    ;;
+  stream-rest)
+    tests=(./internal/admission -run Streams)
+    set -- admission/permit.go 'if !p.req.Cost.Stream && !c.floods' 'if !c.floods'
+    ;;
+  still-queue)
+    tests=(./internal/admission -run DoesNotMove)
+    set -- admission/limiter.go 'time.Duration(inLine)*pace' '0*pace'
+    ;;
+  shared-failure)
+    tests=(./internal/storage/holder -run ShareOneFailure)
+    set -- storage/holder/fetch.go 'before.latest > came' 'before.latest > came && false'
     ;;
   fair-gate)
     tests=(./internal/admission -run Gate)

@@ -157,3 +157,53 @@ func TestQueueForMemoryThatDoesNotMoveIsRefusedPromptly(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		const step = time.Millisecond
+		g, running, most := admission.NewCoreGate(p, 2), 0, 0
+		for range 50 {
+			p.Go(func() {
+				g.Write(10, 10, func() {
+					running++
+					most = max(most, running)
+					p.Sleep(step)
+					running--
+				})
+			})
+		}
+		p.Sleep(step / 2)
+		began := p.Now()
+		g.Write(9, 10, func() {})
+		small := p.Now() - began
+		_ = g.Acquire(context.Background(), admission.Flow{}, began, 1)
+		query := p.Now() - began
+		g.Release(admission.Flow{}, 1)
+		p.Sleep(time.Second)
+		if most != 2 || small > 0 || query > step || !g.Idle() {
+			t.Errorf("%d large writes ran at once; a small one waited %v, and a query %v", most, small, query)
+		}
+	})
+}
+
+func TestNoStreamBeginsBehindItsClientsOthersInAnOverload(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
+		step := admission.Request{Client: "a", Cost: admission.Cost{Cores: time.Second, Stream: true}, Patient: true}
+		ctx, cancel := p.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		for range 4 {
+			p.Go(func() { _, _ = l.Enter(ctx, step, nil) })
+		}
+		p.Sleep(time.Millisecond)
+		if err := l.CheckStream("a"); err != nil {
+			t.Errorf("with nothing refused: %v", err)
+		}
+		for err := error(nil); err == nil; {
+			_, err = enter(p, l, "a", admission.Cost{Cores: time.Second})
+		}
+		if own, other := l.CheckStream("a"), l.CheckStream("b"); own == nil || other != nil {
+			t.Errorf("its client got %v, and another %v", own, other)
+		}
+	})
+}

@@ -41,6 +41,7 @@ type congested struct {
 	cost, queued time.Duration
 	inFlight     time.Duration // the least limit that would have let in what was in flight
 	others       time.Duration // the same for the other classes alone
+	floor        time.Duration // what may stay in flight in case the cause is a fault
 }
 
 // trim stops the growth of what is in flight. What was never used is no part of the limit.
@@ -56,14 +57,14 @@ func (l *limit) shrink(c congested, now time.Duration) (rest time.Duration) {
 	if l.size <= c.cost {
 		return tuning.RestFactor * min(excess, tuning.LongestRetry)
 	}
-	least := max(c.cost, c.others, min(8*c.cost, tuning.LeastLimit)) // a few small requests jam nothing
+	least := max(c.cost, c.others, min(8*c.cost, c.floor)) // a few small requests jam nothing
 	if l.jam.lasts(c, now) {
 		l.size, l.halvedAt = max(min(l.size, c.inFlight)/2, min(l.size, least)), now
 		return 0
 	}
 	const steepest = 2
 	step := min(min(float64(excess)/float64(l.target(c.cost))/2, steepest)*float64(c.cost)/float64(max(l.size, c.inFlight)), 0.5)
-	l.size = max(time.Duration(float64(l.size)*(1-step)), min(l.size, max(least, tuning.LeastLimit)))
+	l.size = max(time.Duration(float64(l.size)*(1-step)), min(l.size, max(least, c.floor)))
 	return 0
 }
 

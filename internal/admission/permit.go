@@ -21,6 +21,7 @@ type Permit struct {
 	running bool // it holds its cores and disks
 	resting bool // it has ended, and they stay unused for a while
 	stalled bool
+	starved bool // see Starved
 	bytes   int64
 	since   time.Duration
 	beside  work // what was in flight when it started
@@ -126,6 +127,12 @@ func (p *Permit) Queued(forCores, forDisk time.Duration) {
 	})
 }
 
+// Starved is Queued for a wait that is known to be for cores, and no fault's doing. It may take the limit down to one request.
+func (p *Permit) Starved(wait time.Duration) {
+	p.update(func() { p.starved = true })
+	p.Queued(wait, 0)
+}
+
 // Meets says that the nodes which the request is waiting for have so long a queue.
 func (p *Permit) Meets(wait time.Duration) { p.update(func() { p.heed(work{cores: wait}) }) }
 
@@ -139,7 +146,10 @@ func (p *Permit) heed(waits work) {
 }
 
 func (p *Permit) congested(resource int, queued time.Duration) congested {
-	c := congested{cost: p.req.Cost.work()[resource], queued: queued}
+	c := congested{cost: p.req.Cost.work()[resource], queued: queued, floor: tuning.LeastLimit}
+	if p.starved {
+		c.floor = 0
+	}
 	for i := range p.l.classes {
 		if other := &p.l.classes[i]; other != p.class() && i != streams {
 			c.others = max(c.others, other.work[resource]/2)

@@ -87,11 +87,11 @@ func (d *Door) request(from Sender, points int) admission.Request {
 func (d *Door) Check(from Sender) error {
 	const bytesPerPoint = 64 // the most that is usual
 	points := max(0, from.Bytes) / bytesPerPoint
-	if last, ok := d.sizes.Get(from.Client); ok {
+	switch last, _ := d.sizes.Get(from.Client); {
+	case from.Bytes > 0 && last.bytes > 0:
+		points = int64(float64(last.points) * float64(from.Bytes) / float64(last.bytes))
+	case from.Bytes < 0 && last.bytes < 0:
 		points = last.points
-		if from.Bytes > 0 && last.bytes > 0 {
-			points = int64(float64(last.points) * float64(from.Bytes) / float64(last.bytes))
-		}
 	}
 	if d.limiter.Check(d.request(from, int(min(points, math.MaxInt32)))) != nil {
 		return ErrOverloaded
@@ -122,11 +122,12 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	defer d.track(entry{permit, began})()
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	// Whatever is slow, cores, disks or a full head, shows in this one time.
-	allowed := tuning.WriteTime
+	wait := d.rt.Now() - began - req.Cost.Cores
 	if req.Cost.Class() > 0 && d.Starved != nil && permit.Crowded() && d.Starved() {
-		allowed = 0 // these writes wait for no sync or distant replica, but for each other, and all else waits behind them
+		permit.Starved(wait) // these writes wait for each other, and all else waits behind them
+	} else {
+		permit.Queued(max(0, wait-tuning.WriteTime), 0)
 	}
-	permit.Queued(max(0, d.rt.Now()-began-allowed-req.Cost.Cores), 0)
 	if err == nil {
 		permit.Finish()
 	}

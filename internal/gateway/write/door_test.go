@@ -123,3 +123,36 @@ func TestAFloodsFirstWaveWaitsAtTheDoor(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallWritesAreNotTakenForTheirClientsBulkParts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newDoorRun(50 * time.Millisecond)
+		var all sync.WaitGroup
+		for range 100 {
+			all.Go(func() { _, _ = r.door.Write(t.Context(), Sender{Client: "agent", Patient: true}, []batch.Part{{Points: 100_000}}) })
+		}
+		time.Sleep(2 * time.Second)
+		if err := r.door.Check(Sender{Client: "agent", Bytes: 100}); err != nil {
+			t.Error(err)
+		}
+		all.Wait()
+	})
+}
+
+func TestLargeWritesBackOffOnStarvedMachines(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const each = 100 * time.Millisecond
+		r := newDoorRun(each)
+		r.door.Starved = func() bool { return true }
+		go func() {
+			time.Sleep(10 * time.Second)
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.longestQueue = 0
+		}()
+		r.offer(t, 600, each/3)
+		if r.stored < 200*85/100 || r.longestQueue > 4*each {
+			t.Errorf("%d were stored, and the cluster kept a queue of %v", r.stored, r.longestQueue)
+		}
+	})
+}
