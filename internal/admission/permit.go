@@ -127,7 +127,7 @@ func (p *Permit) Queued(forCores, forDisk time.Duration) {
 	})
 }
 
-// Starved is Queued for a wait that is known to be for cores, and no fault's doing. It may take the limit down to one request.
+// Starved is Queued for a wait that is known to be for cores, and no fault's doing. It may take the limit down to three requests.
 func (p *Permit) Starved(wait time.Duration) {
 	p.update(func() { p.starved = true })
 	p.Queued(wait, 0)
@@ -148,11 +148,11 @@ func (p *Permit) heed(waits work) {
 func (p *Permit) congested(resource int, queued time.Duration) congested {
 	c := congested{cost: p.req.Cost.work()[resource], queued: queued, floor: tuning.LeastLimit}
 	if p.starved {
-		c.floor = 0
+		c.floor = min(c.floor, 3*c.cost)
 	}
 	for i := range p.l.classes {
 		if other := &p.l.classes[i]; other != p.class() && i != streams {
-			c.others = max(c.others, other.work[resource]/2)
+			c.others = max(c.others, other.work[resource]/2, min(other.work[resource], tuning.LeastLimit))
 		}
 	}
 	c.inFlight = max(c.others, p.line.work[resource], p.class().work[resource]/2, p.beside[resource]/2)

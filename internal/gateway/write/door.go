@@ -80,7 +80,16 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 
 func (d *Door) request(from Sender, points int) admission.Request {
 	cost := admission.Cost{Cores: requestTime + time.Duration(points)*home.PointTime}
-	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
+	req := admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
+	if d.starves(cost) {
+		req.Timeout /= 2 // its queue is no stall, and each write that joins it takes cores to be parsed
+	}
+	return req
+}
+
+// starves reports whether a write is large and the machines are short of cores.
+func (d *Door) starves(cost admission.Cost) bool {
+	return cost.Class() > 0 && d.Starved != nil && d.Starved()
 }
 
 // Check refuses a write that would have to wait too long, before it is parsed.
@@ -123,7 +132,7 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	// Whatever is slow, cores, disks or a full head, shows in this one time.
 	wait := d.rt.Now() - began - req.Cost.Cores
-	if req.Cost.Class() > 0 && d.Starved != nil && permit.Crowded() && d.Starved() {
+	if d.starves(req.Cost) && permit.Crowded() {
 		permit.Starved(wait) // these writes wait for each other, and all else waits behind them
 	} else {
 		permit.Queued(max(0, wait-tuning.WriteTime), 0)

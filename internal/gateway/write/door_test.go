@@ -129,7 +129,9 @@ func TestSmallWritesAreNotTakenForTheirClientsBulkParts(t *testing.T) {
 		r := newDoorRun(50 * time.Millisecond)
 		var all sync.WaitGroup
 		for range 100 {
-			all.Go(func() { _, _ = r.door.Write(t.Context(), Sender{Client: "agent", Patient: true}, []batch.Part{{Points: 100_000}}) })
+			all.Go(func() {
+				_, _ = r.door.Write(t.Context(), Sender{Client: "agent", Patient: true}, []batch.Part{{Points: 100_000}})
+			})
 		}
 		time.Sleep(2 * time.Second)
 		if err := r.door.Check(Sender{Client: "agent", Bytes: 100}); err != nil {
