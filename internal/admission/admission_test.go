@@ -196,13 +196,13 @@ func TestNoStreamBeginsBehindItsClientsOthersInAnOverload(t *testing.T) {
 			p.Go(func() { _, _ = l.Enter(ctx, step, nil) })
 		}
 		p.Sleep(time.Millisecond)
-		if err := l.CheckStream("a"); err != nil {
+		if err := l.CheckStream("a", "a"); err != nil {
 			t.Errorf("with nothing refused: %v", err)
 		}
 		for err := error(nil); err == nil; {
 			_, err = enter(p, l, "a", admission.Cost{Cores: time.Second})
 		}
-		if own, other := l.CheckStream("a"), l.CheckStream("b"); own == nil || other != nil {
+		if own, other := l.CheckStream("a", "a"), l.CheckStream("b", "a"); own == nil || other != nil {
 			t.Errorf("its client got %v, and another %v", own, other)
 		}
 	})

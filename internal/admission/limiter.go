@@ -178,13 +178,13 @@ func (l *Limiter) Check(r Request) error {
 	return l.judge(&r, f, c.came-c.left, len(f.waiters), 0)
 }
 
-// CheckStream returns ErrOverloaded if a client may not begin another stream: its others are waiting for turns, and
-// requests are being refused. A stream that has begun is never refused, and one more would only slow them all.
-func (l *Limiter) CheckStream(client string) error {
+// CheckStream returns ErrOverloaded if a client may not begin another stream: its requests are being refused, and its
+// streams, which go by some name, wait for turns. One that has begun is never refused, and one more would slow them all.
+func (l *Limiter) CheckStream(client, name string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f, now := l.flows[Flow{Client: client, Class: streams}], l.rt.Now()
-	if f != nil && len(f.waiters) > 0 && slices.ContainsFunc(l.classes[:], func(c class) bool { return now-c.refusedAt < tuning.Calm }) {
+	f, now := l.flows[Flow{Client: name, Class: streams}], l.rt.Now()
+	if f != nil && len(f.waiters) > 0 && slices.ContainsFunc(l.classes[:], func(c class) bool { return c.refused == client && now-c.refusedAt < tuning.Calm }) {
 		return ErrOverloaded
 	}
 	return nil
