@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/slice"
@@ -57,6 +58,9 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 	for i := range refs {
 		h := &held[i]
 		if h.mapping == nil {
+			if _, chore := task.(paged.Chore); !chore && s.awaitsRepair(&refs[i]) {
+				return cluster.Errorf(cluster.Unavailable, "slice %v has yet to be copied to this node", refs[i].ID)
+			}
 			var err error
 			h.mapping, err = s.open(ctx, session, &refs[i])
 			if err != nil {
@@ -72,6 +76,14 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 		s.suspect(refs)
 	}
 	return err
+}
+
+// awaitsRepair reports whether this node should hold a large file, and has no copy. A query is then quicker at another
+// holder. Were queries to fetch such files, a node that had lost its disk would pull all of them at once.
+func (s *Store) awaitsRepair(ref *cluster.FileRef) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copies[ref.ID] == nil && ref.Size > chunkBytes && len(ref.Holders) > 1 && slices.Contains(ref.Holders, s.cfg.Net.Self())
 }
 
 func isDamage(err error) bool {

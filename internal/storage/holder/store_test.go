@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/storage/paged"
 )
 
 // testNet joins stores in one process. They use real files, which the simulation cannot map.
@@ -225,5 +226,30 @@ func TestCrossedDropsLeaveACopy(t *testing.T) {
 	}
 	if !c.stores[1].Has(ref.ID) || c.stores[2].Has(ref.ID) {
 		t.Fatal("want node 1 to keep the copy that node 2 counted on, and node 2 to drop its own")
+	}
+}
+
+func TestQueriesLeaveALargeMissingFileToRepair(t *testing.T) {
+	type query struct{ paged.Chore }
+	c := newTestCluster(t)
+	w := c.stores[4].NewWriter(Job{Index: 1, Copies: 2, MaxPoints: 1 << 20, Holders: func(int64) []cluster.NodeID { return []cluster.NodeID{1, 2} }})
+	times, values := ramp(0, 1, 900_000)
+	if err := w.Add(t.Context(), 0, 7, times, values); err != nil {
+		t.Fatal(err)
+	}
+	built, err := w.Close(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	ref := built[0].Ref
+	ref.Holders = []cluster.NodeID{1, 2, 3}
+	for node, served := range map[cluster.NodeID]bool{1: true, 3: false, 4: true} { // 4 is no holder, so it has been sent for a reason
+		err := c.stores[node].ReadFor(t.Context(), query{}, []cluster.FileRef{ref}, func([]*slice.File) error { return nil })
+		if (err == nil) != served || c.stores[node].Has(ref.ID) != served {
+			t.Errorf("node %d, for a file of %d bytes: %v", node, ref.Size, err)
+		}
+	}
+	if _, _, err := readAll(c.stores[3], ref); err != nil {
+		t.Errorf("a chore: %v", err)
 	}
 }
