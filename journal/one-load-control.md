@@ -53,6 +53,10 @@ With a node paused, another client's small write took over 1 s on some seeds. It
 and up to 0.7 s at the door, stopped by the age of the flood's writes. A flood now stops at 8 running writes of 200 ms, not 16 of 300, and a flow with fewer than 4 is not stopped.
 Turns at the leader would be the cure, but the simulation charges a write's whole cost in one place, so a gate there would have looked better than it is.
 
+Once parsing took turns on the cores, a gateway that was short of them had a queue before the door, which nothing bounded. With 2,700 writes of 12,000 points a second
+through one gateway of one core, on a busy host, the p99 of refusals was 1.9 to 7.4 s. Large writes are now also refused on arrival while that queue is old. At 150 or 300 ms, the
+rush after a stall of 700 ms met 503s again. At 750 ms it meets none, and the p99 of refusals was 0.05 and 1.2 s in two runs.
+
 ## Memory
 
 Three nodes of 256 MiB with every share full. Single runs on a busy machine; the highest node's peak.

@@ -97,6 +97,18 @@ func (g *Gate) Write(bytes, large int, step func()) {
 	step()
 }
 
+// WritesJam reports whether many large steps of writes are waiting, the first for as long as a Limiter
+// lets a stall last. No Limiter sees that queue, since a write is parsed before it enters one.
+func (g *Gate) WritesJam() bool {
+	if g == nil {
+		return false
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	f := g.flows[Flow{Class: writes}]
+	return f != nil && len(f.waiters) >= 4*few && g.rt.Now()-f.waiters[0].came > tuning.LongestRetry*3/4
+}
+
 // join returns no waiter if it could take size at once.
 func (g *Gate) join(key Flow, born time.Duration, size int64) (*flow, *waiter) {
 	g.mu.Lock()

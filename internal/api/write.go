@@ -84,6 +84,9 @@ func (ws *workspace) parseLines(ctx context.Context, turns *admission.Gate, in *
 // costs less than the sender's next connection.
 func (s *server) shed(w *response, r *http.Request) error {
 	refusal := s.Writer.Check(senderOf(r))
+	if mayBeLarge(r) && s.Turns.WritesJam() {
+		refusal = write.ErrOverloaded
+	}
 	if refusal == nil {
 		return nil
 	}
@@ -92,6 +95,12 @@ func (s *server) shed(w *response, r *http.Request) error {
 		in.close()
 	}
 	return refusal
+}
+
+// mayBeLarge reports whether a write may need a turn on the cores to be parsed.
+func mayBeLarge(r *http.Request) bool {
+	const compression = 16 // the most that is usual
+	return r.ContentLength < 0 || r.ContentLength >= largeText || r.Header.Get("Content-Encoding") != "" && r.ContentLength >= largeText/compression
 }
 
 func senderOf(r *http.Request) write.Sender {
