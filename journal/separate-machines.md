@@ -21,6 +21,13 @@ Waiting longer without a common phase halved the syncs. The common phase cut the
 before the others had finished. Then dashboards had a p99 of 213 ms, which we put down to the quarter of the fleet that posts on one tick. But the generators
 that opened them also sent that burst. From a machine of their own, and on the next build, the p99 was 33 to 60 ms.
 
+**Seven minutes flattered it.** A later build (`0ab4bf0`) ran for 27 minutes, with windows of 20 and eight machines writing. It took 10 to 11 cores at first, 12 in the mean, and 14 while
+compaction and a window's close ran. The write p99 of each minute was 235 to 450 ms, and that of dashboards 60 to 140 ms. The hosts were busier too, and we did not separate that from the build.
+
+**An hour**, on the build before the common clock, with windows and retention of 40 minutes and a node killed in minute 50. Memory stayed at 23 to 25 GB, and unsealed points under 220 million.
+The disks were still filling at the end, since the first window had not wholly expired. Waits rose as the hour went on: the write p99 from about 310 to 550 ms, and to 1.2 s in the five minutes when expiry began.
+Retried 5xx answers rose from 0.1% to 2% of writes, and we did not find why. Two checked series of one dashboard lacked their oldest points. The counts put the edge at the retention's cut-off, which `bench` does not know of.
+
 ## A thousand nodes got slower
 
 The widest dashboards had taken 1.3 to 1.7 s at p99 while a machine was lost. They now took 1.3 to 2.2 s with no fault at all, and called 187 nodes where they had called 110.
