@@ -74,3 +74,24 @@ one holder only, an eighth of a node's files is three eighths of the data, so th
   only runs of up to 64 KiB, and each gateway still collected 115 MB of those. A cold gateway now keeps a 64th of its usual copies.
 - Under more `m4` than the disks could take, a node reported a disk backlog of 9 ms while 570 tasks waited to be opened, and that wait was
   counted against the cores. So gateways let in ever more disk work. The wait for a place now goes to whichever the open tasks wait for.
+
+## On separate machines
+
+16 machines of 4 cores with `scada`, an eighth cached, 70 dashboards a second and a burst of 700. The p99 in ms, one run each:
+
+| Build | 1 hour | 200 x 90 days | Reads/s a node | Failed |
+|---|---|---|---|---|
+| 0.2.0 | 2,987 | over 20,000 | 15,100 | 64 of 1,543 |
+| Explicit reads, files without tiers, while they were being rewritten (one generator's view) | 1,693 | 4,798 | | 0 |
+| Explicit reads, tiers and one holder a series | 40 to 66 | 170 to 310 | 600 to 950 | 0 |
+
+- **We guessed that the disk would stay the limit.** With tiers it is a fifth busy at 45 of the widest dashboards a second, and the cores give out at 60:
+  such a dashboard takes 0.5 to 0.6 CPU-seconds, of which reading is about an eighth. So direct reads would have bought little.
+- **Popular boards flatter the cache less than we feared.** With all boards alike the reads rose from 600 to 1,050 a second. With a 64th cached they were 1,600, and 3,700
+  with the burst, which then missed: 3.8 s for the widest class. The disks averaged a third of their bytes, so it is the burst's five seconds that fill them.
+- **`m4` fills the disks**, and short charts then waited 5 s too. The fix to the reported backlog above came from that run, but the run was not repeated.
+- **The real fleet found a crash that the property tests had missed.** `lttb-time` on long, uneven series took a prefetch from an edge that was a time and not a
+  rank. The gateway carried the task to each copy in turn, and killed seven of 32 nodes. A panic in sampling now fails only its task.
+- **The whole job at once** (32 machines, `mixed`, 3 million points a second of 2.4 million more series, expiry, a window's close, and a node that lost its disk)
+  had a p99 of 5.2 s for the widest class. Charts that were sent to the empty node fetched whole files, unpaced. It now sends them on, and the same run without the window's close had 349 to 587 ms.
+- **The ballast must lock the programs' text.** With a 64th cached, the page cache was smaller than the programs, and machines thrashed until the kernel killed the ballast.

@@ -29,7 +29,7 @@ type Spare func() (bytes int64, behind bool)
 // Heap returns the size that the garbage collector keeps a node within, and how much of that may be live. The rest of
 // --memory is for what is allocated while a collection runs, and the rest of the heap for garbage and free spans.
 func Heap(memory int64) (limit, live int64) {
-	limit = memory - max(memory/10, 56<<20)
+	limit = memory - max(memory/10, 68<<20)
 	return limit, limit * 3 / 4
 }
 
