@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stall held-up never-refuse fair-gate stream-rest still-queue shared-failure
+  stall held-up late-refusal fair-gate stream-rest still-queue shared-failure
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -97,9 +97,9 @@ choose() {
     tests=(./internal/gateway -run FailOver)
     set -- gateway/admit.go 'q.timeout()/tuning.WaitShare/2 {' 'q.timeout()/tuning.WaitShare*100 {'
     ;;
-  never-refuse)
+  late-refusal)
     tests=(./internal/sim/overload -run Floods/writes)
-    set -- admission/limiter.go 'if waited+predicted <= patience {' 'if waited+predicted <= 100*patience {'
+    set -- admission/aging.go 'r.Timeout/tuning.WaitShare,' '3*r.Timeout/tuning.WaitShare,'
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)
@@ -123,7 +123,7 @@ choose() {
     case $1 in
     paged-need) set -- $view 'err != nil || v.cached(want)' 'err != nil || len(v.pending) > 0' ;;
     paged-short) set -- storage/paged/file.go '; n < size {' '; n == 0 {' ;;
-    paged-error) set -- $view 'if r.err != nil {' 'if false {' ;;
+    paged-error) set -- $view 'return r.err' 'return nil' ;;
     paged-stall) set -- $view 's.pager.stalled() ||' '' ;;
     paged-await) set -- $view 'return r.overlaps(s)' 'return r.from <= s.from && r.overlaps(s)' ;;
     paged-turns) set -- $view 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
