@@ -77,11 +77,31 @@ We expected the live heap to be enough. But the heap is mostly bytes without poi
 and its slowest chart 2.2 s, against 52 ms on a warm week. It held a core through each page fault, so other queries' waits for the disk reached the windows as a queue for cores.
 That is the likely cause. With reads that hold no core, the same start has a p99 of 0.14 s.
 
+## What the history check found
+
+Five nodes on two cores of a virtual machine. The faults passed on three seeds, and the overloads on none. We logged each limiter four times a second.
+
+| Symptom | Cause | Change |
+|---|---|---|
+| `huge` held another client's dashboard for 1.0 to 1.4 s | We had suspected JSON, which was 11% of the profile. Exports were 46%: each page passed for a small request, so 15 ran at once on each gateway | Exports get a class of their own. Still 1.0 to 1.25 s: one step meets one short queue, so none ever seemed congested |
+| | | They rest after a step that waited, and JSON is encoded in turns: 0.3 to 0.8 s, but exports then outlasted their clients' 20 s |
+| | | A client that is being refused begins no more of them: 0.4 to 0.9 s, and all end |
+| Refusals took 3 s | A queue for memory was predicted to be near its turn, as nothing of its class was running | At the last moment a waiter also goes by how its queue has moved |
+| `write-flood` began with 2.5 s for everyone | The door opened to 82 large writes on each gateway, and hears of a queue only when a write ends | It opens to a fifth of that |
+| Later, dashboards took 1.1 to 3 s | Each group applies in its own goroutine, so writes kept every thread busy | Large entries and parsing take turns on the cores. The slowest chart fell from 0.7-1.3 s to 0.4-0.9 s |
+| | A write's first 150 ms never counted as queueing | On starved machines they do, for large writes. Letting the limit fall to one write, with rests, lost half of the throughput in 3 floods of 12, so it stops at three |
+| Small writes were refused in 1 ms | After a client's bulk part had waited, all its writes were guessed to be as large | The guess needs both lengths |
+| `missing-slices` refused 778 charts on a busy host | A quarter of the CPU went to fetches of lost files. Each made and removed a file for each holder, and readers tried one after another | No file is made before the first byte, and readers share a failure |
+| A node of 256 MiB reached 241, 255 and 260 | What is allocated while a collection runs | The heap leaves 68 MiB, not 56. With 72 we saw 228 to 243 in five runs, and a tenth to a fifth fewer answers |
+
+One `override` did not settle in 3 minutes on a busy host. Its files were still moving, one at a time to each node. On quiet machines it takes 44 to 64 s.
+
 ## Not solved
 
-- Beside the `huge` flood on two shared cores, another client's requests still pass 1 s now and then. Encoding JSON takes no turn on a core, and no query's queueing includes it.
-- Leaders do not take turns over writes, so a flood of writes delays charts at each hop.
-- With the host four times oversubscribed, the history check got `overloaded` by the hundred during faults. One cause is mended: queries for a lost file kept their
-  shares while each holder in turn looked for it (756 refusals in `missing-slices`, then 3 and 67 in two runs on a busy host).
+- The check's 1 s for other clients has little margin. Its own large writes, which race each other, sometimes take 1.1 to 1.3 s in an overload. Where the host takes
+  a tenth of a virtual machine's time, several rules fail.
+- `backfill` twice caused elections, when whole nodes were silent. We did not find why.
+- Floods of writes that follow each other store less than the capacity, probably because seals and merges come after the 3 s in which that is measured.
+- Repair copies small files one at a time.
 - Where one request for each gateway is several seconds of the whole cluster's work, a flood's first wave times out. Refusing on the workers' backlog by class might mend that.
-- There are 25 parameters, not 20, and the controller keeps a few small ratios beside its code.
+- There are about 30 parameters, not 20, and the controller keeps a few small ratios beside its code.
