@@ -98,7 +98,8 @@ One `override` did not settle in 3 minutes on a busy host. Its files were still 
 
 ## Not solved
 
-- The check's 1 s for other clients has little margin. Its own large writes, which race each other, sometimes take 1.1 to 1.3 s in an overload. Where the host takes
+- About one seed in a hundred of the simulated flood of disk reads holds another client's chart for over its 100 ms.
+- After these changes, two whole checks of four passed. The check's 1 s for other clients has little margin. Its own large writes, which race each other, sometimes take 1.1 to 1.3 s in an overload. Where the host takes
   a tenth of a virtual machine's time, several rules fail.
 - `backfill` twice caused elections, when whole nodes were silent. We did not find why.
 - Floods of writes that follow each other store less than the capacity, probably because seals and merges come after the 3 s in which that is measured.
