@@ -49,7 +49,7 @@ func ours(secret string) contender {
 	return func(b *testing.B, reply []byte) func([]byte) ([]byte, error) {
 		log := slog.New(slog.DiscardHandler)
 		one, two := must(transport.Listen("127.0.0.1:0", secret, log)), must(transport.Listen("127.0.0.1:0", secret, log))
-		b.Cleanup(func() { one.Close(); two.Close() })
+		b.Cleanup(func() { _, _ = one.Close(), two.Close() })
 		addr := two.Addr()
 		caller := one.Open(1, 1, func(cluster.NodeID) string { return addr })
 		two.Open(1, 2, nil).Handle("m", func(context.Context, cluster.NodeID, []byte) ([]byte, error) { return reply, nil })
@@ -76,7 +76,9 @@ func (d drpcBytes) HandleRPC(stream drpc.Stream, _ string) error {
 
 func withDRPC(b *testing.B, reply []byte) func([]byte) ([]byte, error) {
 	l, options := listen(b), drpcmanager.Options{Reader: drpcwire.ReaderOptions{MaximumBufferSize: 1 << 30}}
-	go drpcserver.NewWithOptions(drpcBytes{reply}, drpcserver.Options{Manager: options}).Serve(b.Context(), l)
+	go func() {
+		_ = drpcserver.NewWithOptions(drpcBytes{reply}, drpcserver.Options{Manager: options}).Serve(b.Context(), l)
+	}()
 	conn := drpcconn.NewWithOptions(must(net.Dial("tcp", l.Addr().String())), drpcconn.Options{Manager: options})
 	return func(request []byte) (out []byte, err error) {
 		err = conn.Invoke(b.Context(), "m", drpcBytes{}, &request, &out)
@@ -100,18 +102,19 @@ func (grpcBytes) Unmarshal(data mem.BufferSlice, m any) error {
 func withGRPC(b *testing.B, reply []byte) func([]byte) ([]byte, error) {
 	const window = 16 << 20
 	l := listen(b)
-	go grpc.NewServer(grpc.ForceServerCodecV2(grpcBytes{}), grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
+	server := grpc.NewServer(grpc.ForceServerCodecV2(grpcBytes{}), grpc.StaticStreamWindowSize(window), grpc.StaticConnWindowSize(window),
 		grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
 			var request []byte
 			if err := stream.RecvMsg(&request); err != nil {
 				return err
 			}
 			return stream.SendMsg(&reply)
-		})).Serve(l)
+		}))
+	go func() { _ = server.Serve(l) }()
 	conn := must(grpc.NewClient(l.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithStaticStreamWindowSize(window), grpc.WithStaticConnWindowSize(window),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpcBytes{}), grpc.MaxCallRecvMsgSize(1<<30))))
-	b.Cleanup(func() { conn.Close() })
+	b.Cleanup(func() { _ = conn.Close() })
 	return func(request []byte) (out []byte, err error) {
 		err = conn.Invoke(b.Context(), "/s/m", &request, &out)
 		return out, err
@@ -135,7 +138,7 @@ func bare(b *testing.B, reply []byte) func([]byte) ([]byte, error) {
 	}
 	l := listen(b)
 	conn, served := must(net.Dial("tcp", l.Addr().String())), must(l.Accept())
-	b.Cleanup(func() { conn.Close() })
+	b.Cleanup(func() { _ = conn.Close() })
 	go func() {
 		for r := bufio.NewReader(served); ; {
 			if _, err := receive(r); err != nil || send(served, reply) != nil {
@@ -154,12 +157,12 @@ func bare(b *testing.B, reply []byte) func([]byte) ([]byte, error) {
 
 func cpuNanos() int64 {
 	var usage syscall.Rusage
-	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return usage.Utime.Nano() + usage.Stime.Nano()
 }
 
 // ballast spaces collections out, as a node's pacing does.
-var ballast = make([]byte, 256<<20)
+var ballast = make([]byte, 256<<20) //nolint:unused // it only has to stay on the heap
 
 func BenchmarkCall(b *testing.B) {
 	for _, size := range []int{50, 64 << 10, 2 << 20, 100 << 20} {
