@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,14 +30,15 @@ const (
 
 // claim is what an answer said of one series.
 type claim struct {
-	series     int
-	method     chart.Method
-	start, end int64
-	ackedUntil int64 // earlier points were acknowledged before the question was sent
-	holed      bool  // later points may have come out of order, so nothing says which the answer should have
-	rawPoints  int64
-	t          []int64
-	v          []float64
+	series          int
+	method          chart.Method
+	start, end      int64
+	ackedUntil      int64 // earlier points were acknowledged before the question was sent
+	holed           bool  // later points may have come out of order, so nothing says which the answer should have
+	asked, answered time.Time
+	rawPoints       int64
+	t               []int64
+	v               []float64
 }
 
 // storedUntil returns the end of the points that the snapshot must have held. Writes in flight may or
@@ -52,6 +54,7 @@ func (c *claim) storedUntil() int64 {
 // Checks is the outcome of holding answers to the reference. It counts series.
 type Checks struct {
 	Exact    int      `json:"exact"`
+	Expired  int      `json:"expired"` // of those, with a retention cut-off after the start of the range
 	Wrong    int      `json:"wrong"`
 	Skipped  int      `json:"skipped"` // too long to check by its method
 	Problems []string `json:"problems,omitempty"`
@@ -59,9 +62,10 @@ type Checks struct {
 
 // checker keeps a sample of answers during a run, and checks them afterwards, when that disturbs nothing.
 type checker struct {
-	fleet    *fleet.Fleet
-	points   int
-	perPhase int
+	fleet     *fleet.Fleet
+	points    int
+	perPhase  int
+	retention retention
 
 	mu     sync.Mutex
 	seen   map[int]int // dashboards of each class in this phase
@@ -92,6 +96,7 @@ func (c *checker) wants(class int) bool {
 func (c *checker) keep(asked []claim, lines []client.Line, sample int) {
 	absent := map[int]claim{}
 	for _, a := range asked {
+		a.answered = time.Now()
 		absent[a.series] = a
 	}
 	var kept []claim
@@ -138,6 +143,7 @@ func (c *checker) record(err error) {
 // finish checks the kept answers.
 func (c *checker) finish(ctx context.Context) Checks {
 	var whole errgroup.Group
+	var expired atomic.Int64
 	whole.SetLimit(min(runtime.GOMAXPROCS(0), 16))
 	check := func(a claim, by func(context.Context, claim) error) {
 		if err := by(ctx, a); ctx.Err() == nil {
@@ -145,21 +151,25 @@ func (c *checker) finish(ctx context.Context) Checks {
 				err = fmt.Errorf("%s in [%d, %d): %w", c.fleet.Series(a.series), a.start, a.end, err)
 			}
 			c.record(err)
+			if err == nil && c.keptFrom(a) > a.start {
+				expired.Add(1)
+			}
 		}
 	}
 	for _, a := range c.claims {
-		if c.fleet.Rate(a.series)*time.Duration(a.storedUntil()-a.start).Seconds() > wholePoints {
+		if c.fleet.Rate(a.series)*time.Duration(a.storedUntil()-c.keptFrom(a)).Seconds() > wholePoints {
 			check(a, c.checkByBucket)
 		} else if ctx.Err() == nil {
 			whole.Go(func() error { check(a, c.checkWhole); return nil })
 		}
 	}
 	_ = whole.Wait() // the outcomes are recorded
+	c.result.Expired = int(expired.Load())
 	return c.result
 }
 
 func (c *checker) checkWhole(_ context.Context, a claim) error {
-	t, v := c.fleet.Append(nil, nil, a.series, a.start, a.storedUntil())
+	t, v := c.fleet.Append(nil, nil, a.series, c.keptFrom(a), a.storedUntil())
 	if int64(len(t)) != a.rawPoints {
 		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, len(t))
 	}

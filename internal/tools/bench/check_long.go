@@ -81,7 +81,7 @@ func (s *longSeries) read(b *buffer, from, to int64) ([]int64, []float64) {
 
 // checkByBucket checks each LTTB pick given the one before it, which by induction checks them all.
 func (c *checker) checkByBucket(ctx context.Context, a claim) error {
-	s, err := newLongSeries(ctx, c.fleet, a.series, a.start, a.storedUntil())
+	s, err := newLongSeries(ctx, c.fleet, a.series, c.keptFrom(a), a.storedUntil())
 	if err != nil {
 		return err
 	}

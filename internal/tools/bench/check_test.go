@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/tools/fleet"
@@ -86,6 +87,44 @@ func TestCheckByBucketAgreesWithTheWholeReference(t *testing.T) {
 			wrong.t[k] += int64(time.Second)
 			if c.checkByBucket(t.Context(), wrong) == nil {
 				t.Errorf("%s: a wrong point %d passed", name, k)
+			}
+		}
+	}
+}
+
+func TestCheckerAllowsOnlyLawfulCutoffs(t *testing.T) {
+	const keep = time.Hour
+	f, now := mustFleet(t, "jitter", 2), time.Now()
+	ago := func(d time.Duration) int64 { return now.Add(-d).UnixNano() }
+	rules, err := parseRetention([]admin.RetentionRule{
+		{Keep: time.Second, Suspended: true}, {Selector: "other", Keep: time.Minute}, {Keep: keep},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, test := range []struct {
+		name        string
+		end, cutoff time.Duration
+		wrong       bool
+	}{
+		{"on time", 0, keep, false},
+		{"a minute late", 0, keep + time.Minute, false},
+		{"all expired", keep + time.Minute, keep, false},
+		{"an unexpired point is missing", 0, keep - 5*time.Minute, true},
+		{"the last unexpired points are missing", keep - 5*time.Minute, 0, true},
+		{"expired long ago", 0, keep + 5*time.Minute, true},
+	} {
+		for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
+			c := &checker{fleet: f, points: 100, retention: rules}
+			a := claim{method: method, start: ago(2 * keep), end: ago(test.end), ackedUntil: ago(0), asked: now}
+			var lines []client.Line
+			if times, values := f.Append(nil, nil, 0, ago(test.cutoff), a.end); len(times) > 0 {
+				lines = []client.Line{{Series: publicSeries(f, 0), RawPoints: int64(len(times))}}
+				lines[0].T, lines[0].V = reference.Chart(method, times, values, a.start, a.end, c.points)
+			}
+			c.keep([]claim{a}, lines, 1)
+			if got := c.finish(t.Context()); (got.Wrong == 1) != test.wrong || got.Wrong+got.Expired != 1 {
+				t.Errorf("%s, %s: got %+v, want wrong = %v", method, test.name, got, test.wrong)
 			}
 		}
 	}

@@ -36,6 +36,9 @@ func (r *Report) Print(out io.Writer) {
 	}
 	c := r.Checks
 	fmt.Fprintf(out, "\nSeries checked against the reference: %d exact, %d wrong, %d too long to check\n", c.Exact, c.Wrong, c.Skipped)
+	if c.Expired > 0 {
+		fmt.Fprintf(out, "%d of the exact ones reached back past the retention's cut-off\n", c.Expired)
+	}
 	for _, problem := range c.Problems {
 		fmt.Fprintln(out, "  "+problem)
 	}

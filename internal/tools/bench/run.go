@@ -43,9 +43,13 @@ func Run(ctx context.Context, t *Target, o Options) (*Report, error) {
 	if err := o.checkTarget(t); err != nil {
 		return nil, err
 	}
+	rules, err := t.retention(ctx)
+	if err != nil {
+		return nil, err
+	}
 	r := &run{Options: o, target: t}
-	r.checker = checker{fleet: o.Fleet, points: o.Points, perPhase: o.Checks}
-	err := r.load(ctx)
+	r.checker = checker{fleet: o.Fleet, points: o.Points, perPhase: o.Checks, retention: rules}
+	err = r.load(ctx)
 	if err == nil && !o.LoadOnly {
 		err = r.measure(ctx)
 	}

@@ -124,7 +124,7 @@ func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked b
 func (r *run) claimsOf(d dashboard, panel board, method chart.Method) (claims []claim) {
 	for _, i := range panel.series(r.Fleet) {
 		device := i / r.Fleet.Fields()
-		c := claim{series: i, method: method, start: d.start, end: d.end, ackedUntil: r.ackedUntil(device)}
+		c := claim{series: i, method: method, start: d.start, end: d.end, ackedUntil: r.ackedUntil(device), asked: time.Now()}
 		c.holed = r.Traffic == Posts && flaky(device) && c.ackedUntil < c.end
 		claims = append(claims, c)
 	}
