@@ -204,46 +204,219 @@ TEXT ·moments256(SB), NOSPLIT, $0-48
 	VZEROUPPER
 	RET
 
-// FIRST sets index to the first lane of Y0, which was loaded from AX, that equals want, if there is one.
-#define FIRST(want, index) \
-	VCMPPD    $0, want, Y0, Y1 \
-	VMOVMSKPD Y1, DX           \
-	BSFL      DX, DX           \
-	LEAQ      (AX)(DX*1), DX   \
-	CMOVQNE   DX, index
+// FIRST keeps in best the greatest of Y6's lanes at which Y0 equals want.
+#define FIRST(want, best) \
+	VCMPPD  $0, want, Y0, Y1 \
+	VPAND   Y6, Y1, Y1       \
+	VPMAXUD Y1, best, best
 
-// The vectors start at n-4, n-8 and so on, and a last one at zero overlaps its neighbour.
+// INDEX stores the index whose complement is the greatest of y's lanes.
+#define INDEX(y, x, index) \
+	FOLD(VPMAXUD, y) \
+	VMOVD x, AX      \
+	NOTL  AX         \
+	MOVQ  AX, index
+
+// There are four values or more. In each pass a vector at zero overlaps its neighbour.
 TEXT ·extremes256(SB), NOSPLIT, $0-32
 	MOVQ    v+0(FP), DI
 	MOVQ    n+8(FP), CX
 	VMOVUPD (DI), Y2
 	VMOVAPD Y2, Y3
 	LEAQ    -4(CX), AX
+	SHRQ    $1, AX
+	VMOVUPD (DI)(AX*8), Y4
+	VMOVAPD Y4, Y5
+	LEAQ    -4(CX), BX
 
 bounds:
-	VMINPD (DI)(AX*8), Y2, Y2
-	VMAXPD (DI)(AX*8), Y3, Y3
-	SUBQ   $4, AX
-	JG     bounds
+	VMOVUPD (DI)(AX*8), Y0
+	VMOVUPD (DI)(BX*8), Y1
+	VMINPD  Y0, Y2, Y2
+	VMAXPD  Y0, Y3, Y3
+	VMINPD  Y1, Y4, Y4
+	VMAXPD  Y1, Y5, Y5
+	SUBQ    $4, BX
+	SUBQ    $4, AX
+	JG      bounds
+	VMOVUPD (DI), Y0
+	XORL    AX, AX
+	TESTQ   BX, BX
+	CMOVQLT AX, BX
+	VMINPD  (DI)(BX*8), Y4, Y4
+	VMAXPD  (DI)(BX*8), Y5, Y5
+	VMINPD  Y4, Y2, Y2
+	VMAXPD  Y5, Y3, Y3
 	FOLD(VMINPD, Y2)
 	FOLD(VMAXPD, Y3)
-	XORQ   R8, R8
-	XORQ   R9, R9
-	LEAQ   -4(CX), AX
+
+	VPCMPEQD     Y6, Y6, Y6
+	VPSUBD       ·counting(SB), Y6, Y6
+	VPBROADCASTQ ·counting+32(SB), Y7
+	VPXOR        X4, X4, X4
+	VPXOR        X5, X5, X5
+	FIRST(Y2, Y4)
+	FIRST(Y3, Y5)
+	LEAQ         -4(CX), AX
+	VMOVQ        AX, X0
+	VPBROADCASTQ X0, Y0
+	VPSUBD       Y0, Y6, Y6
 
 places:
 	VMOVUPD (DI)(AX*8), Y0
-	FIRST(Y2, R8)
-	FIRST(Y3, R9)
+	FIRST(Y2, Y4)
+	FIRST(Y3, Y5)
+	VPADDD  Y7, Y6, Y6
 	SUBQ    $4, AX
 	JG      places
-	XORQ    AX, AX
-	VMOVUPD (DI), Y0
-	FIRST(Y2, R8)
-	FIRST(Y3, R9)
-	MOVQ    R8, low+16(FP)
-	MOVQ    R9, high+24(FP)
+	INDEX(Y4, X4, low+16(FP))
+	INDEX(Y5, X5, high+24(FP))
 	VZEROUPPER
+	RET
+
+// LIST appends the lanes of X2 that DX has bits for.
+#define LIST \
+	POPCNTL DX, R9                   \
+	SHLL    $4, DX                   \
+	VPADDD  (R10)(DX*1), X2, X1      \
+	VMOVDQU X1, Farthest_near(R8)(DI*4) \
+	ADDQ    R9, DI
+
+#define NEAR \
+	VCMPPD    $0x1a, Farthest_Dist(R8)(AX*8), Y0, Y1 \
+	VMOVMSKPD Y1, DX
+
+TEXT ·listNear256(SB), NOSPLIT, $0-24
+	MOVQ         f+0(FP), R8
+	MOVQ         n+8(FP), CX
+	LEAQ         ·setLanes(SB), R10
+	VBROADCASTSD Farthest_Limit(R8), Y0
+	VPBROADCASTD ·counting+32(SB), X3
+	VPXOR        X2, X2, X2
+	XORQ         AX, AX
+	XORQ         DI, DI
+	LEAQ         -4(CX), BX
+	JMP          more
+
+four:
+	NEAR
+	LIST
+	VPADDD X3, X2, X2
+	ADDQ   $4, AX
+
+more:
+	CMPQ  AX, BX
+	JL    four
+	NEAR
+	SUBQ  AX, CX
+	BZHIL CX, DX, DX
+	LIST
+	MOVQ  DI, count+16(FP)
+	VZEROUPPER
+	RET
+
+TEXT ·binade256(SB), NOSPLIT, $0-40
+	MOVQ         v+0(FP), SI
+	MOVQ         n+8(FP), CX
+	LEAQ         -1(CX), AX
+	ANDQ         $-4, AX
+	TAIL
+	VPBROADCASTQ top+16(FP), Y0
+	VMASKMOVPD   (SI)(AX*8), Y13, Y2
+	VPXOR        Y0, Y2, Y2
+	VPAND        Y13, Y2, Y2
+	VMOVDQA      Y2, Y3
+	JMP          more
+
+four:
+	VPXOR  (SI)(AX*8), Y0, Y1
+	VPADDQ Y1, Y2, Y2
+	VPOR   Y1, Y3, Y3
+
+more:
+	SUBQ  $4, AX
+	JGE   four
+	FOLD(VPADDQ, Y2)
+	FOLD(VPOR, Y3)
+	VMOVQ X2, sum+24(FP)
+	VMOVQ X3, union+32(FP)
+	VZEROUPPER
+	RET
+
+// MAYBE adds the next word to the checksum in AX, if DX is at least some number.
+#define MAYBE(least) \
+	MOVL    AX, R8     \
+	CRC32Q  (SI), R8   \
+	LEAQ    8(SI), R9  \
+	CMPQ    DX, $least \
+	CMOVLCC R8, AX     \
+	CMOVQCC R9, SI
+
+// The instruction takes three cycles, so this runs three chains over thirds of the words, and carries the first two
+// past the last by multiplying. The bytes that fill no word come first, after zeros. There are at least 64 bytes.
+TEXT ·checksum256(SB), NOSPLIT, $0-28
+	MOVQ   b_base+0(FP), SI
+	MOVQ   b_len+8(FP), CX
+	MOVL   CX, DX
+	NEGL   DX
+	ANDL   $7, DX
+	LEAQ   ·beforeZeros(SB), BX
+	MOVL   (BX)(DX*4), AX
+	LEAQ   -8(CX)(DX*1), CX
+	MOVQ   (SI), R8
+	SUBQ   DX, SI
+	ADDQ   $8, SI
+	SHLL   $3, DX
+	SHLXQ  DX, R8, R8
+	CRC32Q R8, AX
+	SHRQ   $3, CX
+	MOVQ   $0xaaaaaaaaaaaaaaab, DX
+	MULXQ  CX, R8, R11
+	SHRQ   $1, R11             // words in a third
+	LEAQ   (R11)(R11*2), R8
+	MOVQ   CX, DX
+	SUBQ   R8, DX
+	MAYBE(1)
+	MAYBE(2)
+	LEAQ   ·carries(SB), R12
+
+thirds:
+	MOVL    $const_longestThird, CX
+	CMPQ    R11, CX
+	CMOVQLT R11, CX
+	SUBQ    CX, R11
+	LEAQ    (CX*8), DX
+	VMOVQ   (R12)(DX*1), X2
+	XORL    R8, R8
+	XORL    R9, R9
+	JMP     more
+
+words:
+	CRC32Q (SI), AX
+	CRC32Q (SI)(DX*1), R8
+	CRC32Q (SI)(DX*2), R9
+	ADDQ   $8, SI
+
+more:
+	DECL       CX
+	JNZ        words
+	CRC32Q     (SI), AX
+	CRC32Q     (SI)(DX*1), R8
+	VPMOVZXDQ  X2, X2
+	VMOVD      AX, X0
+	VMOVD      R8, X1
+	VPCLMULQDQ $0x00, X2, X0, X0
+	VPCLMULQDQ $0x10, X2, X1, X1
+	VPXOR      X1, X0, X0
+	VMOVQ      X0, AX
+	XORQ       (SI)(DX*2), AX
+	CRC32Q     AX, R9
+	MOVL       R9, AX
+	LEAQ       8(SI)(DX*2), SI
+	TESTQ      R11, R11
+	JNZ        thirds
+	NOTL       AX
+	MOVL       AX, ret+24(FP)
 	RET
 
 // DISTANCE turns the times in Y0 and the values in Y1 into distances in Y1.

@@ -279,7 +279,7 @@ more:
 	POPCNTL       DX, DX                      \
 	ADDQ          DX, DI
 
-TEXT ·listNearAsm(SB), NOSPLIT, $0-24
+TEXT ·listNear512(SB), NOSPLIT, $0-24
 	MOVQ         f+0(FP), R8
 	MOVQ         n+8(FP), CX
 	TAIL
@@ -432,7 +432,7 @@ stop:
 	VPTERNLOGQ $0x96, next, Z3, z
 
 // Leading zeros do not change a remainder, so the message is read as if padded in front to whole vectors.
-TEXT ·checksumAsm(SB), NOSPLIT, $0-28
+TEXT ·checksum512(SB), NOSPLIT, $0-28
 	MOVQ       b_base+0(FP), SI
 	MOVQ       b_len+8(FP), CX
 	LEAQ       (SI)(CX*1), DI
@@ -543,7 +543,7 @@ stop:
 	VZEROUPPER
 	RET
 
-TEXT ·binadeAsm(SB), NOSPLIT, $0-40
+TEXT ·binade512(SB), NOSPLIT, $0-40
 	MOVQ         v+0(FP), SI
 	MOVQ         n+8(FP), CX
 	TAIL

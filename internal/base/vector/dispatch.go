@@ -56,7 +56,7 @@ func Extremes(v []float64) (low, high int) {
 // Fractions adds up the 52-bit fractions of one or more values that share a sign and an exponent. If they do
 // not, or there is no quick way to tell, ok is false.
 func Fractions(v []float64) (sum uint64, ok bool) {
-	if tier < AVX512 {
+	if tier == Portable {
 		return 0, false
 	}
 	sum, union := binadeAsm(&v[0], len(v), math.Float64bits(v[0])>>52<<52)
@@ -68,7 +68,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum returns the CRC-32C of b. On a few hundred unaligned bytes, hash/crc32 spends most of its time
 // on their ends.
 func Checksum(b []byte) uint32 {
-	if tier < AVX512 || len(b) <= 64 {
+	if tier == Portable || len(b) <= 64 {
 		return crc32.Checksum(b, castagnoli)
 	}
 	return checksumAsm(b)

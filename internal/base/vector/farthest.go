@@ -39,7 +39,7 @@ type Farthest struct {
 // from l.T.
 func (f *Farthest) Find(t []int64, v []float64, l *Line, reach, margin float64) {
 	dist, lanes := f.Dist[:len(t)], 0
-	if tier == Portable || reach >= 0x1p51 || len(t) == 0 { // 2^51 is the limit of AVX2's conversion
+	if tier == Portable || reach >= longestAVX2 || len(t) == 0 {
 		f.findGo(t, v, l, margin)
 	} else {
 		lanes = f.findAsm(t, v[:len(t)], l, margin)
@@ -66,7 +66,7 @@ func (f *Farthest) From(limit float64, n int) []int32 {
 
 // listNear lists in order the distances that are not below the limit.
 func (f *Farthest) listNear(dist []float64) (n int) {
-	if tier == AVX512 {
+	if tier != Portable {
 		return listNearAsm(f, len(dist))
 	}
 	for i, d := range dist {

@@ -87,7 +87,7 @@ func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size in
 			return g.decodeAsm(to, len(dst), src, codes, limit, nil, toSingles)
 		case !p.Decimal:
 			return g.decodeAsm(to, len(dst), src, codes, limit, p, toIntegers)
-		case p.Unit == 1 && uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<32)>>33|uint64(len(dst))>>16 == 0: // a float64 holds the line
+		case p.Unit == 1 && p.fitsFloats(len(dst)):
 			return g.decodeAsm(to, len(dst), src, codes, limit, p, toDecimals)
 		}
 	}
@@ -99,6 +99,11 @@ func (g *Groups) Unpack(dst []int64, src []byte, limit int, p *Packing) (size in
 		Widen(dst, fields, p)
 	}
 	return size
+}
+
+// fitsFloats reports whether a float64 holds each of n numbers with 32-bit fields, and each of their terms.
+func (p *Packing) fitsFloats(n int) bool {
+	return uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<32)>>33|uint64(p.Unit)>>18|uint64(n)>>16 == 0
 }
 
 func (g *Groups) decodeGo(dst []int32, src []byte, at, limit int) int {

@@ -2,6 +2,7 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "groups_amd64.h"
 
 DATA ·counting32+0(SB)/8, $0x0000000100000000
 DATA ·counting32+8(SB)/8, $0x0000000300000002
@@ -19,54 +20,6 @@ DATA ·wideConsts+8(SB)/8, $8
 DATA ·wideConsts+16(SB)/8, $0x4330000000000000 // 2^52, as a float
 DATA ·wideConsts+24(SB)/8, $0x0010000080000000 // 2^52 + 2^31
 GLOBL ·wideConsts(SB), RODATA|NOPTR, $32
-
-// Both decoders keep the place of the next eight codes in R8 and those at hand in R14, a code's size in R10, the least
-// code's layout in R11, the next group's bytes in SI and the last place for them in R13. R15 is the complement of a mask
-// that takes a code from R14 as an offset among the layouts.
-#define BEGIN \
-	MOVBLZX Groups_CodeBits(AX), R10   \
-	MOVBLZX Groups_Least(AX), R11      \
-	ANDL    $(const_widthCodes-1), R11 \
-	SHLL    $8, R11                    \
-	LEAQ    ·groupLayouts(SB), BX      \
-	ADDQ    BX, R11                    \
-	MOVQ    $-256, R15                 \
-	SHLXQ   R10, R15, R15              \
-	ORQ     $255, R15                  \
-	ADDQ    R8, SI                     \
-	ADDQ    R8, R13
-
-#define CODES \
-	MOVQ (R8), R14 \
-	SHLQ $8, R14   \
-	ADDQ R10, R8   \
-	MOVL $8, R9
-
-// LAYOUT sets BX to the offset of the next group's layout.
-#define LAYOUT \
-	ANDNQ R14, R15, BX \
-	SHRXQ R10, R14, R14
-
-// NEXT goes on to the next group, if there is one within the limit.
-#define NEXT(eight, loop, bytes) \
-	ADDQ bytes, DI \
-	SUBQ $16, CX   \
-	JLE  last      \
-	CMPQ SI, R13   \
-	JA   done      \
-	DECL R9        \
-	JNZ  loop      \
-	JMP  eight
-
-// END gives back the whole bytes that the last group lacks.
-#define END \
-last:                                      \
-	IMULQ groupLayout_width(R11)(BX*1), CX \
-	ADDQ  $7, CX                           \
-	SARQ  $3, CX                           \
-	ADDQ  CX, SI                           \
-done:                                      \
-	VZEROUPPER
 
 #define FIELDS(z) \
 	LAYOUT                                          \
@@ -196,17 +149,6 @@ one:                            \
 	high(64)                                     \
 	NEXT(eight, one, $128)
 
-// STRIDE spreads the bytes to prefetch over a leaf's sixteen groups, or takes a cache line for each group.
-#define STRIDE \
-	MOVQ    (Groups_Ahead+8)(AX), AX \
-	TESTQ   AX, AX                   \
-	CMOVQEQ SI, R12                  \
-	ADDQ    $15, AX                  \
-	SHRQ    $4, AX                   \
-	MOVL    $64, R14                 \
-	CMPQ    AX, R14                  \
-	CMOVQGT R14, AX
-
 TEXT ·groups512(SB), NOSPLIT, $0-80
 	MOVQ  groups+0(FP), AX
 	MOVQ  dst+8(FP), DI
@@ -214,7 +156,7 @@ TEXT ·groups512(SB), NOSPLIT, $0-80
 	MOVQ  src+24(FP), R8
 	MOVQ  at+32(FP), SI
 	MOVQ  limit+40(FP), R13
-	BEGIN
+	BEGIN(·groupLayouts(SB))
 	VPXOR X2, X2, X2
 	VPXOR X3, X3, X3
 	VPXOR X4, X4, X4
@@ -284,177 +226,7 @@ decimals:
 	TO_WIDE(STEPWISE, LOW_DECIMALS, HIGH_DECIMALS, decimalStep8, decimalStep)
 	TO_WIDE(DIRECT, LOW_DECIMALS, HIGH_DECIMALS, decimal8, decimal)
 
-	END
+	END(groupLayout_width)
 	SUBQ src+24(FP), SI
 	MOVQ SI, size+72(FP)
-	RET
-
-// FIELDS256 loads the eight fields at from into Y0.
-#define FIELDS256(from) \
-	VMOVDQU     (from), X0               \
-	VINSERTI128 $1, (from)(AX*1), Y0, Y0 \
-	VPSHUFB     Y2, Y0, Y0               \
-	VPSLLVD     Y3, Y0, Y0               \
-	VPSRAVD     Y4, Y0, Y0
-
-// LAYOUT256 begins a loop, and leaves the bytes of the group's two halves in DX and R12.
-#define LAYOUT256(eight, loop) \
-eight:                                                 \
-	CODES                                              \
-loop:                                                  \
-	LAYOUT                                             \
-	VMOVDQU      groupLayout_halfGather(R11)(BX*1), Y2 \
-	VMOVDQU      groupLayout_left(R11)(BX*1), Y3       \
-	VPBROADCASTD groupLayout_right(R11)(BX*1), Y4      \
-	MOVQ         groupLayout_half(R11)(BX*1), AX       \
-	MOVQ         groupLayout_width(R11)(BX*1), R12     \
-	MOVQ         SI, DX                                \
-	ADDQ         SI, R12                               \
-	ADDQ         groupLayout_size(R11)(BX*1), SI
-
-#define DIRECT256(from, to) \
-	FIELDS256(from)    \
-	VPADDD  Y7, Y0, Y0 \
-	VPADDD  Y9, Y7, Y7 \
-	VMOVDQU Y0, to(DI)
-
-// STEPWISE256 moves the line in Y7 by the sum of the fields too. Y8 is all sevens.
-#define STEPWISE256(from, to) \
-	FIELDS256(from)              \
-	VPSLLDQ    $4, Y0, Y1        \
-	VPADDD     Y1, Y0, Y0        \
-	VPSLLDQ    $8, Y0, Y1        \
-	VPADDD     Y1, Y0, Y0        \
-	VPSHUFD    $0xff, Y0, Y1     \
-	VPERM2I128 $0x08, Y1, Y1, Y1 \
-	VPADDD     Y1, Y0, Y0        \
-	VPERMD     Y0, Y8, Y1        \
-	VPADDD     Y7, Y0, Y0        \
-	VPADDD     Y9, Y1, Y1        \
-	VPADDD     Y1, Y7, Y7        \
-	VMOVDQU    Y0, to(DI)
-
-TEXT ·groups256(SB), NOSPLIT, $0-56
-	MOVQ         groups+0(FP), AX
-	MOVQ         dst+8(FP), DI
-	MOVQ         n+16(FP), CX
-	MOVQ         src+24(FP), R8
-	MOVQ         at+32(FP), SI
-	MOVQ         limit+40(FP), R13
-	BEGIN
-	VPBROADCASTD Groups_Step(AX), Y9
-	VPBROADCASTD Groups_Start(AX), Y7
-	VPMULLD      ·counting32(SB), Y9, Y0
-	VPADDD       Y0, Y7, Y7
-	VPSLLD       $3, Y9, Y9
-	VPBROADCASTD ·counting32+28(SB), Y8
-	CMPB         Groups_Stepwise(AX), $0
-	JE           direct8
-
-	LAYOUT256(stepwise8, stepwise)
-	STEPWISE256(DX, 0)
-	STEPWISE256(R12, 32)
-	NEXT(stepwise8, stepwise, $64)
-
-	LAYOUT256(direct8, direct)
-	DIRECT256(DX, 0)
-	DIRECT256(R12, 32)
-	NEXT(direct8, direct, $64)
-
-	END
-	SUBQ src+24(FP), SI
-	MOVQ SI, size+48(FP)
-	RET
-
-// A signed field times the unit is the field times its signed low half, plus the low half of its product with the rest.
-#define NUMBERS256(y) \
-	VPMULUDQ Y11, y, Y1  \
-	VPMULDQ  Y10, y, y   \
-	VPSLLQ   $32, Y1, Y1 \
-	VPADDQ   Y7, y, y    \
-	VPADDQ   Y1, y, y    \
-	VPADDQ   Y9, Y7, Y7
-
-#define DIVIDE256(y) \
-	VPADDQ      Y14, y, y  \
-	VSUBPD      Y14, y, y  \
-	VMULPD      Y13, y, Y1 \
-	VFMADD213PD Y1, Y12, y
-
-TEXT ·widen256(SB), NOSPLIT, $0-40
-	MOVQ         dst+0(FP), DI
-	MOVQ         n+8(FP), CX
-	MOVQ         fields+16(FP), SI
-	MOVQ         p+24(FP), AX
-	MOVQ         r+32(FP), BX
-	VBROADCASTSD (BX), Y12
-	VBROADCASTSD 8(BX), Y13
-	VBROADCASTSD ·consts+24(SB), Y14
-	VPBROADCASTQ Packing_Unit(AX), Y10
-	MOVQ         Packing_Unit(AX), BX
-	MOVLQSX      BX, DX
-	SUBQ         DX, BX
-	SHRQ         $32, BX
-	VMOVQ        BX, X11
-	VPBROADCASTQ X11, Y11
-	VPBROADCASTQ Packing_Step(AX), Y9
-	VPBROADCASTQ Packing_Base(AX), Y7
-	VPXOR        X0, X0, X0
-	VPBLENDD     $0xcc, Y9, Y0, Y1
-	VPADDQ       Y1, Y7, Y7
-	VPADDQ       Y9, Y9, Y9
-	VPBLENDD     $0xf0, Y9, Y0, Y1
-	VPADDQ       Y1, Y7, Y7
-	VPADDQ       Y9, Y9, Y9
-	MOVBLZX      Packing_Decimal(AX), AX
-
-eight:
-	VPMOVSXDQ (SI), Y0
-	VPMOVSXDQ 16(SI), Y2
-	NUMBERS256(Y0)
-	NUMBERS256(Y2)
-	TESTL     AX, AX
-	JZ        ready
-	DIVIDE256(Y0)
-	DIVIDE256(Y2)
-
-ready:
-	VMOVDQU Y0, (DI)
-	VMOVDQU Y2, 32(DI)
-	ADDQ    $32, SI
-	ADDQ    $64, DI
-	SUBQ    $8, CX
-	JG      eight
-	VZEROUPPER
-	RET
-
-TEXT ·widenSinglesAsm(SB), NOSPLIT, $0-24
-	MOVQ dst+0(FP), DI
-	MOVQ n+8(FP), CX
-	MOVQ singles+16(FP), SI
-
-eight:
-	VCVTPS2PD (SI), Y0
-	VCVTPS2PD 16(SI), Y1
-	VMOVUPD   Y0, (DI)
-	VMOVUPD   Y1, 32(DI)
-	ADDQ      $32, SI
-	ADDQ      $64, DI
-	SUBQ      $8, CX
-	JG        eight
-	VZEROUPPER
-	RET
-
-TEXT ·roundToSinglesAsm(SB), NOSPLIT, $0-16
-	MOVQ v+0(FP), DI
-	MOVQ n+8(FP), CX
-
-four:
-	VCVTPD2PSY (DI), X0
-	VCVTPS2PD  X0, Y0
-	VMOVUPD    Y0, (DI)
-	ADDQ       $32, DI
-	SUBQ       $4, CX
-	JG         four
-	VZEROUPPER
 	RET

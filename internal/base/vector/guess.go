@@ -2,9 +2,13 @@ package vector
 
 import "math"
 
+// GuessStep is how many points Guesses may load at a time.
+const GuessStep = 16
+
 // Guess is one bucket of Guesses.
 type Guess struct {
-	// T and V hold from one to MaxBucket points, of which [From, To) are inside the bucket.
+	// T and V hold from one to MaxBucket points in time order, of which [From, To) are inside the bucket. Both have the
+	// capacity for GuessStep more.
 	T        []int64
 	V        []float64
 	From, To int
@@ -20,7 +24,7 @@ type Guess struct {
 
 // Guesses is LTTB in floating point, over some points of each bucket. It proves nothing: each pick depends on the one
 // before, so the chain is kept as short as can be, and the caller checks all its links at once afterwards.
-// No two times may differ by 2^63 or more.
+// No bucket starts or ends earlier than the one before, and no two times may differ by 2^63 or more.
 type Guesses struct {
 	OriginT, AnchorT int64
 	OriginV, AnchorV float64 // scaled
@@ -28,7 +32,7 @@ type Guesses struct {
 
 // Run returns how many picks it made. It stops at the first that is outside its bucket.
 func (g *Guesses) Run(buckets []Guess) int {
-	if tier == AVX512 && len(buckets) > 0 {
+	if len(buckets) > 0 && (tier == AVX512 || tier == AVX2 && g.suitsAVX2(buckets)) {
 		return guessAsm(g, &buckets[0], len(buckets))
 	}
 	anchorT, anchorV := g.AnchorT, g.AnchorV
@@ -50,4 +54,9 @@ func (g *Guesses) Run(buckets []Guess) int {
 		anchorT, anchorV = b.T[b.Pick], b.V[b.Pick]*Scale
 	}
 	return len(buckets)
+}
+
+func (g *Guesses) suitsAVX2(buckets []Guess) bool {
+	last := buckets[len(buckets)-1].T
+	return max(g.OriginT, g.AnchorT, last[len(last)-1])-min(g.OriginT, g.AnchorT, buckets[0].T[0]) < longestAVX2
 }

@@ -39,7 +39,7 @@ DATA places<>+48(SB)/8, $2041
 DATA places<>+56(SB)/8, $2040
 GLOBL places<>(SB), RODATA|NOPTR, $64
 
-TEXT ·guessAsm(SB), NOSPLIT, $0-32
+TEXT ·guess512(SB), NOSPLIT, $0-32
 	MOVQ         chain+0(FP), R8
 	MOVQ         buckets+8(FP), R9
 	MOVQ         $0x3af0000000000000, AX // Scale

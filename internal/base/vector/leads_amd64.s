@@ -11,7 +11,7 @@
 	VXORPD  Z17, Z3, Z3 \
 	VCMPPD  $0x1e, Z2, Z3, K1, K1
 
-TEXT ·rivalsAsm(SB), NOSPLIT, $0-40
+TEXT ·rivals512(SB), NOSPLIT, $0-40
 	MOVQ         l+0(FP), R8
 	MOVQ         t+8(FP), SI
 	MOVQ         v+16(FP), DI

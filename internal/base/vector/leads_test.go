@@ -2,6 +2,7 @@ package vector
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
@@ -14,6 +15,7 @@ func TestRivalsAreThePointsThatSomeSlopePutsAsFar(t *testing.T) {
 		for i := range times {
 			times[i], values[i] = r.Int64N(30), float64(r.IntN(201)-100)
 		}
+		slices.Sort(times)
 		slope, doubt, pick := float64(r.IntN(7)-3), float64(r.IntN(3)), r.IntN(len(times))
 		offset := func(i int, slope float64) float64 { return values[i] - 7 - slope*float64(times[i]+5) }
 		side, want := 1.0, 0
@@ -27,7 +29,7 @@ func TestRivalsAreThePointsThatSomeSlopePutsAsFar(t *testing.T) {
 			}
 		}
 		lead := Lead{Line: Line{-5, 7 * Scale, slope * Scale}, Since: float64(times[pick] + 5), Offset: offset(pick, slope) * Scale, Doubt: doubt * Scale}
-		for _, tier := range []Tier{Portable, AVX512} {
+		for _, tier := range []Tier{Portable, AVX2, AVX512} {
 			Limit(tier)
 			if got := lead.Rivals(times, values); got != want {
 				t.Fatalf("tier %v, %+v: got %d rivals among %v %v, want %d", tier, lead, got, times, values, want)

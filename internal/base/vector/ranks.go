@@ -7,7 +7,7 @@ const RankWindow = 64
 
 // Ranks returns how many of the rising numbers are below each of a, b and c.
 func Ranks(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int) {
-	if tier == AVX512 {
+	if tier != Portable {
 		return ranksAsm(x, a, b, c)
 	}
 	below := func(limit int64) int { return sort.Search(RankWindow, func(i int) bool { return x[i] >= limit }) }
@@ -18,7 +18,7 @@ func Ranks(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int) {
 // overwritten that far.
 func Accumulate(x []int64) {
 	_ = x[:padded(len(x))]
-	if tier == AVX512 && len(x) > 0 {
+	if tier != Portable && len(x) > 0 {
 		accumulateAsm(&x[0], len(x))
 		return
 	}

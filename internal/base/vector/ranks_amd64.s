@@ -23,7 +23,7 @@
 	KMOVQ        K0, AX     \
 	POPCNTQ      AX, AX
 
-TEXT ·ranksAsm(SB), NOSPLIT, $0-56
+TEXT ·ranks512(SB), NOSPLIT, $0-56
 	MOVQ      x+0(FP), SI
 	VMOVDQU64 (SI), Z0
 	VMOVDQU64 64(SI), Z1
@@ -45,7 +45,7 @@ TEXT ·ranksAsm(SB), NOSPLIT, $0-56
 	VZEROUPPER
 	RET
 
-TEXT ·accumulateAsm(SB), NOSPLIT, $0-16
+TEXT ·accumulate512(SB), NOSPLIT, $0-16
 	MOVQ         x+0(FP), SI
 	MOVQ         n+8(FP), CX
 	MOVL         $7, AX

@@ -19,6 +19,8 @@ const (
 	MaxLen = 2048
 	// Scale multiplies every value before arithmetic, so that no sum or product can overflow.
 	Scale = 0x1p-80
+	// longestAVX2 bounds the integers that AVX2 can turn into floats.
+	longestAVX2 = 1 << 51
 	// ScaleBits is the base 2 logarithm of Scale.
 	ScaleBits = -80
 )

@@ -238,7 +238,7 @@ func TestFractions(t *testing.T) {
 			fraction := r.Uint64() >> 12
 			v[i], want = math.Float64frombits(top|fraction), want+fraction
 		}
-		if got, ok := Fractions(v); ok != (tier == AVX512) || ok && got != want {
+		if got, ok := Fractions(v); ok != (tier != Portable) || ok && got != want {
 			t.Fatalf("got %d %v, want %d", got, ok, want)
 		}
 		Bits(v)[r.IntN(n)] ^= 1 << (52 + r.IntN(12))

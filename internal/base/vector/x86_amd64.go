@@ -12,7 +12,7 @@ import (
 
 func bestTier() Tier {
 	switch x := &cpu.X86; {
-	case !x.HasAVX2 || !x.HasFMA || !x.HasBMI2:
+	case !x.HasAVX2 || !x.HasFMA || !x.HasBMI2 || !x.HasPCLMULQDQ:
 		return Portable
 	case x.HasAVX512VBMI && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasAVX512VPCLMULQDQ:
 		return AVX512
@@ -63,19 +63,70 @@ var reciprocals = func() (all [MaxDigits + 1][2]float64) {
 //
 //nolint:unused // by assembly
 var folds = func() (all [3][4][2]uint64) {
-	power := func(n int) uint64 { // x^n modulo the polynomial, bit-reversed
-		r := uint32(1 << 31)
-		for range n {
-			r = r>>1 ^ r&1*crc32.Castagnoli
-		}
-		return uint64(r)
-	}
+	power := func(n int) uint64 { return uint64(timesX(1<<31, n)) }
 	for lane := range 4 {
 		all[0][lane] = [2]uint64{power(512 + 31), power(512 - 33)}
 		all[2][lane] = [2]uint64{power(1024 + 31), power(1024 - 33)}
 		if bits := 128 * (3 - lane); bits > 0 {
 			all[1][lane] = [2]uint64{power(bits + 31), power(bits - 33)}
 		}
+	}
+	return all
+}()
+
+// timesX multiplies a bit-reversed polynomial by x^n, modulo that of CRC-32C.
+func timesX(r uint32, n int) uint32 {
+	for range n {
+		r = r>>1 ^ r&1*crc32.Castagnoli
+	}
+	return r
+}
+
+const longestThird = 128
+
+// carries holds the powers of x that carry a checksum over twice so many words, and over so many.
+//
+//nolint:unused // by assembly
+var carries = func() (all [longestThird + 1][2]uint32) {
+	all[1] = [2]uint32{timesX(1<<31, 128-33), timesX(1<<31, 64-33)}
+	for words := 2; words < len(all); words++ {
+		all[words] = [2]uint32{timesX(all[words-1][0], 128), timesX(all[words-1][1], 64)}
+	}
+	return all
+}()
+
+// beforeZeros holds the state that so many zero bytes turn into the one from which CRC-32C starts.
+//
+//nolint:unused // by assembly
+var beforeZeros = func() (all [8]uint32) {
+	r := uint32(math.MaxUint32)
+	for bit := range 64 {
+		if bit%8 == 0 {
+			all[bit/8] = r
+		}
+		r = (r^r>>31*crc32.Castagnoli)<<1 | r>>31
+	}
+	return all
+}()
+
+// setLanes lists the bits of each mask of four lanes.
+//
+//nolint:unused // by assembly
+var setLanes = func() (all [16][4]int32) {
+	for mask := range all {
+		for k, rest := 0, uint(mask); rest != 0; k, rest = k+1, rest&(rest-1) {
+			all[mask][k] = int32(bits.TrailingZeros(rest))
+		}
+	}
+	return all
+}()
+
+// keyMasks has the bits of a key that hold an area for GuessStep points, and then none for as many.
+//
+//nolint:unused // by assembly
+var keyMasks = func() (all [2 * GuessStep]uint64) {
+	for k := range GuessStep {
+		all[k] = math.MaxInt64 &^ placeMask
 	}
 	return all
 }()
@@ -122,7 +173,7 @@ func (w *Walk) runAsm(picks []int32) int {
 	switch {
 	case tier == AVX512:
 		return walk512(w, &picks[0], len(picks))
-	case w.T[len(w.T)-1]-w.AnchorT < 1<<51: // the limit of AVX2's conversion to float64
+	case w.T[len(w.T)-1]-w.AnchorT < longestAVX2:
 		return walk256(w, &picks[0], len(picks))
 	}
 	return w.runGo(picks)
@@ -148,6 +199,56 @@ func (f *Farthest) findAsm(t []int64, v []float64, l *Line, margin float64) (nea
 		return find512(f, &t[0], &v[0], len(t), l, margin)
 	}
 	return find256(f, &t[0], &v[0], len(t), l, margin)
+}
+
+func checksumAsm(b []byte) uint32 {
+	if tier == AVX512 {
+		return checksum512(b)
+	}
+	return checksum256(b)
+}
+
+func listNearAsm(f *Farthest, n int) int {
+	if tier == AVX512 {
+		return listNear512(f, n)
+	}
+	return listNear256(f, n)
+}
+
+func binadeAsm(v *float64, n int, top uint64) (sum, union uint64) {
+	if tier == AVX512 {
+		return binade512(v, n, top)
+	}
+	return binade256(v, n, top)
+}
+
+func guessAsm(chain *Guesses, buckets *Guess, n int) int {
+	if tier == AVX512 {
+		return guess512(chain, buckets, n)
+	}
+	return guess256(chain, buckets, n)
+}
+
+func rivalsAsm(l *Lead, t *int64, v *float64, n int) int {
+	if tier == AVX512 {
+		return rivals512(l, t, v, n)
+	}
+	return rivals256(l, t, v, n)
+}
+
+func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int) {
+	if tier == AVX512 {
+		return ranks512(x, a, b, c)
+	}
+	return ranks256(x, a, b, c)
+}
+
+func accumulateAsm(x *int64, n int) {
+	if tier == AVX512 {
+		accumulate512(x, n)
+		return
+	}
+	accumulate256(x, n)
 }
 
 // Prefetch starts loading b into the processor's cache. It never faults.
@@ -186,28 +287,49 @@ func extremes512(v *float64, n int) (low, high int)
 func find512(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (near int)
 
 //go:noescape
-func checksumAsm(b []byte) uint32
+func checksum512(b []byte) uint32
+
+//go:noescape
+func checksum256(b []byte) uint32
 
 //go:noescape
 func residualsAsm(r *Ramp, dst *float64, t *int64, v *float64, n int) (count int)
 
 //go:noescape
-func listNearAsm(f *Farthest, n int) (count int)
+func listNear512(f *Farthest, n int) (count int)
+
+//go:noescape
+func listNear256(f *Farthest, n int) (count int)
 
 //go:noescape
 func indexAsm(x *NodeIndex, nodes *byte) bool
 
 //go:noescape
-func binadeAsm(v *float64, n int, top uint64) (sum, union uint64)
+func binade512(v *float64, n int, top uint64) (sum, union uint64)
 
 //go:noescape
-func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
+func binade256(v *float64, n int, top uint64) (sum, union uint64)
 
 //go:noescape
-func rivalsAsm(l *Lead, t *int64, v *float64, n int) (rivals int)
+func ranks512(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
 
 //go:noescape
-func guessAsm(chain *Guesses, buckets *Guess, n int) (made int)
+func ranks256(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
 
 //go:noescape
-func accumulateAsm(x *int64, n int)
+func rivals512(l *Lead, t *int64, v *float64, n int) (rivals int)
+
+//go:noescape
+func rivals256(l *Lead, t *int64, v *float64, n int) (rivals int)
+
+//go:noescape
+func guess512(chain *Guesses, buckets *Guess, n int) (made int)
+
+//go:noescape
+func guess256(chain *Guesses, buckets *Guess, n int) (made int)
+
+//go:noescape
+func accumulate512(x *int64, n int)
+
+//go:noescape
+func accumulate256(x *int64, n int)

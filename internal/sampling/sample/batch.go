@@ -2,6 +2,7 @@ package sample
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -123,6 +124,7 @@ func (b *batch) setCandidates(k int) bool {
 		b.joined = b.joined.slice(0, 0).join(columns{page.T[from.First:], page.V[from.First:]})
 		g.To = len(b.joined.t) + to.Next
 		b.joined = b.joined.join(columns{b.pages[1].T[:to.End], b.pages[1].V[:to.End]})
+		b.joined = columns{slices.Grow(b.joined.t, vector.GuessStep), slices.Grow(b.joined.v, vector.GuessStep)}
 		g.T, g.V = b.joined.t, b.joined.v
 	}
 	g.From = from.Next - from.First

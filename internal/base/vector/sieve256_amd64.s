@@ -1,0 +1,265 @@
+//go:build !purego
+
+#include "go_asm.h"
+#include "textflag.h"
+
+// SINCE loads four times as floats. Y7 is the bits of 1.5 * 2^52 less their origin, and Y8 is that number.
+#define SINCE(at) \
+	VPADDQ at(SI), Y7, Y0 \
+	VSUBPD Y8, Y0, Y0
+
+// FOUR ranks the areas of four points. DX points to the masks of their keys, which are zero past the last.
+// Y10 and Y11 have each lane's best two keys, and Y12 the places.
+#define FOUR(at) \
+	SINCE(at)               \
+	VMULPD at(DI), Y13, Y1  \
+	VSUBPD Y6, Y1, Y1       \
+	VMULPD Y5, Y0, Y0       \
+	VMULPD Y4, Y1, Y1       \
+	VSUBPD Y0, Y1, Y1       \
+	VANDPD at(DX), Y1, Y1   \
+	VORPD  Y12, Y1, Y1      \
+	VMINPD Y1, Y10, Y0      \
+	VMAXPD Y1, Y10, Y10     \
+	VMAXPD Y0, Y11, Y11     \
+	VPSUBQ Y14, Y12, Y12
+
+// BEST_TWO merges the lanes of Y10 and Y11 with those that a shuffle has put in Y0 and Y1.
+#define BEST_TWO \
+	VMINPD Y0, Y10, Y2  \
+	VMAXPD Y0, Y10, Y10 \
+	VMAXPD Y1, Y11, Y11 \
+	VMAXPD Y2, Y11, Y11
+
+// Y7 and Y6 are the anchor.
+TEXT ·guess256(SB), NOSPLIT, $0-32
+	MOVQ         chain+0(FP), R8
+	MOVQ         buckets+8(FP), R9
+	VBROADCASTSD ·consts+0(SB), Y13
+	VBROADCASTSD ·consts+24(SB), Y8
+	VPBROADCASTQ ·counting+32(SB), Y14
+	MOVL         $const_placeMask, AX
+	VMOVQ        AX, X9
+	VPBROADCASTQ X9, Y9
+	VPSUBQ       ·counting(SB), Y9, Y9
+	VPBROADCASTQ Guesses_OriginT(R8), Y3
+	VPSUBQ       Y3, Y8, Y3
+	VBROADCASTSD Guesses_OriginV(R8), Y15
+	VPBROADCASTQ Guesses_AnchorT(R8), Y7
+	VBROADCASTSD Guesses_AnchorV(R8), Y6
+	LEAQ         ·keyMasks+(8*const_GuessStep)(SB), R12
+	XORQ         R10, R10
+
+bucket:
+	VPADDQ       Y3, Y7, Y0
+	VPSUBQ       Y7, Y8, Y7
+	VSUBPD       Y8, Y0, Y0
+	VSUBPD       Y15, Y6, Y1
+	VBROADCASTSD Guess_N(R9), Y2
+	VMULPD       Y2, Y0, Y0
+	VMULPD       Y2, Y1, Y1
+	VBROADCASTSD Guess_SumT(R9), Y4
+	VBROADCASTSD Guess_SumV(R9), Y5
+	VSUBPD       Y0, Y4, Y4
+	VSUBPD       Y1, Y5, Y5
+	VMOVSD       X4, Guess_Run(R9)
+	VMOVSD       X5, Guess_Rise(R9)
+	MOVQ         Guess_T(R9), SI
+	MOVQ         Guess_V(R9), DI
+	MOVQ         Guess_T+8(R9), CX
+	NEGQ         CX
+	VMOVDQA      Y9, Y12
+	VPXOR        X10, X10, X10
+	VPXOR        X11, X11, X11
+
+points:
+	MOVQ    $-const_GuessStep, DX
+	CMPQ    CX, DX
+	CMOVQGT CX, DX
+	LEAQ    (R12)(DX*8), DX
+	FOUR(0)
+	FOUR(32)
+	FOUR(64)
+	FOUR(96)
+	ADDQ    $128, SI
+	ADDQ    $128, DI
+	ADDQ    $const_GuessStep, CX
+	JL      points
+
+	VEXTRACTF128 $1, Y10, X0
+	VEXTRACTF128 $1, Y11, X1
+	BEST_TWO
+	VPERMILPD    $1, X10, X0
+	VPERMILPD    $1, X11, X1
+	BEST_TWO
+	VMOVQ        X10, AX
+	VMOVQ        X11, DX
+	XORL         BX, BX
+	CMPQ         Guess_T+8(R9), $1
+	CMOVQEQ      BX, DX
+	MOVQ         AX, Guess_Top(R9)
+	MOVQ         DX, Guess_Second(R9)
+	NOTL         AX
+	ANDL         $const_placeMask, AX
+	MOVQ         AX, Guess_Pick(R9)
+	CMPQ         AX, Guess_From(R9)
+	JL           done
+	CMPQ         AX, Guess_To(R9)
+	JGE          done
+
+	MOVQ         Guess_T(R9), SI
+	MOVQ         Guess_V(R9), DI
+	VPBROADCASTQ (SI)(AX*8), Y7
+	VBROADCASTSD (DI)(AX*8), Y6
+	VMULPD       Y13, Y6, Y6
+	ADDQ         $Guess__size, R9
+	INCQ         R10
+	CMPQ         R10, n+16(FP)
+	JL           bucket
+
+done:
+	MOVQ R10, made+24(FP)
+	VZEROUPPER
+	RET
+
+// CLEARS sets the lanes of y in which the offsets outweigh the doubt over the times, once op has joined both to the Lead's.
+#define CLEARS(op, y) \
+	op     Y0, Y11, Y2 \
+	op     Y1, Y12, y  \
+	VANDPD Y15, Y2, Y2 \
+	VMULPD Y13, Y2, Y2 \
+	VADDPD Y14, Y2, Y2 \
+	VXORPD Y5, y, y    \
+	VCMPPD $0x1e, Y2, y, y
+
+// BEATEN sets a bit of AX for each of four points that is no rival.
+#define BEATEN \
+	SINCE(0)             \
+	VMULPD    (DI), Y6, Y1 \
+	VSUBPD    Y9, Y1, Y1 \
+	VMULPD    Y10, Y0, Y2 \
+	VSUBPD    Y2, Y1, Y1 \
+	CLEARS(VSUBPD, Y3)   \
+	CLEARS(VADDPD, Y4)   \
+	VANDPD    Y3, Y4, Y3 \
+	VMOVMSKPD Y3, AX
+
+TEXT ·rivals256(SB), NOSPLIT, $0-40
+	MOVQ         l+0(FP), R8
+	MOVQ         t+8(FP), SI
+	MOVQ         v+16(FP), DI
+	MOVQ         n+24(FP), CX
+	MOVQ         CX, R9
+	VBROADCASTSD ·consts+0(SB), Y6
+	VBROADCASTSD ·consts+8(SB), Y15
+	VBROADCASTSD ·consts+24(SB), Y8
+	VPBROADCASTQ (Lead_Line+Line_T)(R8), Y7
+	VPSUBQ       Y7, Y8, Y7
+	VBROADCASTSD (Lead_Line+Line_V)(R8), Y9
+	VBROADCASTSD (Lead_Line+Line_Slope)(R8), Y10
+	VBROADCASTSD Lead_Since(R8), Y11
+	VBROADCASTSD Lead_Offset(R8), Y12
+	VBROADCASTSD Lead_Doubt(R8), Y13
+	VBROADCASTSD Lead_Margin(R8), Y14
+	VANDNPD      Y12, Y15, Y5
+	JMP          more
+
+four:
+	BEATEN
+	POPCNTL AX, AX
+	SUBQ    AX, R9
+	ADDQ    $32, SI
+	ADDQ    $32, DI
+
+more:
+	SUBQ $4, CX
+	JG   four
+
+	// The last four overlap those before.
+	LEAQ    (SI)(CX*8), SI
+	LEAQ    (DI)(CX*8), DI
+	BEATEN
+	NEGL    CX
+	SHRXL   CX, AX, AX
+	POPCNTL AX, AX
+	SUBQ    AX, R9
+	MOVQ    R9, rivals+32(FP)
+	VZEROUPPER
+	RET
+
+// COUNT sets AX to how many lanes of a and b are below those of Y2.
+#define COUNT(a, b) \
+	VPCMPGTQ  a, Y2, Y3         \
+	VPCMPGTQ  b, Y2, Y4         \
+	VSHUFPS   $0x88, Y4, Y3, Y3 \
+	VMOVMSKPS Y3, AX
+
+// BELOW finds the eight numbers among which Y2 falls, by the last of each eight in Y0 and Y1, and sets AX to its rank.
+#define BELOW \
+	COUNT(Y0, Y1)                    \
+	ANDL         $0x7f, AX           \
+	POPCNTL      AX, BX              \
+	SHLL         $3, BX              \
+	COUNT((SI)(BX*8), 32(SI)(BX*8))  \
+	POPCNTL      AX, AX              \
+	ADDL         BX, AX
+
+#define LASTS(at, x, y) \
+	VMOVDQU     (at+48)(SI), x            \
+	VMOVDQU     (at+112)(SI), X2          \
+	VINSERTI128 $1, (at+176)(SI), y, y    \
+	VINSERTI128 $1, (at+240)(SI), Y2, Y2  \
+	VPUNPCKHQDQ Y2, y, y
+
+TEXT ·ranks256(SB), NOSPLIT, $0-56
+	MOVQ x+0(FP), SI
+	LASTS(0, X0, Y0)
+	LASTS(256, X1, Y1)
+	VPBROADCASTQ a+8(FP), Y2
+	BELOW
+	MOVQ         AX, belowA+32(FP)
+	VPBROADCASTQ b+16(FP), Y2
+	BELOW
+	MOVQ         AX, belowB+40(FP)
+	VPBROADCASTQ c+24(FP), Y2
+	BELOW
+	MOVQ         AX, belowC+48(FP)
+	VZEROUPPER
+	RET
+
+// Y5 is the sum so far. As for stepwise groups, it sums pairs and takes the odd numbers off again.
+TEXT ·accumulate256(SB), NOSPLIT, $0-16
+	MOVQ  x+0(FP), SI
+	MOVQ  n+8(FP), CX
+	VPXOR X5, X5, X5
+	VPXOR X6, X6, X6
+
+eight:
+	VMOVDQU      (SI), X2
+	VMOVDQU      16(SI), X3
+	VINSERTI128  $1, 32(SI), Y2, Y2
+	VINSERTI128  $1, 48(SI), Y3, Y3
+	VPUNPCKLQDQ  Y3, Y2, Y0
+	VPUNPCKHQDQ  Y3, Y2, Y1
+	VPADDQ       Y1, Y0, Y0
+	VPSLLDQ      $8, Y0, Y2
+	VPADDQ       Y2, Y0, Y0
+	VPUNPCKHQDQ  Y0, Y0, Y2
+	VPERM2I128   $0x01, Y2, Y2, Y3
+	VPADDQ       Y5, Y0, Y0
+	VPADDQ       Y3, Y2, Y2
+	VPADDQ       Y2, Y5, Y5
+	VPBLENDD     $0x0f, Y6, Y3, Y3
+	VPADDQ       Y3, Y0, Y0
+	VPSUBQ       Y1, Y0, Y1
+	VPUNPCKLQDQ  Y0, Y1, Y2
+	VPUNPCKHQDQ  Y0, Y1, Y3
+	VMOVDQU      X2, (SI)
+	VMOVDQU      X3, 16(SI)
+	VEXTRACTI128 $1, Y2, 32(SI)
+	VEXTRACTI128 $1, Y3, 48(SI)
+	ADDQ         $64, SI
+	SUBQ         $8, CX
+	JG           eight
+	VZEROUPPER
+	RET
