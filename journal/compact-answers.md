@@ -47,3 +47,19 @@ Twenty panels cost about 0.9 ms a request more than one, in HTTP, the cut, two c
 a tenth. They cost 1.6 times one request at an hour, 1.36 at a day and 1.05 at a week. A ratio of 1.4 at an hour needs about
 0.3 ms, which is less than the calls take. It would need requests at one gateway to share their rounds, and panels that go to
 different gateways would still not.
+
+## Sizes in release 0.3.0
+
+Bytes a point for `lttb` to 1,500 points, against Arrow's 16, from
+`go test ./internal/format/compact -run '^$' -bench .`:
+
+| Data | 1 hour | 1 day | Longer |
+|---|---|---|---|
+| `walk` | 1.4 | 2.3 | 3.3 at 90 days |
+| `sentinel` | 1.5 | 2.4 | 2.5 at 90 days |
+| `jitter`, with times to the nanosecond | 3.9 | 4.8 | 5.8 at 90 days |
+| `scada` | 2.0 | 3.6 | 4.3 at 7 days |
+| `mixed` | 3.4 | 4.4 | 5.1 at 7 days |
+| Random bits | 8.3 | 9.0 | 9.8 at 90 days |
+| Four real series of a weather station | | | 2.6 to 3.1, over days to years |
+| Three of a machine tool | | | 4.2 to 6.2, likewise |

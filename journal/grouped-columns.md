@@ -66,3 +66,19 @@ Over six sensors with tiers that took 2.6% more disk, and 10 to 12% more bytes r
 and 325 and 447 with leaves plain too. The last should have been the fastest, so the differences are within that day's noise, and we kept the bytes.
 
 The writer tries four packings for each column, and was 30% slower until its passes became vector loops. Now it is as fast as before.
+
+## Sizes in release 0.3.0
+
+Bytes a point, everything but [tiers](../docs/sieve.md) included, from `go test ./internal/sampling/sample -run '^$' -bench 'Chart/./lttb/1h'` and
+`go test ./internal/format/slice -run '^$' -bench ShortRuns`. The data is at 1 Hz.
+
+| Data | Bytes |
+|---|---|
+| Noisy walk, two decimals | 1.31 |
+| The same with 20 ms of jitter | 3.38 |
+| The same in runs of 100 points; of 10 | 1.66; 7.92 |
+| Noisy walk, float32 | 2.80 |
+| Integer counter | 0.68 |
+| Flat line; decimal ramp | 0.22; 0.28 |
+| Smooth float64 arc | 5.44 |
+| Random bits | 9.50 |

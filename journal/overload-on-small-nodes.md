@@ -1,7 +1,7 @@
 # Overload on small nodes
 
 **Problem.** The promise that floods and backfills spare both the dashboards and the memory limit had to hold on real processes too.
-We ran three nodes with 2 cores and 512 MiB each, on a shared machine. [queries.md](../docs/queries.md) has the final table. Three things failed.
+We ran three nodes with 2 cores and 512 MiB each, on a shared machine. Three things failed.
 
 **Encoding JSON was outside every queue.** With 300 connections of another client asking for large JSON answers, dashboards had a p99 of
 1,513 ms in one run and 910 ms in the next. An encoder with a quick reader never blocks, so it keeps its core until Go preempts it.
