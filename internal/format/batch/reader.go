@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/shardline/shardline/internal/format/packed"
@@ -186,6 +187,9 @@ func (r *Reader) readTimes() bool {
 		size := block.Open(r.rest, base)
 		if size == 0 || len(t)+block.N == 0 {
 			return r.fail("bad times")
+		}
+		if len(t) == packed.BlockLen {
+			t = slices.Grow(t, packed.CountTimes(r.rest))
 		}
 		t, r.rest = block.Append(t), r.rest[size:]
 		base = t[len(t)-1]

@@ -111,6 +111,18 @@ func (b *Times) Open(src []byte, base int64) (size int) {
 	return size
 }
 
+// CountTimes returns how many times the blocks at the start of src have, up to the first that is not full.
+func CountTimes(src []byte) (n int) {
+	for b := (Times{N: BlockLen}); b.N == BlockLen; n += b.N {
+		size := b.Open(src, 0)
+		if size == 0 {
+			break
+		}
+		src = src[size:]
+	}
+	return n
+}
+
 // Last returns the last time of a block that has any.
 func (b *Times) Last() int64 {
 	var off int64
@@ -124,6 +136,12 @@ func (b *Times) Last() int64 {
 func (b *Times) Append(dst []int64) []int64 {
 	dst, t := extend(dst, b.N)
 	at := b.First
+	if b.width == 0 {
+		for i := range t {
+			t[i], at = at, at+b.step
+		}
+		return dst
+	}
 	for i := range t {
 		if i >= 2 {
 			at += unzigzag(b.width.At(b.fields, (i-2)*int(b.width))) * b.unit
