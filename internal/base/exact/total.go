@@ -44,6 +44,12 @@ func Split(v float64) (m int64, e int) {
 	return m ^ sign - sign, e
 }
 
+// Reset makes the total zero.
+func (s *Total) Reset() {
+	clear(s.limbs[s.lo:s.hi])
+	s.lo, s.hi, s.load = 0, 0, 0
+}
+
 // Add adds v.
 func (s *Total) Add(v float64) { s.addShifted(Split(v)) }
 

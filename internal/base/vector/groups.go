@@ -63,6 +63,32 @@ func (g *Groups) Decode(dst []int32, src []byte, limit int) (size int) {
 	return g.decodeAsm(&dst[0], len(dst), src, codes, limit, nil, toFields)
 }
 
+// Size is Decode for n numbers that are not wanted.
+func (g *Groups) Size(n int, src []byte, limit int) int {
+	codes, bits := g.codesSize(n), 0
+	if codes > limit || g.CodeBits > maxCodeBits {
+		return limit + 1
+	}
+	for code := uint(0); n > 0; code, n = code+uint(g.CodeBits), n-GroupLen {
+		bits += g.widthAt(src, code) * min(n, GroupLen)
+	}
+	return codes + (bits+7)/8
+}
+
+// widthAt returns the width whose code begins at some bit.
+func (g *Groups) widthAt(src []byte, bit uint) int {
+	return CodedWidth(g.Least + uint8(binary.LittleEndian.Uint16(src[bit/8:])>>(bit%8)&(1<<g.CodeBits-1)))
+}
+
+// Largest bounds the magnitude of what the fields add to any of n numbers.
+func (g *Groups) Largest(n int) int64 {
+	largest := int64(1) << CodedWidth(uint8(min(int(g.Least%widthCodes)+1<<(g.CodeBits%16), widthCodes)-1)) / 2
+	if g.Stepwise {
+		return largest * int64(n)
+	}
+	return largest
+}
+
 func (g *Groups) codesSize(n int) int {
 	return int((uint(n+GroupLen-1)/GroupLen*uint(g.CodeBits) + 7) / 8)
 }
@@ -113,7 +139,7 @@ func (g *Groups) decodeGo(dst []int32, src []byte, at, limit int) int {
 	}
 	line, step := g.Start, g.Step
 	for code := uint(0); len(dst) > 0 && at <= limit; code += uint(g.CodeBits) {
-		width := uint(CodedWidth(g.Least + uint8(binary.LittleEndian.Uint16(src[code/8:])>>(code%8)&(1<<g.CodeBits-1))))
+		width := uint(g.widthAt(src, code))
 		group, fields := dst[:min(len(dst), GroupLen)], (*[Overread]byte)(src[at:])
 		mask, sign := uint32(1<<width-1), int32(uint64(1)<<width>>1)
 		var bit uint

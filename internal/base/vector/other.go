@@ -40,3 +40,4 @@ func groupSpreadsAsm(*Spread, *Spread, *int64, int, int64, int64, uint)         
 func coarsenAsm(*float32, *Coarse, int) float32                                 { panic("unreachable") }
 func skimAsm(*Skim, *int32, int, float32) int                                   { panic("unreachable") }
 func cornersAsm(*int32, *float32, *int, int, int)                               { panic("unreachable") }
+func singleExtremesAsm(*int32, int) (int, int)                                  { panic("unreachable") }

@@ -360,3 +360,41 @@ more:
 	JNZ        bucket
 	VZEROUPPER
 	RET
+
+// There are eight numbers or more. The last vector overlaps the one before, but each lane's indexes still grow.
+TEXT ·singleExtremesAsm(SB), NOSPLIT, $0-32
+	MOVQ         singles+0(FP), SI
+	MOVQ         n+8(FP), BX
+	SUBQ         $8, BX
+	VPBROADCASTD ·eight32(SB), Y15
+	VMOVUPS      (SI), Y2
+	VMOVAPS      Y2, Y3
+	VMOVDQU      ·counting32(SB), Y4
+	VMOVDQA      Y4, Y5
+	VMOVDQA      Y4, Y6
+	VMOVD        BX, X7
+	VPBROADCASTD X7, Y7
+	VPADDD       Y4, Y7, Y7
+	XORL         AX, AX
+	JMP          more
+
+eight:
+	VMOVUPS (SI)(AX*4), Y0
+	VPADDD  Y15, Y6, Y6
+	BETTER
+
+more:
+	ADDQ    $8, AX
+	CMPQ    AX, BX
+	JL      eight
+	VMOVUPS (SI)(BX*4), Y0
+	VMOVDQA Y7, Y6
+	BETTER
+	FIRST(VMINPS, Y2, Y4)
+	FIRST(VMAXPS, Y3, Y5)
+	VMOVD   X4, AX
+	VMOVD   X5, BX
+	MOVQ    AX, low+16(FP)
+	MOVQ    BX, high+24(FP)
+	VZEROUPPER
+	RET

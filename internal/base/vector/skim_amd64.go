@@ -41,3 +41,6 @@ func skim256(s *Skim, picks *int32, n int, keep float32) (done int)
 
 //go:noescape
 func corners256(dst *int32, y *float32, edges *int, n, base int)
+
+//go:noescape
+func singleExtremesAsm(singles *int32, n int) (low, high int)

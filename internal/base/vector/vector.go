@@ -56,6 +56,11 @@ func ValidWidth(width int) int {
 	return width
 }
 
+// IsModest reports whether no number of a short column with 32-bit fields can wrap.
+func (p *Packing) IsModest() bool {
+	return uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<50)>>51|uint64(p.Unit-1)>>30 == 0
+}
+
 // Size returns the bytes that n fields take.
 func (p *Packing) Size(n int) int { return (n*p.Width + 7) >> 3 }
 

@@ -126,6 +126,13 @@ func TestMomentsAndExtremes(t *testing.T) {
 		if low != slices.Index(vs, slices.Min(vs)) || high != slices.Index(vs, slices.Max(vs)) {
 			t.Fatalf("extremes of %v are at %d and %d", vs, low, high)
 		}
+		singles := make([]int32, n)
+		for i, v := range vs {
+			singles[i] = int32(math.Float32bits(float32(v)))
+		}
+		if a, b := SingleExtremes(singles); a != low || b != high {
+			t.Fatalf("as float32, extremes of %v are at %d and %d", vs, a, b)
+		}
 	})
 }
 

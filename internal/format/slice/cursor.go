@@ -11,9 +11,8 @@ import (
 type cursor struct {
 	b       []byte
 	at, end int
-	ahead   []byte          // to prefetch while the points are decoded
-	share   int             // how much of it the next column takes
-	scratch *[LeafLen]int32 // for a leaf's column that is not wanted whole
+	ahead   []byte // to prefetch while the points are decoded
+	share   int    // how much of it the next column takes
 }
 
 // take returns the next n bytes, or nil if the unit has fewer.
@@ -23,6 +22,13 @@ func (c *cursor) take(n int) []byte {
 	}
 	c.at += n
 	return c.b[c.at-n : c.at]
+}
+
+// expectAnother has the unit after this one prefetched, as if it were about as long.
+func (c *cursor) expectAnother() {
+	if 2*c.end+256 < len(c.b) {
+		c.ahead = c.b[c.end : 2*c.end+256]
+	}
 }
 
 // lowBytes masks the first few bytes of a number.
@@ -74,10 +80,7 @@ func (c *cursor) smallColumn(dst []int32, spare []int64) bool {
 
 // column decodes len(dst) integers, or the values that they stand for in m. dst needs capacity as for
 // vector.Unpack.
-func (c *cursor) column(dst []int64, m mode) bool { return c.columnPart(dst, m, 0, len(dst)) }
-
-// columnPart passes over a column of n integers, and decodes len(dst) of them. from is a multiple of eight.
-func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
+func (c *cursor) column(dst []int64, m mode) bool {
 	var p vector.Packing
 	var g vector.Groups
 	isGrouped := c.head(&p, &g)
@@ -87,28 +90,24 @@ func (c *cursor) columnPart(dst []int64, m mode, from, n int) bool {
 	p.Decimal, p.Digits = m&modeDecimal != 0, uint8(m&modeDigits)
 	p.Ahead, c.ahead = c.ahead[:c.share], c.ahead[c.share:]
 	g.Ahead = p.Ahead
-	switch fields, whole := c.b[c.at:], len(dst) == n && n > 0; {
+	switch fields := c.b[c.at:]; {
 	case !isGrouped:
-		c.at += p.Size(n)
+		c.at += p.Size(len(dst))
 		if c.at > c.end || p.Width != vector.ValidWidth(p.Width) {
 			return false
 		}
-		p.Base += p.Step * int64(from)
 		if m.isSingle() && p.Width == 0 && p.Step == 0 {
 			p.Base, m = singleToBits(p.Base), 0
 		}
-		vector.Unpack(dst, fields[p.Size(from):], &p)
-	case whole && m.isSingle() && p.Unit == 1:
+		vector.Unpack(dst, fields, &p)
+	case len(dst) == 0:
+		return false
+	case m.isSingle() && p.Unit == 1:
 		g.Start, g.Step = int32(p.Base), int32(p.Step)
 		c.at += g.Unpack(dst, fields, c.end-c.at, nil)
 		return c.at <= c.end
-	case whole:
-		c.at += g.Unpack(dst, fields, c.end-c.at, &p)
-	case c.groups(c.scratch[:n], &g):
-		p.Base += p.Step * int64(from)
-		vector.Widen(dst, c.scratch[from:], &p)
 	default:
-		return false
+		c.at += g.Unpack(dst, fields, c.end-c.at, &p)
 	}
 	if m.isSingle() {
 		for i, k := range dst {
@@ -122,14 +121,15 @@ func singleToBits(k int64) int64 {
 	return int64(math.Float64bits(float64(math.Float32frombits(uint32(k)))))
 }
 
-// skip passes over a leaf's column of n integers.
+// skip passes over a column of n integers.
 func (c *cursor) skip(n int) bool {
 	head := c.b[c.at : c.at+3]
-	if head[0]&flagGrouped != 0 {
-		var g vector.Groups
-		c.head(new(vector.Packing), &g)
-		return c.groups(c.scratch[:n], &g)
+	c.at += 3 + int(head[1]&15+head[1]>>4+head[2]&15)
+	if head[0]&flagGrouped == 0 {
+		c.at += (n*int(head[0]) + 7) >> 3
+	} else if c.at <= c.end {
+		g := vector.Groups{Least: head[0] &^ (flagGrouped | flagStepwise), CodeBits: head[2] >> 4}
+		c.at += g.Size(n, c.b[c.at:], c.end-c.at)
 	}
-	c.at += 3 + int(head[1]&15+head[1]>>4+head[2]&15) + (n*int(head[0])+7)>>3
 	return c.at <= c.end
 }

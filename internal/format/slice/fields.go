@@ -134,7 +134,7 @@ func (c *cursor) fields(f *Fields, m mode, n int) bool {
 		g.Ahead = c.ahead
 	}
 	switch {
-	case m&modeDecimal != 0 && uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<50)>>51|uint64(p.Unit)>>30 != 0: // it might wrap
+	case m&modeDecimal != 0 && !p.IsModest():
 		return false
 	case !isGrouped:
 		vector.Prefetch(g.Ahead)

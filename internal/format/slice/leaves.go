@@ -47,7 +47,7 @@ func (r *Reader) next(s *leafStream, c *cursor) unitID {
 		r.open(c, u)
 		return u
 	}
-	r.err, c.b, c.at, c.end, c.ahead, c.scratch = nil, s.b, 0, to-s.from-crcSize, nil, r.scratch
+	r.err, c.b, c.at, c.end, c.ahead = nil, s.b, 0, to-s.from-crcSize, nil
 	s.b, s.from = s.b[to-s.from:], to
 	if lookAhead+c.end < len(c.b) {
 		c.ahead = c.b[lookAhead : lookAhead+c.end]

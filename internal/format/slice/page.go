@@ -106,18 +106,27 @@ func (p *Page) Within(k, c, i, j int) bool {
 	return from >= i && min(from+1<<grain, p.end) <= j
 }
 
+// candidates returns how many a page of so many nodes has, or zero for damage, and whether the page is even.
+func (c *cursor) candidates(nodes int) (n int, even bool) {
+	if c.end < nodes*nodeSize {
+		return 0, false
+	}
+	end := (*Node)(c.b[(nodes-1)*nodeSize:]).end()
+	if end&^flagEvenPage > maxColumn {
+		return 0, false
+	}
+	return end &^ flagEvenPage, end&flagEvenPage != 0
+}
+
 // decode reads a page whose first, end and bits are set.
 func (p *Page) decode(c *cursor) bool {
 	nodes := p.Len()
-	if c.end < nodes*nodeSize {
-		return false
-	}
-	n := (*Node)(c.b[(nodes-1)*nodeSize:]).end()
-	places, even := n, n&flagEvenPage != 0
+	n, even := c.candidates(nodes)
+	places := n
 	if even {
-		n, places = n&^flagEvenPage, 0
+		places = 0
 	}
-	if n > maxColumn || copy(p.head[:], c.take(nodes*nodeSize+places)) == 0 {
+	if n == 0 || copy(p.head[:], c.take(nodes*nodeSize+places)) == 0 {
 		return false
 	}
 	p.head[nodes*nodeSize-1] &^= flagEvenPage >> 8
@@ -169,6 +178,11 @@ func (s *Sums) AddTo(t *exact.Int128, v *exact.Total, a, b int) {
 		times = times.Add(exact.Int128{Hi: hi, Lo: uint64(lo[k])})
 	}
 	*t = times
+	s.AddValuesTo(v, a, b)
+}
+
+// AddValuesTo is AddTo without the times.
+func (s *Sums) AddValuesTo(v *exact.Total, a, b int) {
 	for i := range s.digits {
 		var sum int64
 		for _, x := range s.digits[i][a:b] {

@@ -30,19 +30,11 @@ type Reader struct {
 	pages      [maxLevels + 1]*pageCache
 	lastRanked int // the level 1 page in which Rank last ended
 	streamed   int // the leaf after those last read in turn
-	glimpse    glimpse
+	outlines   [maxLevels + 1]*Outline
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
-	scratch    *[LeafLen]int32
 	guide      guideCache
 	sieve      *sieveCache
-}
-
-// glimpse is the run's points [from, to).
-type glimpse struct {
-	from, to int
-	t        [2 * vector.Lanes]int64
-	v        [2 * vector.Lanes]float64
 }
 
 type leaf struct {
@@ -60,10 +52,7 @@ type pageCache struct {
 // Reset points the Reader at a run, and forgets all that it decoded.
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
-	r.leafKeys, r.lastRanked, r.streamed, r.glimpse.to, r.later = [leafSlots]int{}, -1, -2, 0, nil
-	if r.scratch == nil {
-		r.scratch = new([LeafLen]int32)
-	}
+	r.leafKeys, r.lastRanked, r.streamed, r.later = [leafSlots]int{}, -1, -2, nil
 	r.guide.keys = [guideSlots]uint{}
 	if r.sieve != nil {
 		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
@@ -72,6 +61,9 @@ func (r *Reader) Reset(run *Run) {
 		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
 		if c := r.pages[level]; c != nil {
 			c.pageKeys, c.sumsKeys = [pageSlots]int{}, [sumsSlots]int{}
+		}
+		if o := r.outlines[level]; o != nil {
+			o.key = 0
 		}
 	}
 	r.tableEnd = run.table + (2*r.firsts[r.top+1]-r.firsts[1]+1)*offsetSize
@@ -113,7 +105,7 @@ var noUnit [2 * vector.Overread]byte
 
 // open sets c to a unit, or to nothing if the unit is out of bounds or unreadable.
 func (r *Reader) open(c *cursor, u unitID) {
-	c.b, c.scratch = noUnit[:], r.scratch
+	c.b = noUnit[:]
 	from, to, err := r.locate(u, 1)
 	r.err = err
 	if from+crcSize >= to || to > r.run.table {
@@ -237,27 +229,6 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 	return r.leaves[slot].t[:n], r.leaves[slot].v[:n], nil
 }
 
-// Point returns point i. It decodes only a few of the leaf's points, among them the next one.
-func (r *Reader) Point(i int) (t int64, v float64, err error) {
-	g := &r.glimpse
-	if i < g.from || i >= g.to {
-		u := unitID{index: i / LeafLen}
-		if slot := slices.Index(r.leafKeys[:], u.index+1); slot >= 0 {
-			return r.leaves[slot].t[i%LeafLen], r.leaves[slot].v[i%LeafLen], nil
-		}
-		g.from, g.to = i&^(vector.Lanes-1), 0
-		skip, all := g.from%LeafLen, r.leafLen(u.index)
-		n := min(len(g.t), all-skip)
-		var c cursor
-		r.open(&c, u)
-		if err := r.check(u, &c, c.somePoints(g.t[:n], g.v[:n], skip, all)); err != nil {
-			return 0, 0, err
-		}
-		g.to = g.from + n
-	}
-	return g.t[i-g.from], g.v[i-g.from], nil
-}
-
 // leafTimes decodes the times of a leaf, and not its values.
 func (r *Reader) leafTimes(index int) ([]int64, error) {
 	if r.times == nil {
@@ -334,9 +305,7 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	u := unitID{level: level, index: index}
 	var c cursor
 	r.open(&c, u)
-	if 2*c.end+256 < len(c.b) { // the next page follows, and is about as long
-		c.ahead = c.b[c.end : 2*c.end+256]
-	}
+	c.expectAnother()
 	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && !r.run.HasTier() && at+PageLen*offsetSize < len(r.run.file.data) {
 		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are
 	}

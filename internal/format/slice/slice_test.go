@@ -63,12 +63,8 @@ func checkRun(r *rand.Rand, run Run, ts []int64, vs []float64) error {
 	if err != nil || !slices.Equal(t, ts) || !slices.Equal(vector.Bits(v), vector.Bits(vs)) {
 		return fmt.Errorf("points differ (%w)", err)
 	}
-	var reader Reader
-	reader.Reset(&run)
-	for i := r.IntN(len(ts)); i < len(ts); i += 1 + r.IntN(40) {
-		if t, v, err := reader.Point(i); err != nil || t != ts[i] || math.Float64bits(v) != math.Float64bits(vs[i]) {
-			return fmt.Errorf("point %d is %d, %v (%w)", i, t, v, err)
-		}
+	if err := checkOutlines(r, run); err != nil {
+		return err
 	}
 	var asked []int64
 	for range 50 {
@@ -240,12 +236,21 @@ func readAll(data []byte) (digest string, failed error) {
 				rank, _ := r.Rank(t[0] + 1000)
 				fmt.Fprint(hash, rank, t[0], v[0])
 			}
+			o, err := r.Outline(0, k)
+			failed = errors.Join(failed, err)
+			if err == nil {
+				fmt.Fprint(hash, o.Time(0), o.Value(0))
+			}
 		}
 		for level := 1; level <= r.Levels(); level++ {
 			for k := range unitsAt(level, run.n) {
 				_, pageErr := r.Page(level, k)
 				sums, err := r.Sums(level, k)
-				failed = errors.Join(failed, pageErr, err)
+				o, outlineErr := r.Outline(level, k)
+				failed = errors.Join(failed, pageErr, outlineErr, err)
+				if outlineErr == nil {
+					o.Extremes(0, o.Start(1))
+				}
 				if err == nil {
 					sums.AddTo(new(exact.Int128), new(exact.Total), 0, 1)
 				}

@@ -170,17 +170,16 @@ func (e *encoder) toIntegers(v []float64, m mode) mode {
 }
 
 // points decodes len(v) points that end the unit, less their times if t is nil. t and v need capacity as for vector.Unpack.
-func (c *cursor) points(t []int64, v []float64) bool { return c.somePoints(t, v, 0, len(v)) }
-
-// somePoints is like points for a unit that ends with n of them. from is a multiple of eight.
-func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
+func (c *cursor) points(t []int64, v []float64) bool {
 	c.share = len(c.ahead) / 2
-	if t == nil && !c.skip(n) || t != nil && !c.columnPart(t, 0, from, n) {
-		return false
-	}
+	return (t == nil && c.skip(len(v)) || t != nil && c.column(t, 0)) && c.values(v)
+}
+
+// values decodes the mode, the values and the patches that end the unit.
+func (c *cursor) values(v []float64) bool {
 	m := mode(c.b[c.at])
 	c.at, c.share = c.at+1, len(c.ahead)
-	if !c.columnPart(vector.Bits(v), m, from, n) {
+	if !c.column(vector.Bits(v), m) {
 		return false
 	}
 	if m&(modeDecimal|modeNarrow) == modeDecimal|modeNarrow {
@@ -191,13 +190,10 @@ func (c *cursor) somePoints(t []int64, v []float64, from, n int) bool {
 		c.at += 2
 		for patches := c.take(count * patchSize); len(patches) > 0; patches = patches[patchSize:] {
 			i := int(le.Uint16(patches))
-			if i >= n {
+			if i >= len(v) {
 				return false
 			}
-			i -= from
-			if i >= 0 && i < len(v) {
-				v[i] = math.Float64frombits(le.Uint64(patches[2:]))
-			}
+			v[i] = math.Float64frombits(le.Uint64(patches[2:]))
 		}
 	}
 	return c.at == c.end

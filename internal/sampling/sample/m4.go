@@ -1,19 +1,14 @@
 package sample
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
-const (
-	// minGlimpsed is the smallest bucket whose edge leaves seldom hold its lowest or highest point.
-	minGlimpsed = 1500
-	// minSkimM4 is the smallest bucket whose four points are quicker to decode alone.
-	minSkimM4 = 40
-)
+// minSkimM4 is the smallest bucket whose four points are quicker to decode alone.
+const minSkimM4 = 40
 
 // AppendM4 appends the first, last, lowest and highest point of each bucket [edges[k], edges[k+1]),
 // each once and in time order. Buckets may be empty.
@@ -38,7 +33,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 		}
 		n := smallBuckets(edges[:min(len(edges), len(edges)-skimAt+1)])
 		if n == 0 {
-			p.prefetch(0, edges[min(3, len(edges)-1)]-1)
+			p.prefetchLater(edges[min(3, len(edges)-1)] - 1)
 			e := p.extremes(edges[0], edges[1])
 			if e.low.T > e.high.T {
 				e.low, e.high = e.high, e.low
@@ -126,7 +121,8 @@ func (p *Part) Peak(start, end int, high bool) (peak Point) {
 			if a >= b {
 				return p.at(p.rankOf(start))
 			}
-			e.add(page.T[a:b], page.V[a:b])
+			low, top := vector.Extremes(page.V[a:b])
+			e.low, e.high = Point{page.T[a+low], page.V[a+low]}, Point{page.T[a+top], page.V[a+top]}
 		}
 	}
 	if e.high.V < e.low.V {
@@ -136,75 +132,4 @@ func (p *Part) Peak(start, end int, high bool) (peak Point) {
 		return e.high
 	}
 	return e.low
-}
-
-type extremes struct{ first, last, low, high Point }
-
-func noExtremes() extremes {
-	return extremes{Point{T: math.MaxInt64}, Point{T: math.MinInt64}, Point{V: math.Inf(1)}, Point{V: math.Inf(-1)}}
-}
-
-// extremes returns the M4 points of one or more points [i, j).
-func (p *Part) extremes(i, j int) extremes {
-	return extremesOf(p.cover(i, j, false), j-i >= minGlimpsed)
-}
-
-// extremesOf takes a cover. With glimpse it avoids decoding the edges' leaves.
-func extremesOf(stretches []stretch, glimpse bool) extremes {
-	e := noExtremes()
-	for _, c := range stretches {
-		if c.level > 0 {
-			page, a, b := c.nodes()
-			i, j := page.Start(a), page.Start(b)
-			e.add(page.T[i:j], page.V[i:j])
-		}
-	}
-	for _, c := range stretches {
-		if c.level == 0 && (!glimpse || !c.tall || !e.addEndsOnly(c.span)) {
-			e.add(c.points(c.i, c.j))
-		}
-	}
-	return e
-}
-
-// addEndsOnly adds the first and last of some points in a leaf, if the leaf's candidates, which include its
-// lowest and highest, show that the others do not matter.
-func (e *extremes) addEndsOnly(s span) bool {
-	page, k, _ := stretch{s, 1}.nodes()
-	a, b := page.Start(k), page.Start(k+1)
-	for _, v := range page.V[a:b] {
-		if v <= e.low.V || v >= e.high.V {
-			return false
-		}
-	}
-	first, last := Point{page.T[a], page.V[a]}, Point{page.T[b-1], page.V[b-1]}
-	i, j := page.Covers(k)
-	if s.i > i {
-		first = s.point(s.i)
-	}
-	if s.j < j {
-		last = s.point(s.j - 1)
-	}
-	e.addEnds(first, last)
-	return true
-}
-
-func (e *extremes) addEnds(first, last Point) {
-	if first.T <= e.first.T {
-		e.first = first
-	}
-	if last.T >= e.last.T {
-		e.last = last
-	}
-}
-
-func (e *extremes) add(t []int64, v []float64) {
-	e.addEnds(Point{t[0], v[0]}, Point{t[len(t)-1], v[len(t)-1]})
-	low, high := vector.Extremes(v)
-	if v[low] < e.low.V || v[low] == e.low.V && t[low] < e.low.T {
-		e.low = Point{t[low], v[low]}
-	}
-	if v[high] > e.high.V || v[high] == e.high.V && t[high] < e.high.T {
-		e.high = Point{t[high], v[high]}
-	}
 }

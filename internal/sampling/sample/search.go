@@ -88,10 +88,8 @@ func (p *Part) pick(i, j int, anchor Point, next ahead) Point {
 		p.prefetch(1, next.beyond-1)
 	}
 	p.learn(start)
-	if next.sum == nil && s.mayBeFlat() {
-		if all := p.extremes(i, next.j); all.low.V == anchor.V && all.high.V == anchor.V {
-			return all.first
-		}
+	if next.sum == nil && s.mayBeFlat() && p.isLevel(i, next.j, anchor.V) {
+		return p.at(i)
 	}
 	p.gather(i, j)
 	if s.known == rough {

@@ -112,13 +112,6 @@ func (s *source) points(i, j int) ([]int64, []float64) {
 	return t[skip : skip+j-i], v[skip : skip+j-i]
 }
 
-// point returns point i of a run, and decodes little else.
-func (s *source) point(i int) Point {
-	t, v, err := s.open().Point(i)
-	must(err)
-	return Point{t, v}
-}
-
 // end returns the first or last point of a run with a tier, which takes no read.
 func (s *source) end(last bool) Point {
 	firstT, lastT := s.run.Span()
@@ -195,6 +188,10 @@ func (s span) head(level int) stretch {
 // next call overwrites the stretches.
 func (p *Part) cover(i, j int, rough bool) []stretch {
 	p.stretches = p.stretches[:0]
+	if s, ok := p.lowSpan(i, j); ok && !rough {
+		p.addLowCover(s)
+		return p.stretches
+	}
 	for _, s := range p.spansOf(i, j) {
 		if level := s.levelsFor(s.j - s.i); rough && s.tall {
 			p.addCover(s, max(level, 1), 1)
@@ -203,6 +200,24 @@ func (p *Part) cover(i, j int, rough bool) []stretch {
 		}
 	}
 	return p.stretches
+}
+
+// addLowCover is a short cut for addCover from level 1, for a span that has a whole leaf.
+func (p *Part) addLowCover(s span) {
+	const pageLen = slice.PageLen * slice.LeafLen
+	i, j := (s.i+slice.LeafLen-1)&^(slice.LeafLen-1), s.j&^(slice.LeafLen-1)
+	all := p.stretches
+	if s.i < i {
+		all = append(all, stretch{span{s.source, s.i, i}, 0})
+	}
+	for i < j {
+		end := min(j, i|(pageLen-1)+1)
+		all, i = append(all, stretch{span{s.source, i, end}, 1}), end
+	}
+	if j < s.j {
+		all = append(all, stretch{span{s.source, j, s.j}, 0})
+	}
+	p.stretches = all
 }
 
 func (p *Part) addCover(s span, level, lowest int) {

@@ -32,19 +32,24 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int
 	}
 	defer p.catch()
 	if j-i > slice.LeafLen && len(edges) > 3 {
-		p.prefetch(0, edges[3]-1)
+		p.prefetchLater(edges[3] - 1)
 	}
 	ranks := functions.Has(chart.Min) || functions.Has(chart.Max)
 	var stretches []stretch
 	if ranks || functions.Adds() {
 		stretches = p.cover(i, j, false)
 	}
-	if functions.Adds() {
-		*total = exact.Total{}
-		addValues(total, stretches)
+	e := noExtremes()
+	total.Reset()
+	for k := range stretches {
+		if functions.Adds() {
+			addValues(total, &stretches[k])
+		}
+		if ranks {
+			e.add(&stretches[k])
+		}
 	}
 	if ranks {
-		e := extremesOf(stretches, j-i >= minGlimpsed && !functions.Adds()) // a sum has decoded those leaves
 		w.Results[chart.Min], w.Results[chart.Max] = chart.Point(e.low), chart.Point(e.high)
 		w.Results[chart.First], w.Results[chart.Last] = chart.Point(e.first), chart.Point(e.last)
 		return total
@@ -58,16 +63,17 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int
 	return total
 }
 
-func addValues(total *exact.Total, stretches []stretch) {
-	for _, c := range stretches {
-		if c.level == 0 {
-			_, v := c.points(c.i, c.j)
-			total.AddAll(v)
-			continue
-		}
+func addValues(total *exact.Total, c *stretch) {
+	switch {
+	case c.isLoose():
+		total.AddAll(c.loose.v[c.i:c.j])
+	case c.level == 0:
+		o, a, b := c.outline()
+		total.AddAll(o.Values(a, b))
+	default:
 		page, a, b := c.place()
 		sums, err := c.open().Sums(c.level, page)
 		must(err)
-		sums.AddTo(new(exact.Int128), total, a, b)
+		sums.AddValuesTo(total, a, b)
 	}
 }
