@@ -6,9 +6,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/net/socket"
 )
 
 // conn is a socket, with or without TLS. One goroutine may read while another writes.
@@ -46,10 +46,11 @@ func (s *spool) swap(room []byte) (records []byte) {
 	return records
 }
 
-func (t *Transport) newConn(socket net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *conn {
-	c := &conn{socket: socket, spool: spool{Conn: socket}, sent: &t.sent}
+func (t *Transport) newConn(plain net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *conn {
+	plain = socket.Wrap(plain)
+	c := &conn{socket: plain, spool: spool{Conn: plain}, sent: &t.sent}
 	if t.tls == nil {
-		c.r = bufio.NewReader(socket)
+		c.r = bufio.NewReader(plain)
 	} else {
 		c.secure = secure(&c.spool, t.tls)
 		c.r = bufio.NewReader(c.secure)
@@ -85,16 +86,8 @@ func (c *conn) encrypt(b burst) (burst, error) {
 // offer writes as much of an encrypted burst's head as the socket takes at once, and reports whether that was
 // the whole burst. It leaves errors for finish to find.
 func (c *conn) offer(b *burst) (done bool) {
-	socket, ok := c.socket.(syscall.Conn)
-	if !ok {
-		return false
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Write(func(fd uintptr) bool {
-			n, _ := syscall.Write(int(fd), b.head)
-			b.written = max(n, 0)
-			return true
-		})
+	if s, ok := c.socket.(*socket.Conn); ok {
+		b.written, _ = s.Offer(b.head)
 	}
 	done = b.written == len(b.head) && len(b.tail) == 0
 	if done {
@@ -104,9 +97,12 @@ func (c *conn) offer(b *burst) (done bool) {
 }
 
 // finish writes the rest of an encrypted burst.
-func (c *conn) finish(b burst) error {
-	rest := net.Buffers{b.head[b.written:], b.tail}
-	_, err := rest.WriteTo(c.socket)
+func (c *conn) finish(b burst) (err error) {
+	if s, ok := c.socket.(*socket.Conn); ok {
+		_, err = s.WriteBoth(b.head[b.written:], b.tail)
+	} else {
+		_, err = (&net.Buffers{b.head[b.written:], b.tail}).WriteTo(c.socket)
+	}
 	buffers.Put(b.head)
 	return err
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
@@ -111,7 +112,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	l = limitConnections(web, l, clientConnections())
+	l = limitConnections(web, socket.Listener{Listener: l}, clientConnections())
 	if web.TLSConfig != nil {
 		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
 	} else {
