@@ -32,7 +32,9 @@ func (b *Budget) Bytes() int64 { return b.bytes }
 // It leaves syntax errors to ParseSelector.
 func (b *Budget) AddSelectors(texts ...string) (err error) {
 	for i := 0; i < len(texts) && err == nil; i++ {
-		if known, ok := parsed.Get(texts[i]); ok {
+		if sel := parsePlain(texts[i]); sel != nil {
+			err = b.Add(plainBytes(texts[i], sel))
+		} else if known, ok := parsed.Get(texts[i]); ok {
 			err = b.Add(known.bytes)
 		} else {
 			err = b.addSelector(texts[i])

@@ -77,6 +77,13 @@ type parsedSelector struct {
 // ParseSelector reads Prometheus' selector syntax. It refuses a selector past the limits of one, but a
 // request's selectors need a Budget too. The result is shared: do not change it.
 func ParseSelector(text string) (Selector, error) {
+	if sel := parsePlain(strings.Clone(text)); sel != nil {
+		return sel, nil
+	}
+	return compileSelector(text)
+}
+
+func compileSelector(text string) (Selector, error) {
 	if known, ok := parsed.Get(text); ok {
 		return known.selector, nil
 	}
