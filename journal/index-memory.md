@@ -22,7 +22,7 @@ alone counts them, and refuses before it proposes.
 
 ## 400 or 503
 
-We first answered 400 (commit `ad41fe5`), so that a sender would drop the new series and go on with its others. A review changed our minds. The limit moves when
+We first answered 400 (commit `ad41fe5`), so that a sender would drop the new series and go on with its others. Then we changed our minds. The limit moves when
 a node dies or joins, and after an upgrade, and Telegraf and Prometheus never send again what got a 400. We made it a 503, and
 that was worse: Prometheus and vmagent repeat a batch for ever, so one new series held up all the known ones behind it. It is 400 `no_room` again,
 but only for a shortage that lasts. What the floor will free is left out of the count, and an index whose series have expired says 503.

@@ -39,7 +39,7 @@ The time on the way needs no probe, and catches what a node cannot see in its ow
 **Gateways drifted apart.** With one target of 150 ms, six gateways ended at windows of 15, 1, 1, 8, 1 and 6, and answers had a p99 of 2.6 s.
 They all meet the same queues, so nothing pulled them together. A target that falls with the window's size gave 2 to 11, and 1.6 s.
 
-**Ordinary queries paid for others' congestion.** Under a flood of huge queries, the independent check saw 83 small requests refused, and another client's
+**Ordinary queries paid for others' congestion.** Under a flood of huge queries, the history check saw 83 small requests refused, and another client's
 dashboard take 3.7 s. Exports and the encoding of JSON ran outside every window. With both inside, and resting while ordinary queries
 suffer, that dashboard took 0.4 to 0.9 s. The rest must outlast the symptom: with a memory of 2 s the flood came back every few seconds.
 

@@ -45,7 +45,7 @@ marks now count their points, and come every 512 bytes where they came every 2,0
 | 200 series of the walk over a day, first version | 12.4 at 200 a second |
 | Reusing the memory of reads, rounds and messages | 9.5 at 600 a second |
 | 70 series of `scada`, an hour or a day | 8.5 at 1,000 a second, in 13 calls |
-| Fetching an end's few points where it spans two pieces; growing stacks once | 5.6, in 5 calls. Other changes landed between these two runs |
+| Fetching an end's few points where it spans two pieces; growing stacks once | 5.6, in 5 calls. Other code changed between these two runs |
 
 On an idle machine of 32 slower cores, the first version collapsed at 350 such wide refreshes a second, at 78 ms each. After
 the memory was reused it served 1,500 at 11.5 ms.

@@ -19,7 +19,8 @@ func TestTransfersFillALinkButNotItsQueue(t *testing.T) {
 		queue := func() time.Duration { return max(0, drained-w.Now()) }
 		limit := newThrottle(rt, func() time.Duration {
 			delay := queue()
-			if looks++; delay > 3*mostDelay {
+			looks++
+			if delay > 3*mostDelay {
 				long++
 			}
 			rt.Sleep(delay)

@@ -118,7 +118,8 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 			return e.column.append(append(b, byte(m)))
 		}
 	}
-	if binary := e.fitBinary(v); m == 0 || e.other.bytes() <= e.column.bytes()+len(e.patches) {
+	binary := e.fitBinary(v)
+	if m == 0 || e.other.bytes() <= e.column.bytes()+len(e.patches) {
 		return e.other.append(append(b, byte(binary)))
 	}
 	b = e.column.append(append(b, byte(m|modePatched)))

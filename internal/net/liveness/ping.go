@@ -116,7 +116,8 @@ func (t *Table) outlasts(ended <-chan struct{}, d time.Duration) bool {
 		if t.rt.Wait(context.Background(), ended, d) != sched.ErrTimeout { //nolint:errorlint // Wait does not wrap it
 			return false
 		}
-		if d = min(t.rt.Now()-began-d, tuning.DownAfter); d < tuning.PingPatience/8 {
+		d = min(t.rt.Now()-began-d, tuning.DownAfter)
+		if d < tuning.PingPatience/8 {
 			break
 		}
 	}
@@ -131,7 +132,8 @@ func (t *Table) judge(id cluster.NodeID, sent time.Duration, verdict Health, why
 	if p.heard > sent || p.verdict >= verdict {
 		return
 	}
-	if p.verdict = verdict; verdict == Down {
+	p.verdict = verdict
+	if verdict == Down {
 		t.cfg.Log.Info("avoiding a node", "node", id, "cause", why)
 	}
 }

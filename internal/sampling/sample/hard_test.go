@@ -83,7 +83,8 @@ func TestDamageIsReportedOrHarmless(t *testing.T) {
 			answer := "damaged"
 			part.Reset([]slice.Run{run}, nil, nil, ts[300], ts[39_299])
 			if part.Err() == nil {
-				if got := fmt.Sprint(ask()); part.Err() == nil {
+				got := fmt.Sprint(ask())
+				if part.Err() == nil {
 					answer = got
 				}
 			}

@@ -146,7 +146,8 @@ func (c *checker) finish(ctx context.Context) Checks {
 	var expired atomic.Int64
 	whole.SetLimit(min(runtime.GOMAXPROCS(0), 16))
 	check := func(a claim, by func(context.Context, claim) error) {
-		if err := by(ctx, a); ctx.Err() == nil {
+		err := by(ctx, a)
+		if ctx.Err() == nil {
 			if err != nil {
 				err = fmt.Errorf("%s in [%d, %d): %w", c.fleet.Series(a.series), a.start, a.end, err)
 			}

@@ -53,7 +53,8 @@ func (l *Loader) Load(ctx context.Context, start, end int64) (int64, error) {
 				if err := w.run(ctx, jobs[i]); err != nil {
 					return fmt.Errorf("load history: %w", err)
 				}
-				if count := done.Add(1 + int64(jobs[i].estimatedCount)); l.Progress != nil {
+				count := done.Add(1 + int64(jobs[i].estimatedCount))
+				if l.Progress != nil {
 					l.Progress(float64(count) / float64(total))
 				}
 			}
