@@ -144,7 +144,10 @@ func TestReportListsTheFirstRefusalsInLineOrder(t *testing.T) {
 }
 
 func FuzzReader(f *testing.F) {
+	plain, _ := hex.DecodeString(plainExample)
+	f.Add(plain)
 	f.Add(example())
+	f.Add(Numbered(example(), func(c *Column) (uint32, bool) { return uint32(len(c.T)), true }))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var r Reader
 		for r.Reset(data); r.Next(); {

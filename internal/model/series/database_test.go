@@ -24,3 +24,24 @@ func TestParseDatabase(t *testing.T) {
 		}
 	}
 }
+
+func FuzzDatabaseHasOneSpelling(f *testing.F) {
+	f.Add("wind/autogen", "")
+	f.Add("wind/year/s", "year/s")
+	f.Add("", "year")
+	f.Fuzz(func(t *testing.T, bucket, policy string) {
+		d, err := ParseDatabase(bucket, policy)
+		if err != nil {
+			return
+		}
+		if _, err := d.Label(NewDevice(map[string]string{"k": "v"})); err != nil {
+			t.Fatalf("%+v makes no labels: %v", d, err)
+		}
+		if apart, err := ParseDatabase(d.Name, d.Policy); err != nil || apart != d {
+			t.Fatalf("%+v is read back as %+v, %v", d, apart, err)
+		}
+		if joined, err := ParseDatabase(d.Name+"/"+d.Policy, ""); d.Name != "" && (err != nil || joined != d) {
+			t.Fatalf("%+v is read back with a slash as %+v, %v", d, joined, err)
+		}
+	})
+}

@@ -81,3 +81,20 @@ func FuzzSnapshot(f *testing.F) {
 		}
 	})
 }
+
+func FuzzCommand(f *testing.F) {
+	next := threeNodes()
+	next.Version++
+	f.Add(must((&command{Cover: []cluster.Position{{Group: 1, Index: 9}}, Topology: next.Encode()}).MarshalMsg(nil)))
+	f.Add([]byte("\x92" + hugeList))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, _, err := decodeCommand(data); err != nil {
+			return
+		}
+		s := restored(t, FirstSnapshot(threeNodes()))
+		s.Apply(2, 1, data)
+		if again := restored(t, s.Snapshot()); !slices.Equal(again.cut, s.cut) || !sameTopology(again.topology, s.topology) {
+			t.Fatalf("restored %+v from a snapshot of %+v", again.news(0), s.news(0))
+		}
+	})
+}

@@ -1,0 +1,65 @@
+package stitch
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// zigzag returns a shard with 90 points, at the times from 0 on.
+func zigzag(f *testing.F) shard {
+	times, values := make([]int64, 90), make([]float64, 90)
+	for i := range times {
+		times[i], values[i] = int64(i), float64(i*i%17)/10
+	}
+	return newShard(f, times, values, 1, rand.New(rand.NewPCG(3, 3)))
+}
+
+// FuzzWindows gives the gateway any bytes as a piece's answer to an aggregate.
+func FuzzWindows(f *testing.F) {
+	s := zigzag(f)
+	of := chart.Aggregation{Windows: chart.Windows{Every: 40}, Functions: chart.AllFunctions}
+	var w Worker
+	w.Part.Reset(s.runs, s.t, s.v, s.First, s.Last)
+	answer := w.Aggregate(nil, &Spec{End: 90, Aggregation: &of})
+	f.Add(answer, []byte{}, false)
+	f.Add(answer, answer, true)
+	f.Fuzz(func(t *testing.T, first, second []byte, unrounded bool) {
+		var table chart.Table
+		of.Unrounded = unrounded
+		if AppendWindows(&table, &of, first, second) == nil && len(table.T)*8 > len(first)+len(second) {
+			t.Fatalf("%d bytes made %d windows", len(first)+len(second), len(table.T))
+		}
+	})
+}
+
+// FuzzFront gives a worker any marks, which come from a client. Whatever they are, the answer begins the fresh chart.
+func FuzzFront(f *testing.F) {
+	s := zigzag(f)
+	f.Add(false, []byte{3, 20, 41})
+	f.Add(true, []byte{0, 0, 255})
+	f.Fuzz(func(t *testing.T, m4 bool, marks []byte) {
+		spec := &Spec{Method: chart.LTTBTime, End: 90, Points: 12}
+		if m4 {
+			spec.Method = chart.M4
+		}
+		question := appendFlag(appendInts(nil, int(opFront)), false)
+		for _, mark := range marks {
+			question = appendTime(question, int64(int8(mark)))
+		}
+		var w Worker
+		w.Part.Reset(s.runs, s.t, s.v, s.First, s.Last)
+		if _, err := w.Answer(nil, spec, question); err != nil {
+			t.Fatal(err)
+		}
+		var all columns
+		all.t, all.v = w.Part.AppendPoints(nil, nil, 0, w.Part.Len())
+		fresh := freshLine(spec, all)
+		for i, pick := range w.picks {
+			if pick.T != fresh.T[i] {
+				t.Fatalf("the front is %v, and the chart %v", w.picks, fresh.T)
+			}
+		}
+	})
+}
