@@ -14,7 +14,7 @@ func bestTier() Tier {
 	switch x := &cpu.X86; {
 	case !x.HasAVX2 || !x.HasFMA || !x.HasBMI2 || !x.HasPCLMULQDQ:
 		return Portable
-	case x.HasAVX512VBMI && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasAVX512VPCLMULQDQ:
+	case x.HasAVX512F && x.HasAVX512VBMI && x.HasAVX512DQ && x.HasAVX512BW && x.HasAVX512VL && x.HasAVX512VPCLMULQDQ:
 		return AVX512
 	}
 	return AVX2
