@@ -25,6 +25,9 @@ type Flow struct {
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
+	// Brake, if set, is called as each turn begins: see tuning.Shares. Set it before the first.
+	Brake func()
+
 	rt   sched.Runtime
 	wait atomic.Int64 // see Wait
 
@@ -64,6 +67,14 @@ func NewGate(rt sched.Runtime, capacity int64) *Gate {
 // Acquire waits for size, for a query that began at born. It fails only when ctx ends. A query that
 // gives its share back and asks again keeps its age, and so its place.
 func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size int64) error {
+	err := g.acquire(ctx, key, born, size)
+	if err == nil && g.Brake != nil {
+		g.Brake()
+	}
+	return err
+}
+
+func (g *Gate) acquire(ctx context.Context, key Flow, born time.Duration, size int64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}

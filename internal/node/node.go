@@ -117,6 +117,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
 	n.Turns = admission.NewCoreGate(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
+	n.Turns.Brake = cfg.Memory.Brake
 	disk := space.NewDisk(cfg.FS, cfg.Dir, cfg.Topology.Node(cfg.Net.Self()).Name, cfg.DiskReserve, cfg.Metrics)
 	n.Space = space.NewWatch(space.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Disk: disk,

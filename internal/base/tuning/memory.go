@@ -20,18 +20,26 @@ type Shares struct {
 	Tables  int64 // at most: the kernel's page tables for mapped files
 	Scans   int   // groups whose series may be listed at once
 	Spare   Spare // may be nil
+	// Brake returns once work may go on, which it may not while the garbage that took the node past its heap's limit
+	// is collected. It may be nil.
+	Brake func()
 }
 
 // Spare returns how much more the heap could hold at the latest garbage collection, which may be negative. behind says
-// that a collection is running and has fallen behind, so that nothing large may start.
+// that the Brake is on, so that nothing large may start.
 type Spare func() (bytes int64, behind bool)
 
 // Heap returns the size that the garbage collector keeps a node within, and how much of that may be live. The rest of
-// --memory is for what is allocated while a collection runs, and the rest of the heap for garbage and free spans.
+// the heap is for garbage and free spans. Above it come a BrakeStep, what the steps that are under way allocate once the
+// brake is on, and a tenth of --memory that stays unused.
 func Heap(memory int64) (limit, live int64) {
-	limit = memory - max(memory/10, 68<<20)
+	const underWay = 32 << 20
+	limit = memory - memory/10 - underWay - BrakeStep(memory)
 	return limit, limit * 3 / 4
 }
+
+// BrakeStep returns how far a node may pass its heap's limit before the brake goes on. The collector's usual error is less.
+func BrakeStep(memory int64) int64 { return max(8<<20, memory/64) }
 
 // Split returns the shares of so many bytes. With Queries and Writes at their least they add up to three quarters.
 func Split(memory int64) Shares {

@@ -30,39 +30,20 @@ func MemoryShare(nodes int) int64 {
 	return max(MinMemory, int64(total)/2/int64(nodes))
 }
 
-// LimitMemory keeps the process within limit bytes, and paces the garbage collector.
+// LimitMemory keeps the process within limit bytes, and paces the garbage collector. It returns the Spare and the
+// Brake of tuning.Shares.
 //
 // By default Go collects whenever the heap has doubled. A node's live heap may be 10 MB while each answer
 // allocates as much again, so it would collect all the time. Instead the room for garbage grows while
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
-func LimitMemory(limit int64) tuning.Spare {
+func LimitMemory(limit int64) (spare tuning.Spare, wait func()) {
 	heap, live := tuning.Heap(limit)
 	debug.SetMemoryLimit(heap)
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
-	o := &overrun{above: live, by: (limit - heap) / 8}
-	return func() (int64, bool) { return live - p.live.Load(), o.check() }
-}
-
-// overrun tells when the heap has grown well past the collector's goal. Most of it holds no pointers, so a goroutine that
-// allocates is hardly slowed by its share of the marking, and on a busy machine a collection can take 100 ms.
-type overrun struct {
-	above, by int64
-
-	due    atomic.Int64 // when to look again
-	behind atomic.Bool
-}
-
-func (o *overrun) check() bool {
-	due, now := o.due.Load(), int64(sched.Real.Now())
-	if now >= due && o.due.CompareAndSwap(due, now+int64(2*time.Millisecond)) {
-		heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
-		metrics.Read(heap)
-		used, goal := int64(heap[0].Value.Uint64()), int64(heap[1].Value.Uint64())
-		o.behind.Store(used > max(o.above, goal)+o.by)
-	}
-	return o.behind.Load()
+	b := &brake{least: heap + tuning.BrakeStep(limit), step: tuning.BrakeStep(limit), now: sched.Real.Now, used: mappedBytes, collect: debug.FreeOSMemory}
+	return func() (int64, bool) { return live - p.live.Load(), b.check() != nil }, b.wait
 }
 
 const (

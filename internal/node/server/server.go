@@ -50,7 +50,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	machine.UseCores(cfg.Cores)
 	shares := tuning.Split(cfg.Memory)
-	shares.Spare = machine.LimitMemory(cfg.Memory)
+	shares.Spare, shares.Brake = machine.LimitMemory(cfg.Memory)
 	buffers.Limit(int(shares.Buffers))
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
 		return err
