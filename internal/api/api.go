@@ -26,7 +26,7 @@ import (
 type Querier interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
-	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)
+	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
 	Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
 		emit func(s series.Series, t []int64, v []float64) error) error
 }

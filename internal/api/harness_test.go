@@ -96,13 +96,17 @@ func (s *store) Chart(_ context.Context, req *chart.Request) (*chart.Answer, err
 	}, nil
 }
 
-func (s *store) Series(_ context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
+func (s *store) List(_ context.Context, scope *chart.Scope, limit int) (*chart.Listing, error) {
 	var found []series.Series
 	for _, line := range s.lines(scope) {
 		found = append(found, line.Series)
 	}
 	found = scope.Reduce.Apply(nil, found)
-	return "snap", found[:min(len(found), limit)], s.err
+	if s.err != nil {
+		return nil, s.err
+	}
+	s.answers.Add(1)
+	return &chart.Listing{Snapshot: "snap", Series: found[:min(len(found), limit)], Release: func() { s.answers.Add(-1) }}, nil
 }
 
 func (s *store) Export(_ context.Context, scope *chart.Scope, begin func(string) error,

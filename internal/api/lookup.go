@@ -50,17 +50,19 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 }
 
 // find returns the first limit series of a scope, and whether there are more.
-func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (snapshot string, found []series.Series, more bool, err error) {
+func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (found *chart.Listing, more bool, err error) {
 	querier, err := s.querier(scope)
 	if err != nil {
-		return "", nil, false, err
+		return nil, false, err
 	}
 	scope.Client = clientOf(r)
-	snapshot, found, err = querier.Series(r.Context(), scope, limit+1)
+	found, err = querier.List(r.Context(), scope, limit+1)
 	if err != nil {
-		return "", nil, false, withUnreachable(err, scope)
+		return nil, false, withUnreachable(err, scope)
 	}
-	return snapshot, found[:min(len(found), limit)], len(found) > limit, nil
+	more = len(found.Series) > limit
+	found.Series = found.Series[:min(len(found.Series), limit)]
+	return found, more, nil
 }
 
 func (s *server) listSeries(w *response, r *http.Request) error {
@@ -68,13 +70,13 @@ func (s *server) listSeries(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	snapshot, found, more, err := s.find(r, scope, limit)
+	found, more, err := s.find(r, scope, limit)
 	if err != nil {
 		return err
 	}
-	token, _ := json.Marshal(snapshot) // a string always encodes
+	token, _ := json.Marshal(found.Snapshot) // a string always encodes
 	w.Header().Set("Content-Type", "application/json")
-	s.send(w, &seriesSource{head: fmt.Sprintf(`{"snapshot":%s,"truncated":%t,"series":[`, token, more), rest: found}, nil)
+	s.send(w, &seriesSource{head: fmt.Sprintf(`{"snapshot":%s,"truncated":%t,"series":[`, token, more), rest: found.Series}, found.Release)
 	return nil
 }
 
@@ -132,17 +134,17 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 		return err
 	}
 	scope.Reduce = reduce
-	snapshot, found, more, err := s.find(r, scope, maxListed)
+	found, more, err := s.find(r, scope, maxListed)
 	if err != nil {
 		return err
 	}
 	seen := map[string]bool{}
-	for _, one := range found {
+	for _, one := range found.Series {
 		collect(one, seen)
 	}
 	list := slices.AppendSeq([]string{}, maps.Keys(seen))
 	slices.Sort(list)
-	text, _ := json.Marshal(map[string]any{"snapshot": snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit}) // strings always encode
+	text, _ := json.Marshal(map[string]any{"snapshot": found.Snapshot, key: list[:min(len(list), limit)], "truncated": more || len(list) > limit}) // strings always encode
 	w.Header().Set("Content-Type", "application/json")
 	s.send(w, newStreamSource(func(out io.Writer) {
 		for chunk := range slices.Chunk(append(text, '\n'), 128<<10) {
@@ -150,6 +152,6 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 				return
 			}
 		}
-	}), nil)
+	}), found.Release)
 	return nil
 }

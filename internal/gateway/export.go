@@ -61,11 +61,15 @@ func (gw *Gateway) Export(ctx context.Context, scope *chart.Scope, begin func(sn
 func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) error {
 	q := x.q
 	for after := (series.Series{}); ; {
-		var names []series.Series
-		err := x.inTurn(ctx, listCost(x.batchNames), func(ctx context.Context) (err error) {
-			names, err = q.list(ctx, after, x.batchNames)
+		l := q.newLister(after, x.batchNames)
+		err := x.inTurn(ctx, listCost(l.firstRound()), func(ctx context.Context) (err error) {
+			for err == nil && l.lacksNames() && l.kept < int64(x.batchNames)*wire.UsualNameBytes/2 {
+				err = l.round(ctx)
+			}
 			return err
 		})
+		names := slices.Clone(l.names()) // without the room that the rounds left
+		last := l.ended && len(l.found) <= x.batchNames
 		q.permit.Release()
 		if err == nil && after == (series.Series{}) {
 			err = begin(q.token())
@@ -78,7 +82,7 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 				return err
 			}
 		}
-		if len(names) < x.batchNames {
+		if last {
 			return nil
 		}
 		after = names[len(names)-1]

@@ -199,6 +199,15 @@ func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint
 }
 
 func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error) {
+	reading, err := n.read(ctx, group, index, sel)
+	if err == nil && sel.Visit != nil {
+		sel.Visit(reading.Views)
+		reading.Views = nil
+	}
+	return reading, err
+}
+
+func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error) {
 	switch {
 	case !slices.Contains(n.w.topo.Groups[group].Replicas, n.id):
 		n.w.Failf("node %d was asked to read group %d", n.id, group)

@@ -11,85 +11,155 @@ import (
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
-// Series returns the snapshot's token, and the first limit series of the scope in series.Compare order.
-// A scope that names no series has all.
-func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
+// List returns the first limit series of the scope. A scope that names no series has all.
+func (gw *Gateway) List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error) {
 	if limit <= 0 {
-		return "", nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")
+		return nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")
 	}
 	q, err := gw.begin(scope)
 	if err != nil {
-		return "", nil, gw.metrics.failed(ctx, err)
+		return nil, gw.metrics.failed(ctx, err)
 	}
 	defer q.end()
 	q.class, q.limit = listingClass, limit
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
 	defer cancel()
 	if err := q.admit(limited); err != nil {
-		return "", nil, gw.metrics.failed(ctx, err)
+		return nil, gw.metrics.failed(ctx, err)
 	}
-	if q.cost.Bytes == 0 { // no listing like it has been seen
-		if err := q.reserve(limited, listCost(limit), nil); err != nil {
-			return "", nil, gw.metrics.failed(ctx, err)
-		}
+	l := q.newLister(series.Series{}, limit)
+	if err := l.run(limited); err != nil {
+		return nil, gw.metrics.failed(ctx, err)
 	}
-	found, err := q.list(limited, series.Series{}, limit)
-	if err != nil {
-		return "", nil, gw.metrics.failed(ctx, err)
-	}
-	gw.costs.correct(q.kind, listCost(min(limit, 2*len(found)+1024)), false)
-	q.learn()
-	q.permit.Finish()
+	gw.costs.correct(q.kind, listCost(l.peak+l.peak/8+1), false)
 	gw.metrics.answered(q)
-	return q.token(), found, nil
+	q.permit.Finish()
+	return &chart.Listing{Snapshot: q.token(), Series: l.names(), Release: q.handOver(l.kept, 0)}, nil
 }
 
-// listCost returns what a listing of at most so many names may take.
-func listCost(limit int) admission.Cost {
-	const nameBytes = 256
-	names := int64(min(limit, chart.BudgetBytes/nameBytes))
-	return admission.Cost{Cores: requestTime, Bytes: names * nameBytes}
-}
-
-// list returns the first limit series of the scope that come after the given one, if it is not zero.
-func (q *query) list(ctx context.Context, after series.Series, limit int) ([]series.Series, error) {
-	found := slices.DeleteFunc(slices.Clone(q.scope.Exact), func(s series.Series) bool { return !wire.IsAfter(s, after) })
-	if all := len(q.scope.Selectors)+len(q.scope.Exact) == 0; all || len(q.scope.Selectors) > 0 {
-		reduce := wire.Reduction{DropName: q.scope.Reduce.DropName, Keep: q.scope.Reduce.Keep, Others: uint8(q.scope.Reduce.Others)}
-		matches, err := q.listMatches(ctx, wire.ResolveRequest{All: all, Selectors: q.scope.Selectors, After: after, Reduce: reduce}, limit)
-		if err != nil {
-			return nil, err
-		}
-		found = append(found, matches...)
+// Series is List for a caller that soon drops the names. It returns the snapshot's token too.
+func (gw *Gateway) Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
+	found, err := gw.List(ctx, scope, limit)
+	if err != nil {
+		return "", nil, err
 	}
-	found = wire.SortedSet(found)
-	return found[:min(limit, len(found))], nil
+	found.Release()
+	return found.Snapshot, found.Series, nil
 }
 
-// listMatches returns at least the first limit matches, or all. Devices spread evenly, so each group is
-// asked for little more than its share, and all are asked again if one had too many.
-func (q *query) listMatches(ctx context.Context, req wire.ResolveRequest, limit int) ([]series.Series, error) {
-	var found []series.Series
-	for share := max(1024, limit/len(q.topo.Groups)/4*5); len(found) < limit; share *= 4 {
-		req.Names = min(share, limit-len(found))
-		groups, err := q.resolve(ctx, req, nil)
-		if err != nil {
-			return nil, err
+func listCost(bytes int64) admission.Cost {
+	return admission.Cost{Cores: requestTime, Bytes: min(bytes, chart.BudgetBytes)}
+}
+
+// lister finds the first names of a scope, in rounds. Devices spread evenly, so each group is asked for little more than
+// its share, and all are asked again if one had too many.
+type lister struct {
+	q     *query
+	req   wire.ResolveRequest // of the next round
+	exact []series.Series     // sorted, and after req.After
+	limit int
+
+	found []series.Series // all up to req.After
+	ended bool            // there are no others
+	kept  int64           // the memory of found
+	peak  int64           // the same, with that of a round
+}
+
+// newLister begins after a name, if that is not zero.
+func (q *query) newLister(after series.Series, limit int) *lister {
+	const spareNames = 64 << 10 // of all groups together, to save rounds
+	scope, groups := q.scope, len(q.topo.Groups)
+	return &lister{
+		q: q, limit: limit,
+		exact: wire.SortedSet(slices.DeleteFunc(slices.Clone(scope.Exact), func(s series.Series) bool { return !wire.IsAfter(s, after) })),
+		req: wire.ResolveRequest{
+			All: len(scope.Selectors)+len(scope.Exact) == 0, Selectors: scope.Selectors, After: after,
+			Reduce: wire.Reduction{DropName: scope.Reduce.DropName, Keep: scope.Reduce.Keep, Others: uint8(scope.Reduce.Others)},
+			Names:  min(limit, max(min(1024, spareNames/groups), min(limit, 1<<30)/groups/4*5)),
+		},
+	}
+}
+
+// firstRound returns the most memory that it may take.
+func (l *lister) firstRound() int64 {
+	return int64(len(l.q.topo.Groups)) * int64(l.req.Names) * wire.UsualNameBytes
+}
+
+func (l *lister) lacksNames() bool { return !l.ended && len(l.found) < l.limit }
+
+func (l *lister) names() []series.Series { return l.found[:min(len(l.found), l.limit)] }
+
+// run is for an admitted query. It has the memory that listings like it took, and reserves more if it must.
+func (l *lister) run(ctx context.Context) error {
+	need := l.q.cost.Bytes
+	if need == 0 { // no listing like it has been seen
+		need = l.firstRound()
+	}
+	for ; l.lacksNames(); need = l.peak + l.kept {
+		if l.kept > chart.BudgetBytes {
+			return wire.OverBudget(l.kept, "the first %d names take over the %d MiB that a request may use; ask for fewer", len(l.found), chart.BudgetBytes>>20)
 		}
-		var some []series.Series
-		var end series.Series // if cut, some group may have more past this than it sent
-		cut := false
-		for _, g := range groups {
-			some = append(some, g.Names...)
-			if last := some[len(some)-1]; len(g.Names) == req.Names && (!cut || series.Compare(last, end) < 0) {
-				end, cut = last, true
+		if cost := listCost(need); cost.Bytes > l.q.cost.Bytes {
+			if err := l.q.reserve(ctx, cost, nil); err != nil {
+				return err
 			}
 		}
-		if !cut {
-			return append(found, some...), nil
+		if err := l.round(ctx); err != nil {
+			return err
 		}
-		found = append(found, wire.SortedSet(slices.DeleteFunc(some, func(s series.Series) bool { return series.Compare(s, end) > 0 }))...)
-		req.After = end
 	}
-	return found, nil
+	return nil
+}
+
+// round finds at least one more name, or the end.
+func (l *lister) round(ctx context.Context) error {
+	var groups []*groupPlan
+	if l.req.All || len(l.req.Selectors) > 0 {
+		var err error
+		groups, err = l.q.resolve(ctx, l.req, nil)
+		if err != nil {
+			return err
+		}
+		wire.Recycle(l.q.replies) // the names are copies
+		l.q.replies, l.q.resolved = nil, nil
+	}
+	var end series.Series // some full group may have more past this than it sent
+	full, count, bytes := 0, len(l.exact), l.kept
+	for _, g := range groups {
+		if _, isFull := wire.FirstNames(g.Names, l.req.Names); isFull {
+			if last := g.Names[len(g.Names)-1]; full == 0 || series.Compare(last, end) < 0 {
+				end = last
+			}
+			full++
+		}
+		count += len(g.Names)
+		for _, s := range g.Names {
+			bytes += wire.NameBytes(s)
+		}
+	}
+	from := len(l.found)
+	l.found, l.ended, l.peak = slices.Grow(l.found, count), full == 0, max(l.peak, bytes)
+	l.exact = l.take(l.exact, end)
+	for _, g := range groups {
+		l.take(g.Names, end)
+	}
+	l.found = l.found[:from+len(wire.SortedSet(l.found[from:]))]
+	for _, s := range l.found[from:] {
+		l.kept += wire.NameBytes(s) / 2
+	}
+	// Only the full groups will send more than they did.
+	l.req.After, l.req.Names = end, max(l.req.Names, min(4*l.req.Names, l.limit, min(l.limit, 1<<29)*2/max(1, full)))
+	return nil
+}
+
+// take adds the sorted names up to end, or all if there are no others. It returns the rest.
+func (l *lister) take(names []series.Series, end series.Series) []series.Series {
+	n, found := slices.BinarySearchFunc(names, end, series.Compare)
+	if l.ended {
+		n = len(names)
+	} else if found {
+		n++
+	}
+	l.found = append(l.found, names[:n]...)
+	return names[n:]
 }

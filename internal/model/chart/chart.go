@@ -122,6 +122,14 @@ type Cost struct {
 	MovedBytes, ReservedBytes       int64
 }
 
+// Listing is the first series of a scope, sorted by series.Compare.
+type Listing struct {
+	Snapshot string
+	Series   []series.Series
+	// Release must be called once it is sent. It frees its budget.
+	Release func()
+}
+
 // Answer is a whole dashboard, sorted by series.Compare.
 type Answer struct {
 	Snapshot   string

@@ -41,6 +41,7 @@ func (r Reduction) Apply(dst, all []series.Series) []series.Series {
 
 // Reducer returns a function that reduces one series after another.
 func (r Reduction) Reducer() func(series.Series) series.Series {
+	const remembered = 16 << 10
 	devices := map[series.Device]series.Device{}
 	return func(s series.Series) series.Series {
 		if r.DropName {
@@ -51,6 +52,9 @@ func (r Reduction) Reducer() func(series.Series) series.Series {
 		}
 		reduced, known := devices[s.Device]
 		if !known {
+			if len(devices) == remembered {
+				clear(devices)
+			}
 			reduced = r.device(s.Device)
 			devices[s.Device] = reduced
 		}

@@ -28,6 +28,10 @@ func (a absent) Chart(_ context.Context, req *chart.Request) (*chart.Answer, err
 	return nil, a.failure(&req.Scope)
 }
 
+func (a absent) List(_ context.Context, scope *chart.Scope, _ int) (*chart.Listing, error) {
+	return nil, a.failure(scope)
+}
+
 func (a absent) Series(_ context.Context, scope *chart.Scope, _ int) (string, []series.Series, error) {
 	return "", nil, a.failure(scope)
 }

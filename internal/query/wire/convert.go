@@ -32,6 +32,25 @@ func IsAfter(s, mark series.Series) bool {
 	return mark == series.Series{} || series.Compare(s, mark) > 0
 }
 
+// UsualNameBytes is the NameBytes that a listing allows for each name that it asks for.
+const UsualNameBytes = 256
+
+// NameBytes returns the memory that a listed name takes at a gateway: in its reply, decoded, and in the answer.
+func NameBytes(s series.Series) int64 { return int64(96 + 2*(len(s.Name)+len(s.Device))) }
+
+// FirstNames returns as many names as a group sends when it is asked for limit: fewer, if they are long. full says that
+// it would send no more if it had more.
+func FirstNames(names []series.Series, limit int) (first []series.Series, full bool) {
+	left := min(int64(limit), 1<<32) * UsualNameBytes
+	for i, s := range names {
+		left -= NameBytes(s)
+		if left <= 0 || i+1 == limit {
+			return names[:i+1], true
+		}
+	}
+	return names, false
+}
+
 // SortedSet sorts names in place, and drops the repeats.
 func SortedSet(all []series.Series) []series.Series {
 	slices.SortFunc(all, series.Compare)

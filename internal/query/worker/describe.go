@@ -77,6 +77,10 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			}
 		}
 		var names *listing
+		if req.Names > 0 {
+			names = newListing(&req)
+			sel.Visit = names.add
+		}
 		err := turn.run(ctx, func() error {
 			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
 			switch {
@@ -85,7 +89,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
 			case req.Names > 0:
-				names = newListing(&req, reading.Views)
+				names.sort()
 			case d.spec.Aggregation != nil:
 				results[i].Data = d.describePacked(reading)
 			default:
@@ -96,7 +100,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		if req.Names > 0 {
 			w.scans.Release(turn.flow, 1)
 		}
-		if names != nil { // it may wait for other nodes, so it holds no core
+		if names != nil && err == nil && results[i].Err == nil { // it may wait for other nodes, so it holds no core
 			results[i] = names.finish(func(ids []uint32) ([]int64, error) {
 				return w.cfg.Home.Count(ctx, ask.Group, ask.Index, ids, sel.First, sel.Last)
 			})

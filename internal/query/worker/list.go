@@ -17,9 +17,14 @@ const namesPerCount = 512
 // listing is the first names of one group that a request asks for. Where the range lies inside a run, only its
 // file can tell whether the series has a point there. So files are asked, but only about names that would be listed.
 type listing struct {
+	after  series.Series
 	limit  int
-	names  []series.Series // in order
-	doubts []doubt         // by name
+	reduce func(series.Series) series.Series
+
+	// Sorting all names would be slow, so the list is pruned whenever it has doubled. If full, it begins with limit names in order.
+	names  []series.Series
+	full   bool
+	unsure map[series.Series][]uint32
 }
 
 // doubt is a name that is listed if any of some series has a point in the range.
@@ -28,45 +33,45 @@ type doubt struct {
 	ids  []uint32
 }
 
-func newListing(req *wire.ResolveRequest, views []home.View) *listing {
+func newListing(req *wire.ResolveRequest) *listing {
 	reduction := chart.Reduction{DropName: req.Reduce.DropName, Keep: req.Reduce.Keep, Others: chart.Others(req.Reduce.Others)}
-	sure := make([]series.Series, 0, len(views))
-	for i := range views {
-		if !views[i].MayBeEmpty {
-			sure = append(sure, views[i].Series)
-		}
-	}
-	l := &listing{limit: req.Names, names: firstNames(reduction.Apply(sure[:0], sure), req.After, req.Names)}
-	reduce, ids := reduction.Reducer(), map[series.Series][]uint32{}
-	for i := range views {
-		if !views[i].MayBeEmpty {
-			continue
-		}
-		if name := reduce(views[i].Series); wire.IsAfter(name, req.After) && l.lacks(name) {
-			ids[name] = append(ids[name], views[i].ID)
-		}
-	}
-	for _, name := range slices.SortedFunc(maps.Keys(ids), series.Compare) {
-		l.doubts = append(l.doubts, doubt{name, ids[name]})
-	}
-	return l
+	return &listing{after: req.After, limit: req.Names, reduce: reduction.Reducer(), unsure: map[series.Series][]uint32{}}
 }
 
-// firstNames returns the first limit names after a mark, in order. Sorting all would be slow, so they are kept in
-// a list that is pruned whenever it has doubled.
-func firstNames(names []series.Series, after series.Series, limit int) []series.Series {
-	first, pruned := names[:0], false
-	for _, s := range names {
-		if !wire.IsAfter(s, after) || pruned && wire.IsAfter(s, first[limit-1]) {
-			continue
-		}
-		first = append(first, s)
-		if len(first)/2 >= limit {
-			first, pruned = wire.SortedSet(first)[:limit], true
+// add takes some of the group's series.
+func (l *listing) add(views []home.View) {
+	for i := range views {
+		switch name := l.reduce(views[i].Series); {
+		case !wire.IsAfter(name, l.after) || l.full && wire.IsAfter(name, l.names[l.limit-1]):
+		case views[i].MayBeEmpty:
+			l.unsure[name] = append(l.unsure[name], views[i].ID)
+		default:
+			if len(l.names) == cap(l.names) {
+				l.prune()
+			}
+			l.names = append(l.names, name)
 		}
 	}
-	first = wire.SortedSet(first)
-	return first[:min(len(first), limit)]
+}
+
+// prune leaves the first names in order, and room for as many again.
+func (l *listing) prune() {
+	l.sort()
+	l.names = slices.Grow(l.names, max(len(l.names), namesPerCount))
+}
+
+func (l *listing) sort() {
+	l.names = wire.SortedSet(l.names)
+	l.names, l.full = l.names[:min(len(l.names), l.limit)], len(l.names) >= l.limit
+}
+
+// doubts returns, by name, those that would be listed. The names must be sorted.
+func (l *listing) doubts() (doubts []doubt) {
+	maps.DeleteFunc(l.unsure, func(name series.Series, _ []uint32) bool { return !l.lacks(name) })
+	for _, name := range slices.SortedFunc(maps.Keys(l.unsure), series.Compare) {
+		doubts = append(doubts, doubt{name, l.unsure[name]})
+	}
+	return doubts
 }
 
 // lacks reports whether a name is not in the list, but would be within its limit.
@@ -75,10 +80,10 @@ func (l *listing) lacks(name series.Series) bool {
 	return !found && at < l.limit
 }
 
-// finish settles the doubts, and returns an encoded GroupPlan. count takes ascending IDs.
+// finish settles the doubts of a sorted listing, and returns an encoded GroupPlan. count takes ascending IDs.
 func (l *listing) finish(count func(ids []uint32) ([]int64, error)) wire.Result {
 	var found []series.Series
-	for rest := l.doubts; len(rest) > 0; {
+	for rest := l.doubts(); len(rest) > 0; {
 		before, _ := slices.BinarySearchFunc(l.names, rest[0].name, series.Compare)
 		n := min(len(rest), namesPerCount, l.limit-before-len(found))
 		if n <= 0 {
@@ -93,10 +98,10 @@ func (l *listing) finish(count func(ids []uint32) ([]int64, error)) wire.Result 
 	if len(found) > 0 {
 		l.names = wire.SortedSet(append(l.names, found...))
 	}
-	plan := wire.GroupPlan{Names: l.names[:min(len(l.names), l.limit)]}
+	sent, _ := wire.FirstNames(l.names, l.limit)
+	plan := wire.GroupPlan{Names: sent}
 	plan.Bill.Series = int64(len(plan.Names))
-	data, _ := plan.MarshalMsg(nil) // cannot fail
-	return wire.Result{Data: data}
+	return wire.Result{Data: wire.Encode(&plan)}
 }
 
 // settle returns the names that have points. It tries one series of each, and more only where that has none.

@@ -72,7 +72,7 @@ func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries in
 		entry.Series = append(entry.Series, r.id)
 	}
 	entry.Done = len(devices) == 0
-	return entry, rd.views(records)
+	return entry, rd.views(nil, records)
 }
 
 func (e *Delete) apply(s *State, _ []byte) *Result {

@@ -22,6 +22,8 @@ type Selection struct {
 	Since       uint64            // if not zero, an earlier index, for View.UnchangedBefore
 	OnlyLast    bool              // lets each View begin as late as still includes its last point
 	Room        *Room             // if not nil, the views lie in it, and last only until the next Read that is given it
+	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
+	Visit func([]View)
 }
 
 // Run is a series' points in one file.
@@ -91,15 +93,31 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	if err != nil {
 		return nil, nil, err
 	}
-	return &Reading{Views: rd.views(records), Layout: rd.lastSeal + 1}, &rd.unsealing, nil
+	if sel.NamesOnly && sel.Visit != nil {
+		return &Reading{Layout: rd.lastSeal + 1}, &rd.unsealing, rd.visit(records)
+	}
+	return &Reading{Views: rd.views(nil, records), Layout: rd.lastSeal + 1}, &rd.unsealing, nil
 }
 
 func (s *State) newReading(index uint64, sel *Selection) *reading {
 	return &reading{s: s, index: index, sel: sel, lastSeal: s.LastSeal, cutoffs: s.cutoffsAt(index)}
 }
 
-func (rd *reading) views(records []*record) []View {
-	views := make([]View, len(records))
+// visit lets go of the lock for each call of Selection.Visit.
+func (rd *reading) visit(records []*record) error {
+	var views []View
+	for some := range slices.Chunk(records, devicesPerPause) {
+		views = rd.views(views, some)
+		if !rd.unlocked(func() { rd.sel.Visit(views) }) {
+			break
+		}
+	}
+	return rd.err
+}
+
+// views reuses the memory of old.
+func (rd *reading) views(old []View, records []*record) []View {
+	views := slices.Grow(old[:0], len(records))[:len(records)]
 	for i, r := range records {
 		views[i] = View{ID: r.id, Series: r.series(), First: rd.first(r), MayBeEmpty: rd.sel.NamesOnly && !rd.surelyHasPoints(r)}
 	}
@@ -129,12 +147,17 @@ const devicesPerPause = 1024
 // is visible at its index, unless they make that unreadable.
 func (rd *reading) pause() bool {
 	rd.tried++
-	if rd.tried%devicesPerPause != 0 {
-		return true
-	}
+	return rd.tried%devicesPerPause != 0 || rd.unlocked(func() {})
+}
+
+// unlocked is a pause, during which it calls f.
+func (rd *reading) unlocked(f func()) bool {
 	s, restores := rd.s, rd.s.restores
-	s.mu.RUnlock()
-	s.mu.RLock()
+	func() {
+		s.mu.RUnlock()
+		defer s.mu.RLock()
+		f()
+	}()
 	rd.cutoffs = s.cutoffsAt(rd.index)
 	switch {
 	case s.restores != restores:
@@ -166,6 +189,9 @@ func (rd *reading) choose() ([]*record, error) {
 	tooMany := func() bool { return sel.MaxSeries > 0 && len(records) > sel.MaxSeries }
 	add := func(r *record) bool {
 		if r != nil && rd.mayHavePoints(r) {
+			if len(records) == cap(records) {
+				records = slices.Grow(records, len(records)) // append would copy a long list five times over
+			}
 			records = append(records, r)
 		}
 		if sel.MaxSeries > 0 && len(records) > 2*sel.MaxSeries {
