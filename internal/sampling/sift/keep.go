@@ -243,7 +243,9 @@ func (k *keeper) offer(kind slice.DetailKind, points []int32, share float64) {
 	edges := float64(k.blockLen()) / (1.5 * float64(k.Points)) // that a chart has in the block
 	worth := int(chance * share * edges * readBytes / bytePrice)
 	points = k.arena[from:]
-	if len(points) <= min(slice.MaxDetail, 64*worth) {
-		k.draft.Details = append(k.draft.Details, slice.DetailDraft{Block: int(k.start) >> k.BlockBits, Kind: kind, Points: points, Worth: worth})
+	if len(points) > min(slice.MaxDetail, 64*worth) {
+		k.arena = k.arena[:from] // on a flat signal every point is offered four times
+		return
 	}
+	k.draft.Details = append(k.draft.Details, slice.DetailDraft{Block: int(k.start) >> k.BlockBits, Kind: kind, Points: points, Worth: worth})
 }
