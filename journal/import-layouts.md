@@ -24,12 +24,12 @@ of the rest for the questions that 0.2.0 never asked.
 | Rule | Outcome |
 |---|---|
 | A longer list of headings | Misses every other language. Kept as the first test only |
-| Any text that varies | Would refuse a real turbine file for its flag columns, and every weather file. Not built |
-| **Watch the clock** | Chosen. A remark changes now and then while the times keep their step. A name changes with nearly every row, or where the step breaks |
+| Watch the clock | Built first. A remark changes now and then while the times keep their step; a name changes with nearly every row, or where the step breaks. It merged names that never recur, that hand over on one unbroken grid, or that stand only at the top of their block |
+| **Any text that varies, unless it is plainly a remark** | Chosen. We had feared that it would refuse every weather file, but those columns are cleared by their headings (`Quality`, `Flag`, `Direction`) or by their words (`on`, `off`, `good`) |
 
-It is judged within each device, so a `friendly_name` that follows the stated tag passes. It errs towards refusing: an irregular
-log with a state column under an unknown heading stops, and needs `--skip-tag-check`. Still unseen are names under an unknown heading
-that never recur, or that hand over to each other on one unbroken grid.
+No pattern of rows tells the two apart, so the lists now only clear a column, and what they miss costs a flag and no wrong point. The rule is judged within
+each device, so a `friendly_name` that follows the stated tag passes. Whole numbers are names under a heading like `probe_id`; under `id` only if one recurs. The six real files
+need no new flag. Still unseen are names that are numbers, under an unknown heading and with no shared time. They are stored as a series, which the summary counts.
 
 ## Wrong guesses
 

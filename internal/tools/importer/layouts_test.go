@@ -131,17 +131,31 @@ func TestNoColumnThatMayNameSeriesIsDropped(t *testing.T) {
 	inBlocks := func(i int) (int, string) { return 10*(i%20) + i/20, []string{"flow", "level"}[i/20] }
 	nowAndThen := func(i int) (int, string) { return i, []string{"on", "off"}[i/7%2] }
 	for _, heading := range []string{"TagName", "VarName", "path", "entity_id", "_field"} {
-		expect(t, rows(heading, nowAndThen), Options{}, fmt.Sprintf("!--tag-column %q", heading))
+		expect(t, rows(heading, func(i int) (int, string) { return i, []string{"flow", "level"}[i/7%2] }), Options{}, fmt.Sprintf("!--tag-column %q", heading))
 	}
 	expect(t, rows("Messstelle", inTurn), Options{}, "!--tag-column")
 	expect(t, rows("Messstelle", inBlocks), Options{}, "!--tag-column")
 	expect(t, rows("probe_id", func(i int) (int, string) { return i, fmt.Sprint(i % 3) }), Options{}, "!--tag-column")
+	onceEach := func(i int) (int, string) { return i, fmt.Sprint("r", i) }
+	handingOver := func(i int) (int, string) { return i, []string{"flow", "level"}[i/20] }
+	atTheTopOfEachBlock := func(i int) (int, string) { return i, map[int]string{0: "flow", 20: "level"}[i] }
+	numbered := func(i int) (int, string) { return i, fmt.Sprint(i) }
+	for _, heading := range []string{"Messstelle", "id", "Attribute", "weather station", "測点"} {
+		for _, cells := range []func(int) (int, string){onceEach, handingOver, atTheTopOfEachBlock} {
+			expect(t, rows(heading, cells), Options{}, fmt.Sprintf("!--tag-column %q", heading))
+		}
+	}
+	expect(t, rows("probe_id", numbered), Options{}, "!--tag-column")
+	expect(t, "time,Art,sensor,v\n2024-01-01,x,a,1\n2024-01-02,y2,b,2\n", Options{}, `!--tag-column "sensor" to keep them apart, or --skip-tag-check if they are one; the same may go for "Art"`)
 	for _, content := range []string{
-		rows("Pumpe", nowAndThen), rows("Quality", inTurn), rows("id", func(i int) (int, string) { return i, fmt.Sprint("r", i) }),
+		rows("Pumpe", nowAndThen), rows("Quality", inTurn), rows("Notes", onceEach), rows("Ort", func(i int) (int, string) { return i, "Dach" }),
 	} {
 		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 40 {
 			t.Errorf("%.60q: error %v", content, err)
 		}
+	}
+	if report, err := newFakeCluster(t).load(t, rows("id", numbered), Options{}); err != nil || report.Series != 2 {
+		t.Errorf("with numbered rows: error %v", err)
 	}
 	expect(t, "time,entity_id,name,v\n2024-01-01,a,Hall,1\n2024-01-02,b,Roof,2\n", Options{TagColumns: []string{"entity_id"}},
 		`v{entity_id="a"} 2024-01-01T00:00:00=1; v{entity_id="b"} 2024-01-02T00:00:00=2`)

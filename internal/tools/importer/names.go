@@ -2,120 +2,131 @@ package importer
 
 import (
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
 
-// A nameWatch follows this many devices, and remembers this many values of a column.
-const maxWatched = 4096
+// maxWatchedCells bounds the memory of a nameWatch.
+const maxWatchedCells = 1 << 22
 
 const thingsNamed = `device|asset|machine|sensor|site|tag|var|variable|entity|channel|point|signal|metric|parameter|meter|series|item|node`
 
 var (
-	// idHeading matches headings that name a series whatever the cells hold, and nameHeading those that do if they hold text.
-	idHeading = regexp.MustCompile(`(?i)^((wind[ _-]?)?(turbine|wtg|station)|` +
-		`(wind[ _-]?)?(turbine|wtg|station|unit|` + thingsNamed + `)[ _.-]?(id|name|no|nr|number|index|key|path))$`)
-	nameHeading = regexp.MustCompile(`(?i)^_?(` + thingsNamed + `|name|tags|path|topic|key|field|measurement|host|location)$`)
-	// anyIDHeading matches those that may also number the rows.
-	anyIDHeading = regexp.MustCompile(`(?i:(^|[ _.-])id)$|[a-z]I[dD]$`)
-	// remarkHeading matches those that say something about a row.
-	remarkHeading = regexp.MustCompile(`(?i)status|state|quality|valid|flag|attribute|note|comment|remark|bemerkung|message|error|fault|alarm|` +
+	// idHeading matches headings under which even whole numbers are names.
+	idHeading = regexp.MustCompile(`(?i:^((wind[ _-]?)?(turbine|wtg|station)|` +
+		`(wind[ _-]?)?(turbine|wtg|station|unit|` + thingsNamed + `)[ _.-]?(id|name|no|nr|number|index|key|path))$|(^|[ _.-])id$)|[a-z]I[dD]$`)
+	// rowHeading matches those of them that may number the rows.
+	rowHeading = regexp.MustCompile(`(?i)^((row|record|entry|event|reading|measurement|sample|log|data|message|object)?[ _.-]?id)$`)
+	// remarkHeading matches headings that say something about a row, unless thingHeading does too, as in "weather station".
+	remarkHeading = regexp.MustCompile(`(?i)status|state|quality|valid|flag|.attribute|note|comment|remark|bemerkung|message|error|fault|alarm|` +
 		`mode$|condition|weather|summary|direction|day$|month$|shift`)
+	thingHeading = regexp.MustCompile(`(?i)(turbine|station|name|location|` + thingsNamed + `)$`)
+	// stateWord matches cells that name no series.
+	stateWord = regexp.MustCompile(`(?i)^(on|off|ok|good|bad|uncertain|yes|no|y|n|open|closed|running|stopped|fault|error)$`)
 )
 
-// nameWatch finds a column that says which series a row is of, but is not a tag, where no two rows share a time.
+// nameWatch finds the columns that may say which series a row is of, but are not tags.
 //
-// The heading may give it away. Otherwise the clock does: a remark on one series changes now and then while the
-// times keep their step, but a name changes with nearly every row, or where the step breaks.
+// Nothing in the rows tells a name from a remark: names may come in turn, in blocks, or once each. So a column of text
+// that varies within a device is taken for names, unless its heading or its words say that it is a remark.
 type nameWatch struct {
 	table   *table
+	times   *timeline
 	columns []*watched
-	devices map[string]*lastRow
+	devices map[string][]uint64 // the hash of the last name in each column
 	key     []byte
-	steps   int // rows that follow another of their device
 }
 
 type watched struct {
 	*column
-	changes, offBeat, blanks int
-	seen                     map[uint64]bool
-	recurs                   bool
-}
-
-type lastRow struct {
-	at, step float64
-	cells    []uint64 // hashes
+	ids            bool // whole numbers count
+	varies, recurs bool
+	names          bool            // it has text that is no state and no time
+	seen           map[uint64]bool // only if it may number the rows
 }
 
 func newNameWatch(t *table, columns []*column, times *timeline) *nameWatch {
-	w := &nameWatch{table: t, devices: map[string]*lastRow{}}
+	w := &nameWatch{table: t, times: times, devices: map[string][]uint64{}}
 	for _, c := range columns {
-		words := t.sample.count(c.index, func(cell string) bool {
-			f, _ := classify(cell)
-			return f == text && !times.isDate(cell) && !isClock(cell)
-		})
-		named := idHeading.MatchString(c.name) || nameHeading.MatchString(c.name)
-		if named || (2*words > len(t.sample) || anyIDHeading.MatchString(c.name)) && !remarkHeading.MatchString(c.name) {
-			w.columns = append(w.columns, &watched{column: c, seen: map[uint64]bool{}})
+		one := &watched{column: c, ids: idHeading.MatchString(c.name)}
+		if rowHeading.MatchString(c.name) {
+			one.seen = map[uint64]bool{}
+		}
+		if !t.isBookkeeping(c.name) && (!remarkHeading.MatchString(c.name) || thingHeading.MatchString(c.name)) {
+			w.columns = append(w.columns, one)
 		}
 	}
 	return w
 }
 
-// observe sees a row, whose time is at on any scale.
-func (w *nameWatch) observe(r *row, at float64) {
-	if len(w.columns) == 0 {
-		return
-	}
-	w.key = w.table.appendDevice(w.key[:0], r)
-	last, follows := w.devices[string(w.key)]
-	if !follows {
-		if len(w.devices) == maxWatched {
-			return
-		}
-		last = &lastRow{at: math.NaN(), cells: make([]uint64, len(w.columns))}
-		w.devices[string(w.key)] = last
-	}
-	step := at - last.at
-	offBeat := math.Abs(step-last.step) > math.Abs(step)/20 // false until two steps are known
-	last.at, last.step, w.steps = at, step, w.steps+oneIf(follows)
+// observe sees a row, after the columns have.
+func (w *nameWatch) observe(r *row) {
+	var last []uint64
 	for i, c := range w.columns {
-		cell := r.cell(c.index)
-		if cell == "" {
-			c.blanks++
+		if c.last != text && (c.last != whole || !c.ids) {
 			continue
 		}
-		hash := xxhash.Sum64String(cell)
-		if last.cells[i] != 0 && hash != last.cells[i] {
-			c.changes, c.offBeat = c.changes+1, c.offBeat+oneIf(offBeat)
+		if last == nil {
+			last = w.lastOf(r)
 		}
-		last.cells[i] = hash
+		cell := r.cell(c.index)
+		hash := xxhash.Sum64String(cell)
 		c.recurs = c.recurs || c.seen[hash]
-		if !c.recurs && len(c.seen) < maxWatched {
+		if c.seen != nil && len(c.seen) < maxWatchedCells/64 {
 			c.seen[hash] = true
+		}
+		if hash != last[i] {
+			c.varies = c.varies || last[i] != 0
+			c.names = c.names || c.last == text && !stateWord.MatchString(cell) && !w.times.isDate(cell) && !isClock(cell)
+			last[i] = hash
 		}
 	}
 }
 
-func (w *nameWatch) check() error {
-	at := slices.IndexFunc(w.columns, func(c *watched) bool {
-		switch {
-		case c.changes == 0 || !c.couldBeName():
-			return false
-		case idHeading.MatchString(c.name), nameHeading.MatchString(c.name) && c.counts[text] > 0:
-			return true
-		case anyIDHeading.MatchString(c.name):
-			return c.recurs
+func (w *nameWatch) lastOf(r *row) []uint64 {
+	w.key = w.table.appendDevice(w.key[:0], r)
+	last := w.devices[string(w.key)]
+	if last == nil {
+		if len(w.devices)*(len(w.columns)+16) > maxWatchedCells {
+			clear(w.devices)
 		}
-		return c.counts[text] > c.numbers() && c.recurs && 10*c.blanks <= w.steps && (2*c.offBeat >= c.changes || 10*c.changes >= 9*w.steps)
-	})
-	if at < 0 {
+		last = make([]uint64, len(w.columns))
+		w.devices[string(w.key)] = last
+	}
+	return last
+}
+
+func (c *watched) mayName() bool {
+	switch {
+	case !c.varies || !c.couldBeName():
+		return false
+	case c.ids:
+		return c.names || c.recurs || c.seen == nil
+	}
+	return c.names && (c.counts[text] > c.numbers() || thingHeading.MatchString(c.name))
+}
+
+func (w *nameWatch) check() error {
+	var found []string
+	for _, c := range w.columns {
+		if c.mayName() {
+			found = append(found, c.name)
+		}
+	}
+	if len(found) == 0 {
 		return nil
 	}
-	return fmt.Errorf("the column %q has several values, so the file seems to hold several devices or sensors: "+tagAdvice, w.columns[at].name)
+	// The likeliest goes first.
+	if at := slices.IndexFunc(found, func(name string) bool { return idHeading.MatchString(name) || thingHeading.MatchString(name) }); at > 0 {
+		found[0], found[at] = found[at], found[0]
+	}
+	others := ""
+	if len(found) > 1 {
+		others = fmt.Sprintf("; the same may go for %.300s", quoteAll(found[1:]))
+	}
+	return fmt.Errorf("the column %q has several values, so the file may hold several devices or sensors: "+tagAdvice+"%[2]s", found[0], others)
 }
 
 // tagAdvice follows a message whose first argument is the column's name.

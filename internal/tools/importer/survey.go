@@ -17,6 +17,7 @@ type column struct {
 	name     string
 	counts   [formCount]int
 	examples [formCount]example
+	last     form // of the latest cell
 	decimal  byte
 }
 
@@ -33,6 +34,7 @@ func (c *column) observe(r *row) {
 	if r.floats != nil && !math.IsNaN(r.floats[c.index]) {
 		f = dotted
 	}
+	c.last = f
 	c.counts[f]++
 	if c.counts[f] == 1 {
 		c.examples[f].keepFirst(r.line, cell)
@@ -82,7 +84,7 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 			}
 		}
 		repeats.observe(r, when)
-		names.observe(r, times.latest)
+		names.observe(r)
 		return nil
 	})
 	switch {

@@ -34,7 +34,6 @@ type timeline struct {
 	local                              bool    // some time has no zone
 	swapped                            example // has no month where the layout has one
 	anyClock                           bool    // some date has a time of day
-	latest                             float64 // the time observed last, on a scale that serves to compare steps
 	numbers                            epochRange
 	numbersAreDates                    int // how many also read as 20240131 or 202401311200
 	numbersAreHours                    int // how many also read as 2024013112
@@ -100,8 +99,7 @@ func (tl *timeline) observe(s string, line int) bool {
 	}
 	st, ok := parseStamp(s)
 	if isPlainNumber(s) {
-		tl.latest = plainFloat(s)
-		tl.numbers.add(tl.latest, line)
+		tl.numbers.add(plainFloat(s), line)
 		if ok {
 			tl.numbersAreDates, tl.anyClock = tl.numbersAreDates+1, tl.anyClock || st.clock > 0
 		} else if len(s) == len("2024013112") {
@@ -112,16 +110,14 @@ func (tl *timeline) observe(s string, line int) bool {
 		return true
 	}
 	if !ok {
-		days, st, ok := cutSerial(s)
+		days, _, ok := cutSerial(s)
 		if ok {
-			tl.latest = plainFloat(days) + st.clock.Hours()/24
 			tl.numbers.add(plainFloat(days), line)
 		}
 		return ok
 	}
 	tl.dates++
 	tl.local, tl.anyClock = tl.local || !st.zoned, tl.anyClock || st.clock > 0
-	tl.latest = float64(24*st.day) + st.clock.Hours()
 	if st.swappable && st.shortYear {
 		tl.tiny.keepFirst(line, s)
 	}
@@ -138,12 +134,12 @@ func (tl *timeline) observe(s string, line int) bool {
 }
 
 func (tl *timeline) observeLayout(s string, line int) bool {
-	t, zoned, err := tl.reading(s)
+	_, zoned, err := tl.reading(s)
 	if errors.Is(err, errNoSuchMonth) {
 		tl.swapped.keepFirst(line, s)
 	}
 	if err == nil {
-		tl.local, tl.latest = tl.local || !zoned, float64(t.UnixMicro())
+		tl.local = tl.local || !zoned
 	}
 	return err == nil
 }
