@@ -63,6 +63,12 @@ func (c *Client) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		if err == nil || errors.Is(err, BadRequest) || ctx.Err() != nil || time.Since(advanced) >= c.retryFor {
 			return done, err
 		}
+		if errors.Is(err, Overloaded) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(time.Second):
+			}
+		}
 	}
 }
 

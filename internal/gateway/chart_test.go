@@ -372,3 +372,38 @@ func TestListingOfUnevenGroups(t *testing.T) {
 		})
 	})
 }
+
+func TestListingOfLongNamesIsPricedByTheirBytes(t *testing.T) {
+	const count, length = 3000, 900
+	w := newWorld(8, 3, 8)
+	var want []series.Series
+	for range count {
+		name := fmt.Sprintf("s%0*d", length, w.rng.Int())
+		want = append(want, w.add(name, []int64{1}, []float64{1}, func(int) int { return -1 }, nil).view.Series)
+	}
+	slices.SortFunc(want, series.Compare)
+	w.run(t, func() {
+		w.nodes[0].do(func() {
+			gw := w.nodes[0].gateway
+			for _, limit := range []int{1, 2000, count, count} {
+				got, err := gw.List(context.Background(), &chart.Scope{End: 9}, limit)
+				if err != nil || !slices.Equal(got.Series, want[:limit]) {
+					w.Failf("limit %d: %v", limit, err)
+					return
+				}
+				if held := gw.limiter.State().InFlight.Bytes; held < int64(limit)*length {
+					w.Failf("%d names of %d bytes hold %d bytes of the share", limit, length, held)
+				}
+				got.Release()
+			}
+			var exported []series.Series
+			err := gw.Export(context.Background(), &chart.Scope{End: 9}, func(string) error { return nil }, func(s series.Series, _ []int64, _ []float64) error {
+				exported = append(exported, s)
+				return nil
+			})
+			if err != nil || !slices.Equal(exported, want) {
+				w.Failf("exported %d series: %v", len(exported), err)
+			}
+		})
+	})
+}

@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"iter"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -9,20 +10,70 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+// findTimes is the most times in one round of a Find. A hit takes over 100 bytes on its way, and a part that is sent again
+// has one for each point.
+const findTimes = 32 << 10
+
 // Find looks up times in runs, where the files lie. The hits come in no particular order.
 func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Hit, error) {
-	var hits []manifest.Hit
-	err := probe(ctx, s, findMethod, files, probes, func(reply *findReply, origin []int, from, to int) {
-		first, _ := slices.BinarySearchFunc(reply.Hits, from, func(hit manifest.Hit, probe int) int { return hit.Probe - probe })
-		for _, hit := range reply.Hits[first:] {
-			if hit.Probe >= to {
-				break
-			}
-			hit.Probe = origin[hit.Probe]
-			hits = append(hits, hit)
+	left := 0
+	for _, p := range probes {
+		left += len(p.Times)
+	}
+	if left > findTimes {
+		if err := s.finding.Acquire(ctx, s.cfg.Runtime); err != nil {
+			return nil, err
 		}
-	})
-	return hits, err
+		defer s.finding.Release()
+	}
+	var hits []manifest.Hit
+	for round, starts := range inRounds(probes) {
+		before := len(hits)
+		err := probe(ctx, s, findMethod, files, round, func(reply *findReply, origin []int, from, to int) {
+			first, _ := slices.BinarySearchFunc(reply.Hits, from, func(hit manifest.Hit, probe int) int { return hit.Probe - probe })
+			last, _ := slices.BinarySearchFunc(reply.Hits, to, func(hit manifest.Hit, probe int) int { return hit.Probe - probe })
+			for _, hit := range reply.Hits[first:last] {
+				start := starts[origin[hit.Probe]]
+				hits = append(hits, manifest.Hit{Probe: start.probe, Time: start.time + hit.Time, Value: hit.Value})
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		left = max(0, left-findTimes)
+		if len(hits)-before > findTimes/2 { // the rest will hit too
+			hits = slices.Grow(hits, left)
+		}
+	}
+	return hits, nil
+}
+
+// probeStart is a time of a probe.
+type probeStart struct{ probe, time int }
+
+// inRounds cuts probes into rounds of findTimes. It says where each probe of a round starts in the whole.
+func inRounds(probes []manifest.Probe) iter.Seq2[[]manifest.Probe, []probeStart] {
+	return func(yield func([]manifest.Probe, []probeStart) bool) {
+		for next := (probeStart{}); next.probe < len(probes); {
+			var (
+				round  []manifest.Probe
+				starts []probeStart
+			)
+			for room := findTimes; room > 0 && next.probe < len(probes); {
+				p := probes[next.probe]
+				rest := p.Times[next.time:]
+				p.Times = rest[:min(room, len(rest))]
+				round, starts = append(round, p), append(starts, next)
+				room, next.time = room-len(p.Times), next.time+len(p.Times)
+				if len(p.Times) == len(rest) {
+					next = probeStart{probe: next.probe + 1}
+				}
+			}
+			if !yield(round, starts) {
+				return
+			}
+		}
+	}
 }
 
 func (s *Store) serveFind(ctx context.Context, req *findRequest) (*findReply, error) {

@@ -47,6 +47,7 @@ type Store struct {
 
 	merging     sched.Semaphore
 	mergingLong sched.Semaphore // one fewer, so that short merges go on
+	finding     sched.Semaphore // of many times
 	repairing   sched.Semaphore
 	steady      sched.Semaphore // see steadyFile
 	damage      sched.Signal
@@ -84,6 +85,7 @@ func Open(cfg Config) (*Store, error) {
 		pager:       paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),
 		merging:     sched.NewSemaphore(2),
 		mergingLong: sched.NewSemaphore(1),
+		finding:     sched.NewSemaphore(2),
 		repairing:   sched.NewSemaphore(1),
 		steady:      sched.NewSemaphore(steadyWrites),
 		damage:      sched.NewSignal(),

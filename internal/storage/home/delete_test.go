@@ -96,3 +96,38 @@ func TestOneIDDeletesOnce(t *testing.T) {
 		r.require(cluster.Is(err, cluster.BadRequest), "another request with the ID got %v", err)
 	})
 }
+
+// A packed point may take a few bits, and one that a tombstone keeps takes up to 24 bytes.
+func TestDeletesStayWithinTheirMemory(t *testing.T) {
+	const limit, oneBatch = 1 << 20, 256 << 10
+	onOneNode(t, func(r *rig) {
+		var b batch.Builder
+		for device := range 10 {
+			times := make([]int64, 3000)
+			for i := range times {
+				times[i] = r.now() - int64(i*10+device)
+			}
+			b.AddColumn(series.NewDevice(map[string]string{"id": fmt.Sprint(device)}), "long", times, make([]float64, len(times)), 1)
+		}
+		_, err := r.Writer.Write(context.Background(), b.Split(1))
+		r.must(err)
+		r.require(r.delete(chart.Deletion{Selectors: []string{"long"}}).Points == 30_000, "not all was deleted")
+		r.require(r.Home.TombstoneBytes(0) < 10_000, "a long head was unpacked into %d bytes", r.Home.TombstoneBytes(0))
+
+		refused := false
+		for round := 0; round < 100 && !refused; round++ {
+			var lines []line
+			for device := range 500 {
+				lines = append(lines, line{fmt.Sprint(device), 2, r.now()})
+			}
+			r.store(lines...)
+			_, err := r.Home.Delete(context.Background(), &chart.Deletion{Selectors: []string{"f0", "f1"}, End: math.MaxInt64}, nil)
+			refused = cluster.Is(err, cluster.Overloaded)
+			r.require(err == nil || refused && round > 5, "delete %d: %v", round, err)
+			r.require(r.Home.TombstoneBytes(0) <= limit+oneBatch, "tombstones take %d bytes", r.Home.TombstoneBytes(0))
+		}
+		r.require(refused, "no delete was refused")
+		r.process.Sleep(3 * time.Minute)
+		r.require(r.delete(chart.Deletion{Selectors: []string{"f0", "f1"}}).Points == 1000 && r.pointsLeft() == 0, "the refused delete cannot be repeated")
+	})
+}

@@ -24,6 +24,7 @@ type erasure struct {
 	target  *state.Target
 	done    state.Deletion
 	listed  bool
+	sealed  bool
 	devices []series.Device // that are left
 	passed  int
 }
@@ -92,6 +93,15 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 		e.listed = true
 	}
 	entry, views := e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+	if !e.req.DryRun {
+		sealed, err := e.makeRoom(ctx, views)
+		if err != nil {
+			return err
+		}
+		if sealed {
+			entry, views = e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+		}
+	}
 	if !e.req.DryRun && slices.ContainsFunc(views, func(v View) bool { return len(v.T) > 0 }) {
 		// A seal and a delete of unsealed points would make each other stale.
 		if err := e.sealer.turn.Acquire(ctx, e.svc.Runtime); err != nil {
@@ -119,6 +129,22 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 	}
 	e.done.Next, e.done.Done = entry.Next, entry.Done
 	return nil
+}
+
+// makeRoom keeps tombstones within their memory. They hold a delete's unsealed points, unpacked, for earlier snapshots, so
+// many of those are sealed first.
+func (e *erasure) makeRoom(ctx context.Context, views []View) (sealed bool, err error) {
+	const runBytes = 256 // for each series: so much may come during a seal, and is not worth another
+	limit, used, more := e.tombstoneLimit(), e.state.TombstoneBytes(), state.BurialBytes(views)
+	if used > limit && len(views) > 0 {
+		return false, cluster.Errorf(cluster.Overloaded,
+			"group %d has no memory for more deletes until the files of the last ones are rewritten and their snapshots have expired", e.group)
+	}
+	if more == 0 || used+more <= limit/2 || e.sealed && more <= runBytes*int64(len(views)) {
+		return false, nil
+	}
+	e.sealed = true
+	return true, e.seal(ctx, e.state.Stats().Applied)
 }
 
 func (req *deleteRequest) target() (*state.Target, error) {

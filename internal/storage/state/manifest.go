@@ -31,6 +31,7 @@ type fileList struct {
 	arrivals []*Arrivals
 	bytes    int64 // of memory, in live files
 	passing  int64 // in the others, and in arrivals, until the floor has passed them
+	entombed int64 // the part of that which is in tombstones
 	pinned   int64 // in those that are left then
 
 	// The rest is not replicated: it tells a leader where there may be work. See State.workMu.

@@ -72,10 +72,11 @@ func (s *State) countRetired() {
 			m.pinned += bytes
 		}
 	}
+	s.countTombstones(count)
+	m.entombed = m.passing
 	for i := range s.eras {
 		count(s.eras[i].Until, s.eras[i].bytes())
 	}
-	s.countTombstones(count)
 	for _, a := range m.arrivals {
 		count(a.Sealed, a.bytes())
 	}

@@ -18,7 +18,34 @@ import (
 //
 // Compaction rewrites the older files without the span. The tombstone goes when the last of them does.
 
-const tombstoneBytes = 56
+const (
+	tombstoneBytes = 56
+	buriedBytes    = 96 // of a Buried, with what its short arrays are rounded up by
+)
+
+// TombstoneBytes returns the memory of the tombstones, and of the points that they keep, less what only pins need.
+func (s *State) TombstoneBytes() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.manifest.entombed
+}
+
+// BurialBytes returns about what erasing the unsealed points of some views would add to that.
+func BurialBytes(views []View) (bytes int64) {
+	var times []int64
+	for i := range views {
+		t := views[i].T
+		if len(t) > 0 && !slices.Equal(t, times) {
+			bytes, times = bytes+int64(len(t))*tickBytes, t
+		}
+		bytes += int64(len(t)) * valueBytes
+	}
+	return bytes
+}
+
+func (m *fileList) entomb(bytes int) {
+	m.passing, m.entombed = m.passing+int64(bytes), m.entombed+int64(bytes)
+}
 
 // asOf returns the index up to which the file was built with all tombstones applied. A merge reads them once its
 // job has begun. A bulk job's points count as written when it ends.
@@ -112,7 +139,7 @@ func (e *eraser) erase(r *record) []int64 {
 	}
 	at, _ := slices.BinarySearchFunc(r.tombstones, t.First, func(t Tombstone, first int64) int { return cmp.Compare(t.First, first) })
 	r.tombstones = slices.Insert(r.tombstones, at, t)
-	s.manifest.passing += tombstoneBytes
+	s.manifest.entomb(tombstoneBytes)
 	return e.taken.t
 }
 
@@ -124,10 +151,10 @@ func (e *eraser) bury(h *head) *Buried {
 	}
 	if !taken.sameTimes {
 		e.buried = Buried{T: slices.Clone(taken.t), Index: slices.Clone(taken.index)}
-		s.manifest.passing += int64(len(taken.t)) * tickBytes
+		s.manifest.entomb(len(taken.t) * tickBytes)
 	}
 	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.v)}
-	s.manifest.passing += int64(len(buried.V)) * valueBytes
+	s.manifest.entomb(buriedBytes + len(buried.V)*valueBytes)
 
 	before := len(h.data)
 	s.heads.rewrite(h, h.walk(math.MinInt64, math.MaxInt64), taken.first, taken.last)
@@ -192,7 +219,7 @@ func (s *State) countTombstones(count func(until uint64, bytes int64)) {
 			if times := &t.Unsealed.T[0]; !shared[times] {
 				shared[times], pointBytes = true, valueBytes+tickBytes
 			}
-			count(t.Index, int64(len(t.Unsealed.V)*pointBytes))
+			count(t.Index, int64(buriedBytes+len(t.Unsealed.V)*pointBytes))
 		}
 	}
 }
