@@ -96,6 +96,7 @@ type Merge struct {
 	Format    int           // of the new files
 	Sift      bool          // whether their long runs get tiers
 	Long      bool          // it may take hours
+	Cores     int           // that may build tiers at once, if more than one
 }
 
 // Listing is the files of one group on one node, in ID order.

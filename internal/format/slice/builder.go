@@ -84,6 +84,13 @@ func (b *Builder) Grow(bytes int) {
 	b.data = append(make([]byte, 0, bytes), b.data...)
 }
 
+// reserve makes room for so many more bytes. Append grows a large slice by quarters, and so would copy a file five times.
+func (b *Builder) reserve(bytes int) {
+	if len(b.data)+bytes > cap(b.data) {
+		b.Grow(len(b.data) + max(bytes, len(b.data)))
+	}
+}
+
 func (b *Builder) begin() {
 	if b.data == nil && b.version() == 1 {
 		b.data = make([]byte, headerSize)
@@ -91,6 +98,7 @@ func (b *Builder) begin() {
 }
 
 func (b *Builder) endLeaf(withNode bool) {
+	b.reserve(len(b.t) * 16)
 	index, start := len(b.starts), len(b.data)
 	b.starts = append(b.starts, start)
 	b.data = appendChecksum(b.encoder.appendPoints(b.data, b.t, b.v), start, unitID{index: index}.seed(b.run.id))

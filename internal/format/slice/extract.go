@@ -1,7 +1,9 @@
 package slice
 
 import (
-	"slices"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/base/vector"
 )
@@ -25,6 +27,23 @@ func (r *Run) Extract(maxBytes int) ([]byte, error) {
 		return nil, err
 	}
 	return b.Finish(), nil
+}
+
+// Verify reads all of the file, and compares it with the xxhash that it was stored under.
+func (f *File) Verify(checksum uint64) error {
+	const step = 1 << 20
+	sum, end := xxhash.New(), len(f.data)
+	for at := 0; at < end; at += step {
+		b, err := f.bytes(at, min(at+step, end-vector.Overread), end)
+		if err != nil {
+			return err
+		}
+		_, _ = sum.Write(b[:min(step, len(b))]) // it never fails
+	}
+	if sum.Sum64() != checksum {
+		return fmt.Errorf("%w: its checksum is %x, want %x", ErrDamaged, sum.Sum64(), checksum)
+	}
+	return nil
 }
 
 // start returns the offset of the run's first byte.
@@ -53,7 +72,8 @@ func (b *Builder) Copy(r *Run, t *Tier) error {
 		return err
 	}
 	b.endRun()
-	b.run, b.data = *r, slices.Grow(b.data, t.Size()+r.table-from+tableSize+idSize+entrySize+vector.Overread)
+	b.run = *r
+	b.reserve(t.Size() + r.table - from + tableSize + idSize + entrySize + vector.Overread)
 	if t != nil {
 		b.run.tier = t.tier
 		b.run.tier.shift(len(b.data))

@@ -7,8 +7,10 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
@@ -30,24 +32,34 @@ const (
 )
 
 // File returns a slice file with a tier for each long run. If none lacks one, that is the same file.
-func File(ctx context.Context, data []byte) ([]byte, error) {
+func File(ctx context.Context, data []byte) ([]byte, error) { return FileOn(ctx, sched.Real, 1, data) }
+
+// FileOn is File on up to so many cores.
+func FileOn(ctx context.Context, rt sched.Runtime, cores int, data []byte) ([]byte, error) {
 	f, err := slice.Open(data)
 	if err != nil {
 		return nil, err
 	}
-	tiers, size := map[int]*slice.Tier{}, len(data)
-	var s sifter
-	for k := range f.Len() {
+	tiers, size := make([]*slice.Tier, f.Len()), len(data)
+	var sifters sync.Pool
+	sifters.New = func() any { return new(sifter) }
+	err = sched.Each(rt, f.Len(), cores, func(k int) error {
 		run, err := f.RunAt(k)
-		if err == nil && run.Len() >= MinPoints && !run.HasTier() {
-			tiers[k], err = s.tier(ctx, &run)
+		if err != nil || run.Len() < MinPoints || run.HasTier() {
+			return err
 		}
-		if err != nil {
-			return nil, err
-		}
-		size += tiers[k].Size()
+		s := sifters.Get().(*sifter)
+		defer sifters.Put(s)
+		tiers[k], err = s.tier(ctx, &run)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	if len(tiers) == 0 {
+	for _, tier := range tiers {
+		size += tier.Size()
+	}
+	if size == len(data) {
 		return data, nil
 	}
 	var b slice.Builder
@@ -121,6 +133,9 @@ func shapes(run *slice.Run) (all []slice.Sieve) {
 
 // tier builds each sieve that may suit the run, tries it, and keeps it if it pays.
 func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
 	tier, err := run.NewTier()
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -45,44 +46,111 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	defer s.merging.Release()
 	w := s.NewWriter(Job{
 		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints, Format: m.Format, Sift: m.Sift,
+		Cores:   m.Cores,
 		Holders: func(int64) []cluster.NodeID { return m.Holders },
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {
-		var (
-			part  sample.Part
-			runs  []slice.Run
-			holes []manifest.Holes
-			t     []int64
-			v     []float64
-		)
-		for _, series := range m.Series {
-			runs, holes = runs[:0], holes[:0]
-			for _, i := range series.Files {
-				run, err := files[i].Run(series.Series)
-				if err != nil {
-					return err
-				}
-				runs, holes = append(runs, run), append(holes, series.Hidden.In(m.Inputs[i].ID))
-			}
-			part.ResetCut(runs, holes, nil, nil, series.KeepFrom, math.MaxInt64)
-			for i := 0; i < part.Len() && ctx.Err() == nil; i += mergeStepPoints {
-				t, v = part.AppendPoints(t[:0], v[:0], i, min(i+mergeStepPoints, part.Len()))
-				if part.Err() != nil {
-					break
-				}
-				if err := w.Add(ctx, m.Window, series.Series, t, v); err != nil {
-					return err
-				}
-			}
-			if part.Err() != nil {
-				return part.Err()
-			}
-		}
-		return ctx.Err()
+		mg := merger{Merge: m, files: files, out: w}
+		return mg.run(ctx)
 	})
 	if err != nil {
 		return nil, err
 	}
 	built, err := w.Close(ctx)
 	return &mergeReply{Files: built}, err
+}
+
+// merger writes the series of one merge.
+type merger struct {
+	*manifest.Merge
+	files []*slice.File
+	out   *Writer
+
+	part  sample.Part
+	runs  []slice.Run
+	holes []manifest.Holes
+	t     []int64
+	v     []float64
+}
+
+func (m *merger) run(ctx context.Context) error {
+	copied := m.filesToCopyFrom()
+	for i := range m.Series {
+		series := &m.Series[i]
+		if err := m.findRuns(series); err != nil {
+			return err
+		}
+		write := m.recode
+		if len(series.Files) == 1 && copied[series.Files[0]] && m.keepsWhole(series) {
+			write = m.copy
+		}
+		if err := write(ctx, series); err != nil {
+			return err
+		}
+	}
+	// A copied run was not checked, and its damage would now reach every holder. The check comes last, since a page
+	// that was sound in the cache may have been read again from the disk.
+	for i, f := range m.files {
+		if !copied[i] {
+			continue
+		}
+		if err := f.Verify(m.Inputs[i].Checksum); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// filesToCopyFrom marks the inputs that are worth a check of all their bytes, as most of their runs stay as they are.
+func (m *merger) filesToCopyFrom() []bool {
+	alone := make([]int, len(m.files))
+	for _, series := range m.Series {
+		if len(series.Files) == 1 {
+			alone[series.Files[0]]++
+		}
+	}
+	marks := make([]bool, len(m.files))
+	for i, f := range m.files {
+		marks[i] = 2*alone[i] >= f.Len() && f.Version() == cmp.Or(m.Format, slice.Version)
+	}
+	return marks
+}
+
+func (m *merger) findRuns(series *manifest.MergeSeries) error {
+	m.runs, m.holes = m.runs[:0], m.holes[:0]
+	for _, i := range series.Files {
+		run, err := m.files[i].Run(series.Series)
+		if err != nil {
+			return err
+		}
+		m.runs, m.holes = append(m.runs, run), append(m.holes, series.Hidden.In(m.Inputs[i].ID))
+	}
+	return nil
+}
+
+// keepsWhole reports whether a series' only run loses no point, and fits in a file.
+func (m *merger) keepsWhole(series *manifest.MergeSeries) bool {
+	first, _ := m.runs[0].Span()
+	return first >= series.KeepFrom && len(m.holes[0]) == 0 && m.runs[0].Len() <= 2*m.MaxPoints
+}
+
+func (m *merger) copy(ctx context.Context, series *manifest.MergeSeries) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return m.out.Copy(ctx, m.Window, series.Series, &m.runs[0])
+}
+
+func (m *merger) recode(ctx context.Context, series *manifest.MergeSeries) error {
+	m.part.ResetCut(m.runs, m.holes, nil, nil, series.KeepFrom, math.MaxInt64)
+	for i := 0; i < m.part.Len(); i += mergeStepPoints {
+		m.t, m.v = m.part.AppendPoints(m.t[:0], m.v[:0], i, min(i+mergeStepPoints, m.part.Len()))
+		if err := cmp.Or(m.part.Err(), ctx.Err()); err != nil {
+			return err
+		}
+		if err := m.out.Add(ctx, m.Window, series.Series, m.t, m.v); err != nil {
+			return err
+		}
+	}
+	return m.part.Err()
 }

@@ -38,6 +38,7 @@ type Job struct {
 	MaxPoints int  // in a file
 	Format    int  // of slice file; zero for the newest
 	Sift      bool // whether long runs get tiers, which takes several times as long
+	Cores     int  // that may build tiers at once, if more than one
 }
 
 // Writer builds the files of one job and stores them on their holders.
@@ -63,6 +64,7 @@ type draft struct {
 	t       []int64
 	v       []float64
 	points  int
+	tiers   int // of the runs that were copied
 	manifest.Built
 }
 
@@ -96,16 +98,22 @@ func (d *draft) build() *slice.Builder {
 }
 
 // finish returns the file's bytes, and completes d.Built.
-func (d *draft) finish(ctx context.Context, withTiers bool) (data []byte, err error) {
+func (d *draft) finish(ctx context.Context, rt sched.Runtime, job *Job) (data []byte, err error) {
 	data = d.build().Finish()
-	switch long := slices.ContainsFunc(d.Runs, func(r manifest.RunInfo) bool { return r.Count >= sift.MinPoints }); {
+	long := 0
+	for _, run := range d.Runs {
+		if run.Count >= sift.MinPoints {
+			long++
+		}
+	}
+	switch {
 	case d.format == 1:
 		d.Ref.Stage = cluster.OldFormat
-	case !long:
+	case long == d.tiers:
 		d.Ref.Stage = cluster.Finished
-	case withTiers:
+	case job.Sift:
 		d.Ref.Stage = cluster.Finished
-		data, err = sift.File(ctx, data)
+		data, err = sift.FileOn(ctx, rt, job.Cores, data)
 	default:
 		d.Ref.Stage = cluster.LacksTiers
 	}
@@ -131,13 +139,39 @@ func (w *Writer) AddApart(ctx context.Context, window int64, series uint32, t []
 }
 
 func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v []float64) error {
+	d, err := w.draftFor(ctx, to, series)
+	if err == nil {
+		d.add(series, t, v)
+	}
+	return err
+}
+
+// Copy is Add for all of a series' points, which are a run in the job's format. It keeps the run's tier, and checks nothing.
+func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *slice.Run) error {
+	d, err := w.draftFor(ctx, shelf{window, false}, series)
+	if err != nil {
+		return err
+	}
+	if err := d.build().Copy(run, nil); err != nil {
+		return err
+	}
+	first, last := run.Span()
+	d.Runs, d.points = append(d.Runs, manifest.RunInfo{Series: series, Count: uint32(run.Len()), First: first, Last: last}), d.points+run.Len()
+	if run.HasTier() {
+		d.tiers++
+	}
+	return nil
+}
+
+// draftFor returns the file that takes a series' next points.
+func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft, error) {
 	d, window := w.open[to], to.window
 	if d != nil {
 		// Files end between series, unless one series alone is too long.
 		continues := d.Runs[len(d.Runs)-1].Series == series
 		if d.points >= w.job.MaxPoints && (!continues || d.points >= 2*w.job.MaxPoints) {
 			if err := w.flush(ctx, []shelf{to}); err != nil {
-				return err
+				return nil, err
 			}
 			d = nil
 		}
@@ -148,8 +182,7 @@ func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v 
 		d = &draft{format: w.job.Format, Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
 		w.open[to] = d
 	}
-	d.add(series, t, v)
-	return nil
+	return d, nil
 }
 
 // Close returns all the job's files, once each is durable. After an error, what was stored is garbage
@@ -169,7 +202,7 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 			return ctx.Err()
 		}
 		d := w.open[shelves[i]]
-		data, err := d.finish(ctx, w.job.Sift)
+		data, err := d.finish(ctx, w.store.cfg.Runtime, &w.job)
 		if err == nil {
 			err = w.store.save(ctx, d.Ref, data, w.job.Copies, w.job.Use)
 		}

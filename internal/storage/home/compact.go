@@ -26,6 +26,7 @@ type compactor struct {
 	due       []int64
 	wasteful  []int64
 	newest    int64
+	written   atomic.Int64 // the newest window until it is quiet, and then state.NoWindow
 	finisher  finisher
 	long      longMerges
 	notBefore atomic.Int64 // a time.Duration
@@ -48,22 +49,22 @@ func (r *replica) compactionDue() bool {
 	finishing := r.finishingDue()
 	if len(windows) == 0 {
 		c.windows, c.due, c.wasteful = nil, nil, nil
+		c.written.Store(state.NoWindow)
 		return finishing
 	}
 	watches := make(map[int64]*windowWatch, len(windows))
 	c.newest = r.state.NewestWindow(cluster.WindowOf(r.present(), r.svc.currentLayout().SliceNanos))
 	c.due, c.wasteful = c.due[:0], c.wasteful[:0]
+	written := int64(state.NoWindow)
 	for _, window := range windows {
 		w := c.windows[window]
 		if w == nil || w.version != versions[window] {
 			w = &windowWatch{version: versions[window], changedAt: now}
 		}
-		// The newest window is quiet only once it has missed its regular seals.
-		quietAfter := r.svc.Tuning.QuietAfter
-		if window == c.newest {
-			quietAfter += 2 * r.svc.Tuning.SealAge
+		w.quiet = now-w.changedAt >= r.quietAfter(window)
+		if window == c.newest && !w.quiet {
+			written = window
 		}
-		w.quiet = now-w.changedAt >= quietAfter
 		switch {
 		case w.wasteful:
 			c.wasteful = append(c.wasteful, window)
@@ -73,7 +74,26 @@ func (r *replica) compactionDue() bool {
 		watches[window] = w
 	}
 	c.windows = watches
+	c.written.Store(written)
 	return len(c.due) > 0 || finishing || r.purgeDue()
+}
+
+// quietAfter returns how long a window must have been left alone to be merged in full.
+func (r *replica) quietAfter(window int64) time.Duration {
+	t := &r.svc.Tuning
+	switch {
+	case window == r.compactor.newest: // it must have missed its regular seals
+		return t.QuietAfter + 2*t.SealAge
+	case r.svc.isLoading(): // the load may come back to it, and needs the cores
+		return t.QuietAfter + t.SealAge
+	}
+	return t.QuietAfter
+}
+
+// deservesTiers reports whether a merge's files will last long enough to pay for tiers, which take several times as
+// long as the rest. A backfill's are soon merged again, and so are the newest window's until they span a good part of it.
+func (r *replica) deservesTiers(merge *manifest.Merge, quiet bool) bool {
+	return quiet || merge.Window == r.compactor.newest && r.state.Span(merge.Inputs) >= uint64(r.svc.currentLayout().SliceNanos/4)
 }
 
 func (r *replica) compact(ctx context.Context) error {
@@ -93,8 +113,7 @@ func (r *replica) compact(ctx context.Context) error {
 			w.wasteful, r.compactor.wasteful = true, append(r.compactor.wasteful, window)
 			continue
 		}
-		// A backfill's files are soon merged again. The others' last long enough to be charted often.
-		merge.Sift = w.quiet || window == r.compactor.newest
+		merge.Sift = r.deservesTiers(merge, w.quiet)
 		if r.startLongMerge(ctx, merge, points) {
 			continue
 		}

@@ -21,10 +21,12 @@ func (r *replica) finishingDue() bool {
 	f, now := &r.compactor.finisher, r.svc.Runtime.Now()
 	if now >= f.lookAt {
 		f.lookAt, f.aged, f.seen = now+2*r.svc.Tuning.QuietAfter, f.seen, r.state.Stats().Applied
-		f.more = r.state.UnfinishedBytes() > 0
+		f.more = r.unfinishedBytes() > 0
 	}
 	return f.more && r.placeForTiers() != nil && (r.svc.isIdle() || int64(now) >= r.svc.finishAt.Load()) && r.svc.currentLayout().SliceFormat() > 1
 }
+
+func (r *replica) unfinishedBytes() int64 { return r.state.UnfinishedBytes(r.compactor.written.Load()) }
 
 // takeRewriteTurn returns the function that ends the turn, or nil. A node's groups rewrite one at a time, and then all
 // rest for as long again, so rewriting takes about half a core of each node, and a like share of its disk.
@@ -43,7 +45,7 @@ func (r *replica) finishLayer(ctx context.Context) {
 		return
 	}
 	holders := r.svc.currentLayout().Holders
-	merge, points := r.state.PlanFinish(c.finisher.aged, func(window int64) bool {
+	merge, points := r.state.PlanFinish(c.finisher.aged, c.written.Load(), func(window int64) bool {
 		w := c.windows[window]
 		return (w == nil || w.quiet || window == c.newest) && c.long.inputsUpTo(window) == 0 &&
 			r.svc.Space.Check(holders.Of(r.group, window), space.Tight) == nil

@@ -59,6 +59,11 @@ func (s *Service) noteRead() {
 
 func (s *Service) isIdle() bool { return int64(s.Runtime.Now()) >= s.busyUntil.Load() }
 
+// noteLoad notes that a bulk write is under way.
+func (s *Service) noteLoad() { s.loadingUntil.Store(int64(s.Runtime.Now() + s.Tuning.QuietAfter)) }
+
+func (s *Service) isLoading() bool { return int64(s.Runtime.Now()) < s.loadingUntil.Load() }
+
 // placeForTiers returns a place for a merge that is in no hurry, or nil. One is always left for a long merge.
 func (r *replica) placeForTiers() *longMerge {
 	most := 1
@@ -86,6 +91,9 @@ func (r *replica) startLongMerge(ctx context.Context, merge *manifest.Merge, poi
 // mergeIn starts a merge in a free place, and calls ended after it.
 func (r *replica) mergeIn(ctx context.Context, l *longMerge, merge *manifest.Merge, points int64, ended func()) {
 	merge.Long = true
+	if r.svc.isIdle() && !r.svc.isLoading() {
+		merge.Cores = r.svc.Cores / 2 // the others are for live writes
+	}
 	l.window, l.planned = merge.Window, r.state.Stats().Applied
 	r.start(ctx, &l.chore, "long merge", func() bool { return true }, func(ctx context.Context) error {
 		defer ended()

@@ -34,6 +34,7 @@ type replica struct {
 func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
+	r.compactor.written.Store(state.NoWindow)
 	r.initRepairs()
 	return r
 }

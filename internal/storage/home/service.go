@@ -72,15 +72,16 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 // Service is a node's replicas of home groups.
 type Service struct {
 	Config
-	metrics   metrics
-	building  sched.Semaphore
-	sealing   sched.Semaphore
-	deleting  sched.Semaphore
-	times     fileTimes
-	wake      sched.Signal // some replica's head wants sealing
-	busyUntil atomic.Int64 // a time.Duration: until when there are dashboards to spare
-	finishAt  atomic.Int64 // a time.Duration: when the node may next start to finish a layer
-	layout    atomic.Pointer[placement.Layout]
+	metrics      metrics
+	building     sched.Semaphore
+	sealing      sched.Semaphore
+	deleting     sched.Semaphore
+	times        fileTimes
+	wake         sched.Signal // some replica's head wants sealing
+	busyUntil    atomic.Int64 // a time.Duration: until when there are dashboards to spare
+	loadingUntil atomic.Int64 // a time.Duration: until when a bulk load counts as running
+	finishAt     atomic.Int64 // a time.Duration: when the node may next start to finish a layer
+	layout       atomic.Pointer[placement.Layout]
 
 	mu       sync.RWMutex
 	replicas map[cluster.GroupID]*replica

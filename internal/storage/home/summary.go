@@ -22,7 +22,7 @@ func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, erro
 func (r *replica) summary() *Summary {
 	l, lacking := r.svc.currentLayout(), r.lacking.Files(r.svc.Runtime.Now())
 	sum := &Summary{
-		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints,
+		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.unfinishedBytes(),
 		BytesByNode: make([]int64, len(l.Nodes)+1),
 	}
 	for _, disk := range r.svc.Space.Short() {
@@ -41,9 +41,6 @@ func (r *replica) summary() *Summary {
 			continue
 		}
 		sum.Files++
-		if f.Ref.Stage != cluster.Finished {
-			sum.UnfinishedBytes += f.Ref.Size
-		}
 		sum.FileBytes += f.Ref.Size
 		sum.SealedPoints += f.Points
 		isLacking := func(node cluster.NodeID) bool { return slices.Contains(lacking[f.Ref.ID], node) }
@@ -95,7 +92,7 @@ func (m *metrics) init(s *Service) {
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
 		func(r *replica) int64 { return r.summary().ShortFiles })
 	gauge("shardline_slice_unfinished_bytes", "Bytes of files that have yet to be rewritten in the newest format, with tiers, in the groups that this node leads.",
-		func(r *replica) int64 { return r.state.UnfinishedBytes() })
+		(*replica).unfinishedBytes)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory in use. At 1, new series are refused.",
 	}, func() (most float64) {

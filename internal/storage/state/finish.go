@@ -1,18 +1,28 @@
 package state
 
 import (
+	"math"
+
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-func (f *file) unfinished() bool { return f.live() && f.ref.Stage != cluster.Finished }
+// unfinished reports whether a file is due to be rewritten for its own sake. What seals and merges leave without tiers
+// in the window that is being written will be merged again.
+func (f *file) unfinished(written int64) bool {
+	passing := f.window == written && f.ref.Stage == cluster.LacksTiers && f.From != f.Added
+	return f.live() && f.ref.Stage != cluster.Finished && !passing
+}
 
-// UnfinishedBytes returns the size of the live files that are not cluster.Finished.
-func (s *State) UnfinishedBytes() (bytes int64) {
+// NoWindow stands for the window that is being written, if none is.
+const NoWindow = math.MaxInt64
+
+// UnfinishedBytes returns the size of the files that are due to be rewritten, while a window is being written.
+func (s *State) UnfinishedBytes(written int64) (bytes int64) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
-		if f.unfinished() {
+		if f.unfinished(written) {
 			bytes += f.ref.Size
 		}
 	}
@@ -21,20 +31,20 @@ func (s *State) UnfinishedBytes() (bytes int64) {
 
 // PlanFinish is like PlanCompaction, for a layer that is not cluster.Finished. It takes the latest window that is
 // ready, as that is charted most. A file that only lacks tiers must have been there at an index.
-func (s *State) PlanFinish(index uint64, ready func(window int64) bool) (*manifest.Merge, int64) {
-	chosen := s.chooseUnfinished(index, ready)
+func (s *State) PlanFinish(index uint64, written int64, ready func(window int64) bool) (*manifest.Merge, int64) {
+	chosen := s.chooseUnfinished(index, written, ready)
 	if chosen == nil {
 		return nil, 0
 	}
 	return s.planMerge([]*layer{chosen})
 }
 
-func (s *State) chooseUnfinished(index uint64, ready func(window int64) bool) *layer {
+func (s *State) chooseUnfinished(index uint64, written int64, ready func(window int64) bool) *layer {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var first *file
 	for _, f := range s.manifest.files {
-		if f.unfinished() && (f.From <= index || f.ref.Stage == cluster.OldFormat) && (first == nil || f.window > first.window) && ready(f.window) {
+		if f.unfinished(written) && (f.From <= index || f.ref.Stage == cluster.OldFormat) && (first == nil || f.window > first.window) && ready(f.window) {
 			first = f
 		}
 	}
@@ -48,4 +58,17 @@ func (s *State) chooseUnfinished(index uint64, ready func(window int64) bool) *l
 		}
 	}
 	return l
+}
+
+// Span returns how long a time the files have points of.
+func (s *State) Span(files []cluster.FileRef) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	first, last := int64(math.MaxInt64), int64(math.MinInt64)
+	for _, ref := range files {
+		if f := s.manifest.find(ref.ID); f != nil {
+			first, last = min(first, f.runs.First), max(last, f.last)
+		}
+	}
+	return uint64(max(first, last) - first)
 }
