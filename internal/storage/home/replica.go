@@ -18,6 +18,7 @@ type replica struct {
 	state *state.State
 
 	sealer    sealer
+	planner   chore
 	compactor compactor
 	keeper    keeper
 	leases    leases
@@ -35,12 +36,14 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
 	r.compactor.written.Store(state.NoWindow)
+	r.state.SealBegun = s.wake.Notify
 	r.initRepairs()
 	return r
 }
 
 // patrol starts the chores that are due. It does not block.
 func (r *replica) patrol(ctx context.Context) {
+	r.start(ctx, &r.planner, "plan a seal", r.state.SealUnplanned, r.planSeal)
 	status := r.svc.Host.Status(r.group)
 	if !status.Leading {
 		return

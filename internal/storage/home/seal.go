@@ -95,7 +95,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 		r.scatter.endSeal()
 		return nil
 	}
-	begin := new(state.Begin)
+	begin := &state.Begin{Seal: true}
 	result, err := r.runJob(ctx, "seal", begin, func(job uint64, _ []uint32) (state.Entry, error) {
 		add, finish := r.newFiles(ctx, job, begin.Present, space.Seal)
 		// A node's heads fill together. Sealed together, they would leave no core for the writes.
@@ -140,4 +140,11 @@ func (r *replica) headFull() error {
 		return cluster.Errorf(cluster.Overloaded, "group %d cannot seal its points: %v", r.group, *failure)
 	}
 	return cluster.Errorf(cluster.Overloaded, "group %d is taking points faster than it can seal them", r.group)
+}
+
+// planSeal runs on every replica.
+func (r *replica) planSeal(ctx context.Context) error {
+	for ctx.Err() == nil && r.state.PlanSeal() {
+	}
+	return nil
 }

@@ -16,6 +16,10 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 	}
 	s.claim(s.Applied, result.Series)
 	s.Present = b.Present
+	if b.Seal {
+		s.sealPlan.Store(newSealPlan(s.Applied))
+		s.SealBegun()
+	}
 	return result
 }
 

@@ -61,6 +61,8 @@ type Begin struct {
 	// Present is a little past the leader's time. Points from then on are kept in files of their own, as they
 	// come from a wrong clock and must not make the live ones late. Zero is unknown.
 	Present int64
+	// Seal says that the job is a seal, which lets the replicas get ready. It has no other effect.
+	Seal bool
 }
 
 // Seal replaces the points that were in the head when the job began with files.

@@ -178,8 +178,8 @@ func (z *Adopt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Define)))
 	for za0001 := range z.Define {
 		o, err = z.Define[za0001].MarshalMsg(o)
@@ -189,6 +189,7 @@ func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendInt64(o, z.Present)
+	o = msgp.AppendBool(o, z.Seal)
 	return
 }
 
@@ -230,6 +231,14 @@ func (z *Begin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Seal, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Seal")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -248,7 +257,7 @@ func (z *Begin) Msgsize() (s int) {
 	for za0001 := range z.Define {
 		s += z.Define[za0001].Msgsize()
 	}
-	s += msgp.Int64Size
+	s += msgp.Int64Size + msgp.BoolSize
 	return
 }
 

@@ -123,6 +123,9 @@ func (s *State) closeJob(job uint64) bool {
 
 func (s *State) closeJobs(closed func(job uint64) bool) {
 	s.jobs = slices.DeleteFunc(s.jobs, closed)
+	if p := s.sealPlan.Load(); p != nil && closed(p.job) {
+		s.sealPlan.Store(nil)
+	}
 	maps.DeleteFunc(s.claims, func(job uint64, _ []uint32) bool { return closed(job) })
 }
 

@@ -236,9 +236,10 @@ func (w *world) bulk() {
 }
 
 func (w *world) seal() {
-	w.apply(&Begin{}, nil)
+	w.apply(&Begin{Seal: w.index%4 > 0}, nil)
 	job := w.index
 	w.later(func() {
+		w.s.PlanSeal()
 		var columns []Column
 		_ = w.s.EachUnsealed(job, func(c Column) error {
 			columns = append(columns, Column{c.Series, slices.Clone(c.T), slices.Clone(c.V)})

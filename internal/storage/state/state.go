@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -36,13 +37,17 @@ type State struct {
 	// so only entries take the write lock.
 	workMu sync.Mutex
 
+	// SealBegun is called when PlanSeal has work, and must not block. It may be set before the first entry.
+	SealBegun func()
+	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated
+
 	heads headWriter
 	scratch
 }
 
 // New returns the empty state.
 func New(group cluster.GroupID) *State {
-	s := &State{group: group}
+	s := &State{group: group, SealBegun: func() {}}
 	s.reset()
 	return s
 }
@@ -54,6 +59,7 @@ func (s *State) reset() {
 	s.jobs, s.pins, s.receipts, s.rules = nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
 	s.claims = map[uint64][]uint32{}
+	s.sealPlan.Store(nil)
 	s.restores++
 }
 

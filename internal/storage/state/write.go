@@ -174,7 +174,6 @@ type scratch struct {
 	fresh, stored []point
 	t             []int64
 	v             []float64
-	sealPlan      sealPlan
 }
 
 // freeLatePoints is how many late points of a series go uncounted. So few cost a chart little, and a large fleet

@@ -1,0 +1,191 @@
+package state
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+)
+
+// seriesPerStep is about a millisecond of planning.
+const seriesPerStep = 256
+
+// sealPlan is the part of a Seal's work that takes long: a walk through all heads. No later entry can change the
+// fragments that a job seals without making it stale. So each replica walks them while the leader builds the files,
+// and the Seal holds up the group's log only for what is left. The plan is the same whenever its steps are taken.
+type sealPlan struct {
+	job uint64
+
+	mu       sync.Mutex
+	arrivals *Arrivals
+	cuts     []headCut // by series
+	next     uint32    // the first series that has not been walked
+	done     bool
+
+	// These are of the last head that was walked.
+	shape  uint64
+	end    walkState
+	known  layout
+	sealed *selection
+}
+
+// headCut is where the fragments that came after the job begin.
+type headCut struct {
+	series uint32
+	walkState
+}
+
+func newSealPlan(job uint64) *sealPlan {
+	p := &sealPlan{job: job, arrivals: &Arrivals{Job: job}, sealed: writtenBy(job)}
+	p.sealed.indexed = true
+	return p
+}
+
+// SealUnplanned reports whether PlanSeal has work.
+func (s *State) SealUnplanned() bool {
+	p := s.sealPlan.Load()
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return !p.done
+}
+
+// PlanSeal does a little of what the open seal's entry would otherwise have to, and reports whether there is more.
+func (s *State) PlanSeal() (more bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	p := s.sealPlan.Load()
+	if p == nil {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.done {
+		return false
+	}
+	rest := s.index.from(p.next)
+	for _, r := range rest[:min(len(rest), seriesPerStep)] {
+		p.add(r)
+		p.next = r.id + 1
+	}
+	p.done = len(rest) <= seriesPerStep
+	if p.done {
+		p.arrivals.Data = slices.Clone(p.arrivals.Data) // without spare room
+	}
+	return !p.done
+}
+
+func (p *sealPlan) add(r *record) {
+	switch h := &r.head; {
+	case h.empty():
+	case h.shape == p.shape:
+		p.cuts = append(p.cuts, headCut{r.id, walkState{p.known.endIn(h), p.end.index, p.end.latest}})
+	default:
+		p.walk(r)
+		p.cuts = append(p.cuts, headCut{r.id, p.end})
+	}
+}
+
+func (p *sealPlan) walk(r *record) {
+	p.shape, p.end = r.head.shape, walkState{}
+	p.known.reset()
+	w, late := r.head.walk(math.MinInt64, math.MaxInt64), false
+	list := arrivalList{Arrivals: p.arrivals, from: len(p.arrivals.Data), previous: p.job}
+	for w.next() && w.index <= p.job {
+		p.end, late = w.walkState, late || w.late
+		p.known.note(&w)
+		list.add(w.index, w.times.N)
+	}
+	if late {
+		list.clear()
+		for _, index := range p.sealed.of(&r.head).index {
+			list.add(index, 1)
+		}
+	}
+	if p.end.at > 0 {
+		list.end(r.id)
+	}
+}
+
+// takeCut is called with rising series. One that had no points when it was walked has only later ones.
+func (p *sealPlan) takeCut(series uint32) walkState {
+	for len(p.cuts) > 0 && p.cuts[0].series < series {
+		p.cuts = p.cuts[1:]
+	}
+	if len(p.cuts) == 0 || p.cuts[0].series != series {
+		return walkState{}
+	}
+	return p.cuts[0].walkState
+}
+
+// arrivalList records the indexes of a series' points, in time order, as pairs of varints: the change of index,
+// doubled and plus one if a count follows; and how many points in a row share the index.
+type arrivalList struct {
+	*Arrivals
+	from            int // in Data
+	previous, index uint64
+	count           int // of index, not yet written
+}
+
+func (l *arrivalList) add(index uint64, count int) {
+	if index != l.index {
+		l.flush()
+	}
+	l.index, l.count = index, l.count+count
+}
+
+func (l *arrivalList) flush() {
+	switch change := int64(l.index - l.previous); l.count {
+	case 0:
+		return
+	case 1:
+		l.Data = binary.AppendVarint(l.Data, change<<1)
+	default:
+		l.Data = binary.AppendUvarint(binary.AppendVarint(l.Data, change<<1|1), uint64(l.count))
+	}
+	l.previous, l.count = l.index, 0
+}
+
+func (l *arrivalList) clear() { l.Data, l.previous, l.count = l.Data[:l.from], l.Job, 0 }
+
+// end gives the list to a series, unless it is the same as the last, which then holds for this series too.
+func (l *arrivalList) end(series uint32) {
+	l.flush()
+	before := uint32(0)
+	if n := len(l.Ends); n > 1 {
+		before = l.Ends[n-2]
+	}
+	if string(l.Data[before:l.from]) == string(l.Data[l.from:]) {
+		l.clear()
+		return
+	}
+	l.Series, l.Ends = append(l.Series, series), append(l.Ends, uint32(len(l.Data)))
+}
+
+// visible returns, for each of the series' points that the seal took, whether it had arrived by index.
+func (a *Arrivals) visible(series uint32, index uint64) []bool {
+	i, own := slices.BinarySearch(a.Series, series)
+	if !own {
+		i--
+	}
+	data := a.Data[:a.Ends[i]]
+	if i > 0 {
+		data = data[a.Ends[i-1]:]
+	}
+	var mask []bool
+	for at := a.Job; len(data) > 0; {
+		change, n := binary.Varint(data)
+		data, at = data[n:], at+uint64(change>>1)
+		count := uint64(1)
+		if change&1 == 1 {
+			count, n = binary.Uvarint(data)
+			data = data[n:]
+		}
+		for range count {
+			mask = append(mask, at <= index)
+		}
+	}
+	return mask
+}
