@@ -92,7 +92,7 @@ func (s *Service) serveLoad(ctx context.Context, req *loadRequest) (*loadReply, 
 			return nil, err
 		}
 		defer s.pulling.Release()
-		return &loadReply{}, s.Files.Fetch(ctx, &req.File, s.pacer.link.take)
+		return &loadReply{}, s.fromPeers.move(ctx, func() (int64, error) { return s.Files.Fetch(ctx, &req.File) })
 	}
 	if err := s.accepting.Acquire(ctx, s.Runtime); err != nil {
 		return nil, err

@@ -21,11 +21,10 @@ const (
 	stallLimit = time.Minute
 )
 
-// pacer makes all of a node's transfers yield to its queries, and keep within its link.
+// pacer makes all of a node's transfers yield to its queries.
 type pacer struct {
 	rt      sched.Runtime
 	busy    func() bool
-	link    *throttle
 	yielded atomic.Int64 // a time.Duration
 
 	mu       sync.Mutex
@@ -122,8 +121,5 @@ func (m *meter) settle() error {
 	m.bytes, m.took = 0, 0
 	m.moves.Add(1)
 	defer m.moves.Add(1)
-	if err := m.pacer.link.take(m.ctx, bytes); err != nil {
-		return err
-	}
 	return m.pacer.yield(m.ctx, bytes, m.rate, took)
 }

@@ -10,7 +10,7 @@ import (
 )
 
 func TestTransfersYieldOnlyToQueries(t *testing.T) {
-	const rate, chunks = 32 << 20, 40
+	const rate, streams, chunks = 32 << 20, 8, 40
 	for _, c := range []struct {
 		name        string
 		busyEvery   int // looks

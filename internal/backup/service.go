@@ -47,15 +47,16 @@ type Config struct {
 	Busy      func() bool // whether queries are at work on this node now
 }
 
-// A node moves several files at once, to keep a disk or a link busy. An S3 server takes a file far more slowly than it gives one.
-const streams, uploadStreams = 8, 16
+// newFiles is how many files of a restore a node writes at once from the store, and again from its peers.
+const newFiles = 8
 
 // Service is one node's part in backups.
 type Service struct {
 	Config
 	pacer pacer
-	// These bound the memory and the bandwidth that all actions together take.
-	describing, uploading, downloading, accepting, pulling, rewriting sched.Semaphore
+	// These bound the memory that all actions together take.
+	describing, uploading, accepting, pulling, rewriting sched.Semaphore
+	fromStore, fromPeers                                 *streams
 
 	sentBytes, readBytes prometheus.Counter
 
@@ -68,12 +69,11 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, pacer: pacer{rt: cfg.Runtime, busy: cfg.Busy},
-		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(uploadStreams),
-		downloading: sched.NewSemaphore(streams), accepting: sched.NewSemaphore(streams), pulling: sched.NewSemaphore(streams),
-		rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
-		stores:    map[ticket]store.Store{}, plans: map[string]*plan{},
+		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(mostStreams),
+		accepting: sched.NewSemaphore(newFiles), pulling: sched.NewSemaphore(newFiles), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
+		fromStore: newStreams(cfg.Runtime), fromPeers: newStreams(cfg.Runtime),
+		stores: map[ticket]store.Store{}, plans: map[string]*plan{},
 	}
-	s.pacer.link = newThrottle(cfg.Runtime, s.linkDelay)
 	cfg.Spool.clear()
 	s.registerMetrics()
 	checkMethod.Handle(cfg.Net, func(ctx context.Context, t *ticket) (*rpc.Empty, error) {

@@ -216,19 +216,17 @@ func (st *step) eachFile(ctx context.Context, do func(ctx context.Context, i int
 // download writes an object of the store to w, and fails with an archive.Damage if it is missing or wrong.
 func (s *Service) download(ctx context.Context, t *ticket, blob archive.Blob, w io.Writer) error {
 	from, err := s.storeOf(ctx, t)
-	if err == nil {
-		err = s.downloading.Acquire(ctx, s.Runtime)
-	}
 	if err != nil {
 		return err
 	}
-	defer s.downloading.Release()
-	ctx, m, end := s.pacer.begin(ctx, t.BusyRate)
-	defer end()
-	paced := &pacedWriter{m, w}
-	if err := blob.Copy(ctx, from, paced); err != nil {
-		return err
-	}
-	s.readBytes.Add(float64(blob.Size))
-	return paced.settle()
+	return s.fromStore.move(ctx, func() (int64, error) {
+		ctx, m, end := s.pacer.begin(ctx, t.BusyRate)
+		defer end()
+		paced := &pacedWriter{m, w}
+		if err := blob.Copy(ctx, from, paced); err != nil {
+			return 0, err
+		}
+		s.readBytes.Add(float64(blob.Size))
+		return blob.Size, paced.settle()
+	})
 }

@@ -93,48 +93,56 @@ func (u *uploads) pass(ctx context.Context) bool {
 	slices.SortFunc(u.waiting, func(a, b *upload) int {
 		return cmp.Or(cmp.Compare(b.file.Size, a.file.Size), cluster.CompareFileIDs(a.file.ID, b.file.ID))
 	})
-	queues := map[cluster.NodeID]*[]*upload{}
+	senders := map[cluster.NodeID]*sender{}
 	for _, w := range u.waiting {
 		for _, node := range w.file.Holders {
-			queues[node] = cmp.Or(queues[node], new([]*upload))
-			*queues[node] = append(*queues[node], w)
+			if senders[node] == nil {
+				senders[node] = &sender{node: node, streams: newStreams(u.Runtime)}
+			}
+			senders[node].queue = append(senders[node].queue, w)
 		}
 	}
-	nodes := slices.Sorted(maps.Keys(queues))
-	_ = u.each(len(nodes)*uploadStreams, func(i int) error {
-		return u.drain(ctx, nodes[i%len(nodes)], queues[nodes[i%len(nodes)]])
-	})
+	nodes := slices.Sorted(maps.Keys(senders))
+	_ = u.each(len(nodes)*mostStreams, func(i int) error { return u.drain(ctx, senders[nodes[i%len(nodes)]]) })
 	u.waiting = slices.DeleteFunc(u.waiting, func(w *upload) bool { return w.taken })
 	return slices.ContainsFunc(u.waiting, func(w *upload) bool { return len(w.file.Holders) > 0 })
 }
 
-// drain gives up on a node that keeps failing, so that it does not hold up files which others have too.
-func (u *uploads) drain(ctx context.Context, node cluster.NodeID, queue *[]*upload) error {
-	for failures := 0; failures < 2 && ctx.Err() == nil; {
-		w := u.take(queue, node)
-		if w == nil {
-			break
-		}
-		sent, err := call(ctx, u.Service, node, uploadMethod, &uploadRequest{u.ticket, object{w.file, w.as}, u.req.Recheck})
+// sender is one node's part in a pass. uploads.mu guards queue and failures.
+type sender struct {
+	node     cluster.NodeID
+	streams  *streams
+	queue    []*upload
+	failures int // in a row
+}
+
+func (u *uploads) drain(ctx context.Context, from *sender) error {
+	for more := true; more && ctx.Err() == nil; {
+		err := from.streams.move(ctx, func() (int64, error) {
+			w := u.take(from)
+			if w == nil {
+				more = false
+				return 0, nil
+			}
+			sent, err := call(ctx, u.Service, from.node, uploadMethod, &uploadRequest{u.ticket, object{w.file, w.as}, u.req.Recheck})
+			u.finish(w, from, sent, err)
+			return w.file.Size, err
+		})
 		if isFinal(err) {
 			return err
-		}
-		u.finish(w, node, sent, err)
-		failures++
-		if err == nil {
-			failures = 0
 		}
 	}
 	return nil
 }
 
-func (u *uploads) take(queue *[]*upload, node cluster.NodeID) *upload {
+// take gives nothing to a node that keeps failing, so that it does not hold up files which others have too.
+func (u *uploads) take(from *sender) *upload {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	for len(*queue) > 0 {
-		w := (*queue)[0]
-		*queue = (*queue)[1:]
-		if !w.taken && slices.Contains(w.file.Holders, node) {
+	for len(from.queue) > 0 && from.failures < 2 {
+		w := from.queue[0]
+		from.queue = from.queue[1:]
+		if !w.taken && slices.Contains(w.file.Holders, from.node) {
 			w.taken = true
 			return w
 		}
@@ -143,15 +151,17 @@ func (u *uploads) take(queue *[]*upload, node cluster.NodeID) *upload {
 }
 
 // finish leaves a file that failed to its other holders.
-func (u *uploads) finish(w *upload, node cluster.NodeID, sent *tally, err error) {
+func (u *uploads) finish(w *upload, from *sender, sent *tally, err error) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	node := from.node
 	if err != nil {
+		from.failures++
 		w.taken, w.file.Holders = false, slices.DeleteFunc(w.file.Holders, func(n cluster.NodeID) bool { return n == node })
 		u.failure = fmt.Errorf("slice %v from %s: %w", w.file.ID, u.Control.Topology().Node(node).Name, err)
 		return
 	}
-	u.stored[w.file.ID] = true
+	from.failures, u.stored[w.file.ID] = 0, true
 	u.update(func(p *backups.Progress, r *backups.Result) {
 		p.Done, r.Files, r.Bytes = p.Done+w.file.Size, r.Files+sent.Files, r.Bytes+sent.Bytes
 	})

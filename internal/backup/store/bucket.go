@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net"
 	"net/http"
 	"net/url"
 	"path"
@@ -17,6 +18,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -43,13 +45,36 @@ func openBucket(at backups.Location, name, prefix string) (*bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, cluster.Errorf(cluster.BadRequest, "the S3 endpoint is written https://HOST:PORT or http://HOST:PORT")
 	}
+	transport, err := narrowTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(at.KeyID, at.Secret, at.Token), Secure: endpoint.Scheme == "https", Region: at.Region, MaxRetries: 3,
+		Transport: transport,
 	})
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "the S3 endpoint: %v", err)
 	}
 	return &bucket{*client, name, prefix}, nil
+}
+
+// narrowTransport limits what each connection has on its way. Left to itself, TCP fills a link's queue with megabytes.
+func narrowTransport(secure bool) (*http.Transport, error) {
+	transport, err := minio.DefaultTransport(secure)
+	if err != nil {
+		return nil, err
+	}
+	dial := transport.DialContext
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if tcp, ok := conn.(*net.TCPConn); ok {
+			// Linux doubles these, and a failure only leaves the buffers as they were.
+			_, _ = tcp.SetReadBuffer(tuning.StreamBytes/2), tcp.SetWriteBuffer(tuning.StreamBytes/2)
+		}
+		return conn, err
+	}
+	return transport, nil
 }
 
 // Put makes one request, since no object comes near the 5 GB that one may carry.

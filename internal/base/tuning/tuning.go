@@ -19,6 +19,8 @@ const (
 	DownAfter = 250 * time.Millisecond
 	// GoneAfter is how long a node must stay down before a transfer of files to or from it is given up.
 	GoneAfter = 3 * time.Second
+	// StreamBytes is what one stream of a backup or a restore has on its way. Heartbeats wait behind these bytes.
+	StreamBytes = 256 << 10
 	// FirstShun is how long a node that failed is asked last. It doubles with each relapse, up to LongestShun,
 	// so that a node that flaps is mostly left alone.
 	FirstShun, LongestShun = 250 * time.Millisecond, 16 * time.Second

@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -30,18 +32,17 @@ const (
 
 // gait is how a file is pulled.
 type gait struct {
+	chunk    int64         // bytes that are asked for at once
 	rate     int64         // bytes a second at most, if not zero
 	patience time.Duration // for one chunk, before the next holder is asked
 	steady   bool          // see steadyFile
-	// turn, if set, waits until a chunk of so many bytes may be asked for.
-	turn func(ctx context.Context, bytes int64) error
 }
 
 var (
-	prompt = gait{patience: chunkTimeout}
-	gentle = gait{rate: repairBytesPerSecond, patience: chunkTimeout}
+	prompt = gait{chunk: chunkBytes, patience: chunkTimeout}
+	gentle = gait{chunk: chunkBytes, rate: repairBytesPerSecond, patience: chunkTimeout}
 	// Many files at once may fill a link or a disk, so that any one chunk takes long.
-	bulk = gait{patience: time.Minute, steady: true}
+	bulk = gait{chunk: tuning.StreamBytes, patience: time.Minute, steady: true}
 )
 
 // Restore makes sure that a durable copy is here, at a pace that spares the queries.
@@ -165,13 +166,16 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 func (s *Store) download(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {
 	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
 	defer stop()
-	for offset := int64(0); offset < ref.Size; offset += chunkBytes {
-		if g.turn != nil {
-			if err := g.turn(ctx, min(chunkBytes, ref.Size-offset)); err != nil {
-				return err
-			}
-		}
-		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(chunkBytes, ref.Size-offset)}).MarshalMsg(nil)
+	if g.chunk < chunkBytes {
+		whole := bufio.NewWriterSize(w, int(min(ref.Size, chunkBytes)))
+		return cmp.Or(s.copyChunks(ctx, whole, node, ref, g), whole.Flush())
+	}
+	return s.copyChunks(ctx, w, node, ref, g)
+}
+
+func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID, ref *cluster.FileRef, g gait) error {
+	for offset := int64(0); offset < ref.Size; offset += g.chunk {
+		request, _ := (&chunkRequest{ID: ref.ID, Offset: offset, Bytes: min(g.chunk, ref.Size-offset)}).MarshalMsg(nil)
 		began := s.cfg.Runtime.Now()
 		callCtx, cancel := s.cfg.Runtime.WithTimeout(ctx, g.patience)
 		chunk, err := s.cfg.Net.Call(callCtx, node, chunkMethod, request)

@@ -33,7 +33,7 @@ func TestRestoreWaitsForAFullLinkButNotForASilentNode(t *testing.T) {
 					return source.serveChunk(ctx, from, data)
 				}
 			})
-			if err := c.stores[3].Fetch(t.Context(), &ref, nil); (err != nil) != silent || c.stores[3].Has(ref.ID) == silent {
+			if _, err := c.stores[3].Fetch(t.Context(), &ref); (err != nil) != silent || c.stores[3].Has(ref.ID) == silent {
 				t.Fatalf("got %v", err)
 			}
 		})
@@ -44,7 +44,7 @@ func TestRestoreMovesNoFileTwice(t *testing.T) {
 	c := newTestCluster(t)
 	ref := c.mustBuild(t, 1, 0, 1)
 	ref.ID.Job, ref.Holders = 2, nil
-	if err := c.stores[1].Fetch(t.Context(), &ref, nil); err != nil || !c.stores[1].Has(ref.ID) {
+	if moved, err := c.stores[1].Fetch(t.Context(), &ref); err != nil || moved != 0 || !c.stores[1].Has(ref.ID) {
 		t.Errorf("fetch: %v", err)
 	}
 	err := c.stores[2].Accept(t.Context(), &ref, func(io.Writer) error { return errors.New("read from the store") })

@@ -40,14 +40,12 @@ func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.W
 	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, bulk, fill) })
 }
 
-// Fetch pulls a file of an open job from the nodes that ref names, as fast as turn allows, if that is not nil.
-func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef, turn func(ctx context.Context, bytes int64) error) error {
-	if s.copyTwin(ctx, ref) {
-		return nil
+// Fetch pulls a file of an open job from the nodes that ref names, and returns how many bytes that moved.
+func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) (int64, error) {
+	if s.Has(ref.ID) || s.copyTwin(ctx, ref) {
+		return 0, nil
 	}
-	g := bulk
-	g.turn = turn
-	return s.fetch(ctx, ref, space.Backfill, g)
+	return ref.Size, s.fetch(ctx, ref, space.Backfill, bulk)
 }
 
 // copyTwin stores a file from one here that has the same bytes, and reports whether it could. A change of leader
