@@ -13,9 +13,16 @@ import (
 // AsideSuffix ends the name of a file that is still being written.
 const AsideSuffix = ".tmp"
 
+// File is a file that is being written aside.
+type File interface {
+	io.Writer
+	// SyncData waits until the disk has what has been written.
+	SyncData() error
+}
+
 // WriteFile replaces the file at path with data.
 func WriteFile(fs vfs.FS, path string, data []byte) error {
-	return Write(fs, path, func(w io.Writer) error {
+	return Write(fs, path, func(w File) error {
 		_, err := w.Write(data)
 		return err
 	})
@@ -23,7 +30,7 @@ func WriteFile(fs vfs.FS, path string, data []byte) error {
 
 // Write has fill write a file aside, syncs it, renames it to path and syncs the directory. A fill that fails
 // before it writes leaves the disk alone.
-func Write(fs vfs.FS, path string, fill func(io.Writer) error) error {
+func Write(fs vfs.FS, path string, fill func(File) error) error {
 	aside := path + AsideSuffix
 	w := &lazyFile{fs: fs, path: aside}
 	err := fill(w)
@@ -71,6 +78,13 @@ func (f *lazyFile) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return f.file.Write(p)
+}
+
+func (f *lazyFile) SyncData() error {
+	if f.file == nil {
+		return nil
+	}
+	return f.file.SyncData()
 }
 
 // MkdirAll makes a directory, and syncs those above it.

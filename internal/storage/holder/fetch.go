@@ -10,10 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -23,7 +19,6 @@ import (
 
 const (
 	chunkBytes           = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
-	stallLimit           = 200 * time.Millisecond
 	mostRefetches        = 3
 	refetchPeriod        = 500 * time.Millisecond
 	chunkTimeout         = 2 * time.Second
@@ -35,14 +30,13 @@ type gait struct {
 	chunk    int64         // bytes that are asked for at once
 	rate     int64         // bytes a second at most, if not zero
 	patience time.Duration // for one chunk, before the next holder is asked
-	steady   bool          // see steadyFile
 }
 
 var (
 	prompt = gait{chunk: chunkBytes, patience: chunkTimeout}
 	gentle = gait{chunk: chunkBytes, rate: repairBytesPerSecond, patience: chunkTimeout}
 	// Many files at once may fill a link or a disk, so that any one chunk takes long.
-	bulk = gait{chunk: tuning.StreamBytes, patience: time.Minute, steady: true}
+	bulk = gait{chunk: tuning.StreamBytes, patience: time.Minute}
 )
 
 // Restore makes sure that a durable copy is here, at a pace that spares the queries.
@@ -148,14 +142,14 @@ func (s *Store) pull(ctx context.Context, ref *cluster.FileRef, g gait) error {
 	offered := s.offers[ref.ID]
 	s.mu.Unlock()
 	if offered != nil {
-		return s.publish(ref, g, func(w io.Writer) error { _, err := w.Write(offered); return err })
+		return s.publish(ref, func(w io.Writer) error { _, err := w.Write(offered); return err })
 	}
 	err := errors.New("no other node holds it")
 	for _, node := range s.cfg.Scatter.Peers.Rank(ref.Holders) {
 		if node == s.cfg.Net.Self() || ctx.Err() != nil {
 			continue
 		}
-		err = s.publish(ref, g, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
+		err = s.publish(ref, func(w io.Writer) error { return s.download(ctx, w, node, ref, g) })
 		if err == nil {
 			return nil
 		}
@@ -217,49 +211,6 @@ func (s *Store) serveChunk(ctx context.Context, _ cluster.NodeID, data []byte) (
 	chunk := make([]byte, req.Bytes)
 	_, err = s.pager.ReadOnce(ctx, file, chunk, req.Offset)
 	return chunk, cmp.Or(err, file.Close())
-}
-
-// publish stores what write produces, if it has ref's checksum. On success the file is durable under its
-// final name. The caller has claimed the ID.
-func (s *Store) publish(ref *cluster.FileRef, g gait, write func(io.Writer) error) error {
-	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size}
-	err := durable.Write(s.cfg.FS, s.path(c), func(file io.Writer) error {
-		if f, ok := file.(vfs.File); ok && g.steady {
-			file = steadyFile{s, f}
-		}
-		hash := xxhash.New()
-		if err := write(io.MultiWriter(hash, file)); err != nil {
-			return err
-		}
-		if sum := hash.Sum64(); sum != ref.Checksum {
-			return fmt.Errorf("the copy has checksum %x, want %x", sum, ref.Checksum)
-		}
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.syncing[ref.ID] = s.cfg.Runtime.Now()
-		return nil
-	})
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	delete(s.syncing, ref.ID)
-	if err != nil {
-		return err
-	}
-	s.fetchedBytes.Add(float64(ref.Size))
-	s.copies[ref.ID] = c
-	return nil
-}
-
-// stalled reports whether a new copy has been waiting for the disk for long.
-func (s *Store) stalled() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, since := range s.syncing {
-		if s.cfg.Runtime.Now()-since > stallLimit {
-			return true
-		}
-	}
-	return false
 }
 
 // claim waits until nothing else is working on the file.

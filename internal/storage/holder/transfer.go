@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardline/shardline/internal/base/uncached"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -34,23 +32,23 @@ func (s *Store) Doubt(ref *cluster.FileRef) { s.suspect([]cluster.FileRef{*ref})
 
 // Accept durably stores a file of an open job, with the bytes that fill writes.
 func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.Writer) error) error {
-	if s.copyTwin(ctx, ref) {
+	if s.linkTwin(ctx, ref) {
 		return nil
 	}
-	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, bulk, fill) })
+	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publish(ref, fill) })
 }
 
 // Fetch pulls a file of an open job from the nodes that ref names, and returns how many bytes that moved.
 func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) (int64, error) {
-	if s.Has(ref.ID) || s.copyTwin(ctx, ref) {
+	if s.Has(ref.ID) || s.linkTwin(ctx, ref) {
 		return 0, nil
 	}
 	return ref.Size, s.fetch(ctx, ref, space.Backfill, bulk)
 }
 
-// copyTwin stores a file from one here that has the same bytes, and reports whether it could. A change of leader
-// ends a job, and the next asks for the same files under new IDs. They need not cross the network again.
-func (s *Store) copyTwin(ctx context.Context, ref *cluster.FileRef) bool {
+// linkTwin stores a file as a second name of one here that has the same bytes, and reports whether it could. A change of leader
+// ends a job, and the next asks for the same files under new IDs. They need not be moved again.
+func (s *Store) linkTwin(ctx context.Context, ref *cluster.FileRef) bool {
 	var twin *localCopy
 	s.mu.Lock()
 	for id, c := range s.copies {
@@ -62,37 +60,5 @@ func (s *Store) copyTwin(ctx context.Context, ref *cluster.FileRef) bool {
 	if twin == nil {
 		return false
 	}
-	file, err := s.cfg.FS.Open(s.path(twin))
-	if err != nil {
-		return false
-	}
-	defer file.Close()
-	return s.ifAbsent(ctx, ref, space.Backfill, func() error {
-		return s.publish(ref, bulk, func(w io.Writer) error {
-			_, err := io.CopyBuffer(w, io.LimitReader(file, ref.Size), make([]byte, min(ref.Size, chunkBytes)))
-			return err
-		})
-	}) == nil
-}
-
-// steadyWrites is how many chunks of a restore may wait for the disk.
-const steadyWrites = 2
-
-// steadyFile syncs each write, in its turn. If whole files were synced at once, the log would wait behind them for
-// so long that the disk counted as stalled, and the node would give up its leads.
-type steadyFile struct {
-	s    *Store
-	file vfs.File
-}
-
-func (f steadyFile) Write(chunk []byte) (int, error) {
-	if err := f.s.steady.Acquire(context.Background(), f.s.cfg.Runtime); err != nil {
-		return 0, err
-	}
-	defer f.s.steady.Release()
-	n, err := f.file.Write(chunk)
-	if err != nil {
-		return n, err
-	}
-	return n, f.file.SyncData()
+	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publishAs(ref, twin) }) == nil
 }
