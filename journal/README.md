@@ -30,6 +30,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [tombstones](tombstones.md) | A run with a hole is several clipped runs |
 | [disk-reserve](disk-reserve.md) | Each disk keeps the room that it needs to recover |
 | [backup](backup.md) | Backups copy files, and restores adopt them |
+| [backup-streams](backup-streams.md) | Bound the bytes on their way, not the rate, and add streams while each stays brisk |
 | [write-path](write-path.md) | Our own parser, one call for each leader, and what did not pay |
 | [full-ingest](full-ingest.md) | Log series' IDs, checkpoint after seals, and keep bursts of upkeep apart |
 | [posts](posts.md) | Small buffered writes share a tick of one clock |

@@ -68,7 +68,7 @@ We took the first error at its word, and it named only the first of three causes
 
 **The throttle does less than we hoped.** Against a plain queue in the simulation it uses 88 to 97% of a link, and the queue is long at about 1% of its looks. On the real link
 a restore still causes an election every 1.5 s, and a backup 63 in 24 s. We think that the sockets' buffers take several megabytes for each stream at full speed, which is
-much of a file, but did not check. So a restore reaches half of such a link. Opening fewer streams while the throttle limits is the next thing to try.
+much of a file, but did not check. So a restore reached half of such a link. [backup-streams](backup-streams.md) replaced the throttle.
 
 ## From 6 to 48 machines
 
