@@ -41,14 +41,17 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
+	BufferBytes int64 // for the files that are on their way
+
 	Open      func(backups.Location) (store.Store, error)
 	Write     func(context.Context, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
 	Busy      func() bool // whether queries are at work on this node now
 }
 
-// newFiles is how many files of a restore a node writes at once from the store, and again from its peers.
-const newFiles = 8
+// filesAtOnce is how many files a node has the memory to move at once. Each takes up to 2 MiB, and a backup and a
+// restore may run together.
+func filesAtOnce(bufferBytes int64) int { return int(min(max(4, bufferBytes/(4<<20)), mostStreams)) }
 
 // Service is one node's part in backups.
 type Service struct {
@@ -67,10 +70,11 @@ type Service struct {
 
 // New returns a Service that answers other nodes.
 func New(cfg Config) *Service {
+	files := filesAtOnce(cfg.BufferBytes)
 	s := &Service{
 		Config: cfg, pacer: pacer{rt: cfg.Runtime, busy: cfg.Busy},
-		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(mostStreams),
-		accepting: sched.NewSemaphore(newFiles), pulling: sched.NewSemaphore(newFiles), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
+		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(files),
+		accepting: sched.NewSemaphore(files / 2), pulling: sched.NewSemaphore(files / 2), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		fromStore: newStreams(cfg.Runtime), fromPeers: newStreams(cfg.Runtime),
 		stores: map[ticket]store.Store{}, plans: map[string]*plan{},
 	}
