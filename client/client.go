@@ -44,7 +44,8 @@ type Config struct {
 	// If it is zero, it follows the recent round trips, from 40 ms to DefaultSilence.
 	Silence time.Duration
 	// RetryFor is how long a request is tried again after its first failure.
-	// If it is negative, each node is tried at most once.
+	// If it is negative, each node is tried at most once. While 1,024 reads are retrying because the
+	// cluster is overloaded, any more return that refusal at once.
 	RetryFor time.Duration
 	// Transport, if set, replaces the client's own, and CAFile is not used.
 	Transport http.RoundTripper
@@ -58,6 +59,8 @@ type Client struct {
 	retryFor time.Duration
 	nodes    []*node
 	turn     atomic.Uint64
+	flights  atomic.Int64 // calls in progress
+	deferred atomic.Int64 // those of them that are reads, and have been refused as overloaded
 }
 
 // New returns a Client. It does not connect.

@@ -202,6 +202,48 @@ func TestOverloadedClusterIsAskedTwiceARound(t *testing.T) {
 	}
 }
 
+func TestReadsPastTheQueueOfRetriesAreRefusedAtOnce(t *testing.T) {
+	var busy atomic.Bool
+	busy.Store(true)
+	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+		if busy.Load() {
+			refuseWith(http.StatusServiceUnavailable, `{"code":"overloaded","message":"busy"}`)(w, r)
+		}
+	})
+	c := connect(t, Config{RetryFor: time.Hour}, n)
+	c.deferred.Store(mostDeferred - 1)
+	read := func() error {
+		_, err := c.do(t.Context(), &call{method: http.MethodGet, path: "/read", discards: true})
+		return err
+	}
+	queued := make(chan error, 2)
+	go func() { queued <- read() }()
+	for c.deferred.Load() < mostDeferred {
+		time.Sleep(time.Millisecond)
+	}
+	go func() { queued <- c.Seal(t.Context()) }()
+	if err := read(); !errors.Is(err, Overloaded) {
+		t.Errorf("the read past the queue got %v", err)
+	}
+	for seen := n.requests.Load(); n.requests.Load() < seen+4; {
+		time.Sleep(time.Millisecond)
+	}
+	busy.Store(false)
+	if err := errors.Join(<-queued, <-queued); err != nil || c.deferred.Load() != mostDeferred-1 || c.flights.Load() != 0 {
+		t.Errorf("the queued read and the write got %v, and left %d in the queue and %d in flight", err, c.deferred.Load(), c.flights.Load())
+	}
+}
+
+func TestManyWaitingCallsLookLessOften(t *testing.T) {
+	f := &flight{Client: connect(t, Config{Silence: 40 * time.Millisecond}, newFakeNode(t, acknowledge))}
+	for calls, want := range map[int64]time.Duration{1: 10 * time.Millisecond, 5000: 500 * time.Millisecond} {
+		f.flights.Store(calls)
+		if got := f.untilLook(); got != want {
+			t.Errorf("one of %d calls looks after %v, want %v", calls, got, want)
+		}
+	}
+}
+
 func TestSilenceFollowsTheRoundTrips(t *testing.T) {
 	const ms = time.Millisecond
 	s, now := &silence{most: DefaultSilence}, time.Now()

@@ -21,6 +21,12 @@ const (
 	roundNodes = 16
 	// quickAttempts is how many silent nodes a call may wait on, before each more must wait for those to be lost.
 	quickAttempts = 3
+	// lookShare is the time between two looks at waiting calls, for all of a Client's calls together. Thousands that
+	// each looked every few milliseconds would leave the process no CPU to read their answers.
+	lookShare = 100 * time.Microsecond
+	// mostDeferred is how many reads may wait to try an overloaded cluster again. Past that, the excess is no burst, and
+	// its retries would use up the nodes.
+	mostDeferred = 1024
 	// maxErrorBytes bounds the body of a refusal.
 	maxErrorBytes = 16 << 20
 	// maxPreallocBytes bounds how far a Content-Length is trusted.
@@ -129,7 +135,8 @@ type flight struct {
 	last        *reply // the failure to report
 	failingFrom time.Time
 	unavailable int
-	overloaded  int // in this round
+	overloaded  int  // in this round
+	deferring   bool // it counts in Client.deferred
 	backoff     time.Duration
 	nextRound   time.Time
 	startedAt   time.Time // of the latest attempt
@@ -141,14 +148,12 @@ func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 		Client: c, call: call, backoff: firstBackoff,
 		replies: make(chan *reply, len(c.nodes)), running: map[*node]context.CancelCauseFunc{},
 	}
-	defer func() {
-		for _, cancel := range f.running {
-			cancel(nil)
-		}
-	}()
-	tick := time.NewTicker(max(c.silence.limit()/4, time.Millisecond))
+	c.flights.Add(1)
+	defer f.end()
+	tick := time.NewTimer(time.Hour)
 	defer tick.Stop()
 	for f.advance(ctx) {
+		tick.Reset(f.untilLook())
 		select {
 		case <-ctx.Done():
 			return &reply{}, ctx.Err()
@@ -172,6 +177,33 @@ func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 	return f.last, f.last.err
 }
 
+func (f *flight) end() {
+	for _, cancel := range f.running {
+		cancel(nil)
+	}
+	f.flights.Add(-1)
+	if f.deferring {
+		f.deferred.Add(-1)
+	}
+}
+
+// untilLook returns how long the call may sleep if no reply comes.
+func (f *flight) untilLook() time.Duration {
+	if pause := time.Until(f.nextRound); pause > 0 && len(f.running) == 0 {
+		return pause
+	}
+	return max(f.silence.limit()/4, time.Millisecond, lookShare*time.Duration(f.flights.Load()))
+}
+
+// mayDefer reports whether a call that was refused as overloaded may try again. A write always may.
+func (f *flight) mayDefer() bool {
+	if f.call.writes || f.deferring {
+		return true
+	}
+	f.deferring = true
+	return f.deferred.Add(1) <= mostDeferred
+}
+
 // retries records a failed attempt and reports whether another may do better.
 func (f *flight) retries(r *reply) bool {
 	refusal, answered := errors.AsType[*Error](r.err)
@@ -189,6 +221,7 @@ func (f *flight) retries(r *reply) bool {
 	}
 	if refusal.Code == Overloaded {
 		f.overloaded++
+		return f.mayDefer()
 	}
 	return refusal.Status >= http.StatusInternalServerError
 }
