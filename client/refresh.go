@@ -54,12 +54,13 @@ func (c *Chart) describe() []byte {
 	if len(c.keys) == 0 || len(c.keys) != len(c.Lines) || c.basis.Method == chart.LTTB {
 		return nil
 	}
-	data := compact.AppendHeldHeader(make([]byte, 0, 128+40*len(c.Lines)), &c.basis, len(c.Lines))
+	var e compact.HeldEncoder
+	data := e.AppendHeader(make([]byte, 0, 128+24*len(c.Lines)), &c.basis, len(c.Lines))
 	var held chart.HeldLine
 	for i := range c.Lines {
 		l := &c.Lines[i]
 		held.Key, held.RawPoints, held.Marks = c.keys[i], l.RawPoints == int64(len(l.T)), compact.AppendMarks(held.Marks[:0], l.T)
-		data = compact.AppendHeldLine(data, &c.basis, &held)
+		data = e.AppendLine(data, &held)
 	}
 	return data
 }

@@ -50,10 +50,11 @@ func (l *Load) follow(ctx context.Context, b *board) {
 
 // held says what the viewer holds.
 func (v *viewer) held() []byte {
-	data := compact.AppendHeldHeader(nil, &v.basis, len(v.lines))
+	var e compact.HeldEncoder
+	data := e.AppendHeader(nil, &v.basis, len(v.lines))
 	for _, l := range v.lines {
 		held := chart.HeldLine{Key: l.Key, RawPoints: l.RawPoints == int64(len(l.T)), Marks: compact.AppendMarks(nil, l.T)}
-		data = compact.AppendHeldLine(data, &v.basis, &held)
+		data = e.AppendLine(data, &held)
 	}
 	return data
 }

@@ -32,10 +32,12 @@ func exampleAnswer() []byte {
 func exampleHeld() ([]byte, *chart.Held) {
 	held := &chart.Held{Basis: exampleBasis, Lines: []chart.HeldLine{
 		{Key: 7, Marks: []int64{61e9, 70e9, 73e9}}, {Key: 300, RawPoints: true, Marks: []int64{60e9 + 1}}, {Marks: []int64{}},
+		{Key: 1, Marks: []int64{61e9, 69e9, 73e9}},
 	}}
-	data := AppendHeldHeader(nil, &held.Basis, len(held.Lines))
+	var e HeldEncoder
+	data := e.AppendHeader(nil, &held.Basis, len(held.Lines))
 	for i := range held.Lines {
-		data = AppendHeldLine(data, &held.Basis, &held.Lines[i])
+		data = e.AppendLine(data, &held.Lines[i])
 	}
 	return data, held
 }
@@ -46,7 +48,7 @@ func TestTheFormatStaysAsItIs(t *testing.T) {
 	for got, want := range map[string]string{
 		hex.EncodeToString(exampleAnswer()): "534843010173096c7474622d74696d65e303c307202b02" +
 			"0007016101016b017609030b014b130222b00901ec15a81402020b004b2178009402" + "103c01032018c302019b0100c0d18591aafbc3a4800400",
-		hex.EncodeToString(held): "534843010173096c7474622d74696d65e303c307202b03" + "07060b1b0301" + "ac02030803" + "0000",
+		hex.EncodeToString(held): "534843010173096c7474622d74696d65e303c307202b04" + "07060b1b0602" + "ac02030803" + "0000" + "01060b230002",
 	} {
 		if got != want {
 			t.Errorf("got  %s\nwant %s", got, want)
@@ -79,10 +81,10 @@ func TestParse(t *testing.T) {
 
 func TestParseHeld(t *testing.T) {
 	data, want := exampleHeld()
-	if got, err := ParseHeld(data, 3); err != nil || !reflect.DeepEqual(got, want) {
+	if got, err := ParseHeld(data, 4); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
-	if _, err := ParseHeld(data, 2); err == nil {
+	if _, err := ParseHeld(data, 3); err == nil {
 		t.Error("too many lines were accepted")
 	}
 }

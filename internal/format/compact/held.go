@@ -32,13 +32,21 @@ func AppendMarks(dst, t []int64) []int64 {
 	return dst
 }
 
-// AppendHeldHeader begins what a client holds, which is so many lines of an answer.
-func AppendHeldHeader(dst []byte, b *chart.Basis, lines int) []byte {
+// HeldEncoder writes what a client holds, a line at a time.
+type HeldEncoder struct {
+	origin int64
+	// The lines of a chart share their buckets, so each step between marks is much like that of the line before.
+	steps [MaxMarks]uint64
+}
+
+// AppendHeader begins so many lines of an answer.
+func (e *HeldEncoder) AppendHeader(dst []byte, b *chart.Basis, lines int) []byte {
+	*e = HeldEncoder{origin: Origin(b.Start)}
 	return appendCount(appendBasis(dst, b), lines)
 }
 
-// AppendHeldLine adds the next of them.
-func AppendHeldLine(dst []byte, b *chart.Basis, l *chart.HeldLine) []byte {
+// AppendLine adds the next of them.
+func (e *HeldEncoder) AppendLine(dst []byte, l *chart.HeldLine) []byte {
 	head := byte(len(l.Marks) << 1)
 	if l.RawPoints {
 		head |= 1
@@ -51,9 +59,10 @@ func AppendHeldLine(dst []byte, b *chart.Basis, l *chart.HeldLine) []byte {
 	for i, t := range l.Marks[1:] {
 		unit = gcd(uint64(t-l.Marks[i]), unit)
 	}
-	dst = appendNumber(appendNumber(dst, l.Marks[0]-Origin(b.Start)), int64(unit))
+	dst = appendNumber(appendNumber(dst, l.Marks[0]-e.origin), int64(unit))
 	for i, t := range l.Marks[1:] {
-		dst = binary.AppendUvarint(dst, uint64(t-l.Marks[i])/unit)
+		step := uint64(t - l.Marks[i])
+		dst, e.steps[i] = binary.AppendVarint(dst, int64(step/unit-e.steps[i]/unit)), step
 	}
 	return dst
 }
@@ -68,14 +77,17 @@ func ParseHeld(data []byte, maxLines int) (*chart.Held, error) {
 	}
 	h.Lines = make([]chart.HeldLine, count)
 	marks := make([]int64, 0, min(len(r.rest), count*(len(frontMarks)+len(backMarks))))
+	var steps [MaxMarks]uint64
 	for i := range h.Lines {
 		key, head, from := r.uvarint(), r.byte(), len(marks)
 		var t, unit int64
 		for k := range int(head >> 1) {
-			if k == 0 {
+			switch {
+			case k == 0:
 				t, unit = Origin(h.Start)+r.number(), r.number()
-			} else {
-				t += unit * int64(r.uvarint())
+			case unit != 0:
+				steps[k-1] = uint64(unit) * (steps[k-1]/uint64(unit) + uint64(unzigzag(r.uvarint())))
+				t += int64(steps[k-1])
 			}
 			if r.bad || k == MaxMarks || t < h.Start || t >= h.End || k > 0 && t <= marks[len(marks)-1] {
 				return nil, ErrMalformed

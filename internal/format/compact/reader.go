@@ -104,5 +104,7 @@ func (r *reader) number() int64 {
 	if first >= 0x80 {
 		zigzag |= r.uvarint() << 5
 	}
-	return (int64(zigzag>>1) ^ -int64(zigzag&1)) * scales[first&3]
+	return unzigzag(zigzag) * scales[first&3]
 }
+
+func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }

@@ -110,6 +110,8 @@ function bitsAt(bytes: Uint8Array, from: number, width: number): number {
   return width < 32 ? bits & ((1 << width) - 1) : bits >>> 0;
 }
 
+export const zigzag = (value: bigint) => (value << 1n) ^ (value >> 63n);
+
 export class Writer {
   readonly bytes: number[] = [];
 
@@ -122,7 +124,6 @@ export class Writer {
   number(value: bigint): void {
     const wrapped = BigInt.asIntN(64, value);
     const scale = SCALES.findLastIndex((scale) => wrapped % scale === 0n);
-    const rest = wrapped / SCALES[scale]!;
-    this.varint((((rest << 1n) ^ (rest >> 63n)) << 2n) | BigInt(scale));
+    this.varint((zigzag(wrapped / SCALES[scale]!) << 2n) | BigInt(scale));
   }
 }

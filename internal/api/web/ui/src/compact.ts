@@ -1,5 +1,5 @@
 // Compact answers, and what to say of one to get only its difference from the next.
-import { Reader, Writer } from "./bytes";
+import { Reader, Writer, zigzag } from "./bytes";
 import { type Line, type Points, upTo } from "./series";
 import { type Range, SECOND } from "./time";
 
@@ -61,6 +61,7 @@ export function readChart(body: Uint8Array, held?: Chart): Chart {
 export function describe(chart: Chart): string {
   const writer = new Writer();
   writer.varint(BigInt(chart.lines.length));
+  const before: bigint[] = [];
   for (const [i, { t, rawPoints }] of chart.lines.entries()) {
     const front = FRONT_MARKS.filter((k) => k < t.length / 2);
     const back = BACK_MARKS.map((k) => t.length - 1 - k).filter((k) => k > (front.at(-1) ?? -1));
@@ -72,7 +73,10 @@ export function describe(chart: Chart): string {
     if (marks.length === 0) continue;
     writer.number(marks[0]! - originOf(chart.start));
     writer.number(unit);
-    for (const step of steps) writer.varint(step / unit);
+    for (const [k, step] of steps.entries()) {
+      writer.varint(zigzag(BigInt.asIntN(64, step / unit - (before[k] ?? 0n) / unit)));
+      before[k] = step;
+    }
   }
   return btoa([...chart.basis, ...writer.bytes].map((byte) => String.fromCharCode(byte)).join(""));
 }
