@@ -60,6 +60,12 @@ func (a *Allowance) InUse() int64 {
 	return a.used
 }
 
+func (a *Allowance) halted() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.memory.halted
+}
+
 // Lease is what one request holds. Only that request's goroutine calls its methods.
 type Lease struct {
 	from  *Allowance
@@ -75,7 +81,8 @@ func (a *Allowance) Lease(hurry func()) *Lease { return &Lease{from: a, hurry: h
 // Held returns the bytes that the lease holds.
 func (l *Lease) Held() int64 { return l.held }
 
-// Resize makes the lease hold so many bytes, waiting for them up to the limit.
+// Resize makes the lease hold so many bytes, waiting for them up to the limit. A wait for the garbage collector does not
+// count, as it says nothing of what others hold.
 func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) error {
 	if bytes > l.from.Largest(bytes) {
 		return ErrTooLarge
@@ -83,6 +90,9 @@ func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) er
 	rt := l.from.rt
 	deadline := rt.Now() + limit
 	for freed := l.tryResize(bytes); freed != nil; freed = l.tryResize(bytes) {
+		if l.from.halted() {
+			deadline = rt.Now() + limit
+		}
 		left := deadline - rt.Now()
 		if left <= 0 || ctx.Err() != nil {
 			return ErrNoMemory

@@ -10,7 +10,7 @@ type Memory struct {
 	Most  int64
 	Spare tuning.Spare // may be nil
 
-	halted      bool  // the collector was behind at the latest call of capacity
+	halted      bool  // the brake was on at the latest call of capacity
 	spare, size int64 // as of the latest collection
 }
 

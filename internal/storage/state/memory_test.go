@@ -128,3 +128,21 @@ func TestAFloodOfRefusalsForgetsTheOldestLists(t *testing.T) {
 		t.Errorf("%d bytes of lists are left", rs.listBytes)
 	}
 }
+
+func TestAListingAllocatesLittleForEachSeries(t *testing.T) {
+	const count, most = 50_000, 48
+	s := New(0)
+	for i := range count {
+		r := s.define(series.Series{Name: "v", Device: series.NewDevice(map[string]string{"id": fmt.Sprint(i)})})
+		s.heads.add(&r.head, []int64{1}, []float64{1}, 1)
+	}
+	s.Applied = 1
+	var before, after runtime.MemStats
+	seen := 0
+	runtime.ReadMemStats(&before)
+	_, _, err := s.Read(1, &Selection{Selectors: []series.Selector{{}}, Last: 9, NamesOnly: true, Visit: func(views []View) { seen += len(views) }})
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / count; err != nil || seen != count || each > most {
+		t.Errorf("%d series took %d bytes each: %v", seen, each, err)
+	}
+}
