@@ -41,3 +41,7 @@ func coarsenAsm(*float32, *Coarse, int) float32                                 
 func skimAsm(*Skim, *int32, int, float32) int                                   { panic("unreachable") }
 func cornersAsm(*int32, *float32, *int, int, int)                               { panic("unreachable") }
 func singleExtremesAsm(*int32, int) (int, int)                                  { panic("unreachable") }
+
+func aboutFarthestAsm(*float64, *float64, int, float64, float64) uint64    { panic("unreachable") }
+func recordsAsm(*int32, *float64, *float64, int, float64, float64) int     { panic("unreachable") }
+func recordsBackAsm(*int32, *float64, *float64, int, float64, float64) int { panic("unreachable") }

@@ -125,21 +125,32 @@ func (s *detailSteps) streams() [streams][]uint64 {
 // stepsOf sets s to the points of t and v that have the given indexes.
 func (d *detailCode) stepsOf(s *detailSteps, from blockStart, t []int64, v []float64, indexes []int32) *detailSteps {
 	s.raw, s.first, s.n = false, uint64(indexes[0]-from.index), len(indexes)
-	for _, i := range indexes {
-		_, ok := d.key(v[i], false)
-		s.raw = s.raw || !ok
+	if !d.valueSteps(s, from.v, v, indexes) {
+		s.raw = true
+		d.valueSteps(s, from.v, v, indexes)
 	}
-	lastKey, _ := d.key(from.v, s.raw)
 	last := from.index
 	for k, i := range indexes {
-		key, _ := d.key(v[i], s.raw)
-		s.steps[0][k], s.steps[1][k], s.steps[2][k] = uint64(i-last-1), zigzag(key-lastKey), 0
+		s.steps[0][k], s.steps[2][k] = uint64(i-last-1), 0
 		if !d.even {
 			s.steps[2][k] = zigzag((t[i]-t[last])/d.unit - d.expected(i-last))
 		}
-		last, lastKey = i, key
+		last = i
 	}
 	return s
+}
+
+// valueSteps reports whether every value has a key.
+func (d *detailCode) valueSteps(s *detailSteps, from float64, v []float64, indexes []int32) bool {
+	last, _ := d.key(from, s.raw)
+	for k, i := range indexes {
+		key, ok := d.key(v[i], s.raw)
+		if !ok {
+			return false
+		}
+		s.steps[1][k], last = zigzag(key-last), key
+	}
+	return true
 }
 
 func (d *detailCode) appendDetail(b []byte, s *detailSteps) []byte {

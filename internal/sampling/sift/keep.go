@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -103,21 +104,8 @@ func (k *keeper) block(i, j int, r slopes) {
 
 // findUnbeaten lists the points that no other of the block is sure to beat from one direction.
 func (k *keeper) findUnbeaten(r slopes, margin float64) {
-	x, y := k.x, k.y[:len(k.x)]
-	list, n, best := slices.Grow(k.unbeatenAfter[:0], len(x))[:len(x)], 0, math.Inf(-1)
-	for i := len(x) - 1; i >= 0; i-- {
-		if h := y[i] - float64(r.high*x[i]); h+margin >= best {
-			list[n], n, best = int32(i), n+1, max(best, h)
-		}
-	}
-	k.unbeatenAfter = list[:n]
-	list, n, best = slices.Grow(k.unbeatenBefore[:0], len(x))[:len(x)], 0, math.Inf(-1)
-	for i := range x {
-		if h := y[i] - float64(r.low*x[i]); h+margin >= best {
-			list[n], n, best = int32(i), n+1, max(best, h)
-		}
-	}
-	k.unbeatenBefore = list[:n]
+	k.unbeatenAfter = vector.Records(slices.Grow(k.unbeatenAfter[:0], len(k.x)), k.x, k.y, r.high, margin, true)
+	k.unbeatenBefore = vector.Records(slices.Grow(k.unbeatenBefore[:0], len(k.x)), k.x, k.y, r.low, margin, false)
 }
 
 // keepTops keeps the points that can be the top of the block, and then also of a bucket.
@@ -232,9 +220,12 @@ func (k *keeper) appendReaching(dst, points []int32, slope, bar float64) []int32
 
 // offer drafts a detail, less the block's candidates, with the bytes that the reads it saves are worth.
 func (k *keeper) offer(kind slice.DetailKind, points []int32, share float64) {
-	from := len(k.arena)
+	from, kept := len(k.arena), k.kept
 	for _, i := range points {
-		if _, found := slices.BinarySearch(k.kept, i); !found {
+		for len(kept) > 0 && kept[0] < i {
+			kept = kept[1:]
+		}
+		if len(kept) == 0 || kept[0] != i {
 			k.arena = append(k.arena, k.start+i)
 		}
 	}

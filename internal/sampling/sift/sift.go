@@ -175,7 +175,7 @@ func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.S
 	if first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
 		return nil, nil
 	}
-	s.sketch = sketch{Sieve: shape, origin: first, blocks: s.sketch.blocks[:0]}
+	s.sketch.Sieve, s.sketch.origin, s.sketch.n, s.sketch.blocks = shape, first, 0, s.sketch.blocks[:0]
 	for i := 0; i < run.Len(); i += shape.PageLen() {
 		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+shape.PageLen()))
 		if err != nil {

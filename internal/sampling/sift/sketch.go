@@ -26,13 +26,15 @@ type point struct {
 
 // block sums up a block of the run.
 type block struct {
-	first      int64    // its first time
-	peaks      [2]point // for each side, a point that stands far out
-	sumX, sumY float64
+	first int64    // its first time
+	peaks [2]point // for each side, a point that stands far out
+	sum
 	// Of the trial buckets that start and that end in the block, how many there were, and how many had their pick in it.
 	trials [2]uint16
 	wins   [4]uint16 // by slice.DetailKind
 }
+
+type sum struct{ sumX, sumY float64 }
 
 // slopes is a range of slopes, in value per nanosecond.
 type slopes struct{ low, high float64 }
@@ -58,6 +60,9 @@ type sketch struct {
 	blocks  []block
 	groups  []slopes
 	heights []float64 // scratch
+	// The blocks' peaks and sums again, close together.
+	x, y []float64
+	sums []sum
 }
 
 func (s *sketch) blockLen() int { return 1 << s.BlockBits }
@@ -100,15 +105,16 @@ func (s *sketch) guess() {
 	for k := range s.groups {
 		s.groups[k] = noSlopes
 	}
-	peaks := make([]float64, 0, 4*len(s.blocks))
+	s.x, s.y, s.sums = s.x[:0], s.y[:0], s.sums[:0]
 	for k := range s.blocks {
-		p := &s.blocks[k].peaks
-		peaks = append(peaks, p[above].x, p[above].y, p[below].x, -p[below].y)
+		b := &s.blocks[k]
+		s.x, s.y = append(s.x, b.peaks[above].x, b.peaks[below].x), append(s.y, b.peaks[above].y, -b.peaks[below].y)
+		s.sums = append(s.sums, b.sum)
 	}
 	ends := make([]int, len(s.blocks)) // of the bucket that starts with each block
 	walkAll := func(starts int) {
 		for start := 1; start <= starts && start < len(ends); start++ {
-			s.walk(peaks, ends, start)
+			s.walk(ends, start)
 		}
 	}
 	byTime := s.isIrregular()
@@ -147,48 +153,41 @@ func (s *sketch) endsByTime(ends []int, nanos int64) {
 	}
 }
 
-// walk draws one chart. peaks has the x and y of each block's two peaks.
-func (s *sketch) walk(peaks []float64, ends []int, start int) {
-	anchor := peaks[4*(start-1)+start%2*2:]
+// walk draws one chart.
+func (s *sketch) walk(ends []int, start int) {
+	anchor := 2*(start-1) + start%2
 	for b := start; b < ends[b] && ends[b] < len(ends) && ends[ends[b]] < len(ends); b = ends[b] {
-		width, following := ends[b]-b, s.blocks[ends[b]:ends[ends[b]]]
+		width, following := ends[b]-b, s.sums[ends[b]:ends[ends[b]]]
 		count := float64(len(following) << s.BlockBits)
 		var sumX, sumY float64
-		for k := range following {
-			sumX, sumY = sumX+following[k].sumX, sumY+following[k].sumY
+		for _, f := range following {
+			sumX, sumY = sumX+f.sumX, sumY+f.sumY
 		}
-		slope := (sumY/count - anchor[1]) / max(1, sumX/count-anchor[0])
+		slope := (sumY/count - s.y[anchor]) / max(1, sumX/count-s.x[anchor])
 		for g := b / slice.GroupBlocks; g <= (b+width-1)/slice.GroupBlocks; g++ {
-			s.groups[g] = s.groups[g].union(slopes{slope, slope})
+			if r := &s.groups[g]; slope < r.low || slope > r.high {
+				*r = r.union(slopes{slope, slope})
+			}
 		}
-		level := anchor[1] - float64(slope*anchor[0])
-		pick := farthest(peaks[4*b:4*(b+width)], slope, level)
-		anchor = peaks[4*b+2*pick:]
-		var side slice.DetailKind
-		if anchor[1]-float64(slope*anchor[0]) < level {
-			side = slice.Below
-		}
+		level := s.y[anchor] - float64(slope*s.x[anchor])
+		pick := vector.AboutFarthest(s.x[2*b:2*(b+width)], s.y[2*b:], slope, level)
+		anchor = 2*b + pick
 		first, last := &s.blocks[b], &s.blocks[b+width-1]
 		first.trials[0]++
 		last.trials[1]++
-		switch pick / 2 {
-		case 0:
+		if pick/2 != 0 && pick/2 != width-1 {
+			continue
+		}
+		var side slice.DetailKind
+		if s.y[anchor]-float64(slope*s.x[anchor]) < level {
+			side = slice.Below
+		}
+		if pick/2 == 0 {
 			first.wins[side]++
-		case width - 1:
+		} else {
 			last.wins[side|slice.Ending]++
 		}
 	}
-}
-
-// farthest returns which of the pairs of x and y lies about farthest from a line.
-func farthest(pairs []float64, slope, level float64) int {
-	const placeMask = 1<<20 - 1 // these bits of a distance give way to its place, so one maximum finds both
-	var top uint64
-	for k := 0; k+1 < len(pairs); k += 2 {
-		distance := pairs[k+1] - level - float64(slope*pairs[k])
-		top = max(top, math.Float64bits(distance)&(math.MaxInt64&^placeMask)|uint64(placeMask-k/2))
-	}
-	return placeMask - int(top&placeMask)
 }
 
 // widen leaves room for the charts that were not tried.
