@@ -39,16 +39,27 @@ func (f *FieldRing) EstimateTimes(coarse []vector.Coarse, first int, origin int6
 	var most uint64
 	for k := range coarse {
 		t := f.At(first + k)
-		most = max(most, t.estimate(&coarse[k], float64(t.base-origin), 1))
+		most = max(most, t.estimate(&coarse[k], float64(t.base-origin), 1, 0))
 	}
 	return math.Float64frombits(most)
 }
 
-// EstimateValues is the same for the values, and an origin that a float32 holds. The size also covers the difference
-// between a decimal and its value.
-func (f *FieldRing) EstimateValues(coarse []vector.Coarse, first int, origin float64) (size float64) {
+// Trend returns about how much the values rise from point to point in the leaves [first, end), or zero unless all are decimals.
+func (f *FieldRing) Trend(first, end int) float64 {
+	for leaf := first; leaf < end; leaf++ {
+		if f.At(leaf).mode.isSingle() {
+			return 0
+		}
+	}
+	a, b := f.At(first), f.At(end-1)
+	return (b.Value(b.Number(0)) - a.Value(a.Number(0))) / float64(max(end-1-first, 1)*LeafLen)
+}
+
+// EstimateValues is the same for the values, less a line: an origin that a float32 holds, and for each point a trend that
+// is zero or Trend's. The size also covers the difference between a decimal and its value.
+func (f *FieldRing) EstimateValues(coarse []vector.Coarse, first int, origin, trend float64) (size float64) {
 	var most uint64
-	rounding := 0x1p-24
+	rounding, line := 0x1p-24, origin
 	for k := range coarse {
 		switch v := f.At(first + k); {
 		case !v.mode.isSingle():
@@ -56,14 +67,15 @@ func (f *FieldRing) EstimateValues(coarse []vector.Coarse, first int, origin flo
 				rounding = 1
 			}
 			grain := grains[v.mode&modeDigits]
-			most = max(most, v.estimate(&coarse[k], float64(v.base)*grain-origin, grain))
+			most = max(most, v.estimate(&coarse[k], float64(v.base)*grain-line, grain, trend))
 		case v.fields == &noFields:
-			most = max(most, v.estimate(&coarse[k], v.Value(v.base)-origin, 0))
+			most = max(most, v.estimate(&coarse[k], v.Value(v.base)-origin, 0, 0))
 		default:
 			coarse[k] = vector.Coarse{Fields: v.fields, Offset: float32(-origin), Singles: true}
 		}
+		line = origin + trend*float64((k+1)*LeafLen)
 	}
-	return max(math.Float64frombits(most), math.Abs(origin)*rounding)
+	return max(math.Float64frombits(most), max(math.Abs(origin), math.Abs(line))*rounding)
 }
 
 // OrderValues sets y to numbers that order exactly as the values of the leaves from first on do, if it can.
@@ -76,9 +88,9 @@ func (f *FieldRing) OrderValues(y []float32, coarse []vector.Coarse, first int) 
 		case v.mode != m:
 			return false
 		case !m.isSingle():
-			most = max(most, v.estimate(&coarse[k], float64(v.base-origin), 1))
+			most = max(most, v.estimate(&coarse[k], float64(v.base-origin), 1, 0))
 		case v.fields == &noFields:
-			v.estimate(&coarse[k], v.Value(v.base), 0)
+			v.estimate(&coarse[k], v.Value(v.base), 0, 0)
 		default:
 			coarse[k] = vector.Coarse{Fields: v.fields, Singles: true}
 		}
@@ -90,8 +102,8 @@ func (f *FieldRing) OrderValues(y []float32, coarse []vector.Coarse, first int) 
 var grains = [modeDigits + 1]float64{1, 1e-1, 1e-2, 1e-3, 1e-4, 1e-5, 1e-6, 1e-7, 1e-8, 1e-9, 1e-10, 1e-11, 1e-12, 1e-13, 1e-14, 1e-15}
 
 // estimate returns the bits of the line's greatest magnitude, which order as it does.
-func (f *Fields) estimate(c *vector.Coarse, offset, grain float64) (size uint64) {
-	step := float64(f.step) * grain
+func (f *Fields) estimate(c *vector.Coarse, offset, grain, trend float64) (size uint64) {
+	step := float64(f.step)*grain - trend
 	c.Fields, c.Offset, c.Step, c.Unit, c.Singles = f.fields, float32(offset), float32(step), float32(float64(f.unit)*grain), false
 	return max(math.Float64bits(offset)<<1, math.Float64bits(offset+step*(LeafLen-1))<<1) >> 1
 }

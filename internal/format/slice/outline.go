@@ -87,7 +87,7 @@ func (r *Reader) Outline(level, index int) (*Outline, error) {
 	if level == 0 {
 		c.ahead, r.later = r.later, nil
 		r.open(&c, u)
-		n = r.leafLen(index)
+		n, r.outlined = r.leafLen(index), r.outlined+1
 	} else {
 		r.open(&c, u)
 		c.expectAnother()

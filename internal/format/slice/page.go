@@ -89,6 +89,12 @@ func (p *Page) Span(k int) (first, last int64) {
 	return p.T[p.index.Starts[k]], p.T[p.index.Starts[k+1]-1]
 }
 
+// IsFlat reports whether node k is known to have one value.
+func (p *Page) IsFlat(k int) bool {
+	first := p.Start(k)
+	return p.Start(k+1) == first+2 && p.V[first] == p.V[first+1]
+}
+
 // Between returns SumT and SumV for nodes [a, b) together. They are differences of running sums, so each
 // has up to PageLen+1 roundings, at the size of Between(0, b) for times and PageLen*Largest for values.
 func (p *Page) Between(a, b int) (t, v float64) {

@@ -25,6 +25,7 @@ type Reader struct {
 
 	leaves     [leafSlots]*leaf
 	leafKeys   [leafSlots]int // one more than the index held
+	outlined   int
 	leafClock  int
 	lastLeaf   int // the slot last used
 	pages      [maxLevels + 1]*pageCache
@@ -69,8 +70,8 @@ func (r *Reader) Reset(run *Run) {
 	r.tableEnd = run.table + (2*r.firsts[r.top+1]-r.firsts[1]+1)*offsetSize
 }
 
-// Decoded returns how many leaves Leaf has ever decoded.
-func (r *Reader) Decoded() int { return r.leafClock }
+// Decoded returns how many leaves Leaf and Outline have ever decoded.
+func (r *Reader) Decoded() int { return r.leafClock + r.outlined }
 
 // Levels returns the height of the run's pyramid, which is zero for a short run.
 func (r *Reader) Levels() int { return r.top }
@@ -227,6 +228,19 @@ func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
 	}
 	r.lastLeaf = slot
 	return r.leaves[slot].t[:n], r.leaves[slot].v[:n], nil
+}
+
+// Point returns point i, and decodes little else.
+func (r *Reader) Point(i int) (t int64, v float64, err error) {
+	index, at := i/LeafLen, i%LeafLen
+	if slot := slices.Index(r.leafKeys[:], index+1); slot >= 0 {
+		return r.leaves[slot].t[at], r.leaves[slot].v[at], nil
+	}
+	o, err := r.Outline(0, index)
+	if err != nil {
+		return 0, 0, err
+	}
+	return o.Time(at), o.Value(at), nil
 }
 
 // leafTimes decodes the times of a leaf, and not its values.

@@ -119,14 +119,19 @@ func (p *Part) estimate(anchor Point, i, j int, rough bool) line {
 			m.addNodes(c)
 			s.i = c.j
 		}
-		return m.line(anchor)
-	}
-	for _, c := range p.cover(i, j, rough) {
-		if c.level > 0 {
-			m.addNodes(c)
-		} else {
-			m.addPoints(c.points(c.i, c.j))
+	} else {
+		for _, c := range p.cover(i, j, rough) {
+			if c.level > 0 {
+				m.addNodes(c)
+			} else {
+				m.addPoints(c.points(c.i, c.j))
+			}
 		}
+	}
+	// Nodes round their sums of times to float32, which on a smooth curve leaves many points in doubt.
+	if first, step := p.spacing(i, j); step != 0 {
+		base, rest := m.n*vector.Since(first, anchor.T), m.n*(m.n-1)/2*float64(step)
+		m.t, m.tErr, m.tSize = base+rest, 0, math.Abs(base)+rest
 	}
 	return m.line(anchor)
 }

@@ -233,8 +233,7 @@ func (p *Part) at(i int) Point {
 	if s.run.HasTier() && (s.i == 0 || s.j == s.size) {
 		return s.end(s.i > 0)
 	}
-	t, v := s.points(s.i, s.j)
-	return Point{t[0], v[0]}
+	return s.point(s.i)
 }
 
 // AppendRanks appends, for each of the ascending times, how many points are earlier.

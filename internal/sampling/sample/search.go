@@ -58,6 +58,8 @@ type search struct {
 	floor, ceiling  float64 // on the true distance of the list's farthest point
 	closed          []closedNode
 	spans           []span
+	endsT           [2]int64 // with endsV, for visitFlat
+	endsV           [2]float64
 	lastReach, slop float64 // for the points last measured
 }
 
@@ -65,6 +67,7 @@ type search struct {
 type closedNode struct {
 	span
 	level int
+	flat  bool    // it is a leaf with one value
 	bound float64 // on their true distances
 }
 
@@ -220,6 +223,10 @@ func (p *Part) openClosed(from int) {
 		}
 	}
 	for k := from; k < end && s.closed[k].bound >= s.floor && !s.failed; k++ {
+		if s.closed[k].flat {
+			p.visitFlat(s.closed[k].span)
+			continue
+		}
 		p.visit(s.closed[k].span, s.closed[k].level-1)
 		p.openClosed(end)
 	}
@@ -240,6 +247,17 @@ func (p *Part) visit(rest span, level int) {
 		s.measure(p.farthest, t, v)
 		s.take(p.farthest, t, v)
 	}
+}
+
+// visitFlat is visit for points that have one value, of which only the first and last can be the pick.
+func (p *Part) visitFlat(all span) {
+	p.makeRoom()
+	s := &p.search
+	first, last := all.point(all.i), all.point(all.j-1)
+	s.endsT, s.endsV = [2]int64{first.T, last.T}, [2]float64{first.V, last.V}
+	n := min(all.j-all.i, 2)
+	s.measure(p.farthest, s.endsT[:n], s.endsV[:n])
+	s.take(p.farthest, s.endsT[:n], s.endsV[:n])
 }
 
 // makeRoom keeps the list short enough for a page more, however many points tie.
@@ -271,6 +289,13 @@ func (s *search) take(f *vector.Farthest, t []int64, v []float64) {
 	}
 	s.floor, s.ceiling, s.reach = max(s.floor, floor), max(s.ceiling, ceiling), max(s.reach, s.lastReach)
 	switch {
+	case len(f.Near) > 2 && v[f.First] == v[f.Last]:
+		for _, i := range f.Near {
+			if i == 0 || int(i) == len(v)-1 || v[i-1] != v[i] || v[i+1] != v[i] { // else a neighbour is the better pick
+				s.add(Point{t[i], v[i]})
+			}
+		}
+		s.failed = s.failed || s.known == rough && len(s.list.t) > maxRoughList
 	case s.known == rough && len(s.list.t)+len(f.Near) > maxRoughList:
 		s.failed = true
 	case len(f.Near) > maxRoughList && len(f.Near) > (f.Last-f.First)/2: // the few others do no harm
@@ -346,6 +371,6 @@ func (p *Part) setAside(c stretch, page *slice.Page, k, start int) {
 	if bound := s.bound(math.Float64frombits(uint64(top)) + page.Node(k).Slack()); bound >= s.floor {
 		i, j := page.Covers(k)
 		c.open().Prefetch(c.level-1, i>>slice.NodeBits(c.level))
-		s.closed = append(s.closed, closedNode{span{c.source, max(i, c.i), min(j, c.j)}, c.level, bound})
+		s.closed = append(s.closed, closedNode{span{c.source, max(i, c.i), min(j, c.j)}, c.level, c.level == 1 && page.IsFlat(k), bound})
 	}
 }

@@ -37,6 +37,7 @@ type skimmer struct {
 	estimated  bool   // x, y and the fields below are for the leaves held
 	originT    int64
 	originV    float64
+	trend      float64 // taken off the values for each point, which changes no area
 	skim       vector.Skim
 	size       struct{ x, y float64 }
 }
@@ -174,16 +175,23 @@ func (s *skimmer) estimate(anchor Point) {
 	coarse := s.coarse[:s.end-s.first]
 	n := len(coarse) * slice.LeafLen
 	s.estimated = true
-	s.originT, s.originV = s.time(s.first*slice.LeafLen), float64(float32(min(max(anchor.V, -0x1p100), 0x1p100)))
+	s.originT, s.trend = s.time(s.first*slice.LeafLen), 0
+	if s.step != 0 { // a counter's rise would drown its detail
+		s.trend = s.v.Trend(s.first, s.end)
+	}
+	s.originV = float64(float32(min(max(anchor.V-s.trend*s.since(anchor.T), -0x1p100), 0x1p100)))
 	s.skim.X, s.skim.Y, s.skim.Base = vector.Counting[:n], s.y[:n], s.first*slice.LeafLen-s.shift
 	s.size.x = float64(n)
 	if s.step == 0 {
 		s.skim.X, s.size.x = s.x[:n], s.t.EstimateTimes(coarse, s.first, s.originT)
 		s.size.x = max(s.size.x, float64(vector.Coarsen(s.x[:], coarse)))
 	}
-	s.size.y = s.v.EstimateValues(coarse, s.first, s.originV)
+	s.size.y = s.v.EstimateValues(coarse, s.first, s.originV, s.trend)
 	s.size.y = max(s.size.y, float64(vector.Coarsen(s.y[:], coarse)), 0x1p-40)
 }
+
+// since returns a time as the estimates have it.
+func (s *skimmer) since(t int64) float64 { return vector.Since(t, s.originT) / float64(max(s.step, 1)) }
 
 // time returns that of the run's point i.
 func (s *skimmer) time(i int) int64 {
@@ -229,8 +237,9 @@ func (s *skimmer) run(picks []Point, edges []int, anchor Point) (done int) {
 
 // aim sets the anchor of the bucket that begins at the run's point i, and reports whether the numbers suit a Skim.
 func (s *skimmer) aim(i int, anchor Point) bool {
-	x, y := vector.Since(anchor.T, s.originT)/float64(max(s.step, 1)), anchor.V-s.originV
-	sizeX, sizeY := max(s.size.x, math.Abs(x)), max(s.size.y, math.Abs(y))
+	x := s.since(anchor.T)
+	y := anchor.V - s.originV - s.trend*x
+	sizeX, sizeY := max(s.size.x, math.Abs(x)), max(s.size.y, math.Abs(y), math.Abs(s.trend*x)*0x1p-24)
 	s.skim.AnchorX, s.skim.AnchorY, s.skim.SizeX, s.skim.SizeY = float32(x), float32(y), float32(sizeX), float32(sizeY)
 	_, last := s.source.run.Span()
 	return anchor.T < s.time(i) && sizeX < 0x1p60 && sizeY < 0x1p60 && uint64(last-s.originT) < 1<<62

@@ -112,6 +112,16 @@ func (s *source) points(i, j int) ([]int64, []float64) {
 	return t[skip : skip+j-i], v[skip : skip+j-i]
 }
 
+// point returns point i, and decodes little else.
+func (s *source) point(i int) Point {
+	if s.isLoose() {
+		return s.loose.at(i)
+	}
+	t, v, err := s.open().Point(i)
+	must(err)
+	return Point{t, v}
+}
+
 // end returns the first or last point of a run with a tier, which takes no read.
 func (s *source) end(last bool) Point {
 	firstT, lastT := s.run.Span()
