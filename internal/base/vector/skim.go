@@ -6,7 +6,7 @@ import "math"
 const SkimLen = 256
 
 // MaxSkim is the largest bucket that is worth skimming with the instructions in use. Beyond it a pyramid is faster.
-func MaxSkim() int { return [...]int{Portable: 0, AVX2: 600, AVX512: 720}[tier] }
+func MaxSkim() int { return [...]int{Portable: 0, AVX2: 720, AVX512: 720}[tier] }
 
 // Coarse says how to estimate a column in float32. Number i is Offset + Step*i + Unit*Fields[i] or, if Singles, Offset
 // plus the float32 that has the field's bits.

@@ -21,7 +21,7 @@ func (p *Part) AppendM4(dst []Point, edges []int) (all []Point) {
 	p.readAhead(edges, 1) // every edge's leaf is opened
 	var rest skimRest
 	skimAt := len(edges) // how many edges are left at the next try
-	if len(edges) < 3 || !suitsSkim(edges, minSkimM4) {
+	if len(edges) < 3 || !suitsSkim(edges, minSkimM4, maxScan) {
 		skimAt = 0
 	}
 	for len(edges) > 1 {

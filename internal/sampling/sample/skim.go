@@ -12,7 +12,7 @@ const (
 	// Buckets of minSkim to vector.MaxSkim points are first searched in float32 estimates.
 	minSkim = 20
 	// minUnevenSkim is minSkim where times must be estimated too.
-	minUnevenSkim = 100
+	minUnevenSkim = 50
 	// The estimates are made for at most so many leaves and buckets at a time. More buckets would blur each.
 	skimLeaves, skimBuckets = len(slice.FieldRing{}), 48
 	// A skim that ends within goodSkim points has cost more than it saved. The next waits longer, up to longestRest
@@ -55,18 +55,18 @@ func (r *skimRest) after(points int) int {
 	return max(r.buckets-1, 1)
 }
 
-func suitsSkim(edges []int, least int) bool {
+func suitsSkim(edges []int, least, most int) bool {
 	points, buckets := edges[len(edges)-1]-edges[0], len(edges)-1
-	return points >= least*buckets && points <= vector.MaxSkim()*buckets
+	return points >= least*buckets && points <= min(most, vector.MaxSkim())*buckets
 }
 
 // skimsLTTB reports whether some buckets are worth skimming for LTTB.
 func (p *Part) skimsLTTB(edges []int) bool {
-	if !suitsSkim(edges, minSkim) {
+	if !suitsSkim(edges, minSkim, math.MaxInt) {
 		return false
 	}
 	_, step := p.spacing(edges[0], edges[0]+1)
-	return step != 0 || suitsSkim(edges, minUnevenSkim) || p.isLevelAround(edges[0])
+	return step != 0 || suitsSkim(edges, minUnevenSkim, math.MaxInt) || p.isLevelAround(edges[0])
 }
 
 // isLevelAround reports whether the leaf of point i has one value, as most do in a state signal. A skim passes such
