@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,18 +14,22 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+// statusAbandoned is counted for a request that failed after its client had left, as one that asks a second node does.
+const statusAbandoned = 499
+
 // response is a ResponseWriter that gives up on a client that has gone silent.
 type response struct {
 	http.ResponseWriter
 
 	control *http.ResponseController
 	status  int
+	request *http.Request
 	// unread is the request's body, while some of it may be on its way.
 	unread io.Reader
 }
 
 func newResponse(out http.ResponseWriter, r *http.Request) *response {
-	w := &response{ResponseWriter: out, control: http.NewResponseController(out)}
+	w := &response{ResponseWriter: out, control: http.NewResponseController(out), request: r}
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	if r.ContentLength != 0 {
 		w.readWithin(sendPatience)
@@ -44,6 +49,9 @@ func (w *response) writeWithin(d time.Duration) { _ = w.control.SetWriteDeadline
 
 func (w *response) WriteHeader(status int) {
 	w.status = status
+	if status == http.StatusServiceUnavailable && errors.Is(w.request.Context().Err(), context.Canceled) {
+		w.status = statusAbandoned
+	}
 	w.ResponseWriter.WriteHeader(status)
 }
 

@@ -143,7 +143,7 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 	if len(merge.Holders) < merge.Copies {
 		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}
-	_, err := r.runJob(ctx, "compact", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
+	result, err := r.runJob(ctx, "compact", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
 		perPoint := mergeTimePerPoint
 		if merge.Sift {
 			perPoint += siftTimePerPoint
@@ -164,5 +164,8 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 		}
 		return entry, err
 	})
+	if err == nil && !result.Stale {
+		r.svc.metrics.mergedPoints.Add(float64(points))
+	}
 	return err
 }

@@ -53,6 +53,7 @@ func (r *replica) summary() *Summary {
 
 type metrics struct {
 	staleWrites, fullHeads, fullIndexes, movedBytes prometheus.Counter
+	mergedPoints                                    prometheus.Counter
 	fullDisks, revokedPins                          prometheus.Counter
 	jobSeconds                                      *prometheus.HistogramVec
 }
@@ -68,6 +69,7 @@ func (m *metrics) init(s *Service) {
 	m.fullDisks = counter("shardline_write_disk_full_total", "Writes refused because disks were short of room.")
 	m.revokedPins = counter("shardline_pins_revoked_total", "Snapshots of exports and backups that were given up for lack of room.")
 	m.movedBytes = counter("shardline_slice_moved_bytes_total", "Bytes of slice files given new holders by repair or rebalancing.")
+	m.mergedPoints = counter("shardline_slice_merged_points_total", "Points in the files that compaction has replaced.")
 	m.jobSeconds = with.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "shardline_job_seconds", Help: "Time taken by seals, compactions and bulk writes.",
 		Buckets: prometheus.ExponentialBuckets(0.004, 4, 8),
@@ -87,6 +89,8 @@ func (m *metrics) init(s *Service) {
 	}
 	gauge("shardline_series", "Series in the groups that this node leads.",
 		func(r *replica) int64 { return int64(r.state.SeriesCount()) })
+	gauge("shardline_slice_runs", "Runs of those series in files. Compaction keeps them to 8 for each series in the newest window, and about 1 in each other.",
+		func(r *replica) int64 { return r.state.LiveRuns() })
 	gauge("shardline_head_points", "Unsealed points in the groups that this node leads.",
 		func(r *replica) int64 { return r.state.Stats().HeadPoints })
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",

@@ -65,9 +65,10 @@ func (s *State) Settle(window int64, version uint64) {
 // While a merge of the window is under way, after is an index from when it was planned, and only the files of
 // later jobs are considered.
 func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64, after uint64) (*manifest.Merge, int64) {
-	chosen := s.chooseMerge(window, false, quiet, filePoints, after)
+	wastes := s.wastesIn(window)
+	chosen := s.chooseMerge(window, false, quiet, filePoints, after, wastes)
 	if chosen == nil {
-		chosen = s.chooseMerge(window, true, quiet, filePoints, after)
+		chosen = s.chooseMerge(window, true, quiet, filePoints, after, wastes)
 	}
 	if chosen == nil {
 		return nil, 0
@@ -77,7 +78,7 @@ func (s *State) PlanCompaction(window int64, quiet bool, filePoints int64, after
 
 // chooseMerge looks either at the files that lie ahead of the present or at the others. A run that joined both
 // would have the live points inside it.
-func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64, after uint64) []*layer {
+func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64, after uint64, wastes map[*file]waste) []*layer {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	layers := map[uint64]*layer{}
@@ -93,7 +94,7 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64, a
 			layers[f.ref.ID.Job] = l
 		}
 		l.files, l.points = append(l.files, f), l.points+f.points
-		switch w := s.wasteOf(f); {
+		switch w := wastes[f]; {
 		case w.deadSeries == f.series:
 			dead.files = append(dead.files, f)
 		case w.holed || 4*w.expired >= f.points || 4*w.deadSeries >= f.series:
@@ -121,30 +122,6 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64, a
 		chosen = []*layer{wasted}
 	}
 	return chosen
-}
-
-// waste is what a file holds that no fresh snapshot reads.
-type waste struct {
-	expired    int64 // the points of runs that have expired whole
-	deadSeries int64 // whose runs have expired or are erased whole
-	holed      bool  // it has erased points that had not expired
-}
-
-func (s *State) wasteOf(f *file) (w waste) {
-	if s.LastExpiry == 0 && s.LastErasure <= f.asOf() {
-		return w
-	}
-	for id, run := range f.eachRun {
-		r := s.index.byID(id)
-		if run.Last < r.keepFrom {
-			w.expired += int64(run.Count)
-		}
-		if !r.shows(run, r.keepFrom, math.MaxInt64, s.Applied) {
-			w.deadSeries++
-		}
-		w.holed = w.holed || slices.ContainsFunc(r.tombstones, func(t Tombstone) bool { return t.Last >= r.keepFrom && t.hides(run) })
-	}
-	return w
 }
 
 // deepestSeries returns the first series that is in most layers.
@@ -265,10 +242,20 @@ func (s *State) planMerge(layers []*layer) (*manifest.Merge, int64) {
 // must have begun, as the new files are taken to lack all that was erased by then. It returns false if the inputs
 // have gone.
 func (s *State) Trim(merge *manifest.Merge) bool {
+	for some := range slices.Chunk(merge.Series, seriesPerStep) {
+		if !s.trim(merge, some) {
+			return false
+		}
+	}
+	merge.Series = slices.DeleteFunc(merge.Series, func(of manifest.MergeSeries) bool { return len(of.Files) == 0 })
+	return true
+}
+
+func (s *State) trim(merge *manifest.Merge, some []manifest.MergeSeries) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for i := range merge.Series {
-		of := &merge.Series[i]
+	for i := range some {
+		of := &some[i]
 		r := s.index.byID(of.Series)
 		if r == nil {
 			return false
@@ -286,6 +273,5 @@ func (s *State) Trim(merge *manifest.Merge) bool {
 			}
 		}
 	}
-	merge.Series = slices.DeleteFunc(merge.Series, func(of manifest.MergeSeries) bool { return len(of.Files) == 0 })
 	return true
 }

@@ -169,18 +169,22 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 	dead := func(f *file) bool {
 		return !f.live() && !s.readable(f.From, f.Until) && !slices.Contains(seals, f.Sealed)
 	}
+	thinned := map[int64]struct{}{}
 	for _, f := range m.files {
 		if !dead(f) {
 			continue
 		}
 		m.touch(f)
 		delete(m.unplaced, f)
-		m.byWindow[f.window] = slices.DeleteFunc(m.byWindow[f.window], dead)
-		if len(m.byWindow[f.window]) == 0 {
-			delete(m.byWindow, f.window)
-		}
+		thinned[f.window] = struct{}{}
 		for d := range s.index.devicesOf(f) {
 			d.unlist(f)
+		}
+	}
+	for window := range thinned {
+		m.byWindow[window] = slices.DeleteFunc(m.byWindow[window], dead)
+		if len(m.byWindow[window]) == 0 {
+			delete(m.byWindow, window)
 		}
 	}
 	m.files = slices.DeleteFunc(m.files, dead)
@@ -213,6 +217,18 @@ func (s *State) Files() []FileInfo {
 		infos[i] = f.info()
 	}
 	return infos
+}
+
+// LiveRuns returns how many runs a fresh snapshot has, over all series.
+func (s *State) LiveRuns() (runs int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, f := range s.manifest.files {
+		if f.live() {
+			runs += f.series
+		}
+	}
+	return runs
 }
 
 // HasUnplaced reports whether TakeUnplaced would return any file.

@@ -118,6 +118,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 			r.keepFrom = from
 		}
 	}
+	s.findLatestCutoff()
 	s.eras = append(s.eras, before)
 	s.manifest.passing += before.bytes()
 	for _, f := range s.manifest.files {
@@ -130,6 +131,16 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		s.manifest.unsettle(f.window)
 	}
 	return &Result{}
+}
+
+func (s *State) findLatestCutoff() {
+	s.latestCutoff = math.MinInt64
+	for _, r := range s.rules { // for the series to come
+		s.latestCutoff = max(s.latestCutoff, r.KeepFrom)
+	}
+	for _, r := range s.index.series {
+		s.latestCutoff = max(s.latestCutoff, r.keepFrom)
+	}
 }
 
 // era is an Era with its rules parsed.
@@ -188,6 +199,7 @@ func (s *State) restoreRules(plain []Rule, eras []Era) {
 	for _, r := range s.index.series {
 		r.rule = s.rules.placeOf(r, 0)
 	}
+	s.findLatestCutoff()
 	for _, e := range eras {
 		s.eras = append(s.eras, era{e, parseRules(e.Rules, s.rules)})
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// seriesPerStep is about a millisecond of planning.
+// seriesPerStep is how many series a long task takes with one hold of the lock: about a millisecond.
 const seriesPerStep = 256
 
 // sealPlan is the part of a Seal's work that takes long: a walk through all heads. No later entry can change the

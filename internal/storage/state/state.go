@@ -20,18 +20,19 @@ type State struct {
 
 	mu sync.RWMutex
 	Counters
-	index     index
-	manifest  fileList
-	jobs      []uint64 // the indexes of the open jobs, ascending
-	pins      []uint64 // ascending, and below the floor
-	receipts  receipts
-	rules     rules
-	eras      []era     // oldest first
-	entombed  []*record // the series that have tombstones
-	deletions deletions
-	labeled   uint64              // no later entry brought a new label; a restored replica may know less than the others
-	restores  int                 // counts the times that all of the above was replaced
-	claims    map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
+	index        index
+	manifest     fileList
+	jobs         []uint64 // the indexes of the open jobs, ascending
+	pins         []uint64 // ascending, and below the floor
+	receipts     receipts
+	rules        rules
+	latestCutoff int64     // of any series, once there has been a rule
+	eras         []era     // oldest first
+	entombed     []*record // the series that have tombstones
+	deletions    deletions
+	labeled      uint64              // no later entry brought a new label; a restored replica may know less than the others
+	restores     int                 // counts the times that all of the above was replaced
+	claims       map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
 
 	// workMu lets a holder of mu's read lock use the manifest's lists of work. A waiting writer stops new readers,
 	// so only entries take the write lock.
