@@ -3,10 +3,13 @@ package server
 import (
 	"net"
 	"net/http"
-	"sync/atomic"
+	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/api"
+	"github.com/shardline/shardline/internal/gateway/write"
+	"github.com/shardline/shardline/internal/net/dock"
 )
 
 // clientConnections leaves a quarter of the process's file descriptors for the log, the slices and the other nodes.
@@ -16,25 +19,17 @@ func clientConnections() int {
 	return int(min(limit.Cur, 1<<24)) / 4 * 3
 }
 
-// limitConnections lets a server have so many connections, while more wait to be accepted. Past three quarters of that it
-// closes each after its answer, so idle ones leave room for any number of clients to take turns.
-func limitConnections(web *http.Server, l net.Listener, most int) net.Listener {
-	var open atomic.Int64
-	web.ConnState = func(_ net.Conn, state http.ConnState) {
-		switch state {
-		case http.StateNew:
-			open.Add(1)
-		case http.StateClosed, http.StateHijacked:
-			open.Add(-1)
-		case http.StateActive, http.StateIdle:
-		}
+// dockCrowd is how many devices make a few posts in each round.
+const dockCrowd = 256
+
+// newDock returns the listener that holds the clients' connections.
+func (s *server) newDock(web *http.Server, l net.Listener) *dock.Dock {
+	return dock.New(web, l, dock.Config{Most: clientConnections(), Suits: api.IsWrite, UntilRound: s.untilRound, Crowd: dockCrowd})
+}
+
+func (s *server) untilRound() time.Duration {
+	if n := s.node.Load(); n != nil {
+		return write.UntilReading(n.Control)
 	}
-	inner := web.Handler
-	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if open.Load() > int64(most/4*3) {
-			w.Header().Set("Connection", "close")
-		}
-		inner.ServeHTTP(w, r)
-	})
-	return netutil.LimitListener(l, most)
+	return write.ReadEvery
 }

@@ -22,7 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/socket"
+	"github.com/shardline/shardline/internal/net/dock"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
@@ -36,6 +36,7 @@ type server struct {
 	lobby       *lobby
 	credentials *credentials
 	web         *http.Server
+	dock        *dock.Dock
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
 	starting    context.Context // ends when the node first opens, or after startHold
@@ -112,11 +113,11 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	l = limitConnections(web, socket.Listener{Listener: l}, clientConnections())
+	s.dock = s.newDock(web, l)
 	if web.TLSConfig != nil {
-		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
+		go func() { _ = web.ServeTLS(s.dock, "", "") }() // ends with shutDown
 	} else {
-		go func() { _ = web.Serve(l) }()
+		go func() { _ = web.Serve(s.dock) }()
 	}
 	return web, nil
 }
@@ -127,6 +128,7 @@ func (s *server) shutDown() {
 	if s.web.Shutdown(ctx) != nil {
 		_ = s.web.Close()
 	}
+	s.dock.Wait(ctx)
 }
 
 // follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new clients

@@ -1,4 +1,4 @@
-package server
+package dock
 
 import (
 	"net/http"
@@ -10,7 +10,7 @@ import (
 func TestMoreClientsThanConnectionsAreAllServed(t *testing.T) {
 	const most = 8
 	web := httptest.NewUnstartedServer(http.NotFoundHandler())
-	web.Listener = limitConnections(web.Config, web.Listener, most)
+	web.Listener = New(web.Config, web.Listener, Config{Most: most, Suits: func(*http.Request) bool { return false }})
 	web.Start()
 	defer web.Close()
 	kept := 0
