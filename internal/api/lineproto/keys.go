@@ -3,7 +3,6 @@ package lineproto
 import (
 	"bytes"
 	"errors"
-	"hash/maphash"
 	"slices"
 	"strings"
 
@@ -183,72 +182,4 @@ func (c *deviceCache) build(key []byte) (err error) {
 		return badSeries{err}
 	}
 	return nil
-}
-
-// nameCache turns field keys into names. Senders repeat their keys in one order, so it first tries the key
-// that followed the previous one last time. Sensors with their own clocks come in any order, so it then tries the
-// last key with the same hash.
-type nameCache struct {
-	known    []knownName // by batch.NameID
-	keys     []byte
-	byHash   [1 << 10]batch.NameID // may be from earlier requests
-	previous batch.NameID
-	orderly  bool // the last key was the one that had followed before
-	text     []byte
-}
-
-type knownName struct {
-	from, to uint32 // in keys: the name as it was written, with its '='
-	next     batch.NameID
-}
-
-func (c *nameCache) reset() {
-	c.known, c.keys, c.previous = append(c.known[:0], knownName{}), c.keys[:0], 0
-}
-
-var keySeed = maphash.MakeSeed()
-
-// try returns the length of a name's key if text begins with that, or else zero.
-func (c *nameCache) try(id batch.NameID, text []byte) int {
-	if int(id) < len(c.known) {
-		if key := c.keys[c.known[id].from:c.known[id].to]; bytes.HasPrefix(text, key) {
-			return len(key)
-		}
-	}
-	return 0
-}
-
-// read returns the name at the start of text, and its length with the '='. The length is zero if there is no key.
-func (c *nameCache) read(b *batch.Builder, text []byte) (batch.NameID, int, error) {
-	guess := c.known[c.previous].next
-	if c.orderly {
-		if n := c.try(guess, text); n > 0 {
-			c.previous = guess
-			return guess, n, nil
-		}
-	}
-	hashed := &c.byHash[maphash.Bytes(keySeed, text[:bytes.IndexByte(text, '=')+1])%uint64(len(c.byHash))]
-	if n := c.try(*hashed, text); n > 0 {
-		c.known[c.previous].next, c.previous, c.orderly = *hashed, *hashed, *hashed == guess
-		return *hashed, n, nil
-	}
-	var n int
-	c.text, n = token(c.text[:0], text, 0, keyStops, nameEscapes)
-	if n == 0 || n == len(text) || text[n] != '=' {
-		return 0, 0, errField
-	}
-	n++
-	if err := series.CheckName(c.text); err != nil {
-		return 0, n, err
-	}
-	id := b.Name(c.text)
-	for len(c.known) <= int(id) {
-		c.known = append(c.known, knownName{})
-	}
-	if k := &c.known[id]; k.to == 0 {
-		k.from, c.keys = uint32(len(c.keys)), append(c.keys, text[:n]...)
-		k.to = uint32(len(c.keys))
-	}
-	c.known[c.previous].next, c.previous, *hashed = id, id, id
-	return id, n, nil
 }

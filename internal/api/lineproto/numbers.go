@@ -29,6 +29,10 @@ func quotient(mantissa uint64, decimals int) float64 {
 	if mantissa < 1<<53 { // both numbers are exact, so one division rounds correctly
 		return float64(int64(mantissa)) / powersOfTen[decimals]
 	}
+	return longQuotient(mantissa, decimals)
+}
+
+func longQuotient(mantissa uint64, decimals int) float64 {
 	// Dividing by the power of five gives at least 62 bits. The last notes any remainder, which breaks a false tie.
 	five := powersOfFive[decimals]
 	up, down := bits.LeadingZeros64(mantissa), bits.LeadingZeros64(five)
@@ -61,8 +65,59 @@ func eightDigits(w uint64) uint64 {
 	return (1e4*w + w>>32) & 0xffffffff
 }
 
+// digitsAt returns eight bytes as digits, and how many of them are, from the first on.
+func digitsAt(text *[startBytes]byte, at int) (digits uint64, count int) {
+	digits = binary.LittleEndian.Uint64(text[at:]) ^ '0'*ones
+	return digits, bits.TrailingZeros64((digits|(digits+6*ones))&(0xf0*ones)) / 8
+}
+
+// leading returns the number that the first count digits make.
+func leading(digits uint64, count int) uint64 {
+	return eightDigits(digits << (uint(32-4*count) & 63) << (uint(32-4*count) & 63))
+}
+
 // readValue reads the unquoted value at line[start], and returns the place after it. A reason means it is refused.
+//
+// A fleet's values come in all lengths and in no order, so the usual ones are read with few branches.
 func readValue(line []byte, start int) (float64, int, batch.Reason) {
+	if len(line)-start < 1 || cap(line)-start < startBytes {
+		return readAnyValue(line, start)
+	}
+	text := (*[startBytes]byte)(line[start : start+startBytes])
+	sign := 0
+	if text[0] == '-' {
+		sign = 1
+	}
+	digits, whole := digitsAt(text, sign)
+	mantissa, at, decimals := leading(digits, whole), sign+whole, 0
+	var v float64
+	if text[at&15] == '.' {
+		digits, decimals = digitsAt(text, at&15+1)
+		mantissa = mantissa*wholeTens[decimals&15] + leading(digits, decimals)
+		if decimals < 8 {
+			v = float64(int64(mantissa)) / powersOfTen[decimals]
+		} else {
+			digits, more := digitsAt(text, at&15+9)
+			mantissa, decimals = mantissa*wholeTens[more&15]+leading(digits, more), 8+more
+			v = longQuotient(mantissa, decimals)
+		}
+		at += 1 + decimals
+	} else {
+		v = float64(int64(mantissa))
+		if text[at&15] == 'i' && (mantissa != 0 || sign == 0) {
+			at++
+		}
+	}
+	at += start
+	if whole == 0 || whole+decimals > maxDigits || at > len(line) || !endsValue(line, at) {
+		return readAnyValue(line, start)
+	}
+	return math.Float64frombits(math.Float64bits(v) | uint64(sign)<<63), at, ""
+}
+
+var wholeTens = [16]uint64{1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8}
+
+func readAnyValue(line []byte, start int) (float64, int, batch.Reason) {
 	first, sign := start, uint64(0)
 	if first < len(line) && line[first] == '-' {
 		first, sign = first+1, 1<<63
@@ -137,18 +192,14 @@ func parseInteger(text []byte, signed bool) (float64, batch.Reason) {
 // view lends text to strconv, which keeps no reference to its argument.
 func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len(text)) }
 
-// clock reads timestamps. It remembers the last, which the next line often repeats.
+// clock reads timestamps.
 type clock struct {
 	now, unit, lowest, highest int64
 	auto                       bool
-
-	lastText []byte
-	last     int64
 }
 
 func (c *clock) reset(precision time.Duration, now int64) {
-	c.now, c.lastText, c.last = now, c.lastText[:0], now
-	c.auto = precision == AutoPrecision
+	c.now, c.auto = now, precision == AutoPrecision
 	c.setUnit(max(int64(precision), 1))
 }
 
@@ -167,17 +218,30 @@ func unitOf(t int64) int64 {
 
 // read returns the time in the text that follows the fields.
 func (c *clock) read(text []byte) (int64, error) {
-	if string(text) != string(c.lastText) {
-		t, err := c.parse(text)
-		if err != nil {
-			return 0, err
-		}
-		c.lastText, c.last = append(c.lastText[:0], text...), t
+	t, ok := usualTime(text)
+	if !ok {
+		return c.readAny(text)
 	}
-	return c.last, nil
+	return c.scale(t)
 }
 
-func (c *clock) parse(text []byte) (int64, error) {
+// usualTime reads a space, and then from 9 to 19 digits that fit in an int64.
+func usualTime(text []byte) (int64, bool) {
+	n := len(text) - 1
+	if n <= 8 || n > maxDigits || text[0] != ' ' {
+		return 0, false
+	}
+	var t, others uint64
+	add := func(digits uint64) { t, others = 1e8*t+eightDigits(digits), others|digits|(digits+6*ones) }
+	add((binary.LittleEndian.Uint64(text[1:]) ^ '0'*ones) << (-8 * n & 63))
+	if n > 16 {
+		add(binary.LittleEndian.Uint64(text[len(text)-16:]) ^ '0'*ones)
+	}
+	add(binary.LittleEndian.Uint64(text[len(text)-8:]) ^ '0'*ones)
+	return int64(t), others&(0xf0*ones) == 0 && t <= math.MaxInt64
+}
+
+func (c *clock) readAny(text []byte) (int64, error) {
 	text = text[skipBlanks(text, 0):]
 	for len(text) > 0 && (text[len(text)-1] == ' ' || text[len(text)-1] == '\t') {
 		text = text[:len(text)-1]
@@ -185,27 +249,21 @@ func (c *clock) parse(text []byte) (int64, error) {
 	if len(text) == 0 {
 		return c.now, nil
 	}
-	t, ok := parseDigits(text)
-	if !ok {
-		var err error
-		t, err = strconv.ParseInt(view(text), 10, 64)
-		if errors.Is(err, strconv.ErrRange) {
-			return 0, errTimeOverflow
-		} else if err != nil || text[0] == '+' {
-			return 0, errTimestamp
-		}
+	t, err := strconv.ParseInt(view(text), 10, 64)
+	if errors.Is(err, strconv.ErrRange) {
+		return 0, errTimeOverflow
+	} else if err != nil || text[0] == '+' {
+		return 0, errTimestamp
 	}
-	if c.auto {
+	return c.scale(t)
+}
+
+func (c *clock) scale(t int64) (int64, error) {
+	if c.auto && unitOf(t) != c.unit {
 		c.setUnit(unitOf(t))
 	}
 	if t < c.lowest || t > c.highest {
 		return 0, errTimeOverflow
 	}
 	return t * c.unit, nil
-}
-
-// parseDigits reads a positive int64.
-func parseDigits(text []byte) (int64, bool) {
-	n, end := readDigits(text, 0, 0)
-	return int64(n), end == len(text) && end <= maxDigits && n <= math.MaxInt64
 }
