@@ -35,9 +35,6 @@ func (r *Reader) readPlainTimes() bool {
 			step += unzigzag(change)
 		}
 		t += step
-		if t < times[i-1] {
-			return r.fail("times out of order")
-		}
 		times[i] = t
 	}
 	r.rest = src[at:]

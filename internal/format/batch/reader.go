@@ -15,12 +15,14 @@ import (
 type Column struct {
 	Device    []byte // a series.Device
 	NewDevice bool   // false if the previous column had this device; a device's columns are adjacent
+	Devices   int    // how many the Part has had so far
 	Name      []byte
 	NameIndex int  // equal within one Part for equal names, and below Reader.Names
 	Numbered  bool // the column has Series in place of the fields above
 	Series    uint32
 	Ordinal   uint32 // of T[0]
 	NewTimes  bool   // false if the previous column had these times
+	Repeats   bool   // some of them are equal
 	T         []int64
 	V         []float64
 }
@@ -37,6 +39,7 @@ type Reader struct {
 
 	rest   []byte
 	points []byte // from the column's times on
+	times  []byte // the column's, encoded, if they are one block
 	values []byte // the column's, encoded
 	keptT  bool
 	plain  bool
@@ -133,6 +136,9 @@ func (r *Reader) AppendValues(dst []float64) []float64 {
 // PackedValues returns the column's values as packed.AppendValues wrote them.
 func (r *Reader) PackedValues() []byte { return r.values }
 
+// PackedTimes returns the block that packed.AppendTimes made of the column's times, or nil if there is no one such.
+func (r *Reader) PackedTimes() []byte { return r.times }
+
 // Keep gives the column's T and V to the caller for good. They must still not be changed.
 func (r *Reader) Keep() (t []int64, v []float64) {
 	t, v = r.T, r.V
@@ -161,7 +167,7 @@ func (r *Reader) readDevice() bool {
 	if shared > len(r.Device) {
 		return r.fail("bad device")
 	}
-	r.Device = append(r.Device[:shared], text...)
+	r.Device, r.Devices = append(r.Device[:shared], text...), r.Devices+1
 	return true
 }
 
@@ -176,7 +182,7 @@ func (r *Reader) spareT() []int64 {
 
 func (r *Reader) readTimes() bool {
 	if r.plain {
-		return r.readPlainTimes()
+		return r.readPlainTimes() && r.checkOrder()
 	}
 	var base int64
 	if len(r.T) > 0 {
@@ -191,11 +197,27 @@ func (r *Reader) readTimes() bool {
 		if len(t) == packed.BlockLen {
 			t = slices.Grow(t, packed.CountTimes(r.rest))
 		}
-		t, r.rest = block.Append(t), r.rest[size:]
+		t, r.times, r.rest = block.Append(t), r.rest[:size], r.rest[size:]
 		base = t[len(t)-1]
 	}
+	if len(t) >= packed.BlockLen {
+		r.times = nil
+	}
 	r.T = t
-	return ascending(t) || r.fail("times out of order")
+	return r.checkOrder()
+}
+
+func (r *Reader) checkOrder() bool {
+	r.Repeats = false
+	previous := r.T[0]
+	for _, t := range r.T[1:] {
+		if t <= previous {
+			r.Repeats = true
+			return ascending(r.T) || r.fail("times out of order")
+		}
+		previous = t
+	}
+	return true
 }
 
 // skipValues finds the column's values.

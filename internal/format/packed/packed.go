@@ -53,6 +53,13 @@ func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
 
 // uvarint returns the number at src[at] and the place after it, which is past the end of src if it is cut short.
 func uvarint(src []byte, at int) (x uint64, next int) {
+	if at+8 <= len(src) { // sizes are hard to predict, so those up to 4 take no branch
+		w := binary.LittleEndian.Uint32(src[at:])
+		if ends := ^w & 0x80808080; ends != 0 {
+			w &= ends ^ (ends - 1)
+			return uint64(w&0x7f | w>>1&(0x7f<<7) | w>>2&(0x7f<<14) | w>>3&(0x7f<<21)), at + 1 + bits.TrailingZeros32(ends)/8
+		}
+	}
 	for shift := 0; at < len(src) && shift < 64; at, shift = at+1, shift+7 {
 		b := src[at]
 		x |= uint64(b&0x7f) << shift
@@ -61,6 +68,24 @@ func uvarint(src []byte, at int) (x uint64, next int) {
 		}
 	}
 	return 0, len(src) + 1
+}
+
+// putUvarint writes a number at dst[at], which has room for any, and returns the place after it.
+func putUvarint(dst []byte, at int, x uint64) (next int) {
+	if x >= 1<<28 {
+		return at + binary.PutUvarint(dst[at:], x)
+	}
+	w, more := uint32(x), (bits.Len32(uint32(x)|1)-1)*37>>8 // a seventh
+	binary.LittleEndian.PutUint32(dst[at:], w&0x7f|w<<1&(0x7f<<8)|w<<2&(0x7f<<16)|w<<3&(0x7f<<24)|0x808080>>((24-8*more)&31))
+	return at + 1 + more
+}
+
+// withRoom returns dst lengthened by room bytes, for writes that may run past their fields.
+func withRoom(dst []byte, room int) []byte {
+	if len(dst)+room > cap(dst) {
+		dst = slices.Grow(dst, room)
+	}
+	return dst[:len(dst)+room]
 }
 
 // extend returns s with n more items, and those.

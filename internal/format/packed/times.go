@@ -1,6 +1,9 @@
 package packed
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math/bits"
+)
 
 // Unit is a nanosecond, a microsecond, a millisecond or a second.
 type Unit uint8
@@ -35,6 +38,30 @@ func (u Unit) Fit(t int64) Unit {
 	return u
 }
 
+// divisor divides by a unit in a few instructions, if that leaves nothing over. A unit is a power of two times an odd
+// number, and an odd number has an inverse modulo 2^64.
+type divisor struct {
+	shift          uint
+	inverse, limit uint64 // of the odd number; of the counts' size
+}
+
+var divisors = func() (all [4]divisor) {
+	for u, nanos := range unitNanos {
+		d := divisor{shift: uint(bits.TrailingZeros64(uint64(nanos))), inverse: 1, limit: 1 << 63 / uint64(nanos)}
+		for range 6 {
+			d.inverse *= 2 - uint64(nanos)>>d.shift*d.inverse
+		}
+		all[u] = d
+	}
+	return all
+}()
+
+func (d *divisor) count(t int64) int64 { return int64(uint64(t>>(d.shift&63)) * d.inverse) }
+
+func (d *divisor) divides(t int64) bool {
+	return t&(1<<(d.shift&63)-1) == 0 && uint64(d.count(t))+d.limit <= 2*d.limit
+}
+
 const shortCount = 7 // the highest that fits in a block's first byte
 
 // AppendTimes appends a block of at most BlockLen ascending times, or of none. The reader must know base, and the
@@ -45,34 +72,52 @@ func AppendTimes(dst []byte, t []int64, base int64) []byte {
 	}
 	unit := Second
 	for _, at := range t {
-		unit = unit.Fit(at)
+		for unit > 0 && !divisors[unit&3].divides(at) {
+			unit--
+		}
 	}
-	start, first := len(dst), unit.Count(t[0])
+	d, start := divisors[unit&3], len(dst)
+	dst = withRoom(dst, 2+2*binary.MaxVarintLen64+8*len(t))
+	at, first := start+1, d.count(t[0])
 	if len(t) <= shortCount {
-		dst = append(dst, byte(len(t))<<5|byte(unit))
+		dst[start] = byte(len(t))<<5 | byte(unit)
 	} else {
-		dst = append(dst, byte(unit), byte(len(t)))
+		dst[start], dst[at], at = byte(unit), byte(len(t)), at+1
 	}
-	dst = binary.AppendUvarint(dst, zigzag(first-unit.Count(base)))
+	at = putUvarint(dst, at, zigzag(first-unit.Count(base)))
 	if len(t) == 1 {
-		return dst
+		return dst[:at]
 	}
-	second := unit.Count(t[1])
+	second := d.count(t[1])
 	step := second - first
-	dst = binary.AppendUvarint(dst, uint64(step))
+	at = putUvarint(dst, at, uint64(step))
 	var all uint64
 	previous := second
-	for _, at := range t[2:] {
-		at = unit.Count(at)
-		all, previous = all|zigzag(at-previous-step), at
+	for _, nanos := range t[2:] {
+		count := d.count(nanos)
+		all, previous = all|zigzag(count-previous-step), count
 	}
 	width := WidthFor(all)
 	dst[start] |= width.code() << 2
-	for i, previous := 2, second; width > 0 && i < len(t); i++ {
-		at := unit.Count(t[i])
-		dst, previous = width.Append(dst, zigzag(at-previous-step)), at
+	previous = second
+	for _, nanos := range t[2:] {
+		count := d.count(nanos)
+		binary.LittleEndian.PutUint64(dst[at:], zigzag(count-previous-step))
+		at, previous = at+int(width), count
 	}
-	return dst
+	return dst[:at]
+}
+
+// AppendRebased appends a block of times that Open has accepted, and whose first is given, as it counts from another base.
+func AppendRebased(dst, block []byte, first, base int64) []byte {
+	unit, header, start := Unit(block[0]&3), 1, len(dst)
+	if block[0]>>5 == 0 {
+		header = 2
+	}
+	_, rest := uvarint(block, header)
+	dst = withRoom(dst, 2+binary.MaxVarintLen64)
+	dst[start], dst[start+1] = block[0], block[1]
+	return append(dst[:putUvarint(dst, start+header, zigzag(divisors[unit].count(first)-unit.Count(base)))], block[rest:]...)
 }
 
 // Times is a block of times that has been opened.
@@ -123,6 +168,9 @@ func CountTimes(src []byte) (n int) {
 	return n
 }
 
+// readable reports whether eight bytes can be loaded from the start of each field.
+func (b *Times) readable() bool { return (b.N-2)*int(b.width)+8 <= len(b.fields) }
+
 // Last returns the last time of a block that has any.
 func (b *Times) Last() int64 {
 	var off int64
@@ -135,18 +183,33 @@ func (b *Times) Last() int64 {
 // Append appends the times.
 func (b *Times) Append(dst []int64) []int64 {
 	dst, t := extend(dst, b.N)
-	at := b.First
 	if b.width == 0 {
+		at := b.First
 		for i := range t {
 			t[i], at = at, at+b.step
 		}
 		return dst
 	}
-	for i := range t {
-		if i >= 2 {
-			at += unzigzag(b.width.At(b.fields, (i-2)*int(b.width))) * b.unit
+	if len(t) == 0 {
+		return dst
+	}
+	t[0] = b.First
+	if len(t) == 1 {
+		return dst
+	}
+	last, step, unit, fields, w := b.First+b.step, b.step, b.unit, b.fields, int(b.width)
+	t[1], t = last, t[2:]
+	if !b.readable() {
+		for i := range t {
+			last += step + unzigzag(b.width.At(fields, i*w))*unit
+			t[i] = last
 		}
-		t[i], at = at, at+b.step
+		return dst
+	}
+	mask := uint64(1)<<(8*b.width) - 1
+	for i := range t {
+		last += step + unzigzag(binary.LittleEndian.Uint64(fields[i*w:])&mask)*unit
+		t[i] = last
 	}
 	return dst
 }

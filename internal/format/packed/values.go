@@ -3,6 +3,7 @@ package packed
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 )
 
 // kind says how integers stand for values. From decimal on, k stands for the float64 nearest k/10^(kind-decimal).
@@ -70,45 +71,73 @@ func AppendValues(dst []byte, v []float64) []byte {
 }
 
 func appendBlock(dst []byte, values []float64) []byte {
+	at := len(dst)
+	dst = withRoom(dst, 3+8+8*len(values))
+	if len(values) == 1 {
+		if k, integer := shortDecimal(values[0]); k != double {
+			dst[at] = byte(k)
+			return dst[:putUvarint(dst, at+1, zigzag(integer))]
+		}
+	}
 	k := kindOf(values)
-	first, all := k.integer(values[0]), uint64(0)
-	for _, v := range values[1:] {
-		all |= zigzag(k.integer(v) - first)
+	first, rest, all := k.integer(values[0]), values[1:], uint64(0)
+	var room [8]uint64
+	fields := room[:0]
+	if len(rest) > len(room) {
+		fields = make([]uint64, 0, BlockLen)
+	}
+	fields = fields[:len(rest)]
+	for i, v := range rest {
+		change := k.integer(v) - first
+		if k == single {
+			change = int64(int32(change)) // the reader keeps the low 32 bits of each sum
+		}
+		fields[i] = zigzag(change)
+		all |= fields[i]
 	}
 	width := WidthFor(all)
-	if k == single {
-		width = min(width, 4) // the reader keeps the low 32 bits of each sum
-	}
-	dst = append(dst, byte(k)|width.code()<<4)
+	dst[at] = byte(k) | width.code()<<4
+	binary.LittleEndian.PutUint64(dst[at+1:], uint64(first))
 	switch k {
 	case double:
-		dst = binary.LittleEndian.AppendUint64(dst, uint64(first))
+		at += 1 + 8
 	case single:
-		dst = binary.LittleEndian.AppendUint32(dst, uint32(first))
+		at += 1 + 4
 	default:
-		dst = binary.AppendUvarint(dst, zigzag(first))
+		at = putUvarint(dst, at+1, zigzag(first))
 	}
-	for i := 1; width > 0 && i < len(values); i++ {
-		change := k.integer(values[i]) - first
-		if k == single {
-			change = int64(int32(change))
-		}
-		dst = width.Append(dst, zigzag(change))
+	for _, field := range fields {
+		binary.LittleEndian.PutUint64(dst[at:], field)
+		at += int(width)
 	}
-	return dst
+	return dst[:at]
+}
+
+// shortDecimal is kindOf for the usual lone value, which has up to three decimals. For any other it returns double.
+func shortDecimal(v float64) (kind, int64) {
+	k := decimal + 3
+	integer := k.rounded(v)
+	if math.Float64bits(integer/1e3) != math.Float64bits(v) || math.Abs(integer) >= maxInteger {
+		return double, 0
+	}
+	n := int64(integer)
+	for ; k > decimal && n%10 == 0; k-- {
+		n /= 10
+	}
+	return k, n
 }
 
 // ValuesSize returns the size of the block of n values that src begins with, or zero if it is cut short.
 func ValuesSize(src []byte, n int) int {
-	if len(src) == 0 {
-		return 0
+	if len(src) < 1+8 {
+		return lastValuesSize(src, n)
 	}
-	size := 1 + 8
-	switch kind(src[0] & lastKind) {
-	case double:
-	case single:
-		size = 1 + 4
-	default:
+	ends := ^binary.LittleEndian.Uint64(src[1:]) & 0x8080808080808080
+	size := 2 + bits.TrailingZeros64(ends)/8
+	switch k := kind(src[0] & lastKind); {
+	case k < decimal:
+		size = 1 + 8>>k
+	case ends == 0:
 		_, size = uvarint(src, 1)
 	}
 	size += (n - 1) * int(widthOf(src[0]>>4))
@@ -116,6 +145,15 @@ func ValuesSize(src []byte, n int) int {
 		return 0
 	}
 	return size
+}
+
+func lastValuesSize(src []byte, n int) int {
+	var padded [1 + 8]byte
+	copy(padded[:], src)
+	if size := ValuesSize(padded[:], n); size <= len(src) {
+		return size
+	}
+	return 0
 }
 
 // ReadValues appends the n values of the blocks that src begins with. ValuesSize must have accepted each.
