@@ -26,7 +26,7 @@ type Outcome struct {
 const (
 	magic           = "SLB"
 	version         = 3
-	numberedVersion = 4 // see Numbered
+	numberedVersion = 4 // see AppendNumbered
 
 	// Logs from before may have these, whose points are not packed.
 	plainVersion         = 1

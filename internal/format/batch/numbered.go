@@ -2,12 +2,13 @@ package batch
 
 import "encoding/binary"
 
-// Numbered returns a Part's Data with a number in place of each series' device and name, which are most of the
+// AppendNumbered appends a Part's Data with a number in place of each series' device and name, which are most of the
 // bytes when devices have few fields. Ordinals stay the same. It returns nil if some series has no number.
-func Numbered(data []byte, number func(*Column) (uint32, bool)) []byte {
-	out := append(append(make([]byte, 0, len(data)), magic...), numberedVersion, 0) // and no names
+func AppendNumbered(dst, data []byte, number func(*Column) (uint32, bool)) []byte {
+	out := append(append(dst, magic...), numberedVersion, 0) // and no names
 	r, previous := Scan(data), uint32(0)
 	defer r.Close()
+	r.countT = true
 	for r.Next() {
 		series, ok := number(&r.Column)
 		if !ok || r.plain {

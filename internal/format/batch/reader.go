@@ -43,6 +43,7 @@ type Reader struct {
 	values []byte // the column's, encoded
 	keptT  bool
 	plain  bool
+	countT bool // T has only its length
 	names  [][]byte
 	err    error
 }
@@ -197,14 +198,19 @@ func (r *Reader) readTimes() bool {
 		if len(t) == packed.BlockLen {
 			t = slices.Grow(t, packed.CountTimes(r.rest))
 		}
-		t, r.times, r.rest = block.Append(t), r.rest[:size], r.rest[size:]
+		r.times, r.rest = r.rest[:size], r.rest[size:]
+		if r.countT {
+			t = slices.Grow(t, block.N)[:len(t)+block.N]
+			continue
+		}
+		t = block.Append(t)
 		base = t[len(t)-1]
 	}
 	if len(t) >= packed.BlockLen {
 		r.times = nil
 	}
 	r.T = t
-	return r.checkOrder()
+	return r.countT || r.checkOrder()
 }
 
 func (r *Reader) checkOrder() bool {

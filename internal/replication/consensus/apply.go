@@ -11,6 +11,8 @@ import (
 type applier struct {
 	tasks  []task
 	tasked sched.Signal // there are tasks, or the replica has stopped
+
+	results []any // of the step in progress; belongs to the goroutine
 }
 
 // task is one of three things.
@@ -54,38 +56,62 @@ func (r *replica) runTasks() {
 const largeEntry = 2 << 10
 
 func (r *replica) apply(m *pb.Message) {
-	for i, e := range m.Entries {
-		data, isChange := e.Data, e.GetType() == pb.EntryConfChange
-		if isChange {
-			// Others act on the new membership, so a restart must not forget that it was committed.
-			data = nil
-			if r.host.store(raftlog.Update{}) != nil {
-				return
-			}
+	for rest := m.Entries; len(rest) > 0; {
+		entries := rest[:stepLength(rest)]
+		rest = rest[len(entries):]
+		last, bytes := entries[len(entries)-1], 0
+		isChange := last.GetType() == pb.EntryConfChange
+		// Others act on the new membership, so a restart must not forget that it was committed.
+		if isChange && r.host.store(raftlog.Update{}) != nil {
+			return
 		}
-		var result any
-		r.host.turns.Write(len(data), largeEntry, func() { result = r.sm.Apply(e.GetIndex(), e.GetTerm(), data) })
+		r.results = r.results[:0]
+		for _, e := range entries {
+			data := e.Data
+			if isChange {
+				data = nil
+			}
+			r.host.turns.Write(len(data), largeEntry, func() { r.results = append(r.results, r.sm.Apply(e.GetIndex(), e.GetTerm(), data)) })
+			bytes += len(data)
+		}
 		buffered := r.bufferedBytes()
 		running := r.do(func() {
-			r.applied, r.buffered = positionOf(e), buffered
-			r.sinceBytes, r.sinceEntries = r.sinceBytes+int64(len(data)), r.sinceEntries+1
+			r.applied, r.buffered = positionOf(last), buffered
+			r.sinceBytes, r.sinceEntries = r.sinceBytes+int64(bytes), r.sinceEntries+int64(len(entries))
 			if isChange {
-				r.applyChange(e)
+				r.applyChange(last)
 			}
-			if i == len(m.Entries)-1 {
+			if len(rest) == 0 {
 				r.deliver(m.Responses)
 				r.evict()
 			}
-			r.publish() // before the proposer wakes
-			r.finishProposals(result)
+			r.publish() // before the proposers wake
+			for i, e := range entries {
+				r.finishProposals(positionOf(e), r.results[i])
+			}
 		})
+		clear(r.results)
 		if !running {
 			r.mu.Lock()
-			r.applied = positionOf(e) // Override goes on from here
+			r.applied = positionOf(last) // Override goes on from here
 			r.mu.Unlock()
 			return
 		}
 	}
+}
+
+// stepLength returns how many entries to apply before saying so, which costs as much as applying a small one.
+// A large entry or a change of members is a step of its own.
+func stepLength(entries []*pb.Entry) int {
+	const stepBytes = 32 << 10
+	bytes := 0
+	for i, e := range entries {
+		bytes += len(e.Data)
+		if bytes > stepBytes || e.GetType() == pb.EntryConfChange {
+			return max(i, 1)
+		}
+	}
+	return len(entries)
 }
 
 func (r *replica) applyChange(e *pb.Entry) {
@@ -96,12 +122,12 @@ func (r *replica) applyChange(e *pb.Entry) {
 	r.members = members
 }
 
-// finishProposals answers the proposals up to the applied entry, whose result is given.
-func (r *replica) finishProposals(result any) {
-	for len(r.proposals) > 0 && r.proposals[0].index <= r.applied.Index {
+// finishProposals answers the proposals up to an applied entry, whose result is given.
+func (r *replica) finishProposals(entry raftlog.Position, result any) {
+	for len(r.proposals) > 0 && r.proposals[0].index <= entry.Index {
 		p := r.proposals[0]
 		r.proposals[0], r.proposals = nil, r.proposals[1:]
-		if (raftlog.Position{Term: p.term, Index: p.index}) == r.applied {
+		if (raftlog.Position{Term: p.term, Index: p.index}) == entry {
 			p.result = result
 		} else {
 			p.err = r.errNotLeader(r.leader)
@@ -123,6 +149,6 @@ func (r *replica) restore(cp *received) {
 		for _, p := range r.proposals {
 			p.term = 0 // its result is unknown
 		}
-		r.finishProposals(nil)
+		r.finishProposals(r.applied, nil)
 	})
 }

@@ -91,12 +91,12 @@ const stepTimeout = 10 * time.Second
 func (r *replica) propose(ctx context.Context, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
 	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, 3*stepTimeout)
 	defer cancel()
-	return r.proposeWithin(ctx, 0, entry, rest)
+	return r.proposeWithin(ctx, 0, state.Encode(entry, rest))
 }
 
 // proposeWithin lets the entry wait so long for others, and leaves the deadline to the caller.
-func (r *replica) proposeWithin(ctx context.Context, wait time.Duration, entry state.Entry, rest []byte) (uint64, *state.Result, error) {
-	index, result, err := r.svc.Host.ProposeWithin(ctx, r.group, state.Encode(entry, rest), wait)
+func (r *replica) proposeWithin(ctx context.Context, wait time.Duration, entry []byte) (uint64, *state.Result, error) {
+	index, result, err := r.svc.Host.ProposeWithin(ctx, r.group, entry, wait)
 	if err != nil {
 		return 0, nil, err
 	}

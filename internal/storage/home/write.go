@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -143,7 +144,10 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if header.TickNanos > 0 {
 		wait = r.svc.Control.UntilTick(time.Duration(header.TickNanos), travelTime)
 	}
-	_, result, err := r.proposeWithin(ctx, wait, entry, r.state.Shorten(part, lookups))
+	room := buffers.Get(max(len(part), buffers.Smallest))
+	data := state.Encode(entry, r.state.Shorten(room, part, lookups))
+	buffers.Put(room)
+	_, result, err := r.proposeWithin(ctx, wait, data)
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
 		r.svc.wake.Notify()
 	}

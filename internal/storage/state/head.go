@@ -52,7 +52,8 @@ func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int
 		h.data = withRoom(h.data, n+bytes+n/2)
 	}
 	h.data = h.data[:n+bytes]
-	copy(h.data[n+copy(h.data[n:], start):], values)
+	put(h.data[n:], start)
+	put(h.data[n+len(start):], values)
 	h.index = index
 	if n == 0 || last > h.last {
 		h.last = last
@@ -61,6 +62,16 @@ func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int
 		h.addMarks()
 	}
 	return bytes
+}
+
+// put copies src, and may go on into the spare room of both. That saves a call for the few bytes of a usual fragment.
+func put(dst, src []byte) {
+	const short = 16
+	if len(src) <= short && cap(src) >= short && cap(dst) >= short {
+		*(*[short]byte)(dst[:short]) = [short]byte(src[:short])
+		return
+	}
+	copy(dst, src)
 }
 
 func withRoom(data []byte, room int) []byte { return append(slices.Grow([]byte(nil), room), data...) }
@@ -121,7 +132,13 @@ func (w *walk) next() bool {
 		for len(w.marks) > 0 && (w.at >= w.marks[0].at || w.marks[0].latest < w.first || w.marks[0].first > w.last) {
 			w.walkState, w.marks = w.marks[0].walkState, w.marks[1:]
 		}
-		step, indexSize := binary.Uvarint(w.data[w.at:])
+		if w.at >= len(w.data) {
+			return false
+		}
+		step, indexSize := uint64(w.data[w.at]), 1
+		if step >= 0x80 {
+			step, indexSize = binary.Uvarint(w.data[w.at:])
+		}
 		if indexSize <= 0 {
 			return false
 		}
@@ -172,6 +189,10 @@ func (h *head) appendStored(found []point, times []int64) []point {
 	if h.endsBefore(times[0]) {
 		return found
 	}
+	return h.search(found, times)
+}
+
+func (h *head) search(found []point, times []int64) []point {
 	var (
 		tBlock [packed.BlockLen]int64
 		vBlock [packed.BlockLen]float64
@@ -207,13 +228,17 @@ type headWriter struct {
 // add adds ascending points at times that the head lacks, and returns the bytes that they take.
 func (hw *headWriter) add(h *head, t []int64, v []float64, index uint64) (bytes int) {
 	hw.values = packed.AppendValues(hw.values[:0], v)
-	return hw.addPacked(h, t, hw.values, index)
+	return hw.addPacked(h, t, nil, hw.values, index)
 }
 
-// addPacked is add for values that are packed already.
-func (hw *headWriter) addPacked(h *head, t []int64, values []byte, index uint64) (bytes int) {
+// addPacked is add for values that are packed already. block has the times, unless it is nil.
+func (hw *headWriter) addPacked(h *head, t []int64, block, values []byte, index uint64) (bytes int) {
 	hw.shapes++
 	h.shape = hw.shapes
+	if block != nil {
+		hw.start = packed.AppendRebased(binary.AppendUvarint(hw.start[:0], index-h.index), block, t[0], h.last)
+		return h.extend(hw.start, values, t[len(t)-1], index)
+	}
 	for ; len(t) > packed.BlockLen; t = t[packed.BlockLen:] {
 		size := packed.ValuesSize(values, packed.BlockLen)
 		hw.start = h.appendStart(hw.start[:0], t[:packed.BlockLen], index)

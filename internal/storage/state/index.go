@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -101,6 +102,9 @@ func (x *index) from(id uint32) []*record {
 	if id >= x.nextID {
 		return nil
 	}
+	if len(x.series) == int(x.nextID) {
+		return x.series[id:]
+	}
 	low, high := max(0, len(x.series)-int(x.nextID-id)), min(int(id), len(x.series))
 	return x.series[low+sort.Search(high-low, func(i int) bool { return x.series[low+i].id >= id }):]
 }
@@ -171,12 +175,12 @@ func (d *device) listNames(from int) {
 // cursor finds the series of a part's columns, in turn.
 type cursor struct {
 	device    *device
+	devices   int // of the part, up to that one
 	next      int
 	unordered bool
 
-	warmed           *device
-	lastID, warmedTo uint32
-	read             byte // keeps the compiler from dropping the loads of warm
+	warmed *device
+	lastID uint32
 }
 
 // find returns nil for an unknown series.
@@ -184,7 +188,8 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	if col.Numbered {
 		return x.byID(col.Series)
 	}
-	if c.device == nil || c.device.key != string(col.Device) {
+	if c.device == nil || c.devices != col.Devices {
+		c.devices = col.Devices
 		c.move(x, col.Device)
 		if c.device == nil {
 			return nil
@@ -202,32 +207,42 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	return c.device.series[i]
 }
 
-// warm loads the records that are likely to follow r into the processor's cache, and if asked the ends of their heads.
-// Each is a miss, and a loop that does nothing else has many misses in flight at once.
+// warm starts loading the records that are likely to follow r into the processor's cache, and if asked the ends of their
+// heads. Each is a miss, which then passes while the columns before it are dealt with.
 func (c *cursor) warm(x *index, r *record, heads bool) {
 	const (
 		mostSeries = 256 // a part is unlikely to have all of a larger device's
-		ahead      = 32  // devices of one series, which come in the order of their IDs once two have
+		ahead      = 8
 	)
-	records, previous := r.device.series, c.lastID
+	inOrder := r.id == c.lastID+1 // collectors repeat the order in which their series were defined
 	c.lastID = r.id
-	switch {
-	case len(records) == 1 && r.id == previous+1 && r.id >= c.warmedTo:
-		records = x.from(r.id)
-		records, c.warmedTo = records[:min(len(records), ahead)], r.id+ahead
-	case len(records) == 1 || len(records) > mostSeries || r.device == c.warmed:
-		return
-	}
-	var read byte
-	for _, r := range records {
-		read += byte(r.keepFrom) + r.late
-	}
-	for i := 0; heads && i < len(records); i++ {
-		if data := records[i].head.data; len(data) < cap(data) {
-			read += data[:cap(data)][len(data)]
+	if inOrder {
+		if rest := x.from(r.id); len(rest) > 2*ahead {
+			rest[2*ahead].prefetch()
+			if heads {
+				rest[ahead].head.prefetchEnd()
+			}
+			c.warmed = r.device
+			return
 		}
 	}
-	c.warmed, c.read = r.device, read
+	if r.device == c.warmed || len(r.device.series) == 1 || len(r.device.series) > mostSeries {
+		return
+	}
+	c.warmed = r.device
+	for _, r := range c.warmed.series {
+		r.prefetch()
+	}
+	for i := 0; heads && i < len(c.warmed.series); i++ {
+		c.warmed.series[i].head.prefetchEnd()
+	}
+}
+
+func (r *record) prefetch() { vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Sizeof(*r))) }
+
+func (h *head) prefetchEnd() {
+	const usualFragment = 32
+	vector.Prefetch(h.data[len(h.data):min(cap(h.data), len(h.data)+usualFragment)])
 }
 
 func (c *cursor) move(x *index, key []byte) {

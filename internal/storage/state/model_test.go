@@ -200,7 +200,7 @@ func (w *world) write() {
 	part := w.newPart()
 	entry, logged := w.check(part), part.Data
 	if w.rng.IntN(2) == 0 {
-		logged = w.s.Shorten(logged, &Lookups{labelBytes: len(logged)})
+		logged = w.s.Shorten(nil, logged, &Lookups{labelBytes: len(logged)})
 	}
 	w.later(func() {
 		result := w.apply(entry, logged)

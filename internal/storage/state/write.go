@@ -132,7 +132,7 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 	col := &s.reader.Column
 	s.stored = r.head.appendStored(s.stored[:0], col.T)
 	if len(s.stored) == 0 && sv.passes(r, col) {
-		s.HeadBytes += int64(s.heads.addPacked(&r.head, col.T, s.reader.PackedValues(), s.Applied))
+		s.HeadBytes += int64(s.heads.addPacked(&r.head, col.T, s.reader.PackedTimes(), s.reader.PackedValues(), s.Applied))
 		s.countInHead(r, col.T)
 		return true
 	}
@@ -147,15 +147,16 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 }
 
 // Shorten returns what to log for a part: its series' IDs in place of their labels, if that is worth a pass over
-// it and the group has them all. IDs are committed and never reused, so every replica reads them alike.
-func (s *State) Shorten(part []byte, l *Lookups) []byte {
+// it and the group has them all. IDs are committed and never reused, so every replica reads them alike. The result
+// is the part itself, or is made in room.
+func (s *State) Shorten(room, part []byte, l *Lookups) []byte {
 	if 4*l.labelBytes < len(part) {
 		return part
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var at cursor
-	numbered := batch.Numbered(part, func(col *batch.Column) (uint32, bool) {
+	numbered := batch.AppendNumbered(room[:0], part, func(col *batch.Column) (uint32, bool) {
 		if r := at.find(&s.index, col); r != nil {
 			at.warm(&s.index, r, false)
 			return r.id, true
@@ -224,10 +225,5 @@ func (sv *sieve) refusesAll(col *batch.Column) bool {
 
 // passes is a quick test that sift would keep the whole column, if the head has nothing in its span.
 func (sv *sieve) passes(r *record, col *batch.Column) bool {
-	for i := 1; i < len(col.T); i++ {
-		if col.T[i] == col.T[i-1] {
-			return false
-		}
-	}
-	return sv.idle() && col.T[0] >= r.keepFrom
+	return !col.Repeats && sv.idle() && col.T[0] >= r.keepFrom
 }
