@@ -16,6 +16,9 @@ func checkTimes(t *testing.T, times []int64, base int64) (size int) {
 	if size != len(data) || !slices.Equal(block.Append(nil), times) || block.Last() != times[len(times)-1] {
 		t.Fatalf("%v from %d came back as %v, up to %d, in %d of %d bytes", times, base, block.Append(nil), block.Last(), size, len(data))
 	}
+	if got := AppendRebased(nil, AppendTimes(nil, times, ^base/3), times[0], base); !slices.Equal(got, data) {
+		t.Fatalf("%v were rebased to %x, want %x", times, got, data)
+	}
 	if block.Open(data[:size-1], base) != 0 {
 		t.Fatalf("%v were accepted without their last byte", times)
 	}

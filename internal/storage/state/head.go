@@ -23,18 +23,6 @@ type head struct {
 	marks *[]mark // only in a long head
 }
 
-// mark ends a stretch of fragments, so that a walk can pass over it.
-type mark struct {
-	walkState
-	first  int64 // the stretch's earliest time
-	points int
-}
-
-const (
-	markBytes = 512           // of a stretch, at least
-	longHead  = 4 * markBytes // a large fleet's heads are sealed before they have so many bytes
-)
-
 func (h *head) empty() bool { return len(h.data) == 0 }
 
 // endsBefore reports whether all points are earlier than t.
@@ -58,9 +46,6 @@ func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int
 	if n == 0 || last > h.last {
 		h.last = last
 	}
-	if n/markBytes != (n+bytes)/markBytes && n+bytes >= longHead {
-		h.addMarks()
-	}
 	return bytes
 }
 
@@ -75,26 +60,6 @@ func put(dst, src []byte) {
 }
 
 func withRoom(data []byte, room int) []byte { return append(slices.Grow([]byte(nil), room), data...) }
-
-// addMarks marks the fragments that follow the last mark.
-func (h *head) addMarks() {
-	if h.marks == nil {
-		h.marks = new([]mark)
-	}
-	w, first := h.walk(math.MinInt64, math.MaxInt64), int64(math.MaxInt64)
-	points := 0
-	if n := len(*h.marks); n > 0 {
-		w.walkState = (*h.marks)[n-1].walkState
-	}
-	w.marks = nil
-	for from := w.at; w.next(); {
-		first, points = min(first, w.times.First), points+w.times.N
-		if w.at-from >= markBytes || w.at == len(h.data) {
-			*h.marks = append(*h.marks, mark{w.walkState, first, points})
-			from, first, points = w.at, math.MaxInt64, 0
-		}
-	}
-}
 
 // walkState is what the fragments before a place leave for the next.
 type walkState struct {
@@ -219,6 +184,7 @@ func (h *head) search(found []point, times []int64) []point {
 type headWriter struct {
 	shapes uint64 // given out so far
 	start  []byte // of the last fragment
+	marks  []mark // of its head, if it brought one
 	values []byte
 	spare  []byte
 	t      []int64
@@ -237,23 +203,39 @@ func (hw *headWriter) addPacked(h *head, t []int64, block, values []byte, index 
 	h.shape = hw.shapes
 	if block != nil {
 		hw.start = packed.AppendRebased(binary.AppendUvarint(hw.start[:0], index-h.index), block, t[0], h.last)
-		return h.extend(hw.start, values, t[len(t)-1], index)
+		return hw.lead(h, values, t[len(t)-1], index)
 	}
 	for ; len(t) > packed.BlockLen; t = t[packed.BlockLen:] {
 		size := packed.ValuesSize(values, packed.BlockLen)
 		hw.start = h.appendStart(hw.start[:0], t[:packed.BlockLen], index)
-		bytes += h.extend(hw.start, values[:size], t[packed.BlockLen-1], index)
+		bytes += hw.lead(h, values[:size], t[packed.BlockLen-1], index)
 		values = values[size:]
 	}
 	hw.start = h.appendStart(hw.start[:0], t, index)
-	return bytes + h.extend(hw.start, values, t[len(t)-1], index)
+	return bytes + hw.lead(h, values, t[len(t)-1], index)
+}
+
+// lead adds the fragment that begins with hw.start, and notes the marks that it brings.
+func (hw *headWriter) lead(h *head, values []byte, last int64, index uint64) (bytes int) {
+	bytes, hw.marks = h.extend(hw.start, values, last, index), nil
+	if h.crossed(bytes) {
+		h.addMarks()
+		hw.marks = *h.marks
+	}
+	return bytes
 }
 
 // follow adds values to h at the times, at most a block of them, that the last head was given. They had one shape
 // before that.
 func (hw *headWriter) follow(h *head, t []int64, values []byte, index uint64) (bytes int) {
-	h.shape = hw.shapes
-	return h.extend(hw.start, values, t[len(t)-1], index)
+	h.shape, bytes = hw.shapes, h.extend(hw.start, values, t[len(t)-1], index)
+	switch {
+	case hw.marks != nil:
+		h.markLike(hw.marks)
+	case h.crossed(bytes) && len(h.data)-h.lastMark().at >= 2*longHead: // its values are far larger than that head's
+		h.addMarks()
+	}
+	return bytes
 }
 
 // rewrite keeps only the fragments that w has yet to go through, less their points in [first, last]. The head keeps

@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/shardline/shardline/internal/format/packed"
 )
 
 // These heads are long enough for marks, and their writes for several blocks, which the model of a whole state lacks.
@@ -84,6 +86,57 @@ func checkSelection(t *testing.T, h *head, model map[int64]stored, s *selection,
 	for _, after := range []uint64{0, after} {
 		if got := h.holds(s.first, s.last, after, s.upTo); got != slices.ContainsFunc(want.index, func(i uint64) bool { return i > after }) {
 			t.Fatalf("[%d, %d] after %d and up to %d: holds is %v", s.first, s.last, after, s.upTo, got)
+		}
+	}
+}
+
+func TestHeadsThatFollowAreMarkedRightly(t *testing.T) {
+	for seed := range uint64(40) {
+		var (
+			rng   = rand.New(rand.NewPCG(seed, 1))
+			hw    headWriter
+			heads [3]head
+			model = map[int64]stored{}
+		)
+		for index, slot := range rng.Perm(600) {
+			if seed%2 == 0 {
+				slot = index
+			}
+			var times []int64
+			values := [2][]float64{}
+			for i := range 1 + rng.Int64N(1<<(seed%7)) {
+				times = append(times, int64(slot)*64+i)
+				values[0], values[1] = append(values[0], 1), append(values[1], rng.Float64())
+				model[times[i]] = stored{values[1][i], uint64(index + 1)}
+			}
+			first := (int(seed) + index/200) % len(heads) // the first head has flat values, and the heads take turns to lead
+			hw.add(&heads[first], times, values[min(first, 1)], uint64(index+1))
+			for k := range heads {
+				if k != first {
+					hw.follow(&heads[k], times, packed.AppendValues(nil, values[min(k, 1)]), uint64(index+1))
+				}
+			}
+			if index == 300 {
+				data := slices.Clone(heads[2].data)
+				heads[2] = head{}
+				if err := hw.restore(&heads[2], data); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+		for k := 1; k < len(heads); k++ {
+			h := &heads[k]
+			if unmarked := len(h.data) - h.lastMark().at; unmarked > 3*longHead {
+				t.Errorf("seed %d: %d bytes have no mark", seed, unmarked)
+			}
+			for range 10 {
+				first := rng.Int64N(600 * 64)
+				last := first + rng.Int64N(1<<rng.IntN(15))
+				checkSelection(t, h, model, &selection{first: first, last: last, upTo: 1 + rng.Uint64N(900), indexed: true}, rng.Uint64N(600))
+			}
+			if o, _ := h.outline(math.MinInt64, math.MaxInt64, 600, 600); o.Count != int64(len(model)) || o.First != 0 {
+				t.Errorf("seed %d: the outline of %d points is %v", seed, len(model), o)
+			}
 		}
 	}
 }

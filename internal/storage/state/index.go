@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -179,8 +178,9 @@ type cursor struct {
 	next      int
 	unordered bool
 
-	warmed *device
-	lastID uint32
+	warmed           *device
+	lastID, warmedTo uint32
+	read             byte // keeps the compiler from dropping the loads of warm
 }
 
 // find returns nil for an unknown series.
@@ -207,42 +207,32 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	return c.device.series[i]
 }
 
-// warm starts loading the records that are likely to follow r into the processor's cache, and if asked the ends of their
-// heads. Each is a miss, which then passes while the columns before it are dealt with.
+// warm loads the records that are likely to follow r into the processor's cache, and if asked the ends of their heads.
+// Each is a miss, and a loop that does nothing else has many misses in flight at once.
 func (c *cursor) warm(x *index, r *record, heads bool) {
 	const (
 		mostSeries = 256 // a part is unlikely to have all of a larger device's
-		ahead      = 8
+		ahead      = 32  // devices of one series, which come in the order of their IDs once two have
 	)
-	inOrder := r.id == c.lastID+1 // collectors repeat the order in which their series were defined
+	records, previous := r.device.series, c.lastID
 	c.lastID = r.id
-	if inOrder {
-		if rest := x.from(r.id); len(rest) > 2*ahead {
-			rest[2*ahead].prefetch()
-			if heads {
-				rest[ahead].head.prefetchEnd()
-			}
-			c.warmed = r.device
-			return
-		}
-	}
-	if r.device == c.warmed || len(r.device.series) == 1 || len(r.device.series) > mostSeries {
+	switch {
+	case len(records) == 1 && r.id == previous+1 && r.id >= c.warmedTo:
+		records = x.from(r.id)
+		records, c.warmedTo = records[:min(len(records), ahead)], r.id+ahead
+	case len(records) == 1 || len(records) > mostSeries || r.device == c.warmed:
 		return
 	}
-	c.warmed = r.device
-	for _, r := range c.warmed.series {
-		r.prefetch()
+	var read byte
+	for _, r := range records {
+		read += byte(r.keepFrom) + r.late
 	}
-	for i := 0; heads && i < len(c.warmed.series); i++ {
-		c.warmed.series[i].head.prefetchEnd()
+	for i := 0; heads && i < len(records); i++ {
+		if data := records[i].head.data; len(data) < cap(data) {
+			read += data[:cap(data)][len(data)]
+		}
 	}
-}
-
-func (r *record) prefetch() { vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(r)), unsafe.Sizeof(*r))) }
-
-func (h *head) prefetchEnd() {
-	const usualFragment = 32
-	vector.Prefetch(h.data[len(h.data):min(cap(h.data), len(h.data)+usualFragment)])
+	c.warmed, c.read = r.device, read
 }
 
 func (c *cursor) move(x *index, key []byte) {

@@ -148,6 +148,9 @@ func (hw *headWriter) restore(h *head, data []byte) error {
 	for from := 0; w.next(); from = w.at {
 		h.extend(data[from:w.at], nil, w.lastTime, w.index)
 	}
+	if len(h.data) >= longHead {
+		h.addMarks()
+	}
 	if w.at < len(data) {
 		return errors.New("the head is damaged")
 	}
