@@ -147,7 +147,7 @@ func FuzzReader(f *testing.F) {
 	plain, _ := hex.DecodeString(plainExample)
 	f.Add(plain)
 	f.Add(example())
-	f.Add(Numbered(example(), func(c *Column) (uint32, bool) { return uint32(len(c.T)), true }))
+	f.Add(AppendNumbered(nil, example(), func(c *Column) (uint32, bool) { return uint32(len(c.T)), true }))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var r Reader
 		for r.Reset(data); r.Next(); {
