@@ -1,7 +1,9 @@
 package stitch
 
 import (
+	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -61,15 +63,30 @@ func (g indexGrid) appendStarts(dst []int, offset, from, to int64) []int {
 }
 
 // appendSteps appends base + (c*length + lift) div cells for c in (from, to], with no division in the loop.
+//
+// It adds fractions of 64 bits that are rounded up. After k steps their sum is too large by under (k+1)/2^64, and
+// while that is at most 1/cells it carries just when the true one does.
 func appendSteps[T int | int64](dst []T, base int64, length, cells, lift uint64, from, to int64) []T {
-	hi, lo := bits.Mul64(uint64(from), length)
-	lo, carry := bits.Add64(lo, lift, 0)
-	x, remainder := bits.Div64(hi+carry, lo, cells)
-	whole, part := length/cells, length%cells
-	for range to - from {
-		over, short := bits.Sub64(remainder+part, cells, 0) // a branch here would often be mispredicted
-		x, remainder = x+whole+1-short, over+cells&-short
-		dst = append(dst, T(base+int64(x)))
+	whole, part := length/cells, fraction(length%cells, cells)
+	for from < to {
+		hi, lo := bits.Mul64(uint64(from), length)
+		lo, carry := bits.Add64(lo, lift, 0)
+		x, remainder := bits.Div64(hi+carry, lo, cells)
+		x, below := x+uint64(base), fraction(remainder, cells)
+		n := int(min(uint64(to-from), math.MaxUint64/cells-1))
+		dst, from = slices.Grow(dst, n)[:len(dst)+n], from+int64(n)
+		steps := dst[len(dst)-n:]
+		for i := range steps {
+			below, carry = bits.Add64(below, part, 0)
+			x, _ = bits.Add64(x, whole, carry)
+			steps[i] = T(x)
+		}
 	}
 	return dst
+}
+
+// fraction returns a * 2^64 / b, rounded up, for a < b < 2^63.
+func fraction(a, b uint64) uint64 {
+	quotient, _ := bits.Div64(a, b-1, b)
+	return quotient
 }
