@@ -52,6 +52,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	if err := q.admit(ctx); err != nil {
 		return nil, err
 	}
+	q.room = rooms.Get().(*room)
+	defer func() { q.room.release() }()
 	groups, bill, err := q.plan(ctx)
 	if err != nil {
 		if cluster.Is(err, cluster.OverBudget) {
@@ -68,7 +70,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	}
 	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
-	dropPlan := func() { groups, waited, q.resolved, q.replies, q.sides = nil, true, nil, nil, nil }
+	dropPlan := func() { groups, waited, q.resolved, q.replies, q.sides, q.room = nil, true, nil, nil, nil, nil }
 	if err := q.reserve(ctx, cost, dropPlan); err != nil {
 		return nil, err
 	}
@@ -79,7 +81,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		}
 	}
 
-	held, err := q.sample(ctx, plansOf(groups), spare)
+	held, err := q.sample(ctx, q.plansOf(groups), spare)
 	if err == nil {
 		err = q.addNeighbours(ctx, held)
 	}

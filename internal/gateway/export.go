@@ -137,7 +137,7 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 		return err
 	}
 	x.q.replies = nil // the plans refer to them for longer than one round
-	plans := plansOf(groups)
+	plans := x.q.plansOf(groups)
 	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
 	for i := range plans {
 		p := &plans[i]

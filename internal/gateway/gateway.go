@@ -122,6 +122,7 @@ type query struct {
 	resolved  []*groupPlan  // those with series, in the latest resolve
 	report    *holderReport // of their files; nil until the query is in trouble
 	replies   [][]byte      // which its jobs refer to
+	room      *room         // nil unless it is a chart
 	pieces    []piece       // scratch
 	mentions  int           // counts the work requests that it has encoded
 

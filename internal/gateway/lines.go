@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
@@ -50,18 +50,28 @@ func (s *lineBuffers) add(line *chart.Line) {
 
 // collectPatches adds the results of finished refreshes. It returns the plans whose refresh gave none.
 func (q *query) collectPatches(out *lineBuffers, plans []plan) (failed []*plan) {
+	points, held := 0, 0
+	for i := range plans {
+		if h := plans[i].held; h != nil {
+			points, held = points+h.job.Len(), held+1
+		}
+	}
+	t, v := out.columns(points)
+	patches := make([]chart.Patch, held)
 	for i := range plans {
 		p := &plans[i]
 		if p.held == nil {
 			continue
 		}
 		line := chart.Line{Series: p.Series, Key: q.keyOf(p)}
-		if !p.held.job.Result(&line, &chart.Patch{Of: p.held.index}) {
+		n, patch := p.held.job.Len(), &patches[0]
+		patch.Of = p.held.index
+		if p.held.job.Result(&line, patch, t[:0:n], v[:0:n]) {
+			out.add(&line)
+		} else {
 			failed = append(failed, p)
-			continue
 		}
-		out.add(&line)
-		out.bytes += int64(line.Len()) * stitch.PointBytes
+		t, v, patches = t[n:n], v[n:n], patches[1:]
 	}
 	return failed
 }
@@ -135,6 +145,13 @@ func withExact(lines []chart.Line, exact []series.Series) []chart.Line {
 			}
 		}
 	}
-	slices.SortFunc(lines, func(a, b chart.Line) int { return series.Compare(a.Series, b.Series) })
+	sort.Sort(bySeries(lines))
 	return lines
 }
+
+// bySeries compares lines in place, where slices.SortFunc would copy both.
+type bySeries []chart.Line
+
+func (l bySeries) Len() int           { return len(l) }
+func (l bySeries) Less(i, j int) bool { return series.Compare(l[i].Series, l[j].Series) < 0 }
+func (l bySeries) Swap(i, j int)      { l[i], l[j] = l[j], l[i] }

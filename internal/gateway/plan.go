@@ -33,7 +33,8 @@ type plan struct {
 	splits  int  // how often it has been split into pieces
 	resplit bool // a piece has no node left, but its segments may
 	jobs    []stitch.Job
-	active  []stitch.Job // those that may have more to ask
+	active  []stitch.Job     // those that may have more to ask
+	lists   [2][2]stitch.Job // hold those two
 }
 
 // piece is adjacent segments that one node can read.
@@ -47,12 +48,12 @@ type piece struct {
 	atHome      bool
 }
 
-func plansOf(groups []*groupPlan) []plan {
+func (q *query) plansOf(groups []*groupPlan) []plan {
 	n := 0
 	for _, g := range groups {
 		n += len(g.Series)
 	}
-	plans := make([]plan, 0, n)
+	plans := q.room.newPlans(n)[:0]
 	for _, g := range groups {
 		for i := range g.Series {
 			plans = append(plans, plan{SeriesPlan: &g.Series[i], group: g})
@@ -86,7 +87,7 @@ func (q *query) splitPieces(p *plan, merge bool, here []bool) {
 		pc.last, pc.atHome = s.Last, pc.atHome || s.AtHome
 		pc.segments, pc.runs, pc.loose = p.Segments[open.segment:i+1], p.Runs[open.run:run], p.Loose[open.loose:loose]
 	}
-	q.pieces, p.pieces = p.pieces, slices.Clone(p.pieces)
+	q.pieces, p.pieces = p.pieces, q.room.keep(p.pieces)
 	for i := range p.pieces {
 		pc := &p.pieces[i]
 		if pc.Nodes == nil { // all its points came with the plan

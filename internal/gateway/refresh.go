@@ -55,9 +55,8 @@ func (q *query) keyOf(p *plan) uint64 {
 // heldPlan is a plan's held line.
 type heldPlan struct {
 	stitch.Change
-	index  int // in holding.lines
-	job    stitch.Refresh
-	active [1]stitch.Job
+	index int // in holding.lines
+	job   stitch.Refresh
 }
 
 var spareHeld = sync.Pool{New: func() any { return new([]heldPlan) }}

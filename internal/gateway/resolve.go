@@ -79,7 +79,7 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 		}
 	}
 	if isTimeout(err) {
-		return nil, unavailable(q.explain(err), append(r.unanswered(), q.outOfReach(plansOf(found))...))
+		return nil, unavailable(q.explain(err), append(r.unanswered(), q.outOfReach(q.plansOf(found))...))
 	}
 	return found, err
 }
@@ -97,7 +97,7 @@ func (r *resolution) request(tasks []int32) (string, []byte) {
 func (r *resolution) accept(task int32, data []byte) error {
 	ask := &r.req.Groups[task]
 	g := &groupPlan{at: wire.GroupAt{Group: ask.Group, Index: ask.Index}, headsWanted: len(ask.Heads) > 0}
-	if _, err := g.UnmarshalMsg(data); err != nil {
+	if err := r.q.room.decode(&g.GroupPlan, data); err != nil {
 		return err
 	}
 	for i := range g.Series {

@@ -65,7 +65,7 @@ func (s *sampler) start(p *plan) {
 	s.shapes = p.shapes(s.shapes[:0])
 	if p.held != nil {
 		p.held.job.Start(&q.spec, s.shapes, p.held.Change)
-		p.jobs, p.active = nil, append(p.held.active[:0], &p.held.job)
+		p.jobs, p.active = nil, append(p.lists[1][:0], &p.held.job)
 		return
 	}
 	job := stitch.NewChart(&q.spec, s.shapes, stitch.Strategy{
@@ -78,11 +78,11 @@ func (s *sampler) start(p *plan) {
 			q.nodes.Assign(pc.Nodes[0], pc.Weight) // for withSelf
 		}
 	}
-	p.jobs = []stitch.Job{job}
+	p.jobs = append(p.lists[0][:0], job)
 	if q.spec.GapNanos > 0 {
 		p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, s.shapes))
 	}
-	p.active = slices.Clone(p.jobs)
+	p.active = append(p.lists[1][:0], p.jobs...)
 }
 
 // finish runs the plans' jobs, then samples whole the series that could not be refreshed, and adds all their lines.

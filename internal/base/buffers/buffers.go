@@ -1,4 +1,4 @@
-// Package buffers recycles the large byte slices in which answers travel. Fresh memory has to be
+// Package buffers recycles the byte slices in which answers travel. Fresh memory has to be
 // zeroed and often faulted in, which costs more than filling it.
 package buffers
 
@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	smallestBits = 14
+	smallestBits = 10
 	largestBits  = 23
 	// steps is the number of sizes between two powers of two, so that at most a quarter is wasted.
 	steps = 4

@@ -110,7 +110,11 @@ func Compare(a, b Series) int {
 	if c := strings.Compare(a.Name, b.Name); c != 0 {
 		return c
 	}
-	for i := range min(len(a.Device), len(b.Device)) {
+	i, shorter := 0, min(len(a.Device), len(b.Device))
+	for i+8 <= shorter && a.Device[i:i+8] == b.Device[i:i+8] {
+		i += 8
+	}
+	for ; i < shorter; i++ {
 		if x, y := a.Device[i], b.Device[i]; x != y {
 			// Adding one wraps the separator to zero, so that "T1" comes before "T10".
 			return cmp.Compare(x+1, y+1)

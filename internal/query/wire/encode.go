@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"slices"
-
 	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/base/buffers"
@@ -11,8 +9,15 @@ import (
 // Encode returns a message in no more memory than it takes. Generated code would allocate its worst case, which is
 // several times as much, and clear it.
 func Encode(m msgp.MarshalSizer) []byte {
-	scratch := buffers.Get(max(m.Msgsize(), buffers.Smallest))
+	return encodeInto(m, func(size int) []byte { return make([]byte, size) })
+}
+
+// Borrow is Encode into memory from package buffers.
+func Borrow(m msgp.MarshalSizer) []byte { return encodeInto(m, buffers.Get) }
+
+func encodeInto(m msgp.MarshalSizer, memory func(size int) []byte) []byte {
+	scratch := buffers.Get(m.Msgsize())
 	defer buffers.Put(scratch)
 	data, _ := m.MarshalMsg(scratch[:0]) // it fails only on types that these messages lack
-	return slices.Clone(data)
+	return append(memory(len(data))[:0], data...)
 }

@@ -110,7 +110,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if err != nil {
 		return nil, err
 	}
-	return turn.reply(results, min(width, len(results))), nil
+	reply := turn.reply(results, min(width, len(results)))
+	reply.Buffers = d.encoded
+	return reply, nil
 }
 
 // awaitIndex waits until the local replica has applied an index, so that no core is held meanwhile.
@@ -123,9 +125,10 @@ func (w *Worker) awaitIndex(ctx context.Context, at wire.GroupAt) error {
 
 // describer turns readings into plans.
 type describer struct {
-	spec  *stitch.Spec
-	req   *wire.ResolveRequest
-	bytes int64 // billed for all groups so far
+	spec    *stitch.Spec
+	req     *wire.ResolveRequest
+	bytes   int64    // billed for all groups so far
+	encoded [][]byte // their plans, from package buffers
 
 	// These are reused from group to group.
 	replicas []cluster.NodeID
@@ -143,7 +146,7 @@ var describers = sync.Pool{New: func() any { return &describer{files: map[cluste
 func (d *describer) release() {
 	const seriesBytes, segmentBytes = 200, 50
 	if d.room.Bytes()+seriesBytes*cap(d.plan.Series)+segmentBytes*cap(d.segments) <= keptScratchBytes {
-		d.req, d.wanted = nil, wantedHeads{}
+		d.req, d.encoded, d.wanted = nil, nil, wantedHeads{}
 		clear(d.plan.Series[:cap(d.plan.Series)])
 		describers.Put(d)
 	}
@@ -161,7 +164,9 @@ func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, repli
 	if d.bytes > chart.BudgetBytes {
 		d.plan.Files, d.plan.Series = nil, nil
 	}
-	return wire.Encode(&d.plan)
+	data := wire.Borrow(&d.plan)
+	d.encoded = append(d.encoded, data)
+	return data
 }
 
 // add splits a series into segments, and bills it.

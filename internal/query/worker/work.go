@@ -26,6 +26,7 @@ const (
 	TaskBytes = 512 << 10
 	// keptScratchBytes is the most scratch memory that is worth reusing.
 	keptScratchBytes = 1 << 20
+	keptTasks        = 1024
 )
 
 // workCall is one request at a worker.
@@ -67,12 +68,21 @@ type scratch struct {
 
 var (
 	sourcesPool = sync.Pool{New: func() any { return new(sources) }}
+	tasksPool   = sync.Pool{New: func() any { return new([]wire.WorkTask) }}
 	scratchPool = sync.Pool{New: func() any { return new(scratch) }}
 )
 
 // serveWork answers steps, on as many cores as are free.
 func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error) {
-	call := &workCall{worker: w}
+	call, tasks := &workCall{worker: w}, tasksPool.Get().(*[]wire.WorkTask)
+	call.Tasks = *tasks
+	defer func() {
+		if cap(call.Tasks) <= keptTasks {
+			clear(call.Tasks)
+			*tasks = call.Tasks[:0]
+			tasksPool.Put(tasks)
+		}
+	}()
 	if _, err := call.UnmarshalMsg(data); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", wire.WorkMethod, err)
 	}

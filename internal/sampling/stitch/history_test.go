@@ -421,7 +421,7 @@ func (h *history) checkRefresh(t *testing.T, name string, spec Spec, want chart.
 		job.Start(&spec, pieces, change)
 		drive(t, &h.worker, job, &spec, shards)
 		var got chart.Line
-		if !job.Result(&got, new(chart.Patch)) {
+		if !job.Result(&got, new(chart.Patch), nil, nil) {
 			continue
 		}
 		got = reference.Patched(held, got)

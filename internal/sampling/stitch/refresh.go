@@ -235,6 +235,8 @@ func (f *Refresh) goFurther() {
 	if f.further != nil {
 		f.front.t, f.front.v = f.further.Result(nil, nil)
 		f.front.trim()
+	} else if f.front.packed.Len() > 0 {
+		return
 	}
 	f.failed = len(f.front.t) == 0
 	if f.failed || f.front.ended {
@@ -266,9 +268,17 @@ func (f *Refresh) frontMarks() []int64 {
 	return f.change.Marks[min(1, n):n]
 }
 
-// Result returns the patched line once the Job is done, less its series and the held line's index. If it
-// returns false, the series must be sampled whole.
-func (f *Refresh) Result(line *chart.Line, patch *chart.Patch) bool {
+// Len returns at least the number of points in the Result.
+func (f *Refresh) Len() int {
+	if f.failed {
+		return 0
+	}
+	return f.front.packed.Len() + f.front.len() + f.tail.Len()
+}
+
+// Result returns the patched line once the Job is done, less its series and the held line's index. Its points are
+// appended to t and v, which must be empty. If it returns false, the series must be sampled whole.
+func (f *Refresh) Result(line *chart.Line, patch *chart.Patch, t []int64, v []float64) bool {
 	if f.failed {
 		return false
 	}
@@ -276,8 +286,12 @@ func (f *Refresh) Result(line *chart.Line, patch *chart.Patch) bool {
 	for i := range f.pieces {
 		raw += f.pieces[i].Count
 	}
-	t, v := f.tail.Result(emptyColumns(f.tail.Len()))
-	if !f.tailHolds(t) || t[0] < f.front.t[len(f.front.t)-1] || s.Method != chart.M4 && f.change.RawPoints != (raw <= int64(s.Points)) {
+	front := columns{append(t, f.front.t...), append(v, f.front.v...)}
+	if f.front.packed != nil {
+		front.t, front.v = f.front.packed.AppendTo(t, v, s.origin())
+	}
+	t, v = f.tail.Result(front.t[front.len():], front.v[front.len():])
+	if !f.tailHolds(t) || t[0] < front.t[front.len()-1] || s.Method != chart.M4 && f.change.RawPoints != (raw <= int64(s.Points)) {
 		return false
 	}
 	var gaps []chart.Gap
@@ -288,7 +302,7 @@ func (f *Refresh) Result(line *chart.Line, patch *chart.Patch) bool {
 			return false
 		}
 	}
-	line.RawPoints, line.T, line.V, line.Gaps, line.Patch = raw, f.front.t, f.front.v, gaps, patch
+	line.RawPoints, line.T, line.V, line.Gaps, line.Patch = raw, front.t, front.v, gaps, patch
 	patch.Until, patch.T, patch.V = t[0], t[1:], v[1:]
 	return true
 }
@@ -312,6 +326,8 @@ type front struct {
 	*Refresh
 	columns
 	ended bool // its points are those of a fresh chart, and the held ones follow
+	// packed stands for the columns if the first piece has ended the front.
+	packed compact.Points
 }
 
 // Ask implements Job.
@@ -341,7 +357,11 @@ func (f *front) Accept(piece int, answer []byte) error {
 	if piece == 0 {
 		var picks compact.Points
 		picks, f.ended = r.packed(), r.flag()
-		f.columns = f.spec.decode(picks)
+		if f.ended {
+			f.packed = picks
+		} else {
+			f.columns = f.spec.decode(picks)
+		}
 	}
 	return r.end()
 }

@@ -121,7 +121,7 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 		job.Start(spec, pieces, change)
 		drive(t, &w, job, spec, shards)
 		var got chart.Line
-		if !job.Result(&got, new(chart.Patch)) || lying {
+		if !job.Result(&got, new(chart.Patch), nil, nil) || lying {
 			continue
 		}
 		got = reference.Patched(held, got)

@@ -53,6 +53,9 @@ func (r *rig) chart(m *sim.Machine, req chart.Request) (lines []chart.Line, toke
 		token = answer.Snapshot
 		for _, line := range answer.Lines {
 			line.T, line.V, line.Gaps = slices.Clone(line.T), slices.Clone(line.V), slices.Clone(line.Gaps)
+			if p := line.Patch; p != nil {
+				p.T, p.V = slices.Clone(p.T), slices.Clone(p.V)
+			}
 			lines = append(lines, line)
 		}
 		return nil

@@ -16,6 +16,14 @@ func (o *Outline) add(first, last int64, count int) {
 	*o = Outline{min(o.First, first), max(o.Last, last), o.Count + int64(count)}
 }
 
+// outlined is the outline of the latest head, which holds for the next if that has the same shape.
+type outlined struct {
+	Outline
+	known              bool
+	shape              uint64
+	first, earliestNew int64
+}
+
 // compare sets a view's UnchangedBefore, which may be earlier than it need be. runs are all of the record's that
 // reach into the span. It reports whether it has set Outline too, so that no point need be decoded.
 //
@@ -26,20 +34,24 @@ func (o *Outline) add(first, last int64, count int) {
 //	erased                        the tombstone has its index
 //
 // Below the floor, a merged file stands for the newest of its inputs, and the last delete for all tombstones.
-func (rd *reading) compare(view *View, r *record, runs []run) (outlined bool) {
+func (rd *reading) compare(view *View, r *record, runs []run) (sufficient bool) {
 	since, first := rd.sel.Since, view.First
 	forgotten := since < rd.s.Floor
 	if since > rd.index || forgotten && rd.s.LastDelete > since {
 		view.UnchangedBefore = math.MinInt64
 		return false
 	}
-	outline, before := r.head.outline(first, rd.sel.Last, since, rd.index)
-	outlined = len(r.tombstones) == 0
+	if last := &rd.outlined; !last.known || last.shape != r.head.shape || last.first != first {
+		last.known, last.shape, last.first = true, r.head.shape, first
+		last.Outline, last.earliestNew = r.head.outline(first, rd.sel.Last, since, rd.index)
+	}
+	outline, before := rd.outlined.Outline, rd.outlined.earliestNew
+	sufficient = len(r.tombstones) == 0
 	for _, run := range runs {
 		if run.file.mayHavePointsAfter(since, forgotten) {
 			before = min(before, run.First)
 		}
-		outlined = outlined && run.Last < outline.First && !rd.inHead(run.file)
+		sufficient = sufficient && run.Last < outline.First && !rd.inHead(run.file)
 	}
 	for i := range r.tombstones {
 		// A tombstone after the read's index has taken from the head points that the read still sees.
@@ -49,10 +61,10 @@ func (rd *reading) compare(view *View, r *record, runs []run) (outlined bool) {
 		}
 	}
 	view.UnchangedBefore = before
-	if outlined {
+	if sufficient {
 		view.Outline = outline
 	}
-	return outlined
+	return sufficient
 }
 
 // mayHavePointsAfter reports whether the file may have points that were written after an index. It passes over

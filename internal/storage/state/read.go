@@ -96,7 +96,12 @@ func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error)
 	if sel.NamesOnly && sel.Visit != nil {
 		return &Reading{Layout: rd.lastSeal + 1}, &rd.unsealing, rd.visit(records)
 	}
-	return &Reading{Views: rd.views(nil, records), Layout: rd.lastSeal + 1}, &rd.unsealing, nil
+	views := new([]View)
+	if sel.Room != nil {
+		views = &sel.Room.views
+	}
+	*views = rd.views(*views, records)
+	return &Reading{Views: *views, Layout: rd.lastSeal + 1}, &rd.unsealing, nil
 }
 
 func (s *State) newReading(index uint64, sel *Selection) *reading {
@@ -135,6 +140,7 @@ type reading struct {
 	sel       *Selection
 	unsealing Unsealing
 	cutoffs   cutoffs
+	outlined  outlined
 
 	tried int   // devices, by selectors
 	err   error // why a pause ended the read
