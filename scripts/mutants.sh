@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stall held-up late-refusal fair-gate stream-rest still-queue shared-failure
-  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of copied-damage buried-seal buried-reads lookup-doubt
+  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   shared-window hidden-end hidden-latest
@@ -158,6 +158,10 @@ choose() {
     erased-replay) set -- storage/state/write.go 's.LastErasure > w.Checked' 'false' ;;
     erased-bulk) set -- storage/state/bulk.go 's.LastErasure > b.Checked' 'false' ;;
     merge-as-of) set -- storage/state/tombstone.go 'if f.Added == f.From {' 'if true {' ;;
+    lasting-job)
+      tests=(./internal/storage/home)
+      set -- storage/home/compact.go 'begin.Runner = r.svc.Net.Self()' 'begin.Runner = 0'
+      ;;
     copied-damage)
       tests=(./internal/storage/holder)
       set -- storage/holder/merge.go 'if !copied[i] {' 'if !copied[i] || true {'

@@ -3,6 +3,7 @@ package holder
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -26,8 +27,10 @@ func (s *Store) Merge(ctx context.Context, m *manifest.Merge) ([]manifest.Built,
 	}
 	node := s.cfg.Scatter.Peers.Rank(holders)[0]
 	reply, err := mergeMethod.Call(ctx, s.cfg.Net, node, m)
-	if err != nil {
+	if err != nil && !errors.Is(ctx.Err(), context.Canceled) {
 		s.cfg.Scatter.Peers.Failed(node)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return reply.Files, nil

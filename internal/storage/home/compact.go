@@ -100,7 +100,7 @@ func (r *replica) compact(ctx context.Context) error {
 	merged := 0
 	for _, window := range r.compactor.due {
 		w := r.compactor.windows[window]
-		after := r.compactor.long.inputsUpTo(window)
+		after := r.inputsUpTo(window)
 		merge, points := r.state.PlanCompaction(window, w.quiet, int64(r.svc.Tuning.FilePoints), after)
 		if merge == nil {
 			w.checked = true
@@ -143,7 +143,13 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 	if len(merge.Holders) < merge.Copies {
 		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}
-	result, err := r.runJob(ctx, "compact", &state.Begin{}, func(job uint64, _ []uint32) (state.Entry, error) {
+	begin := new(state.Begin)
+	if merge.Long && r.isLong(points) {
+		begin.Runner = r.svc.Net.Self()
+	}
+	result, err := r.runJob(ctx, "compact", begin, func(job uint64, _ []uint32) (state.Entry, error) {
+		ctx, stop := r.whileOpen(ctx, job)
+		defer stop()
 		perPoint := mergeTimePerPoint
 		if merge.Sift {
 			perPoint += siftTimePerPoint

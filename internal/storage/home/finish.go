@@ -47,7 +47,7 @@ func (r *replica) finishLayer(ctx context.Context) {
 	holders := r.svc.currentLayout().Holders
 	merge, points := r.state.PlanFinish(c.finisher.aged, c.written.Load(), func(window int64) bool {
 		w := c.windows[window]
-		return (w == nil || w.quiet || window == c.newest) && c.long.inputsUpTo(window) == 0 &&
+		return (w == nil || w.quiet || window == c.newest) && r.inputsUpTo(window) == 0 &&
 			r.svc.Space.Check(holders.Of(r.group, window), space.Tight) == nil
 	})
 	c.finisher.more = merge != nil

@@ -18,6 +18,12 @@ const unfinished = "shardline_slice_unfinished_bytes"
 
 // bulkLoad stores so many points of one series, up to the present, in one file that lacks its tier.
 func (r *rig) bulkLoad(points int, step time.Duration) ([]int64, []float64) {
+	times, values := r.storeBulk(points, step)
+	r.require(r.metric(unfinished) > float64(points)/2, "only %v bytes lack their tier", r.metric(unfinished))
+	return times, values
+}
+
+func (r *rig) storeBulk(points int, step time.Duration) ([]int64, []float64) {
 	times, values := make([]int64, points), make([]float64, points)
 	for i := range times {
 		times[i], values[i] = r.now()-int64(points-i)*int64(step), math.Round(1000*math.Sin(float64(i*i)))
@@ -26,7 +32,6 @@ func (r *rig) bulkLoad(points int, step time.Duration) ([]int64, []float64) {
 	b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f0", times, values, 1)
 	_, err := r.Writer.Write(context.Background(), b.Split(1))
 	r.must(err)
-	r.require(r.metric(unfinished) > float64(points)/2, "only %v bytes lack their tier", r.metric(unfinished))
 	return times, values
 }
 

@@ -40,7 +40,7 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 		return &state.Result{Stale: true}, nil
 	}
 	r.lacking.Built(job, r.svc.Runtime.Now())
-	_, result, err := r.propose(ctx, entry, nil)
+	result, err := r.commit(ctx, begin, job, entry)
 	if err == nil && !result.Stale {
 		r.svc.metrics.jobSeconds.WithLabelValues(kind).Observe((r.svc.Runtime.Now() - began).Seconds())
 	}
@@ -82,8 +82,10 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 
 // abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.
 func (r *replica) abandonedJobs(upTo uint64) []uint64 {
-	jobs := r.state.OpenJobs()
+	jobs, spared := r.state.OpenJobs(), r.sparedJobs()
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
-	return slices.DeleteFunc(jobs, func(job uint64) bool { return job > upTo || slices.Contains(r.running, job) })
+	return slices.DeleteFunc(jobs, func(job uint64) bool {
+		return job > upTo || slices.Contains(r.running, job) || slices.Contains(spared, job)
+	})
 }

@@ -25,7 +25,7 @@ type longMerge struct {
 // longMerges is a group's places for those. Windows have different holders, each of which runs one at a time.
 type longMerges [4]longMerge
 
-// inputsUpTo returns the log index before which a window's files must be left alone.
+// inputsUpTo returns the log index before which these merges have a window's files.
 func (all *longMerges) inputsUpTo(window int64) (index uint64) {
 	for k := range all {
 		if l := &all[k]; l.busy() && l.window == window {
@@ -73,13 +73,17 @@ func (r *replica) placeForTiers() *longMerge {
 	return r.compactor.long.free(r.svc.Runtime.Now(), most)
 }
 
+func (r *replica) isLong(points int64) bool {
+	return points/int64(r.svc.Tuning.FilePoints) >= longMergeFiles
+}
+
 // startLongMerge reports whether the merge has found a place, in which case it is not the caller's.
 func (r *replica) startLongMerge(ctx context.Context, merge *manifest.Merge, points int64) bool {
 	var l *longMerge
-	switch files := points / int64(r.svc.Tuning.FilePoints); {
-	case files >= longMergeFiles:
+	switch {
+	case r.isLong(points):
 		l = r.compactor.long.free(r.svc.Runtime.Now(), len(r.compactor.long))
-	case files > 0 && merge.Sift && r.svc.isIdle(): // so that a bulk load's windows get their tiers side by side
+	case points >= int64(r.svc.Tuning.FilePoints) && merge.Sift && r.svc.isIdle(): // so that a bulk load's windows get their tiers side by side
 		l = r.placeForTiers()
 	}
 	if l != nil {

@@ -26,7 +26,7 @@ func (r *replica) purge(ctx context.Context) (purged bool, _ error) {
 	defer end()
 	for windows := c.wasteful; len(windows) > 0 && r.svc.Runtime.Now()-began < purgeTurn; {
 		w := c.windows[windows[0]]
-		merge, points := r.state.PlanCompaction(windows[0], w.quiet, int64(r.svc.Tuning.FilePoints), c.long.inputsUpTo(windows[0]))
+		merge, points := r.state.PlanCompaction(windows[0], w.quiet, int64(r.svc.Tuning.FilePoints), r.inputsUpTo(windows[0]))
 		if merge == nil {
 			w.wasteful, windows = false, windows[1:]
 			continue

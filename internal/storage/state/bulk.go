@@ -16,6 +16,9 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 	}
 	s.claim(s.Applied, result.Series)
 	s.Present = b.Present
+	if b.Runner != 0 {
+		s.lasting = append(s.lasting, LastingJob{s.Applied, uint32(b.Runner)})
+	}
 	if b.Seal {
 		s.sealPlan.Store(newSealPlan(s.Applied))
 		s.SealBegun()

@@ -63,6 +63,8 @@ type Begin struct {
 	Present int64
 	// Seal says that the job is a seal, which lets the replicas get ready. It has no other effect.
 	Seal bool
+	// Runner, if not zero, is the node that works on the job, which then stays open when the leader changes.
+	Runner cluster.NodeID
 }
 
 // Seal replaces the points that were in the head when the job began with files.

@@ -178,8 +178,8 @@ func (z *Adopt) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Define)))
 	for za0001 := range z.Define {
 		o, err = z.Define[za0001].MarshalMsg(o)
@@ -190,6 +190,11 @@ func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Present)
 	o = msgp.AppendBool(o, z.Seal)
+	o, err = z.Runner.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Runner")
+		return
+	}
 	return
 }
 
@@ -239,6 +244,14 @@ func (z *Begin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Runner.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -257,7 +270,7 @@ func (z *Begin) Msgsize() (s int) {
 	for za0001 := range z.Define {
 		s += z.Define[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.BoolSize + z.Runner.Msgsize()
 	return
 }
 

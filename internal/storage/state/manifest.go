@@ -126,6 +126,7 @@ func (s *State) closeJobs(closed func(job uint64) bool) {
 	if p := s.sealPlan.Load(); p != nil && closed(p.job) {
 		s.sealPlan.Store(nil)
 	}
+	s.lasting = slices.DeleteFunc(s.lasting, func(l LastingJob) bool { return !slices.Contains(s.jobs, l.Job) })
 	maps.DeleteFunc(s.claims, func(job uint64, _ []uint32) bool { return closed(job) })
 }
 
@@ -198,6 +199,13 @@ func (s *State) OpenJobs() []uint64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.Clone(s.jobs)
+}
+
+// LastingJobs returns the open jobs that a change of leader does not close.
+func (s *State) LastingJobs() []LastingJob {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.lasting)
 }
 
 // FileInfo describes a file of the manifest.

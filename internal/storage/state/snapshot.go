@@ -23,7 +23,7 @@ func (s *State) Snapshot() []byte {
 	defer s.mu.RUnlock()
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
-		Jobs: s.jobs, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
+		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
 	}
 	for _, f := range s.manifest.files {
@@ -134,7 +134,7 @@ func (s *State) decode(data []byte) error {
 	for _, d := range header.Deletions {
 		s.remember(&d)
 	}
-	s.Counters, s.jobs, s.pins = header.Counters, header.Jobs, header.Pins
+	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
 	s.HeadBytes = int64(headBytes)
 	s.restoreRules(header.Rules, header.Eras)
 	s.countRetired()

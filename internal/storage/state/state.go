@@ -8,6 +8,7 @@ package state
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,8 +23,9 @@ type State struct {
 	Counters
 	index        index
 	manifest     fileList
-	jobs         []uint64 // the indexes of the open jobs, ascending
-	pins         []uint64 // ascending, and below the floor
+	jobs         []uint64     // the indexes of the open jobs, ascending
+	lasting      []LastingJob // those of them that outlast their term
+	pins         []uint64     // ascending, and below the floor
 	receipts     receipts
 	rules        rules
 	latestCutoff int64     // of any series, once there has been a rule
@@ -57,7 +59,7 @@ func (s *State) reset() {
 	s.Counters = Counters{SealedLast: math.MinInt64}
 	s.index = newIndex()
 	s.manifest = newFileList()
-	s.jobs, s.pins, s.receipts, s.rules = nil, nil, receipts{}, nil
+	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
@@ -90,7 +92,9 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	if term > s.Term {
 		// The leader that ran the open jobs is gone, so what they wrote is dead.
 		s.Term = term
-		s.closeJobs(func(uint64) bool { return true })
+		s.closeJobs(func(job uint64) bool {
+			return !slices.ContainsFunc(s.lasting, func(l LastingJob) bool { return l.Job == job })
+		})
 	}
 	if entry == nil {
 		return &Result{}

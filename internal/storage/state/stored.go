@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption
+//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -114,6 +114,13 @@ type storedState struct {
 	Tombstones []storedTombstones
 	Deletions  []Deletion
 	Gaps       []idGap // ascending
+	Lasting    []LastingJob
+}
+
+// LastingJob is an open job whose Begin named the node that runs it.
+type LastingJob struct {
+	Job    uint64
+	Runner uint32
 }
 
 // idGap is a stretch of IDs whose series have been removed.

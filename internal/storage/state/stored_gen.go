@@ -820,6 +820,59 @@ func (z *Era) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z LastingJob) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Job)
+	o = msgp.AppendUint32(o, z.Runner)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *LastingJob) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Job, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Job")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Runner, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Runner")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z LastingJob) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint32Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Lifetime) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1576,9 +1629,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "Counters"
-	o = append(o, 0x8d, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0x8e, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -1717,6 +1770,15 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint32(o, z.Gaps[za0012].First)
 		o = msgp.AppendUint32(o, z.Gaps[za0012].Count)
+	}
+	// string "Lasting"
+	o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Lasting)))
+	for za0013 := range z.Lasting {
+		// array header, size 2
+		o = append(o, 0x92)
+		o = msgp.AppendUint64(o, z.Lasting[za0013].Job)
+		o = msgp.AppendUint32(o, z.Lasting[za0013].Runner)
 	}
 	return
 }
@@ -2092,6 +2154,51 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Lasting":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Lasting")
+				return
+			}
+			if cap(z.Lasting) >= int(zb0017) {
+				z.Lasting = (z.Lasting)[:zb0017]
+			} else {
+				z.Lasting = make([]LastingJob, zb0017)
+			}
+			for za0013 := range z.Lasting {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Lasting", za0013)
+					return
+				}
+				for zb0018 > 0 {
+					z.Lasting[za0013].Job, bts, err = msgp.ReadUint64Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lasting", za0013, "Job")
+						return
+					}
+					if zb0018--; zb0018 == 0 {
+						break
+					}
+					z.Lasting[za0013].Runner, bts, err = msgp.ReadUint32Bytes(bts)
+					if err != nil {
+						err = msgp.WrapError(err, "Lasting", za0013, "Runner")
+						return
+					}
+					if zb0018--; zb0018 == 0 {
+						break
+					}
+					for ; zb0018 > 0; zb0018-- {
+						bts, err = msgp.Skip(bts)
+						if err != nil {
+							err = msgp.WrapError(err)
+							return
+						}
+					}
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2153,7 +2260,7 @@ func (z *storedState) Msgsize() (s int) {
 	for za0011 := range z.Deletions {
 		s += z.Deletions[za0011].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size))
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (12 + msgp.Uint64Size + msgp.Uint32Size))
 	return
 }
 
