@@ -21,6 +21,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | Storage | Decision |
 |---|---|
 | [storage-layout](storage-layout.md) | Weekly windows, tiered compaction, and copies that are pulled |
+| [upkeep](upkeep.md) | Seals, merges and tiers that hold up no write, over a week and not just an hour |
 | [slice-encoding](slice-encoding.md) | Packed leaves with checksums, decoded by vector loops |
 | [grouped-columns](grouped-columns.md) | A width for each 16 fields, stepwise where smaller |
 | [cold-reads](cold-reads.md) | Keep the mapping, and ask for pages before touching them |
