@@ -8,21 +8,37 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// nameCache turns field keys into names. It keeps the keys of earlier requests too, as a fleet's are all the same.
-// Sensors with their own clocks come in any order, so a look-up has no branch that depends on a short key.
-type nameCache struct {
-	slots   *[1 << nameSlotBits]knownName // each has the last key with its hash, if that needed no unescaping
-	request uint32
-	text    []byte
+// nameTable turns field keys into names. It keeps the keys of earlier requests, as a fleet's are all the same.
+// It has open addressing, is at most half full, and holds only keys that need no unescaping.
+type nameTable struct {
+	slots [nameSlots]knownName
+	used  int
+	text  []byte
 }
 
-const nameSlotBits, startBytes = 9, 32
+const (
+	nameSlotBits = 10
+	nameSlots    = 1 << nameSlotBits
+	startBytes   = 32
 
+	hashEven, hashOdd = 0x1e3779b97f4a7c15, 0x42b2ae3d27d4eb4f
+)
+
+// knownName fills a cache line.
 type knownName struct {
-	start   [startBytes / 8]uint64 // of the key and its '=', filled up with zeros
-	name    []byte
+	start   [startBytes]byte // of the key and its '=', filled up with zeros
+	tail    uint64           // the last bytes of a longer key
+	length  int              // with the '='; zero in a free slot
+	request uint64           // for which id holds
 	id      batch.NameID
-	request uint32 // for which id holds
+}
+
+// words is a start, in registers.
+type words struct{ a, b, c, d uint64 }
+
+func wordsOf(start *[startBytes]byte) words {
+	le := binary.LittleEndian
+	return words{le.Uint64(start[0:]), le.Uint64(start[8:]), le.Uint64(start[16:]), le.Uint64(start[24:])}
 }
 
 // startMasks has, for each length, the bits of a start that are in use.
@@ -35,54 +51,76 @@ var startMasks = func() (masks [startBytes + 1][startBytes / 8]uint64) {
 	return masks
 }()
 
-func (c *nameCache) reset() {
-	c.request++
-	if c.slots == nil || c.request == 0 {
-		c.slots, c.request = new([1 << nameSlotBits]knownName), 1
-	}
-}
-
 // read returns the name at the start of text, and its length with the '='. The length is zero if there is no key.
-func (c *nameCache) read(b *batch.Builder, text []byte) (batch.NameID, int, error) {
+func (x *nameTable) read(b *batch.Builder, request uint64, text []byte) (batch.NameID, int, error) {
 	n := bytes.IndexByte(text, '=') + 1
 	if n <= 1 {
 		return 0, 0, errField
 	}
-	start, mask := window(text), &startMasks[min(n, startBytes)]
-	w0, w1 := binary.LittleEndian.Uint64(start[0:])&mask[0], binary.LittleEndian.Uint64(start[8:])&mask[1]
-	w2, w3 := binary.LittleEndian.Uint64(start[16:])&mask[2], binary.LittleEndian.Uint64(start[24:])&mask[3]
-	hash := w0*0x9e3779b97f4a7c15 + w1*0xc2b2ae3d27d4eb4f + w2*0x165667b19e3779f9 + w3*0xd6e8feb86659fd93
+	w, mask := wordsOf(window(text)), &startMasks[min(n, startBytes)]
+	w = words{w.a & mask[0], w.b & mask[1], w.c & mask[2], w.d & mask[3]}
+	var tail uint64
 	if n > startBytes {
-		hash += binary.LittleEndian.Uint64(text[n-8:]) * 0xff51afd7ed558ccd
+		tail = binary.LittleEndian.Uint64(text[n-8:])
 	}
-	k := &c.slots[(hash^hash>>32)*0x9e3779b97f4a7c15>>(64-nameSlotBits)]
-	if (k.start[0]^w0)|(k.start[1]^w1)|(k.start[2]^w2)|(k.start[3]^w3) != 0 || n > startBytes && !bytes.Equal(k.name, text[:n-1]) {
-		return c.learn(b, text, k, [...]uint64{w0, w1, w2, w3})
+	k := x.slot(w, tail)
+	switch {
+	case k.length > 0 && n <= startBytes:
+		return k.idFor(b, request), n, nil
+	case k.length > 0 && k.request == request && bytes.Equal(b.NameText(k.id), text[:n-1]):
+		return k.id, n, nil
 	}
-	if k.request != c.request {
-		k.id, k.request = b.Name(text[:n-1]), c.request
+	id, n, err := x.readAny(b, text)
+	if err == nil && len(x.text) == n-1 {
+		key := knownName{tail: tail, length: n, request: request, id: id}
+		copy(key.start[:], text[:n])
+		x.keep(k, &key)
 	}
-	return k.id, n, nil
+	return id, n, err
 }
 
-// learn reads any key, and keeps it in k if it can.
-func (c *nameCache) learn(b *batch.Builder, text []byte, k *knownName, start [startBytes / 8]uint64) (batch.NameID, int, error) {
+// slot returns the key's, or the free one where it belongs.
+func (x *nameTable) slot(w words, tail uint64) *knownName {
+	for i := ((w.a^w.c)*hashEven + (w.b^w.d^tail)*hashOdd) >> (64 - nameSlotBits); ; i++ {
+		if k := &x.slots[i%nameSlots]; k.length == 0 || wordsOf(&k.start) == w && k.tail == tail {
+			return k
+		}
+	}
+}
+
+func (x *nameTable) keep(slot, key *knownName) {
+	if slot.length == 0 {
+		x.used++
+	}
+	*slot = *key
+	if x.used > nameSlots/2 {
+		clear(x.slots[:])
+		x.used = 0
+	}
+}
+
+// idFor is for a key that fits in its start.
+func (k *knownName) idFor(b *batch.Builder, request uint64) batch.NameID {
+	if k.request != request {
+		k.define(b, request)
+	}
+	return k.id
+}
+
+func (k *knownName) define(b *batch.Builder, request uint64) {
+	k.id, k.request = b.Name(k.start[:k.length-1]), request
+}
+
+func (x *nameTable) readAny(b *batch.Builder, text []byte) (batch.NameID, int, error) {
 	var n int
-	c.text, n = token(c.text[:0], text, 0, keyStops, nameEscapes)
+	x.text, n = token(x.text[:0], text, 0, keyStops, nameEscapes)
 	if n == 0 || n == len(text) || text[n] != '=' {
 		return 0, 0, errField
 	}
-	if err := series.CheckName(c.text); err != nil {
+	if err := series.CheckName(x.text); err != nil {
 		return 0, n + 1, err
 	}
-	id := b.Name(c.text)
-	if len(c.text) == n {
-		*k = knownName{start, k.name[:0], id, c.request}
-		if n >= startBytes {
-			k.name = append(k.name, c.text...)
-		}
-	}
-	return id, n + 1, nil
+	return b.Name(x.text), n + 1, nil
 }
 
 // window returns the start of text, and then any bytes.

@@ -195,6 +195,7 @@ func view(text []byte) string { return unsafe.String(unsafe.SliceData(text), len
 // clock reads timestamps.
 type clock struct {
 	now, unit, lowest, highest int64
+	plainLow, plainHigh        int64
 	auto                       bool
 }
 
@@ -205,12 +206,27 @@ func (c *clock) reset(precision time.Duration, now int64) {
 
 func (c *clock) setUnit(unit int64) {
 	c.unit, c.lowest, c.highest = unit, math.MinInt64/unit, batch.MaxTime/unit
+	c.plainLow, c.plainHigh = c.plainRange()
 }
+
+// plainRange returns timestamps that need only be multiplied by the present unit.
+func (c *clock) plainRange() (low, high int64) {
+	if !c.auto {
+		return 0, c.highest
+	}
+	end := autoLimit * (int64(time.Second) / c.unit)
+	if c.unit < int64(time.Second) {
+		low = end / 1000
+	}
+	return low, min(end-1, c.highest)
+}
+
+const autoLimit = 5e9 // seconds
 
 // unitOf returns the coarsest of s, ms, µs and ns in which t is within five billion seconds of the epoch.
 func unitOf(t int64) int64 {
 	unit := int64(time.Second)
-	for limit := int64(5e9); unit > 1 && (t >= limit || t <= -limit); limit *= 1000 {
+	for limit := int64(autoLimit); unit > 1 && (t >= limit || t <= -limit); limit *= 1000 {
 		unit /= 1000
 	}
 	return unit

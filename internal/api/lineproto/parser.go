@@ -62,8 +62,9 @@ type Parser struct {
 	last     bool // no data follows the chunk at hand
 
 	devices deviceCache
-	names   nameCache
 	clock   clock
+	request uint64   // no other body has this number
+	scanner *scanner // during Parse
 
 	// The fields of the line at hand wait here for its timestamp.
 	ids    []batch.NameID
@@ -96,13 +97,19 @@ func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
 	p.builder, p.report, p.skipStrings = b, report, opts.SkipStrings
 	p.line, p.skipping = 1, false
 	p.devices.reset(opts.Database)
-	p.names.reset()
+	p.request = requests.Add(1)
 	p.clock.reset(opts.Precision, opts.Now)
 }
 
 // Parse reads the whole lines at the start of data, and returns how many bytes it has used. The caller passes
 // the others again, with what follows them; they are fewer than MaxLineBytes. If last is set it uses all.
 func (p *Parser) Parse(data []byte, last bool) int {
+	p.scanner, _ = scanners.Get().(*scanner)
+	defer func() {
+		p.scanner.text, p.scanner.key = nil, nil
+		scanners.Put(p.scanner)
+		p.scanner = nil
+	}()
 	rest := data
 	for len(rest) > 0 {
 		if p.skipping {
@@ -116,6 +123,8 @@ func (p *Parser) Parse(data []byte, last bool) int {
 		// Judging a line by this prefix alone makes the result independent of where the chunks are cut.
 		prefix := rest[:min(len(rest), MaxLineBytes)]
 		p.last = last && len(rest) < MaxLineBytes
+		before := len(data) - len(rest)
+		p.scanner.text = data[:before+len(prefix)]
 		n, breaks, err := p.parseLine(prefix)
 		if err != nil && errors.Is(err, errNeedMore) {
 			if len(prefix) < MaxLineBytes {
@@ -146,7 +155,7 @@ func (p *Parser) lineEnd(data []byte, from int) (end, next int, ok bool) {
 	return end, next, i >= 0 || p.last
 }
 
-// parseLine reads one line, and returns its length and how many line breaks it holds.
+// parseLine reads one line, or several plain ones, and returns their length and how many line breaks they hold.
 func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	end, next, ok := p.lineEnd(data, 0)
 	if !ok {
@@ -160,14 +169,20 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		return next, 1, nil
 	}
 	// A mistake in the labels is held back until the fields are read, since only they show where the line ends.
+	previous := p.devices.lastID
 	device, n, mistake := p.devices.read(p.builder, data[at:end])
 	at = skipBlanks(data[:end], at+n)
 	if at == end {
 		return next, 1, errNoFields
 	}
+	if mistake == nil && (device == previous || end-at > shortFields) {
+		if left, lines := p.scan(device, len(data)-at); lines > 0 {
+			return len(data) - left, lines, nil
+		}
+	}
 	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
 	for breaks = 1; ; at++ {
-		name, n, err := p.names.read(p.builder, data[at:end])
+		name, n, err := p.scanner.names.read(p.builder, p.request, data[at:end])
 		if n == 0 {
 			return next, breaks, cmp.Or(mistake, err)
 		}

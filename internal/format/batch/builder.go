@@ -65,6 +65,9 @@ func (b *Builder) Device(device []byte) DeviceID { return DeviceID(b.devices.id(
 // Name returns the ID of a series name.
 func (b *Builder) Name(name []byte) NameID { return NameID(b.names.id(name)) }
 
+// NameText returns the name that an ID stands for. It must not be changed.
+func (b *Builder) NameText(name NameID) []byte { return b.names.at(uint32(name)) }
+
 // Series returns the series that the IDs stand for.
 func (b *Builder) Series(device DeviceID, name NameID) series.Series {
 	return series.Series{Name: string(b.names.at(uint32(name))), Device: string(b.devices.at(uint32(device)))}
@@ -90,6 +93,24 @@ func (b *Builder) AddFields(names []NameID, t int64, v []float64) {
 		at++
 	}
 	b.strips, b.t, b.v = strips, times, values
+}
+
+// AddLines adds lines of one device, from the given line on. The k-th is at t[k], and its fields end before ends[k].
+func (b *Builder) AddLines(device DeviceID, line int, t []int64, ends []uint32, names []NameID, v []float64) {
+	at, firstStrip, firstRow := len(b.t), len(b.strips), len(b.rows)
+	b.rows, b.strips = roomFor(b.rows, len(t))[:firstRow+len(t)], roomFor(b.strips, len(v))[:firstStrip+len(v)]
+	b.t, b.v = roomFor(b.t, len(v))[:at+len(v)], append(roomFor(b.v, len(v)), v...)
+	rows, strips, times := b.rows[firstRow:], b.strips[firstStrip:], b.t[at:]
+	for i, name := range names {
+		strips[i] = strip{name, uint32(at + i), uint32(at + i + 1)}
+	}
+	i := uint32(0)
+	for k, end := range ends {
+		rows[k] = row{device, uint32(firstStrip) + i, line + k}
+		for ; i < end; i++ {
+			times[i] = t[k]
+		}
+	}
 }
 
 // AddPoints adds points of one series, in any order. The first is on the current line, and the others follow.
