@@ -29,6 +29,7 @@ type messages struct {
 	r       io.Reader
 	reserve func(bytes int64) error
 
+	views          int    // the schema's fields of string views
 	body           []byte // reused by each message
 	used, reserved int64  // bytes for the message at hand, and the most that any has needed
 	err            error  // why the last message failed; the library would blur it
@@ -57,7 +58,7 @@ func (m *messages) Message() (*ipc.Message, error) {
 	if !m.read(meta) {
 		return nil, m.err
 	}
-	bodyBytes, err := checkMessage(meta)
+	bodyBytes, err := m.check(meta)
 	if err != nil {
 		return nil, err
 	}
@@ -121,12 +122,13 @@ const (
 
 	headerSchema = 1
 	headerBatch  = 3
-	typeUnion    = 14
+
+	typeUnion, typeBinaryView, typeStringView = 14, 23, 24
 )
 
-// checkMessage bounds the lists that the library allocates for, and returns the length of the body.
+// check bounds the lists that the library allocates for, and returns the length of the body.
 // It may panic on offsets that lie outside meta.
-func checkMessage(meta []byte) (int64, error) {
+func (m *messages) check(meta []byte) (int64, error) {
 	message := table{flatbuffers.Table{Bytes: meta, Pos: flatbuffers.GetUOffsetT(meta)}}
 	entries := message.count(messageMetadata)
 	if message.GetByteSlot(slot(messageHeaderType), 0) == headerSchema {
@@ -134,8 +136,12 @@ func checkMessage(meta []byte) (int64, error) {
 		entries += schema.count(schemaMetadata) + schema.count(schemaFields)
 		for queue := schema.tables(nil, schemaFields); len(queue) > 0 && entries <= maxSchemaEntries; {
 			field := queue[0]
-			if field.offset(fieldDictionary) != 0 || field.GetByteSlot(slot(fieldType), 0) == typeUnion {
+			kind := field.GetByteSlot(slot(fieldType), 0)
+			if field.offset(fieldDictionary) != 0 || kind == typeUnion {
 				return 0, errors.New("dictionary and union columns are not supported: cast categories and enums to strings")
+			}
+			if kind == typeBinaryView || kind == typeStringView {
+				m.views++
 			}
 			entries += field.count(fieldMetadata) + field.count(fieldChildren)
 			queue = field.tables(queue[1:], fieldChildren)
@@ -143,7 +149,11 @@ func checkMessage(meta []byte) (int64, error) {
 	}
 	if message.GetByteSlot(slot(messageHeaderType), 0) == headerBatch {
 		batch := message.at(message.Pos + message.offset(messageHeader))
-		for i := range batch.count(batchVariadicCounts) { // how many buffers each column of string views has
+		// This list says how many buffers each field of string views has. The library reads past the end of a short one.
+		if batch.offset(batchVariadicCounts) != 0 && batch.count(batchVariadicCounts) < m.views {
+			return 0, errors.New("damaged Arrow stream: a batch lacks the buffers of a column")
+		}
+		for i := range batch.count(batchVariadicCounts) {
 			if batch.GetUint64(batch.Vector(batch.offset(batchVariadicCounts))+flatbuffers.UOffsetT(8*i)) > uint64(len(meta)) {
 				return 0, errors.New("damaged Arrow stream: a column has more buffers than its batch")
 			}
