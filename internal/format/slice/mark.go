@@ -33,18 +33,20 @@ func (p *SievePage) place(m *Mark) {
 		next = p.firstOf(m.Block + 1)
 	}
 	from := p.placed
-	if from > 0 && p.T[from-1] >= first {
+	if m.Block < p.placedBlock {
 		from = Search(p.T, first)
 	}
-	for from+vector.RankWindow < len(p.T) && p.T[from+vector.RankWindow-1] < next && p.T[from+placeStride-1] < first {
+	window := (*[vector.RankWindow]int64)(p.T[from : from+vector.RankWindow])
+	for window[vector.RankWindow-1] < next && window[placeStride-1] < first {
 		from += placeStride
+		window = (*[vector.RankWindow]int64)(p.T[from : from+vector.RankWindow])
 	}
-	a, b, c := vector.Ranks((*[vector.RankWindow]int64)(p.T[from:from+vector.RankWindow]), first, m.Until, next)
+	a, b, c := vector.Ranks(window, first, m.Until, next)
 	m.First, m.Next, m.End = from+a, from+b, from+c
 	if c == vector.RankWindow {
 		m.First, m.Next, m.End = Search(p.T, first), Search(p.T, m.Until), Search(p.T, next)
 	}
-	p.placed = m.First
+	p.placed, p.placedBlock = m.First, m.Block
 }
 
 // MarkRank sets m to the place after the run's first i points, unless that is in a later page.
@@ -110,15 +112,19 @@ func (p *SievePage) blockBefore(t int64) int {
 }
 
 func (p *SievePage) evenSum(i int) Estimate {
-	return Estimate{Sum: float64(i*(i-1)/2) * float64(p.step)}
+	sum := float64(i*(i-1)>>1) * float64(p.step)
+	return Estimate{Sum: sum, Err: sum * 0x1p-49}
 }
 
 func (p *SievePage) estimate(m *Mark) {
-	i, j := p.Covers(m.Block)
-	whole := p.n >> (p.bits % 64)
-	m.V = p.values.at(m.Block, whole, m.Rank-i, j-i, m.Doubt)
+	first, whole, each := m.Block<<(p.bits%64), p.n>>(p.bits%64), p.each
+	if m.Block == whole {
+		each = 1 / float64(p.n-first)
+	}
+	share := float64(m.Rank-p.first-first) * each
+	p.values.at(&m.V, m.Block, whole, share, each, m.Doubt)
 	if p.step == 0 {
-		m.T = p.times.at(m.Block, whole, m.Rank-i, j-i, m.Doubt)
+		p.times.at(&m.T, m.Block, whole, share, each, m.Doubt)
 	}
 }
 
@@ -132,33 +138,35 @@ type Offsets struct {
 	TErr, VErr float64 // bounds, if each mark's rank is right
 }
 
-// Add adds the page's points from one mark to another. A nil mark is the page's start or end.
+// setEnds sets the marks that stand for the page's start and end.
+func (p *SievePage) setEnds() {
+	p.begin = Mark{Block: -1, Rank: p.first}
+	p.end = Mark{Block: p.blocks, Rank: p.first + p.n, T: p.evenSum(p.n), V: p.values.total(p.blocks)}
+	if p.step == 0 {
+		p.end.T = p.times.total(p.blocks)
+	}
+}
+
+// Add adds the page's points from one mark to another. A mark of another page stands for this one's start or end.
 func (p *SievePage) Add(o *Offsets, from, to *Mark) {
 	const rounding = 0x1p-49
-	var t0, v0, t1, v1 Estimate
-	i, j, firstCut, lastCut := p.first, p.first+p.n, -1, p.blocks
-	if from != nil {
-		t0, v0, i, firstCut = from.T, from.V, from.Rank, from.Block
+	if from.Page != p.index {
+		from = &p.begin
 	}
-	switch {
-	case to != nil:
-		t1, v1, j, lastCut = to.T, to.V, to.Rank, to.Block
-	case p.step != 0:
-		t1, v1 = p.evenSum(p.n), p.values.total(p.blocks)
-	default:
-		t1, v1 = p.times.total(p.blocks), p.values.total(p.blocks)
+	if to.Page != p.index {
+		to = &p.end
 	}
-	n := float64(j - i)
+	n := float64(to.Rank - from.Rank)
 	baseT, baseV := n*vector.Since(p.start, o.OriginT), n*(p.base-o.OriginV)
-	o.N, o.T, o.V = o.N+n, o.T+(baseT+(t1.Sum-t0.Sum)), o.V+(baseV+(v1.Sum-v0.Sum))
-	o.TErr += t0.Err + t1.Err + (math.Abs(baseT)+math.Abs(t0.Sum)+math.Abs(t1.Sum)+math.Abs(o.T))*rounding
-	o.VErr += v0.Err + v1.Err + (math.Abs(baseV)+math.Abs(v0.Sum)+math.Abs(v1.Sum)+math.Abs(o.V))*rounding
+	o.N, o.T, o.V = o.N+n, o.T+(baseT+(to.T.Sum-from.T.Sum)), o.V+(baseV+(to.V.Sum-from.V.Sum))
+	o.TErr += from.T.Err + to.T.Err + (math.Abs(baseT)+math.Abs(o.T))*rounding
+	o.VErr += from.V.Err + to.V.Err + (math.Abs(baseV)+math.Abs(o.V))*rounding
 	if len(p.values.wild) > 0 {
-		sum, err := p.values.wildBetween(firstCut, lastCut)
+		sum, err := p.values.wildBetween(from.Block, to.Block)
 		o.V, o.VErr = o.V+sum, o.VErr+err
 	}
 	if p.step == 0 && len(p.times.wild) > 0 {
-		sum, err := p.times.wildBetween(firstCut, lastCut)
+		sum, err := p.times.wildBetween(from.Block, to.Block)
 		o.T, o.TErr = o.T+sum, o.TErr+err
 	}
 }

@@ -55,18 +55,23 @@ func (r *running) curve(b, whole int) (start, size, bend float64) {
 // Estimate is a running sum at a Mark.
 type Estimate struct {
 	Sum, Err float64 // Err leaves out the doubt about the mark's rank
-	Each     float64 // what one point more adds
+	Each     float64 // what one point more adds, if there is such doubt
 }
 
-// at estimates the sum of all before block b, and of its first c points of count. The true c is within doubt.
-func (r *running) at(b, whole, c, count, doubt int) Estimate {
-	start, size, bend := r.curve(b, whole)
-	each := 1 / float64(count)
-	f, loose := float64(c)*each, float64(doubt)*each
-	return Estimate{
-		Sum:  r.quantum * (start + f*(size+(f-1)*bend)),
-		Err:  r.quantum * (missOf(r.misses[b]) + loose*loose*math.Abs(bend)),
-		Each: r.quantum * (size + (2*f-1)*bend) * each,
+// at estimates the sum of all before block b, and of a share f of its points, of which one is the share each. The true
+// number of those is within doubt.
+func (r *running) at(e *Estimate, b, whole int, f, each float64, doubt int) {
+	var start, size, bend float64
+	if b > 0 && b+1 < whole { // as curve does
+		near := (*[4]int64)(r.ends[b-1:])
+		start, size, bend = float64(near[1]), float64(near[2]-near[1]), float64(near[3]-near[2]-(near[1]-near[0]))/4
+	} else {
+		start, size, bend = r.curve(b, whole)
+	}
+	e.Sum, e.Err = r.quantum*(start+f*(size+(f-1)*bend)), r.quantum*missOf(r.misses[b])
+	if doubt > 0 {
+		loose := float64(doubt) * each
+		e.Err, e.Each = e.Err+r.quantum*loose*loose*math.Abs(bend), r.quantum*(size+(2*f-1)*bend)*each
 	}
 }
 
@@ -190,9 +195,11 @@ func (r *running) decode(c *cursor, blocks int, spare []int64) bool {
 		r.wild = append(r.wild, wildBlock{int(le.Uint16(w)), float(w[2:]), float(w[10:])})
 	}
 	ends := r.ends[1 : blocks+1]
+	c.share = len(c.ahead) / 3
 	if !c.column(ends, 0) || !c.smallColumn(r.misses[:blocks], spare) {
 		return false
 	}
+	c.share = 0
 	vector.Accumulate(ends)
 	return true
 }

@@ -32,17 +32,19 @@ type SievePage struct {
 	T []int64 // with V, the candidates
 	V []float64
 
-	index       int
-	first, n    int // the run's points that it covers
-	blocks      int
-	bits        uint8
-	start, next int64 // the time of the first point, and of the one after the last
-	step        int64 // zero unless the times are evenly spaced
-	base        float64
-	slopes      [PageBlocks / GroupBlocks]struct{ low, high float64 } // scaled
-	level       [PageBlocks / 8]byte
-	values      running
-	placed      int // the First of the last mark
+	index               int
+	first, n            int // the run's points that it covers
+	blocks              int
+	bits                uint8
+	start, next         int64 // the time of the first point, and of the one after the last
+	step                int64 // zero unless the times are evenly spaced
+	base                float64
+	slopes              [PageBlocks / GroupBlocks]struct{ low, high float64 } // scaled
+	level               [PageBlocks / 8]byte
+	values              running
+	each                float64 // one over the length of a whole block
+	begin, end          Mark
+	placed, placedBlock int // the First and Block of the last mark
 
 	// These are for uneven times.
 	times     running
@@ -168,6 +170,8 @@ func (p *SievePage) decode(c *cursor) bool {
 		}
 		p.firsts[p.blocks], p.blockPace = p.next, paceOf(p.n, p.start, p.next)/float64(int(1)<<p.bits)
 	}
+	p.each, p.placed, p.placedBlock = 1/float64(int(1)<<p.bits), 0, 0
+	p.setEnds()
 	return p.decodeDetails(c) && p.decodeCandidates(c, int(le.Uint16(head[32:])))
 }
 
@@ -196,7 +200,7 @@ func (p *SievePage) decodeCandidates(c *cursor, n int) bool {
 	if n > MaxGroupCandidates*PageBlocks/GroupBlocks {
 		return false
 	}
-	p.T, p.V, p.places, p.placed = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n), resized(p.places, n), 0
+	p.T, p.V, p.places = resized(p.T, n+vector.RankWindow)[:n], resized(p.V, n), resized(p.places, n)
 	if n > 0 && (p.step == 0 && !c.smallColumn(p.places, p.T) || !c.points(p.T, p.V)) {
 		return false
 	}

@@ -61,7 +61,7 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 	if !follows {
 		vector.Prefetch(c.b[:to-from])
 	}
-	vector.Prefetch(c.b[to-from : min(2*(to-from), s.to-from)]) // the next page is about as long
+	c.ahead = c.b[to-from : min(2*(to-from), s.to-from)] // the next page is about as long
 	if !p.decode(&c) || !checksumOK(c.b[:to-from], s.seed(r.run.id, index)) {
 		return nil, damaged("sieve's page", from)
 	}

@@ -80,11 +80,9 @@ func (b *batch) fill(p *Part, edges []int) int {
 		}
 		s, from, to := &b.sums[k], &b.marks[k+1], &b.marks[k+2]
 		*s = nextSums{Offsets: slice.Offsets{OriginT: originT, OriginV: originV}}
-		if from.Page == to.Page {
-			s.add(b.pageOf(from), from, to)
-		} else {
-			s.add(b.pages[0], from, nil)
-			s.add(b.pages[1], nil, to)
+		s.add(b.pageOf(from), from.Page, from, to)
+		if to.Page != from.Page {
+			s.add(b.pages[1], to.Page, from, to)
 		}
 		g := &b.guesses[k]
 		g.N, g.SumT, g.SumV = s.N, s.T, s.V

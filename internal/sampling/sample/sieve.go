@@ -173,13 +173,13 @@ type nextSums struct {
 	loose [2]looseEnd
 }
 
-// add adds a page's points between two marks, either of which may be nil.
-func (o *nextSums) add(page *slice.SievePage, from, to *slice.Mark) {
+// add adds what a page has between two marks.
+func (o *nextSums) add(page *slice.SievePage, index int, from, to *slice.Mark) {
 	page.Add(&o.Offsets, from, to)
-	if from != nil && from.Doubt > 0 {
+	if from.Doubt > 0 && from.Page == index {
 		o.loosen(&o.loose[0], page, from)
 	}
-	if to != nil && to.Doubt > 0 {
+	if to.Doubt > 0 && to.Page == index {
 		o.loosen(&o.loose[1], page, to)
 	}
 }
@@ -215,17 +215,6 @@ func (s *source) page(index int) *slice.SievePage {
 	return page
 }
 
-// marksIn returns those of the share's marks that lie in a page.
-func (s *share) marksIn(index int) (from, to *slice.Mark) {
-	if index == s.from.Page {
-		from = &s.from
-	}
-	if index == s.to.Page {
-		to = &s.to
-	}
-	return from, to
-}
-
 // blocksIn returns a page, and the first and last of its blocks that the share touches.
 func (s *share) blocksIn(index int) (page *slice.SievePage, a, b int) {
 	page = s.page(index)
@@ -241,8 +230,7 @@ func (s *share) blocksIn(index int) (page *slice.SievePage, a, b int) {
 
 func (s *share) addTo(o *nextSums) {
 	for index := s.from.Page; index <= s.to.Page; index++ {
-		from, to := s.marksIn(index)
-		o.add(s.page(index), from, to)
+		o.add(s.page(index), index, &s.from, &s.to)
 	}
 }
 
