@@ -159,35 +159,48 @@ line:
 	VZEROUPPER
 	RET
 
-// MOMENTS adds the times in Y0 and the values in Y1 to the sums.
-#define MOMENTS \
-	VPADDQ Y0, Y2, Y2 \
-	VMULPD Y5, Y1, Y1 \
-	VADDPD Y1, Y3, Y3 \
-	VANDPD Y6, Y1, Y1 \
-	VADDPD Y1, Y4, Y4
+// MOMENTS adds the values in Y1 to a sum, and their magnitudes to another.
+#define MOMENTS(sum, size) \
+	VFMADD231PD Y5, Y1, sum \
+	VANDPD      Y6, Y1, Y1  \
+	VFMADD231PD Y5, Y1, size
+
+#define FOUR_MOMENTS(at, sum, size) \
+	VPADDQ  at(SI)(AX*8), Y2, Y2 \
+	VMOVUPD at(DI)(AX*8), Y1     \
+	MOMENTS(sum, size)
 
 // SUMS leaves in every lane of Y2, Y3 and Y4 the moments of the points from AX up to CX.
 #define SUMS \
-	VPXOR      Y2, Y2, Y2           \
-	VPXOR      Y3, Y3, Y3           \
-	VPXOR      Y4, Y4, Y4           \
-	LEAQ       -4(CX), BX           \
-	JMP        moreSums             \
-fourSums:                           \
-	VMOVDQU    (SI)(AX*8), Y0       \
-	VMOVUPD    (DI)(AX*8), Y1       \
-	MOMENTS                         \
-	ADDQ       $4, AX               \
-moreSums:                           \
-	CMPQ       AX, BX               \
-	JL         fourSums             \
-	TAIL                            \
-	VMASKMOVPD (SI)(AX*8), Y13, Y0  \
-	VMASKMOVPD (DI)(AX*8), Y13, Y1  \
-	MOMENTS                         \
-	FOLD(VPADDQ, Y2)                \
-	FOLD(VADDPD, Y3)                \
+	VPXOR      X2, X2, X2          \
+	VPXOR      X3, X3, X3          \
+	VPXOR      X4, X4, X4          \
+	VPXOR      X10, X10, X10       \
+	VPXOR      X11, X11, X11       \
+	LEAQ       -8(CX), BX          \
+	JMP        moreSums            \
+eightSums:                         \
+	FOUR_MOMENTS(0, Y3, Y4)        \
+	FOUR_MOMENTS(32, Y10, Y11)     \
+	ADDQ       $8, AX              \
+moreSums:                          \
+	CMPQ       AX, BX              \
+	JL         eightSums           \
+	TAIL                           \
+	VMASKMOVPD (SI)(AX*8), Y13, Y0 \
+	VMASKMOVPD (DI)(AX*8), Y13, Y1 \
+	VPADDQ     Y0, Y2, Y2          \
+	MOMENTS(Y3, Y4)                \
+	ADDQ       $4, AX              \
+	TAIL                           \
+	VMASKMOVPD (SI)(AX*8), Y13, Y0 \
+	VMASKMOVPD (DI)(AX*8), Y13, Y1 \
+	VPADDQ     Y0, Y2, Y2          \
+	MOMENTS(Y10, Y11)              \
+	VADDPD     Y10, Y3, Y3         \
+	VADDPD     Y11, Y4, Y4         \
+	FOLD(VPADDQ, Y2)               \
+	FOLD(VADDPD, Y3)               \
 	FOLD(VADDPD, Y4)
 
 TEXT ·moments256(SB), NOSPLIT, $0-48
@@ -497,15 +510,21 @@ more:
 	VZEROUPPER
 	RET
 
-// AREAS turns the times in Y0 and the values in Y1 into areas in Y1, with their places in the low bits.
-#define AREAS \
-	VPADDQ      Y7, Y0, Y0  \
-	VSUBPD      Y8, Y0, Y0  \
-	VFMSUB213PD Y9, Y5, Y1  \
-	VMULPD      Y3, Y0, Y0  \
-	VFMSUB213PD Y0, Y2, Y1  \
-	VANDPD      Y14, Y1, Y1 \
+// AREAS turns some times and the values in Y1 into areas in Y1, with their places in the low bits.
+#define AREAS(times) \
+	VPADDQ      times, Y7, Y0 \
+	VSUBPD      Y8, Y0, Y0    \
+	VFMSUB213PD Y9, Y5, Y1    \
+	VMULPD      Y3, Y0, Y0    \
+	VFMSUB213PD Y0, Y2, Y1    \
+	VANDPD      Y14, Y1, Y1   \
 	VORPD       Y12, Y1, Y1
+
+#define FOUR_AREAS(at) \
+	VMOVUPD at(DI)(AX*8), Y1 \
+	AREAS(at(SI)(AX*8))      \
+	RANK                     \
+	VPSUBQ  Y6, Y12, Y12
 
 // R8 is the Walk, R9 the bucket's place in Edges, R10 the buckets done, R11 the anchor's time and Y9 its
 // scaled value. SI and DI are shifted so that edges index them.
@@ -561,24 +580,28 @@ bucket:
 	VPXOR        Y10, Y10, Y10
 	VPXOR        Y11, Y11, Y11
 	MOVQ         (R9), AX
-	LEAQ         -4(CX), BX
+	LEAQ         -8(CX), BX
 	JMP          more
 
-four:
-	VMOVDQU (SI)(AX*8), Y0
-	VMOVUPD (DI)(AX*8), Y1
-	AREAS
-	RANK
-	VPSUBQ  Y6, Y12, Y12
-	ADDQ    $4, AX
+eight:
+	FOUR_AREAS(0)
+	FOUR_AREAS(32)
+	ADDQ $8, AX
 
 more:
-	CMPQ       AX, BX
-	JL         four
+	CMPQ AX, BX
+	JL   eight
+	ADDQ $4, BX
+	CMPQ AX, BX
+	JGE  last
+	FOUR_AREAS(0)
+	ADDQ $4, AX
+
+last:
 	TAIL
 	VMASKMOVPD (SI)(AX*8), Y13, Y0
 	VMASKMOVPD (DI)(AX*8), Y13, Y1
-	AREAS
+	AREAS(Y0)
 	VANDPD     Y13, Y1, Y1
 	RANK
 	VMOVAPD    Y10, Y2

@@ -45,3 +45,5 @@ func singleExtremesAsm(*int32, int) (int, int)                                  
 func aboutFarthestAsm(*float64, *float64, int, float64, float64) uint64    { panic("unreachable") }
 func recordsAsm(*int32, *float64, *float64, int, float64, float64) int     { panic("unreachable") }
 func recordsBackAsm(*int32, *float64, *float64, int, float64, float64) int { panic("unreachable") }
+func sumFieldsAsm(*int32, int) (int32, int32)                              { panic("unreachable") }
+func sumSinglesAsm(*int32, int) (float64, float32)                         { panic("unreachable") }

@@ -2,6 +2,7 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "singles256_amd64.h"
 
 // Sixteen lanes of ones and sixteen of zeros. The mask of the first n lanes begins n lanes before the middle.
 DATA ·firstLanes+0(SB)/8, $-1
@@ -16,15 +17,6 @@ GLOBL ·firstLanes(SB), RODATA|NOPTR, $128
 
 DATA ·eight32+0(SB)/4, $8
 GLOBL ·eight32(SB), RODATA|NOPTR, $4
-
-// FOLD combines the eight lanes of y, and leaves the result in all of them.
-#define FOLD(op, y) \
-	VPERM2F128 $1, y, y, Y0 \
-	op         Y0, y, y     \
-	VPSHUFD    $0x4e, y, Y0 \
-	op         Y0, y, y     \
-	VPSHUFD    $0xb1, y, Y0 \
-	op         Y0, y, y
 
 // KEEP stores Y0, and keeps the greatest magnitudes in y.
 #define KEEP(at, y) \
@@ -287,26 +279,6 @@ stop:
 	VZEROUPPER
 	RET
 
-// BETTER keeps each lane's lowest and highest of Y0 in Y2 and Y3, and the first indexes that had them in Y4 and Y5.
-// Indexes only grow, so a maximum does for a blend.
-#define BETTER \
-	VCMPPS  $0x11, Y2, Y0, Y8 \
-	VCMPPS  $0x1e, Y3, Y0, Y9 \
-	VMINPS  Y0, Y2, Y2        \
-	VMAXPS  Y0, Y3, Y3        \
-	VPAND   Y6, Y8, Y8        \
-	VPAND   Y6, Y9, Y9        \
-	VPMAXUD Y8, Y4, Y4        \
-	VPMAXUD Y9, Y5, Y5
-
-// FIRST leaves in all of indexes the least of those whose lanes have the best number.
-#define FIRST(op, numbers, indexes) \
-	VMOVAPS numbers, Y1          \
-	FOLD(op, Y1)                 \
-	VCMPPS  $12, Y1, numbers, Y1 \
-	VPOR    Y1, indexes, indexes \
-	FOLD(VPMINUD, indexes)
-
 // Lanes past a bucket's end take its first number, and so never beat it.
 TEXT ·corners256(SB), NOSPLIT, $0-40
 	MOVQ         dst+0(FP), DI
@@ -358,43 +330,5 @@ more:
 	ADDQ       $8, R9
 	DECQ       R10
 	JNZ        bucket
-	VZEROUPPER
-	RET
-
-// There are eight numbers or more. The last vector overlaps the one before, but each lane's indexes still grow.
-TEXT ·singleExtremesAsm(SB), NOSPLIT, $0-32
-	MOVQ         singles+0(FP), SI
-	MOVQ         n+8(FP), BX
-	SUBQ         $8, BX
-	VPBROADCASTD ·eight32(SB), Y15
-	VMOVUPS      (SI), Y2
-	VMOVAPS      Y2, Y3
-	VMOVDQU      ·counting32(SB), Y4
-	VMOVDQA      Y4, Y5
-	VMOVDQA      Y4, Y6
-	VMOVD        BX, X7
-	VPBROADCASTD X7, Y7
-	VPADDD       Y4, Y7, Y7
-	XORL         AX, AX
-	JMP          more
-
-eight:
-	VMOVUPS (SI)(AX*4), Y0
-	VPADDD  Y15, Y6, Y6
-	BETTER
-
-more:
-	ADDQ    $8, AX
-	CMPQ    AX, BX
-	JL      eight
-	VMOVUPS (SI)(BX*4), Y0
-	VMOVDQA Y7, Y6
-	BETTER
-	FIRST(VMINPS, Y2, Y4)
-	FIRST(VMAXPS, Y3, Y5)
-	VMOVD   X4, AX
-	VMOVD   X5, BX
-	MOVQ    AX, low+16(FP)
-	MOVQ    BX, high+24(FP)
 	VZEROUPPER
 	RET

@@ -44,3 +44,11 @@ func corners256(dst *int32, y *float32, edges *int, n, base int)
 
 //go:noescape
 func singleExtremesAsm(singles *int32, n int) (low, high int)
+
+// sumFieldsAsm returns the sum modulo 2^32, and that of the fields' high halves.
+//
+//go:noescape
+func sumFieldsAsm(fields *int32, n int) (wrapped, high int32)
+
+//go:noescape
+func sumSinglesAsm(singles *int32, n int) (sum float64, largest float32)

@@ -130,6 +130,17 @@ func TestMomentsAndExtremes(t *testing.T) {
 		for i, v := range vs {
 			singles[i] = int32(math.Float32bits(float32(v)))
 		}
+		var sum int64
+		for _, x := range singles {
+			sum += int64(x)
+		}
+		if got := SumFields(singles); got != sum {
+			t.Fatalf("%v add up to %d, want %d", singles, got, sum)
+		}
+		_, total, _ := momentsGo(ts, vs)
+		if got, largest := SumSingles(singles); got*Scale != total || float64(largest) != max(vs[high], -vs[low]) {
+			t.Fatalf("as float32, %v add up to %v, and reach %v", vs, got, largest)
+		}
 		if a, b := SingleExtremes(singles); a != low || b != high {
 			t.Fatalf("as float32, extremes of %v are at %d and %d", vs, a, b)
 		}

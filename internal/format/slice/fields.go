@@ -2,6 +2,7 @@ package slice
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/base/vector"
 )
@@ -27,6 +28,26 @@ func (f *Fields) Number(i int) int64 {
 
 // Value returns what a number of a column of values stands for.
 func (f *Fields) Value(number int64) float64 { return f.mode.value(number) }
+
+// AppendNumbers appends the numbers [i, j).
+func (f *Fields) AppendNumbers(dst []int64, i, j int) []int64 { return f.appendAs(0, dst, i, j) }
+
+// AppendValues appends the values [i, j) of a column of values.
+func (f *Fields) AppendValues(dst []float64, i, j int) []float64 {
+	return vector.Values(f.appendAs(f.mode, vector.Bits(dst), i, j))
+}
+
+func (f *Fields) appendAs(m mode, dst []int64, i, j int) []int64 {
+	from, n := i&^(vector.Lanes-1), len(dst)
+	dst = slices.Grow(dst, j-from+vector.Lanes)
+	room := dst[n : n+j-from]
+	if m.isSingle() && f.fields == &noFields {
+		vector.Unpack(room, noUnit[:], &vector.Packing{Base: singleToBits(f.base)})
+	} else {
+		m.expand(room, f.fields[from:], vector.Packing{Base: f.base + f.step*int64(from), Step: f.step, Unit: f.unit})
+	}
+	return append(dst, room[i-from:]...)
+}
 
 // Level reports whether the numbers [i, j) are known to be the same.
 func (f *Fields) Level(i, j int) bool {

@@ -9,22 +9,47 @@ import (
 // Outline is a leaf's points, or a page's candidates, decoded only as far as it takes to compare their values. Any one
 // point can then be had exactly.
 type Outline struct {
-	t, v   sparing
-	mode   mode
-	key    int                 // one more than the index held
-	starts [PageLen + 1]uint16 // of a page's nodes among its candidates
+	t, v    sparing
+	mode    mode
+	largest int64               // how far the fields of decimals can be from keyBias
+	starts  [PageLen + 1]uint16 // of a page's nodes among its candidates
 }
 
 // sparing is a column whose number i is base + step*i + unit*fields[i], unless it had to be decoded whole.
+// With a unit of zero its fields are arbitrary.
 type sparing struct {
 	base, step, unit int64
 	fields           []int32
 	whole            []int64
 	isWhole          bool
+	from, to         int // the numbers that whole has meanwhile
+}
+
+// lacks returns which numbers the caller must put in whole, if any, so that it has [i, j).
+func (s *sparing) lacks(i, j int) (from, to int) {
+	const aligned = ^(vector.Lanes - 1)
+	if s.isWhole || s.from <= i && j <= s.to {
+		return 0, 0
+	}
+	from, to = i&aligned, j
+	if s.to == 0 {
+		s.from, s.to = from, to
+		return from, to
+	}
+	if s.from <= i {
+		from = s.to & aligned
+	} else if j <= s.to {
+		to = s.from
+	}
+	s.from, s.to = min(s.from, from), max(s.to, to)
+	return from, to
 }
 
 // keyBias is added to the fields of decimals, so that as float32 bits they are positive numbers, and keep their order.
 const keyBias = 1 << 30
+
+// largestUnit keeps the sum of a leaf's decimals within 63 bits.
+const largestUnit = 1 << 17
 
 // Start returns the index of the first candidate of a page's node k.
 func (o *Outline) Start(k int) int { return int(o.starts[k]) }
@@ -49,54 +74,86 @@ func (o *Outline) Value(i int) float64 {
 func (o *Outline) Extremes(i, j int) (low, high int) {
 	if o.v.isWhole {
 		low, high = vector.Extremes(vector.Values(o.v.whole[i:j]))
-	} else {
+	} else if o.v.unit != 0 {
 		low, high = vector.SingleExtremes(o.v.fields[i:j])
 	}
 	return i + low, i + high
 }
 
-// Values returns the values of the points [i, j), in memory that the next call may reuse.
-func (o *Outline) Values(i, j int) []float64 {
-	if o.v.isWhole {
-		return vector.Values(o.v.whole[i:j])
+// Times returns the times of the points [i, j).
+func (o *Outline) Times(i, j int) []int64 {
+	t := &o.t
+	if from, to := t.lacks(i, j); from < to {
+		p := vector.Packing{Base: t.base + t.step*int64(from), Step: t.step, Unit: t.unit}
+		if t.unit == 0 {
+			vector.Unpack(t.whole[from:to], noUnit[:], &p)
+		} else {
+			vector.Widen(t.whole[from:to], t.fields[from:], &p)
+		}
 	}
-	v := vector.Values(o.v.whole[:j-i])
-	if o.mode.isSingle() {
-		vector.WidenSingles(v, o.v.fields[i:])
-		return v
-	}
-	vector.Widen(o.v.whole[:j-i], o.v.fields[i:], &vector.Packing{Base: o.v.base, Unit: o.v.unit, Decimal: true, Digits: uint8(o.mode & modeDigits)})
-	if o.mode&modeNarrow != 0 {
-		vector.RoundToSingles(v)
-	}
-	return v
+	return t.whole[i:j]
 }
 
-// Outline returns the outline of a page of a level, or for level 0 of a leaf.
-func (r *Reader) Outline(level, index int) (*Outline, error) {
-	if r.outlines[level] == nil {
-		r.outlines[level] = new(Outline)
+// Values returns the values of the points [i, j).
+func (o *Outline) Values(i, j int) []float64 {
+	v := &o.v
+	if from, to := v.lacks(i, j); from < to {
+		o.mode.expand(v.whole[from:to], v.fields[from:], vector.Packing{Base: v.base, Unit: v.unit})
 	}
-	o := r.outlines[level]
-	if o.key == index+1 {
+	return vector.Values(v.whole[i:j])
+}
+
+// SumTimes returns the sum of the times of the points [i, j), modulo 2^64.
+func (o *Outline) SumTimes(i, j int) (sum int64) {
+	t, n := &o.t, int64(j-i)
+	if t.isWhole {
+		for _, at := range t.whole[i:j] {
+			sum += at
+		}
+		return sum
+	}
+	if t.unit != 0 {
+		sum = t.unit * vector.SumFields(t.fields[i:j])
+	}
+	return sum + n*t.base + t.step*(n*int64(i+j-1)>>1)
+}
+
+// SumValues returns the sum of the scaled values of a leaf's points [i, j), and a bound on the sum of their magnitudes.
+// It is as good as if they had been added one by one.
+func (o *Outline) SumValues(i, j int) (sum, size float64) {
+	v, n := &o.v, int64(j-i)
+	if !v.isWhole && o.mode.isSingle() {
+		sum, largest := vector.SumSingles(v.fields[i:j])
+		return sum * vector.Scale, float64(n) * float64(largest) * vector.Scale
+	}
+	if v.isWhole || o.mode&modeNarrow != 0 || n < 8 {
+		values := o.Values(i, j)
+		_, sum, size = vector.Moments(vector.Bits(values), values)
+		return sum, size
+	}
+	// The decimals add up exactly, and each value is within one rounding of its own.
+	centre, grain := v.base+v.unit*keyBias, grains[o.mode&modeDigits]*vector.Scale
+	sum = float64(n*centre+v.unit*(vector.SumFields(v.fields[i:j])-n*keyBias)) * grain
+	return sum, float64(n*(max(centre, -centre)+v.unit*o.largest)) * grain
+}
+
+// PageOutline returns the outline of a page of a level from 1 to Levels.
+func (r *Reader) PageOutline(level, index int) (*Outline, error) {
+	cache := r.cache(level)
+	o := &cache.outline
+	if cache.outlineKey == index+1 {
 		return o, nil
 	}
-	o.key = 0
-	u, n := unitID{level: level, index: index}, 0
+	cache.outlineKey = 0
+	u := unitID{level: level, index: index}
 	var c cursor
-	if level == 0 {
-		c.ahead, r.later = r.later, nil
-		r.open(&c, u)
-		n, r.outlined = r.leafLen(index), r.outlined+1
-	} else {
-		r.open(&c, u)
-		c.expectAnother()
-		n = o.decodeStarts(&c, min(PageLen, r.firsts[level]-r.firsts[level-1]-index*PageLen))
-	}
+	r.open(&c, u)
+	c.expectAnother()
+	n := o.decodeStarts(&c, min(PageLen, r.firsts[level]-r.firsts[level-1]-index*PageLen))
 	if err := r.check(u, &c, n > 0 && o.decode(&c, n)); err != nil {
 		return nil, err
 	}
-	o.key = index + 1
+	cache.outlineKey = index + 1
 	return o, nil
 }
 
@@ -122,9 +179,13 @@ func (o *Outline) decodeStarts(c *cursor, nodes int) int {
 // decode reads the n points that end a unit.
 func (o *Outline) decode(c *cursor, n int) bool {
 	if cap(o.v.whole) < n+vector.GroupLen {
-		room := min(n+n/4, maxColumn) + 2*vector.GroupLen
+		room := n + 2*vector.GroupLen
+		if n > LeafLen { // pages differ in length
+			room += n / 4
+		}
 		o.t.fields, o.v.fields, o.t.whole, o.v.whole = make([]int32, room), make([]int32, room), make([]int64, room), make([]int64, room)
 	}
+	o.t.to, o.v.to = 0, 0
 	if !o.decodeTimes(c, n) {
 		return false
 	}
@@ -132,10 +193,14 @@ func (o *Outline) decode(c *cursor, n int) bool {
 	o.mode = mode(c.b[start])
 	c.at++
 	var g vector.Groups
-	o.v.isWhole = !o.v.planKeys(c, &g, o.mode, n)
+	o.v.isWhole = !o.planKeys(c, &g, n)
 	if o.v.isWhole {
 		c.at = start
 		return c.values(vector.Values(o.v.whole[:n]))
+	}
+	if o.v.unit == 0 {
+		vector.Prefetch(c.ahead)
+		return c.at == c.end
 	}
 	g.Ahead = c.ahead
 	return c.groups(o.v.fields[:n], &g) && c.at == c.end
@@ -161,25 +226,32 @@ func (o *Outline) decodeTimes(c *cursor, n int) bool {
 
 // planKeys reads the head of a column of n values, and sets g to give fields that order as the values do when they are
 // taken for float32 bits. It reports whether there are such.
-func (s *sparing) planKeys(c *cursor, g *vector.Groups, m mode, n int) bool {
+func (o *Outline) planKeys(c *cursor, g *vector.Groups, n int) bool {
+	s, m := &o.v, o.mode
 	if m&(modeDecimal|modeNarrow) == 0 || m&modePatched != 0 {
 		return false
 	}
 	var p vector.Packing
-	if !c.head(&p, g) && p.Width != 0 {
+	isGrouped := c.head(&p, g)
+	if !isGrouped && (p.Width != 0 || p.Step != 0) {
 		return false
 	}
 	if m.isSingle() {
 		g.Start, g.Step, s.base, s.unit = int32(p.Base), int32(p.Step), 0, 1
 		return p.Unit == 1
 	}
-	if !p.IsModest() {
+	if !p.IsModest() || p.Unit > largestUnit {
 		return false
+	}
+	if !isGrouped {
+		s.base, s.unit = p.Base, 0
+		return true
 	}
 	step := p.Step
 	if p.Unit != 1 {
 		step /= p.Unit
 	}
 	g.Start, g.Step, s.base, s.unit = keyBias, int32(step), p.Base-p.Unit*keyBias, p.Unit
-	return step*p.Unit == p.Step && max(step, -step)*int64(n)+g.Largest(n) < keyBias/2
+	o.largest = max(step, -step)*int64(n) + g.Largest(n)
+	return step*p.Unit == p.Step && o.largest < keyBias/2
 }

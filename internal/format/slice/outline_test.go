@@ -3,6 +3,7 @@ package slice
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -12,32 +13,49 @@ import (
 
 // checkOutlines compares the outline of each unit with its decoded points.
 func checkOutlines(r *rand.Rand, run Run) error {
-	var reader Reader
+	var reader, other Reader
 	reader.Reset(&run)
+	other.Reset(&run)
 	for level := range reader.Levels() + 1 {
 		for index := range unitsAt(level, run.n) {
-			o, outlineErr := reader.Outline(level, index)
-			t, v, err := pointsOf(&reader, level, index)
+			o, outlineErr := reader.LeafOutline(index)
+			if level > 0 {
+				o, outlineErr = reader.PageOutline(level, index)
+			}
+			t, v, err := pointsOf(&other, level, index)
 			if err := errors.Join(outlineErr, err); err != nil {
 				return err
 			}
-			i := r.IntN(len(t))
-			j := i + 1 + r.IntN(len(t)-i)
-			low, high := o.Extremes(i, j)
-			if low-i != slices.Index(v[i:j], slices.Min(v[i:j])) || high-i != slices.Index(v[i:j], slices.Max(v[i:j])) {
-				return fmt.Errorf("level %d: the extremes of %v are at %d and %d", level, v[i:j], low-i, high-i)
-			}
-			if o.Time(i) != t[i] || !slices.Equal(vector.Bits(append([]float64{o.Value(i)}, o.Values(i, j)[1:]...)), vector.Bits(v[i:j])) {
-				return fmt.Errorf("level %d: the points [%d, %d) of unit %d differ", level, i, j, index)
+			for range 4 {
+				i := r.IntN(len(t))
+				if err := checkOutline(o, t, v, i, i+1+r.IntN(min(len(t)-i, LeafLen))); err != nil {
+					return fmt.Errorf("unit %d of level %d: %w", index, level, err)
+				}
 			}
 		}
 	}
 	return nil
 }
 
+func checkOutline(o *Outline, t []int64, v []float64, i, j int) error {
+	t, v = t[i:j], v[i:j]
+	if low, high := o.Extremes(i, j); low-i != slices.Index(v, slices.Min(v)) || high-i != slices.Index(v, slices.Max(v)) {
+		return fmt.Errorf("the extremes of %v are at %d and %d", v, low-i, high-i)
+	}
+	if o.Time(i) != t[0] || math.Float64bits(o.Value(i)) != math.Float64bits(v[0]) ||
+		!slices.Equal(o.Times(i, j), t) || !slices.Equal(vector.Bits(o.Values(i, j)), vector.Bits(v)) {
+		return fmt.Errorf("the points [%d, %d) differ", i, j)
+	}
+	wantT, wantV, least := vector.Moments(t, v)
+	if sum, size := o.SumValues(i, j); o.SumTimes(i, j) != wantT || size < least*0.999 || math.Abs(sum-wantV) > size*float64(j-i)*0x1p-51 {
+		return fmt.Errorf("the sums of the points [%d, %d) differ", i, j)
+	}
+	return nil
+}
+
 func pointsOf(r *Reader, level, index int) ([]int64, []float64, error) {
 	if level == 0 {
-		return r.Leaf(index)
+		return r.AppendPoints(nil, nil, index*LeafLen, index*LeafLen+r.leafLen(index))
 	}
 	p, err := r.Page(level, index)
 	if err != nil {

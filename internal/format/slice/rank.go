@@ -64,7 +64,7 @@ func (r *Reader) evenRank(t int64) int { return min(int(uint64(t-1-r.run.first)/
 // lastTimes returns the times of the leaf last used, if any, and the index of the first.
 func (r *Reader) lastTimes() (first int, times []int64) {
 	if index := r.leafKeys[r.lastLeaf] - 1; index >= 0 {
-		return index * LeafLen, r.leaves[r.lastLeaf].t[:r.leafLen(index)]
+		return index * LeafLen, r.leaves[r.lastLeaf].Times(0, r.leafLen(index))
 	}
 	return 0, nil
 }

@@ -23,31 +23,26 @@ type Reader struct {
 	tableEnd int
 	err      error // why the unit last opened could not be read
 
-	leaves     [leafSlots]*leaf
+	leaves     [leafSlots]*Outline
 	leafKeys   [leafSlots]int // one more than the index held
-	outlined   int
 	leafClock  int
 	lastLeaf   int // the slot last used
 	pages      [maxLevels + 1]*pageCache
-	lastRanked int // the level 1 page in which Rank last ended
-	streamed   int // the leaf after those last read in turn
-	outlines   [maxLevels + 1]*Outline
+	lastRanked int             // the level 1 page in which Rank last ended
+	streamed   int             // the leaf after those last read in turn
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
 	guide      guideCache
 	sieve      *sieveCache
 }
 
-type leaf struct {
-	t [LeafLen]int64
-	v [LeafLen]float64
-}
-
 type pageCache struct {
-	pageKeys [pageSlots]int // one more than the index held
-	sumsKeys [sumsSlots]int
-	pages    [pageSlots]Page
-	sums     [sumsSlots]Sums
+	pageKeys   [pageSlots]int // one more than the index held
+	sumsKeys   [sumsSlots]int
+	outlineKey int
+	outline    Outline
+	pages      [pageSlots]Page
+	sums       [sumsSlots]Sums
 }
 
 // Reset points the Reader at a run, and forgets all that it decoded.
@@ -61,17 +56,14 @@ func (r *Reader) Reset(run *Run) {
 	for level := 0; level <= r.top; level++ {
 		r.firsts[level+1] = r.firsts[level] + unitsAt(level, run.n)
 		if c := r.pages[level]; c != nil {
-			c.pageKeys, c.sumsKeys = [pageSlots]int{}, [sumsSlots]int{}
-		}
-		if o := r.outlines[level]; o != nil {
-			o.key = 0
+			c.pageKeys, c.sumsKeys, c.outlineKey = [pageSlots]int{}, [sumsSlots]int{}, 0
 		}
 	}
 	r.tableEnd = run.table + (2*r.firsts[r.top+1]-r.firsts[1]+1)*offsetSize
 }
 
-// Decoded returns how many leaves Leaf and Outline have ever decoded.
-func (r *Reader) Decoded() int { return r.leafClock + r.outlined }
+// Decoded returns how many leaves have ever been decoded singly.
+func (r *Reader) Decoded() int { return r.leafClock }
 
 // Levels returns the height of the run's pyramid, which is zero for a short run.
 func (r *Reader) Levels() int { return r.top }
@@ -203,44 +195,39 @@ func (r *Reader) readUnitsAhead(u unitID, j int) {
 
 func (r *Reader) leafLen(index int) int { return min(LeafLen, r.run.n-index*LeafLen) }
 
-func (r *Reader) decodeLeaf(index int, t []int64, v []float64) error {
-	u := unitID{index: index}
-	var c cursor
-	c.ahead, r.later = r.later, nil
-	r.open(&c, u)
-	return r.check(u, &c, c.points(t, v))
-}
-
 // Leaf returns the points of a leaf.
 func (r *Reader) Leaf(index int) (t []int64, v []float64, err error) {
-	n, slot := r.leafLen(index), slices.Index(r.leafKeys[:], index+1)
+	o, err := r.LeafOutline(index)
+	if err != nil {
+		return nil, nil, err
+	}
+	return o.Times(0, r.leafLen(index)), o.Values(0, r.leafLen(index)), nil
+}
+
+// LeafOutline returns the outline of a leaf.
+func (r *Reader) LeafOutline(index int) (*Outline, error) {
+	if r.leafKeys[r.lastLeaf] == index+1 {
+		return r.leaves[r.lastLeaf], nil
+	}
+	slot := slices.Index(r.leafKeys[:], index+1)
 	if slot < 0 {
 		slot = r.leafClock % leafSlots
 		r.leafClock++
 		if r.leaves[slot] == nil {
-			r.leaves[slot] = new(leaf)
+			r.leaves[slot] = new(Outline)
 		}
 		r.leafKeys[slot] = 0
-		if err := r.decodeLeaf(index, r.leaves[slot].t[:n], r.leaves[slot].v[:n]); err != nil {
-			return nil, nil, err
+		u := unitID{index: index}
+		var c cursor
+		c.ahead, r.later = r.later, nil
+		r.open(&c, u)
+		if err := r.check(u, &c, r.leaves[slot].decode(&c, r.leafLen(index))); err != nil {
+			return nil, err
 		}
 		r.leafKeys[slot] = index + 1
 	}
 	r.lastLeaf = slot
-	return r.leaves[slot].t[:n], r.leaves[slot].v[:n], nil
-}
-
-// Point returns point i, and decodes little else.
-func (r *Reader) Point(i int) (t int64, v float64, err error) {
-	index, at := i/LeafLen, i%LeafLen
-	if slot := slices.Index(r.leafKeys[:], index+1); slot >= 0 {
-		return r.leaves[slot].t[at], r.leaves[slot].v[at], nil
-	}
-	o, err := r.Outline(0, index)
-	if err != nil {
-		return 0, 0, err
-	}
-	return o.Time(at), o.Value(at), nil
+	return r.leaves[slot], nil
 }
 
 // leafTimes decodes the times of a leaf, and not its values.
@@ -283,12 +270,14 @@ func (r *Reader) Read(t []int64, v []float64, i int) error {
 				return err
 			}
 		} else {
-			leafT, leafV, err := r.Leaf(index)
+			o, err := r.LeafOutline(index)
 			if err != nil {
 				return err
 			}
-			copy(times, leafT[skip:])
-			copy(v[at:end], leafV[skip:])
+			if t != nil {
+				copy(times, o.Times(skip, skip+end-at))
+			}
+			copy(v[at:end], o.Values(skip, skip+end-at))
 		}
 		at = end
 	}

@@ -236,7 +236,7 @@ func readAll(data []byte) (digest string, failed error) {
 				rank, _ := r.Rank(t[0] + 1000)
 				fmt.Fprint(hash, rank, t[0], v[0])
 			}
-			o, err := r.Outline(0, k)
+			o, err := r.LeafOutline(k)
 			failed = errors.Join(failed, err)
 			if err == nil {
 				fmt.Fprint(hash, o.Time(0), o.Value(0))
@@ -246,7 +246,7 @@ func readAll(data []byte) (digest string, failed error) {
 			for k := range unitsAt(level, run.n) {
 				_, pageErr := r.Page(level, k)
 				sums, err := r.Sums(level, k)
-				o, outlineErr := r.Outline(level, k)
+				o, outlineErr := r.PageOutline(level, k)
 				failed = errors.Join(failed, pageErr, outlineErr, err)
 				if outlineErr == nil {
 					o.Extremes(0, o.Start(1))

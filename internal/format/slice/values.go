@@ -55,6 +55,19 @@ func (m mode) value(k int64) float64 {
 	return v
 }
 
+// expand is vector.Widen for the numbers of a mode, and gives the bits of their values. Float32 bits have no line.
+func (m mode) expand(dst []int64, fields []int32, p vector.Packing) {
+	if m.isSingle() {
+		vector.WidenSingles(vector.Values(dst), fields)
+		return
+	}
+	p.Decimal, p.Digits = m&modeDecimal != 0, uint8(m&modeDigits)
+	vector.Widen(dst, fields, &p)
+	if m&modeNarrow != 0 {
+		vector.RoundToSingles(vector.Values(dst))
+	}
+}
+
 // widen returns m with enough decimal places for v, if there can be enough.
 func (m mode) widen(v float64) (mode, bool) {
 	for wider := m; ; wider++ {

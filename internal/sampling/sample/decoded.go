@@ -18,7 +18,7 @@ type decoded struct {
 	timed      bool // whether the times are decoded too
 	points     columns
 	buffer     columns
-	picks      []int32
+	picks      [decodedLen]int32
 	straight   straightener
 }
 
@@ -39,9 +39,9 @@ func (p *Part) load(i, j int, timed bool) ([]int64, []float64) {
 	if timed && !w.timed {
 		w.end = w.start
 	}
-	if w.picks == nil {
+	if w.buffer.t == nil {
 		const room = decodedLen + 2*slice.LeafLen + vector.Lanes
-		w.buffer, w.picks = columns{make([]int64, room), make([]float64, room)}, make([]int32, decodedLen)
+		w.buffer = columns{make([]int64, room), make([]float64, room)}
 	}
 	if i == j {
 		return nil, nil

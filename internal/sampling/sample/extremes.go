@@ -24,17 +24,13 @@ func (p *Part) extremes(i, j int) extremes {
 
 // outline returns the outline of a stretch of a run, and which of its points [a, b) are the stretch's.
 func (c *stretch) outline() (o *slice.Outline, a, b int) {
-	index := c.i / slice.LeafLen
-	a, b = c.i%slice.LeafLen, c.j-index*slice.LeafLen
-	if c.level > 0 {
-		index, a, b = c.place()
+	if c.level == 0 {
+		return c.leaf(c.i, c.j)
 	}
-	o, err := c.open().Outline(c.level, index)
+	index, a, b := c.place()
+	o, err := c.open().PageOutline(c.level, index)
 	must(err)
-	if c.level > 0 {
-		a, b = o.Start(a), o.Start(b)
-	}
-	return o, a, b
+	return o, o.Start(a), o.Start(b)
 }
 
 // add adds a stretch of whole nodes, or of points.

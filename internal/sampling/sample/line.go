@@ -124,7 +124,7 @@ func (p *Part) estimate(anchor Point, i, j int, rough bool) line {
 			if c.level > 0 {
 				m.addNodes(c)
 			} else {
-				m.addPoints(c.points(c.i, c.j))
+				m.addPoints(c.span)
 			}
 		}
 	}
@@ -136,12 +136,31 @@ func (p *Part) estimate(anchor Point, i, j int, rough bool) line {
 	return m.line(anchor)
 }
 
-func (m *mean) addPoints(times []int64, values []float64) {
-	wrapped, v, size := vector.Moments(times, values)
-	t := exact.SumRising(times, wrapped).Sub(exact.Mul64(m.origin, int64(len(times)))).Float()
+// addPoints adds points that end by chunkEnd.
+func (m *mean) addPoints(s span) {
+	t, v, size, ok := m.sumFields(s)
+	if !ok {
+		times, values := s.points(s.i, s.j)
+		var wrapped int64
+		wrapped, v, size = vector.Moments(times, values)
+		t = exact.SumRising(times, wrapped).Sub(exact.Mul64(m.origin, int64(len(times)))).Float()
+	}
 	m.t, m.tSize = m.t+t, m.tSize+math.Abs(t)
 	m.v, m.vSize, m.additions = m.v+v, m.vSize+size, m.additions+1
-	m.vErr += size * float64(len(times)) * (epsilon / 4)
+	m.vErr += size * float64(s.j-s.i) * (epsilon / 4)
+}
+
+// sumFields sums points of a leaf without decoding them, if their offsets in time fit 63 bits together.
+func (m *mean) sumFields(s span) (t, v, size float64, ok bool) {
+	if s.isLoose() {
+		return 0, 0, 0, false
+	}
+	o, a, b := s.leaf(s.i, s.j)
+	if max(apart(o.Time(a), m.origin), apart(o.Time(b-1), m.origin)) >= math.MaxInt64/slice.LeafLen {
+		return 0, 0, 0, false
+	}
+	v, size = o.SumValues(a, b)
+	return float64(o.SumTimes(a, b) - int64(b-a)*m.origin), v, size, true
 }
 
 func (m *mean) addNodes(c stretch) {

@@ -118,7 +118,7 @@ func (p *Part) refine() {
 			return
 		}
 		for m.n += float64(rest.j - rest.i); rest.i < rest.j; rest.i = rest.chunkEnd(rest.i, rest.j) {
-			m.addPoints(rest.points(rest.i, rest.chunkEnd(rest.i, rest.j)))
+			m.addPoints(rest.head(0).span)
 		}
 	}
 	s.line = m.line(s.anchor)

@@ -18,6 +18,8 @@ const (
 	// A skim that ends within goodSkim points has cost more than it saved. The next waits longer, up to longestRest
 	// buckets, and begins with timidSkim.
 	goodSkim, longestRest, timidSkim = 2048, 512, 4
+	// A skim goes on past a bucket that it cannot prove, for the credit that proving so many others has earned.
+	settleCost, mostCredit = 6, 24
 )
 
 // skimmer holds some leaves of one source as fields, and estimates of their points.
@@ -27,6 +29,7 @@ type skimmer struct {
 	t, v   slice.FieldRing
 	coarse [skimLeaves]vector.Coarse
 	picks  [4 * skimBuckets]int32
+	exact  columns
 
 	reach      int // how many buckets to decode next
 	source     *source
@@ -82,6 +85,7 @@ func (p *Part) isLevelAround(i int) bool {
 // skim fills picks for as long as estimates prove them, and returns how many it did. The last edge only ends a bucket
 // that is looked ahead to.
 func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
+	credit := 0
 	for len(edges)-done > 2 {
 		n := p.loadSkim(edges[done:])
 		if n < 2 {
@@ -91,16 +95,49 @@ func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 			p.skimmer.estimate(anchor)
 		}
 		got := p.skimmer.run(picks[done:], edges[done:done+n+1], anchor)
-		done += got
-		if got < n-1 {
+		done, credit = done+got, min(credit+got, mostCredit)
+		if got > 0 {
+			anchor = picks[done-1]
+		}
+		if got == n-1 {
+			continue
+		}
+		if credit < settleCost || !p.skimmer.canSettle(edges[done:], anchor) {
 			break
 		}
-		anchor = picks[done-1]
+		anchor = p.settleSkimmed(edges[done:done+3], anchor)
+		picks[done], done, credit = anchor, done+1, credit-settleCost
 	}
 	if p.skimmer != nil && edges[done]-edges[0] < goodSkim {
 		p.skimmer.reach = timidSkim
 	}
 	return done
+}
+
+func (s *skimmer) canSettle(edges []int, anchor Point) bool {
+	return max(edges[1]-edges[0], edges[2]-edges[1]) <= vector.MaxBucket && (s.step == 0 || isOnGrid(anchor, s.time(edges[0]+s.shift), s.step))
+}
+
+// settleSkimmed returns the pick of the first of two buckets whose fields are held, from their exact points.
+func (p *Part) settleSkimmed(edges []int, anchor Point) Point {
+	s := p.skimmer
+	t, v := s.exact.t[:0], s.exact.v[:0]
+	for i, j := edges[0]+s.shift, edges[2]+s.shift; i < j; i = i | (slice.LeafLen - 1) + 1 {
+		leaf := i / slice.LeafLen
+		a, b := i%slice.LeafLen, min(j-leaf*slice.LeafLen, slice.LeafLen)
+		v = s.v.At(leaf).AppendValues(v, a, b)
+		if s.step == 0 {
+			t = s.t.At(leaf).AppendNumbers(t, a, b)
+		}
+	}
+	s.exact = columns{t, v}
+	var pick [1]Point
+	if s.step == 0 {
+		p.scanPoints(pick[:], t, v, edges, anchor)
+	} else {
+		p.scanEven(pick[:], v, edges, anchor, s.time(edges[0]+s.shift), s.step)
+	}
+	return pick[0]
 }
 
 // loadSkim makes sure of the fields of the first two buckets or more, if it can, and returns how many have them.

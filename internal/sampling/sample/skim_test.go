@@ -46,7 +46,7 @@ func skimTrial(t *testing.T, part *sample.Part, seed uint64) {
 		func(x float64) float64 { return float64(float32(x)) },
 		func(x float64) float64 { return float64(float32(math.Round(x*10) / 10)) },
 	}[r.IntN(3)]
-	offset, slope := math.Ldexp(r.NormFloat64(), r.IntN(36)), math.Ldexp(r.NormFloat64(), r.IntN(14)-4)
+	offset, slope := math.Ldexp(r.NormFloat64(), r.IntN(36)), math.Ldexp(r.NormFloat64(), r.IntN(14+12*r.IntN(2))-4)
 	for i := range vs {
 		vs[i] = round(offset + slope*float64(ts[i]-ts[0])/1e9 + vs[i])
 	}

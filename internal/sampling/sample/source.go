@@ -106,10 +106,16 @@ func (s *source) points(i, j int) ([]int64, []float64) {
 	if s.isLoose() {
 		return s.loose.t[i:j], s.loose.v[i:j]
 	}
-	t, v, err := s.open().Leaf(i / slice.LeafLen)
+	o, a, b := s.leaf(i, j)
+	return o.Times(a, b), o.Values(a, b)
+}
+
+// leaf returns the leaf of a run that has its points [i, j), and their indexes in it.
+func (s *source) leaf(i, j int) (o *slice.Outline, a, b int) {
+	o, err := s.open().LeafOutline(i / slice.LeafLen)
 	must(err)
-	skip := i % slice.LeafLen
-	return t[skip : skip+j-i], v[skip : skip+j-i]
+	a = i % slice.LeafLen
+	return o, a, a + j - i
 }
 
 // point returns point i, and decodes little else.
@@ -117,9 +123,8 @@ func (s *source) point(i int) Point {
 	if s.isLoose() {
 		return s.loose.at(i)
 	}
-	t, v, err := s.open().Point(i)
-	must(err)
-	return Point{t, v}
+	o, at, _ := s.leaf(i, i+1)
+	return Point{o.Time(at), o.Value(at)}
 }
 
 // end returns the first or last point of a run with a tier, which takes no read.
@@ -151,10 +156,7 @@ func (s *source) readLeaves(i, j int) bool {
 	return true
 }
 
-func (s *source) time(i int) int64 {
-	t, _ := s.points(i, i+1)
-	return t[0]
-}
+func (s *source) time(i int) int64 { return s.point(i).T }
 
 func (s span) appendTo(dst columns) columns {
 	if s.isLoose() {

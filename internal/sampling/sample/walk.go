@@ -122,15 +122,24 @@ func (p *Part) walkPlain(picks []Point, edges []int, anchor Point, end ending) {
 func (p *Part) scan(picks []Point, edges []int, anchor Point) {
 	i, j := edges[0], edges[len(edges)-1]
 	first, step := p.spacing(i, j)
-	back := uint64(first - anchor.T)
-	if step == 0 || anchor.T >= first || back%step != 0 || back/step > math.MaxInt32 {
-		t, v := p.load(i, j, true)
-		p.scanPoints(picks, t, v, edges, anchor)
+	if isOnGrid(anchor, first, step) {
+		_, v := p.load(i, j, false)
+		p.scanEven(picks, v, edges, anchor, first, step)
 		return
 	}
-	// Counting time in steps changes no pick, and leaves the times undecoded.
-	_, v := p.load(i, j, false)
-	p.scanPoints(picks, counting[:j-i], v, edges, Point{-int64(back / step), anchor.V})
+	t, v := p.load(i, j, true)
+	p.scanPoints(picks, t, v, edges, anchor)
+}
+
+// isOnGrid reports whether the anchor is a modest, whole number of steps before the first of some evenly spaced points.
+func isOnGrid(anchor Point, first int64, step uint64) bool {
+	back := uint64(first - anchor.T)
+	return step != 0 && anchor.T < first && back%step == 0 && back/step <= math.MaxInt32
+}
+
+// scanEven counts time in steps, which changes no pick and leaves the times undecoded.
+func (p *Part) scanEven(picks []Point, v []float64, edges []int, anchor Point, first int64, step uint64) {
+	p.scanPoints(picks, counting[:len(v)], v, edges, Point{-int64(uint64(first-anchor.T) / step), anchor.V})
 	for k := range picks {
 		picks[k].T = first + picks[k].T*int64(step)
 	}
@@ -139,7 +148,7 @@ func (p *Part) scan(picks []Point, edges []int, anchor Point) {
 func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, anchor Point) {
 	base := edges[0]
 	walk := vector.Walk{T: t, V: v, Base: base}
-	indexes, fits := p.decoded.picks, fitsWalk(t, edges, anchor)
+	indexes, fits := p.decoded.picks[:], fitsWalk(t, edges, anchor)
 	for stuck := false; len(picks) > 0; {
 		n := 0
 		if fits && !stuck {
