@@ -14,6 +14,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
+  fields-range fields-size fields-flat fields-trend
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
@@ -174,12 +175,21 @@ choose() {
     lookup-doubt) set -- query/worker/list.go 'counts[at] > 0' 'counts[at] >= 0' ;;
     esac
     ;;
+  fields-*)
+    tests=(./internal/format/slice ./internal/sampling/sample -run 'TestOutlines|TestPartEquals|TestRivals')
+    case $1 in
+    fields-range) set -- format/slice/outline.go ' && o.largest < keyBias/2' '' ;;
+    fields-size) set -- format/slice/outline.go '+v.unit*o.largest' '' ;;
+    fields-flat) set -- sampling/sample/search.go ' || v[i+1] != v[i]' '' ;;
+    fields-trend) set -- sampling/sample/skim.go ' - s.trend*x' '' ;;
+    esac
+    ;;
   sieve-*)
     tests=(./internal/sampling/sift ./internal/sampling/stitch -run 'TestTheTop|TestSieves')
     case $1 in
     sieve-hemmed) set -- sampling/sift/keep.go ' && after.t-before.t <= k.Nanos' '' ;;
     sieve-window) set -- sampling/sift/keep.go 'p.index >= first+k.Points ||' 'p.index >= first+k.Points*3/2 ||' ;;
-    sieve-miss) set -- format/slice/running.go 'missOf(r.misses[b]) +' 'missOf(r.misses[b])/2 +' ;;
+    sieve-miss) set -- format/slice/running.go 'missOf(r.misses[b])' 'missOf(r.misses[b])/2' ;;
     sieve-warp) set -- format/slice/mark.go 'int(p.warps[b])+1' '0' ;;
     sieve-slopes) set -- sampling/sample/sieve.go '!page.Serves(a' 'false && !page.Serves(a' ;;
     sieve-short) set -- sampling/sample/edges.go 'apart && long ||' 'apart && (long || true) ||' ;;

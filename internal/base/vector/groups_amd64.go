@@ -43,8 +43,6 @@ func placeField(gather []byte, left *uint32, width, bit int) {
 // halfLayout is a groupLayout for AVX2, which gathers only within 16 bytes. Those hold eight fields of up to
 // narrowWidth bits, and four of any width. The first pattern gives eight fields in order. A and B give four in each half
 // of a vector: the even and the odd ones if narrow, and otherwise the first and the last four.
-//
-//nolint:unused // by assembly
 type halfLayout struct {
 	gather, gatherA, gatherB [32]byte
 	left, leftA, leftB       [8]uint32

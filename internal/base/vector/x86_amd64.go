@@ -75,6 +75,8 @@ var folds = func() (all [3][4][2]uint64) {
 }()
 
 // timesX multiplies a bit-reversed polynomial by x^n, modulo that of CRC-32C.
+//
+//nolint:unused // by assembly, through its tables
 func timesX(r uint32, n int) uint32 {
 	for range n {
 		r = r>>1 ^ r&1*crc32.Castagnoli
@@ -82,7 +84,7 @@ func timesX(r uint32, n int) uint32 {
 	return r
 }
 
-const longestThird = 128
+const longestThird = 128 //nolint:unused // by assembly
 
 // carries holds the powers of x that carry a checksum over twice so many words, and over so many.
 //
