@@ -150,7 +150,7 @@ choose() {
     tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
     set -- node/version.go '.Newest > cfg.Self.Newest' '.Newest > cfg.Self.Newest && false'
     ;;
-  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | buried-* | lookup-doubt)
+  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | lasting-job | copied-damage | buried-* | lookup-doubt)
     tests=("${deletes[@]}")
     case $1 in
     delete-id) set -- storage/home/delete.go 'if d.ID != "" {' 'if false {' ;;

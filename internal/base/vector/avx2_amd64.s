@@ -366,7 +366,7 @@ more:
 	CMOVQCC R9, SI
 
 // The instruction takes three cycles, so this runs three chains over thirds of the words, and carries the first two
-// past the last by multiplying. The bytes that fill no word come first, after zeros. There are at least 64 bytes.
+// past the last by multiplying. The bytes that fill no word come first, after zeros. There are at least eight bytes.
 TEXT ·checksum256(SB), NOSPLIT, $0-28
 	MOVQ   b_base+0(FP), SI
 	MOVQ   b_len+8(FP), CX
@@ -392,6 +392,8 @@ TEXT ·checksum256(SB), NOSPLIT, $0-28
 	MAYBE(1)
 	MAYBE(2)
 	LEAQ   ·carries(SB), R12
+	TESTQ  R11, R11
+	JZ     done
 
 thirds:
 	MOVL    $const_longestThird, CX
@@ -428,8 +430,10 @@ more:
 	LEAQ       8(SI)(DX*2), SI
 	TESTQ      R11, R11
 	JNZ        thirds
-	NOTL       AX
-	MOVL       AX, ret+24(FP)
+
+done:
+	NOTL AX
+	MOVL AX, ret+24(FP)
 	RET
 
 // DISTANCE turns the times in Y0 and the values in Y1 into distances in Y1.

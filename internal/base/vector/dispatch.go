@@ -68,7 +68,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Checksum returns the CRC-32C of b. On a few hundred unaligned bytes, hash/crc32 spends most of its time
 // on their ends.
 func Checksum(b []byte) uint32 {
-	if tier == Portable || len(b) <= 64 {
+	if tier == Portable || len(b) < 8 {
 		return crc32.Checksum(b, castagnoli)
 	}
 	return checksumAsm(b)

@@ -133,8 +133,11 @@ func (o *Outline) SumValues(i, j int) (sum, size float64) {
 	}
 	// The decimals add up exactly, and each value is within one rounding of its own.
 	centre, grain := v.base+v.unit*keyBias, grains[o.mode&modeDigits]*vector.Scale
-	sum = float64(n*centre+v.unit*(vector.SumFields(v.fields[i:j])-n*keyBias)) * grain
-	return sum, float64(n*(max(centre, -centre)+v.unit*o.largest)) * grain
+	total := n * centre
+	if v.unit != 0 {
+		total += v.unit * (vector.SumFields(v.fields[i:j]) - n*keyBias)
+	}
+	return float64(total) * grain, float64(n*(max(centre, -centre)+v.unit*o.largest)) * grain
 }
 
 // PageOutline returns the outline of a page of a level from 1 to Levels.
