@@ -15,10 +15,7 @@ const opening = 500 * time.Millisecond
 
 func simulate(t *testing.T, main func(p *sim.Process)) {
 	t.Helper()
-	w := sim.NewWorld(1)
-	if err := w.Run(func() { main(w.Main()) }); err != nil {
-		t.Fatal(err)
-	}
+	simulateWorld(t, func(_ *sim.World, p *sim.Process) { main(p) })
 }
 
 func enter(p *sim.Process, l *admission.Limiter, client string, cost admission.Cost) (*admission.Permit, error) {
@@ -161,7 +158,7 @@ func TestQueueForMemoryThatDoesNotMoveIsRefusedPromptly(t *testing.T) {
 func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		const step = time.Millisecond
-		g, running, most := admission.NewCoreGate(p, 2), 0, 0
+		g, running, most := admission.NewCores(p, 2), 0, 0
 		for range 50 {
 			p.Go(func() {
 				g.Write(10, 10, func() {
@@ -176,9 +173,9 @@ func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 		began := p.Now()
 		g.Write(9, 10, func() {})
 		small := p.Now() - began
-		_ = g.Acquire(context.Background(), admission.Flow{}, began, 1)
+		turn, _ := g.Take(context.Background(), admission.Flow{}, began, false)
 		query := p.Now() - began
-		g.Release(admission.Flow{}, 1)
+		turn.Leave()
 		p.Sleep(time.Second)
 		if most != 2 || small > 0 || query > step || !g.Idle() {
 			t.Errorf("%d large writes ran at once; a small one waited %v, and a query %v", most, small, query)

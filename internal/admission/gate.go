@@ -25,9 +25,6 @@ type Flow struct {
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
-	// Brake, if set, is called as each turn begins: see tuning.Shares. Set it before the first.
-	Brake func()
-
 	rt   sched.Runtime
 	wait atomic.Int64 // see Wait
 
@@ -67,14 +64,6 @@ func NewGate(rt sched.Runtime, capacity int64) *Gate {
 // Acquire waits for size, for a query that began at born. It fails only when ctx ends. A query that
 // gives its share back and asks again keeps its age, and so its place.
 func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size int64) error {
-	err := g.acquire(ctx, key, born, size)
-	if err == nil && g.Brake != nil {
-		g.Brake()
-	}
-	return err
-}
-
-func (g *Gate) acquire(ctx context.Context, key Flow, born time.Duration, size int64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -93,31 +82,15 @@ func (g *Gate) acquire(ctx context.Context, key Flow, born time.Duration, size i
 	return err
 }
 
-// NewCoreGate runs no more steps than there are cores, so that the process's spare threads are free for messages and
-// for small writes.
-func NewCoreGate(rt sched.Runtime, cores int) *Gate { return NewGate(rt, int64(max(2, cores))) }
-
-// Write runs a step of a write, which works through so many bytes. A large one takes a turn, as the steps of queries do.
-// A nil Gate runs all at once.
-func (g *Gate) Write(bytes, large int, step func()) {
-	if g != nil && bytes >= large {
-		flow := Flow{Class: writes}
-		_ = g.Acquire(context.Background(), flow, g.rt.Now(), 1) // that context never ends
-		defer g.Release(flow, 1)
-	}
-	step()
-}
-
-// WritesJam reports whether many large steps of writes are waiting, the first for as long as a Limiter
-// lets a stall last. No Limiter sees that queue, since a write is parsed before it enters one.
-func (g *Gate) WritesJam() bool {
-	if g == nil {
-		return false
-	}
+// queue returns how many of a flow wait, and for how long the first has.
+func (g *Gate) queue(key Flow) (waiters int, longest time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	f := g.flows[Flow{Class: writes}]
-	return f != nil && len(f.waiters) >= 4*few && g.rt.Now()-f.waiters[0].came > tuning.LongestRetry*3/4
+	f := g.flows[key]
+	if f == nil || len(f.waiters) == 0 {
+		return 0, 0
+	}
+	return len(f.waiters), g.rt.Now() - f.waiters[0].came
 }
 
 // join returns no waiter if it could take size at once.

@@ -11,7 +11,7 @@ import (
 func TestOnlyALongAndLastingQueueOfWritesIsAJam(t *testing.T) {
 	for steps, want := range map[int]bool{100: false, 200: true} {
 		simulate(t, func(p *sim.Process) {
-			g := admission.NewCoreGate(p, 2)
+			g := admission.NewCores(p, 2)
 			for range steps {
 				p.Go(func() { g.Write(1, 1, func() { p.Sleep(20 * time.Millisecond) }) })
 			}

@@ -22,6 +22,9 @@ var (
 // few is a number of requests that one short pause may have held up together.
 const few = 16
 
+// modest is how many requests one client may have at a gateway without crowding others.
+const modest = 2
+
 const longAgo = time.Duration(math.MinInt64 / 2)
 
 // Request asks a Limiter for a turn.
@@ -34,6 +37,8 @@ type Request struct {
 	Patient bool
 	// Backlog says that a fault has held it up. The queues that such requests then make for each other move no limit.
 	Backlog bool
+	// Alone requests start only when nothing else of their flow runs.
+	Alone bool
 }
 
 // Limiter lets requests into the cluster.
@@ -124,6 +129,7 @@ func (c *class) refuse(client string, now time.Duration) {
 type client struct {
 	bytes holding
 	flows int
+	large int // its requests, running or waiting, but for those of the smallest class
 }
 
 // line is a flow's requests.
@@ -172,7 +178,7 @@ func (l *Limiter) Check(r Request) error {
 		f = l.newLine(r.flow())
 	}
 	c := &l.classes[f.key.Class]
-	if len(f.waiters) == 0 && l.mayStart(f, r.Cost) && l.fits(r.Cost.Bytes) {
+	if len(f.waiters) == 0 && l.mayStart(f, &r) && l.fits(r.Cost.Bytes) {
 		return nil
 	}
 	return l.judge(&r, f, c.came-c.left, len(f.waiters), 0)
@@ -183,11 +189,21 @@ func (l *Limiter) Check(r Request) error {
 func (l *Limiter) CheckStream(client, name string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	f, now := l.flows[Flow{Client: name, Class: streams}], l.rt.Now()
-	if f != nil && len(f.waiters) > 0 && slices.ContainsFunc(l.classes[:], func(c class) bool { return c.refused == client && now-c.refusedAt < tuning.Calm }) {
+	if f := l.flows[Flow{Client: name, Class: streams}]; f != nil && len(f.waiters) > 0 && l.refuses(client) {
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// refuses reports whether a client is the latest that some class has lately refused.
+func (l *Limiter) refuses(client string) bool {
+	now := l.rt.Now()
+	for i := range l.classes {
+		if c := &l.classes[i]; now-c.refusedAt < tuning.Calm && c.refused == client {
+			return true
+		}
+	}
+	return false
 }
 
 // Enter waits for the request's turn. If it has to wait, it calls beforeWait first, unless that is nil.
@@ -269,7 +285,7 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int, pace time.Dura
 	predicted := l.predict(r, f, inClass, inLine)
 	if waited > patience*2/3 { // the last moment for a prompt refusal: it stays only if its turn is surely near
 		predicted = max(predicted, time.Duration(inLine)*pace) // turns say nothing of a wait for memory
-		near := predicted < patience/5 && !c.floods(r.Client, now)
+		near := predicted < patience/3 && !c.floods(r.Client, now)
 		if (waited < 3*patience || l.stalls > 0) && (waited > patience || near) {
 			return nil
 		}
@@ -295,7 +311,7 @@ func (l *Limiter) predict(r *Request, f *line, inClass, inLine int) time.Duratio
 	}
 	turn, rivals := max(c.turn, c.meanAge(l.rt.Now())*3/2), len(c.lines) // the running requests show a slowdown first
 	ahead := max(0, min(inClass, (inLine+1)*rivals-1))                   // flows take turns
-	if l.mayStart(f, r.Cost) {                                           // it waits only for memory, and passes the flows that hold more
+	if l.mayStart(f, r) {                                                // it waits only for memory, and passes the flows that hold more
 		return time.Duration(max(0, ahead-c.running)) * turn / time.Duration(c.running)
 	}
 	wait := time.Duration(2*ahead+1) * turn / time.Duration(2*c.running) // the next turn is half over
@@ -335,13 +351,12 @@ func (l *Limiter) fitsClient(f *line, bytes int64) bool {
 func fitsIn(capacity, held, bytes int64) bool { return held <= capacity/8 || held+bytes <= capacity }
 
 // mayStart leaves out the memory of other clients.
-func (l *Limiter) mayStart(f *line, cost Cost) bool {
-	c := &l.classes[f.key.Class]
-	if l.Aging && c.pilesUp(f, cost, l.rt.Now()) {
+func (l *Limiter) mayStart(f *line, r *Request) bool {
+	c, cost := &l.classes[f.key.Class], r.Cost
+	if r.Alone && f.running > 0 || l.Aging && c.pilesUp(f, cost, l.rt.Now()) {
 		return false
 	}
 	// A limit that another's flood has brought down must not make a modest client's requests wait for each other.
-	const modest = 2
 	spared := f.running < modest && !c.floods(f.key.Client, l.rt.Now())
 	for r, amount := range cost.work() {
 		// However much one flow has, it leaves room for a second.
@@ -379,6 +394,7 @@ func (l *Limiter) join(p *Permit) {
 	p.line, p.inClass, p.inLine, p.granted = f, c.came-passed, f.came-passed, nil
 	f.permits, f.came, c.came, c.queued = f.permits+1, f.came+1, c.came+1, c.queued+p.req.Cost.work().most()
 	l.waiters++
+	f.client.large += min(int(key.Class), 1)
 }
 
 func (l *Limiter) dequeue(p *Permit) {
@@ -403,6 +419,7 @@ func (l *Limiter) forget(p *Permit) {
 		l.stalls--
 	}
 	p.line.permits--
+	p.line.client.large -= min(int(p.line.key.Class), 1)
 	if p.line.permits == 0 {
 		delete(l.flows, p.line.key)
 		p.line.client.flows--
@@ -433,7 +450,7 @@ func (l *Limiter) next() (next *Permit) {
 		c := &l.classes[i]
 		var best *line
 		for _, f := range c.lines {
-			if (best == nil || f.precedes(best)) && l.mayStart(f, f.waiters[0].req.Cost) {
+			if (best == nil || f.precedes(best)) && l.mayStart(f, &f.waiters[0].req) {
 				best = f
 			}
 		}

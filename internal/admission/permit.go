@@ -21,7 +21,6 @@ type Permit struct {
 	running bool // it holds its cores and disks
 	resting bool // it has ended, and they stay unused for a while
 	stalled bool
-	starved bool // see Starved
 	bytes   int64
 	since   time.Duration
 	beside  work // what was in flight when it started
@@ -127,12 +126,6 @@ func (p *Permit) Queued(forCores, forDisk time.Duration) {
 	})
 }
 
-// Starved is Queued for a wait that is known to be for cores, and no fault's doing. It may take the limit down to three requests.
-func (p *Permit) Starved(wait time.Duration) {
-	p.update(func() { p.starved = true })
-	p.Queued(wait, 0)
-}
-
 // Meets says that the nodes which the request is waiting for have so long a queue.
 func (p *Permit) Meets(wait time.Duration) { p.update(func() { p.heed(work{cores: wait}) }) }
 
@@ -147,9 +140,6 @@ func (p *Permit) heed(waits work) {
 
 func (p *Permit) congested(resource int, queued time.Duration) congested {
 	c := congested{cost: p.req.Cost.work()[resource], queued: queued, floor: tuning.LeastLimit}
-	if p.starved {
-		c.floor = min(c.floor, 3*c.cost)
-	}
 	for i := range p.l.classes {
 		if other := &p.l.classes[i]; other != p.class() && i != streams {
 			c.others = max(c.others, other.work[resource]/2, min(other.work[resource], tuning.LeastLimit))
@@ -167,6 +157,17 @@ func (p *Permit) Crowded() bool {
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
 	return len(p.l.classes[p.Class()].lines) > 0
+}
+
+// Excess reports whether the request is a stream, or a large one of a client that has more than a modest number here
+// or is being refused. Such work takes what others leave of the cores.
+func (p *Permit) Excess() bool {
+	if p == nil {
+		return false
+	}
+	p.l.mu.Lock()
+	defer p.l.mu.Unlock()
+	return p.req.Cost.Stream || p.line != nil && p.Class() > 0 && (p.line.client.large > modest || p.l.refuses(p.req.Client))
 }
 
 // Stall gives back the cores and disks of a request that waits for a lost node or file. That costs the cluster

@@ -64,7 +64,7 @@ type Config struct {
 	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
 	Runtime sched.Runtime
 	// Turns, if set, shares the cores between parsing large writes and the node's other work.
-	Turns *admission.Gate
+	Turns *admission.Cores
 	// SlowQuery is the wait above which a query is logged. The default is one second.
 	SlowQuery time.Duration
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.

@@ -60,7 +60,7 @@ const largeText = 32 << 10
 
 // parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
 // stored, and on a tick hundreds are.
-func (ws *workspace) parseLines(ctx context.Context, turns *admission.Gate, in *input, sentBytes int64) error {
+func (ws *workspace) parseLines(ctx context.Context, turns *admission.Cores, in *input, sentBytes int64) error {
 	chunkBytes := 128 << 10
 	if sentBytes >= 0 && in.gzip == nil {
 		chunkBytes = int(min(int64(chunkBytes), sentBytes+1))

@@ -87,13 +87,13 @@ func (q *query) encoderTurns() func(step func()) {
 	if cores == nil {
 		return nil
 	}
-	flow := admission.Flow{Client: q.client, Class: q.cost.Class()}
+	flow, excess := admission.Flow{Client: q.client, Class: q.cost.Class()}, permit.Excess()
 	var lastTurn atomic.Int64 // steps that wait side by side count once
 	return func(step func()) {
 		asked := rt.Now()
-		_ = cores.Acquire(context.Background(), flow, born, 1) // that context never ends
-		defer cores.Release(flow, 1)
-		now := rt.Now()
+		turn, _ := cores.Take(context.Background(), flow, born, excess) // that context never ends
+		defer turn.Leave()
+		now := turn.Began
 		if waited := now - max(asked, time.Duration(lastTurn.Swap(int64(now)))); waited > tuning.CallCost {
 			permit.Queued(waited, 0)
 		}

@@ -57,7 +57,7 @@ type Config struct {
 	MemoryBytes int64        // what all queries together may hold on this node
 	Spare       tuning.Spare // see admission.Memory
 	Cores       int
-	Turns       *admission.Gate // on this node's cores, which its worker takes too; may be nil
+	Turns       *admission.Cores // on this node's cores, which its worker takes too; may be nil
 	Scatter     *scatter.Dispatcher
 }
 
@@ -167,7 +167,7 @@ func (q *query) end() {
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
 
 func (q *query) ticket() wire.Ticket {
-	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began}
+	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Excess: q.permit.Excess()}
 }
 
 // spent returns the figures that an answer carries.

@@ -85,7 +85,7 @@ type Config struct {
 
 // Node is the parts of one node, which work while Run runs.
 type Node struct {
-	Turns   *admission.Gate // on the cores
+	Turns   *admission.Cores // on the cores
 	Host    *consensus.Host
 	Control *control.Client
 	Store   *holder.Store
@@ -116,7 +116,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
-	n.Turns = admission.NewCoreGate(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
+	n.Turns = admission.NewCores(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	n.Turns.Brake = cfg.Memory.Brake
 	disk := space.NewDisk(cfg.FS, cfg.Dir, cfg.Topology.Node(cfg.Net.Self()).Name, cfg.DiskReserve, cfg.Metrics)
 	n.Space = space.NewWatch(space.Config{
@@ -135,7 +135,7 @@ func Open(cfg Config) (*Node, error) {
 	dispatcher := scatter.New(cfg.Runtime, peers)
 	n.Store, err = holder.Open(holder.Config{
 		Scatter: dispatcher, Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
-		TableBytes: cfg.Memory.Tables,
+		TableBytes: cfg.Memory.Tables, Turns: n.Turns,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
@@ -174,7 +174,7 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
-	n.Door.Starved = peers.Starved
+	n.Door.Cores = n.Turns
 	router.OnOutage(n.Door.Outage)
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
 	worker.New(worker.Config{

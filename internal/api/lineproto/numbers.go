@@ -160,7 +160,7 @@ func parseValue(text []byte, plain bool) (float64, batch.Reason) {
 	if suffix := text[len(text)-1]; suffix == 'i' || suffix == 'u' {
 		return parseInteger(text[:len(text)-1], suffix == 'i')
 	}
-	v, err := strconv.ParseFloat(view(text), 64)
+	v, err := parseFloat(view(text))
 	switch {
 	case math.IsNaN(v) || math.IsInf(v, 0):
 		return 0, batch.NonFinite

@@ -78,6 +78,9 @@ const (
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.
 	LongTurn = 2 * time.Millisecond
+	// GiveWay multiplies a starved node's wait in the kernel's queue into a rest for work that is in no hurry. It also
+	// bounds the rest in times the work, so that such work keeps about a ninth of the cores.
+	GiveWay = 8
 	// WriteTime is how long a small write may take before the rest counts as queueing. It covers slow syncs and
 	// distant replicas, and makes reads give way before writes do.
 	WriteTime = 150 * time.Millisecond

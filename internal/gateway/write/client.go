@@ -52,7 +52,7 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 			pace = hurried // a lone sender would wait for nobody
 		}
 	}
-	parcels := c.post(parts, known, pace)
+	parcels := c.post(parts, known, pace, ctx.Value(excessKey{}) != nil)
 	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

@@ -44,8 +44,8 @@ type Sender struct {
 //
 // It decides for a whole request. If each group refused its own excess, nearly every request would lose some part.
 type Door struct {
-	// Starved, if set before the first write, reports whether the machines are short of cores.
-	Starved func() bool
+	// Cores, if set before the first write, says when to give way.
+	Cores *admission.Cores
 
 	rt      sched.Runtime
 	limiter *admission.Limiter
@@ -61,6 +61,9 @@ type entry struct {
 	permit *admission.Permit
 	began  time.Duration
 }
+
+// excessKey marks the context of a write that is its client's excess: see admission.Permit.Excess.
+type excessKey struct{}
 
 type size struct{ bytes, points int64 }
 
@@ -81,15 +84,11 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 func (d *Door) request(from Sender, points int) admission.Request {
 	cost := admission.Cost{Cores: requestTime + time.Duration(points)*home.PointTime}
 	req := admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
-	if d.starves(cost) {
+	if cost.Class() > 0 && d.Cores.Starved() {
+		req.Alone = true // one write keeps many nodes' threads busy, and all else waits behind them
 		req.Timeout /= 2 // its queue is no stall, and each write that joins it takes cores to be parsed
 	}
 	return req
-}
-
-// starves reports whether a write is large and the machines are short of cores.
-func (d *Door) starves(cost admission.Cost) bool {
-	return cost.Class() > 0 && d.Starved != nil && d.Starved()
 }
 
 // Check refuses a write that would have to wait too long, before it is parsed.
@@ -127,16 +126,15 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
 	defer cancel()
+	if permit.Excess() {
+		d.Cores.GiveWay(ctx, req.Cost.Cores)
+		ctx = context.WithValue(ctx, excessKey{}, true)
+	}
 	began := d.rt.Now()
 	defer d.track(entry{permit, began})()
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	// Whatever is slow, cores, disks or a full head, shows in this one time.
-	wait := d.rt.Now() - began - req.Cost.Cores
-	if d.starves(req.Cost) && permit.Crowded() {
-		permit.Starved(wait) // these writes wait for each other, and all else waits behind them
-	} else {
-		permit.Queued(max(0, wait-tuning.WriteTime), 0)
-	}
+	permit.Queued(max(0, d.rt.Now()-began-req.Cost.Cores-tuning.WriteTime), 0)
 	if err == nil {
 		permit.Finish()
 	}

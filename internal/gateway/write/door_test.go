@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 )
@@ -141,11 +142,19 @@ func TestSmallWritesAreNotTakenForTheirClientsBulkParts(t *testing.T) {
 	})
 }
 
+// starved is a runtime whose cores other processes want.
+type starved struct{ sched.Runtime }
+
+func (starved) Yield() time.Duration {
+	time.Sleep(10 * time.Millisecond)
+	return 0
+}
+
 func TestLargeWritesBackOffOnStarvedMachines(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const each = 100 * time.Millisecond
 		r := newDoorRun(each)
-		r.door.Starved = func() bool { return true }
+		r.door.Cores = admission.NewCores(starved{r.door.rt}, 2)
 		go func() {
 			time.Sleep(10 * time.Second)
 			r.mu.Lock()

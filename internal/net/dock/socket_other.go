@@ -10,13 +10,13 @@ import (
 // Other systems dock nothing, so only newPoller is ever called.
 type (
 	descriptor int32
-	poller struct{}
+	poller     struct{}
 )
 
 func newPoller() (poller, error) { return poller{}, errors.ErrUnsupported }
 
-func (*poller) add(descriptor) error                 { return errors.ErrUnsupported }
-func (*poller) remove(descriptor)                    {}
+func (*poller) add(descriptor) error             { return errors.ErrUnsupported }
+func (*poller) remove(descriptor)                {}
 func (*poller) close()                           {}
 func (*poller) ready(dst []event, _ int) []event { return dst }
 

@@ -13,8 +13,9 @@ import (
 // turn is one request's claim on this node's cores.
 type turn struct {
 	rt     sched.Runtime
-	cores  *admission.Gate
+	cores  *admission.Cores
 	flow   admission.Flow
+	excess bool
 	born   time.Duration // when its query began
 	waited atomic.Int64  // for a core, summed over its goroutines
 	used   atomic.Int64  // on a core, likewise
@@ -22,29 +23,29 @@ type turn struct {
 }
 
 func (w *Worker) turnOf(t wire.Ticket) *turn {
-	return &turn{rt: w.rt, cores: w.cores, flow: admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}, born: w.rt.Now() - t.Age}
+	flow := admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}
+	return &turn{rt: w.rt, cores: w.cores, flow: flow, excess: t.Excess, born: w.rt.Now() - t.Age}
 }
 
 // core is one goroutine's hold on a core.
 type core struct {
-	turn  *turn
-	held  bool
-	since time.Duration
+	turn *turn
+	held bool
+	on   admission.Turn
 }
 
 func (c *core) take(ctx context.Context) error {
 	t, asked := c.turn, c.turn.rt.Now()
-	err := t.cores.Acquire(ctx, t.flow, t.born, 1)
-	c.held, c.since = err == nil, t.rt.Now()
-	t.waited.Add(int64(c.since - asked))
+	on, err := t.cores.Take(ctx, t.flow, t.born, t.excess)
+	c.held, c.on = err == nil, on
+	t.waited.Add(int64(on.Began - asked))
 	return err
 }
 
 func (c *core) leave() {
 	if t := c.turn; c.held {
 		c.held = false
-		t.used.Add(int64(t.rt.Now() - c.since))
-		t.cores.Release(t.flow, 1)
+		t.used.Add(int64(c.on.Leave()))
 	}
 }
 

@@ -47,7 +47,7 @@ type Config struct {
 	Caches   cache.Caches
 	Metrics  prometheus.Registerer
 	Cores    int
-	Turns    *admission.Gate // on those, if the worker shares them
+	Turns    *admission.Cores // on those, if the worker shares them
 	// Tasks is how many may be open at once: on a core, or parked with their scratch memory until the disk answers.
 	Tasks int
 	// Bug, if set, is told of a panic in a task, which then fails only that task.
@@ -59,7 +59,7 @@ type Config struct {
 type Worker struct {
 	cfg   Config
 	rt    sched.Runtime
-	cores *admission.Gate
+	cores *admission.Cores
 	open  *admission.Gate // of tasks
 	scans *admission.Gate
 }
@@ -68,14 +68,13 @@ type Worker struct {
 func New(cfg Config) *Worker {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.Tasks = min(max(cfg.Tasks, 4*cfg.Cores), 32*cfg.Cores)
-	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: cmp.Or(cfg.Turns, admission.NewCoreGate(cfg.Runtime, cfg.Cores)), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
+	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: cmp.Or(cfg.Turns, admission.NewCores(cfg.Runtime, cfg.Cores)), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
 	w.scans = admission.NewGate(cfg.Runtime, int64(cmp.Or(cfg.Scans, cfg.Cores)))
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
 	}, func() float64 {
-		_, waiters := w.cores.State()
 		_, unopened := w.open.State()
-		return float64(waiters + unopened)
+		return float64(w.cores.Waiters() + unopened)
 	})
 	cfg.Endpoint.Measure(w.queues)
 	cfg.Caches.Runs.Cold = cfg.Store.Cold

@@ -52,7 +52,7 @@ type Config struct {
 	// DiskShort, if set, says when the log should give back room as soon as it can.
 	DiskShort func() bool
 	// Turns, if set, shares the cores between applying large entries and the node's other work.
-	Turns *admission.Gate
+	Turns *admission.Cores
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -66,7 +66,7 @@ type Tuning struct {
 // Host is the replicas of one node.
 type Host struct {
 	rt      sched.Runtime
-	turns   *admission.Gate
+	turns   *admission.Cores
 	net     rpc.Network
 	self    cluster.NodeID
 	log     *slog.Logger

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -38,6 +39,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// TableBytes, if set, bounds the memory for the page tables of mapped files.
 	TableBytes int64
+	Turns      *admission.Cores // may be nil
 }
 
 // Store is the slice files of one node.

@@ -39,6 +39,7 @@ type Job struct {
 	Format    int  // of slice file; zero for the newest
 	Sift      bool // whether long runs get tiers, which takes several times as long
 	Cores     int  // that may build tiers at once, if more than one
+	Unhurried bool // whether it gives way to other work on the cores
 }
 
 // Writer builds the files of one job and stores them on their holders.
@@ -46,6 +47,7 @@ type Writer struct {
 	store *Store
 	job   Job
 	open  map[shelf]*draft
+	pace  func(context.Context) error
 	seq   uint32
 	built []manifest.Built
 }
@@ -69,6 +71,9 @@ type draft struct {
 }
 
 const waitingPoints = 256
+
+// stepPoints take under a millisecond to add.
+const stepPoints = 8 << 10
 
 func (d *draft) add(series uint32, t []int64, v []float64) {
 	if d.builder == nil && d.points+len(t) <= waitingPoints {
@@ -124,7 +129,11 @@ func (d *draft) finish(ctx context.Context, rt sched.Runtime, job *Job) (data []
 
 // NewWriter starts a job's files.
 func (s *Store) NewWriter(job Job) *Writer {
-	return &Writer{store: s, job: job, open: map[shelf]*draft{}}
+	w := &Writer{store: s, job: job, open: map[shelf]*draft{}, pace: context.Context.Err}
+	if job.Unhurried {
+		w.pace = s.cfg.Turns.Pace()
+	}
+	return w
 }
 
 // Add appends points of one series that lie in one window. Within a window, series never fall from call to
@@ -140,8 +149,10 @@ func (w *Writer) AddApart(ctx context.Context, window int64, series uint32, t []
 
 func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v []float64) error {
 	d, err := w.draftFor(ctx, to, series)
-	if err == nil {
-		d.add(series, t, v)
+	for from := 0; from < len(t) && err == nil; from += stepPoints {
+		to := min(from+stepPoints, len(t))
+		d.add(series, t[from:to], v[from:to])
+		err = w.pace(ctx)
 	}
 	return err
 }
@@ -160,7 +171,7 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 	if run.HasTier() {
 		d.tiers++
 	}
-	return nil
+	return w.pace(ctx)
 }
 
 // draftFor returns the file that takes a series' next points.

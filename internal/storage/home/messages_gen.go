@@ -172,8 +172,8 @@ func (z *Summary) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
@@ -183,6 +183,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Points)
 	o = msgp.AppendInt64(o, z.TickNanos)
 	o = msgp.AppendUint64(o, z.Sent)
+	o = msgp.AppendBool(o, z.Excess)
 	return
 }
 
@@ -239,6 +240,14 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Excess, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Excess")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -253,7 +262,7 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size
+	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize
 	return
 }
 

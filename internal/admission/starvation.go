@@ -1,0 +1,75 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+// starvation is how long a thread of this node waits for cores that other processes have.
+//
+// Such a node has its queue in the kernel, which knows nothing of clients. Each of a request's many hops waits there,
+// and a garbage collection waits for each thread in turn. So work that is in no hurry keeps out of that queue. A low
+// priority would not do, as its threads would be set aside while others wait for their locks.
+type starvation struct {
+	rt    sched.Runtime
+	cores int
+
+	mu   sync.Mutex
+	mean time.Duration
+	at   time.Duration // of the latest sample
+}
+
+// measure goes to the end of the kernel's queue, and returns by how much the recent waits there exceed a long turn.
+// What the node's own threads use meanwhile does not count, so a node that has its cores is never starved.
+func (s *starvation) measure() time.Duration {
+	const memory, longest = 500 * time.Millisecond, 10 * tuning.LongTurn // one pause of the process is no queue
+	began := s.rt.Now()
+	used := sched.Yield(s.rt)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := s.rt.Now()
+	sample := max(-longest, min(now-began-used/time.Duration(s.cores), longest))
+	s.mean += (sample - s.mean) * min(max(now-s.at, memory/8), memory) / memory
+	s.at = now
+	return max(0, s.mean-tuning.LongTurn)
+}
+
+func (s *starvation) restFor(work time.Duration) time.Duration {
+	return tuning.GiveWay * min(s.measure(), work)
+}
+
+// Starved reports whether other processes have much of the cores that this node counts on. It may block for a moment.
+func (c *Cores) Starved() bool { return c != nil && c.starvation.measure() > 0 }
+
+// GiveWay is for work that is in no hurry, with no lock held. On a starved node it rests, the longer for more work.
+func (c *Cores) GiveWay(ctx context.Context, work time.Duration) {
+	if c != nil {
+		c.rest(ctx, c.starvation.restFor(work))
+	}
+}
+
+func (c *Cores) rest(ctx context.Context, d time.Duration) {
+	if d > 0 {
+		_ = sched.Sleep(ctx, c.rt, d) // the work will see that ctx has ended
+	}
+}
+
+// Pace returns a function for one goroutine's long computation to call often, with no lock held. It gives way after
+// each long turn, and returns ctx's error. With nil Cores it does only that.
+func (c *Cores) Pace() func(ctx context.Context) error {
+	if c == nil {
+		return context.Context.Err
+	}
+	since := c.rt.Now()
+	return func(ctx context.Context) error {
+		if c.rt.Now()-since >= tuning.LongTurn {
+			c.GiveWay(ctx, tuning.LongTurn)
+			since = c.rt.Now()
+		}
+		return ctx.Err()
+	}
+}
