@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stall held-up late-refusal fair-gate stream-rest still-queue shared-failure
+  stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -101,6 +101,22 @@ choose() {
   late-refusal)
     tests=(./internal/sim/overload -run Floods/writes)
     set -- admission/aging.go 'r.Timeout/tuning.WaitShare,' '3*r.Timeout/tuning.WaitShare,'
+    ;;
+  never-refuse)
+    tests=(./internal/admission -run FullFlow)
+    set -- admission/limiter.go 'if waited+predicted <= patience {' 'if waited+predicted <= 100*patience {'
+    ;;
+  never-refuse-writes)
+    tests=(./internal/gateway/write -run ShedEarly)
+    set -- admission/limiter.go 'if l.admitsAging(r, f, inClass, inLine, pace) {' 'if true {'
+    ;;
+  excess-rest)
+    tests=(./internal/admission -run Excess)
+    set -- admission/cores.go '		c.pace(ctx)' ''
+    ;;
+  own-threads)
+    tests=(./internal/admission -run Starve)
+    set -- admission/starvation.go '-used/' '-0*used/'
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)

@@ -161,7 +161,7 @@ func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 		g, running, most := admission.NewCores(p, 2), 0, 0
 		for range 50 {
 			p.Go(func() {
-				g.Write(10, 10, func() {
+				g.Apply(true, func() {
 					running++
 					most = max(most, running)
 					p.Sleep(step)
@@ -171,7 +171,7 @@ func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 		}
 		p.Sleep(step / 2)
 		began := p.Now()
-		g.Write(9, 10, func() {})
+		g.Apply(false, func() {})
 		small := p.Now() - began
 		turn, _ := g.Take(context.Background(), admission.Flow{}, began, false)
 		query := p.Now() - began

@@ -50,9 +50,10 @@ type Class uint8
 
 const (
 	sizes   = 6
-	streams = sizes     // the class of those
-	writes  = sizes + 1 // at a Gate, the class of the large steps of writes
-	classes = sizes + 2
+	streams = sizes // the class of those
+	// On the cores, the large steps of writes have two more: before they are let in, and after.
+	parses, applies = sizes + 1, sizes + 2
+	classes         = sizes + 3
 )
 
 // Class returns the cost's class. The smallest ends at 4 ms, and the largest begins at about a second.

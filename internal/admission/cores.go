@@ -79,23 +79,30 @@ func (t Turn) Leave() time.Duration {
 	return held
 }
 
-// Write runs a step of a write, which works through so many bytes. A large one takes a turn, as the steps of queries do.
+// Parse runs a step that prepares a client's write. A large one takes a turn, as the steps of queries do.
 // With nil Cores all run at once.
-func (c *Cores) Write(bytes, large int, step func()) {
-	if c != nil && bytes >= large {
-		turn, _ := c.Take(context.Background(), Flow{Class: writes}, c.rt.Now(), false) // that context never ends
+func (c *Cores) Parse(client string, large bool, step func()) {
+	c.run(Flow{client, parses}, large, step)
+}
+
+// Apply is Parse for a write that is in the log. Others wait behind it there, so it does not wait behind those being parsed.
+func (c *Cores) Apply(large bool, step func()) { c.run(Flow{Class: applies}, large, step) }
+
+func (c *Cores) run(flow Flow, large bool, step func()) {
+	if c != nil && large {
+		turn, _ := c.Take(context.Background(), flow, c.rt.Now(), false) // that context never ends
 		defer turn.Leave()
 	}
 	step()
 }
 
-// WritesJam reports whether many large steps of writes are waiting, the first for as long as a Limiter
-// lets a stall last. No Limiter sees that queue, since a write is parsed before it enters one.
+// WritesJam reports whether many large writes are waiting to be parsed, the first for as long as a Limiter
+// lets a stall last. No Limiter sees that queue.
 func (c *Cores) WritesJam() bool {
 	if c == nil {
 		return false
 	}
-	waiters, longest := c.turns.queue(Flow{Class: writes})
+	waiters, longest := c.turns.queue(parses)
 	return waiters >= 4*few && longest > tuning.LongestRetry*3/4
 }
 

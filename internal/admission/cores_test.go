@@ -65,12 +65,11 @@ func TestExcessTakesWhatOthersLeave(t *testing.T) {
 	const alone = 100 * shortTurn
 	for _, c := range []struct {
 		nodes     int
-		slowdown  time.Duration
+		longest   time.Duration
 		leastUsed float64
-	}{{1, 2, 0.999}, {16, 6, 0.85}} {
+	}{{1, 2 * alone, 0.999}, {16, 6 * alone, 0.85}} {
 		took, used := besideFlood(t, c.nodes)
-		t.Log(took, used)
-		if took == 0 || took > c.slowdown*alone || used < c.leastUsed {
+		if took == 0 || took > c.longest || used < c.leastUsed {
 			t.Errorf("with %d nodes on the cores, %v of work took %v, and %.2f of them was used", c.nodes, alone, took, used)
 		}
 	}
@@ -92,12 +91,14 @@ func TestOnlyOtherProcessesStarveANode(t *testing.T) {
 				c := admission.NewCores(node, 2)
 				node.Sleep(time.Second)
 				starved = c.Starved()
+				pace := c.Pace()
+				node.Sleep(10 * time.Millisecond)
 				began := node.Now()
-				c.GiveWay(context.Background(), 10*time.Millisecond)
+				_ = pace(context.Background())
 				rested = node.Now() - began
 			})
 			main.Sleep(20 * time.Second)
-			if starved == own || rested > 50*time.Millisecond == own || rested > 120*time.Millisecond {
+			if starved == own || rested > 25*time.Millisecond == own || rested > 50*time.Millisecond {
 				t.Errorf("its own threads are the busy ones: %v. It is starved: %v, and gives way for %v", own, starved, rested)
 			}
 		})

@@ -82,15 +82,17 @@ func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size i
 	return err
 }
 
-// queue returns how many of a flow wait, and for how long the first has.
-func (g *Gate) queue(key Flow) (waiters int, longest time.Duration) {
+// queue returns how many of a class wait, and for how long the first has.
+func (g *Gate) queue(class Class) (waiters int, longest time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	f := g.flows[key]
-	if f == nil || len(f.waiters) == 0 {
-		return 0, 0
+	now := g.rt.Now()
+	for _, f := range g.waiting {
+		if f.key.Class == class {
+			waiters, longest = waiters+len(f.waiters), max(longest, now-f.waiters[0].came)
+		}
 	}
-	return len(f.waiters), g.rt.Now() - f.waiters[0].came
+	return waiters, longest
 }
 
 // join returns no waiter if it could take size at once.

@@ -13,7 +13,7 @@ func TestOnlyALongAndLastingQueueOfWritesIsAJam(t *testing.T) {
 		simulate(t, func(p *sim.Process) {
 			g := admission.NewCores(p, 2)
 			for range steps {
-				p.Go(func() { g.Write(1, 1, func() { p.Sleep(20 * time.Millisecond) }) })
+				p.Go(func() { g.Parse("agent", true, func() { p.Sleep(20 * time.Millisecond) }) })
 			}
 			p.Sleep(700 * time.Millisecond)
 			early := g.WritesJam()

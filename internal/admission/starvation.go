@@ -33,7 +33,8 @@ func (s *starvation) measure() time.Duration {
 	defer s.mu.Unlock()
 	now := s.rt.Now()
 	sample := max(-longest, min(now-began-used/time.Duration(s.cores), longest))
-	s.mean += (sample - s.mean) * min(max(now-s.at, memory/8), memory) / memory
+	weight := min(max(float64(now-s.at)/float64(memory), 1.0/8), 1)
+	s.mean += time.Duration(weight * float64(sample-s.mean))
 	s.at = now
 	return max(0, s.mean-tuning.LongTurn)
 }
@@ -45,21 +46,14 @@ func (s *starvation) restFor(work time.Duration) time.Duration {
 // Starved reports whether other processes have much of the cores that this node counts on. It may block for a moment.
 func (c *Cores) Starved() bool { return c != nil && c.starvation.measure() > 0 }
 
-// GiveWay is for work that is in no hurry, with no lock held. On a starved node it rests, the longer for more work.
-func (c *Cores) GiveWay(ctx context.Context, work time.Duration) {
-	if c != nil {
-		c.rest(ctx, c.starvation.restFor(work))
-	}
-}
-
 func (c *Cores) rest(ctx context.Context, d time.Duration) {
 	if d > 0 {
 		_ = sched.Sleep(ctx, c.rt, d) // the work will see that ctx has ended
 	}
 }
 
-// Pace returns a function for one goroutine's long computation to call often, with no lock held. It gives way after
-// each long turn, and returns ctx's error. With nil Cores it does only that.
+// Pace returns a function for one goroutine's long computation to call often, with no lock held. On a starved node
+// it rests after each long turn. It returns ctx's error. With nil Cores it never rests.
 func (c *Cores) Pace() func(ctx context.Context) error {
 	if c == nil {
 		return context.Context.Err
@@ -67,7 +61,7 @@ func (c *Cores) Pace() func(ctx context.Context) error {
 	since := c.rt.Now()
 	return func(ctx context.Context) error {
 		if c.rt.Now()-since >= tuning.LongTurn {
-			c.GiveWay(ctx, tuning.LongTurn)
+			c.rest(ctx, c.starvation.restFor(tuning.LongTurn))
 			since = c.rt.Now()
 		}
 		return ctx.Err()

@@ -43,7 +43,7 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, opts.Options)
-	if err := ws.parseLines(r.Context(), s.Turns, in, r.ContentLength); err != nil {
+	if err := ws.parseLines(r.Context(), s.Turns, in, senderOf(r)); err != nil {
 		return orBadRequest(err, "body")
 	}
 	if opts.allOrNone && report.Refused > 0 {
@@ -55,15 +55,15 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 	return s.answerWrite(w, &report)
 }
 
-// largeText is the bytes of lines that take a few hundred microseconds to parse.
-const largeText = 32 << 10
+// These take a few hundred microseconds: so many bytes of lines to parse, and so many points to sort and pack.
+const largeText, manyPoints = 32 << 10, 8 << 10
 
 // parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
 // stored, and on a tick hundreds are.
-func (ws *workspace) parseLines(ctx context.Context, turns *admission.Cores, in *input, sentBytes int64) error {
+func (ws *workspace) parseLines(ctx context.Context, turns *admission.Cores, in *input, from write.Sender) error {
 	chunkBytes := 128 << 10
-	if sentBytes >= 0 && in.gzip == nil {
-		chunkBytes = int(min(int64(chunkBytes), sentBytes+1))
+	if from.Bytes >= 0 && in.gzip == nil {
+		chunkBytes = int(min(int64(chunkBytes), from.Bytes+1))
 	}
 	buffer := recycled.Get(max(chunkBytes, 32<<10))[:0]
 	defer func() { recycled.Put(buffer) }()
@@ -82,7 +82,7 @@ func (ws *workspace) parseLines(ctx context.Context, turns *admission.Cores, in 
 			}
 			data = data[:len(data)+n]
 		}
-		turns.Write(len(data), largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
+		turns.Parse(from.Client, len(data) >= largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
 	}
 }
 
@@ -118,7 +118,8 @@ func (s *server) store(ctx context.Context, from write.Sender, b *batch.Builder,
 	if b.Points() == 0 {
 		return 0, nil
 	}
-	parts := b.Split(s.Groups())
+	var parts []batch.Part
+	s.Turns.Parse(from.Client, b.Points() >= manyPoints, func() { parts = b.Split(s.Groups()) })
 	outcomes, err := s.Writer.Write(ctx, from, parts)
 	if errors.Is(err, write.ErrOverloaded) {
 		return 0, err

@@ -44,7 +44,7 @@ type Sender struct {
 //
 // It decides for a whole request. If each group refused its own excess, nearly every request would lose some part.
 type Door struct {
-	// Cores, if set before the first write, says when to give way.
+	// Cores, if set before the first write, says whether the node is starved.
 	Cores *admission.Cores
 
 	rt      sched.Runtime
@@ -127,7 +127,6 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
 	defer cancel()
 	if permit.Excess() {
-		d.Cores.GiveWay(ctx, req.Cost.Cores)
 		ctx = context.WithValue(ctx, excessKey{}, true)
 	}
 	began := d.rt.Now()

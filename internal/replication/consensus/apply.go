@@ -71,7 +71,7 @@ func (r *replica) apply(m *pb.Message) {
 			if isChange {
 				data = nil
 			}
-			r.host.turns.Write(len(data), largeEntry, func() { r.results = append(r.results, r.sm.Apply(e.GetIndex(), e.GetTerm(), data)) })
+			r.host.turns.Apply(len(data) >= largeEntry, func() { r.results = append(r.results, r.sm.Apply(e.GetIndex(), e.GetTerm(), data)) })
 			bytes += len(data)
 		}
 		buffered := r.bufferedBytes()
