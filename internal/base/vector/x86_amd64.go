@@ -204,7 +204,7 @@ func (f *Farthest) findAsm(t []int64, v []float64, l *Line, margin float64) (nea
 }
 
 func checksumAsm(b []byte) uint32 {
-	if tier == AVX512 && len(b) > 64 {
+	if tier == AVX512 && len(b) > 512 { // it loads from before b, which a lone leaf would wait for
 		return checksum512(b)
 	}
 	return checksum256(b)

@@ -18,8 +18,9 @@ const (
 	// A skim that ends within goodSkim points has cost more than it saved. The next waits longer, up to longestRest
 	// buckets, and begins with timidSkim.
 	goodSkim, longestRest, timidSkim = 2048, 512, 4
-	// A skim goes on past a bucket that it cannot prove, for the credit that proving so many others has earned.
-	settleCost, mostCredit = 6, 24
+	// A skim goes on past a bucket that it cannot prove, if it has saved up for that. Proving a point earns one credit.
+	// Settling takes one for each point of two buckets, and settleCost more.
+	settleCost, mostCredit = 1000, 8000
 )
 
 // skimmer holds some leaves of one source as fields, and estimates of their points.
@@ -95,18 +96,19 @@ func (p *Part) skim(picks []Point, edges []int, anchor Point) (done int) {
 			p.skimmer.estimate(anchor)
 		}
 		got := p.skimmer.run(picks[done:], edges[done:done+n+1], anchor)
-		done, credit = done+got, min(credit+got, mostCredit)
+		done, credit = done+got, min(credit+edges[done+got]-edges[done], mostCredit)
 		if got > 0 {
 			anchor = picks[done-1]
 		}
 		if got == n-1 {
 			continue
 		}
-		if credit < settleCost || !p.skimmer.canSettle(edges[done:], anchor) {
+		credit -= settleCost + edges[done+2] - edges[done]
+		if credit < 0 || !p.skimmer.canSettle(edges[done:], anchor) {
 			break
 		}
 		anchor = p.settleSkimmed(edges[done:done+3], anchor)
-		picks[done], done, credit = anchor, done+1, credit-settleCost
+		picks[done], done = anchor, done+1
 	}
 	if p.skimmer != nil && edges[done]-edges[0] < goodSkim {
 		p.skimmer.reach = timidSkim
