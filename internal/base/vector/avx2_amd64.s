@@ -436,9 +436,9 @@ done:
 	MOVL AX, ret+24(FP)
 	RET
 
-// DISTANCE turns the times in Y0 and the values in Y1 into distances in Y1.
-#define DISTANCE \
-	VPADDQ       Y7, Y0, Y0 \
+// DISTANCE turns some times and the values in Y1 into distances in Y1.
+#define DISTANCE(times) \
+	VPADDQ       times, Y7, Y0 \
 	VSUBPD       Y8, Y0, Y0 \
 	VFMSUB213PD  Y3, Y5, Y1 \
 	VFNMADD231PD Y4, Y0, Y1 \
@@ -480,9 +480,8 @@ TEXT ·find256(SB), NOSPLIT, $0-56
 	JMP          more
 
 four:
-	VMOVDQU (SI)(AX*8), Y0
 	VMOVUPD (DI)(AX*8), Y1
-	DISTANCE
+	DISTANCE((SI)(AX*8))
 	RECORD
 	VPADDQ  Y14, Y12, Y12
 	ADDQ    $4, AX
@@ -493,7 +492,7 @@ more:
 	TAIL
 	VMASKMOVPD   (SI)(AX*8), Y13, Y0
 	VMASKMOVPD   (DI)(AX*8), Y13, Y1
-	DISTANCE
+	DISTANCE(Y0)
 	VANDPD       Y13, Y1, Y1
 	RECORD
 	VMOVDQU      Y9, Farthest_lanes(R8)

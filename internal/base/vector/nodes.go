@@ -23,7 +23,7 @@ type NodeIndex struct {
 
 // Build reads n nodes, and reports whether each has a candidate. It may load Overread bytes after them.
 func (x *NodeIndex) Build(nodes []byte, n int) bool {
-	if tier == AVX512 && n == PageNodes {
+	if tier != Portable && n == PageNodes {
 		_ = nodes[PageNodes*NodeSize+Overread-1]
 		return indexAsm(x, &nodes[0])
 	}

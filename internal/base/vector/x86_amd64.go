@@ -253,6 +253,13 @@ func accumulateAsm(x *int64, n int) {
 	accumulate256(x, n)
 }
 
+func indexAsm(x *NodeIndex, nodes *byte) bool {
+	if tier == AVX512 {
+		return index512(x, nodes)
+	}
+	return index256(x, nodes)
+}
+
 // Prefetch starts loading b into the processor's cache. It never faults.
 //
 //go:noescape
@@ -304,7 +311,10 @@ func listNear512(f *Farthest, n int) (count int)
 func listNear256(f *Farthest, n int) (count int)
 
 //go:noescape
-func indexAsm(x *NodeIndex, nodes *byte) bool
+func index512(x *NodeIndex, nodes *byte) bool
+
+//go:noescape
+func index256(x *NodeIndex, nodes *byte) bool
 
 //go:noescape
 func binade512(v *float64, n int, top uint64) (sum, union uint64)
