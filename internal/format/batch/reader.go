@@ -48,21 +48,32 @@ type Reader struct {
 	err    error
 }
 
-var readers = sync.Pool{New: func() any { return &Reader{SkipValues: true} }}
+// Readers of long columns are pooled apart, so that small writes do not keep their memory from being collected.
+var readers, longReaders sync.Pool
 
 // Scan returns a Reader of data that skips values, and reuses an earlier one's memory. Close gives it back.
 func Scan(data []byte) *Reader {
-	r, _ := readers.Get().(*Reader)
+	const longPart = 256 << 10
+	pool := &readers
+	if len(data) >= longPart {
+		pool = &longReaders
+	}
+	r, ok := pool.Get().(*Reader)
+	if !ok {
+		r = &Reader{SkipValues: true}
+	}
 	r.Reset(data)
 	return r
 }
 
 // Close ends the use of a Reader from Scan.
 func (r *Reader) Close() {
-	const keptTimes = 4 << 10
+	const shortColumn = 4 << 10
 	r.Reset(nil)
-	if cap(r.T) <= keptTimes {
+	if cap(r.T) <= shortColumn {
 		readers.Put(r)
+	} else {
+		longReaders.Put(r)
 	}
 }
 

@@ -70,7 +70,10 @@ func AppendTimes(dst []byte, t []int64, base int64) []byte {
 	if len(t) == 0 {
 		return append(dst, 0, 0)
 	}
-	unit := Second
+	n, unit := len(t), Second
+	if n > shortCount && isEven(t) {
+		t = t[:2] // the others have their unit, and need no field
+	}
 	for _, at := range t {
 		for unit > 0 && !divisors[unit&3].divides(at) {
 			unit--
@@ -79,10 +82,10 @@ func AppendTimes(dst []byte, t []int64, base int64) []byte {
 	d, start := divisors[unit&3], len(dst)
 	dst = withRoom(dst, 2+2*binary.MaxVarintLen64+8*len(t))
 	at, first := start+1, d.count(t[0])
-	if len(t) <= shortCount {
-		dst[start] = byte(len(t))<<5 | byte(unit)
+	if n <= shortCount {
+		dst[start] = byte(n)<<5 | byte(unit)
 	} else {
-		dst[start], dst[at], at = byte(unit), byte(len(t)), at+1
+		dst[start], dst[at], at = byte(unit), byte(n), at+1
 	}
 	at = putUvarint(dst, at, zigzag(first-unit.Count(base)))
 	if len(t) == 1 {
@@ -106,6 +109,16 @@ func AppendTimes(dst []byte, t []int64, base int64) []byte {
 		at, previous = at+int(width), count
 	}
 	return dst[:at]
+}
+
+func isEven(t []int64) bool {
+	step := t[1] - t[0]
+	for i := 2; i < len(t); i++ {
+		if t[i]-t[i-1] != step {
+			return false
+		}
+	}
+	return true
 }
 
 // AppendRebased appends a block of times that Open has accepted, and whose first is given, as it counts from another base.

@@ -3,6 +3,8 @@ package packed
 import (
 	"encoding/binary"
 	"math"
+
+	"github.com/shardline/shardline/internal/base/vector"
 	"math/bits"
 )
 
@@ -70,6 +72,20 @@ func AppendValues(dst []byte, v []float64) []byte {
 	return appendBlock(dst, v)
 }
 
+// toIntegers fills dst, and returns the kind. In a full block it first tries that of a few values, which is far quicker.
+func toIntegers(dst []int64, values []float64) kind {
+	if len(values) == BlockLen {
+		if k := kindOf(values[:8]); k >= decimal && vector.Decimals(dst, values, scales[k&lastKind], maxInteger, false) == BlockLen {
+			return k
+		}
+	}
+	k := kindOf(values)
+	for i, v := range values {
+		dst[i] = k.integer(v)
+	}
+	return k
+}
+
 func appendBlock(dst []byte, values []float64) []byte {
 	at := len(dst)
 	dst = withRoom(dst, 3+8+8*len(values))
@@ -79,21 +95,21 @@ func appendBlock(dst []byte, values []float64) []byte {
 			return dst[:putUvarint(dst, at+1, zigzag(integer))]
 		}
 	}
-	k := kindOf(values)
-	first, rest, all := k.integer(values[0]), values[1:], uint64(0)
-	var room [8]uint64
+	var room [9]int64
 	fields := room[:0]
-	if len(rest) > len(room) {
-		fields = make([]uint64, 0, BlockLen)
+	if len(values) > len(room) {
+		fields = make([]int64, 0, BlockLen)
 	}
-	fields = fields[:len(rest)]
-	for i, v := range rest {
-		change := k.integer(v) - first
+	k := toIntegers(fields[:len(values)], values)
+	first, all := fields[:1][0], uint64(0)
+	fields = fields[1:len(values)]
+	for i, integer := range fields {
+		change := integer - first
 		if k == single {
 			change = int64(int32(change)) // the reader keeps the low 32 bits of each sum
 		}
-		fields[i] = zigzag(change)
-		all |= fields[i]
+		fields[i] = int64(zigzag(change))
+		all |= zigzag(change)
 	}
 	width := WidthFor(all)
 	dst[at] = byte(k) | width.code()<<4
@@ -107,7 +123,7 @@ func appendBlock(dst []byte, values []float64) []byte {
 		at = putUvarint(dst, at+1, zigzag(first))
 	}
 	for _, field := range fields {
-		binary.LittleEndian.PutUint64(dst[at:], field)
+		binary.LittleEndian.PutUint64(dst[at:], uint64(field))
 		at += int(width)
 	}
 	return dst[:at]
