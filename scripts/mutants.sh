@@ -12,7 +12,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job copied-damage buried-seal buried-reads lookup-doubt
-  delete-cursor delete-new-series relaxed-rule late-copy
+  delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend
   shared-window hidden-end hidden-latest
@@ -216,13 +216,14 @@ choose() {
     sieve-level) set -- format/slice/sieve_page.go 'p.V[k] == v' 'true' ;;
     esac
     ;;
-  delete-cursor | delete-new-series | relaxed-rule | late-copy)
+  delete-cursor | delete-new-series | relaxed-rule | late-copy | early-receipt)
     tests=(./internal/storage/state ./internal/storage/home)
     case $1 in
     delete-cursor) set -- storage/state/delete.go 'done.Done || done.Next != e.From ||' '' ;;
     delete-new-series) set -- storage/state/delete.go 'r.id > e.Newest' 'false' ;;
     relaxed-rule) set -- storage/state/retention.go 'erasers[r.keepFrom].erase(r)' '' ;;
-    late-copy) set -- storage/state/receipts.go 'sent != 0 &&' 'false &&' ;;
+    late-copy) set -- storage/state/receipts.go 'return sent != 0 &&' 'return false &&' ;;
+    early-receipt) set -- storage/state/receipts.go 'max(c.Floor, c.ReceiptFloor)' 'c.Floor' ;;
     esac
     ;;
   *)

@@ -35,7 +35,7 @@ func New(cfg Config) *Client { return &Client{cfg: cfg} }
 // Write stores the parts and returns their outcomes once a cut covers them. After an error any part
 // may have been stored. Large parts go straight into slice files.
 func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error) {
-	// A group keeps receipts for longer than this, so a part that is sent again never counts as its own replay.
+	// A group keeps receipts for longer than this, or knows that it has not, so a part that is sent again never counts as its own replay.
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
 	defer cancel()
 	known, err := c.recentCut(ctx)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -129,5 +130,47 @@ func TestDeletesStayWithinTheirMemory(t *testing.T) {
 		r.require(refused, "no delete was refused")
 		r.process.Sleep(3 * time.Minute)
 		r.require(r.delete(chart.Deletion{Selectors: []string{"f0", "f1"}}).Points == 1000 && r.pointsLeft() == 0, "the refused delete cannot be repeated")
+	})
+}
+
+func TestAFloodOfSmallWritesLosesReceiptsAndNoPromise(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		at := r.now()
+		copyOf := func(device string, id uint64) func() (int, error) {
+			var b batch.Builder
+			b.AddColumn(series.NewDevice(map[string]string{"id": device}), "f", []int64{at}, []float64{1}, 1)
+			header := home.WriteHeader{ID: state.WriteID{Low: id}, Points: 1, Sent: r.Control.KnownCut()[0] + 1}
+			return func() (replays int, err error) {
+				request, _ := header.MarshalMsg(nil)
+				reply, err := r.Home.Net.Call(context.Background(), 1, home.WriteMethod, append(request, b.Split(1)[0].Data...))
+				var receipt home.WriteReceipt
+				if err == nil {
+					_, err = receipt.UnmarshalMsg(reply)
+				}
+				return receipt.Outcome.Replays, err
+			}
+		}
+		stored, deleted, slow := copyOf("stored", 1), copyOf("deleted", 2), copyOf("slow", 3)
+		for _, send := range []func() (int, error){stored, deleted} {
+			_, err := send()
+			r.must(err)
+		}
+		const limit = 512 << 10
+		for i := range int64(60) {
+			r.must(sched.Each(r.process, 100, 100, func(k int) error {
+				_, err := r.write(line{fmt.Sprint(k), 1, at + i})
+				return err
+			}))
+		}
+		r.process.Sleep(time.Second)
+		r.require(r.now()-at < 60e9 && r.Home.ReceiptsFit(0, limit), "the receipts do not fit after %v", time.Duration(r.now()-at))
+
+		_, err := slow()
+		r.must(err)
+		replays, err := stored()
+		r.require(cluster.Is(err, cluster.Overloaded), "a copy without a receipt got %d replays, and %v", replays, err)
+		r.delete(chart.Deletion{Selectors: []string{`{id="deleted"}`}})
+		_, err = deleted()
+		r.require(cluster.Is(err, cluster.Overloaded) && r.pointsLeft() == 6002, "a copy of deleted points got %v, and %d are stored", err, r.pointsLeft())
 	})
 }

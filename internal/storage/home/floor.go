@@ -34,7 +34,8 @@ func (r *replica) tidyDue() bool {
 	}
 	r.judgePins()
 	_, unpin := r.changePins(0, 0)
-	return len(unpin) > 0 || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0
+	return len(unpin) > 0 || r.markDue(stats) || r.nextFloor() > stats.Floor || len(r.abandonedJobs(stats.Floor)) > 0 ||
+		r.state.ExcessReceipts(r.receiptLimit()) > 0
 }
 
 func (r *replica) markDue(stats state.Counters) bool {
@@ -68,9 +69,10 @@ func (r *replica) tidy(ctx context.Context) error {
 	floor := max(r.nextFloor(), stats.Floor)
 	abandoned := r.abandonedJobs(floor)
 	pin, unpin := r.changePins(stats.Floor, floor)
-	if floor == stats.Floor && len(abandoned)+len(unpin) == 0 {
+	receipts := r.state.ExcessReceipts(r.receiptLimit())
+	if floor == stats.Floor && len(abandoned)+len(unpin) == 0 && receipts == 0 {
 		return nil
 	}
-	_, _, err := r.propose(ctx, &state.Tidy{Floor: floor, Abandoned: abandoned, Pin: pin, Unpin: unpin}, nil)
+	_, _, err := r.propose(ctx, &state.Tidy{Floor: floor, Abandoned: abandoned, Pin: pin, Unpin: unpin, Receipts: receipts}, nil)
 	return err
 }

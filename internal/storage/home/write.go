@@ -91,8 +91,8 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		if err != nil {
 			return nil, err
 		}
-		if !result.Stale && result.Receipt.Replays == state.Forgotten {
-			return nil, cluster.Errorf(cluster.Overloaded, "group %d has refused too many points to remember which", r.group)
+		if !result.Stale && r.state.Stats().Unsure(result.Receipt, header.Sent) {
+			return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
 		}
 		if !result.Stale && len(result.Receipt.NoRoom) > 0 {
 			s.metrics.fullIndexes.Inc()

@@ -94,6 +94,7 @@ type Tidy struct {
 	Floor      uint64
 	Abandoned  []uint64
 	Pin, Unpin []uint64 // indexes
+	Receipts   uint64   // those up to this index go, though the floor has not passed them
 }
 
 // Rule keeps the points from KeepFrom on, of the series that Selector matches. An empty Selector matches all.

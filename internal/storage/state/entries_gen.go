@@ -1379,8 +1379,8 @@ func (z *Seal) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Tidy) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Floor)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Abandoned)))
 	for za0001 := range z.Abandoned {
@@ -1394,6 +1394,7 @@ func (z *Tidy) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Unpin {
 		o = msgp.AppendUint64(o, z.Unpin[za0003])
 	}
+	o = msgp.AppendUint64(o, z.Receipts)
 	return
 }
 
@@ -1477,6 +1478,14 @@ func (z *Tidy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Receipts, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Receipts")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1491,7 +1500,7 @@ func (z *Tidy) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Tidy) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pin) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unpin) * (msgp.Uint64Size))
+	s = 1 + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Abandoned) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Pin) * (msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Unpin) * (msgp.Uint64Size)) + msgp.Uint64Size
 	return
 }
 

@@ -163,7 +163,8 @@ func (m *Move) apply(s *State, _ []byte) *Result {
 func (t *Tidy) apply(s *State, _ []byte) *Result {
 	s.closeJobs(func(job uint64) bool { return slices.Contains(t.Abandoned, job) })
 	s.raiseFloor(t)
-	s.receipts.forget(s.Floor)
+	s.ReceiptFloor = max(s.ReceiptFloor, t.Receipts)
+	s.receipts.forget(max(s.Floor, s.ReceiptFloor))
 	s.forgetEras()
 	m, seals := &s.manifest, s.pinnedSeals()
 	m.arrivals = slices.DeleteFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed <= s.Floor && !slices.Contains(seals, a.Sealed) })

@@ -2,7 +2,7 @@ package state
 
 import "encoding/binary"
 
-// receipts keeps the outcome of each write until the floor passes it. A flood may have every point refused, so
+// receipts keeps the outcome of each write until the floor passes it, or memory is short. A flood may have every point refused, so
 // they are kept packed.
 type receipts struct {
 	byID  map[WriteID]*packedReceipt
@@ -94,7 +94,27 @@ func (rs *receipts) forget(floor uint64) {
 }
 
 // MayUndoErasure reports whether a part that has no receipt could have been stored once, and then erased. That
-// takes a copy so late that the floor has passed the time when it was sent. sent is Write.Sent.
+// takes a copy so late that the receipts of the time when it was sent have gone. sent is Write.Sent.
 func (c Counters) MayUndoErasure(sent uint64) bool {
-	return sent != 0 && sent <= min(c.Floor, c.LastErasure)
+	return sent != 0 && sent <= min(max(c.Floor, c.ReceiptFloor), c.LastErasure)
+}
+
+// Unsure reports whether a receipt may not say what became of a part: its lists are gone, or its replays may be of an
+// earlier copy of the same part.
+func (c Counters) Unsure(r *Receipt, sent uint64) bool {
+	return r.Replays == Forgotten || r.Replays > 0 && sent != 0 && sent <= c.ReceiptFloor
+}
+
+// receiptBytes is the memory of one, without its lists.
+const receiptBytes = 128
+
+// ExcessReceipts returns zero if the receipts fit in so many bytes. Otherwise it returns the Tidy.Receipts that frees a quarter of those.
+func (s *State) ExcessReceipts(limit int64) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	order, most := s.receipts.order, int(limit/receiptBytes)
+	if len(order) <= most {
+		return 0
+	}
+	return order[len(order)-1-most*3/4].Index
 }

@@ -18,6 +18,7 @@ type Counters struct {
 	LastForget    uint64 // the last Forget that removed a series
 	Present       int64  // that of the last Begin
 	LastDelete    uint64 // the last Delete that named a series
+	ReceiptFloor  uint64 // the receipts up to this index went early, for lack of memory
 	SealedThrough uint64 // every point written up to this index is in files
 	SealedLast    int64  // no file has a later time
 	HeadPoints    int64
