@@ -65,31 +65,23 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	} else {
 		sel.Room = &d.room
 	}
-	err := sched.Each(w.rt, len(req.Groups), width, func(i int) error {
+	err := sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
 		if results[i].Err != nil {
 			return nil
 		}
 		ask, sel := &req.Groups[i], sel
 		sel.Exact, sel.Since = ask.Exact, ask.Since
 		if req.Names > 0 {
-			if err := w.scans.Acquire(ctx, turn.flow, turn.born, 1); err != nil {
-				return err
-			}
+			results[i], err = w.list(ctx, turn, &req, ask, &sel)
+			return err
 		}
-		var names *listing
-		if req.Names > 0 {
-			names = newListing(&req)
-			sel.Visit = names.add
-		}
-		err := turn.run(ctx, func() error {
+		return turn.run(ctx, func() error {
 			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
 			switch {
 			case cluster.Is(err, cluster.OverBudget):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))
 			case err != nil:
 				results[i].Err = cluster.AsError(err)
-			case req.Names > 0:
-				names.sort()
 			case d.spec.Aggregation != nil:
 				results[i].Data = d.describePacked(reading)
 			default:
@@ -97,15 +89,6 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			}
 			return nil
 		})
-		if req.Names > 0 {
-			w.scans.Release(turn.flow, 1)
-		}
-		if names != nil && err == nil && results[i].Err == nil { // it may wait for other nodes, so it holds no core
-			results[i] = names.finish(func(ids []uint32) ([]int64, error) {
-				return w.cfg.Home.Count(ctx, ask.Group, ask.Index, ids, sel.First, sel.Last)
-			})
-		}
-		return err
 	})
 	if err != nil {
 		return nil, err

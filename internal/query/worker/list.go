@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"context"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -31,6 +33,36 @@ type listing struct {
 type doubt struct {
 	name series.Series
 	ids  []uint32
+}
+
+// list answers for one group. It fails only when ctx ends.
+func (w *Worker) list(ctx context.Context, turn *turn, req *wire.ResolveRequest, ask *wire.GroupAsk, sel *home.Selection) (wire.Result, error) {
+	if err := w.scans.Acquire(ctx, turn.flow, turn.born, 1); err != nil {
+		return wire.Result{}, err
+	}
+	endScan := sync.OnceFunc(func() { w.scans.Release(turn.flow, 1) })
+	defer endScan()
+	l := newListing(req)
+	sel.Visit = l.add
+	var failure error
+	err := turn.run(ctx, func() error {
+		_, failure = w.cfg.Home.Read(ctx, ask.Group, ask.Index, sel)
+		l.sort()
+		return nil
+	})
+	if err != nil {
+		return wire.Result{}, err
+	}
+	if failure != nil {
+		return wire.Result{Err: cluster.AsError(failure)}, nil
+	}
+	// The rest may wait for other nodes, so it holds no core. Many doubts take as much memory as a scan.
+	if len(l.unsure) <= 2*namesPerCount {
+		endScan()
+	}
+	return l.finish(func(ids []uint32) ([]int64, error) {
+		return w.cfg.Home.Count(ctx, ask.Group, ask.Index, ids, sel.First, sel.Last)
+	}), nil
 }
 
 func newListing(req *wire.ResolveRequest) *listing {

@@ -34,13 +34,18 @@ func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64,
 	if err != nil || len(unsealing.Probes) == 0 {
 		return reading, err
 	}
-	runs, err := s.Store.Points(ctx, unsealing.Files, unsealing.Probes)
-	if err != nil {
-		return nil, err
+	for part := range unsealing.Parts(unsealedPerCall) {
+		runs, err := s.Store.Points(ctx, part.Files, part.Probes)
+		if err != nil {
+			return nil, err
+		}
+		part.Finish(reading, runs, sel.Last)
 	}
-	unsealing.Finish(reading, runs, sel.Last)
 	return reading, nil
 }
+
+// unsealedPerCall bounds the points that are on their way back from a seal's files, as each takes several copies.
+const unsealedPerCall = 64 << 10
 
 // Count returns how many points each of some series has in [first, last], as Read would give them. ids must ascend.
 func (s *Service) Count(ctx context.Context, group cluster.GroupID, index uint64, ids []uint32, first, last int64) ([]int64, error) {

@@ -282,7 +282,7 @@ func (w *world) merge(merge *manifest.Merge) {
 }
 
 func around(run manifest.Points, holes manifest.Holes) []point {
-	return slices.DeleteFunc(toPoints(run.T, run.V, nil), func(p point) bool {
+	return slices.DeleteFunc(appendPoints(nil, run.T, run.V, nil), func(p point) bool {
 		return slices.ContainsFunc(holes, func(h manifest.Hole) bool { return h.First <= p.t && p.t <= h.Last })
 	})
 }
@@ -331,10 +331,13 @@ func (w *world) read() {
 	}
 	w.layouts[index] = reading.Layout
 	var runs []manifest.Points
-	for _, p := range unsealing.Probes {
-		runs = append(runs, w.run(unsealing.Files[p.File].ID, p.Series))
+	for part := range unsealing.Parts(1 + int(index%8)) {
+		runs = runs[:0]
+		for _, p := range part.Probes {
+			runs = append(runs, w.run(part.Files[p.File].ID, p.Series))
+		}
+		part.Finish(reading, runs, sel.Last)
 	}
-	unsealing.Finish(reading, runs, sel.Last)
 	sealed := w.count(reading.Views, sel.Last)
 	names, _, err := w.s.Read(index, &Selection{Exact: testSeries, First: first, Last: sel.Last, NamesOnly: true})
 	if err != nil {
@@ -347,7 +350,7 @@ func (w *world) read() {
 			if view.Series != s {
 				continue
 			}
-			got, count = toPoints(view.T, view.V, nil), len(view.T)+int(sealed[i])
+			got, count = appendPoints(nil, view.T, view.V, nil), len(view.T)+int(sealed[i])
 			for _, r := range view.Runs {
 				got = mergeInto(got, around(w.run(r.File.ID, view.ID), view.Hidden.In(r.File.ID)))
 			}

@@ -73,9 +73,9 @@ func appendColumns(t []int64, v []float64, points []point) ([]int64, []float64) 
 	return t, v
 }
 
-// toPoints keeps the points that visible allows, or all if it is nil.
-func toPoints(t []int64, v []float64, visible []bool) []point {
-	points := make([]point, 0, len(t))
+// appendPoints appends those that visible allows, or all if it is nil.
+func appendPoints(points []point, t []int64, v []float64, visible []bool) []point {
+	points = slices.Grow(points, len(t))
 	for i := range t {
 		if visible == nil || visible[i] {
 			points = append(points, point{t: t[i], v: v[i]})

@@ -62,18 +62,6 @@ type Reading struct {
 	Layout uint64
 }
 
-// Unsealing is the points that belong in a Reading's T and V, but that this replica has since sealed.
-type Unsealing struct {
-	Files  []cluster.FileRef
-	Probes []manifest.Probe
-	masks  []mask // for each probe
-}
-
-type mask struct {
-	view    int
-	visible []bool
-}
-
 // Read returns series as of an index. It fails unless the replica has applied that index, and sel.Layout-1.
 // The Reading is whole once the Unsealing's runs have been given to Finish.
 func (s *State) Read(index uint64, sel *Selection) (*Reading, *Unsealing, error) {
@@ -330,31 +318,6 @@ func (rd *reading) applyTombstones(view *View, r *record, runs []run) {
 	}
 	view.Hidden = slices.DeleteFunc(view.Hidden, outside)
 	if buried := r.buried(view.First, rd.sel.Last, rd.index); len(buried) > 0 {
-		view.T, view.V = appendColumns(nil, nil, mergeInto(toPoints(view.T, view.V, nil), buried))
-	}
-}
-
-func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
-	if !slices.Contains(visible, true) {
-		return
-	}
-	at := slices.IndexFunc(u.Files, func(ref cluster.FileRef) bool { return ref.ID == f.ref.ID })
-	if at < 0 {
-		at, u.Files = len(u.Files), append(u.Files, *f.ref)
-	}
-	u.Probes = append(u.Probes, manifest.Probe{File: at, Series: series})
-	u.masks = append(u.masks, mask{view, visible})
-}
-
-// Finish puts the visible points of the probes' runs into the reading. last is Selection.Last.
-func (u *Unsealing) Finish(reading *Reading, runs []manifest.Points, last int64) {
-	for k := 0; k < len(runs); {
-		at := u.masks[k].view
-		view := &reading.Views[at]
-		all := toPoints(view.T, view.V, nil)
-		for ; k < len(runs) && u.masks[k].view == at; k++ {
-			all = mergeInto(all, within(toPoints(runs[k].T, runs[k].V, u.masks[k].visible), view.First, last))
-		}
-		view.T, view.V = appendColumns(nil, nil, all)
+		view.T, view.V = appendColumns(nil, nil, mergeInto(appendPoints(nil, view.T, view.V, nil), buried))
 	}
 }

@@ -1,0 +1,64 @@
+package state
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Unsealing is the points that belong in a Reading's T and V, but that this replica has since sealed.
+type Unsealing struct {
+	Files  []cluster.FileRef
+	Probes []manifest.Probe
+	masks  []mask // for each probe
+}
+
+type mask struct {
+	view    int
+	visible []bool
+}
+
+func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
+	if !slices.Contains(visible, true) {
+		return
+	}
+	at := slices.IndexFunc(u.Files, func(ref cluster.FileRef) bool { return ref.ID == f.ref.ID })
+	if at < 0 {
+		at, u.Files = len(u.Files), append(u.Files, *f.ref)
+	}
+	u.Probes = append(u.Probes, manifest.Probe{File: at, Series: series})
+	u.masks = append(u.masks, mask{view, visible})
+}
+
+// Parts cuts it into ones of about so many points, which can be finished one after another.
+func (u *Unsealing) Parts(points int) iter.Seq[*Unsealing] {
+	return func(yield func(*Unsealing) bool) {
+		for from, to := 0, 0; from < len(u.masks); from = to {
+			for n := 0; to < len(u.masks) && n < points; to++ {
+				n += len(u.masks[to].visible)
+			}
+			if !yield(&Unsealing{u.Files, u.Probes[from:to], u.masks[from:to]}) {
+				return
+			}
+		}
+	}
+}
+
+// Finish puts the visible points of the probes' runs into the reading. last is Selection.Last.
+func (u *Unsealing) Finish(reading *Reading, runs []manifest.Points, last int64) {
+	var all []point
+	for k := 0; k < len(runs); {
+		at := u.masks[k].view
+		view := &reading.Views[at]
+		all = appendPoints(all[:0], view.T, view.V, nil)
+		for ; k < len(runs) && u.masks[k].view == at; k++ {
+			if from, to := span(runs[k].T, view.First, last); from < to {
+				all = appendPoints(all, runs[k].T[from:to], runs[k].V[from:to], u.masks[k].visible[from:to])
+			}
+		}
+		sortByTime(all) // they are seldom out of order
+		view.T, view.V = appendColumns(nil, nil, all)
+	}
+}
