@@ -138,7 +138,7 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 // count. Otherwise it would never be served, or would keep all others out.
 func (a *Allowance) fits(l *Lease, bytes int64) bool {
 	used, room := a.used-l.held+bytes, ceiling(a.memory.capacity(a.used), bytes)
-	if a.memory.halted && bytes > smallLease {
+	if a.memory.bars(bytes-l.held) && bytes > smallLease {
 		return false
 	}
 	if used <= room {

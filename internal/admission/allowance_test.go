@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -15,6 +16,34 @@ func TestALeaseOutwaitsACollection(t *testing.T) {
 		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) { return 1 << 30, p.Now() < ends }})
 		if err := a.Lease(func() {}).Resize(context.Background(), 1<<20, 100*time.Millisecond); err != nil || p.Now() < ends {
 			t.Errorf("%v before the collection's end: %v", ends-p.Now(), err)
+		}
+	})
+}
+
+func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		spare := int64(-20 << 20)
+		memory := admission.Memory{Most: 64 << 20, Spare: func() (int64, bool) { return spare, false }}
+		a, l := admission.NewAllowance(p, memory), admission.NewLimiter(p, time.Second, memory)
+		fit := func(bytes int64) (write, query bool) {
+			lease := a.Lease(func() {})
+			defer lease.TryResize(0)
+			ctx, cancel := p.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			permit, err := l.Enter(ctx, admission.Request{Cost: admission.Cost{Bytes: bytes}, Began: p.Now(), Timeout: time.Second}, nil)
+			permit.Release()
+			return lease.TryResize(min(bytes, a.Largest(bytes))), err == nil
+		}
+		if write, query := fit(40 << 20); write || query {
+			t.Errorf("a full heap took a large write: %t; a large query: %t", write, query)
+		}
+		if write, query := fit(20 << 20); !write || !query {
+			t.Errorf("it took a smaller write: %t; a smaller query: %t", write, query)
+		}
+		_, live := tuning.Heap(256 << 20)
+		spare = live - 5*tuning.Split(256<<20).Heads/2 - 16<<20 // a full store, and the runtime
+		if write, query := fit(64 << 20); !write || !query {
+			t.Errorf("the smallest node took the largest write: %t; the largest query: %t", write, query)
 		}
 	})
 }

@@ -15,7 +15,6 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
 )
 
 // Limits of one request.
@@ -28,7 +27,7 @@ const (
 type Store interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
-	Series(ctx context.Context, scope *chart.Scope, limit int) (string, []series.Series, error)
+	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
 }
 
 // Front is what package api adds to a ResponseWriter.
@@ -63,9 +62,10 @@ type session struct {
 	now      time.Time
 	snapshot string
 	releases []func() // of the answers that its tables refer to
-	cells    int      // in those tables
-	tags     int      // of their groups
-	listed   int      // rows of SHOW statements
+	listing  *chart.Listing
+	cells    int // in those tables
+	tags     int // of their groups
+	listed   int // rows of SHOW statements
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -84,6 +84,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	var results []result
 	for _, statement := range query.Statements {
+		s.dropListing()
 		tables, err := s.run(r.Context(), statement)
 		if cluster.Is(err, cluster.Unavailable) || cluster.Is(err, cluster.Overloaded) {
 			w.Header().Set("Retry-After", "1")
@@ -182,6 +183,7 @@ func (s *session) release() {
 		release()
 	}
 	s.releases = nil
+	s.dropListing()
 }
 
 func refuse(format string, args ...any) error {

@@ -51,6 +51,15 @@ func newFakeStore() *fakeStore {
 	return s
 }
 
+func (s *fakeStore) List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error) {
+	token, found, err := s.Series(ctx, scope, limit)
+	if err != nil {
+		return nil, err
+	}
+	s.borrowed++
+	return &chart.Listing{Snapshot: token, Series: found, Release: func() { s.borrowed-- }}, nil
+}
+
 func (s *fakeStore) Series(_ context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
 	if scope.Snapshot == "" {
 		s.fresh++

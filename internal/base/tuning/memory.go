@@ -9,6 +9,10 @@ const (
 	LeastShare = 4
 )
 
+// Overdraft returns how far past the heap's spare room one request of a share with some ceiling may go. On the smallest
+// node that takes what is live to the heap's limit.
+func Overdraft(ceiling int64) int64 { return ceiling / 4 * 3 }
+
 // Shares divides a node's --memory.
 type Shares struct {
 	Heads   int64 // unsealed points. Together with the index of series they may take twice this

@@ -43,11 +43,20 @@ func LimitMemory(limit int64) (spare tuning.Spare, wait func()) {
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
 	b := &brake{least: heap + tuning.BrakeStep(limit), step: tuning.BrakeStep(limit), now: sched.Real.Now, used: mappedBytes, collect: debug.FreeOSMemory}
-	return func() (int64, bool) { return live - p.live.Load(), b.check() != nil }, b.wait
+	staleAfter := time.Duration(limit/MinMemory) * time.Second / 2 // a collection takes longer on a larger node
+	return func() (int64, bool) {
+		spare := live - p.live.Load()
+		if spare < shortOfRoom {
+			p.remeasure(staleAfter)
+		}
+		return spare, b.check() != nil
+	}, b.wait
 }
 
 const (
 	minRoom = 4 << 20
+	// shortOfRoom is the spare room under which a query of the full budget may have to wait: see tuning.Overdraft.
+	shortOfRoom = 16 << 20
 	// quietAfter is how long the garbage of a burst stays once the burst is over.
 	quietAfter = 15 * time.Second
 )
@@ -56,7 +65,16 @@ type pacer struct {
 	room, maxRoom int64 // bytes of garbage between collections
 	last          time.Time
 	live          atomic.Int64 // bytes, as of then
+	measured      atomic.Int64 // when, or when that was last asked for
 	quiet         *time.Timer
+}
+
+// remeasure starts a collection if the last one is old, so that a flood that is over keeps nobody out.
+func (p *pacer) remeasure(old time.Duration) {
+	last, now := p.measured.Load(), int64(sched.Real.Now())
+	if now-last > int64(old) && p.measured.CompareAndSwap(last, now) {
+		go runtime.GC()
+	}
 }
 
 // await calls collected after the next collection.
@@ -74,6 +92,7 @@ func (p *pacer) collected() {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	p.live.Store(int64(live[0].Value.Uint64()))
+	p.measured.Store(int64(sched.Real.Now()))
 	debug.SetGCPercent(int(max(100, 100*p.room/max(p.live.Load(), minRoom))))
 	p.await()
 }

@@ -32,10 +32,6 @@ func (a absent) List(_ context.Context, scope *chart.Scope, _ int) (*chart.Listi
 	return nil, a.failure(scope)
 }
 
-func (a absent) Series(_ context.Context, scope *chart.Scope, _ int) (string, []series.Series, error) {
-	return "", nil, a.failure(scope)
-}
-
 func (a absent) Export(_ context.Context, scope *chart.Scope, _ func(string) error, _ func(series.Series, []int64, []float64) error) error {
 	return a.failure(scope)
 }
