@@ -29,6 +29,9 @@ func Limit(bytes int) {
 	pool.most = bytes
 }
 
+// Drain lets go of the free buffers.
+func Drain() { pool.Drain() }
+
 // classOf returns the smallest class whose buffers hold n bytes, and their size. It fails if none suits.
 func classOf(n int) (class, size int, ok bool) {
 	if n <= 1<<smallestBits/2 || n > 1<<largestBits {

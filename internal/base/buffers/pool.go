@@ -60,6 +60,14 @@ func (p *Pool[T]) Keep(class int, value T, bytes int) {
 	}
 }
 
+// Drain lets go of all values.
+func (p *Pool[T]) Drain() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	clear(p.stacks)
+	p.kept = 0
+}
+
 // trim lets go of the values that nobody has needed lately, so that an idle node keeps none.
 func (p *Pool[T]) trim() {
 	p.mu.Lock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -42,7 +43,7 @@ func LimitMemory(limit int64) (spare tuning.Spare, wait func()) {
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
-	b := &brake{least: heap + tuning.BrakeStep(limit), step: tuning.BrakeStep(limit), now: sched.Real.Now, used: mappedBytes, collect: debug.FreeOSMemory}
+	b := &brake{least: heap + tuning.BrakeStep(limit), step: tuning.BrakeStep(limit), now: sched.Real.Now, used: mappedBytes, collect: freeAll}
 	staleAfter := time.Duration(limit/MinMemory) * time.Second / 2 // a collection takes longer on a larger node
 	return func() (int64, bool) {
 		spare := live - p.live.Load()
@@ -51,6 +52,12 @@ func LimitMemory(limit int64) (spare tuning.Spare, wait func()) {
 		}
 		return spare, b.check() != nil
 	}, b.wait
+}
+
+// freeAll gives back all memory that nothing needs.
+func freeAll() {
+	buffers.Drain()
+	debug.FreeOSMemory()
 }
 
 const (

@@ -155,7 +155,7 @@ func TestAFloodOfSmallWritesLosesReceiptsAndNoPromise(t *testing.T) {
 			_, err := send()
 			r.must(err)
 		}
-		const limit = 512 << 10
+		const limit = 256 << 10
 		for i := range int64(60) {
 			r.must(sched.Each(r.process, 100, 100, func(k int) error {
 				_, err := r.write(line{fmt.Sprint(k), 1, at + i})

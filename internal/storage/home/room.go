@@ -31,10 +31,10 @@ func (r *replica) headLimit() int64 {
 }
 
 // tombstoneLimit is the bytes of tombstones at which deletes wait. One delete of all series fits, however full the index is.
-func (r *replica) tombstoneLimit() int64 { return max(r.svc.Host.Share(r.group)*3/4, minHeadBytes) }
+func (r *replica) tombstoneLimit() int64 { return max(r.svc.Host.Share(r.group)/2, minHeadBytes) }
 
 // receiptLimit is the bytes of receipts from which the oldest go before their time.
-func (r *replica) receiptLimit() int64 { return max(r.svc.Host.Share(r.group)/2, 64<<10) }
+func (r *replica) receiptLimit() int64 { return max(r.svc.Host.Share(r.group)/4, 64<<10) }
 
 // floorBehind reports whether the index is well over its limit because of what only old snapshots need. Seals then
 // wait for the floor, and so writes wait once the head is full. Otherwise a small head would be sealed ever more
