@@ -101,11 +101,7 @@ func (b *backedUp) make(r *rig) {
 	})
 	r.Torment(sim.Plan{For: 20 * time.Second, LoseData: len(r.Machines) > 1, Moments: []string{"backup.Describe", "backup.Upload", ".slice"}})
 	r.stopClients()
-	r.Await(recoveryLimit, op.finish)
-	r.Await(recoveryLimit, r.settled)
-	if op.retention {
-		r.Await(recoveryLimit, r.expired)
-	}
+	op.awaitRecovery()
 	from := sim.Epoch.Add(-w.Between(0, history)).UnixNano()
 	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
 		_, err := n.Home.Delete(ctx, &chart.Deletion{Selectors: []string{"wind"}, Start: from, End: from + int64(history/8)}, nil)

@@ -49,11 +49,7 @@ func torment(seed uint64) sim.Result {
 		r.Torment(sim.Plan{For: 25 * time.Second, LoseData: len(r.Machines) > 1, Moments: moments})
 		r.stopClients()
 
-		r.Await(recoveryLimit, op.finish)
-		r.Await(recoveryLimit, r.settled)
-		if op.retention {
-			r.Await(recoveryLimit, r.expired)
-		}
+		op.awaitRecovery()
 		r.requireService()
 		if len(r.InService()) > cluster.Copies && w.Chance(0.3) {
 			r.Counts["machines destroyed"]++
@@ -155,4 +151,13 @@ func (op *operator) finish() error {
 	}
 	op.draining = nil
 	return nil
+}
+
+// awaitRecovery waits until the operator's changes are done, every copy is in place, and retention has caught up.
+func (op *operator) awaitRecovery() {
+	op.Await(recoveryLimit, op.finish)
+	op.Await(recoveryLimit, op.settled)
+	if op.retention {
+		op.Await(recoveryLimit, op.expired)
+	}
 }
