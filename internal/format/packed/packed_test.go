@@ -99,3 +99,18 @@ func FuzzBlocks(f *testing.F) {
 		}
 	})
 }
+
+func TestFullBlocksOfEvenTimesAndDecimalsComeBack(t *testing.T) {
+	for odd := range BlockLen + 1 {
+		times, values := make([]int64, BlockLen), make([]float64, BlockLen)
+		for i := range times {
+			times[i], values[i] = int64(i-60)*Unit(odd%4).Nanos()*2, float64(i-60)/10
+		}
+		if odd < BlockLen {
+			times[odd]++
+			values[odd] = []float64{0.001, math.Copysign(0, -1), 1e15, math.Pi}[odd%4]
+		}
+		checkTimes(t, times, 0)
+		checkValues(t, values)
+	}
+}
