@@ -14,7 +14,7 @@ import (
 // if the chart came from Chart or Refresh with the same Points and Gaps, its range was as long and no later, and the method
 // is LTTBTime, or M4 with Align. A zero Chart will do to begin with. After an error the chart is as it was.
 //
-// The caller must not have changed the chart's lines. With Discard, they get times but no values or gaps.
+// The caller must not have changed the chart's lines. With Discard, they get times but no labels, values or gaps.
 func (c *Client) Refresh(ctx context.Context, held *Chart, req *ChartRequest) error {
 	body := req.body()
 	if held.timesOnly == req.Discard {
@@ -86,7 +86,7 @@ func (c *Chart) apply(answer *compact.Answer, room func(points int) columns) {
 			tail := decode(in.Tail, in.Until)
 			l.T, l.V = append(l.T, tail.t...), append(l.V, tail.v...)
 		case c.timesOnly:
-			l.Series, keys[i] = Series{Name: in.Name, Labels: in.Labels}, in.Key
+			l.Name, keys[i] = in.Name, in.Key // the collector would have to walk the labels of all a generator's boards
 			l.T = append(room(in.Points.Len()).t, decode(in.Points, origin).t...)
 		default:
 			l.Series, keys[i] = Series{Name: in.Name, Labels: in.Labels}, in.Key
