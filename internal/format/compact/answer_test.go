@@ -20,6 +20,7 @@ func exampleAnswer() []byte {
 			T: []int64{61e9, 70e9, 72e9}, V: []float64{1.5, -2, 1.25}, Gaps: []chart.Gap{{BeforeT: 61e9, AfterT: 70e9, BeforeV: 1.5, AfterV: -2}},
 		},
 		{RawPoints: 60, T: []int64{60e9}, V: []float64{3}, Patch: &chart.Patch{Of: 1, Until: 100e9, T: []int64{119e9}, V: []float64{math.Pi}}},
+		{RawPoints: 7, T: []int64{60e9, 62e9, 64e9, 68e9, 70e9, 72e9}, V: []float64{1, 3, 2, 0, 3, 1}, Patch: &chart.Patch{Of: 2, Until: 72e9}},
 	}
 	var e Encoder
 	data := e.AppendHeader(nil, &exampleBasis, len(lines))
@@ -46,8 +47,9 @@ func exampleHeld() ([]byte, *chart.Held) {
 func TestTheFormatStaysAsItIs(t *testing.T) {
 	held, _ := exampleHeld()
 	for got, want := range map[string]string{
-		hex.EncodeToString(exampleAnswer()): "534843010173096c7474622d74696d65e303c307202b02" +
-			"0007016101016b017609030b014b130222b00901ec15a81402020b004b2178009402" + "103c01032018c302019b0100c0d18591aafbc3a4800400",
+		hex.EncodeToString(exampleAnswer()): "534843010173096c7474622d74696d65e303c307202b03" +
+			"0007016101016b017609030b4b1322b009ec15a814020b4b21789402" + "103c01032018c302019b0100c0d18591aafbc3a4800400" +
+			"08070603811313042008020408cb01630000",
 		hex.EncodeToString(held): "534843010173096c7474622d74696d65e303c307202b04" + "07060b1b0602" + "ac02030803" + "0000" + "01060b230002",
 	} {
 		if got != want {
@@ -58,8 +60,8 @@ func TestTheFormatStaysAsItIs(t *testing.T) {
 
 func TestParse(t *testing.T) {
 	data := exampleAnswer()
-	a, err := Parse(data, 2)
-	if err != nil || a.Basis != exampleBasis || len(a.Lines) != 2 {
+	a, err := Parse(data, 3)
+	if err != nil || a.Basis != exampleBasis || len(a.Lines) != 3 {
 		t.Fatalf("got %+v, %v", a, err)
 	}
 	whole, patch := a.Lines[0], a.Lines[1]
@@ -69,11 +71,11 @@ func TestParse(t *testing.T) {
 	if times, _ := patch.Tail.AppendTo(nil, nil, patch.Until); patch.Of != 1 || patch.Until != 100e9 || !slices.Equal(times, []int64{119e9}) {
 		t.Errorf("got %+v", patch)
 	}
-	if _, err := Parse(data, 1); err == nil {
+	if _, err := Parse(data, 2); err == nil {
 		t.Error("a patch of a line that is not held was accepted")
 	}
 	for n := range data {
-		if _, err := Parse(data[:n], 2); err == nil {
+		if _, err := Parse(data[:n], 3); err == nil {
 			t.Errorf("the first %d bytes were accepted", n)
 		}
 	}

@@ -11,11 +11,18 @@ import (
 // A difference is low + unit * field. All arithmetic wraps, so every column is lossless.
 const stepwise = 0x80 // in the byte that has the fields' width
 
+// shortColumn is the longest column that has only each integer's difference from the one before. The ends of a refresh
+// are so short that a width and a unit would take more than they save.
+const shortColumn = 5
+
 func appendColumn(dst []byte, x []int64, from int64) []byte {
-	dst = appendNumber(dst, x[0]-from)
-	if len(x) == 1 {
+	if len(x) <= shortColumn {
+		for _, next := range x {
+			dst, from = appendNumber(dst, next-from), next
+		}
 		return dst
 	}
+	dst = appendNumber(dst, x[0]-from)
 	spread, steps := vector.Spreads(x)
 	var f vector.Fields
 	if uint64(steps.High-steps.Low) < uint64(spread.High-spread.Low) {
@@ -67,15 +74,19 @@ func gcd(a, b uint64) uint64 {
 
 // column reads n integers into the start of dst, which has room for vector.Lanes more. If dst is nil it passes over them.
 func (r *reader) column(dst []int64, n int, from int64) {
-	first := from + r.number()
-	var p vector.Packing
-	var head byte
-	if n > 1 {
-		head = r.byte()
-		p.Base, p.Width = r.number(), int(head&^stepwise)
-		if p.Width > 0 {
-			p.Unit = r.number()
+	if n <= shortColumn {
+		for i := range n {
+			from += r.number()
+			if dst != nil {
+				dst[i] = from
+			}
 		}
+		return
+	}
+	first, head := from+r.number(), r.byte()
+	p := vector.Packing{Base: r.number(), Width: int(head &^ stepwise)}
+	if p.Width > 0 {
+		p.Unit = r.number()
 	}
 	fields := r.rest
 	r.take(p.Size(n - 1))

@@ -2,6 +2,7 @@
 import type { Points } from "./series";
 
 const SCALES = [1n, 1000n, 1_000_000n, 1_000_000_000n];
+const SHORT_COLUMN = 5;
 const BLOCK = 256;
 const [BITS, SINGLE, NARROW, KIND, DIGITS, ODD] = [0x00, 0x10, 0x30, 0x30, 0x0f, 0x40];
 const STEPWISE = 0x80;
@@ -68,7 +69,10 @@ export class Reader {
   /** Reads n integers into the shared block, which wraps them to 64 bits. */
   private column(n: number, from: bigint): void {
     integers[0] = from + this.number();
-    if (n === 1) return;
+    if (n <= SHORT_COLUMN) {
+      for (let i = 1; i < n; i++) integers[i] = integers[i - 1]! + this.number();
+      return;
+    }
     const head = this.byte();
     const width = head & ~STEPWISE;
     const low = this.number();

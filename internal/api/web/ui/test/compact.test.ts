@@ -5,7 +5,7 @@ import { type Chart, readChart } from "../src/compact";
 
 // The bytes that the Go package pins: a basis, a whole line with a gap, and a patch of the second held line.
 const BASIS = "534843010173096c7474622d74696d65e303c307202b";
-const WHOLE = "0007016101016b017609030b014b130222b00901ec15a81402020b004b2178009402";
+const WHOLE = "0007016101016b017609030b4b1322b009ec15a814020b4b21789402";
 const PATCH = "103c01032018c302019b0100c0d18591aafbc3a4800400";
 const answer = (...lines: string[]) => new Uint8Array(Buffer.from(`${BASIS}0${lines.length}${lines.join("")}`, "hex"));
 
