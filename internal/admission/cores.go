@@ -52,10 +52,17 @@ func (c *Cores) Take(ctx context.Context, flow Flow, born time.Duration, excess 
 	if err != nil && excess {
 		c.excess.Release(flow, 1)
 	}
-	if err == nil && c.Brake != nil {
-		c.Brake()
+	if err == nil {
+		c.AwaitBrake()
 	}
 	return Turn{c.rt.Now(), c, flow, excess}, err
+}
+
+// AwaitBrake is for a step that allocates much and takes no turn. c may be nil.
+func (c *Cores) AwaitBrake() {
+	if c != nil && c.Brake != nil {
+		c.Brake()
+	}
 }
 
 // pace makes all excess requests rest together on a starved node, after a long turn's worth on each core. A rest for

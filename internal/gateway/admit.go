@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -109,4 +110,17 @@ func (q *query) learn() {
 	if q.kind != 0 {
 		q.gw.costs.learn(q.kind, q.used, q.diskUsed)
 	}
+}
+
+// learnOverBudget is learn for a query that its plan has ended. The next one like it reserves the memory of that plan.
+func (q *query) learnOverBudget() {
+	const seriesBytes = 128 // on its worker, on the way and here
+	cost := admission.Cost{Cores: requestTime}
+	for _, g := range q.resolved {
+		cost.Bytes = min(cost.Bytes+g.Bill.Series*seriesBytes, chart.BudgetBytes)
+	}
+	if q.kind != 0 {
+		q.gw.costs.correct(q.kind, cost, false)
+	}
+	q.learn()
 }

@@ -57,7 +57,7 @@ func (q *query) aggregate(ctx context.Context) (*chart.Aggregates, error) {
 	groups, bill, err := q.planAggregate(ctx)
 	if err != nil {
 		if cluster.Is(err, cluster.OverBudget) {
-			q.learn()
+			q.learnOverBudget()
 		}
 		return nil, err
 	}

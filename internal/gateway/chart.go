@@ -57,7 +57,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 	groups, bill, err := q.plan(ctx)
 	if err != nil {
 		if cluster.Is(err, cluster.OverBudget) {
-			q.learn() // even its plan may be costly
+			q.learnOverBudget() // even its plan may be costly
 		}
 		return nil, err
 	}

@@ -39,11 +39,14 @@ type Spare func() (bytes int64, behind bool)
 func Heap(memory int64) (limit, live int64) {
 	const underWay = 32 << 20
 	limit = memory - memory/10 - underWay - BrakeStep(memory)
-	return limit, limit * 3 / 4
+	return limit, limit*3/4 + BrakeStep(memory) - leastStep
 }
 
-// BrakeStep returns how far a node may pass its heap's limit before the brake goes on. The collector's usual error is less.
-func BrakeStep(memory int64) int64 { return max(8<<20, memory/64) }
+// BrakeStep returns how far a node may pass its heap's limit before the brake goes on. A collection may end up to a tenth
+// late, which the smallest nodes cannot afford. On the others, where the brake would stay on for longer, that seldom brings it on.
+func BrakeStep(memory int64) int64 { return max(leastStep, memory/16-leastStep) }
+
+const leastStep = 8 << 20
 
 // Split returns the shares of so many bytes. With Queries and Writes at their least they add up to three quarters.
 func Split(memory int64) Shares {

@@ -16,10 +16,7 @@ const findTimes = 32 << 10
 
 // Find looks up times in runs, where the files lie. The hits come in no particular order.
 func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []manifest.Probe) ([]manifest.Hit, error) {
-	left := 0
-	for _, p := range probes {
-		left += len(p.Times)
-	}
+	left := countTimes(probes)
 	if left > findTimes {
 		if err := s.finding.Acquire(ctx, s.cfg.Runtime); err != nil {
 			return nil, err
@@ -29,6 +26,9 @@ func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []mani
 	var hits []manifest.Hit
 	for round, starts := range inRounds(probes) {
 		before := len(hits)
+		if before > 0 {
+			s.cfg.Turns.AwaitBrake()
+		}
 		err := probe(ctx, s, findMethod, files, round, func(reply *findReply, origin []int, from, to int) {
 			first, _ := slices.BinarySearchFunc(reply.Hits, from, func(hit manifest.Hit, probe int) int { return hit.Probe - probe })
 			last, _ := slices.BinarySearchFunc(reply.Hits, to, func(hit manifest.Hit, probe int) int { return hit.Probe - probe })
@@ -46,6 +46,13 @@ func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []mani
 		}
 	}
 	return hits, nil
+}
+
+func countTimes(probes []manifest.Probe) (n int) {
+	for _, p := range probes {
+		n += len(p.Times)
+	}
+	return n
 }
 
 // probeStart is a time of a probe.
@@ -77,9 +84,15 @@ func inRounds(probes []manifest.Probe) iter.Seq2[[]manifest.Probe, []probeStart]
 }
 
 func (s *Store) serveFind(ctx context.Context, req *findRequest) (*findReply, error) {
-	reply := new(findReply)
+	reply, asked := new(findReply), countTimes(req.Probes)
+	if asked > findTimes/8 {
+		s.cfg.Turns.AwaitBrake()
+	}
 	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) error {
 		return run.Find(req.Probes[i].Times, func(time int, v float64) {
+			if len(reply.Hits) == 256 { // the rest will hit too
+				reply.Hits = slices.Grow(reply.Hits, max(0, asked-256))
+			}
 			reply.Hits = append(reply.Hits, manifest.Hit{Probe: i, Time: time, Value: v})
 		})
 	})

@@ -176,6 +176,7 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 
 // draftFor returns the file that takes a series' next points.
 func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft, error) {
+	w.store.cfg.Turns.AwaitBrake()
 	d, window := w.open[to], to.window
 	if d != nil {
 		// Files end between series, unless one series alone is too long.

@@ -47,3 +47,19 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 		}
 	})
 }
+
+func TestNoTurnBeginsWhileTheBrakeIsOn(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		cores, ends := admission.NewCores(p, 2), p.Now()+time.Second
+		cores.Brake = func() { p.Sleep(max(0, ends-p.Now())) }
+		cores.Apply(false, func() {})
+		if p.Now() >= ends {
+			t.Error("a small write waited")
+		}
+		cores.Apply(true, func() {
+			if p.Now() < ends {
+				t.Error("a large write did not wait")
+			}
+		})
+	})
+}
