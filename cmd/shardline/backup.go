@@ -17,8 +17,8 @@ import (
 // storeFlags say how the nodes reach a store of backups.
 type storeFlags struct {
 	operatorFlags
-	S3Endpoint string   `name:"s3-endpoint" placeholder:"URL" help:"An S3-compatible server (default: $AWS_ENDPOINT_URL, or else Amazon's)."`
-	S3Region   string   `name:"s3-region" help:"The bucket's region (default: $AWS_REGION, or else the server is asked)."`
+	S3Endpoint string   `name:"s3-endpoint" env:"SHARDLINE_S3_ENDPOINT" placeholder:"URL" help:"An S3-compatible server (default: $AWS_ENDPOINT_URL, or else Amazon's)."`
+	S3Region   string   `name:"s3-region" env:"SHARDLINE_S3_REGION" help:"The bucket's region (default: $AWS_REGION, or else the server is asked)."`
 	BusyRate   byteSize `default:"32MiB" placeholder:"SIZE" help:"What a node may move in a second while it serves queries. An idle node has no limit."`
 }
 
