@@ -28,8 +28,10 @@ of the rest for the questions that 0.2.0 never asked.
 | **Any text that varies, unless it is plainly a remark** | Chosen. We had feared that it would refuse every weather file, but those columns are cleared by their headings (`Quality`, `Flag`, `Direction`) or by their words (`on`, `off`, `good`) |
 
 No pattern of rows tells the two apart, so the lists now only clear a column, and what they miss costs a flag and no wrong point. The rule is judged within
-each device, so a `friendly_name` that follows the stated tag passes. Whole numbers are names under a heading like `probe_id`; under `id` only if one recurs. The six real files
-need no new flag. Still unseen are names that are numbers, under an unknown heading and with no shared time. They are stored as a series, which the summary counts.
+each device, so a `friendly_name` that follows the stated tag passes. Whole numbers are names under a heading like `probe_id`; under `id` only if one recurs. The rule first refused one of the six real files, a turbine's, whose
+status codes (`=`, `P`, `b`) stand under headings like `wtc_BrakStat_endvalue`; the test that says so skips without the files, and had been run without them. Clearing `stat` would also clear
+`Thermostat`, and clearing single characters would clear phases `A`, `B` and `C`. So a heading that ends in `value` now says that the cells are readings, except one like `label_value`.
+The six files need no new flag. Still unseen are names that are numbers, under an unknown heading and with no shared time. They are stored as a series, which the summary counts.
 
 ## Wrong guesses
 

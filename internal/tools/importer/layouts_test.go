@@ -140,7 +140,7 @@ func TestNoColumnThatMayNameSeriesIsDropped(t *testing.T) {
 	handingOver := func(i int) (int, string) { return i, []string{"flow", "level"}[i/20] }
 	atTheTopOfEachBlock := func(i int) (int, string) { return i, map[int]string{0: "flow", 20: "level"}[i] }
 	numbered := func(i int) (int, string) { return i, fmt.Sprint(i) }
-	for _, heading := range []string{"Messstelle", "id", "Attribute", "weather station", "測点"} {
+	for _, heading := range []string{"Messstelle", "id", "Attribute", "weather station", "測点", "label_value", "Thermostat"} {
 		for _, cells := range []func(int) (int, string){onceEach, handingOver, atTheTopOfEachBlock} {
 			expect(t, rows(heading, cells), Options{}, fmt.Sprintf("!--tag-column %q", heading))
 		}
@@ -148,7 +148,8 @@ func TestNoColumnThatMayNameSeriesIsDropped(t *testing.T) {
 	expect(t, rows("probe_id", numbered), Options{}, "!--tag-column")
 	expect(t, "time,Art,sensor,v\n2024-01-01,x,a,1\n2024-01-02,y2,b,2\n", Options{}, `!--tag-column "sensor" to keep them apart, or --skip-tag-check if they are one; the same may go for "Art"`)
 	for _, content := range []string{
-		rows("Pumpe", nowAndThen), rows("Quality", inTurn), rows("Notes", onceEach), rows("Ort", func(i int) (int, string) { return i, "Dach" }),
+		rows("Pumpe", nowAndThen), rows("Quality", inTurn), rows("brake_endvalue", handingOver), rows("StringValue", inTurn),
+		rows("Notes", onceEach), rows("Ort", func(i int) (int, string) { return i, "Dach" }),
 	} {
 		if report, err := newFakeCluster(t).load(t, content, Options{}); err != nil || report.Points != 40 {
 			t.Errorf("%.60q: error %v", content, err)

@@ -23,14 +23,24 @@ var (
 	remarkHeading = regexp.MustCompile(`(?i)status|state|quality|valid|flag|.attribute|note|comment|remark|bemerkung|message|error|fault|alarm|` +
 		`mode$|condition|weather|summary|direction|day$|month$|shift`)
 	thingHeading = regexp.MustCompile(`(?i)(turbine|station|name|location|` + thingsNamed + `)$`)
+	// readingHeading matches headings that say that the cells are what was measured, unless labelHeading does too.
+	readingHeading = regexp.MustCompile(`(?i)value$`)
+	labelHeading   = regexp.MustCompile(`(?i)(tag|label|key|id|name|index|dimension|attribute|category|group)[ _.-]?value$`)
 	// stateWord matches cells that name no series.
 	stateWord = regexp.MustCompile(`(?i)^(on|off|ok|good|bad|uncertain|yes|no|y|n|open|closed|running|stopped|fault|error)$`)
 )
 
+// namesNothing reports whether a heading says that its column holds remarks or readings.
+func namesNothing(heading string) bool {
+	remark := remarkHeading.MatchString(heading) && !thingHeading.MatchString(heading)
+	reading := readingHeading.MatchString(heading) && !labelHeading.MatchString(heading)
+	return remark || reading
+}
+
 // nameWatch finds the columns that may say which series a row is of, but are not tags.
 //
 // Nothing in the rows tells a name from a remark: names may come in turn, in blocks, or once each. So a column of text
-// that varies within a device is taken for names, unless its heading or its words say that it is a remark.
+// that varies within a device is taken for names, unless its heading or its words say that it is a remark or a reading.
 type nameWatch struct {
 	table   *table
 	times   *timeline
@@ -54,7 +64,7 @@ func newNameWatch(t *table, columns []*column, times *timeline) *nameWatch {
 		if rowHeading.MatchString(c.name) {
 			one.seen = map[uint64]bool{}
 		}
-		if !t.isBookkeeping(c.name) && (!remarkHeading.MatchString(c.name) || thingHeading.MatchString(c.name)) {
+		if !t.isBookkeeping(c.name) && !namesNothing(c.name) {
 			w.columns = append(w.columns, one)
 		}
 	}
