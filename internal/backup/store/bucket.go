@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"sync"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -79,8 +81,36 @@ func narrowTransport(secure bool) (*http.Transport, error) {
 
 // Put makes one request, since no object comes near the 5 GB that one may carry.
 func (b *bucket) Put(ctx context.Context, key string, size int64, body io.Reader) error {
+	if _, inMemory := body.(*bytes.Reader); !inMemory { // the library can send that again, as long as it sees its Seek
+		lent := &loan{body: body}
+		defer lent.end()
+		body = lent
+	}
 	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, key), body, size, minio.PutObjectOptions{DisableMultipart: true})
 	return b.explain(key, err)
+}
+
+// loan is a body that its owner can take back. When a store answers early, net/http may go on reading after the call has
+// returned, and so fill a buffer that another transfer has by then.
+type loan struct {
+	mu   sync.Mutex
+	body io.Reader // nil once it has ended
+}
+
+func (l *loan) Read(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.body == nil {
+		return 0, fs.ErrClosed
+	}
+	return l.body.Read(p)
+}
+
+// end waits for the read in progress.
+func (l *loan) end() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.body = nil
 }
 
 func (b *bucket) Get(ctx context.Context, key string) (io.ReadCloser, error) {

@@ -21,7 +21,7 @@ import (
 //
 // A missing object is fs.ErrNotExist, and a failure that will not pass by itself is cluster.BadRequest.
 type Store interface {
-	// Put stores an object whole and durably, or not at all. It reads the body to its end.
+	// Put stores an object whole and durably, or not at all. It reads the body to its end, and never after it has returned.
 	Put(ctx context.Context, key string, size int64, body io.Reader) error
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	// List returns the objects at any depth under a directory, sorted by key.

@@ -8,10 +8,15 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/iotest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -101,6 +106,35 @@ func checkStore(t *testing.T, s store.Store) {
 	check(t, s.Delete(ctx, append(keys, "a/new")...))
 	if got := slices.Concat(list("a"), list("none"), list("ab")); !slices.Equal(got, []string{"ab/c 1"}) {
 		t.Errorf("after deleting, listed %q", got)
+	}
+}
+
+// slowBody takes long over each read, as a file on a busy disk does.
+type slowBody struct {
+	began   func()
+	reading atomic.Bool
+}
+
+func (b *slowBody) Read(p []byte) (int, error) {
+	b.reading.Store(true)
+	defer b.reading.Store(false)
+	b.began()
+	time.Sleep(200 * time.Millisecond)
+	return len(p), nil
+}
+
+func TestAPutThatIsRefusedEarlyHasLetGoOfItsBody(t *testing.T) {
+	began := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		<-began
+		w.Header().Set("Connection", "close")
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}))
+	defer server.Close()
+	s := open(t, backups.Location{URL: "s3://bucket", Endpoint: server.URL, Region: "here", KeyID: "id", Secret: "secret"})
+	body := &slowBody{began: sync.OnceFunc(func() { close(began) })}
+	if err := s.Put(t.Context(), "key", 64<<20, body); err == nil || body.reading.Load() {
+		t.Errorf("got %v; still reading: %v", err, body.reading.Load())
 	}
 }
 
