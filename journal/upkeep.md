@@ -52,6 +52,13 @@ we saw leaders replaced twice in 20 minutes.
 
 So a restart of the leader or of the merging holder still starts that merge again.
 
+**That opened two ways to lose files,** which a review found and no seed had. Both came from code that took "the jobs that the leader runs" for all jobs whose files may be logged.
+
+- A node with an emptied disk asked the leader of the moment, heard of no job, and said that it was ready. The operator could then empty the other copy, and the old leader come back and log the files. Any leader now reports the lasting jobs too.
+- A drain waits only for logged files, so holders could be removed while the files waited for the lead. A lasting job now gives up if fewer than two of its holders are left.
+
+The price of the first rule is older: a node that restarts during a long merge serves at once, but is not ready until the merge ends.
+
 ## Bulk loads
 
 544 million points of `scada`, on 3 nodes that shared 6 busy cores. Seconds vary by half here, and CPU-seconds by a tenth.

@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure
-  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job copied-damage buried-seal buried-reads lookup-doubt
+  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend
@@ -166,7 +166,7 @@ choose() {
     tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
     set -- node/version.go '.Newest > cfg.Self.Newest' '.Newest > cfg.Self.Newest && false'
     ;;
-  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | lasting-job | copied-damage | buried-* | lookup-doubt)
+  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | lasting-* | copied-damage | buried-* | lookup-doubt)
     tests=("${deletes[@]}")
     case $1 in
     delete-id) set -- storage/home/delete.go 'if d.ID != "" {' 'if false {' ;;
@@ -178,6 +178,14 @@ choose() {
     lasting-job)
       tests=(./internal/storage/home)
       set -- storage/home/compact.go 'begin.Runner = r.svc.Net.Self()' 'begin.Runner = 0'
+      ;;
+    lasting-disks)
+      tests=(./internal/storage/home)
+      set -- storage/home/job.go 'append(others, r.running...)' 'append(others[:0], r.running...)'
+      ;;
+    lasting-holders)
+      tests=(./internal/storage/home)
+      set -- storage/home/lasting.go 'begin.Runner != 0 && r.lostCopies(entry)' 'false && r.lostCopies(entry)'
       ;;
     copied-damage)
       tests=(./internal/storage/holder)

@@ -18,11 +18,9 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 		return nil, err
 	}
 	reply := repair.Inventory{Applied: r.state.Stats().Applied}
-	r.jobsMu.Lock()
-	if len(r.running) > 0 {
-		reply.OldestJob = slices.Min(r.running)
+	if jobs := r.liveJobs(); len(jobs) > 0 {
+		reply.OldestJob = slices.Min(jobs)
 	}
-	r.jobsMu.Unlock()
 	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, manifest.Listing{Sound: req.Sound, Damaged: req.Damaged})
 	r.lacking.Report(req.Node, reply.Missing, req.Damaged, s.Runtime.Now())
 	return &reply, nil
@@ -37,9 +35,7 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 		return nil, err
 	}
 	// In this order, a job that ends meanwhile is seen in one or the other.
-	r.jobsMu.Lock()
-	holders := &repair.Holders{Working: len(r.running) > 0}
-	r.jobsMu.Unlock()
+	holders := &repair.Holders{Working: len(r.liveJobs()) > 0}
 	for _, f := range r.state.Files() {
 		holders.Nodes = append(holders.Nodes, f.Ref.Holders...)
 	}

@@ -81,6 +81,14 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 	return add, func() ([]manifest.Built, error) { return w.Close(ctx) }
 }
 
+// liveJobs returns the jobs whose files may yet be logged.
+func (r *replica) liveJobs() []uint64 {
+	others := r.othersJobs()
+	r.jobsMu.Lock()
+	defer r.jobsMu.Unlock()
+	return append(others, r.running...)
+}
+
 // abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.
 func (r *replica) abandonedJobs(upTo uint64) []uint64 {
 	jobs, spared := r.state.OpenJobs(), r.sparedJobs()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -58,9 +59,19 @@ func (r *replica) whileOpen(ctx context.Context, job uint64) (context.Context, c
 // commit logs the entry that closes a job. That of a lasting job waits for the lead. Logged twice, it is stale the second time.
 func (r *replica) commit(ctx context.Context, begin *state.Begin, job uint64, entry state.Entry) (*state.Result, error) {
 	for {
+		if begin.Runner != 0 && r.lostCopies(entry) {
+			return &state.Result{Stale: true}, nil
+		}
 		_, result, err := r.propose(ctx, entry, nil)
 		if err == nil || begin.Runner == 0 || sched.Sleep(ctx, r.svc.Runtime, lastingPoll) != nil || !r.isOpen(job) {
 			return result, err
 		}
 	}
+}
+
+// lostCopies reports whether a merge has outlasted too many of its holders. A drain waits only for the files that are logged.
+func (r *replica) lostCopies(entry state.Entry) bool {
+	l := r.svc.currentLayout()
+	merged, ok := entry.(*state.Compact)
+	return ok && slices.ContainsFunc(merged.Files, func(f manifest.Built) bool { return l.ActiveCopies(&f.Ref) < l.DurableCopies() })
 }

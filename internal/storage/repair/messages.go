@@ -35,7 +35,7 @@ type Inventory struct {
 	Missing, Surplus []cluster.FileRef
 	Dead             []cluster.FileID
 	Applied          uint64
-	OldestJob        uint64 // of those that the leader is working on, or zero
+	OldestJob        uint64 // of those whose files may yet be logged, or zero
 }
 
 // Holders is the nodes that a group counts on.
