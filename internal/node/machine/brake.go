@@ -21,6 +21,7 @@ type brake struct {
 	collect func()
 
 	due     atomic.Int64 // when to look again
+	on      atomic.Int64 // for how long it has been, in all
 	engaged atomic.Pointer[chan struct{}]
 
 	mu   sync.Mutex // held by whoever looks, or collects
@@ -53,7 +54,9 @@ func (b *brake) look() {
 	released := make(chan struct{})
 	b.engaged.Store(&released)
 	go func() {
+		began := b.now()
 		b.collect()
+		b.on.Add(int64(b.now() - began))
 		b.line = b.used() + b.step
 		b.engaged.Store(nil)
 		b.mu.Unlock()
@@ -66,6 +69,8 @@ func (b *brake) wait() {
 		<-released
 	}
 }
+
+func (b *brake) timeOn() time.Duration { return time.Duration(b.on.Load()) }
 
 // mappedBytes returns what the runtime has taken from the system and not given back.
 func mappedBytes() int64 {

@@ -72,8 +72,8 @@ func TestAllWaitForOneCollection(t *testing.T) {
 	runtime.Gosched()
 	close(gate)
 	workers.Wait()
-	if n := h.collections.Load(); n != 1 {
-		t.Errorf("%d collections", n)
+	if n := h.collections.Load(); n != 1 || b.timeOn() == 0 {
+		t.Errorf("%d collections, in %v", n, b.timeOn())
 	}
 }
 

@@ -32,12 +32,12 @@ func MemoryShare(nodes int) int64 {
 }
 
 // LimitMemory keeps the process within limit bytes, and paces the garbage collector. It returns the Spare and the
-// Brake of tuning.Shares.
+// Brake of tuning.Shares, and for how long the brake has been on in all.
 //
 // By default Go collects whenever the heap has doubled. A node's live heap may be 10 MB while each answer
 // allocates as much again, so it would collect all the time. Instead the room for garbage grows while
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
-func LimitMemory(limit int64) (spare tuning.Spare, wait func()) {
+func LimitMemory(limit int64) (spare tuning.Spare, wait func(), braked func() time.Duration) {
 	heap, live := tuning.Heap(limit)
 	debug.SetMemoryLimit(heap)
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
@@ -51,7 +51,7 @@ func LimitMemory(limit int64) (spare tuning.Spare, wait func()) {
 			p.remeasure(staleAfter)
 		}
 		return spare, b.check() != nil
-	}, b.wait
+	}, b.wait, b.timeOn
 }
 
 // freeAll gives back all memory that nothing needs.

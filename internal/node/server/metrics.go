@@ -22,6 +22,9 @@ func (s *server) newMetrics() *prometheus.Registry {
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_memory_limit_bytes", Help: "The node's --memory.",
 	}, func() float64 { return float64(s.cfg.Memory) })
+	with.NewCounterFunc(prometheus.CounterOpts{
+		Name: "shardline_memory_brake_seconds_total", Help: "Time for which queries and large writes were held up, because the heap was past its limit.",
+	}, func() float64 { return s.braked().Seconds() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_topology_version", Help: "The newest version of the topology that this node knows.",
 	}, func() float64 { return float64(s.lobby.topology().Version) })

@@ -32,6 +32,7 @@ type server struct {
 	cfg         Config
 	shares      tuning.Shares
 	self        cluster.Node // without its ID
+	braked      func() time.Duration
 	transport   *transport.Transport
 	lobby       *lobby
 	credentials *credentials
@@ -51,7 +52,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	machine.UseCores(cfg.Cores)
 	shares := tuning.Split(cfg.Memory)
-	shares.Spare, shares.Brake = machine.LimitMemory(cfg.Memory)
+	var braked func() time.Duration
+	shares.Spare, shares.Brake, braked = machine.LimitMemory(cfg.Memory)
 	buffers.Limit(int(shares.Buffers))
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
 		return err
@@ -62,7 +64,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer lock.Close()
 
-	s := &server{cfg: cfg, shares: shares, self: self}
+	s := &server{cfg: cfg, shares: shares, braked: braked, self: self}
 	s.credentials, err = loadCredentials(&cfg)
 	if err != nil {
 		return err
