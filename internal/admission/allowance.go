@@ -81,16 +81,18 @@ func (a *Allowance) Lease(hurry func()) *Lease { return &Lease{from: a, hurry: h
 // Held returns the bytes that the lease holds.
 func (l *Lease) Held() int64 { return l.held }
 
-// Resize makes the lease hold so many bytes, waiting for them up to the limit. A wait for the garbage collector does not
+// Resize makes the lease hold so many bytes, waiting for them up to the limit. A wait for one collection does not
 // count, as it says nothing of what others hold.
 func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) error {
 	if bytes > l.from.Largest(bytes) {
 		return ErrTooLarge
 	}
 	rt := l.from.rt
-	deadline := rt.Now() + limit
+	deadline, braked, released := rt.Now()+limit, false, false
 	for freed := l.tryResize(bytes); freed != nil; freed = l.tryResize(bytes) {
-		if l.from.halted() {
+		halted := l.from.halted()
+		braked, released = braked || halted, released || braked && !halted
+		if halted && !released {
 			deadline = rt.Now() + limit
 		}
 		left := deadline - rt.Now()
@@ -138,7 +140,7 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 // count. Otherwise it would never be served, or would keep all others out.
 func (a *Allowance) fits(l *Lease, bytes int64) bool {
 	used, room := a.used-l.held+bytes, ceiling(a.memory.capacity(a.used), bytes)
-	if a.memory.bars(bytes-l.held) && bytes > smallLease {
+	if a.memory.bars(a.used, bytes-l.held) && bytes > smallLease {
 		return false
 	}
 	if used <= room {

@@ -334,7 +334,7 @@ func (l *Limiter) stalled(f *line, bytes int64) bool {
 // fits leaves out what one client holds beyond its half, as it may after the capacity has shrunk.
 func (l *Limiter) fits(bytes int64) bool {
 	capacity := l.memory.capacity(l.bytes.held)
-	if l.memory.bars(bytes) && !l.slight(bytes) {
+	if l.memory.bars(l.bytes.held, bytes) && !l.slight(bytes) {
 		return false
 	}
 	return fitsIn(capacity, l.bytes.held-max(0, l.top.bytes.held-capacity/2), bytes) && fitsIn(l.memory.Most, l.bytes.held, bytes)

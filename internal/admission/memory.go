@@ -27,8 +27,9 @@ func (m *Memory) capacity(held int64) int64 {
 	return m.size
 }
 
-// bars reports whether the heap cannot take so much more, as of the latest call of capacity. A large request may pass its
-// share while it is nearly alone there, and this keeps one of each share from doing so at once.
-func (m *Memory) bars(more int64) bool {
-	return m.halted || m.Spare != nil && more > m.spare+tuning.Overdraft(m.Most)
+// bars reports whether the heap cannot take more than is held, as of the latest call of capacity. A large request may pass
+// its share while it is nearly alone there, and this keeps one of each share from doing so at once. The least of a share
+// waits only for the brake, since what fills the heap may never go.
+func (m *Memory) bars(held, more int64) bool {
+	return m.halted || m.Spare != nil && held+more > m.Most/tuning.LeastShare && more > m.spare+tuning.Overdraft(m.Most)
 }

@@ -20,6 +20,20 @@ func TestALeaseOutwaitsACollection(t *testing.T) {
 	})
 }
 
+func TestALeaseDoesNotOutwaitOneCollectionAfterAnother(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		began := p.Now()
+		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) {
+			return -1 << 30, (p.Now()-began)%(400*time.Millisecond) < 300*time.Millisecond
+		}})
+		ctx, cancel := p.WithTimeout(context.Background(), time.Minute)
+		defer cancel()
+		if err := a.Lease(func() {}).Resize(ctx, 64<<20, 200*time.Millisecond); err == nil || p.Now()-began > time.Second {
+			t.Errorf("after %v: %v", p.Now()-began, err)
+		}
+	})
+}
+
 func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		spare := int64(-20 << 20)
@@ -39,6 +53,10 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 		}
 		if write, query := fit(20 << 20); !write || !query {
 			t.Errorf("it took a smaller write: %t; a smaller query: %t", write, query)
+		}
+		spare = -1 << 30 // a node that was reopened with less memory than its index takes
+		if write, query := fit(memory.Most / tuning.LeastShare); !write || !query {
+			t.Errorf("a heap that stays full took an ordinary write: %t; an ordinary query: %t", write, query)
 		}
 		_, live := tuning.Heap(256 << 20)
 		spare = live - 5*tuning.Split(256<<20).Heads/2 - 16<<20 // a full store, and the runtime
