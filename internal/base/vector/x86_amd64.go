@@ -171,7 +171,7 @@ func spreadAhead(ahead []byte, n int) (from *byte, stride int) {
 	return &inversion[0], 0
 }
 
-func (w *Walk) runAsm(picks []int32) int {
+func (w *Walk) runWide(picks []int32) int {
 	switch {
 	case tier == AVX512:
 		return walk512(w, &picks[0], len(picks))
