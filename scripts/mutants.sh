@@ -14,7 +14,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
-  fields-range fields-size fields-flat fields-trend
+  fields-range fields-size fields-flat fields-trend split-rest split-room
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
@@ -197,6 +197,13 @@ choose() {
       ;;
     buried-reads) set -- storage/state/tombstone.go 'if written <= index {' 'if written == 0 {' ;;
     lookup-doubt) set -- query/worker/list.go 'counts[at] > 0' 'counts[at] >= 0' ;;
+    esac
+    ;;
+  split-*)
+    tests=(./internal/base/vector ./internal/base/exact -run 'TestSplitSum|FuzzAddAll')
+    case $1 in
+    split-rest) set -- base/vector/split.go 'coarse * 0x1p-42' 'coarse * 0x1p-50' ;;
+    split-room) set -- base/vector/split.go '(exponent+12)' '(exponent+5)' ;;
     esac
     ;;
   fields-*)

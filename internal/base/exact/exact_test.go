@@ -2,10 +2,13 @@ package exact
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 	"math/big"
 	"math/rand/v2"
 	"testing"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // units returns n*v in units of the smallest float64.
@@ -78,6 +81,32 @@ func TestTotalEqualsBigInt(t *testing.T) {
 			t.Fatalf("%x in units of 2^%d is %x, %v", want, unit, got, whole)
 		}
 	}
+}
+
+// FuzzAddAll repeats its values, so that short inputs reach the longest sums too.
+func FuzzAddAll(f *testing.F) {
+	for _, seed := range [][]float64{{0.1, -0.3, 7.7}, {1 + 0x1p-42, 1 + 0x1p-42, 0x1p-90}, {2 - 0x1p-52, 2 - 0x1p-40, 0x1p-30}, {math.MaxFloat64, 0, -5e-324}} {
+		raw, _ := binary.Append(nil, binary.LittleEndian, seed)
+		f.Add(raw, uint16(1500))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte, n uint16) {
+		var all []float64
+		var want Total
+		for i := 0; len(raw) >= 8 && i < int(n%4096); i++ {
+			if v := math.Float64frombits(binary.LittleEndian.Uint64(raw[i%(len(raw)/8)*8:])); math.Abs(v) <= math.MaxFloat64 {
+				all = append(all, v)
+				want.Add(v)
+			}
+		}
+		for _, tier := range []vector.Tier{vector.Portable, vector.AVX2, vector.AVX512} {
+			vector.Limit(tier)
+			var got Total
+			got.AddAll(all)
+			if got.units().Cmp(want.units()) != 0 {
+				t.Fatalf("tier %d: got %x, want %x", tier, got.units(), want.units())
+			}
+		}
+	})
 }
 
 func TestInt128EqualsBigInt(t *testing.T) {

@@ -77,10 +77,14 @@ func (s *Total) AddTimes(v float64, n int64) {
 // as plain integers.
 func (s *Total) AddAll(v []float64) {
 	for alike := true; len(v) > 0; {
-		first, n := math.Float64bits(v[0]), min(len(v), 1024)
+		first, n := math.Float64bits(v[0]), min(len(v), vector.MaxSplit)
 		var fractions uint64
 		if alike {
 			fractions, alike = vector.Fractions(v[:n])
+			if !alike && s.addSplit(v[:n]) {
+				v, alike = v[n:], true
+				continue
+			}
 		}
 		if !alike {
 			n, fractions = sameExponent(v[:n], first)
@@ -101,6 +105,16 @@ func (s *Total) AddAll(v []float64) {
 			v = v[n:]
 		}
 	}
+}
+
+// addSplit adds values that are not too unlike in size, and reports whether they were.
+func (s *Total) addSplit(v []float64) bool {
+	high, low, ok := vector.SplitSum(v)
+	if ok {
+		s.Add(high)
+		s.Add(low)
+	}
+	return ok
 }
 
 // sameExponent counts the leading values that have first's sign and exponent, and adds their fractions.

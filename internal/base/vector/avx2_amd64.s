@@ -2,6 +2,7 @@
 
 #include "go_asm.h"
 #include "textflag.h"
+#include "doubles256_amd64.h"
 
 // Constants that both instruction sets use.
 DATA ·consts+0(SB)/8, $0x3af0000000000000  // Scale
@@ -56,21 +57,6 @@ GLOBL ·counting(SB), RODATA|NOPTR, $64
 	VPADDQ  Y9, Y8, Y8 \
 	ADDQ    $64, DI    \
 	SUBQ    $8, CX
-
-// FOLD combines the four lanes of y, and leaves the result in all of them.
-#define FOLD(op, y) \
-	VPERM2F128 $1, y, y, Y15 \
-	op         Y15, y, y     \
-	VPERMILPD  $5, y, Y15    \
-	op         Y15, y, y
-
-// TAIL sets Y13 to all ones in the first CX-AX lanes.
-#define TAIL \
-	MOVQ         CX, DX   \
-	SUBQ         AX, DX   \
-	VMOVQ        DX, X13  \
-	VPBROADCASTQ X13, Y13 \
-	VPCMPGTQ     ·counting(SB), Y13, Y13
 
 TEXT ·Prefetch(SB), NOSPLIT, $0-24
 	MOVQ b_base+0(FP), SI
@@ -326,114 +312,6 @@ more:
 	LIST
 	MOVQ  DI, count+16(FP)
 	VZEROUPPER
-	RET
-
-TEXT ·binade256(SB), NOSPLIT, $0-40
-	MOVQ         v+0(FP), SI
-	MOVQ         n+8(FP), CX
-	LEAQ         -1(CX), AX
-	ANDQ         $-4, AX
-	TAIL
-	VPBROADCASTQ top+16(FP), Y0
-	VMASKMOVPD   (SI)(AX*8), Y13, Y2
-	VPXOR        Y0, Y2, Y2
-	VPAND        Y13, Y2, Y2
-	VMOVDQA      Y2, Y3
-	JMP          more
-
-four:
-	VPXOR  (SI)(AX*8), Y0, Y1
-	VPADDQ Y1, Y2, Y2
-	VPOR   Y1, Y3, Y3
-
-more:
-	SUBQ  $4, AX
-	JGE   four
-	FOLD(VPADDQ, Y2)
-	FOLD(VPOR, Y3)
-	VMOVQ X2, sum+24(FP)
-	VMOVQ X3, union+32(FP)
-	VZEROUPPER
-	RET
-
-// MAYBE adds the next word to the checksum in AX, if DX is at least some number.
-#define MAYBE(least) \
-	MOVL    AX, R8     \
-	CRC32Q  (SI), R8   \
-	LEAQ    8(SI), R9  \
-	CMPQ    DX, $least \
-	CMOVLCC R8, AX     \
-	CMOVQCC R9, SI
-
-// The instruction takes three cycles, so this runs three chains over thirds of the words, and carries the first two
-// past the last by multiplying. The bytes that fill no word come first, after zeros. There are at least eight bytes.
-TEXT ·checksum256(SB), NOSPLIT, $0-28
-	MOVQ   b_base+0(FP), SI
-	MOVQ   b_len+8(FP), CX
-	MOVL   CX, DX
-	NEGL   DX
-	ANDL   $7, DX
-	LEAQ   ·beforeZeros(SB), BX
-	MOVL   (BX)(DX*4), AX
-	LEAQ   -8(CX)(DX*1), CX
-	MOVQ   (SI), R8
-	SUBQ   DX, SI
-	ADDQ   $8, SI
-	SHLL   $3, DX
-	SHLXQ  DX, R8, R8
-	CRC32Q R8, AX
-	SHRQ   $3, CX
-	MOVQ   $0xaaaaaaaaaaaaaaab, DX
-	MULXQ  CX, R8, R11
-	SHRQ   $1, R11             // words in a third
-	LEAQ   (R11)(R11*2), R8
-	MOVQ   CX, DX
-	SUBQ   R8, DX
-	MAYBE(1)
-	MAYBE(2)
-	LEAQ   ·carries(SB), R12
-	TESTQ  R11, R11
-	JZ     done
-
-thirds:
-	MOVL    $const_longestThird, CX
-	CMPQ    R11, CX
-	CMOVQLT R11, CX
-	SUBQ    CX, R11
-	LEAQ    (CX*8), DX
-	VMOVQ   (R12)(DX*1), X2
-	XORL    R8, R8
-	XORL    R9, R9
-	JMP     more
-
-words:
-	CRC32Q (SI), AX
-	CRC32Q (SI)(DX*1), R8
-	CRC32Q (SI)(DX*2), R9
-	ADDQ   $8, SI
-
-more:
-	DECL       CX
-	JNZ        words
-	CRC32Q     (SI), AX
-	CRC32Q     (SI)(DX*1), R8
-	VPMOVZXDQ  X2, X2
-	VMOVD      AX, X0
-	VMOVD      R8, X1
-	VPCLMULQDQ $0x00, X2, X0, X0
-	VPCLMULQDQ $0x10, X2, X1, X1
-	VPXOR      X1, X0, X0
-	VMOVQ      X0, AX
-	XORQ       (SI)(DX*2), AX
-	CRC32Q     AX, R9
-	MOVL       R9, AX
-	LEAQ       8(SI)(DX*2), SI
-	TESTQ      R11, R11
-	JNZ        thirds
-
-done:
-	NOTL AX
-	MOVL AX, ret+24(FP)
 	RET
 
 // DISTANCE turns some times and the values in Y1 into distances in Y1.

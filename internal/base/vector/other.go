@@ -47,3 +47,5 @@ func recordsAsm(*int32, *float64, *float64, int, float64, float64) int     { pan
 func recordsBackAsm(*int32, *float64, *float64, int, float64, float64) int { panic("unreachable") }
 func sumFieldsAsm(*int32, int) (int32, int32)                              { panic("unreachable") }
 func sumSinglesAsm(*int32, int) (float64, float32)                         { panic("unreachable") }
+func largestAsm(*float64, int) uint64                                      { panic("unreachable") }
+func splitSumAsm(*float64, int, float64, float64) (float64, float64, bool) { panic("unreachable") }

@@ -345,3 +345,11 @@ func accumulate512(x *int64, n int)
 
 //go:noescape
 func accumulate256(x *int64, n int)
+
+// largestAsm returns bits that begin as those of the greatest magnitude do.
+//
+//go:noescape
+func largestAsm(v *float64, n int) uint64
+
+//go:noescape
+func splitSumAsm(v *float64, n int, coarse, fine float64) (high, low float64, ok bool)
