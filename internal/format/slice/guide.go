@@ -118,13 +118,43 @@ func share(first, t, last int64) float64 {
 	return min(1, float64(uint64(t-first))/float64(max(1, uint64(last-first))))
 }
 
+// improveGuess looks for the leaf of a time among the others of a record, by the heads of their columns alone. It stops
+// at one that is not in memory. Nothing vouches for a head, so the result is still a guess.
+func (r *Reader) improveGuess(guess int, t int64) int {
+	low := guess &^ (PageLen - 1)
+	high := min(low+PageLen, r.firsts[1])
+	if _, err := r.leafEnd(low); err != nil || high-low <= 1 {
+		return guess
+	}
+	g, leaf := r.guide.held(low), max(guess, low+1)
+	for stride := 1; high-low > 1; stride *= 2 {
+		if leaf <= low || leaf >= high {
+			leaf = (low + high) / 2
+		}
+		at := g.end(leaf - 1)
+		if at < 0 || at >= r.run.table || !r.run.file.has(at, at+vector.Overread) {
+			return min(max(guess, low), high-1)
+		}
+		c := cursor{b: r.run.file.data, at: at}
+		var p vector.Packing
+		c.head(&p, new(vector.Groups))
+		if p.Base <= t {
+			low, leaf = leaf, leaf+stride
+		} else {
+			high, leaf = leaf, leaf-stride
+		}
+	}
+	return low
+}
+
 // rankByGuide is Rank for a time within a run that has a tier. It reads only leaves, and those near the right one.
 func (r *Reader) rankByGuide(t int64) (int, error) {
 	low, high := 0, r.firsts[1] // the leaves before low are earlier than t, and those from high on are not
 	index, stride := r.guessLeaf(t), 1
 	r.ReadAhead(0, max(index-1, 0)*LeafLen, min((index+2)*LeafLen, r.run.n))
+	index = r.improveGuess(index, t)
 	for low < high {
-		times, _, err := r.Leaf(index)
+		times, err := r.leafTimes(index)
 		switch {
 		case err != nil:
 			return 0, err

@@ -5,7 +5,7 @@ import "math/bits"
 // Ranks sets ranks to how many points are earlier than each of the ascending times.
 func (r *Reader) Ranks(ranks []int, times []int64) (err error) {
 	for k := 0; k < len(times) && err == nil; {
-		if !r.run.even && k >= 2 && times[k] > r.run.first && times[k] <= r.run.last {
+		if !r.run.even && isSteady(ranks[:k]) && times[k] > r.run.first && times[k] <= r.run.last {
 			var found int
 			found, err = r.guessRanks(ranks[k:], times[k:], ranks[k-1], ranks[k-1]-ranks[k-2])
 			if found > 0 || err != nil {
@@ -19,6 +19,16 @@ func (r *Reader) Ranks(ranks []int, times []int64) (err error) {
 		}
 	}
 	return err
+}
+
+// isSteady reports whether the last ranks rose evenly enough to guess the leaf of the next.
+func isSteady(ranks []int) bool {
+	k := len(ranks)
+	if k < 3 {
+		return k == 2
+	}
+	change := ranks[k-1] - 2*ranks[k-2] + ranks[k-3]
+	return max(change, -change) <= LeafLen
 }
 
 // guessRanks expects the ranks to go on from last by the same step, which saves decoding the pyramid. It looks
@@ -61,10 +71,10 @@ func searchNear(times []int64, t int64, guess int) int {
 
 func (r *Reader) evenRank(t int64) int { return min(int(uint64(t-1-r.run.first)/r.step)+1, r.run.n) }
 
-// lastTimes returns the times of the leaf last used, if any, and the index of the first.
+// lastTimes returns the times that leafTimes last decoded, if any, and the index of the first.
 func (r *Reader) lastTimes() (first int, times []int64) {
-	if index := r.leafKeys[r.lastLeaf] - 1; index >= 0 {
-		return index * LeafLen, r.leaves[r.lastLeaf].Times(0, r.leafLen(index))
+	if index := r.timesKey - 1; index >= 0 {
+		return index * LeafLen, r.times[:r.leafLen(index)]
 	}
 	return 0, nil
 }
@@ -142,7 +152,7 @@ func (r *Reader) rankInPages(level, index int, t int64) (int, error) {
 // rankInLeaves starts at a leaf before which every point is earlier than t.
 func (r *Reader) rankInLeaves(index int, t int64) (int, error) {
 	for ; index*LeafLen < r.run.n; index++ {
-		times, _, err := r.Leaf(index)
+		times, err := r.leafTimes(index)
 		if err != nil {
 			return 0, err
 		}

@@ -32,6 +32,7 @@ type Reader struct {
 	streamed   int             // the leaf after those last read in turn
 	later      []byte          // to prefetch while the next leaf is decoded
 	times      *[LeafLen]int64 // for Ranks
+	timesKey   int             // one more than their leaf
 	guide      guideCache
 	sieve      *sieveCache
 }
@@ -49,7 +50,7 @@ type pageCache struct {
 func (r *Reader) Reset(run *Run) {
 	r.run, r.top, r.step = *run, LevelsFor(run.n), max(run.Step(), 1)
 	r.leafKeys, r.lastRanked, r.streamed, r.later = [leafSlots]int{}, -1, -2, nil
-	r.guide.keys = [guideSlots]uint{}
+	r.guide.keys, r.timesKey = [guideSlots]uint{}, 0
 	if r.sieve != nil {
 		r.sieve.keys, r.sieve.last = [sieveSlots]int{}, nil
 	}
@@ -236,9 +237,17 @@ func (r *Reader) leafTimes(index int) ([]int64, error) {
 		r.times = new([LeafLen]int64)
 	}
 	u, times := unitID{index: index}, r.times[:r.leafLen(index)]
+	if r.timesKey == index+1 {
+		return times, nil
+	}
+	r.timesKey = 0
 	var c cursor
 	r.open(&c, u)
-	return times, r.check(u, &c, c.column(times, 0))
+	if err := r.check(u, &c, c.column(times, 0)); err != nil {
+		return times, err
+	}
+	r.timesKey = index + 1
+	return times, nil
 }
 
 // AppendPoints decodes points [i, j).
