@@ -86,11 +86,16 @@ var counting = func() (all [decodedLen]int64) {
 	return all
 }()
 
+// hasInOneRun reports whether the group is one run, and reaches as far as the edge j.
+func (g *group) hasInOneRun(j int) bool {
+	return len(g.sources) == 1 && j <= g.end && !g.sources[0].isLoose()
+}
+
 // spacing returns the time of point i and the step from each point to the next, if the points [i, j) are
 // in one evenly spaced run. Otherwise the step is zero.
 func (p *Part) spacing(i, j int) (first int64, step uint64) {
 	g := p.groupOf(i)
-	if len(g.sources) > 1 || j > g.end || g.sources[0].isLoose() {
+	if !g.hasInOneRun(j) {
 		return 0, 0
 	}
 	s := &g.sources[0]

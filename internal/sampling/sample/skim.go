@@ -11,8 +11,8 @@ import (
 const (
 	// Buckets of minSkim to vector.MaxSkim points are first searched in float32 estimates.
 	minSkim = 20
-	// minUnevenSkim is minSkim where times must be estimated too.
-	minUnevenSkim = 50
+	// These are the limits where times must be estimated too.
+	minUnevenSkim, maxUnevenSkim = 50, 600
 	// The estimates are made for at most so many leaves and buckets at a time. More buckets would blur each.
 	skimLeaves, skimBuckets = len(slice.FieldRing{}), 48
 	// A skim that ends within goodSkim points has cost more than it saved. The next waits longer, up to longestRest
@@ -70,7 +70,7 @@ func (p *Part) skimsLTTB(edges []int) bool {
 		return false
 	}
 	_, step := p.spacing(edges[0], edges[0]+1)
-	return step != 0 || suitsSkim(edges, minUnevenSkim, math.MaxInt) || p.isLevelAround(edges[0])
+	return step != 0 || suitsSkim(edges, minUnevenSkim, maxUnevenSkim) || p.isLevelAround(edges[0])
 }
 
 // isLevelAround reports whether the leaf of point i has one value, as most do in a state signal. A skim passes such
@@ -148,7 +148,7 @@ func (p *Part) loadSkim(edges []int) (buckets int) {
 		return 0
 	}
 	g := p.groupOf(edges[0])
-	if len(g.sources) > 1 || g.sources[0].isLoose() || edges[2] > g.end {
+	if !g.hasInOneRun(edges[2]) {
 		return 0
 	}
 	if p.skimmer == nil {
