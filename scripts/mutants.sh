@@ -14,7 +14,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
-  fields-range fields-size fields-flat fields-trend split-rest split-room
+  fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
@@ -212,6 +212,7 @@ choose() {
     fields-range) set -- format/slice/outline.go ' && o.largest < keyBias/2' '' ;;
     fields-size) set -- format/slice/outline.go '+v.unit*o.largest' '' ;;
     fields-flat) set -- sampling/sample/search.go ' || v[i+1] != v[i]' '' ;;
+    fields-window) set -- sampling/sample/summary.go 'selects && step == 0' 'false' ;;
     fields-trend) set -- sampling/sample/skim.go ' - s.trend*x' '' ;;
     esac
     ;;

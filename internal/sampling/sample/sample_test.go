@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/format/slice/slicetest"
@@ -126,17 +127,32 @@ func testEveryShape(t *testing.T, tier vector.Tier) {
 				for seed := range *seeds {
 					t.Run(fmt.Sprint(times.Name, seed), func(t *testing.T) {
 						r := rand.New(rand.NewPCG(uint64(seed)<<2|uint64(tier), uint64(vi<<8|ti)))
-						n := 1 + r.IntN([]int{12, 300, 3000, 3000, 20000, 70000}[seed%6])
-						ts, vs := slicetest.Make(r, times.Name, values.Name, n)
-						runs, looseT, looseV := scatter(t, r, ts, vs)
-						i, j := r.IntN(n/3+1)*r.IntN(2), n-r.IntN(n/3+1)*r.IntN(2)
-						part.Reset(runs, looseT, looseV, ts[i], ts[j-1])
-						trial{t, r, &part, ts[i:j], vs[i:j]}.check()
+						tryShape(t, r, &part, times.Name, values.Name, []int{12, 300, 3000, 3000, 20000, 70000}[seed%6])
 					})
 				}
 			}
 		})
 	}
+}
+
+func FuzzPart(f *testing.F) {
+	f.Add(uint64(1))
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		eachTier(t, func(t *testing.T, _ vector.Tier) {
+			r, times, values := rand.New(rand.NewPCG(seed, 0)), slicetest.TimeShapes, slicetest.ValueShapes
+			tryShape(t, r, new(sample.Part), times[r.IntN(len(times))].Name, values[r.IntN(len(values))].Name, 1<<r.IntN(15))
+		})
+	})
+}
+
+func tryShape(t *testing.T, r *rand.Rand, part *sample.Part, times, values string, most int) {
+	t.Helper()
+	n := 1 + r.IntN(most)
+	ts, vs := slicetest.Make(r, times, values, n)
+	runs, looseT, looseV := scatter(t, r, ts, vs)
+	i, j := r.IntN(n/3+1)*r.IntN(2), n-r.IntN(n/3+1)*r.IntN(2)
+	part.Reset(runs, looseT, looseV, ts[i], ts[j-1])
+	trial{t, r, part, ts[i:j], vs[i:j]}.check()
 }
 
 func (c trial) check() {
@@ -147,6 +163,7 @@ func (c trial) check() {
 	c.checkWalk()
 	c.checkM4()
 	c.checkGaps()
+	c.checkSummaries()
 	if err := c.part.Err(); err != nil {
 		c.Fatal(err)
 	}
@@ -223,12 +240,44 @@ func (c trial) checkWalk() {
 	}
 }
 
-func (c trial) checkM4() {
+// anyEdges bounds buckets of uneven size, some of them empty.
+func (c trial) anyEdges() []int {
 	edges := []int{0, len(c.t)}
 	for range c.buckets(len(c.t)) - 1 {
 		edges = append(edges, c.r.IntN(len(c.t)+1))
 	}
 	slices.Sort(edges)
+	return edges
+}
+
+func (c trial) checkSummaries() {
+	edges := c.anyEdges()
+	functions := []chart.Functions{chart.AllFunctions, chart.SetOf(chart.Mean), 1 + chart.Functions(c.r.IntN(int(chart.AllFunctions)))}[c.r.IntN(3)]
+	for k, j := range edges[1:] {
+		i := edges[k]
+		if i == j {
+			continue
+		}
+		var got chart.Window
+		var sum exact.Total
+		total, v := c.part.Summarize(&got, functions, edges[k:]), c.v[i:j]
+		for _, x := range v {
+			sum.Add(x)
+		}
+		if got.Count != int64(len(v)) || functions.Adds() && !bytes.Equal(total.Append(nil), sum.Append(nil)) {
+			c.Fatalf("[%d, %d) has %d points of sum %x, want %x", i, j, got.Count, total.Append(nil), sum.Append(nil))
+		}
+		places := [...]int{chart.First: 0, chart.Last: len(v) - 1, chart.Min: slices.Index(v, slices.Min(v)), chart.Max: slices.Index(v, slices.Max(v))}
+		for f := range functions.All() {
+			if f.Selects() {
+				wantPoints(c, "Summarize", []sample.Point{sample.Point(got.Results[f])}, c.t[i+places[f]:][:1], v[places[f]:][:1])
+			}
+		}
+	}
+}
+
+func (c trial) checkM4() {
+	edges := c.anyEdges()
 	var t []int64
 	var v []float64
 	for k, j := range edges[1:] {

@@ -2,6 +2,7 @@ package sample
 
 import (
 	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -31,16 +32,20 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int
 		return total
 	}
 	defer p.catch()
+	total.Reset()
+	ranks := functions.Has(chart.Min) || functions.Has(chart.Max)
+	if j-i <= maxScan && (ranks || functions.Adds()) {
+		p.summarizeSmall(w, total, functions, edges)
+		return total
+	}
 	if j-i > slice.LeafLen && len(edges) > 3 {
 		p.prefetchLater(edges[3] - 1)
 	}
-	ranks := functions.Has(chart.Min) || functions.Has(chart.Max)
 	var stretches []stretch
 	if ranks || functions.Adds() {
 		stretches = p.cover(i, j, false)
 	}
 	e := noExtremes()
-	total.Reset()
 	for k := range stretches {
 		if functions.Adds() {
 			addValues(total, &stretches[k])
@@ -61,6 +66,34 @@ func (p *Part) Summarize(w *chart.Window, functions chart.Functions, edges []int
 		w.Results[chart.Last] = chart.Point(p.at(j - 1))
 	}
 	return total
+}
+
+// summarizeSmall decodes the first bucket whole, along with the small ones that follow it in its group.
+func (p *Part) summarizeSmall(w *chart.Window, total *exact.Total, functions chart.Functions, edges []int) {
+	i, j := edges[0], edges[1]
+	g, end := p.groupOf(i), j
+	if j > p.decoded.end || i < p.decoded.start {
+		end = max(j, min(edges[smallBuckets(edges)], g.end))
+	}
+	selects := functions&^chart.SetOf(chart.Count, chart.Sum, chart.Mean) != 0
+	first, step := p.spacing(i, j)
+	t, v := p.load(i, end, !g.hasInOneRun(j) || selects && step == 0)
+	v = v[:j-i]
+	if functions.Adds() {
+		total.AddAll(v)
+	}
+	if !selects {
+		return
+	}
+	at := func(k int) chart.Point {
+		if step != 0 {
+			return chart.Point{T: first + int64(step*uint64(k)), V: v[k]}
+		}
+		return chart.Point{T: t[k], V: v[k]}
+	}
+	low, high := vector.Extremes(v)
+	w.Results[chart.Min], w.Results[chart.Max] = at(low), at(high)
+	w.Results[chart.First], w.Results[chart.Last] = at(0), at(len(v)-1)
 }
 
 func addValues(total *exact.Total, c *stretch) {
