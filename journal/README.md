@@ -11,6 +11,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [search-tuning](search-tuning.md) | What made the 90-day search cheaper, and what did not |
 | [sieves](sieves.md) | A summary that answers a long chart without its leaves |
 | [warm-charts](warm-charts.md) | The processor's time for a chart whose bytes are in memory |
+| [warm-decoding](warm-decoding.md) | Compare and sum 32-bit fields, and what still costs more than in 0.2.0 |
 | [skimming](skimming.md) | Search small buckets in float32 estimates, with a proved margin |
 | [unknown-anchor](unknown-anchor.md) | Relay for few pieces, guess and check for many |
 | [shortened-sums](shortened-sums.md) | Long sums travel shortened, and the picks that use them are proved |

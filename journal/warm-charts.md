@@ -3,7 +3,7 @@
 ## The problem
 
 With [sieves](sieves.md), long charts on separate machines were limited by the processor and no longer by the disk. We wanted 90 days in half of 0.2.0's time, and
-no series slower than it was. **We reached neither.**
+no series slower than it was. **We reached neither.** [warm-decoding](warm-decoding.md) goes on from here.
 
 `BenchmarkChart` builds no tiers, so it does not show this. We ran the loop of `experiments/cold` on mapped weekly files, with each release's reader and
 format. Each figure is the thread's CPU time for the whole protocol, the least of six tries at four ranges, with the series taken in turn so that none stays in
