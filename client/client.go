@@ -44,8 +44,8 @@ type Config struct {
 	// If it is zero, it follows the recent round trips, from 40 ms to DefaultSilence.
 	Silence time.Duration
 	// RetryFor is how long a request is tried again after its first failure.
-	// If it is negative, each node is tried at most once. While 1,024 reads are retrying because the
-	// cluster is overloaded, any more return that refusal at once.
+	// If it is negative, each node is tried at most once. At most 1,024 reads at a time try an
+	// overloaded cluster again, and the others spend this time waiting for their turn.
 	RetryFor time.Duration
 	// Transport, if set, replaces the client's own, and CAFile is not used.
 	Transport http.RoundTripper
@@ -59,8 +59,8 @@ type Client struct {
 	retryFor time.Duration
 	nodes    []*node
 	turn     atomic.Uint64
-	flights  atomic.Int64 // calls in progress
-	deferred atomic.Int64 // those of them that are reads, and have been refused as overloaded
+	flights  atomic.Int64  // calls in progress
+	retrying chan struct{} // has a token for each read whose turn it is to try an overloaded cluster again
 }
 
 // New returns a Client. It does not connect.
@@ -85,6 +85,7 @@ func New(cfg Config) (*Client, error) {
 		token:    cfg.Token,
 		silence:  silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
 		retryFor: cmp.Or(cfg.RetryFor, DefaultRetryFor),
+		retrying: make(chan struct{}, mostRetrying),
 	}
 	for _, address := range cfg.URLs {
 		if !strings.Contains(address, "://") {

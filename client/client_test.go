@@ -202,35 +202,51 @@ func TestOverloadedClusterIsAskedTwiceARound(t *testing.T) {
 	}
 }
 
-func TestReadsPastTheQueueOfRetriesAreRefusedAtOnce(t *testing.T) {
+func TestReadsTakeTurnsToRetryAnOverloadedCluster(t *testing.T) {
 	var busy atomic.Bool
 	busy.Store(true)
+	var reads atomic.Int64
 	n := newFakeNode(t, func(w http.ResponseWriter, r *http.Request) {
-		if busy.Load() {
+		refuses := busy.Load()
+		if r.URL.Path == "/read" {
+			reads.Add(1)
+		}
+		if refuses {
 			refuseWith(http.StatusServiceUnavailable, `{"code":"overloaded","message":"busy"}`)(w, r)
 		}
 	})
-	c := connect(t, Config{RetryFor: time.Hour}, n)
-	c.deferred.Store(mostDeferred - 1)
-	read := func() error {
+	withoutTurns := func(retryFor time.Duration) *Client {
+		c := connect(t, Config{RetryFor: retryFor}, n)
+		for range mostRetrying {
+			c.retrying <- struct{}{}
+		}
+		return c
+	}
+	read := func(c *Client) error {
 		_, err := c.do(t.Context(), &call{method: http.MethodGet, path: "/read", discards: true})
 		return err
 	}
-	queued := make(chan error, 2)
-	go func() { queued <- read() }()
-	for c.deferred.Load() < mostDeferred {
+	if err := read(withoutTurns(4 * firstBackoff)); !errors.Is(err, Overloaded) || reads.Load() != 1 {
+		t.Errorf("a read that got no turn was sent %d times, and got %v", reads.Load(), err)
+	}
+
+	c, done := withoutTurns(time.Hour), make(chan error)
+	go func() { done <- read(c) }()
+	for reads.Load() < 2 {
 		time.Sleep(time.Millisecond)
 	}
-	go func() { queued <- c.Seal(t.Context()) }()
-	if err := read(); !errors.Is(err, Overloaded) {
-		t.Errorf("the read past the queue got %v", err)
-	}
-	for seen := n.requests.Load(); n.requests.Load() < seen+4; {
+	seen := n.requests.Load()
+	go func() { done <- c.Seal(t.Context()) }()
+	for n.requests.Load() < seen+2 {
 		time.Sleep(time.Millisecond)
 	}
 	busy.Store(false)
-	if err := errors.Join(<-queued, <-queued); err != nil || c.deferred.Load() != mostDeferred-1 || c.flights.Load() != 0 {
-		t.Errorf("the queued read and the write got %v, and left %d in the queue and %d in flight", err, c.deferred.Load(), c.flights.Load())
+	if err := <-done; err != nil || reads.Load() != 2 {
+		t.Errorf("a write, which needs no turn, got %v, and the reads were sent %d times", err, reads.Load())
+	}
+	<-c.retrying
+	if err := <-done; err != nil || len(c.retrying) != mostRetrying-1 || c.flights.Load() != 0 {
+		t.Errorf("in its turn the read got %v, and left %d turns taken and %d calls in flight", err, len(c.retrying), c.flights.Load())
 	}
 }
 

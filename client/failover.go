@@ -24,9 +24,9 @@ const (
 	// lookShare is the time between two looks at waiting calls, for all of a Client's calls together. Thousands that
 	// each looked every few milliseconds would leave the process no CPU to read their answers.
 	lookShare = 100 * time.Microsecond
-	// mostDeferred is how many reads may wait to try an overloaded cluster again. Past that, the excess is no burst, and
-	// its retries would use up the nodes.
-	mostDeferred = 1024
+	// mostRetrying is how many reads may be trying an overloaded cluster again. The others wait for their turn, as
+	// refusing them all again and again would use up the nodes.
+	mostRetrying = 1024
 	// maxErrorBytes bounds the body of a refusal.
 	maxErrorBytes = 16 << 20
 	// maxPreallocBytes bounds how far a Content-Length is trusted.
@@ -132,14 +132,14 @@ type flight struct {
 	running map[*node]context.CancelCauseFunc
 	tried   []*node // in this round; a round offers the call to no node twice
 
-	last        *reply // the failure to report
-	failingFrom time.Time
-	unavailable int
-	overloaded  int  // in this round
-	deferring   bool // it counts in Client.deferred
-	backoff     time.Duration
-	nextRound   time.Time
-	startedAt   time.Time // of the latest attempt
+	last               *reply // the failure to report
+	failingFrom        time.Time
+	unavailable        int
+	overloaded         int  // in this round
+	wantsTurn, hasTurn bool // in Client.retrying
+	backoff            time.Duration
+	nextRound          time.Time
+	startedAt          time.Time // of the latest attempt
 }
 
 // do returns the first final answer to a call. If that is a refusal, it returns the reply and the error.
@@ -154,7 +154,13 @@ func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 	defer tick.Stop()
 	for f.advance(ctx) {
 		tick.Reset(f.untilLook())
+		var turns chan struct{}
+		if f.wantsTurn {
+			turns = c.retrying
+		}
 		select {
+		case turns <- struct{}{}:
+			f.wantsTurn, f.hasTurn = false, true
 		case <-ctx.Done():
 			return &reply{}, ctx.Err()
 		case <-tick.C:
@@ -182,26 +188,30 @@ func (f *flight) end() {
 		cancel(nil)
 	}
 	f.flights.Add(-1)
-	if f.deferring {
-		f.deferred.Add(-1)
+	if f.hasTurn {
+		<-f.retrying
 	}
 }
 
 // untilLook returns how long the call may sleep if no reply comes.
 func (f *flight) untilLook() time.Duration {
+	if f.wantsTurn && len(f.running) == 0 {
+		return f.retryFor - time.Since(f.failingFrom)
+	}
 	if pause := time.Until(f.nextRound); pause > 0 && len(f.running) == 0 {
 		return pause
 	}
 	return max(f.silence.limit()/4, time.Millisecond, lookShare*time.Duration(f.flights.Load()))
 }
 
-// mayDefer reports whether a call that was refused as overloaded may try again. A write always may.
-func (f *flight) mayDefer() bool {
-	if f.call.writes || f.deferring {
-		return true
+// askForTurn is for a read that was refused as overloaded.
+func (f *flight) askForTurn() {
+	select {
+	case f.retrying <- struct{}{}:
+		f.wantsTurn, f.hasTurn = false, true
+	default:
+		f.wantsTurn = true
 	}
-	f.deferring = true
-	return f.deferred.Add(1) <= mostDeferred
 }
 
 // retries records a failed attempt and reports whether another may do better.
@@ -221,7 +231,10 @@ func (f *flight) retries(r *reply) bool {
 	}
 	if refusal.Code == Overloaded {
 		f.overloaded++
-		return f.mayDefer()
+		if !f.call.writes && !f.hasTurn {
+			f.askForTurn()
+		}
+		return true
 	}
 	return refusal.Status >= http.StatusInternalServerError
 }
@@ -250,6 +263,9 @@ func (f *flight) advance(ctx context.Context) bool {
 		for n := range f.running {
 			f.fail(&reply{err: fmt.Errorf("%s: %w", n.url, ErrSilent)})
 		}
+	}
+	if f.wantsTurn {
+		return time.Since(f.failingFrom) < f.retryFor || !f.allLost()
 	}
 	if time.Now().Before(f.nextRound) {
 		return true

@@ -46,6 +46,23 @@ round trip it took 83 to 107 ms, in two runs. A fixed 40 ms was not tried: it wo
   node silent, opened a TLS connection to one after another for each dashboard, and grew to 80 GB in four minutes. A call now waits on at most three silent nodes until those count as lost,
   and never adds a node that is silent already.
 
+## Thousands of calls at once
+
+A generator with thousands of waiting calls collapsed, for two reasons. Each call woke every 10 ms to look at its node, which took
+most of the process's CPU. And each read that was refused as overloaded came back for 30 s, which took a quarter of the nodes' CPU.
+
+The calls now share one rate of looks, 10,000 a second, so with 5,000 calls a paused node is noticed up to half a second later. For the retries we
+built two designs, and ran them against 6 nodes that shared 8 cores of a very busy machine, once each:
+
+| Reads that may retry | One burst of 5,000 wide charts | 5,000 small ones in a loop | 12,000 in a loop |
+|---|---|---|---|
+| All, with the old looks | All answered in 25 s, for 20 CPU-s of the client | 1,777 a second, for 22 CPU-s | 909 a second, for 27 CPU-s |
+| 1,024, and the others fail at once (`fc30277`) | **3,780 failed** | 2,079 a second for 13 CPU-s, and 28,626 failed | 1,051 a second for 20 CPU-s, and 62,116 failed |
+| **1,024, and the others wait for a turn** | All answered in 23 s, for 10 CPU-s | 1,798 a second, for 14 CPU-s | 1,897 a second, for 16 CPU-s |
+
+We had taken more than 1,024 refused reads for a sign of lasting overload. A report that starts a goroutine for each chart is a burst of any
+size, and had worked before. Waiting sends nothing, so it spares the nodes as much as failing does.
+
 ## Retries
 
 A line without a timestamp is the only request that is unsafe to repeat, so `Write` stamps such lines once, before the first
