@@ -7,6 +7,9 @@ func bestTier() Tier { return Portable }
 // Prefetch starts loading b into the processor's cache. It never faults.
 func Prefetch([]byte) {}
 
+// Claim starts loading the cache lines at these addresses, in order to write to them. It never faults.
+func Claim([]uintptr) {}
+
 // The tier is always Portable here, so nothing calls these.
 
 func unpackAsm([]int64, []byte, *Packing)                        { panic("unreachable") }

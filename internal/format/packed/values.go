@@ -3,9 +3,9 @@ package packed
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"github.com/shardline/shardline/internal/base/vector"
-	"math/bits"
 )
 
 // kind says how integers stand for values. From decimal on, k stands for the float64 nearest k/10^(kind-decimal).

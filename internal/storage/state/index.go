@@ -10,20 +10,22 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// record is all that the group knows of one series.
+// record is all that the group knows of one series. It takes two cache lines, of which a write changes only the
+// second, so the cores that look series up can all keep the first.
 type record struct {
 	name       string
 	keepFrom   int64 // earlier points have expired
-	head       head
 	id         uint32
 	rule       uint16 // the place of its retention rule
 	late       uint8  // of its head's points, up to freeLatePoints
 	device     *device
 	tombstones []Tombstone // sorted by First
+	head       head
 }
 
 func (r *record) series() series.Series { return series.Series{Name: r.name, Device: r.device.key} }
@@ -223,16 +225,35 @@ func (c *cursor) warm(x *index, r *record, heads bool) {
 	case len(records) == 1 || len(records) > mostSeries || r.device == c.warmed:
 		return
 	}
-	var read byte
+	c.warmed = r.device
+	if heads {
+		c.claimHeads(records)
+		return
+	}
 	for _, r := range records {
-		read += byte(r.keepFrom) + r.late
+		c.read += r.late
 	}
-	for i := 0; heads && i < len(records); i++ {
-		if data := records[i].head.data; len(data) < cap(data) {
-			read += data[:cap(data)][len(data)]
+}
+
+// claimHeads prepares for writes to the records' heads, and to the ends of their data.
+func (c *cursor) claimHeads(records []*record) {
+	const most, fragmentBytes = 64, 24
+	var (
+		places [2 * most]uintptr
+		read   byte
+	)
+	for some := range slices.Chunk(records, most) {
+		for i, r := range some {
+			places[i] = uintptr(unsafe.Pointer(&r.head))
 		}
+		vector.Claim(places[:len(some)])
+		for i, r := range some {
+			end := uintptr(unsafe.Pointer(unsafe.SliceData(r.head.data))) + uintptr(len(r.head.data))
+			places[2*i], places[2*i+1], read = end, end+fragmentBytes, read+r.late
+		}
+		vector.Claim(places[:2*len(some)])
 	}
-	c.warmed, c.read = r.device, read
+	c.read = read
 }
 
 func (c *cursor) move(x *index, key []byte) {

@@ -1,0 +1,10 @@
+//go:build !purego
+
+package vector
+
+// Claim starts loading the cache lines at these addresses, in order to write to them. It never faults.
+//
+// A line that is only read stays shared with the core that last wrote it, so the write would wait a second time.
+//
+//go:noescape
+func Claim(addresses []uintptr)
