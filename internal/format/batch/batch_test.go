@@ -147,7 +147,11 @@ func FuzzReader(f *testing.F) {
 	plain, _ := hex.DecodeString(plainExample)
 	f.Add(plain)
 	f.Add(example())
-	f.Add(AppendNumbered(nil, example(), func(c *Column) (uint32, bool) { return uint32(len(c.T)), true }))
+	numbered := NewNumberer(nil)
+	for r := Scan(example()); r.Next(); {
+		numbered.Add(r, uint32(len(r.T)))
+	}
+	f.Add(numbered.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var r Reader
 		for r.Reset(data); r.Next(); {

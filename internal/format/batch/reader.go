@@ -43,7 +43,6 @@ type Reader struct {
 	values []byte // the column's, encoded
 	keptT  bool
 	plain  bool
-	countT bool // T has only its length
 	names  [][]byte
 	err    error
 }
@@ -104,40 +103,57 @@ func (r *Reader) Reset(data []byte) {
 // Names returns how many different series names the Part has.
 func (r *Reader) Names() int { return len(r.names) }
 
-// NameBytes returns their length together.
-func (r *Reader) NameBytes() (bytes int) {
-	for _, name := range r.names {
-		bytes += len(name)
-	}
-	return bytes
-}
-
 // Next moves to the next column. It returns false at the end, and on damage, which Err then reports.
 func (r *Reader) Next() bool {
 	if len(r.rest) == 0 {
 		return false
 	}
-	tag := r.uvarint()
-	if len(r.T) == 0 && tag&flagTimes == 0 {
+	tag, size := shortUvarint(r.rest)
+	r.rest = r.rest[size:]
+	if size == 0 {
+		tag = r.uvarint()
+	}
+	if len(r.T) == 0 && (tag&flagTimes == 0 || !r.Numbered && tag&flagDevice == 0) {
 		return r.fail("bad column tag")
 	}
-	if r.Numbered {
-		r.Series += uint32(unzigzag(tag >> flagBits))
-	} else if !r.readSeries(tag) {
-		return false
+	switch name := tag >> flagBits; {
+	case r.Numbered:
+		r.Series += uint32(unzigzag(name))
+	case name >= uint64(len(r.names)):
+		return r.fail("bad column tag")
+	default:
+		r.NameIndex, r.Name, r.NewDevice = int(name), r.names[name], tag&flagDevice != 0
+		if r.NewDevice && !r.readDevice() {
+			return false
+		}
 	}
 	r.Ordinal, r.points = r.Ordinal+uint32(len(r.T)), r.rest
 	r.NewTimes = tag&flagTimes != 0
 	if r.NewTimes && !r.readTimes() {
 		return false
 	}
-	if !r.skipValues() {
+	size = 0
+	if len(r.T) <= packed.BlockLen && !r.plain {
+		size = packed.ValuesSize(r.rest, len(r.T))
+	}
+	if size > 0 {
+		r.values, r.rest = r.rest[:size], r.rest[size:]
+	} else if !r.skipValues() {
 		return false
 	}
 	if !r.SkipValues {
 		r.V = r.AppendValues(r.V[:0])
 	}
 	return true
+}
+
+// shortUvarint reads a number of one or two bytes, with no branch on which. Its size is zero for any other.
+func shortUvarint(b []byte) (x uint64, size int) {
+	if len(b) < 2 || b[0]&b[1] >= 0x80 {
+		return 0, 0
+	}
+	more := uint64(b[0] >> 7)
+	return uint64(b[0]&0x7f) | uint64(b[1])<<7&-more, 1 + int(more)
 }
 
 // AppendValues appends the column's values.
@@ -160,16 +176,6 @@ func (r *Reader) Keep() (t []int64, v []float64) {
 
 // Err returns the damage that Next met.
 func (r *Reader) Err() error { return r.err }
-
-func (r *Reader) readSeries(tag uint64) bool {
-	r.NewDevice = tag&flagDevice != 0
-	if tag>>flagBits >= uint64(len(r.names)) || len(r.T) == 0 && !r.NewDevice {
-		return r.fail("bad column tag")
-	}
-	r.NameIndex = int(tag >> flagBits)
-	r.Name = r.names[r.NameIndex]
-	return !r.NewDevice || r.readDevice()
-}
 
 func (r *Reader) readDevice() bool {
 	text, shared := r.text(), 0
@@ -210,10 +216,6 @@ func (r *Reader) readTimes() bool {
 			t = slices.Grow(t, packed.CountTimes(r.rest))
 		}
 		r.times, r.rest = r.rest[:size], r.rest[size:]
-		if r.countT {
-			t = slices.Grow(t, block.N)[:len(t)+block.N]
-			continue
-		}
 		t = block.Append(t)
 		base = t[len(t)-1]
 	}
@@ -221,7 +223,7 @@ func (r *Reader) readTimes() bool {
 		r.times = nil
 	}
 	r.T = t
-	return r.countT || r.checkOrder()
+	return r.checkOrder()
 }
 
 func (r *Reader) checkOrder() bool {

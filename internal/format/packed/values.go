@@ -136,11 +136,20 @@ func shortDecimal(v float64) (kind, int64) {
 	if math.Float64bits(integer/1e3) != math.Float64bits(v) || math.Abs(integer) >= maxInteger {
 		return double, 0
 	}
+	// Trailing zeros are hard to predict, so each step is a conditional move.
 	n := int64(integer)
-	for ; k > decimal && n%10 == 0; k-- {
-		n /= 10
+	short, tenth, hundredth, thousandth := n, n/10, n/100, n/1000
+	zeros := 0
+	if tenth*10 == n {
+		short, zeros = tenth, 1
 	}
-	return k, n
+	if hundredth*100 == n {
+		short, zeros = hundredth, 2
+	}
+	if thousandth*1000 == n {
+		short, zeros = thousandth, 3
+	}
+	return k - kind(zeros), short
 }
 
 // ValuesSize returns the size of the block of n values that src begins with, or zero if it is cut short.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
-	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -144,10 +143,7 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if header.TickNanos > 0 {
 		wait = r.svc.Control.UntilTick(time.Duration(header.TickNanos), travelTime)
 	}
-	room := buffers.Get(max(len(part), buffers.Smallest))
-	data := state.Encode(entry, r.state.Shorten(room, part, lookups))
-	buffers.Put(room)
-	_, result, err := r.proposeWithin(ctx, wait, data)
+	_, result, err := r.proposeWithin(ctx, wait, lookups.Encode(entry, part))
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
 		r.svc.wake.Notify()
 	}

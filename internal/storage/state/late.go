@@ -5,8 +5,10 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -20,7 +22,7 @@ type Lookups struct {
 	Columns       int
 	First, Last   int64
 	maxSeriesCost int64
-	labelBytes    int
+	numbered      batch.Numberer // has no Data if the part is to be logged as it came
 
 	index  uint64
 	places map[*file]int
@@ -47,11 +49,12 @@ type lookedUp struct {
 func (s *State) Lookups(part []byte, known func(cluster.FileID) *manifest.TimeSet) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.lateLookups(part, 0, known)
+	return s.lateLookups(part, 0, known, true)
 }
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
-func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *manifest.TimeSet) (*Lookups, error) {
+// With numbering, the same pass prepares for Encode.
+func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *manifest.TimeSet, numbering bool) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
@@ -64,19 +67,49 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 		}
 		longestName = max(longestName, len(col.Name))
 		if col.NewDevice {
-			l.labelBytes += len(col.Device)
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
-		if col.T[0] > s.SealedLast {
+		numbering = numbering && len(col.T) < packed.BlockLen // beside so many points, labels are few bytes
+		late := col.T[0] <= s.SealedLast
+		if !numbering && !late {
 			continue
 		}
-		if r := at.find(&s.index, col); r != nil && col.T[0] <= r.device.sealedLast {
+		r := at.find(&s.index, col)
+		numbering = numbering && r != nil && l.number(reader, r.id, len(part))
+		if numbering {
+			at.warm(&s.index, r, false)
+		}
+		if late && r != nil && col.T[0] <= r.device.sealedLast {
 			l.addColumn(r, reader, since)
 		}
 	}
-	l.labelBytes += reader.NameBytes()
+	if !numbering {
+		l.dropNumbered()
+	}
 	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(longestName)
 	return l, reader.Err()
+}
+
+func (l *Lookups) number(col *batch.Reader, id uint32, partBytes int) bool {
+	if l.numbered.Data == nil {
+		l.numbered = batch.NewNumberer(buffers.Get(max(partBytes, buffers.Smallest)))
+	}
+	return l.numbered.Add(col, id)
+}
+
+func (l *Lookups) dropNumbered() {
+	buffers.Put(l.numbered.Data)
+	l.numbered.Data = nil
+}
+
+// Encode returns what to log for the part. That has its series' IDs in place of their labels, if its columns are
+// short and the group has all its series. IDs are committed and never reused, so every replica reads them alike.
+func (l *Lookups) Encode(w *Write, part []byte) []byte {
+	defer l.dropNumbered()
+	if short := l.numbered.Data; short != nil && len(short) < len(part) {
+		part = short
+	}
+	return Encode(w, part)
 }
 
 func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {

@@ -76,7 +76,7 @@ func TestAFullIndexRefusesOnlyNewSeries(t *testing.T) {
 		entry := l.Write(WriteID{Low: id}, nil)
 		entry.MaxSeries = s.MaxSeries(l, limit)
 		index++
-		return s.Apply(index, 1, Encode(entry, s.Shorten(nil, part.Data, l))).(*Result).Receipt
+		return s.Apply(index, 1, l.Encode(entry, part.Data)).(*Result).Receipt
 	}
 	var receipt *Receipt
 	for round := range uint64(20) {
@@ -97,14 +97,15 @@ func TestAFullIndexRefusesOnlyNewSeries(t *testing.T) {
 	}
 }
 
-func TestShortenLeavesOutLabelsOnlyOfKnownSeries(t *testing.T) {
+func TestAnEntryLeavesOutLabelsOnlyOfKnownSeries(t *testing.T) {
 	s, part := New(0), fleetPart(100, 1, 5).Data
 	l, _ := s.Lookups(part, nil)
-	if got := s.Shorten(nil, part, l); !slices.Equal(got, part) {
+	if !slices.Equal(l.Encode(&Write{}, part), Encode(&Write{}, part)) {
 		t.Error("a part of new series was changed")
 	}
 	s.Apply(1, 1, Encode(&Write{}, part))
-	if got := len(s.Shorten(nil, part, l)); got > 100*10 {
+	l, _ = s.Lookups(part, nil)
+	if got := len(l.Encode(&Write{}, part)); got > 100*10 {
 		t.Errorf("100 points of known series take %d bytes", got)
 	}
 }

@@ -199,8 +199,8 @@ func (w *world) later(f func()) { w.steps = append(w.steps, f) }
 func (w *world) write() {
 	part := w.newPart()
 	entry, logged := w.check(part), part.Data
-	if w.rng.IntN(2) == 0 {
-		logged = w.s.Shorten(nil, logged, &Lookups{labelBytes: len(logged)})
+	if l, _ := w.s.Lookups(logged, nil); w.rng.IntN(2) == 0 && l.numbered.Data != nil {
+		logged = l.numbered.Data
 	}
 	w.later(func() {
 		result := w.apply(entry, logged)

@@ -78,7 +78,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 		return &Result{Receipt: first}
 	}
 	if s.LastAdded > w.Checked {
-		if late, _ := s.lateLookups(part, w.Checked, nil); len(late.Probes) > 0 {
+		if late, _ := s.lateLookups(part, w.Checked, nil, false); len(late.Probes) > 0 {
 			return &Result{Stale: true}
 		}
 	}
@@ -144,29 +144,6 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 		s.countInHead(r, s.t)
 	}
 	return false
-}
-
-// Shorten returns what to log for a part: its series' IDs in place of their labels, if that is worth a pass over
-// it and the group has them all. IDs are committed and never reused, so every replica reads them alike. The result
-// is the part itself, or is made in room.
-func (s *State) Shorten(room, part []byte, l *Lookups) []byte {
-	if 4*l.labelBytes < len(part) {
-		return part
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	var at cursor
-	numbered := batch.AppendNumbered(room[:0], part, func(col *batch.Column) (uint32, bool) {
-		if r := at.find(&s.index, col); r != nil {
-			at.warm(&s.index, r, false)
-			return r.id, true
-		}
-		return 0, false
-	})
-	if numbered == nil {
-		return part
-	}
-	return numbered
 }
 
 // scratch is memory that Apply reuses.
