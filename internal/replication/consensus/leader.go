@@ -22,8 +22,8 @@ const (
 
 // leadership is the state of a replica that leads.
 type leadership struct {
-	proposals   []*proposal // by index
-	queued      []*proposal // not yet in the log
+	proposals   []*Proposal // by index
+	queued      []*Proposal // not yet in the log
 	queuedBytes int
 	gatherUntil time.Duration // while all of them can wait for more
 
@@ -41,7 +41,8 @@ type leadership struct {
 	readSerial        uint64
 }
 
-type proposal struct {
+// Proposal is an entry on its way through the log.
+type Proposal struct {
 	data        []byte
 	index, term uint64
 	result      any
@@ -66,7 +67,7 @@ func (r *replica) takeLead() {
 func (r *replica) resign() {
 	err := r.errNotLeader(r.leader)
 	r.failQueued(err)
-	r.proposals = slices.DeleteFunc(r.proposals, func(p *proposal) bool {
+	r.proposals = slices.DeleteFunc(r.proposals, func(p *Proposal) bool {
 		if p.index <= r.commit && !r.stopped {
 			return false
 		}
@@ -89,8 +90,12 @@ func (r *replica) takesProposals() bool {
 	return r.leading() && r.transferee == 0 && r.changing <= r.applied.Index
 }
 
-func (r *replica) propose(data []byte, wait time.Duration) *proposal {
-	p := &proposal{data: data, done: make(chan struct{})}
+// offer returns nil if this replica takes no proposals.
+func (r *replica) offer(data []byte, wait time.Duration) *Proposal {
+	if !r.takesProposals() {
+		return nil
+	}
+	p := &Proposal{data: data, done: make(chan struct{})}
 	const slack = time.Millisecond // by which two proposals that wait for the same moment may differ
 	switch until := r.host.rt.Now() + wait; {
 	case wait == 0 || r.queuedBytes+len(data) >= gatherBytes:

@@ -16,25 +16,32 @@ func (h *Host) Propose(ctx context.Context, group cluster.GroupID, data []byte) 
 // ProposeWithin is Propose for an entry that may wait so long for others, to share their messages and syncs.
 func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []byte, wait time.Duration) (uint64, any, error) {
 	r, err := h.replica(group)
-	var p *proposal
+	var p *Proposal
 	for p == nil && err == nil {
 		err = r.awaitLead(ctx, func(v *view) bool { return v.open })
 		if err != nil {
 			break
 		}
-		running := r.do(func() {
-			if r.takesProposals() {
-				p = r.propose(data, wait)
-			}
-		})
+		running := r.do(func() { p = r.offer(data, wait) })
 		if !running {
 			err = errNoReplica(h.self, group)
 		}
 	}
-	if err == nil {
-		err = h.wait(ctx, p.done)
-	}
 	if err != nil {
+		return 0, nil, err
+	}
+	return h.Await(ctx, p)
+}
+
+// Offer begins ProposeWithin, and never waits. It returns nil unless this replica takes proposals at present.
+func (h *Host) Offer(group cluster.GroupID, data []byte, wait time.Duration) (p *Proposal) {
+	_ = h.with(group, func(r *replica) { p = r.offer(data, wait) })
+	return p
+}
+
+// Await ends what Offer began.
+func (h *Host) Await(ctx context.Context, p *Proposal) (uint64, any, error) {
+	if err := h.wait(ctx, p.done); err != nil {
 		return 0, nil, err
 	}
 	return p.index, p.result, p.err

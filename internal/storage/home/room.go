@@ -96,10 +96,15 @@ func nearPresent(now, sliceNanos int64) (first, last int64) {
 
 // spreadOf finds a part's points that are far from the present, and those among them that the index has no room for.
 func (r *replica) spreadOf(part []byte, lookups *state.Lookups) state.Spread {
-	slice := r.svc.currentLayout().SliceNanos
-	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), slice)
-	if lookups.First >= first && lookups.Last <= last {
+	if r.isNearPresent(lookups) {
 		return state.Spread{}
 	}
+	slice := r.svc.currentLayout().SliceNanos
+	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), slice)
 	return r.state.Spread(part, slice, first, last, r.indexLimit())
+}
+
+func (r *replica) isNearPresent(part *state.Lookups) bool {
+	first, last := nearPresent(r.svc.Runtime.Wall().UnixNano(), r.svc.currentLayout().SliceNanos)
+	return part.First >= first && part.Last <= last
 }

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/tinylib/msgp/msgp"
-
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -44,38 +42,6 @@ func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []by
 	return receipt.MarshalMsg(nil)
 }
 
-func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []byte) (reply []byte, err error) {
-	type parcel struct {
-		header  WriteHeader
-		part    []byte
-		receipt *WriteReceipt
-	}
-	var parcels []parcel
-	for len(request) > 0 {
-		var p parcel
-		request, err = p.header.UnmarshalMsg(request)
-		if err == nil {
-			p.part, request, err = msgp.ReadBytesZC(request)
-		}
-		if err != nil {
-			return nil, err
-		}
-		parcels = append(parcels, p)
-	}
-	_ = sched.Each(s.Runtime, len(parcels), len(parcels), func(i int) (err error) {
-		parcels[i].receipt, err = s.writeAsLeader(ctx, &parcels[i].header, parcels[i].part)
-		return err
-	})
-	for _, p := range parcels {
-		if p.receipt == nil {
-			reply = msgp.AppendNil(reply)
-		} else {
-			reply, _ = p.receipt.MarshalMsg(reply)
-		}
-	}
-	return reply, nil
-}
-
 func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part []byte) (*WriteReceipt, error) {
 	r, err := s.leader(header.Group)
 	if err != nil {
@@ -90,23 +56,28 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		if err != nil {
 			return nil, err
 		}
-		if !result.Stale && r.state.Stats().Unsure(result.Receipt, header.Sent) {
-			return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
-		}
-		if !result.Stale && len(result.Receipt.NoRoom) > 0 {
-			s.metrics.fullIndexes.Inc()
-			if r.roomIsComing() {
-				return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
-			}
-		}
 		if !result.Stale {
-			return &WriteReceipt{*result.Receipt, r.state.Position(result.Receipt.Index)}, nil
+			return r.receiptOf(header, result.Receipt)
 		}
 		if r.state.Stats().MayUndoErasure(header.Sent) {
 			return nil, cluster.Errorf(cluster.Overloaded, "the write took too long to reach group %d", r.group)
 		}
 		s.metrics.staleWrites.Inc()
 	}
+}
+
+// receiptOf returns the answer to a write that has been applied.
+func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*WriteReceipt, error) {
+	if r.state.Stats().Unsure(receipt, header.Sent) {
+		return nil, cluster.Errorf(cluster.Overloaded, "group %d has had too many writes to remember what became of this one", r.group)
+	}
+	if len(receipt.NoRoom) > 0 {
+		r.svc.metrics.fullIndexes.Inc()
+		if r.roomIsComing() {
+			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
+		}
+	}
+	return &WriteReceipt{*receipt, r.state.Position(receipt.Index)}, nil
 }
 
 // write checks a part against the sealed points, and logs it.
@@ -125,10 +96,9 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 			return nil, err
 		}
 	}
-	entry := lookups.Write(header.ID, hits)
-	entry.Sent = header.Sent
 	spread := r.spreadOf(part, lookups)
-	entry.MaxSeries, entry.Fair, entry.NoRoom = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed()), true, spread.NoRoom
+	entry := r.entryFor(header, lookups, hits)
+	entry.NoRoom = spread.NoRoom
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
@@ -139,15 +109,31 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if stale || err != nil {
 		return &state.Result{Stale: true}, err
 	}
-	var wait time.Duration
-	if header.TickNanos > 0 {
-		wait = r.svc.Control.UntilTick(time.Duration(header.TickNanos), travelTime)
+	_, result, err := r.proposeWithin(ctx, r.gatherTime(header), lookups.Encode(entry, part))
+	r.noteWrite()
+	return result, err
+}
+
+func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit) *state.Write {
+	entry := lookups.Write(header.ID, hits)
+	entry.Sent, entry.Fair = header.Sent, true
+	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
+	return entry
+}
+
+// gatherTime returns how long a write may wait for others, to be logged with them.
+func (r *replica) gatherTime(header *WriteHeader) time.Duration {
+	if header.TickNanos <= 0 {
+		return 0
 	}
-	_, result, err := r.proposeWithin(ctx, wait, lookups.Encode(entry, part))
+	return r.svc.Control.UntilTick(time.Duration(header.TickNanos), travelTime)
+}
+
+// noteWrite starts a seal if one is due.
+func (r *replica) noteWrite() {
 	if !r.sealer.busy() && r.headIsLarge(r.state.Stats()) && !r.floorBehind() {
 		r.svc.wake.Notify()
 	}
-	return result, err
 }
 
 // beginBulk returns the entry that opens a part's job, or nil if its points lie in more than maxWindows.
