@@ -2,7 +2,9 @@ package lineproto
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -53,8 +55,11 @@ type deviceCache struct {
 	// A device whose tags all sort after lastFixed is prefix, its measurement, suffix and its tags.
 	prefix, suffix, lastFixed []byte
 
-	lastKey []byte // with the space after it
-	lastID  batch.DeviceID
+	lastKey    []byte // with the space after it
+	translated bool   // device was made from it by translate
+	announced  batch.Announced
+	resolved   bool
+	lastID     batch.DeviceID
 
 	device, text []byte
 	labels       []series.RawLabel
@@ -74,23 +79,69 @@ func (c *deviceCache) reset(database series.Database) {
 	}
 }
 
-// read returns the device at the start of line, and the length of its text, also after an error.
-func (c *deviceCache) read(b *batch.Builder, line []byte) (batch.DeviceID, int, error) {
+// read takes the device at the start of line. It returns the length of its text, also after an error, and whether
+// the line before had it too.
+func (c *deviceCache) read(b *batch.Builder, line []byte) (n int, again bool, err error) {
 	if len(c.lastKey) > 0 && bytes.HasPrefix(line, c.lastKey) {
-		return c.lastID, len(c.lastKey), nil
+		return len(c.lastKey), true, nil
 	}
-	n := c.translate(line)
+	n = c.patch(line)
+	c.lastKey = c.lastKey[:0]
+	if n == 0 {
+		n = c.translate(line)
+	}
+	c.translated = n > 0
 	if n == 0 {
 		n = keyLength(line)
 		if err := c.build(line[:n]); err != nil {
-			return 0, n, err
+			return n, false, err
 		}
 	}
-	c.lastID, c.lastKey = b.Device(c.device), c.lastKey[:0]
+	c.announced, c.resolved = b.Announce(c.device), false
 	if n < len(line) {
 		c.lastKey = append(c.lastKey, line[:n+1]...)
 	}
-	return c.lastID, n, nil
+	return n, false, nil
+}
+
+// id returns the device that was last read without an error.
+func (c *deviceCache) id(b *batch.Builder) batch.DeviceID {
+	if !c.resolved {
+		c.lastID, c.resolved = b.Resolve(c.announced), true
+	}
+	return c.lastID
+}
+
+// patch is translate for a key that differs from the last only in plain bytes of its tags' values, as serial numbers do.
+func (c *deviceCache) patch(line []byte) int {
+	last := c.lastKey
+	if !c.translated || len(last) < 8 || len(line) < len(last) || line[len(last)-1] != ' ' {
+		return 0
+	}
+	out, valueEnd := c.device[len(c.prefix)+len(c.suffix):], 0
+	for word := 0; word < len(last); word += 8 {
+		from := min(word, len(last)-8)
+		for diff := binary.LittleEndian.Uint64(line[from:]) ^ binary.LittleEndian.Uint64(last[from:]); diff != 0; {
+			shift := bits.TrailingZeros64(diff) &^ 7
+			at := from + shift/8
+			if special[line[at]] || special[last[at]] || at >= valueEnd && !inValue(last, at) {
+				return 0
+			}
+			if at >= valueEnd {
+				valueEnd = plainEnd(last, at)
+			}
+			out[at], diff = line[at], diff&^(0xff<<shift)
+		}
+	}
+	return len(last) - 1
+}
+
+// inValue reports whether a plain byte of a translated key belongs to a tag's value.
+func inValue(key []byte, at int) bool {
+	for at > 0 && !special[key[at]] {
+		at--
+	}
+	return key[at] == '='
 }
 
 // translate is the quick way to set c.device, for sorted tags in plain ASCII: it only swaps the separators.

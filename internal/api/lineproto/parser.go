@@ -169,14 +169,13 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		return next, 1, nil
 	}
 	// A mistake in the labels is held back until the fields are read, since only they show where the line ends.
-	previous := p.devices.lastID
-	device, n, mistake := p.devices.read(p.builder, data[at:end])
+	n, again, mistake := p.devices.read(p.builder, data[at:end])
 	at = skipBlanks(data[:end], at+n)
 	if at == end {
 		return next, 1, errNoFields
 	}
-	if mistake == nil && (device == previous || end-at > shortFields) {
-		if left, lines := p.scan(device, len(data)-at); lines > 0 {
+	if mistake == nil && (again || end-at > shortFields) {
+		if left, lines := p.scan(p.devices.id(p.builder), len(data)-at); lines > 0 {
 			return len(data) - left, lines, nil
 		}
 	}
@@ -222,7 +221,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	}
 	t, err := p.clock.read(data[at:end])
 	if err == nil {
-		p.commit(device, t)
+		p.commit(p.devices.id(p.builder), t)
 	}
 	return next, breaks, err
 }

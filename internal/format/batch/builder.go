@@ -60,10 +60,27 @@ func (b *Builder) Bytes() int64 {
 }
 
 // Device returns the ID of a series.Device.
-func (b *Builder) Device(device []byte) DeviceID { return DeviceID(b.devices.id(device)) }
+func (b *Builder) Device(device []byte) DeviceID { return b.Resolve(b.Announce(device)) }
+
+// Announced is a device whose ID will soon be needed. Its bytes must not change until then.
+type Announced struct {
+	text []byte
+	hash uint32
+}
+
+// Announce is the first half of Device. Among thousands of devices the second half waits for memory, unless
+// the caller has done something else in between.
+func (b *Builder) Announce(device []byte) Announced {
+	hash := hashOf(device)
+	b.devices.expect(hash)
+	return Announced{device, hash}
+}
+
+// Resolve is the second half of Device.
+func (b *Builder) Resolve(a Announced) DeviceID { return DeviceID(b.devices.id(a.text, a.hash)) }
 
 // Name returns the ID of a series name.
-func (b *Builder) Name(name []byte) NameID { return NameID(b.names.id(name)) }
+func (b *Builder) Name(name []byte) NameID { return NameID(b.names.id(name, hashOf(name))) }
 
 // NameText returns the name that an ID stands for. It must not be changed.
 func (b *Builder) NameText(name NameID) []byte { return b.names.at(uint32(name)) }

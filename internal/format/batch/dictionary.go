@@ -1,6 +1,11 @@
 package batch
 
-import "hash/maphash"
+import (
+	"hash/maphash"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
 
 var seed = maphash.MakeSeed()
 
@@ -23,28 +28,37 @@ func (d *dictionary) at(id uint32) []byte {
 	return d.text[d.ends[id-1]:d.ends[id]]
 }
 
-func (d *dictionary) id(s []byte) uint32 {
+func hashOf(s []byte) uint32 { return uint32(maphash.Bytes(seed, s)) }
+
+// expect starts to load the slot that a string of this hash will need.
+func (d *dictionary) expect(hash uint32) {
+	if len(d.slots) > 0 {
+		vector.Claim([]uintptr{uintptr(unsafe.Pointer(&d.slots[hash&uint32(len(d.slots)-1)]))})
+	}
+}
+
+func (d *dictionary) id(s []byte, hash uint32) uint32 {
 	if 2*len(d.ends) >= len(d.slots) {
 		d.slots = make([]uint32, max(64, 2*len(d.slots)))
 		for id := range uint32(len(d.ends)) {
-			slot, hash := d.find(d.at(id))
-			*slot = hash | (id + 1)
+			slot, high := d.find(d.at(id), hashOf(d.at(id)))
+			*slot = high | (id + 1)
 		}
 	} else if len(d.ends) == 0 {
 		clear(d.slots) // now and not in reset, as it also brings the table into this core's cache
 	}
-	slot, hash := d.find(s)
+	slot, high := d.find(s, hash)
 	if *slot == 0 {
 		d.text = append(d.text, s...)
 		d.ends = append(d.ends, uint32(len(d.text)))
-		*slot = hash | uint32(len(d.ends))
+		*slot = high | uint32(len(d.ends))
 	}
-	return *slot - hash - 1
+	return *slot - high - 1
 }
 
 // find returns the string's slot, or the empty one where it belongs, and the high bits of its hash.
-func (d *dictionary) find(s []byte) (slot *uint32, high uint32) {
-	hash, mask := uint32(maphash.Bytes(seed, s)), uint32(len(d.slots)-1)
+func (d *dictionary) find(s []byte, hash uint32) (slot *uint32, high uint32) {
+	mask := uint32(len(d.slots)-1)
 	for i := hash; ; i++ {
 		slot, high = &d.slots[i&mask], hash&^mask
 		if *slot == 0 || *slot&^mask == high && string(d.at(*slot&mask-1)) == string(s) {
