@@ -19,6 +19,7 @@ type parcel struct {
 	part   []byte
 
 	replica  *replica
+	entry    []byte
 	proposal *consensus.Proposal
 	receipt  *WriteReceipt // nil if it failed, and the gateway must send it alone to learn why
 }
@@ -34,8 +35,13 @@ func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []b
 		return nil, err
 	}
 	others := parcels
-	for len(others) > 0 && s.offer(&others[0]) {
+	for len(others) > 0 && s.prepare(&others[0]) {
 		others = others[1:]
+	}
+	prepared := parcels[:len(parcels)-len(others)]
+	for i := range prepared { // together, so that one sync takes them all
+		p := &prepared[i]
+		p.proposal = s.Host.Offer(p.header.Group, p.entry, p.replica.gatherTime(&p.header))
 	}
 	_ = sched.Each(s.Runtime, len(others), len(others), func(i int) (err error) {
 		others[i].receipt, err = s.writeAsLeader(ctx, &others[i].header, others[i].part)
@@ -67,8 +73,8 @@ func unbundle(request []byte) (parcels []parcel, err error) {
 	return parcels, err
 }
 
-// offer proposes a small part, unless it may need files read or room made, or must be refused.
-func (s *Service) offer(p *parcel) bool {
+// prepare makes the log entry of a small part, unless it may need files read or room made, or must be refused.
+func (s *Service) prepare(p *parcel) bool {
 	r, err := s.leader(p.header.Group)
 	if err != nil || p.header.Points > min(inlinePoints, s.Tuning.BulkPoints-1) ||
 		r.checkDisks(space.Full) != nil || r.state.Stats().HeadBytes >= r.headLimit() {
@@ -79,9 +85,8 @@ func (s *Service) offer(p *parcel) bool {
 		return false
 	}
 	sched.Spend(s.Runtime, time.Duration(p.header.Points)*PointTime)
-	entry := lookups.Encode(r.entryFor(&p.header, lookups, nil), p.part)
-	p.replica, p.proposal = r, s.Host.Offer(r.group, entry, r.gatherTime(&p.header))
-	return p.proposal != nil
+	p.replica, p.entry = r, lookups.Encode(r.entryFor(&p.header, lookups, nil), p.part)
+	return true
 }
 
 func (s *Service) await(ctx context.Context, p *parcel) {
