@@ -7,6 +7,9 @@ func bestTier() Tier { return Portable }
 // Prefetch starts loading b into the processor's cache. It never faults.
 func Prefetch([]byte) {}
 
+// Touch starts loading the cache lines at these addresses. It never faults.
+func Touch([]uintptr) {}
+
 // Claim starts loading the cache lines at these addresses, in order to write to them. It never faults.
 func Claim([]uintptr) {}
 

@@ -153,6 +153,7 @@ func FuzzReader(f *testing.F) {
 	}
 	f.Add(numbered.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
+		checkSkipping(t, data)
 		var r Reader
 		for r.Reset(data); r.Next(); {
 			if len(r.T) == 0 || len(r.T) != len(r.V) || !slices.IsSorted(r.T) {

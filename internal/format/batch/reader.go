@@ -103,6 +103,14 @@ func (r *Reader) Reset(data []byte) {
 // Names returns how many different series names the Part has.
 func (r *Reader) Names() int { return len(r.names) }
 
+// LongestName returns the length of the longest of them.
+func (r *Reader) LongestName() (bytes int) {
+	for _, name := range r.names {
+		bytes = max(bytes, len(name))
+	}
+	return bytes
+}
+
 // Next moves to the next column. It returns false at the end, and on damage, which Err then reports.
 func (r *Reader) Next() bool {
 	if len(r.rest) == 0 {
@@ -133,8 +141,8 @@ func (r *Reader) Next() bool {
 		return false
 	}
 	size = 0
-	if len(r.T) <= packed.BlockLen && !r.plain {
-		size = packed.ValuesSize(r.rest, len(r.T))
+	if len(r.T) == 1 && !r.plain {
+		size = packed.LoneSize(r.rest)
 	}
 	if size > 0 {
 		r.values, r.rest = r.rest[:size], r.rest[size:]
@@ -145,6 +153,25 @@ func (r *Reader) Next() bool {
 		r.V = r.AppendValues(r.V[:0])
 	}
 	return true
+}
+
+// SkipFields passes over columns that have the device and the one time of the column at hand, such as the other fields of
+// its line, and returns how many. Next may find more of them, and must be the next call.
+func (r *Reader) SkipFields() (n int) {
+	if len(r.T) != 1 || r.plain || r.Numbered {
+		return 0
+	}
+	rest, names := r.rest, uint64(len(r.names))
+	for ; ; n++ {
+		tag, tagSize := shortUvarint(rest)
+		size := packed.LoneSize(rest[tagSize:])
+		if tagSize == 0 || size == 0 || tag&(flagDevice|flagTimes) != 0 || tag>>flagBits >= names {
+			break
+		}
+		rest = rest[tagSize+size:]
+	}
+	r.rest, r.Ordinal = rest, r.Ordinal+uint32(n)
+	return n
 }
 
 // shortUvarint reads a number of one or two bytes, with no branch on which. Its size is zero for any other.

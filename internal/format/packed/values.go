@@ -172,6 +172,21 @@ func ValuesSize(src []byte, n int) int {
 	return size
 }
 
+// LoneSize is a quick ValuesSize for one value. It may return zero for a sound block too.
+func LoneSize(src []byte) int {
+	if len(src) < 1+8 {
+		return 0
+	}
+	size := 2 + bits.TrailingZeros64(^binary.LittleEndian.Uint64(src[1:])&0x8080808080808080)>>3
+	if k := kind(src[0] & lastKind); k < decimal {
+		size = 1 + 8>>k
+	}
+	if size > 1+8 {
+		return 0
+	}
+	return size
+}
+
 func lastValuesSize(src []byte, n int) int {
 	var padded [1 + 8]byte
 	copy(padded[:], src)

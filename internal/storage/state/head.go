@@ -228,7 +228,18 @@ func (hw *headWriter) lead(h *head, values []byte, last int64, index uint64) (by
 // follow adds values to h at the times, at most a block of them, that the last head was given. They had one shape
 // before that.
 func (hw *headWriter) follow(h *head, t []int64, values []byte, index uint64) (bytes int) {
-	h.shape, bytes = hw.shapes, h.extend(hw.start, values, t[len(t)-1], index)
+	const word = 8
+	n, last, start := len(h.data), t[len(t)-1], hw.start
+	bytes = len(start) + len(values)
+	if max(len(start), len(values)) <= word && min(cap(start), cap(values)) >= word && n > 0 && n+2*word <= cap(h.data) {
+		room := h.data[n : n+2*word] // as extend does, with no call
+		*(*[word]byte)(room) = [word]byte(start[:word])
+		*(*[word]byte)(room[len(start):]) = [word]byte(values[:word])
+		h.data, h.index, h.last = h.data[:n+bytes], index, max(h.last, last)
+	} else {
+		h.extend(start, values, last, index)
+	}
+	h.shape = hw.shapes
 	switch {
 	case hw.marks != nil:
 		h.markLike(hw.marks)

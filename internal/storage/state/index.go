@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"unsafe"
 
-	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -180,10 +179,11 @@ type cursor struct {
 	next      int
 	unordered bool
 
-	warmed           *device
-	lastID, warmedTo uint32
-	read             byte // keeps the compiler from dropping the loads of warm
+	warmer
 }
+
+// guessedMany reports whether the device at hand has had many series, all in the order of the index.
+func (c *cursor) guessedMany() bool { return c.next > 2*scanLimit && !c.unordered }
 
 // find returns nil for an unknown series.
 func (c *cursor) find(x *index, col *batch.Column) *record {
@@ -207,53 +207,6 @@ func (c *cursor) find(x *index, col *batch.Column) *record {
 	}
 	c.next = i + 1
 	return c.device.series[i]
-}
-
-// warm loads the records that are likely to follow r into the processor's cache, and if asked the ends of their heads.
-// Each is a miss, and a loop that does nothing else has many misses in flight at once.
-func (c *cursor) warm(x *index, r *record, heads bool) {
-	const (
-		mostSeries = 256 // a part is unlikely to have all of a larger device's
-		ahead      = 32  // devices of one series, which come in the order of their IDs once two have
-	)
-	records, previous := r.device.series, c.lastID
-	c.lastID = r.id
-	switch {
-	case len(records) == 1 && r.id == previous+1 && r.id >= c.warmedTo:
-		records = x.from(r.id)
-		records, c.warmedTo = records[:min(len(records), ahead)], r.id+ahead
-	case len(records) == 1 || len(records) > mostSeries || r.device == c.warmed:
-		return
-	}
-	c.warmed = r.device
-	if heads {
-		c.claimHeads(records)
-		return
-	}
-	for _, r := range records {
-		c.read += r.late
-	}
-}
-
-// claimHeads prepares for writes to the records' heads, and to the ends of their data.
-func (c *cursor) claimHeads(records []*record) {
-	const most, fragmentBytes = 64, 24
-	var (
-		places [2 * most]uintptr
-		read   byte
-	)
-	for some := range slices.Chunk(records, most) {
-		for i, r := range some {
-			places[i] = uintptr(unsafe.Pointer(&r.head))
-		}
-		vector.Claim(places[:len(some)])
-		for i, r := range some {
-			end := uintptr(unsafe.Pointer(unsafe.SliceData(r.head.data))) + uintptr(len(r.head.data))
-			places[2*i], places[2*i+1], read = end, end+fragmentBytes, read+r.late
-		}
-		vector.Claim(places[:2*len(some)])
-	}
-	c.read = read
 }
 
 func (c *cursor) move(x *index, key []byte) {

@@ -58,20 +58,21 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
-	longestName, dearestDevice := 0, int64(0)
+	dearestDevice := int64(0)
 	for ; reader.Next(); l.Columns++ {
 		col := &reader.Column
 		if col.NewTimes {
 			clear(l.absent)
 			l.First, l.Last = min(l.First, col.T[0]), max(l.Last, col.T[len(col.T)-1])
 		}
-		longestName = max(longestName, len(col.Name))
 		if col.NewDevice {
+			numbering = numbering && !at.guessedMany() // replicas find such series by name as quickly
 			dearestDevice = max(dearestDevice, deviceCost(len(col.Device), bytes.Count(col.Device, []byte{0xff})/2))
 		}
 		numbering = numbering && len(col.T) < packed.BlockLen // beside so many points, labels are few bytes
 		late := col.T[0] <= s.SealedLast
 		if !numbering && !late {
+			l.Columns += reader.SkipFields()
 			continue
 		}
 		r := at.find(&s.index, col)
@@ -86,7 +87,7 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 	if !numbering {
 		l.dropNumbered()
 	}
-	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(longestName)
+	l.maxSeriesCost = seriesBytes + runReserve + dearestDevice + nameCost(reader.LongestName())
 	return l, reader.Err()
 }
 

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
+
+// warmer loads into the processor's cache what a part's next columns are likely to need. Each of those is a miss,
+// and misses that are asked for together or ahead of time overlap.
+type warmer struct {
+	warmed *device
+	lastID uint32
+}
+
+// warm is told of each record in turn, and whether its head is to be written.
+func (w *warmer) warm(x *index, r *record, heads bool) {
+	const mostSeries = 256 // a part is unlikely to have all of a larger device's
+	inOrder := r.id == w.lastID+1
+	w.lastID = r.id
+	switch {
+	case r.device == w.warmed:
+	case inOrder:
+		if r.id%stride == 0 {
+			warmAhead(x.from(r.id), heads)
+		}
+	case len(r.device.series) > 1 && len(r.device.series) <= mostSeries:
+		w.warmed = r.device
+		warmAll(r.device.series, heads)
+	}
+}
+
+// stride is how many records that come in the order of their IDs are warmed at once.
+const stride = 8
+
+// warmAhead takes each of the next three strides one pointer further, so that it never waits for one.
+func warmAhead(records []*record, heads bool) {
+	ahead := func(strides int) []*record {
+		return records[min(strides*stride, len(records)):min((strides+1)*stride, len(records))]
+	}
+	var room [2 * stride]uintptr
+	warmRecords(room[:], ahead(3), heads)
+	places := room[:0]
+	for _, r := range ahead(2) {
+		places = append(places, addressOf(r.device), addressOf(r.device)+unsafe.Offsetof(r.device.next))
+	}
+	vector.Touch(places)
+	if heads {
+		claimEnds(room[:], ahead(2), lonePointBytes)
+		return
+	}
+	places = room[:0]
+	for _, r := range ahead(1) {
+		places = append(places, addressOf(unsafe.StringData(r.device.key)), addressOf(unsafe.SliceData(r.device.series)))
+	}
+	vector.Touch(places)
+}
+
+func warmAll(records []*record, heads bool) {
+	const most = 64
+	var room [2 * most]uintptr
+	for some := range slices.Chunk(records, most) {
+		warmRecords(room[:], some, heads)
+		if heads {
+			claimEnds(room[:], some, fewPointsBytes)
+		}
+	}
+}
+
+// warmRecords, like claimEnds, needs room for two addresses of each record.
+func warmRecords(room []uintptr, records []*record, heads bool) {
+	n := len(records)
+	for i, r := range records {
+		room[i], room[n+i] = addressOf(r), addressOf(r)+unsafe.Offsetof(r.head)
+	}
+	vector.Touch(room[:n])
+	if heads {
+		vector.Claim(room[n : 2*n])
+	}
+}
+
+// These are about the sizes of fragments from a collector, whose series come in order, and from a device.
+const lonePointBytes, fewPointsBytes = 10, 24
+
+// claimEnds claims the places of the heads' next fragments.
+func claimEnds(room []uintptr, records []*record, fragmentBytes uintptr) {
+	for i, r := range records {
+		end := addressOf(unsafe.SliceData(r.head.data)) + uintptr(len(r.head.data))
+		room[2*i], room[2*i+1] = end, end+fragmentBytes
+	}
+	vector.Claim(room[:2*len(records)])
+}
+
+func addressOf[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }
