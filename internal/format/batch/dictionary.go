@@ -58,7 +58,7 @@ func (d *dictionary) id(s []byte, hash uint32) uint32 {
 
 // find returns the string's slot, or the empty one where it belongs, and the high bits of its hash.
 func (d *dictionary) find(s []byte, hash uint32) (slot *uint32, high uint32) {
-	mask := uint32(len(d.slots)-1)
+	mask := uint32(len(d.slots) - 1)
 	for i := hash; ; i++ {
 		slot, high = &d.slots[i&mask], hash&^mask
 		if *slot == 0 || *slot&^mask == high && string(d.at(*slot&mask-1)) == string(s) {
