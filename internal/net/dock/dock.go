@@ -177,6 +177,14 @@ func (c *conn) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// CloseWrite lets net/http end an answer to a request that it has not read, so that no reset overtakes the answer.
+func (c *conn) CloseWrite() error {
+	if tcp, ok := c.Conn.(interface{ CloseWrite() error }); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
+
 func (c *conn) Close() error {
 	defer c.closed.Do(c.dock.release)
 	return c.Conn.Close()

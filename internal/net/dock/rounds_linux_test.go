@@ -9,6 +9,7 @@ import (
 	"log"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strconv"
 	"strings"
 	"testing"
@@ -196,6 +197,58 @@ func TestADockedConnectionThatLeavesGivesUpItsPlace(t *testing.T) {
 	d := newDockedDevice(t)
 	_ = d.conn.Close()
 	d.await("it is closed", func() bool { return d.dock.Docked() == 0 && d.dock.open.Load() == 0 })
+}
+
+func TestAHalfClosedConnectionGetsItsAnswer(t *testing.T) {
+	d := newDockedDevice(t)
+	d.send(post("/write", "", "c"))
+	_ = d.conn.(*net.TCPConn).CloseWrite()
+	if got := d.answer(); got != "204 true POST c" && got != "204 false POST c" { // by whether a round came in between
+		t.Errorf("got %q", got)
+	}
+	d.expect("closed")
+}
+
+func TestARequestThatIsCutShortGivesUpItsPlace(t *testing.T) {
+	d, text := newDockedDevice(t), post("/write?refuse", "", "whole")
+	d.send(text[:len(text)-3])
+	_ = d.conn.Close()
+	d.await("it is closed", func() bool { return d.dock.Docked() == 0 && d.dock.open.Load() == 0 })
+}
+
+func TestAnUnreadLargeBodyEndsInAHalfClose(t *testing.T) {
+	d := newDockedDevice(t)
+	d.send(post("/write?refuse", "", strings.Repeat("x", 1<<20))[:32<<10])
+	d.expect("503 false")
+	if _, err := d.answers.ReadByte(); !errors.Is(err, io.EOF) {
+		t.Errorf("the answer ended with %v", err)
+	}
+}
+
+func TestAConnectionUnderTLSNeverDocks(t *testing.T) {
+	t.Parallel()
+	web := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_, _ = io.Copy(io.Discard, r.Body)
+		w.WriteHeader(http.StatusNoContent)
+	}))
+	d := New(web.Config, web.Listener, Config{
+		Most: 8, Suits: func(*http.Request) bool { return true }, UntilRound: func() time.Duration { return time.Millisecond },
+	})
+	web.Listener = d
+	web.StartTLS()
+	defer web.Close()
+	for i := range 3 {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, web.URL, strings.NewReader("c"))
+		resp, err := web.Client().Do(req)
+		if err != nil {
+			t.Fatal(err)
+		}
+		_ = resp.Body.Close()
+		time.Sleep(minPause + hurriedPause)
+		if resp.StatusCode != http.StatusNoContent || d.Docked() != 0 || d.open.Load() != 1 {
+			t.Fatalf("request %d got %s, with %d of %d connections docked", i, resp.Status, d.Docked(), d.open.Load())
+		}
+	}
 }
 
 func TestAnIdleDockedConnectionIsClosed(t *testing.T) {
