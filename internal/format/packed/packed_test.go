@@ -80,6 +80,7 @@ func TestASensorsFewReadingsAreSmall(t *testing.T) {
 }
 
 func FuzzBlocks(f *testing.F) {
+	f.Add([]byte("000000\xff\x7f"))
 	f.Add(AppendTimes(nil, []int64{1, 5, 6, 900}, 0))
 	f.Add(AppendValues(nil, []float64{1.5, 2, math.Pi}))
 	f.Fuzz(func(t *testing.T, data []byte) {

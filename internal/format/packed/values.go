@@ -133,7 +133,7 @@ func appendBlock(dst []byte, values []float64) []byte {
 func shortDecimal(v float64) (kind, int64) {
 	k := decimal + 3
 	integer := k.rounded(v)
-	if math.Float64bits(integer/1e3) != math.Float64bits(v) || math.Abs(integer) >= maxInteger {
+	if math.Float64bits(integer/1e3) != math.Float64bits(v) || !(math.Abs(integer) < maxInteger) { // or NaN
 		return double, 0
 	}
 	// Trailing zeros are hard to predict, so each step is a conditional move.
