@@ -60,6 +60,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
+| [memory-limit](memory-limit.md) | A brake where Go's limit gives way, and a share for all that is live |
 | [garbage-collection](garbage-collection.md) | Pace the collector by the rate of allocation |
 | [libraries](libraries.md) | What we took, and what we wrote |
 

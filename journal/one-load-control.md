@@ -70,6 +70,7 @@ Three nodes of 256 MiB with every share full. Single runs on a busy machine; the
 | Nothing large starts while the collector is behind | 238; 252 on a quiet machine |
 
 We expected the live heap to be enough. But the heap is mostly bytes without pointers, so allocating goroutines are hardly slowed, and it grew by 80 MB within one collection of 111 ms.
+That was not the whole cause: see [memory-limit](memory-limit.md).
 
 ## A reopened cluster
 
