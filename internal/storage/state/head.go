@@ -84,11 +84,7 @@ type walk struct {
 }
 
 func (h *head) walk(first, last int64) walk {
-	w := walk{data: h.data, first: first, last: last}
-	if h.marks != nil {
-		w.marks = *h.marks
-	}
-	return w
+	return walk{data: h.data, marks: h.allMarks(), first: first, last: last}
 }
 
 // next returns false at the end, or at bytes that are no fragment, in which case w.at stays before the end.

@@ -129,6 +129,13 @@ func TestHeadsThatFollowAreMarkedRightly(t *testing.T) {
 			if unmarked := len(h.data) - h.lastMark().at; unmarked > 3*longHead {
 				t.Errorf("seed %d: %d bytes have no mark", seed, unmarked)
 			}
+			var known layout
+			for w, own := heads[0].walk(math.MinInt64, math.MaxInt64), h.walk(math.MinInt64, math.MaxInt64); w.next() && own.next(); {
+				known.note(&w)
+				if got := known.endIn(h); got != own.at {
+					t.Fatalf("seed %d: %d fragments end at %d, want %d", seed, len(known.fragments), got, own.at)
+				}
+			}
 			for range 10 {
 				first := rng.Int64N(600 * 64)
 				last := first + rng.Int64N(1<<rng.IntN(15))

@@ -56,6 +56,7 @@ func (s *State) Lookups(part []byte, known func(cluster.FileID) *manifest.TimeSe
 // With numbering, the same pass prepares for Encode.
 func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *manifest.TimeSet, numbering bool) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
+	warmPart(part)
 	reader, at := batch.Scan(part), cursor{}
 	defer reader.Close()
 	dearestDevice := int64(0)

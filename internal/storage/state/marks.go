@@ -21,6 +21,13 @@ func (h *head) crossed(bytes int) bool {
 	return n >= longHead && (n-bytes)/markBytes != n/markBytes
 }
 
+func (h *head) allMarks() []mark {
+	if h.marks == nil {
+		return nil
+	}
+	return *h.marks
+}
+
 // lastMark is zero if there is none.
 func (h *head) lastMark() mark {
 	if h.marks == nil {

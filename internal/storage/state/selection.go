@@ -140,7 +140,18 @@ func (l *layout) note(w *walk) {
 
 // endIn returns where the fragments end in another head.
 func (l *layout) endIn(h *head) (at int) {
-	for _, f := range l.fragments {
+	rest, points := l.fragments, 0
+	for _, m := range h.allMarks() { // they end fragments, so only those after the last need to be read
+		n := 0
+		for ; n < len(rest) && points < m.total; n++ {
+			points += int(rest[n].points)
+		}
+		if points != m.total {
+			break
+		}
+		at, rest = m.at, rest[n:]
+	}
+	for _, f := range rest {
 		at += int(f.beforeValues)
 		at += packed.ValuesSize(h.data[at:], int(f.points))
 	}

@@ -27,25 +27,39 @@ func (w *warmer) warm(x *index, r *record, heads bool) {
 		}
 	case len(r.device.series) > 1 && len(r.device.series) <= mostSeries:
 		w.warmed = r.device
+		byID := x.from(r.device.series[0].id)
+		warmList(byID[:min(len(byID), len(r.device.series))])
 		warmAll(r.device.series, heads)
 	}
 }
 
-// stride is how many records that come in the order of their IDs are warmed at once.
-const stride = 8
+func warmList(records []*record) {
+	vector.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(records))), len(records)*int(unsafe.Sizeof(records[0]))))
+}
 
-// warmAhead takes each of the next three strides one pointer further, so that it never waits for one.
+// warmPart loads a small part, or the start of a large one, which another core has received.
+func warmPart(part []byte) { vector.Prefetch(part[:min(len(part), 8<<10)]) }
+
+// stride is how many records that come in the order of their IDs are warmed at once.
+const stride = 16
+
+// warmAhead takes each of the next four strides one pointer further, so that it never waits for one.
 func warmAhead(records []*record, heads bool) {
 	ahead := func(strides int) []*record {
 		return records[min(strides*stride, len(records)):min((strides+1)*stride, len(records))]
 	}
 	var room [2 * stride]uintptr
+	warmList(ahead(4))
 	warmRecords(room[:], ahead(3), heads)
 	places := room[:0]
 	for _, r := range ahead(2) {
 		places = append(places, addressOf(r.device), addressOf(r.device)+unsafe.Offsetof(r.device.next))
 	}
 	vector.Touch(places)
+	if near := ahead(1); len(near) > 0 && near[len(near)-1].device != records[0].device {
+		series := near[len(near)-1].device.series
+		warmList(series[:min(len(series), 4*stride)])
+	}
 	if heads {
 		claimEnds(room[:], ahead(2), lonePointBytes)
 		return

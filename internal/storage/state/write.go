@@ -88,6 +88,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
 		return &Result{Stale: true}
 	}
+	warmPart(part)
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
 	unjudged := sv.idle()
 	var (
