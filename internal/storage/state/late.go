@@ -79,7 +79,7 @@ func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID
 		r := at.find(&s.index, col)
 		numbering = numbering && r != nil && l.number(reader, r.id, len(part))
 		if numbering {
-			at.warm(&s.index, r, false)
+			at.warm(&s.index, r, use{byName: true})
 		}
 		if late && r != nil && col.T[0] <= r.device.sealedLast {
 			l.addColumn(r, reader, since)

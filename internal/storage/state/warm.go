@@ -14,8 +14,11 @@ type warmer struct {
 	lastID uint32
 }
 
-// warm is told of each record in turn, and whether its head is to be written.
-func (w *warmer) warm(x *index, r *record, heads bool) {
+// use says what is done with the records.
+type use struct{ byName, writing bool }
+
+// warm is told of each record in turn.
+func (w *warmer) warm(x *index, r *record, u use) {
 	const mostSeries = 256 // a part is unlikely to have all of a larger device's
 	inOrder := r.id == w.lastID+1
 	w.lastID = r.id
@@ -23,13 +26,13 @@ func (w *warmer) warm(x *index, r *record, heads bool) {
 	case r.device == w.warmed:
 	case inOrder:
 		if r.id%stride == 0 {
-			warmAhead(x.from(r.id), heads)
+			warmAhead(x.from(r.id), u)
 		}
 	case len(r.device.series) > 1 && len(r.device.series) <= mostSeries:
 		w.warmed = r.device
 		byID := x.from(r.device.series[0].id)
 		warmList(byID[:min(len(byID), len(r.device.series))])
-		warmAll(r.device.series, heads)
+		warmAll(r.device.series, u.writing)
 	}
 }
 
@@ -44,29 +47,38 @@ func warmPart(part []byte) { vector.Prefetch(part[:min(len(part), 8<<10)]) }
 const stride = 16
 
 // warmAhead takes each of the next four strides one pointer further, so that it never waits for one.
-func warmAhead(records []*record, heads bool) {
+func warmAhead(records []*record, u use) {
 	ahead := func(strides int) []*record {
 		return records[min(strides*stride, len(records)):min((strides+1)*stride, len(records))]
 	}
 	var room [2 * stride]uintptr
 	warmList(ahead(4))
-	warmRecords(room[:], ahead(3), heads)
+	warmRecords(room[:], ahead(3), u.writing)
+	if u.writing {
+		claimEnds(room[:], ahead(2), lonePointBytes)
+	}
+	if u.byName {
+		warmDevices(room[:], ahead(2), ahead(1))
+	}
+}
+
+// warmDevices loads the devices of the far records, and the keys and lists of those of the near ones.
+func warmDevices(room []uintptr, far, near []*record) {
 	places := room[:0]
-	for _, r := range ahead(2) {
-		places = append(places, addressOf(r.device), addressOf(r.device)+unsafe.Offsetof(r.device.next))
+	for i, r := range far {
+		if i == 0 || r.device != far[i-1].device {
+			places = append(places, addressOf(r.device), addressOf(r.device)+unsafe.Offsetof(r.device.next))
+		}
 	}
 	vector.Touch(places)
-	if near := ahead(1); len(near) > 0 && near[len(near)-1].device != records[0].device {
-		series := near[len(near)-1].device.series
-		warmList(series[:min(len(series), 4*stride)])
-	}
-	if heads {
-		claimEnds(room[:], ahead(2), lonePointBytes)
-		return
-	}
 	places = room[:0]
-	for _, r := range ahead(1) {
-		places = append(places, addressOf(unsafe.StringData(r.device.key)), addressOf(unsafe.SliceData(r.device.series)))
+	for i, r := range near {
+		if d := r.device; i > 0 && d != near[i-1].device || len(d.series) == 1 {
+			places = append(places, addressOf(unsafe.StringData(d.key)), addressOf(unsafe.SliceData(d.series)))
+			if len(d.series) > scanLimit {
+				warmList(d.series[:min(len(d.series), 4*stride)])
+			}
+		}
 	}
 	vector.Touch(places)
 }
@@ -82,7 +94,7 @@ func warmAll(records []*record, heads bool) {
 	}
 }
 
-// warmRecords, like claimEnds, needs room for two addresses of each record.
+// warmRecords, like warmDevices and claimEnds, needs room for two addresses of each record.
 func warmRecords(room []uintptr, records []*record, heads bool) {
 	n := len(records)
 	for i, r := range records {

@@ -111,7 +111,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			r = s.define(series.Series{Name: string(col.Name), Device: string(col.Device)})
 			at.device = r.device
 		}
-		at.warm(&s.index, r, true)
+		at.warm(&s.index, r, use{byName: !col.Numbered, writing: true})
 		if whole && !col.NewTimes && r.head.shape == shape && col.T[0] >= r.keepFrom {
 			s.HeadBytes += int64(s.heads.follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
@@ -162,7 +162,7 @@ const freeLatePoints = 64
 // countInHead adds points at ascending times to the head's counters.
 func (s *State) countInHead(r *record, t []int64) {
 	s.HeadPoints += int64(len(t))
-	if t[0] <= r.device.sealedLast {
+	if t[0] <= s.SealedLast && t[0] <= r.device.sealedLast {
 		s.countLate(r, t)
 	}
 }
