@@ -50,7 +50,8 @@ func (c *checker) keptFrom(a claim) int64 {
 	return max(a.start, min(cutoff, a.storedUntil()))
 }
 
-// retention asks the first node that answers. If the token may not read the rules, no point counts as expired.
+// retention asks the first node that answers. If the token may not read the rules, or the target is another system
+// that lacks the route, no point counts as expired.
 func (t *Target) retention(ctx context.Context) (retention, error) {
 	var failures error
 	for _, url := range t.urls {
@@ -78,7 +79,7 @@ func (t *Target) listRules(ctx context.Context, url string) (listed []admin.Rete
 	switch resp.StatusCode {
 	case http.StatusOK:
 		err = json.NewDecoder(resp.Body).Decode(&listed)
-	case http.StatusUnauthorized, http.StatusForbidden:
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusBadRequest, http.StatusNotFound:
 	default:
 		err = fmt.Errorf("%s answered %s", url, resp.Status)
 	}
