@@ -159,15 +159,20 @@ func (p *Permit) Crowded() bool {
 	return len(p.l.classes[p.Class()].lines) > 0
 }
 
-// Excess reports whether the request is a stream, or a large one of a client that has more than a modest number here
-// or is being refused. Such work takes what others leave of the cores.
+// Excess reports whether the request is a stream, or a large one that is among too many: its client has more than a
+// modest number here or is being refused, or a crowd asks too much of its class. Such work takes what others leave of the cores.
 func (p *Permit) Excess() bool {
 	if p == nil {
 		return false
 	}
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
-	return p.req.Cost.Stream || p.line != nil && p.Class() > 0 && (p.line.client.large > modest || p.l.refuses(p.req.Client))
+	if p.line == nil || p.Class() == 0 {
+		return false
+	}
+	c := p.class()
+	crowd := len(c.lines) > modest || p.l.rt.Now()-c.crowdAt < tuning.Calm
+	return p.req.Cost.Stream || crowd || p.line.client.large > modest || p.l.refuses(p.req.Client)
 }
 
 // Stall gives back the cores and disks of a request that waits for a lost node or file. That costs the cluster

@@ -33,7 +33,7 @@ func (s *starvation) measure() time.Duration {
 	defer s.mu.Unlock()
 	now := s.rt.Now()
 	sample := max(-longest, min(now-began-used/time.Duration(s.cores), longest))
-	weight := min(max(float64(now-s.at)/float64(memory), 1.0/8), 1)
+	weight := min(max(float64(now-s.at)/float64(memory), 1.0/4), 1)
 	s.mean += time.Duration(weight * float64(sample-s.mean))
 	s.at = now
 	return max(0, s.mean-tuning.LongTurn)
