@@ -91,10 +91,10 @@ func TestOnlyOtherProcessesStarveANode(t *testing.T) {
 				c := admission.NewCores(node, 2)
 				node.Sleep(time.Second)
 				starved = c.Starved()
-				pace := c.Pace()
+				pace := c.Pace(context.Background())
 				node.Sleep(10 * time.Millisecond)
 				began := node.Now()
-				_ = pace(context.Background())
+				_ = pace()
 				rested = node.Now() - began
 			})
 			main.Sleep(20 * time.Second)

@@ -52,14 +52,14 @@ func (c *Cores) rest(ctx context.Context, d time.Duration) {
 	}
 }
 
-// Pace returns a function for one goroutine's long computation to call often, with no lock held. On a starved node
-// it rests after each long turn. It returns ctx's error. With nil Cores it never rests.
-func (c *Cores) Pace() func(ctx context.Context) error {
+// Pace returns a function for one goroutine's long computation to call often, with no lock held. On a starved node it
+// rests after each long turn, and with nil Cores never. It returns ctx's error.
+func (c *Cores) Pace(ctx context.Context) func() error {
 	if c == nil {
-		return context.Context.Err
+		return ctx.Err
 	}
 	since := c.rt.Now()
-	return func(ctx context.Context) error {
+	return func() error {
 		if c.rt.Now()-since >= tuning.LongTurn {
 			c.rest(ctx, c.starvation.restFor(tuning.LongTurn))
 			since = c.rt.Now()

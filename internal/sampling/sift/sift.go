@@ -3,6 +3,7 @@
 package sift
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -32,10 +33,13 @@ const (
 )
 
 // File returns a slice file with a tier for each long run. If none lacks one, that is the same file.
-func File(ctx context.Context, data []byte) ([]byte, error) { return FileOn(ctx, sched.Real, 1, data) }
+func File(ctx context.Context, data []byte) ([]byte, error) {
+	return FileOn(sched.Real, 1, func() func() error { return ctx.Err }, data)
+}
 
-// FileOn is File on up to so many cores.
-func FileOn(ctx context.Context, rt sched.Runtime, cores int, data []byte) ([]byte, error) {
+// FileOn is File on up to so many cores. For each run it gets a function from pace, which it calls between short steps.
+// That may rest, or end the work with an error.
+func FileOn(rt sched.Runtime, cores int, pace func() func() error, data []byte) ([]byte, error) {
 	f, err := slice.Open(data)
 	if err != nil {
 		return nil, err
@@ -50,7 +54,7 @@ func FileOn(ctx context.Context, rt sched.Runtime, cores int, data []byte) ([]by
 		}
 		s := sifters.Get().(*sifter)
 		defer sifters.Put(s)
-		tiers[k], err = s.tier(ctx, &run)
+		tiers[k], err = s.tier(&run, pace())
 		return err
 	})
 	if err != nil {
@@ -84,7 +88,7 @@ func Run(run *slice.Run, shapes ...slice.Sieve) (slice.Run, error) {
 	var sieves []*slice.SieveWriter
 	for k := 0; k < len(shapes) && err == nil; k++ {
 		var w *slice.SieveWriter
-		w, err = s.sieve(run, shapes[k], math.MaxInt)
+		w, err = s.sieve(run, shapes[k], math.MaxInt, context.Background().Err)
 		if w != nil {
 			w.Lead = w.Points
 			sieves = append(sieves, w)
@@ -132,8 +136,8 @@ func shapes(run *slice.Run) (all []slice.Sieve) {
 }
 
 // tier builds each sieve that may suit the run, tries it, and keeps it if it pays.
-func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) {
-	if err := ctx.Err(); err != nil {
+func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
+	if err := step(); err != nil {
 		return nil, err
 	}
 	tier, err := run.NewTier()
@@ -142,10 +146,7 @@ func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) 
 	}
 	var sieves []*slice.SieveWriter
 	for _, shape := range shapes(run) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-		w, err := s.sieve(run, shape, int(run.BytesPerPoint()*float64(run.Len()))/2)
+		w, err := s.sieve(run, shape, int(run.BytesPerPoint()*float64(run.Len()))/2, step)
 		pays := false
 		if w != nil {
 			pays, err = s.trial.pays(run, tier, w)
@@ -169,7 +170,7 @@ func (s *sifter) tier(ctx context.Context, run *slice.Run) (*slice.Tier, error) 
 }
 
 // sieve returns nil if the sieve would take over limit bytes, or the run's numbers could overflow.
-func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.SieveWriter, err error) {
+func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int, step func() error) (_ *slice.SieveWriter, err error) {
 	const largest = 0x1p500
 	first, last := run.Span()
 	if first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
@@ -178,6 +179,7 @@ func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.S
 	s.sketch.Sieve, s.sketch.origin, s.sketch.n, s.sketch.blocks = shape, first, 0, s.sketch.blocks[:0]
 	for i := 0; i < run.Len(); i += shape.PageLen() {
 		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+shape.PageLen()))
+		err = cmp.Or(err, step())
 		if err != nil {
 			return nil, err
 		}
@@ -194,6 +196,7 @@ func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int) (_ *slice.S
 	for i := 0; i < run.Len(); i += shape.PageLen() {
 		n := min(run.Len()-i, shape.PageLen())
 		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+n+1))
+		err = cmp.Or(err, step())
 		if err != nil {
 			return nil, err
 		}

@@ -47,7 +47,7 @@ type Writer struct {
 	store *Store
 	job   Job
 	open  map[shelf]*draft
-	pace  func(context.Context) error
+	step  func() error // see pace
 	seq   uint32
 	built []manifest.Built
 }
@@ -103,7 +103,7 @@ func (d *draft) build() *slice.Builder {
 }
 
 // finish returns the file's bytes, and completes d.Built.
-func (d *draft) finish(ctx context.Context, rt sched.Runtime, job *Job) (data []byte, err error) {
+func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) {
 	data = d.build().Finish()
 	long := 0
 	for _, run := range d.Runs {
@@ -116,9 +116,9 @@ func (d *draft) finish(ctx context.Context, rt sched.Runtime, job *Job) (data []
 		d.Ref.Stage = cluster.OldFormat
 	case long == d.tiers:
 		d.Ref.Stage = cluster.Finished
-	case job.Sift:
+	case w.job.Sift:
 		d.Ref.Stage = cluster.Finished
-		data, err = sift.FileOn(ctx, rt, job.Cores, data)
+		data, err = sift.FileOn(w.store.cfg.Runtime, w.job.Cores, func() func() error { return w.pace(ctx) }, data)
 	default:
 		d.Ref.Stage = cluster.LacksTiers
 	}
@@ -129,11 +129,15 @@ func (d *draft) finish(ctx context.Context, rt sched.Runtime, job *Job) (data []
 
 // NewWriter starts a job's files.
 func (s *Store) NewWriter(job Job) *Writer {
-	w := &Writer{store: s, job: job, open: map[shelf]*draft{}, pace: context.Context.Err}
-	if job.Unhurried {
-		w.pace = s.cfg.Turns.Pace()
+	return &Writer{store: s, job: job, open: map[shelf]*draft{}}
+}
+
+// pace returns the function that one of the job's goroutines calls between short steps.
+func (w *Writer) pace(ctx context.Context) func() error {
+	if !w.job.Unhurried {
+		return ctx.Err
 	}
-	return w
+	return w.store.cfg.Turns.Pace(ctx)
 }
 
 // Add appends points of one series that lie in one window. Within a window, series never fall from call to
@@ -152,7 +156,7 @@ func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v 
 	for from := 0; from < len(t) && err == nil; from += stepPoints {
 		to := min(from+stepPoints, len(t))
 		d.add(series, t[from:to], v[from:to])
-		err = w.pace(ctx)
+		err = w.step()
 	}
 	return err
 }
@@ -171,12 +175,15 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 	if run.HasTier() {
 		d.tiers++
 	}
-	return w.pace(ctx)
+	return w.step()
 }
 
 // draftFor returns the file that takes a series' next points.
 func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft, error) {
 	w.store.cfg.Turns.AwaitBrake()
+	if w.step == nil {
+		w.step = w.pace(ctx)
+	}
 	d, window := w.open[to], to.window
 	if d != nil {
 		// Files end between series, unless one series alone is too long.
@@ -214,7 +221,7 @@ func (w *Writer) flush(ctx context.Context, shelves []shelf) error {
 			return ctx.Err()
 		}
 		d := w.open[shelves[i]]
-		data, err := d.finish(ctx, w.store.cfg.Runtime, &w.job)
+		data, err := d.finish(ctx, w)
 		if err == nil {
 			err = w.store.save(ctx, d.Ref, data, w.job.Copies, w.job.Use)
 		}
