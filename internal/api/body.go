@@ -8,13 +8,13 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/klauspost/compress/gzip"
 
+	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -149,7 +149,7 @@ func (in *input) close() {
 // readAll appends the whole body to dst. It leases weight bytes for each, to cover what they are parsed into.
 func (in *input) readAll(ctx context.Context, dst []byte, weight int64) ([]byte, error) {
 	for {
-		dst = slices.Grow(dst, max(4<<10, len(dst)/4))
+		dst = recycled.Grow(dst, max(4<<10, len(dst)/4))
 		n, err := in.Read(dst[len(dst):cap(dst)])
 		dst = dst[:len(dst)+n]
 		if err != nil && !errors.Is(err, io.EOF) {

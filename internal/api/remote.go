@@ -2,13 +2,13 @@ package api
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/klauspost/compress/snappy"
 
 	"github.com/shardline/shardline/internal/api/remotewrite"
+	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 )
 
@@ -54,7 +54,7 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err := in.atLeast(ctx, held); err != nil {
 		return err
 	}
-	ws.buffer = slices.Grow(ws.buffer, size)
+	ws.buffer = recycled.Grow(ws.buffer, size)
 	message, err := snappy.Decode(ws.buffer[sent:sent+size], ws.buffer[:sent])
 	if err != nil {
 		return badField("snappy body", "%v", err)

@@ -1,9 +1,9 @@
 package batch
 
 import (
-	"slices"
 	"sort"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -145,7 +145,7 @@ func roomFor[T any](s []T, more int) []T {
 	if len(s)+more <= cap(s) {
 		return s
 	}
-	return slices.Grow(s, max(more, len(s)))
+	return buffers.Grow(s, max(more, len(s)))
 }
 
 // AddColumn adds points of one series, in any order. The first is on the given line, and the others follow.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
@@ -30,7 +31,7 @@ const keptBodyBytes = 1 << 20
 func (e *encoder) reset(names *dictionary, points int) {
 	room := len(magic) + 1 + binary.MaxVarintLen32*(1+names.len()) + len(names.text)
 	*e = encoder{
-		body: slices.Grow(e.body[:0], room+9*points+points/8)[:room], headerRoom: room,
+		body: buffers.Grow(e.body[:0], room+9*points+points/8)[:room], headerRoom: room,
 		names: e.names[:0], nameIndex: filled(e.nameIndex, names.len()), ownT: e.ownT, first: math.MaxInt64, last: math.MinInt64,
 	}
 }
@@ -59,7 +60,7 @@ func (e *encoder) column(device []byte, newDevice bool, name NameID, t []int64, 
 
 // copyTimes lets the caller reuse the times that it gave to column.
 func (e *encoder) copyTimes() {
-	e.ownT = append(e.ownT[:0], e.t...)
+	e.ownT = buffers.Append(e.ownT[:0], e.t)
 	e.t = e.ownT
 }
 

@@ -3,8 +3,8 @@ package batch
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
@@ -19,7 +19,7 @@ func (r *Reader) readPlainTimes() bool {
 	if len(r.T) > 0 {
 		t += r.T[0]
 	}
-	r.T = slices.Grow(r.spareT(), int(n))[:n]
+	r.T = buffers.Grow(r.spareT(), int(n))[:n]
 	times, src, at := r.T, r.rest, 0
 	times[0] = t
 	var step int64

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -37,7 +38,7 @@ type timedIndex struct {
 
 // filled returns s resized to n copies of none.
 func filled(s []uint32, n int) []uint32 {
-	s = slices.Grow(s[:0], n)[:n]
+	s = buffers.Grow(s[:0], n)[:n]
 	for i := range s {
 		s[i] = none
 	}

@@ -3,6 +3,7 @@ package slice
 import (
 	"cmp"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/vector"
 )
@@ -66,7 +67,8 @@ func (b *Builder) Finish() []byte {
 	b.endRun()
 	label := le.AppendUint16([]byte(magic), uint16(b.version()))
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
-	data := append(append(append(append(b.data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
+	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+vector.Overread)
+	data = append(append(append(append(data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
 	if b.version() == 1 {
 		copy(data, appendChecksum(label, 0, 0))
 	} else {
@@ -81,7 +83,7 @@ func (b *Builder) version() int { return cmp.Or(b.Version, newestVersion()) }
 // Grow makes room for a file of so many bytes.
 func (b *Builder) Grow(bytes int) {
 	b.begin()
-	b.data = append(make([]byte, 0, bytes), b.data...)
+	b.data = buffers.Append(make([]byte, 0, bytes), b.data)
 }
 
 // reserve makes room for so many more bytes. Append grows a large slice by quarters, and so would copy a file five times.
@@ -192,7 +194,7 @@ func (b *Builder) unshelve(s *shelf) {
 	for _, start := range s.starts {
 		b.starts = append(b.starts, len(b.data)+start)
 	}
-	b.data = append(b.data, s.data...)
+	b.data = buffers.Append(b.data, s.data)
 	s.data, s.starts = s.data[:0], s.starts[:0]
 }
 

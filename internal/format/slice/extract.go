@@ -5,6 +5,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
@@ -77,13 +78,13 @@ func (b *Builder) Copy(r *Run, t *Tier) error {
 	if t != nil {
 		b.run.tier = t.tier
 		b.run.tier.shift(len(b.data))
-		b.data = append(b.data, t.data...)
+		b.data = buffers.Append(b.data, t.data)
 	}
 	data, by := r.file.data, len(b.data)-from
 	if r.HasTier() {
 		b.run.tier.shift(by)
 	}
-	b.data = append(b.data, data[from:r.table]...)
+	b.data = buffers.Append(b.data, data[from:r.table])
 	for table := data[r.table:][:tableSize]; len(table) > 0; table = table[offsetSize:] {
 		b.data = appendUint40(b.data, uint40(table)+by)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -81,7 +82,7 @@ func (c *Client) bundleFor(bundles *[]*bundle, p *parcel) *bundle {
 func (b *bundle) add(p *parcel) {
 	size := p.header.Msgsize() + msgp.BytesPrefixSize + len(p.part)
 	if len(b.request)+size > cap(b.request) {
-		b.request = slices.Grow(b.request, size+len(b.request))
+		b.request = buffers.Grow(b.request, size+len(b.request))
 	}
 	b.request, _ = p.header.MarshalMsg(b.request)
 	b.request, b.parcels, p.bundle = msgp.AppendBytes(b.request, p.part), append(b.parcels, p), b

@@ -10,6 +10,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -117,7 +118,7 @@ func (r *replica) receiveChunk(c *chunk, done chan struct{}) error {
 	if a == nil || a.transfer != c.Transfer || int64(len(a.data)) != c.Offset {
 		return cluster.Errorf(cluster.Unavailable, "group %d does not expect this piece of a checkpoint", r.group)
 	}
-	a.data, a.heard = append(a.data, c.Data...), r.host.rt.Now()
+	a.data, a.heard = buffers.Append(a.data, c.Data), r.host.rt.Now()
 	if len(c.Message) == 0 {
 		close(done)
 		return nil

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -42,7 +43,7 @@ func (s *Store) Find(ctx context.Context, files []cluster.FileRef, probes []mani
 		}
 		left = max(0, left-findTimes)
 		if len(hits)-before > findTimes/2 { // the rest will hit too
-			hits = slices.Grow(hits, left)
+			hits = buffers.Grow(hits, left)
 		}
 	}
 	return hits, nil
@@ -91,7 +92,7 @@ func (s *Store) serveFind(ctx context.Context, req *findRequest) (*findReply, er
 	return reply, s.eachRun(ctx, req, func(i int, run *slice.Run) error {
 		return run.Find(req.Probes[i].Times, func(time int, v float64) {
 			if len(reply.Hits) == 256 { // the rest will hit too
-				reply.Hits = slices.Grow(reply.Hits, max(0, asked-256))
+				reply.Hits = buffers.Grow(reply.Hits, max(0, asked-256))
 			}
 			reply.Hits = append(reply.Hits, manifest.Hit{Probe: i, Time: time, Value: v})
 		})

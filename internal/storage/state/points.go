@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/shardline/shardline/internal/base/buffers"
 )
 
 // timed is something at a time.
@@ -66,7 +68,7 @@ func mergeInto[V any](dst, src []timed[V]) []timed[V] {
 
 func appendColumns(t []int64, v []float64, points []point) ([]int64, []float64) {
 	n := len(t)
-	t, v = slices.Grow(t, len(points))[:n+len(points)], slices.Grow(v, len(points))[:n+len(points)]
+	t, v = buffers.Grow(t, len(points))[:n+len(points)], buffers.Grow(v, len(points))[:n+len(points)]
 	for i, p := range points {
 		t[n+i], v[n+i] = p.t, p.v
 	}
@@ -75,7 +77,7 @@ func appendColumns(t []int64, v []float64, points []point) ([]int64, []float64) 
 
 // appendPoints appends those that visible allows, or all if it is nil.
 func appendPoints(points []point, t []int64, v []float64, visible []bool) []point {
-	points = slices.Grow(points, len(t))
+	points = buffers.Grow(points, len(t))
 	for i := range t {
 		if visible == nil || visible[i] {
 			points = append(points, point{t: t[i], v: v[i]})

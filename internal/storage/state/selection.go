@@ -2,8 +2,8 @@ package state
 
 import (
 	"math"
-	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
@@ -110,7 +110,7 @@ func pick[T any](s *selection, came []T, sorted *[]T) []T {
 	if len(s.order) == 0 {
 		return came[s.from:][:len(s.t)]
 	}
-	*sorted = slices.Grow((*sorted)[:0], len(s.order))[:len(s.order)]
+	*sorted = buffers.Grow((*sorted)[:0], len(s.order))[:len(s.order)]
 	for i, k := range s.order {
 		(*sorted)[i] = came[k.v]
 	}
@@ -160,7 +160,7 @@ func (l *layout) endIn(h *head) (at int) {
 
 // appendValues appends the values that the fragments have in another head.
 func (l *layout) appendValues(v []float64, h *head, points int) []float64 {
-	v = slices.Grow(v, points)
+	v = buffers.Grow(v, points)
 	data := h.data
 	for _, f := range l.fragments {
 		n := len(v)
