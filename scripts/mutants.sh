@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure
+  stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -129,6 +129,10 @@ choose() {
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)
     set -- storage/holder/fetch.go 'before.latest > came' 'before.latest > came && false'
+    ;;
+  braced-peer)
+    tests=("${consensus[@]}" -run Braced)
+    set -- replication/consensus/peers.go 'if m.Braced {' 'if false {'
     ;;
   fair-gate)
     tests=(./internal/admission -run Gate)

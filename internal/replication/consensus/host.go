@@ -82,6 +82,7 @@ type Host struct {
 	peers          peers
 	wake           sched.Signal
 	eagerTill      atomic.Int64  // a time.Duration
+	bracedTill     atomic.Int64  // likewise
 	regroup        atomic.Bool   // the set of peers may have changed
 	segment        atomic.Uint64 // the log's newest
 	share          atomic.Int64

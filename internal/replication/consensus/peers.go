@@ -22,17 +22,22 @@ const (
 	maxLeniency  = 2 * time.Second
 	starvedAfter = 40 * time.Millisecond // timers that are often this late mean too little CPU
 	jitterMemory = 4 * time.Second
-	minProbation = 3 * time.Second
-	maxProbation = time.Minute
+	// A node's own timers say nothing of another's pauses, and those come with a bulk load's first second.
+	bracedLeniency = 300 * time.Millisecond
+	bracedFor      = 2 * time.Second               // after the last such work
+	bracedLife     = silenceLimit + bracedLeniency // of one pulse's word, whose sender may be the next to stop
+	minProbation   = 3 * time.Second
+	maxProbation   = time.Minute
 )
 
 // peers decides, once for each pair of nodes, whether the other is alive. A wrong verdict costs an
 // election, never an answer.
 type peers struct {
-	mu     sync.Mutex
-	list   []*peer       // sorted by id
-	jitter time.Duration // how late this node's own timers have been lately
-	judged time.Duration
+	mu         sync.Mutex
+	list       []*peer       // sorted by id
+	jitter     time.Duration // how late this node's own timers have been lately
+	judged     time.Duration
+	bracedTill time.Duration // by this node or a peer
 
 	eager      bool // this node has work
 	eagerSince time.Duration
@@ -113,6 +118,9 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
+	if m.Braced {
+		ps.bracedTill = now + bracedLife
+	}
 	if m.Watching {
 		p.askedTill = now + 2*idleLimit
 	}
@@ -128,6 +136,10 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 	// It grows by steps, so that one pause of this process does not make it slow to notice the next failure.
 	ps.jitter, ps.judged = max(ps.jitter, min(late, 2*ps.jitter+starvedAfter/2, maxLeniency/4)), now
 	leniency := ps.leniencyLocked()
+	grace := leniency // for silence, and not for a slow disk
+	if now < ps.bracedTill {
+		grace = max(grace, bracedLeniency)
+	}
 	ps.eagerSince = min(ps.eagerSince+late, now)
 	if eager && !ps.eager {
 		ps.eagerSince = now
@@ -140,7 +152,7 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 		if eager {
 			p.deadline = min(p.deadline, max(p.heard+silenceLimit, ps.eagerSince+rousingLimit))
 		}
-		p.deadline += leniency
+		p.deadline += grace
 		p.unheard = p.watched && (p.unheard || now >= p.deadline)
 		if p.watched && !p.unheard {
 			next = min(next, p.deadline)
@@ -150,6 +162,12 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 		}
 	}
 	return next
+}
+
+func (ps *peers) brace(now time.Duration) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.bracedTill = now + bracedLife
 }
 
 // leniency is the extra time that all get while this node is short of CPU. The longest delays of a starved

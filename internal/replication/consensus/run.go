@@ -22,12 +22,18 @@ func (h *Host) Run(ctx context.Context) error {
 			h.watchPeers()
 		}
 		disk, eager := h.writer.lag(now), now < time.Duration(h.eagerTill.Load())
+		braced := now < time.Duration(h.bracedTill.Load())
+		if braced {
+			h.peers.brace(now)
+		}
 		verdictAt := h.peers.judge(now, max(now-wakeAt, 0), disk, eager)
 		interval, elapsed := h.peers.interval(), time.Duration(0)
 		if now >= pulsedAt+interval {
 			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now)
 			for _, p := range due {
-				h.send(p.id, kindPulse, 0, &pulse{Watching: p.watched, Eager: eager, Deaf: p.unheard, DiskNanos: int64(disk), Share: h.share.Load()})
+				h.send(p.id, kindPulse, 0, &pulse{
+					Watching: p.watched, Eager: eager, Deaf: p.unheard, DiskNanos: int64(disk), Share: h.share.Load(), Braced: braced,
+				})
 			}
 		}
 		wakeAt = min(verdictAt, pulsedAt+interval, h.tickReplicas(elapsed))
@@ -44,6 +50,13 @@ func (h *Host) Rouse() {
 		h.eagerTill.Store(int64(now + eagerFor))
 		h.wake.Notify()
 	}
+}
+
+// Brace says that work is coming which may stop a healthy node for a moment, this one or any that it writes to. For the
+// next seconds, this node and its peers take longer to call a node silent.
+func (h *Host) Brace() {
+	h.bracedTill.Store(int64(h.rt.Now() + bracedFor))
+	h.Rouse()
 }
 
 // tickReplicas passes over a replica that is busy, perhaps reading the disk, so that pulses never wait for it.

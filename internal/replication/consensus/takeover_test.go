@@ -121,6 +121,34 @@ func TestSlownessIsNoFailure(t *testing.T) {
 	}
 }
 
+// Any node's word counts, also that of the one that then stops. A real failure is still noticed, and as quickly as ever
+// once the load is over.
+func TestBracedNodesWaitOutAShortPause(t *testing.T) {
+	for _, tt := range []struct {
+		braced       cluster.NodeID
+		after, pause time.Duration
+		takeOver     bool
+	}{
+		{1, 200 * time.Millisecond, 450 * time.Millisecond, false},
+		{3, 200 * time.Millisecond, 450 * time.Millisecond, false},
+		{1, 200 * time.Millisecond, 700 * time.Millisecond, true},
+		{1, 3 * time.Second, 400 * time.Millisecond, true},
+	} {
+		scenario(t, 3, three, func(r *rig, g *group) {
+			r.Sleep(r.World.Between(time.Second, 2*time.Second))
+			r.commit(g)
+			term := r.status(2, g).Term
+			r.Must(r.on(tt.braced, time.Second, func(_ context.Context, n *node) error { n.Brace(); return nil }))
+			r.Sleep(tt.after)
+			r.machine(1).Process.Pause()
+			r.Sleep(tt.pause)
+			if now := r.status(2, g).Term; (now != term) != tt.takeOver {
+				r.World.Failf("%+v: the term went from %d to %d", tt, term, now)
+			}
+		})
+	}
+}
+
 func TestIdleGroupsAreQuiet(t *testing.T) {
 	const groups, seconds = 100, 30
 	result := simulate(1, func(r *rig) int {

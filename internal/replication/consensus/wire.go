@@ -16,6 +16,7 @@ type pulse struct {
 	Deaf      bool  // the sender has stopped hearing the receiver
 	DiskNanos int64 // how long the sender's log writes take
 	Share     int64 // see Host.SetShare
+	Braced    bool  // see Host.Brace
 }
 
 // question asks a peer for its report.

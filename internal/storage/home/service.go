@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -36,6 +37,7 @@ type Config struct {
 	Router    *route.Router
 	Store     *holder.Store
 	Space     *space.Watch
+	Turns     *admission.Cores // may be nil
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that

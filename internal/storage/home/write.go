@@ -50,6 +50,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	if err := r.admitToDisks(space.Full); err != nil {
 		return nil, err
 	}
+	if header.Excess && s.Turns.Starved() {
+		s.Host.Brace()
+	}
 	sched.Spend(s.Runtime, time.Duration(header.Points)*PointTime)
 	for try := 0; ; try++ {
 		result, err := r.write(ctx, header, part, try < bulkTries)
@@ -157,6 +160,7 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 	if err := r.admitToDisks(space.Tight); err != nil {
 		return nil, err
 	}
+	r.svc.Host.Brace()
 	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
 		return nil, err
 	}
