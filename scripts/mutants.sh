@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer
+  stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -133,6 +133,10 @@ choose() {
   braced-peer)
     tests=("${consensus[@]}" -run Braced)
     set -- replication/consensus/peers.go 'if m.Braced {' 'if false {'
+    ;;
+  no-place)
+    tests=(./internal/sim/overload -run WaitForNoDisk)
+    set -- query/worker/crew.go 'if !readsFiles {' 'if false {'
     ;;
   fair-gate)
     tests=(./internal/admission -run Gate)

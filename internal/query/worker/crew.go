@@ -103,7 +103,11 @@ func (s *shift) Park(wait func() error) error {
 }
 
 // run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.
-func (s *shift) run(f func() error) error {
+// A chunk that reads no file is never parked, and does not wait for those that are.
+func (s *shift) run(readsFiles bool, f func() error) error {
+	if !readsFiles {
+		return s.core.run(s.ctx, f)
+	}
 	t, w := s.call.turn, s.call.worker
 	asked := t.rt.Now()
 	if err := w.open.Acquire(s.ctx, t.flow, t.born, 1); err != nil {

@@ -153,7 +153,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	// Files are opened before a core is taken, as they may have to be fetched.
 	err := call.worker.cfg.Store.ReadFor(ctx, sh, src.refs, func(files []*slice.File) error {
 		src.files = files
-		return sh.run(func() error { return call.answerTasks(ctx, sh, src) })
+		return sh.run(len(files) > 0, func() error { return call.answerTasks(ctx, sh, src) })
 	})
 	if errors.Is(err, slice.ErrDamaged) {
 		call.worker.cfg.Caches.Runs.Drop(src.kept)

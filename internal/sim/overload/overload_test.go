@@ -125,6 +125,25 @@ func TestFloods(t *testing.T) {
 	}
 }
 
+// Charts whose cost is not yet known are of the smallest class, and fill the workers' places while they wait for the disks.
+func TestUnsealedPointsWaitForNoDisk(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			r.loadHistory()
+			r.slowDisks()
+			for range 400 {
+				r.start(r.dashboard(), func(outcome) {})
+			}
+			r.Sleep(200 * time.Millisecond)
+			charts := &stream{rate: 50, next: smallChart}
+			r.offer(time.Second, charts)
+			if len(charts.refused) > 0 || slowest(charts.answered) > 50*time.Millisecond {
+				r.World.Failf("%d were refused, and the slowest took %v", len(charts.refused), slowest(charts.answered))
+			}
+		})
+	})
+}
+
 // A node that has just opened knows no costs, and has nothing in its cache.
 func TestReopenedClusterServesAtOnce(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
