@@ -69,7 +69,7 @@ func (c *Cores) AwaitBrake() {
 // each step would spend the cores on switching threads.
 func (c *Cores) pace(ctx context.Context) {
 	if work := c.unpaced.Load(); work >= c.places*int64(tuning.LongTurn) && c.unpaced.CompareAndSwap(work, 0) {
-		rest := c.starvation.restFor(time.Duration(work / c.places))
+		rest := c.starvation.restFor(tuning.ExcessGiveWay, time.Duration(work/c.places))
 		c.restTil.Store(int64(c.rt.Now() + rest))
 	}
 	c.rest(ctx, time.Duration(c.restTil.Load())-c.rt.Now())

@@ -39,8 +39,9 @@ func (s *starvation) measure() time.Duration {
 	return max(0, s.mean-tuning.LongTurn)
 }
 
-func (s *starvation) restFor(work time.Duration) time.Duration {
-	return tuning.GiveWay * min(s.measure(), work)
+// restFor returns the rest after some work: so many times the wait in the kernel's queue, and at most as many times the work.
+func (s *starvation) restFor(times int, work time.Duration) time.Duration {
+	return time.Duration(times) * min(s.measure(), work)
 }
 
 // Starved reports whether other processes have much of the cores that this node counts on. It may block for a moment.
@@ -61,7 +62,7 @@ func (c *Cores) Pace(ctx context.Context) func() error {
 	since := c.rt.Now()
 	return func() error {
 		if c.rt.Now()-since >= tuning.LongTurn {
-			c.rest(ctx, c.starvation.restFor(tuning.LongTurn))
+			c.rest(ctx, c.starvation.restFor(tuning.GiveWay, tuning.LongTurn))
 			since = c.rt.Now()
 		}
 		return ctx.Err()

@@ -81,6 +81,8 @@ const (
 	// GiveWay multiplies a starved node's wait in the kernel's queue into a rest for work that is in no hurry. It also
 	// bounds the rest in times the work, so that such work keeps about a ninth of the cores.
 	GiveWay = 8
+	// ExcessGiveWay is the same for excess queries. Somebody waits for those, and longer rests left the cores idle.
+	ExcessGiveWay = 3
 	// WriteTime is how long a small write may take before the rest counts as queueing. It covers slow syncs and
 	// distant replicas, and makes reads give way before writes do.
 	WriteTime = 150 * time.Millisecond
