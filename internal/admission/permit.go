@@ -160,7 +160,7 @@ func (p *Permit) Crowded() bool {
 }
 
 // Excess reports whether the request is a stream, or a large one that is among too many: its client has more than a
-// modest number here or is being refused, or a crowd asks too much of its class. Such work takes what others leave of the cores.
+// modest number here or is being refused, or a crowd is being refused in its class. Such work takes what others leave of the cores.
 func (p *Permit) Excess() bool {
 	if p == nil {
 		return false
@@ -170,8 +170,7 @@ func (p *Permit) Excess() bool {
 	if p.line == nil || p.Class() == 0 {
 		return false
 	}
-	c := p.class()
-	crowd := len(c.lines) > modest || p.l.rt.Now()-c.crowdAt < tuning.Calm
+	crowd := p.l.rt.Now()-p.class().crowdAt < tuning.Calm
 	return p.req.Cost.Stream || crowd || p.line.client.large > modest || p.l.refuses(p.req.Client)
 }
 
