@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
@@ -185,7 +185,7 @@ func shortUvarint(b []byte) (x uint64, size int) {
 
 // AppendValues appends the column's values.
 func (r *Reader) AppendValues(dst []float64) []float64 {
-	return packed.ReadValues(dst, r.values, len(r.T))
+	return packed.ReadValues(buffers.Grow(dst, len(r.T)), r.values, len(r.T))
 }
 
 // PackedValues returns the column's values as packed.AppendValues wrote them.
@@ -240,7 +240,7 @@ func (r *Reader) readTimes() bool {
 			return r.fail("bad times")
 		}
 		if len(t) == packed.BlockLen {
-			t = slices.Grow(t, packed.CountTimes(r.rest))
+			t = buffers.Grow(t, packed.CountTimes(r.rest))
 		}
 		r.times, r.rest = r.rest[:size], r.rest[size:]
 		t = block.Append(t)
