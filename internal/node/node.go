@@ -164,7 +164,7 @@ func Open(cfg Config) (*Node, error) {
 	router := n.Control.Router()
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
-		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Turns: n.Turns, Tuning: cfg.HomeTuning,
+		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
 	})
 	n.Writer = write.New(write.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, BulkPoints: n.Home.Tuning.BulkPoints,

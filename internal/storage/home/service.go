@@ -14,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -37,7 +36,6 @@ type Config struct {
 	Router    *route.Router
 	Store     *holder.Store
 	Space     *space.Watch
-	Turns     *admission.Cores // may be nil
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that

@@ -29,6 +29,10 @@ const (
 // PointTime is about what it takes of the cluster's cores to store a point.
 const PointTime = 500 * time.Nanosecond
 
+// stallPoints is a part whose buffers take megabytes, which may stop a node for a moment. Smaller ones are everyday
+// traffic, and must not slow a take-over.
+const stallPoints = 128 << 10
+
 func (s *Service) serveWrite(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
 	var header WriteHeader
 	part, err := header.UnmarshalMsg(request)
@@ -50,7 +54,7 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 	if err := r.admitToDisks(space.Full); err != nil {
 		return nil, err
 	}
-	if header.Excess && s.Turns.Starved() {
+	if header.Points >= stallPoints {
 		s.Host.Brace()
 	}
 	sched.Spend(s.Runtime, time.Duration(header.Points)*PointTime)
@@ -160,7 +164,6 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 	if err := r.admitToDisks(space.Tight); err != nil {
 		return nil, err
 	}
-	r.svc.Host.Brace()
 	if err := r.svc.building.Acquire(ctx, r.svc.Runtime); err != nil {
 		return nil, err
 	}
