@@ -159,14 +159,22 @@ func (p *Part) scanPoints(picks []Point, t []int64, v []float64, edges []int, an
 		if !stuck {
 			n = p.decoded.straight.run(indexes, t, v, edges, base, anchor)
 		}
-		for k, i := range indexes[:n] {
-			picks[k] = Point{t[i], v[i]}
-		}
+		gather(picks, indexes[:n], t, v)
 		if n == 0 {
 			i, end := edges[0]-base, edges[2]-base
 			picks[0], n = p.pickExact(t[i:end], v[i:end], edges[1]-edges[0], anchor), 1
 		}
 		anchor, picks, edges = picks[n-1], picks[n:], edges[n:]
+	}
+}
+
+// gather sets picks to the points at some indexes. Inlined, its loop keeps most of its variables on the stack.
+//
+//go:noinline
+func gather(picks []Point, indexes []int32, t []int64, v []float64) {
+	picks, v = picks[:len(indexes)], v[:len(t)]
+	for k, i := range indexes {
+		picks[k] = Point{t[i], v[i]}
 	}
 }
 
