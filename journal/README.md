@@ -68,6 +68,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 |---|---|
 | [answers-on-the-wire](answers-on-the-wire.md) | Fast JSON, Arrow, and when to compress |
 | [compact-answers](compact-answers.md) | Fixed-width fields in blocks, cheaper than the bytes that they save |
+| [short-charts](short-charts.md) | Raw calls on sockets, reused plans, and a walk that waits for no pick |
 | [client-failover](client-failover.md) | How the client leaves a paused node |
 | [import-reads-twice](import-reads-twice.md) | Import settles a file's ambiguities before it writes |
 | [import-layouts](import-layouts.md) | Find the data, then the headings, then which columns say when |

@@ -41,7 +41,7 @@ ClickHouse's cheapest plan and 135 for its usual one. A day cost 65, 69 and 74, 
 ## What it did not fix
 
 An open of an hour is now mostly the walk itself: 27% in `walk512`, whose buckets of two or three points each wait for the
-pick before, against 14% in system calls and futexes, and 3% in the encoder.
+pick before, against 14% in system calls and futexes, and 3% in the encoder. [short-charts](short-charts.md) goes on from there.
 
 Twenty panels cost about 0.9 ms a request more than one, in HTTP, the cut, two calls and waking threads. No part of that is over
 a tenth. They cost 1.6 times one request at an hour, 1.36 at a day and 1.05 at a week. A ratio of 1.4 at an hour needs about

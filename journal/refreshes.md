@@ -66,6 +66,34 @@ collapsed, on six nodes and on three: each board waits on a connection of its ow
 writes waited as long as refreshes, for 20 to 80 s. Why admission did not shed that was not found out. Files were still getting
 their sieves in the later runs, and each board's first refresh came about a minute after its open.
 
+A later generator with thousands of waiting calls did collapse by itself, which is [mended](client-failover.md#thousands-of-calls-at-once). With that and [cheaper requests](short-charts.md),
+we ran 40,000 twice more on 32 cores. Between the runs, boards that are not checked stopped keeping labels, as each of the generator's collections had walked three million maps. Refused reads also began to wait for a turn, and not to fail.
+
+| Run | ms a refresh | Cores of the nodes | Outcome |
+|---|---|---|---|
+| First | 5.9 | 23.5 | They held. Its p99 was not recorded |
+| At `0761d68` | 6.1 | 24.0, and 2.7 of the generator | No refresh failed, and writes had a p99 of 0.7 s. But **refreshes had a median of 318 ms and a p99 of 12 s**, with 44,384 refusals retried in 20 s |
+
+In the second, the host withheld 2.3 cores on average, and we had not waited for the last files to get their sieves. So 40,000 is at the edge of such a machine, and a p99 of 250 ms has not been shown.
+
+We also tried to spare the lines that cannot be patched their vain front, and the round that follows it. The client left out the marks of a line that had come whole twice running, and offered
+them again every eighth time. For 60 series of a day of `scada`, in three pairs of runs, the calls fell from 6.3 to 6.0, the answer grew from 6.6 to 9.3 kB, and the CPU did not fall (6.6 to 7.2 ms, against 6.6 to 7.8).
+We had taken those lines for always the same ones, but one that has failed twice often meets its old walk the next time.
+
+## Bytes, and the ratios
+
+A refresh of a day was 16 kB with its request, a 44th of an open, and we wanted a 50th. Two changes to the format got there:
+
+- Each step between marks is coded against that of the line before. Lines share their buckets, so most steps take one byte.
+- Columns of up to five integers are plain differences. Their widths and units were a fifth of a patch.
+
+| 200 series of the walk, 10 s apart | Open, kB | Answer + request, kB | Share |
+|---|---|---|---|
+| 1 day | 700 | 7.6 + 5.1 | 1/55 |
+| 7 days | 850 | 7.7 + 7.1 | 1/57 |
+
+By CPU, a day's refresh took 7.0 ms at 1,000 a second, and its open 49.7 at 200 a second, both beside live writes on 32 cores with AVX2. **That is a seventh, and we wanted a tenth.** Both became cheaper by about as much.
+
 ## Reads
 
 200 series of the walk after a restart with nothing cached, through all six gateways. The ranges lay in the past, so the
