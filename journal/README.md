@@ -36,6 +36,8 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [write-path](write-path.md) | Our own parser, one call for each leader, and what did not pay |
 | [full-ingest](full-ingest.md) | Log series' IDs, checkpoint after seals, and keep bursts of upkeep apart |
 | [posts](posts.md) | Small buffered writes share a tick of one clock |
+| [dock](dock.md) | Connections that post now and then leave `net/http`, and are read in rounds |
+| [collectors](collectors.md) | Ask for each head ahead of its point, and read a part once |
 | [index-memory](index-memory.md) | The leader logs a limit on series, from the smallest member's memory |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |

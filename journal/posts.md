@@ -68,7 +68,7 @@ M points per CPU-second: the median of three rounds, in turn with 0.2.0, whose p
 
 We had hoped for 5x and 2.5x. That is 170 and 340 µs a post, where our estimate of the unavoidable is 280 for three copies.
 
-Large requests with shared times now cost up to a tenth more than before, and more on some runs: they lost their raw columns, and each value is packed, walked and unpacked. Loading single-series devices' heads ahead
+Large requests with shared times [then](collectors.md) cost up to a tenth more than before, and more on some runs: they lost their raw columns, and each value is packed, walked and unpacked. Loading single-series devices' heads ahead
 then won back 7% of the third row. A threaded backfill costs 1.5 times one in order, and 2.1 times live posts.
 
 ## How little memory
@@ -90,6 +90,17 @@ merges took 82 s in all. Heads were sealed about every 35 s, and the nodes used 
 Text to parts went from 182 to 120 ns a point. Fields in any order defeat the guess at the next key, so a small table by hash now follows it. A float32 printed as a float64 has
 17 digits, which went to `strconv`. One 128-bit division by a power of five rounds up to 19 digits exactly.
 
+## The vector scanner
+
+Parsing was still the largest part of a post. An AVX2 loop now takes a device's consecutive lines while they are plain: a known key under 32 bytes, decimals of up to 19 digits, and a timestamp.
+It stops before any other line and commits nothing of it, so the Go parser alone decides what odd lines mean, and is all that other processors run. `BenchmarkPosts`, text to parts, took 154, 144 and 224 ns a point with it,
+and 271, 342 and 315 without, in turn on a busy machine. A device's only short line is left to the Go parser.
+
+Random bodies and `FuzzScanner` must give the same points and refusals both ways. Bounds checks and the race detector do not see its loads, so a test puts its text against pages that fault.
+
+In the same pass, blocks of times came to be copied into heads with only their first time rewritten, heads of one shape to share their marks, and a replica to announce small entries together. None of these was timed alone.
+
 ## What is left
 
-The profile is flat. `net/http` and the scheduler's wake-ups for it are a third, and we did not write a server of our own. Each part is copied six times between the socket and the head, for about 3%.
+The [dock](dock.md) took 12%, and logging a bundle's parts without a goroutine each, with the other steps for [collectors](collectors.md), 4% in one paired run. The profile is flat. On 3 nodes, applying on all replicas is 14%, the
+scheduler 9%, the log's writes and syncs 8%, the runtime's monitor thread 5%, regrouping 4% and parsing 3%. Each part is copied six times between the socket and the head, for about 3%.
