@@ -33,9 +33,27 @@ Parts with several devices of many series are no longer numbered. A replica find
 
 ## Where it stands
 
-RESULTS
+The median of three paired runs, under a load of 30 to 70:
 
-With three copies, applying now costs what it did in 0.2.0. What remains is packing at the gateway, and a quarter more syncs with their wake-ups (3,302 against 2,596 on one node), for which we found no cause.
+| | 1 node | 0.2.0 | 3 copies | 0.2.0 |
+|---|---|---|---|---|
+| 60 fields a line | 615 | 626 | 1,701 | 1,706 |
+| A device each | 1,029 | 1,084 | 2,132 | 2,115 |
+
+Under a load of 100, three copies cost 7 to 10% more than in 0.2.0. A bulk load with three copies cost 2 and 9% less in two pairs, and 5 and 6% more in two later ones.
+
+Against VictoriaMetrics 1.79.5, with `--history 20m --duration 24s --turbines 6000 --only peer,posts`, in M points per CPU-second, the median of three rounds:
+
+| Requests | VictoriaMetrics | 1 node | 3 copies |
+|---|---|---|---|
+| Live posts, 450,000 points/s | 0.27 | 0.74 (2.7x) | 0.32 (1.2x) |
+| 60 fields a line | 0.58 | 1.83 (3.2x) | 0.67 (1.2x) |
+| A device each | 0.51 | 1.03 (2.0x) | 0.54 (1.1x) |
+
+That is about half of the 5x and 2.5x that we hoped for.
+
+With three copies, applying 60-field lines now costs about what it did in 0.2.0. What remains is packing at the gateway, and a quarter more syncs with their wake-ups (3,302 against 2,596 on one node).
+The log is nearly always syncing in this closed loop, so that is probably because it has half the bytes, and each sync is quicker.
 
 Not tried: one goroutine at the gateway for each bundle in place of each part, which is about 2% and touches fail-over; rows of a device in place of a head for each series, which would remove the miss and
 put it on every chart; and profile-guided builds.

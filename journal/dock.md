@@ -25,7 +25,8 @@ set on which no thread waits. A round peeks at each request, and serves it throu
 | The same commit, never docking | 4,248 | 4,681 |
 | 0.2.0 | 8,657 | 9,988 |
 
-That is 12%, far from a third: reading, answering and the kernel's TCP stay. The median write waits 4 ms longer. The p99 was 510 and 421 ms against 364 and 384, on a machine too busy to say whether the dock is the cause.
+That is 12%, far from a third: reading, answering and the kernel's TCP stay. Three more pairs, under half the load, gave 11 to 13%.
+In those the median write waited 5 ms longer, and the p99 was 167, 185 and 168 ms, against 192, 149 and 193.
 
 ## What it does not cover
 
