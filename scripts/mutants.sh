@@ -11,6 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
+  least-share endless-brake
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -109,6 +110,14 @@ choose() {
   never-refuse-writes)
     tests=(./internal/gateway/write -run ShedEarly)
     set -- admission/limiter.go 'if l.admitsAging(r, f, inClass, inLine, pace) {' 'if true {'
+    ;;
+  least-share)
+    tests=(./internal/admission -run RoomInTheHeap)
+    set -- admission/memory.go ' && held+more > m.Most/tuning.LeastShare' ''
+    ;;
+  endless-brake)
+    tests=(./internal/admission -run Outwait)
+    set -- admission/allowance.go 'if halted && !released {' 'if halted {'
     ;;
   excess-rest)
     tests=(./internal/admission -run Excess)
