@@ -4,7 +4,7 @@
 
 No node may pass `--memory`, even with every share full. After [the shares were made to follow the heap](one-load-control.md#memory), a node of 256 MiB still reached 277.
 The load has three nodes with their index three quarters full, and 51 connections that send small and large writes, charts, look-ups and exports for 45 s.
-All figures are the highest node's anonymous memory, on 24 cores that other work kept at a load average of 55 to 165.
+All figures are the highest node's anonymous memory, on 24 cores that other work kept at a load average of 50 to 165.
 
 ## The cause
 
@@ -62,10 +62,10 @@ Such a node takes up to 300 MiB, as its index alone fills the limit. A write's w
 
 | Load | `--memory` | Peak, MiB | Brake on |
 |---|---|---|---|
-| Every share full | 256 MiB | 203, 202, 205, 210, 201, 207, 201, 196, 203, 202 | 9 to 12 s of 45, in two more runs |
-| | 512 MiB | 418, 415, 419, 411, 417, 411, 411 | Not measured |
+| Every share full | 256 MiB | 203, 202, 205, 210, 201, 207, 201, 196, 203, 202, 196, 193, 191 | 9 to 12 s of 45, in two more runs |
+| | 512 MiB | 418, 415, 419, 411, 417, 411, 411, 397 | Not measured |
 | The same with all nodes on two cores | 256 MiB | 193, 191 | Up to 0.3 s |
-| The wider load | 256 MiB | 213, 224, 207 | Not measured |
+| The wider load | 256 MiB | 213, 224, 207, 203 | Not measured |
 | | 512 MiB | 410, 404, 425 | Up to 1.2 s |
 | | 1 GiB | 832 | Under 0.1 s |
 | `bench`: a bulk load, and then 10, 50 or 20 dashboards a second beside live writes | 256 MiB, 512 MiB, 1 GiB | 177, 398, 600 | Never |
