@@ -126,3 +126,29 @@ func TestExcessIsWhatOneClientAsksBeyondAModestNumber(t *testing.T) {
 		}
 	})
 }
+
+// On a starved node a write takes many times its cost, so a queue that seems light may take seconds.
+func TestWritesThatRunAloneDoNotQueueForLong(t *testing.T) {
+	simulateWorld(t, func(_ *sim.World, main *sim.Process) {
+		l := admission.NewLimiter(main, 100*time.Millisecond, admission.Memory{})
+		l.Aging = true
+		answered, slowest := 0, time.Duration(0)
+		for range 15 {
+			main.Go(func() {
+				r := admission.Request{Cost: admission.Cost{Cores: 6 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond, Alone: true}
+				if p, err := l.Enter(context.Background(), r, nil); err == nil {
+					main.Sleep(150 * time.Millisecond)
+					p.Finish()
+					p.Release()
+					answered++
+				}
+				slowest = max(slowest, main.Now()-r.Began)
+			})
+			main.Sleep(10 * time.Millisecond)
+		}
+		main.Sleep(5 * time.Second)
+		if answered < 3 || slowest > 1200*time.Millisecond {
+			t.Errorf("%d were answered, and the slowest took %v", answered, slowest)
+		}
+	})
+}

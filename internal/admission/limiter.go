@@ -270,7 +270,8 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int, pace time.Dura
 	}
 	if !c.floods(r.Client, now) {
 		bystander := inLine <= 0 && c.repeated && now-c.refusedAt < tuning.Calm // of another client's flood, whose turns say nothing of its own
-		if bystander || c.light(r.Cost) && l.fits(r.Cost.Bytes) && l.fitsClient(f, r.Cost.Bytes) {
+		ownQueue := r.Alone && inLine >= few/4                                  // one at a time, even a little work takes long
+		if bystander || !ownQueue && c.light(r.Cost) && l.fits(r.Cost.Bytes) && l.fitsClient(f, r.Cost.Bytes) {
 			return nil
 		}
 	}
