@@ -85,6 +85,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [assumptions](assumptions.md) | What S3, its library and the kernel really promise |
 | [separate-machines](separate-machines.md) | Skewed clocks, cold gateways and full links, which one machine had hidden |
 | [checking-overload-and-disks](checking-overload-and-disks.md) | Real file systems that fail, and floods on a cluster of their own |
+| [figures-before-0.3.0](figures-before-0.3.0.md) | The runs that steered this release, up to 48 machines and 1,000 nodes |
 | [large-fleet](large-fleet.md) | What 23 trillion points would take, and what would break first |
 | [synthetic-fleet](synthetic-fleet.md) | A fleet that is a function of time |
 | [load-generator](load-generator.md) | Open-loop load that checks its answers |

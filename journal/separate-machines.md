@@ -1,7 +1,7 @@
 # What separate machines showed
 
 Virtual machines whose processors differ by up to a factor of two, which share hosts, and whose traffic goes through tunnels that use their cores.
-Each run was made once. [docs/performance.md](../docs/performance.md) has the set-ups.
+Each run was made once. [figures-before-0.3.0](figures-before-0.3.0.md) has the set-ups.
 
 ## Ticks need one clock
 
