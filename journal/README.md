@@ -59,6 +59,8 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
 | [one-load-control](one-load-control.md) | Admit work by its cost and by the queues that it meets; replaces the next two, and write-overload |
+| [giving-way](giving-way.md) | Where nodes share cores, excess work rests, so that other clients stay under 1 s |
+| [stalls-and-elections](stalls-and-elections.md) | Large copies stopped whole nodes, and a bulk load caused elections |
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
