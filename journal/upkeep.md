@@ -75,3 +75,47 @@ The price of the first rule is older: a node that restarts during a long merge s
 
 We did not build tiers in the bulk write itself. That would spare the rewrite, but a load would take over twice as long.
 Nor do merges copy leaves. A leaf is 256 points from the start of its run, so only the oldest input's could be kept, which is about a third of a merge.
+
+## The hour again
+
+One run of `4e2b223`, on 4 virtual machines of 4 cores (AMD EPYC, shared hosts) with `--memory 1800MiB`, 8 groups, windows of 10 minutes and retention of 25. Six windows closed, and points expired for the last 35 minutes.
+One more machine posted for 10,000 `mixed` turbines: 600,000 series and 750,000 points a second. Another opened 17.5 dashboards a second, 3% of them over 40 minutes, so as to cross the cut-off. No fault was made.
+
+```sh
+shardline bench --url $NODES --fleet mixed --devices 10000 --traffic posts --history 0 --warm-up 20s --duration 1m --windows 60 --rate 0
+# The viewers' machine, in place of --rate 0:
+#   --part 0/10000 --rate 17.5 --class 5m:97 --class 5mx200:3 --class 40m:3 --checks 3 --check-series 3
+```
+
+| Minutes | 1-10 | 11-20 | 21-30 | 31-40 | 41-50 | 51-60 |
+|---|---|---|---|---|---|---|
+| Memory of all nodes at most, GB (not mapped files) | 5.45 | 5.97 | 5.86 | 5.79 | 6.01 | 5.95 |
+| Runs for each series | up to 4.0 | 3.0 to 6.1 | 4.1 to 7.2 | 4.1 to 7.4 | 4.4 to 7.5 | 4.4 to 7.3 |
+| Unsealed points at most, millions | 67 | 62 | 53 | 59 | 55 | 59 |
+| Points merged for each one stored | 0.45 | 1.00 | 1.00 | 1.03 | 1.00 | 1.02 |
+| Disks, GB | up to 5.6 | 5.7 to 10.1 | 10.1 to 13.9 | 12.4 to 17.0 | 12.4 to 16.9 | 12.1 to 16.2 |
+| Cores of all nodes | 2.27 | 2.14 | 2.02 | 2.24 | 2.21 | 2.37 |
+| Time that the hosts took, % | 3.4 | 1.4 | 1.4 | 2.5 | 2.7 | 6.6 |
+| Writes over 100 ms at the node, % | 2.5 | 1.2 | 1.6 | 2.6 | 2.0 | 3.9 |
+| Writes over 250 ms at the node, % | 0.17 | 0.01 | 0.07 | 0.08 | 0.04 | 0.11 |
+| Write p99 at the sender, best and worst minute, ms | 393 to 540 | 392 to 1770 | 417 to 2937 | 434 to 2872 | 398 to 4859 | 262 to 651 |
+| Slowest write, ms | 689 | 2289 | 3894 | 3810 | 6004 | 845 |
+| Dashboard p99, ms | 37 | 36 | 42 | 54 | 43 | 54 |
+| Slowest dashboard, ms | 175 | 210 | 301 | 213 | 160 | 198 |
+
+Memory, runs, unsealed points and disks were read once a minute.
+
+- **No request failed, and the nodes sent no 5xx,** in 9.1 million writes and 63,000 dashboards. So the earlier 2% did not come back, but this run cannot say which change removed them.
+- **All 3,230 checked series were exact,** and 272 of them reached back past the cut-off. That supports the cut-off as the cause of the two short series, whose data is gone.
+- **Compaction had no backlog.** Each closed window was merged within 3 minutes, and ten minutes merged as many points as they stored.
+- **Disks level from minute 30, but as a saw** whose peak is 1.4 times its trough. A merged window stays until nearly all of it has expired, and a closing one is there twice.
+
+What did not level off, or fell short:
+
+- **The write p99 at the sender misses 300 ms throughout:** about 470 ms in the median minute, with no trend. The nodes' handlers took over 250 ms for under 0.2% of writes, and never 1 s. So most of that wait came before them, in the one machine that sent 2,500 posts on a tick, its tunnel, or the nodes' sockets. We did not separate these.
+- **In minutes 17, 27, 33 and 42 the slowest write took 2.3 to 6 s,** which neither the nodes nor the dashboards saw. Those times and waits grow in steps of about a quarter, as does the list of all writes that `bench` keeps and copies under a lock. That is the likely cause, though the step due in minute 52 showed nothing. It is not mended.
+- Waits and cores were highest in the last ten minutes, when the hosts also took the most time. Minutes 41 to 50 were like 1 to 10 in both respects, so we think it was the hosts. One run cannot prove it.
+- Memory's peak was flat from minute 11, but its low point rose from 5.2 to 5.7 GB, towards the heaps' limit. Collections did not become more frequent (160 in ten minutes, then 155), so we doubt that it is a leak.
+- Four groups held an election as the first window closed, and in minute 41 some leaders were briefly silent. The build was older than `c121aec`, which ended such pauses in bulk loads.
+- A window of 10 minutes builds no tiers and has no long merge. Those costs are only in the model above.
+- `bench` took minutes to sum up 9 million writes, because it looks for each request's window once for each window.
