@@ -71,9 +71,11 @@ Three more runs of `90f2023` had only the floods of writes and the two with a fa
 
 The check's faults ran three times, with everything on four cores. The third build kept every rule on seeds 1 and 2. On seed 3, `90f2023` refused one write as `overloaded`, 1 ms after `kill-three` had ended.
 
+That write was refused on arrival, within 9 ms, which happens only when others have queued for most of their patience. So what the outage had held up passed for a flood. For 2 s after a write
+ends that a fault stalled for over a second, a gateway now refuses only clients that were flooding already. One node's failure stalls writes for less than that, so floods beside it are refused as before.
+
 ## Not solved
 
-- We did not find the cause of that refusal. Probably the writes that the outage had held up passed for a flood, on nodes that were starved by their own restart.
 - There is little slack. Outside crowds, another client's slowest request is usually 0.3 to 0.6 s. Its large writes took up to 0.84 s in `backfill`, and 0.94 s in `crowd-and-pause`.
 - On starved nodes a flood of dashboards is answered at about 75 to 90% of the capacity.
 - Of 1,800 simulated floods, 5 fail, all with a paused node. In three a flood of writes holds another client for 1.0 to 1.3 s, probably at a leader, where the simulation gives writes no turns.

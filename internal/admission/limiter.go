@@ -72,6 +72,7 @@ type Limiter struct {
 	waiters   int
 	stalls    int           // requests that wait for a lost node or file
 	waitersAt time.Duration // when one last left the queue
+	outageAt  time.Duration // when a request last ended that had waited for longer than a fail-over takes
 }
 
 // holding is some memory.
@@ -145,7 +146,7 @@ type line struct {
 
 // NewLimiter returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
 func NewLimiter(rt sched.Runtime, opening time.Duration, memory Memory) *Limiter {
-	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, clients: map[string]*client{}, top: new(client), waitersAt: longAgo}
+	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, clients: map[string]*client{}, top: new(client), waitersAt: longAgo, outageAt: longAgo}
 	l.limits[cores], l.limits[disk] = newLimit(opening), newLimit(opening)
 	for c := range l.classes {
 		l.classes[c].refusedAt, l.classes[c].crowdAt = longAgo, longAgo

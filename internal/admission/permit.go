@@ -197,10 +197,21 @@ func (p *Permit) Finish() { p.update(func() { p.settle(true) }) }
 
 // Release gives back everything.
 func (p *Permit) Release() {
+	if p != nil {
+		p.noteOutage()
+	}
 	p.update(func() {
 		p.settle(false)
 		p.setBytes(0)
 	})
+}
+
+func (p *Permit) noteOutage() {
+	p.l.mu.Lock()
+	defer p.l.mu.Unlock()
+	if p.stalled && p.l.rt.Now()-p.req.Began > tuning.LongestRetry {
+		p.l.outageAt = p.l.rt.Now()
+	}
 }
 
 // settle adapts the limits to a request that has ended. One that did not finish might have queued for longer.
