@@ -71,8 +71,9 @@ Three more runs of `90f2023` had only the floods of writes and the two with a fa
 
 The check's faults ran three times, with everything on four cores. The third build kept every rule on seeds 1 and 2. On seed 3, `90f2023` refused one write as `overloaded`, 1 ms after `kill-three` had ended.
 
-That write was refused on arrival, within 9 ms, which happens only when others have queued for most of their patience. So what the outage had held up passed for a flood. For 2 s after a write
-ends that a fault stalled for over a second, a gateway now refuses only clients that were flooding already. One node's failure stalls writes for less than that, so floods beside it are refused as before.
+That write was refused on arrival, within 9 ms, which happens only when others have queued for most of their patience. So what the outage had held up passed for a flood. For 2 s after a request
+that a fault held up for over a second, a gateway now refuses only clients that were flooding already. One node's failure holds requests for less than that, so floods beside it are refused as before.
+We first did this for writes alone, and the next check had 104 reads refused in the second after a split healed.
 
 ## Not solved
 

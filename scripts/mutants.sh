@@ -105,7 +105,7 @@ choose() {
     ;;
   outage-backlog)
     tests=(./internal/admission -run OutageHeldUp)
-    set -- admission/aging.go 'now-l.outageAt < tuning.Calm' 'now-l.outageAt < 0'
+    set -- admission/limiter.go 'now-l.outageAt < tuning.Calm' 'now-l.outageAt < 0'
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)

@@ -26,8 +26,6 @@ func (l *Limiter) admitsAging(r *Request, f *line, inClass, inLine int, pace tim
 	lastMoment, near := patience*3/4, patience/3
 	floods := c.floods(r.Client, now)
 	switch {
-	case !floods && now-l.outageAt < tuning.Calm: // all that an outage has held up comes at once
-		return true
 	case waited < r.pause():
 		return !floods && c.longestWait(now) < lastMoment || l.predict(r, f, inClass, inLine) <= near
 	case waited < lastMoment || waited >= lastMoment+2*r.pause():

@@ -153,7 +153,7 @@ func TestWritesThatRunAloneDoNotQueueForLong(t *testing.T) {
 	})
 }
 
-func TestWritesThatAnOutageHeldUpAreNoFlood(t *testing.T) {
+func TestRequestsThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 	for _, tc := range []struct {
 		outage, since time.Duration
 		refuses       bool
@@ -162,35 +162,43 @@ func TestWritesThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 		{outage: 3 * time.Second, since: 3 * time.Second, refuses: true},
 		{outage: 300 * time.Millisecond, refuses: true}, // one node's failure holds up too little
 	} {
-		simulateWorld(t, func(w *sim.World, main *sim.Process) {
-			l := admission.NewLimiter(main, 100*time.Millisecond, admission.Memory{})
-			l.Aging = true
-			enter := func() (*admission.Permit, error) {
-				r := admission.Request{Cost: admission.Cost{Cores: 6 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond, Alone: true}
-				return l.Enter(context.Background(), r, nil)
-			}
-			held, _ := enter()
-			held.Stall()
-			main.Sleep(tc.outage)
-			held.Release()
-			main.Sleep(tc.since)
-			refused := 0
-			for range 12 {
-				main.Go(func() {
-					p, err := enter()
-					if err != nil {
-						refused++
-						return
-					}
-					main.Sleep(150 * time.Millisecond)
-					p.Finish()
-					p.Release()
-				})
-			}
-			main.Sleep(5 * time.Second)
-			if refused > 0 != tc.refuses {
-				w.Failf("%+v: %d were refused", tc, refused)
-			}
-		})
+		for _, kind := range []string{"write", "query", "query that awaited its snapshot"} {
+			simulateWorld(t, func(w *sim.World, main *sim.Process) {
+				l := admission.NewLimiter(main, 100*time.Millisecond, admission.Memory{})
+				l.Aging = kind == "write"
+				request := func() admission.Request {
+					return admission.Request{Cost: admission.Cost{Cores: 20 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond, Alone: true}
+				}
+				r := request()
+				if kind == "query that awaited its snapshot" {
+					main.Sleep(tc.outage)
+					r.Patient, r.Backlog = true, true
+				}
+				held, _ := l.Enter(context.Background(), r, nil)
+				if !r.Backlog {
+					held.Stall()
+					main.Sleep(tc.outage)
+				}
+				held.Release()
+				main.Sleep(tc.since)
+				refused := 0
+				for range 12 {
+					main.Go(func() {
+						p, err := l.Enter(context.Background(), request(), nil)
+						if err != nil {
+							refused++
+							return
+						}
+						main.Sleep(150 * time.Millisecond)
+						p.Finish()
+						p.Release()
+					})
+				}
+				main.Sleep(5 * time.Second)
+				if refused > 0 != tc.refuses {
+					w.Failf("%s, %+v: %d were refused", kind, tc, refused)
+				}
+			})
+		}
 	}
 }

@@ -72,7 +72,7 @@ type Limiter struct {
 	waiters   int
 	stalls    int           // requests that wait for a lost node or file
 	waitersAt time.Duration // when one last left the queue
-	outageAt  time.Duration // when a request last ended that had waited for longer than a fail-over takes
+	outageAt  time.Duration // see heldUp
 }
 
 // holding is some memory.
@@ -210,11 +210,23 @@ func (l *Limiter) refuses(client string) bool {
 // Enter waits for the request's turn. If it has to wait, it calls beforeWait first, unless that is nil.
 // The caller must release the Permit.
 func (l *Limiter) Enter(ctx context.Context, r Request, beforeWait func()) (*Permit, error) {
+	if r.Backlog {
+		l.heldUp(r.Began)
+	}
 	p := &Permit{l: l, req: r}
 	if err := p.wait(ctx, beforeWait); err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// heldUp notes that a fault has held a request since some time. Only a wait longer than one node's fail-over is an outage.
+func (l *Limiter) heldUp(since time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now := l.rt.Now(); now-since > tuning.LongestRetry {
+		l.outageAt = now
+	}
 }
 
 // wait queues a Permit that holds nothing. After an error it still holds nothing.
@@ -272,7 +284,8 @@ func (l *Limiter) judge(r *Request, f *line, inClass, inLine int, pace time.Dura
 	if !c.floods(r.Client, now) {
 		bystander := inLine <= 0 && c.repeated && now-c.refusedAt < tuning.Calm // of another client's flood, whose turns say nothing of its own
 		ownQueue := r.Alone && inLine >= few/4                                  // one at a time, even a little work takes long
-		if bystander || !ownQueue && c.light(r.Cost) && l.fits(r.Cost.Bytes) && l.fitsClient(f, r.Cost.Bytes) {
+		backlog := now-l.outageAt < tuning.Calm                                 // all that an outage has held up comes at once
+		if backlog || bystander || !ownQueue && c.light(r.Cost) && l.fits(r.Cost.Bytes) && l.fitsClient(f, r.Cost.Bytes) {
 			return nil
 		}
 	}

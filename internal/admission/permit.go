@@ -18,13 +18,14 @@ type Permit struct {
 	inClass, inLine int   // its numbers among the waiters
 	granted         chan struct{}
 
-	running bool // it holds its cores and disks
-	resting bool // it has ended, and they stay unused for a while
-	stalled bool
-	bytes   int64
-	since   time.Duration
-	beside  work // what was in flight when it started
-	queued  work
+	running   bool // it holds its cores and disks
+	resting   bool // it has ended, and they stay unused for a while
+	stalled   bool
+	stalledAt time.Duration
+	bytes     int64
+	since     time.Duration
+	beside    work // what was in flight when it started
+	queued    work
 }
 
 func (p *Permit) class() *class { return &p.l.classes[p.line.key.Class] }
@@ -182,7 +183,7 @@ func (p *Permit) Stall() {
 			bytes := p.bytes
 			p.stop()
 			p.setBytes(0)
-			p.stalled = true
+			p.stalled, p.stalledAt = true, p.l.rt.Now()
 			p.l.stalls++
 			p.setBytes(bytes)
 		}
@@ -197,8 +198,8 @@ func (p *Permit) Finish() { p.update(func() { p.settle(true) }) }
 
 // Release gives back everything.
 func (p *Permit) Release() {
-	if p != nil {
-		p.noteOutage()
+	if since, stalled := p.stalledSince(); stalled {
+		p.l.heldUp(since)
 	}
 	p.update(func() {
 		p.settle(false)
@@ -206,12 +207,13 @@ func (p *Permit) Release() {
 	})
 }
 
-func (p *Permit) noteOutage() {
+func (p *Permit) stalledSince() (since time.Duration, stalled bool) {
+	if p == nil {
+		return 0, false
+	}
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
-	if p.stalled && p.l.rt.Now()-p.req.Began > tuning.LongestRetry {
-		p.l.outageAt = p.l.rt.Now()
-	}
+	return p.stalledAt, p.stalled
 }
 
 // settle adapts the limits to a request that has ended. One that did not finish might have queued for longer.
