@@ -58,7 +58,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
-| [slow-links-and-nodes](slow-links-and-nodes.md) | Send lost packets again after 50 ms; shunning a starved node showed no gain |
+| [slow-links-and-nodes](slow-links-and-nodes.md) | Send lost packets again after 50 ms; shun a node whose answers are held up far longer than the others' |
 | [one-load-control](one-load-control.md) | Admit work by its cost and by the queues that it meets; replaces the next two, and write-overload |
 | [giving-way](giving-way.md) | Where nodes share cores, excess work rests, so that other clients stay under 1 s |
 | [stalls-and-elections](stalls-and-elections.md) | Large copies stopped whole nodes, and a bulk load caused elections |

@@ -29,8 +29,19 @@ process that took two thirds of each core, and ran the builds in turn. These are
 
 | | Median, ms | Slowest |
 |---|---|---|
-| As released | 57 to 170, then 42 to 62 | 803 to 1,571, then 308 to 706 |
+| Without | 57 to 170, then 42 to 62 | 803 to 1,571, then 308 to 706 |
 | Shunning | 50 to 110, then 33 to 51 | 334 to 712, then 213 to 678 |
 
-The second pair overlaps, both builds gained as their caches warmed, and neither had the 5 s waits. So the runs show no gain, and we took the change back. The next try should slow the node's disk too,
-and keep one node's wait from counting as congestion in a small cluster.
+The second pair overlaps, both builds gained as their caches warmed, and neither had the 5 s waits. So those runs showed no gain, and we took the change back.
+
+**That was a poor test, not a poor change.** On 16 machines whose hosts took up to 40% of some, 200 series of 90 days had a p99 of 0.6 to 3.6 s under the usual load.
+By the time that four builds were ready the hosts were calm, and all four gave 0.3 to 0.7 s. So we starved two of the 16 ourselves, of half of each core. With 700 users and a burst, an eighth cached, and the builds in turn for 12 s each:
+
+| Two runs each, ms | p50 | p99 | 200 series of 90 days, p99 | p99 with no node starved |
+|---|---|---|---|---|
+| Without | 75, 81 | 371, 427 | 763, 737 | 221, 212 |
+| **Shunning** | 44, 50 | 284, 250 | 585, 444 | 197, 224 |
+| Shunning, and no [rests](giving-way.md) for excess queries | 48, 54 | 344, 311 | 605, 490 | 187, 218 |
+
+We had suspected the rests, and they cost nothing here. No run of ours had the waits of seconds again, so it is not shown that shunning removes those. A starved node is also still a gateway, and one node's wait
+still counts as congestion in a cluster of up to seven.

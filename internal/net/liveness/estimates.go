@@ -1,6 +1,10 @@
 package liveness
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+)
 
 // spread estimates the top of a distribution as TCP does for its timeout (RFC 6298).
 type spread struct{ mean, deviation time.Duration }
@@ -30,3 +34,15 @@ func (h *horizon) clip(distance, now time.Duration) time.Duration {
 	h.distance, h.at = max(h.distance, min(distance, most)), now
 	return min(distance, h.distance)
 }
+
+// holdUp is a moving mean of the time for which answers were held up on their way. A node that other processes keep
+// from its cores reports no backlog and answers every ping, so only this shows it.
+type holdUp time.Duration
+
+// add counts a long delay as a short one, so that it takes several.
+func (h *holdUp) add(delay time.Duration, memory int) {
+	*h += (holdUp(min(delay, tuning.PingAfter)) - *h) / holdUp(memory)
+}
+
+// standsOut is never true in a cluster that is short of cores as a whole.
+func (h *holdUp) standsOut(usual holdUp) bool { return *h > holdUp(tuning.PingAfter/4) && *h > 3*usual }

@@ -24,7 +24,7 @@ type Health uint8
 // The states of a node.
 const (
 	Healthy Health = iota
-	Shunned        // it failed a moment ago, or its heartbeats are missing
+	Shunned        // it failed or was far slower than the others a moment ago, or its heartbeats are missing
 	Quiet          // a ping is overdue
 	Down           // it refuses pings, or has been quiet for long
 )
@@ -57,6 +57,7 @@ type Table struct {
 	farthest horizon
 	transit  spread // of the time that messages spend on their way
 	delay    spread // of the part of transit that is not distance
+	usual    holdUp // of all nodes' answers
 }
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -75,6 +76,7 @@ type peer struct {
 	sent     time.Duration // the work in this node's open calls
 	distance time.Duration // about the least that a call spends on its way there and back
 	delay    time.Duration // how much longer than that its latest answer was
+	holdUp   holdUp
 }
 
 // stranger reports whether the node has been silent for so long that its connection may have been closed.
@@ -267,6 +269,12 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	p.delay = onTheWay - t.farthest.clip(p.distance, now)
 	if id != t.Self() {
 		t.delay.add(p.delay)
+		t.usual.add(p.delay, 64)
+		p.holdUp.add(p.delay, 8)
+	}
+	if p.holdUp.standsOut(t.usual) {
+		p.holdUp = t.usual // the next verdict needs new evidence
+		p.strike(now)
 	}
 	return p.delay
 }

@@ -14,8 +14,9 @@ import (
 // disks is nodes whose calls take as long as their disk's backlog. It counts the tasks that each is sent.
 type disks struct {
 	p       *sim.Process
-	backlog [5]time.Duration
-	sent    [5]int
+	backlog [6]time.Duration
+	heldUp  [6]time.Duration // on the way, which the node does not notice
+	sent    [6]int
 }
 
 func (d *disks) Withdraw(int32) bool { return false }
@@ -27,7 +28,7 @@ func (d *disks) load(id cluster.NodeID) liveness.Load {
 func (d *disks) Request(id cluster.NodeID, tasks []int32) func(context.Context) (*Reply, error) {
 	d.sent[id] += len(tasks)
 	return func(context.Context) (*Reply, error) {
-		d.p.Sleep(d.backlog[id])
+		d.p.Sleep(d.backlog[id] + d.heldUp[id])
 		return &Reply{Accept: func(int) error { return nil }, Report: &Report{Took: d.backlog[id], Load: d.load(id)}}, nil
 	}
 }
@@ -40,7 +41,7 @@ func TestColdSeriesKeepToTheirOwners(t *testing.T) {
 		peers = liveness.New(liveness.Config{Runtime: d.p, Net: net.Attach(id, d.p), Load: func() liveness.Load { return d.load(id) }})
 	}
 	dispatcher, holders := New(d.p, peers), []cluster.NodeID{2, 3, 4}
-	read := func(backlogs ...time.Duration) (sent [5]int, hedges int) {
+	read := func(backlogs ...time.Duration) (sent [6]int, hedges int) {
 		copy(d.backlog[2:], backlogs)
 		for _, id := range holders {
 			_ = peers.Ping(context.Background(), id)
@@ -49,7 +50,7 @@ func TestColdSeriesKeepToTheirOwners(t *testing.T) {
 		for i := range tasks {
 			tasks[i] = Task{Sites: &Sites{Nodes: holders, Near: 3, Key: uint64(i + 1)}}
 		}
-		d.sent = [5]int{}
+		d.sent = [6]int{}
 		s := dispatcher.NewSession(nil)
 		if err := s.Run(context.Background(), d, tasks); err != nil {
 			w.Failf("%v", err)
@@ -90,7 +91,7 @@ func TestWorkKeepsToOpenConnections(t *testing.T) {
 		for i := range tasks {
 			tasks[i] = Task{Sites: AnyOf([]cluster.NodeID{2, 3, 4}), Work: work}
 		}
-		d.sent = [5]int{}
+		d.sent = [6]int{}
 		if err := dispatcher.NewSession(nil).Run(context.Background(), d, tasks); err != nil {
 			w.Failf("%v", err)
 		}
@@ -103,5 +104,61 @@ func TestWorkKeepsToOpenConnections(t *testing.T) {
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+func TestWorkLeavesANodeThatIsKeptFromItsCores(t *testing.T) {
+	const ms = time.Millisecond
+	for name, tc := range map[string]struct {
+		heldUp    [6]time.Duration
+		least     int // of the 1,000 tasks, a fifth of which node 2 owns
+		most      int
+		shunsNone bool
+	}{
+		"one is starved":  {heldUp: [6]time.Duration{2: 15 * ms}, most: 80},
+		"all are starved": {heldUp: [6]time.Duration{2: 15 * ms, 3: 15 * ms, 4: 15 * ms, 5: 15 * ms}, least: 200, most: 1000, shunsNone: true},
+		"one is a little": {heldUp: [6]time.Duration{2: 3 * ms}, least: 200, most: 1000, shunsNone: true},
+	} {
+		w := sim.NewWorld(1)
+		net, d := w.NewNetwork(), &disks{p: w.Main()}
+		var peers *liveness.Table
+		for id := cluster.NodeID(5); id >= 1; id-- {
+			peers = liveness.New(liveness.Config{Runtime: d.p, Net: net.Attach(id, d.p), Load: func() liveness.Load { return d.load(id) }})
+		}
+		dispatcher, holders := New(d.p, peers), []cluster.NodeID{2, 3, 4, 5}
+		// read runs 50 rounds, and returns how many tasks node 2 got, and whether any node was shunned.
+		read := func() (sent int, shunned bool) {
+			d.sent = [6]int{}
+			for range 50 {
+				tasks := make([]Task, 20)
+				for i := range tasks {
+					tasks[i] = Task{Sites: &Sites{Nodes: holders, Near: 4, Key: uint64(i + 1)}}
+				}
+				if err := dispatcher.NewSession(nil).Run(context.Background(), d, tasks); err != nil {
+					w.Failf("%v", err)
+				}
+				for _, id := range holders {
+					shunned = shunned || peers.Status(id).Health != liveness.Healthy
+				}
+				d.p.Sleep(50 * ms)
+			}
+			return d.sent[2], shunned
+		}
+		err := w.Run(func() {
+			usual, _ := read()
+			d.heldUp = tc.heldUp
+			read()
+			if sent, shunned := read(); sent < tc.least || sent > tc.most || shunned == tc.shunsNone {
+				w.Failf("node 2 got %d tasks in place of %d; a node was shunned: %v", sent, usual, shunned)
+			}
+			d.heldUp = [6]time.Duration{}
+			d.p.Sleep(tuning.LongestShun)
+			if sent, _ := read(); sent != usual {
+				w.Failf("once it had its cores again it got %d tasks in place of %d", sent, usual)
+			}
+		})
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
 	}
 }
