@@ -75,6 +75,9 @@ That write was refused on arrival, within 9 ms, which happens only when others h
 that a fault held up for over a second, a gateway now refuses only clients that were flooding already. One node's failure holds requests for less than that, so floods beside it are refused as before.
 We first did this for writes alone, and the next check had 104 reads refused in the second after a split healed.
 
+**The memory for arriving requests knew nothing of clients.** In one `backfill`, the other client's write was refused after 231 ms because that memory was full. A client that holds under a quarter of it now waits
+up to 300 ms, and meanwhile a client that holds over half gets no more.
+
 ## Not solved
 
 - There is little slack. Outside crowds, another client's slowest request is usually 0.3 to 0.6 s. Its large writes took up to 0.84 s in `backfill`, and 0.94 s in `crowd-and-pause`.

@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
-  least-share endless-brake outage-backlog starved-peer
+  least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -110,6 +110,10 @@ choose() {
   starved-peer)
     tests=(./internal/net/scatter -run KeptFromItsCores)
     set -- net/liveness/estimates.go '*h > 3*usual' '*h > 300*usual'
+    ;;
+  fair-allowance)
+    tests=(./internal/admission -run HoldsLittle)
+    set -- admission/allowance.go 'a.owed > 0 &&' 'a.owed < 0 &&'
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)

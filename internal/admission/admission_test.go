@@ -72,7 +72,7 @@ func TestMemoryFollowsTheHeap(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		spare, behind := int64(-1), false
 		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) { return spare, behind }})
-		large, second, small := a.Lease(func() {}), a.Lease(func() {}), a.Lease(func() {})
+		large, second, small := a.Lease("", func() {}), a.Lease("", func() {}), a.Lease("", func() {})
 		if !large.TryResize(60<<20) || second.TryResize(20<<20) || !small.TryResize(1<<20) {
 			t.Error("a full heap should take one large request, and small ones beside it")
 		}

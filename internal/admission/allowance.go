@@ -20,7 +20,7 @@ var (
 
 // Allowance is the memory for requests that are still arriving, and whose cost is not known yet. A request takes it as
 // its bytes come, never on the strength of a header. The more a request holds, the sooner it is turned away, so that
-// a backfill leaves room for live writes, and those for queries.
+// a backfill leaves room for live writes, and those for queries. A client that holds little waits longer, and goes first.
 type Allowance struct {
 	rt sched.Runtime
 
@@ -29,6 +29,7 @@ type Allowance struct {
 	used   int64
 	leases []*Lease      // those that hold any
 	freed  chan struct{} // closed when memory is returned; nil if nobody waits
+	owed   int           // waiters whose clients hold little
 }
 
 // NewAllowance returns an Allowance of which nothing is used.
@@ -68,15 +69,18 @@ func (a *Allowance) halted() bool {
 
 // Lease is what one request holds. Only that request's goroutine calls its methods.
 type Lease struct {
-	from  *Allowance
-	hurry func()
-	held  int64
-	index int // in from.leases
+	from   *Allowance
+	client string
+	hurry  func()
+	held   int64
+	index  int // in from.leases
 }
 
 // Lease returns one that holds nothing. When memory is short, hurry is called from any goroutine: it should end the
 // request if its sender is slow.
-func (a *Allowance) Lease(hurry func()) *Lease { return &Lease{from: a, hurry: hurry} }
+func (a *Allowance) Lease(client string, hurry func()) *Lease {
+	return &Lease{from: a, client: client, hurry: hurry}
+}
 
 // Held returns the bytes that the lease holds.
 func (l *Lease) Held() int64 { return l.held }
@@ -88,8 +92,13 @@ func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) er
 		return ErrTooLarge
 	}
 	rt := l.from.rt
+	freed := l.tryResize(bytes)
+	if freed != nil && l.claimTurn() {
+		defer l.from.endTurn()
+		limit = max(limit, tuning.Jam)
+	}
 	deadline, braked, released := rt.Now()+limit, false, false
-	for freed := l.tryResize(bytes); freed != nil; freed = l.tryResize(bytes) {
+	for ; freed != nil; freed = l.tryResize(bytes) {
 		halted := l.from.halted()
 		braked, released = braked || halted, released || braked && !halted
 		if halted && !released {
@@ -102,6 +111,34 @@ func (l *Lease) Resize(ctx context.Context, bytes int64, limit time.Duration) er
 		_ = rt.Wait(ctx, freed, min(left, tuning.HedgeAfter)) // the end of a collection wakes nobody
 	}
 	return nil
+}
+
+// claimTurn reports whether the lease's client holds little. If so, those who hold most grow no further until endTurn.
+func (l *Lease) claimTurn() bool {
+	a := l.from
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	little := 4*a.heldBy(l.client) < a.used
+	if little {
+		a.owed++
+	}
+	return little
+}
+
+func (a *Allowance) endTurn() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.owed--
+}
+
+// heldBy needs a.mu.
+func (a *Allowance) heldBy(client string) (held int64) {
+	for _, l := range a.leases {
+		if l.client == client {
+			held += l.held
+		}
+	}
+	return held
 }
 
 // TryResize is Resize without waiting. Shrinking always succeeds.
@@ -141,6 +178,9 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 func (a *Allowance) fits(l *Lease, bytes int64) bool {
 	used, room := a.used-l.held+bytes, ceiling(a.memory.capacity(a.used), bytes)
 	if a.memory.bars(a.used, bytes-l.held) && bytes > smallLease {
+		return false
+	}
+	if a.owed > 0 && bytes > smallLease && 2*a.heldBy(l.client) > a.used {
 		return false
 	}
 	if used <= room {

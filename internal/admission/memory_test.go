@@ -14,7 +14,7 @@ func TestALeaseOutwaitsACollection(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		ends := p.Now() + time.Second
 		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) { return 1 << 30, p.Now() < ends }})
-		if err := a.Lease(func() {}).Resize(context.Background(), 1<<20, 100*time.Millisecond); err != nil || p.Now() < ends {
+		if err := a.Lease("", func() {}).Resize(context.Background(), 1<<20, 100*time.Millisecond); err != nil || p.Now() < ends {
 			t.Errorf("%v before the collection's end: %v", ends-p.Now(), err)
 		}
 	})
@@ -28,7 +28,7 @@ func TestALeaseDoesNotOutwaitOneCollectionAfterAnother(t *testing.T) {
 		}})
 		ctx, cancel := p.WithTimeout(context.Background(), time.Minute)
 		defer cancel()
-		if err := a.Lease(func() {}).Resize(ctx, 64<<20, 200*time.Millisecond); err == nil || p.Now()-began > time.Second {
+		if err := a.Lease("", func() {}).Resize(ctx, 64<<20, 200*time.Millisecond); err == nil || p.Now()-began > time.Second {
 			t.Errorf("after %v: %v", p.Now()-began, err)
 		}
 	})
@@ -40,7 +40,7 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 		memory := admission.Memory{Most: 64 << 20, Spare: func() (int64, bool) { return spare, false }}
 		a, l := admission.NewAllowance(p, memory), admission.NewLimiter(p, time.Second, memory)
 		fit := func(bytes int64) (write, query bool) {
-			lease := a.Lease(func() {})
+			lease := a.Lease("", func() {})
 			defer lease.TryResize(0)
 			ctx, cancel := p.WithTimeout(context.Background(), time.Second)
 			defer cancel()
@@ -79,5 +79,31 @@ func TestNoTurnBeginsWhileTheBrakeIsOn(t *testing.T) {
 				t.Error("a large write did not wait")
 			}
 		})
+	})
+}
+
+func TestAClientThatHoldsLittleGetsMemoryInAnothersFlood(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		a := admission.NewAllowance(p, admission.Memory{Most: 64 << 20})
+		ctx, ends := context.Background(), p.Now()+5*time.Second
+		for range 80 {
+			p.Go(func() {
+				for lease := a.Lease("flood", func() {}); p.Now() < ends; lease.TryResize(0) {
+					if lease.Resize(ctx, 1<<20, 100*time.Millisecond) == nil {
+						p.Sleep(400 * time.Millisecond)
+					}
+				}
+			})
+			p.Sleep(5 * time.Millisecond)
+		}
+		for range 10 {
+			lease := a.Lease("other", func() {})
+			if err := lease.Resize(ctx, 4<<20, 100*time.Millisecond); err != nil {
+				t.Errorf("at %v: %v", p.Now(), err)
+			}
+			lease.TryResize(0)
+			p.Sleep(130 * time.Millisecond)
+		}
+		p.Sleep(5 * time.Second)
 	})
 }

@@ -115,7 +115,7 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 		return nil, tooLarge(limit)
 	}
 	b := &body{w: w, r: r.Body}
-	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{s.memory.Lease(b.evictIfSlow), s.memory}}, nil
+	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{s.memory.Lease(clientOf(r), b.evictIfSlow), s.memory}}, nil
 }
 
 // open is openRaw for a body that may be gzipped. The limit applies before and after.
