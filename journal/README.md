@@ -85,6 +85,7 @@ figures are from the day of each decision, often on a busy machine. Current ones
 |---|---|
 | [simulation](simulation.md) | Real nodes under one seed |
 | [history-check](history-check.md) | A purpose-built checker, held to Porcupine |
+| [promises-0.3.0](promises-0.3.0.md) | Every run of the checks on this release, and the rules that some broke |
 | [assumptions](assumptions.md) | What S3, its library and the kernel really promise |
 | [separate-machines](separate-machines.md) | Skewed clocks, cold gateways and full links, which one machine had hidden |
 | [checking-overload-and-disks](checking-overload-and-disks.md) | Real file systems that fail, and floods on a cluster of their own |
