@@ -42,3 +42,8 @@ chunked sync, which keeps the log from waiting behind whole files, ran only if t
 
 The type now says what the writer can do, and a test counts the unsynced bytes. Every new slice file is synced that way, as a compaction's file holds up the log just as a restore's does.
 A new job also takes the last job's files by hard link. Copying them had filled the disk's queue again, which moved the lead again.
+
+## Beside dashboards
+
+Six machines of 4 cores held 15 `scada` turbines of 90 days, with an eighth cached and disks of 16,000 reads a second. They served 26 dashboards a second, which is 700 users in proportion. A first backup of 12 GiB to SeaweedFS
+took 86 s, paced at 32 MiB/s a node, with no election. The p99 of each 30 s was 152 to 155 ms during it, against 186 before and 150 after, and no class passed 210. We did not repeat this on 16 machines.

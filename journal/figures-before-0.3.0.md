@@ -392,3 +392,16 @@ One node with 1.3 billion points in 2.2 GiB, on one virtual disk that also holds
 | `shardline restore`, on the fullest node | 77.7, 94% | 154, **50%** | 24.0 |
 
 **A transfer that fills a link delays heartbeats, so leaders change**: 63 times in that backup, and 102 in that restore. At `f822f02`, with a node killed midway, a backup was whole in 33 s and a restore in 23.5 s.
+
+## The same 16 machines in one morning
+
+700 users and a burst on `scada` with an eighth cached, as p99 in ms for three runs each. The builds differ only in load control, and what the hosts took from the machines mattered more than that.
+
+| Commit | Most that a host took from one machine | All, healthy | All, a node paused | 200 series of 90 days, healthy | Paused |
+|---|---|---|---|---|---|
+| `5b5dc89` | About 40%, and 5 to 15% from five more | 334, 343, 479 | 473, 375, 532 | 995, 685, **1,920** | **2,213**, 630, **3,586** |
+| `1af01db`, just after a window closed | 9% | 214, 243, 185 | 224, 247, 178 | 286, 438, 281 | 384, 369, 231 |
+| `d60a699`, which [shuns a starved node](slow-links-and-nodes.md) | 30% | 342, 252, 329 | 289, 301, 416 | 753, 662, 521 | 659, 467, 587 |
+
+One cold chart of 90 days took 445 ms at `5b5dc89` and 515 at `d60a699`, where `5fc5b4f` had taken 274 on other machines, with the same reads. On one idle host the walk's cold 90 days also rose, from 282 ms and 166 MB to 388 and 207.
+We did not find how much of that is the hosts and how much is the code.

@@ -43,5 +43,5 @@ By the time that four builds were ready the hosts were calm, and all four gave 0
 | **Shunning** | 44, 50 | 284, 250 | 585, 444 | 197, 224 |
 | Shunning, and no [rests](giving-way.md) for excess queries | 48, 54 | 344, 311 | 605, 490 | 187, 218 |
 
-We had suspected the rests, and they cost nothing here. No run of ours had the waits of seconds again, so it is not shown that shunning removes those. A starved node is also still a gateway, and one node's wait
+We had suspected the rests, and they cost nothing here. Later, with shunning and a host that took 30% of one machine, that class stayed under 760 ms. That is not the same test, so it is not shown that shunning removes the waits of seconds. A starved node is also still a gateway, and one node's wait
 still counts as congestion in a cluster of up to seven.
