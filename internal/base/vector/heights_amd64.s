@@ -64,7 +64,7 @@ four:
 // BEGIN_RECORDS sets Y0, the best height so far, to minus infinity, and DX, the records so far, to zero.
 #define BEGIN_RECORDS \
 	SPREAD($0xfff0000000000000, X0, Y0) \
-	LEAQ ·setBits(SB), R9               \
+	LEAQ ·setLanes(SB), R9              \
 	XORL DX, DX
 
 // HEIGHTS sets Y1 to those of the four points at AX.
