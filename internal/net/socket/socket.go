@@ -49,15 +49,6 @@ func Wrap(c net.Conn) net.Conn {
 	return s
 }
 
-// Listener wraps each connection that it accepts.
-type Listener struct{ net.Listener }
-
-// Accept implements net.Listener.
-func (l Listener) Accept() (net.Conn, error) {
-	c, err := l.Listener.Accept()
-	return Wrap(c), err
-}
-
 func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
 		return 0, nil

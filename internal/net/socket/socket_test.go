@@ -23,8 +23,8 @@ func pair() (a, b net.Conn, stop func(), err error) {
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	b, err = Listener{l}.Accept()
-	return Wrap(a), b, func() { _, _ = a.Close(), b.Close() }, err
+	b, err = l.Accept()
+	return Wrap(a), Wrap(b), func() { _, _ = a.Close(), b.Close() }, err
 }
 
 func connected(t *testing.T) (a, b *Conn) {
