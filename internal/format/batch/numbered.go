@@ -1,6 +1,10 @@
 package batch
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/shardline/shardline/internal/base/vector"
+)
 
 // Numberer writes a Part's Data with a number in place of each series' device and name, which are most of the
 // bytes when devices have few fields. Ordinals stay the same.
@@ -18,7 +22,7 @@ func NewNumberer(room []byte) Numberer {
 // Add appends the reader's column. It returns false if the column's points are in an older format.
 func (n *Numberer) Add(r *Reader, series uint32) bool {
 	step := int64(series) - int64(n.previous)
-	tag := uint64(step<<1^step>>63) << flagBits
+	tag := vector.Zigzag(step) << flagBits
 	if r.NewTimes {
 		tag |= flagTimes
 	}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
@@ -15,7 +16,7 @@ func (r *Reader) readPlainTimes() bool {
 	if n == 0 || n > uint64(len(r.rest)/8) {
 		return r.fail("bad point count")
 	}
-	t := unzigzag(r.uvarint())
+	t := vector.Unzigzag(r.uvarint())
 	if len(r.T) > 0 {
 		t += r.T[0]
 	}
@@ -32,7 +33,7 @@ func (r *Reader) readPlainTimes() bool {
 				return r.fail("times cut short")
 			}
 			at += size
-			step += unzigzag(change)
+			step += vector.Unzigzag(change)
 		}
 		t += step
 		times[i] = t

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
@@ -126,7 +127,7 @@ func (r *Reader) Next() bool {
 	}
 	switch name := tag >> flagBits; {
 	case r.Numbered:
-		r.Series += uint32(unzigzag(name))
+		r.Series += uint32(vector.Unzigzag(name))
 	case name >= uint64(len(r.names)):
 		return r.fail("bad column tag")
 	default:
@@ -316,5 +317,3 @@ func (r *Reader) fail(what string) bool {
 	r.rest = nil
 	return false
 }
-
-func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }

@@ -3,6 +3,7 @@ package compact
 import (
 	"encoding/binary"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -86,7 +87,7 @@ func ParseHeld(data []byte, maxLines int) (*chart.Held, error) {
 			case k == 0:
 				t, unit = Origin(h.Start)+r.number(), r.number()
 			case unit != 0:
-				steps[k-1] = uint64(unit) * (steps[k-1]/uint64(unit) + uint64(unzigzag(r.uvarint())))
+				steps[k-1] = uint64(unit) * (steps[k-1]/uint64(unit) + uint64(vector.Unzigzag(r.uvarint())))
 				t += int64(steps[k-1])
 			}
 			if r.bad || k == MaxMarks || t < h.Start || t >= h.End || k > 0 && t <= marks[len(marks)-1] {

@@ -8,6 +8,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // ErrMalformed is the error of every decoder.
@@ -24,7 +26,7 @@ func appendNumber(dst []byte, x int64) []byte {
 	for ; scale < 3 && x%1000 == 0; scale++ {
 		x /= 1000
 	}
-	zigzag := uint64(x<<1 ^ x>>63)
+	zigzag := vector.Zigzag(x)
 	if zigzag < 32 {
 		return append(dst, scale|byte(zigzag)<<2)
 	}
@@ -104,7 +106,5 @@ func (r *reader) number() int64 {
 	if first >= 0x80 {
 		zigzag |= r.uvarint() << 5
 	}
-	return unzigzag(zigzag) * scales[first&3]
+	return vector.Unzigzag(zigzag) * scales[first&3]
 }
-
-func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }

@@ -48,9 +48,6 @@ func lastField(field []byte) (x uint64) {
 	return x
 }
 
-func zigzag(x int64) uint64   { return uint64(x<<1 ^ x>>63) }
-func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
-
 // uvarint returns the number at src[at] and the place after it, which is past the end of src if it is cut short.
 func uvarint(src []byte, at int) (x uint64, next int) {
 	if at+8 <= len(src) { // sizes are hard to predict, so those up to 4 take no branch

@@ -3,6 +3,8 @@ package packed
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // Unit is a nanosecond, a microsecond, a millisecond or a second.
@@ -87,7 +89,7 @@ func AppendTimes(dst []byte, t []int64, base int64) []byte {
 	} else {
 		dst[start], dst[at], at = byte(unit), byte(n), at+1
 	}
-	at = putUvarint(dst, at, zigzag(first-unit.Count(base)))
+	at = putUvarint(dst, at, vector.Zigzag(first-unit.Count(base)))
 	if len(t) == 1 {
 		return dst[:at]
 	}
@@ -98,14 +100,14 @@ func AppendTimes(dst []byte, t []int64, base int64) []byte {
 	previous := second
 	for _, nanos := range t[2:] {
 		count := d.count(nanos)
-		all, previous = all|zigzag(count-previous-step), count
+		all, previous = all|vector.Zigzag(count-previous-step), count
 	}
 	width := WidthFor(all)
 	dst[start] |= width.code() << 2
 	previous = second
 	for _, nanos := range t[2:] {
 		count := d.count(nanos)
-		binary.LittleEndian.PutUint64(dst[at:], zigzag(count-previous-step))
+		binary.LittleEndian.PutUint64(dst[at:], vector.Zigzag(count-previous-step))
 		at, previous = at+int(width), count
 	}
 	return dst[:at]
@@ -130,7 +132,7 @@ func AppendRebased(dst, block []byte, first, base int64) []byte {
 	_, rest := uvarint(block, header)
 	dst = withRoom(dst, 2+binary.MaxVarintLen64)
 	dst[start], dst[start+1] = block[0], block[1]
-	return append(dst[:putUvarint(dst, start+header, zigzag(divisors[unit].count(first)-unit.Count(base)))], block[rest:]...)
+	return append(dst[:putUvarint(dst, start+header, vector.Zigzag(divisors[unit].count(first)-unit.Count(base)))], block[rest:]...)
 }
 
 // Times is a block of times that has been opened.
@@ -157,7 +159,7 @@ func (b *Times) Open(src []byte, base int64) (size int) {
 		}
 	}
 	x, at := uvarint(src, at)
-	b.First, size = (unit.Count(base)+unzigzag(x))*b.unit, at
+	b.First, size = (unit.Count(base)+vector.Unzigzag(x))*b.unit, at
 	if b.N > 1 {
 		x, at = uvarint(src, at)
 		b.step, size = int64(x)*b.unit, at+(b.N-2)*int(b.width)
@@ -188,7 +190,7 @@ func (b *Times) readable() bool { return (b.N-2)*int(b.width)+8 <= len(b.fields)
 func (b *Times) Last() int64 {
 	var off int64
 	for at, w := 0, int(b.width); at < (b.N-2)*w; at += w {
-		off += unzigzag(b.width.At(b.fields, at))
+		off += vector.Unzigzag(b.width.At(b.fields, at))
 	}
 	return b.First + int64(b.N-1)*b.step + off*b.unit
 }
@@ -214,14 +216,14 @@ func (b *Times) Append(dst []int64) []int64 {
 	t[1], t = last, t[2:]
 	if !b.readable() {
 		for i := range t {
-			last += step + unzigzag(b.width.At(fields, i*w))*unit
+			last += step + vector.Unzigzag(b.width.At(fields, i*w))*unit
 			t[i] = last
 		}
 		return dst
 	}
 	mask := uint64(1)<<(8*b.width) - 1
 	for i := range t {
-		last += step + unzigzag(binary.LittleEndian.Uint64(fields[i*w:])&mask)*unit
+		last += step + vector.Unzigzag(binary.LittleEndian.Uint64(fields[i*w:])&mask)*unit
 		t[i] = last
 	}
 	return dst

@@ -92,7 +92,7 @@ func appendBlock(dst []byte, values []float64) []byte {
 	if len(values) == 1 {
 		if k, integer := shortDecimal(values[0]); k != double {
 			dst[at] = byte(k)
-			return dst[:putUvarint(dst, at+1, zigzag(integer))]
+			return dst[:putUvarint(dst, at+1, vector.Zigzag(integer))]
 		}
 	}
 	var room [9]int64
@@ -108,8 +108,8 @@ func appendBlock(dst []byte, values []float64) []byte {
 		if k == single {
 			change = int64(int32(change)) // the reader keeps the low 32 bits of each sum
 		}
-		fields[i] = int64(zigzag(change))
-		all |= zigzag(change)
+		fields[i] = int64(vector.Zigzag(change))
+		all |= vector.Zigzag(change)
 	}
 	width := WidthFor(all)
 	dst[at] = byte(k) | width.code()<<4
@@ -120,7 +120,7 @@ func appendBlock(dst []byte, values []float64) []byte {
 	case single:
 		at += 1 + 4
 	default:
-		at = putUvarint(dst, at+1, zigzag(first))
+		at = putUvarint(dst, at+1, vector.Zigzag(first))
 	}
 	for _, field := range fields {
 		binary.LittleEndian.PutUint64(dst[at:], uint64(field))
@@ -215,21 +215,21 @@ func ReadBlock(v []float64, src []byte) (size int) {
 		first := binary.LittleEndian.Uint64(src[1:])
 		v[0], size = math.Float64frombits(first), 1+8
 		for i := 1; i < len(v); i, size = i+1, size+w {
-			v[i] = math.Float64frombits(first + uint64(unzigzag(width.At(src, size))))
+			v[i] = math.Float64frombits(first + uint64(vector.Unzigzag(width.At(src, size))))
 		}
 	case single:
 		first := binary.LittleEndian.Uint32(src[1:])
 		v[0], size = float64(math.Float32frombits(first)), 1+4
 		for i := 1; i < len(v); i, size = i+1, size+w {
-			v[i] = float64(math.Float32frombits(first + uint32(unzigzag(width.At(src, size)))))
+			v[i] = float64(math.Float32frombits(first + uint32(vector.Unzigzag(width.At(src, size)))))
 		}
 	default:
 		var x uint64
 		x, size = uvarint(src, 1)
-		first, scale := unzigzag(x), scales[k]
+		first, scale := vector.Unzigzag(x), scales[k]
 		v[0] = float64(first) / scale
 		for i := 1; i < len(v); i, size = i+1, size+w {
-			v[i] = float64(first+unzigzag(width.At(src, size))) / scale
+			v[i] = float64(first+vector.Unzigzag(width.At(src, size))) / scale
 		}
 	}
 	return size

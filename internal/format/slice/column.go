@@ -105,13 +105,10 @@ func commonUnit(x []int64) int64 {
 	return int64(unit)
 }
 
-func zigzag(x int64) uint64   { return uint64(x<<1 ^ x>>63) }
-func unzigzag(u uint64) int64 { return int64(u>>1) ^ -int64(u&1) }
-
 func appendHead(b []byte, form, codeBits byte, base, step, unit int64) []byte {
 	head := len(b)
 	b = append(b, form, 0, codeBits<<4)
-	for k, x := range [3]uint64{zigzag(base), zigzag(step), uint64(unit - 1)} {
+	for k, x := range [3]uint64{vector.Zigzag(base), vector.Zigzag(step), uint64(unit - 1)} {
 		size := (bits.Len64(x) + 7) / 8
 		b[head+1+k/2] |= byte(size << (k % 2 * 4))
 		b = le.AppendUint64(b, x)[:len(b)+size]

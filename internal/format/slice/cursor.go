@@ -38,8 +38,8 @@ var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 
 func (c *cursor) head(p *vector.Packing, g *vector.Groups) (isGrouped bool) {
 	head := (*[64]byte)(c.b[c.at:])
 	base, step, unit := uint(head[1]&15), uint(head[1]>>4), uint(head[2]&15)
-	p.Base = unzigzag(le.Uint64(head[3:]) & lowBytes[base])
-	p.Step = unzigzag(le.Uint64(head[3+base:]) & lowBytes[step])
+	p.Base = vector.Unzigzag(le.Uint64(head[3:]) & lowBytes[base])
+	p.Step = vector.Unzigzag(le.Uint64(head[3+base:]) & lowBytes[step])
 	p.Unit = int64(le.Uint64(head[3+base+step:])&lowBytes[unit]) + 1
 	c.at += int(3 + base + step + unit)
 	if head[0]&flagGrouped == 0 {

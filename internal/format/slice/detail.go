@@ -3,6 +3,8 @@ package slice
 import (
 	"math"
 	"math/bits"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 // MaxDetail is the most points that a detail has.
@@ -133,7 +135,7 @@ func (d *detailCode) stepsOf(s *detailSteps, from blockStart, t []int64, v []flo
 	for k, i := range indexes {
 		s.steps[0][k], s.steps[2][k] = uint64(i-last-1), 0
 		if !d.even {
-			s.steps[2][k] = zigzag((t[i]-t[last])/d.unit - d.expected(i-last))
+			s.steps[2][k] = vector.Zigzag((t[i]-t[last])/d.unit - d.expected(i-last))
 		}
 		last = i
 	}
@@ -148,7 +150,7 @@ func (d *detailCode) valueSteps(s *detailSteps, from float64, v []float64, index
 		if !ok {
 			return false
 		}
-		s.steps[1][k], last = zigzag(key-last), key
+		s.steps[1][k], last = vector.Zigzag(key-last), key
 	}
 	return true
 }
@@ -195,7 +197,7 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 	key, _ := d.key(from.v, raw)
 	power := d.power
 	for k, step := range t[:len(v)] {
-		key += unzigzag(uint64(step))
+		key += vector.Unzigzag(uint64(step))
 		switch {
 		case raw:
 			v[k] = math.Float64frombits(uint64(key) << d.shift)
@@ -214,7 +216,7 @@ func (d *detailCode) decodeDetail(dst *Detail, b []byte, from blockStart) bool {
 	r.numbers(t, d.orders[2])
 	last, at := from.index, from.t
 	for k, i := range indexes {
-		at += (unzigzag(uint64(t[k])) + d.expected(i-last)) * d.unit
+		at += (vector.Unzigzag(uint64(t[k])) + d.expected(i-last)) * d.unit
 		t[k], last = at, i
 	}
 	return r.at <= r.end
