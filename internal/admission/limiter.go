@@ -211,7 +211,9 @@ func (l *Limiter) refuses(client string) bool {
 // The caller must release the Permit.
 func (l *Limiter) Enter(ctx context.Context, r Request, beforeWait func()) (*Permit, error) {
 	if r.Backlog {
+		l.mu.Lock()
 		l.heldUp(r.Began)
+		l.mu.Unlock()
 	}
 	p := &Permit{l: l, req: r}
 	if err := p.wait(ctx, beforeWait); err != nil {
@@ -221,9 +223,8 @@ func (l *Limiter) Enter(ctx context.Context, r Request, beforeWait func()) (*Per
 }
 
 // heldUp notes that a fault has held a request since some time. Only a wait longer than one node's fail-over is an outage.
+// It needs l.mu.
 func (l *Limiter) heldUp(since time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	if now := l.rt.Now(); now-since > tuning.LongestRetry {
 		l.outageAt = now
 	}

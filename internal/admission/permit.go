@@ -82,6 +82,10 @@ func (p *Permit) update(f func()) {
 	}
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
+	p.updateLocked(f)
+}
+
+func (p *Permit) updateLocked(f func()) {
 	if p.line == nil {
 		return
 	}
@@ -198,22 +202,18 @@ func (p *Permit) Finish() { p.update(func() { p.settle(true) }) }
 
 // Release gives back everything.
 func (p *Permit) Release() {
-	if since, stalled := p.stalledSince(); stalled {
-		p.l.heldUp(since)
-	}
-	p.update(func() {
-		p.settle(false)
-		p.setBytes(0)
-	})
-}
-
-func (p *Permit) stalledSince() (since time.Duration, stalled bool) {
 	if p == nil {
-		return 0, false
+		return
 	}
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
-	return p.stalledAt, p.stalled
+	if p.stalled { // a stalled write holds nothing, so update would pass it over
+		p.l.heldUp(p.stalledAt)
+	}
+	p.updateLocked(func() {
+		p.settle(false)
+		p.setBytes(0)
+	})
 }
 
 // settle adapts the limits to a request that has ended. One that did not finish might have queued for longer.

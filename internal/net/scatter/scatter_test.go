@@ -111,7 +111,7 @@ func TestWorkLeavesANodeThatIsKeptFromItsCores(t *testing.T) {
 	const ms = time.Millisecond
 	for name, tc := range map[string]struct {
 		heldUp    [6]time.Duration
-		least     int // of the 1,000 tasks, a fifth of which node 2 owns
+		least     int // of the 1,000 tasks, about a quarter of which node 2 owns
 		most      int
 		shunsNone bool
 	}{
