@@ -9,6 +9,7 @@ type Version uint16
 const (
 	FirstVersion Version = iota + 1
 	SliceFormat2
+	Release4 // the calls, log entries and files that came with 0.4.0
 
 	latestVersion = iota
 )
