@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/storage/space"
@@ -45,11 +46,17 @@ func (r *replica) finishLayer(ctx context.Context) {
 		return
 	}
 	holders := r.svc.currentLayout().Holders
-	merge, points := r.state.PlanFinish(c.finisher.aged, c.written.Load(), func(window int64) bool {
+	windows := r.state.UnfinishedWindows(c.finisher.aged, c.written.Load())
+	ready := slices.IndexFunc(windows, func(window int64) bool {
 		w := c.windows[window]
 		return (w == nil || w.quiet || window == c.newest) && r.inputsUpTo(window) == 0 &&
 			r.svc.Space.Check(holders.Of(r.group, window), space.Tight) == nil
 	})
+	if ready < 0 {
+		c.finisher.more = false
+		return
+	}
+	merge, points := r.state.PlanFinish(windows[ready], c.finisher.aged, c.written.Load())
 	c.finisher.more = merge != nil
 	if merge == nil {
 		return

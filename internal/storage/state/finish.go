@@ -2,6 +2,7 @@ package state
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -29,23 +30,42 @@ func (s *State) UnfinishedBytes(written int64) (bytes int64) {
 	return bytes
 }
 
-// PlanFinish is like PlanCompaction, for a layer that is not cluster.Finished. It takes the latest window that is
-// ready, as that is charted most. A file that only lacks tiers must have been there at an index.
-func (s *State) PlanFinish(index uint64, written int64, ready func(window int64) bool) (*manifest.Merge, int64) {
-	chosen := s.chooseUnfinished(index, written, ready)
+// due reports whether a file is to be rewritten now. One that only lacks tiers must have been there at an index.
+func (f *file) due(index uint64, written int64) bool {
+	return f.unfinished(written) && (f.From <= index || f.ref.Stage == cluster.OldFormat)
+}
+
+// UnfinishedWindows returns the windows that PlanFinish has work in. The latest is first, as that is charted most.
+func (s *State) UnfinishedWindows(index uint64, written int64) (windows []int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for window, files := range s.manifest.byWindow {
+		if slices.ContainsFunc(files, func(f *file) bool { return f.due(index, written) }) {
+			windows = append(windows, window)
+		}
+	}
+	slices.Sort(windows)
+	slices.Reverse(windows)
+	return windows
+}
+
+// PlanFinish is like PlanCompaction, for a layer that is not cluster.Finished.
+func (s *State) PlanFinish(window int64, index uint64, written int64) (*manifest.Merge, int64) {
+	chosen := s.chooseUnfinished(window, index, written)
 	if chosen == nil {
 		return nil, 0
 	}
 	return s.planMerge([]*layer{chosen})
 }
 
-func (s *State) chooseUnfinished(index uint64, written int64, ready func(window int64) bool) *layer {
+func (s *State) chooseUnfinished(window int64, index uint64, written int64) *layer {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	var first *file
 	for _, f := range s.manifest.files {
-		if f.unfinished(written) && (f.From <= index || f.ref.Stage == cluster.OldFormat) && (first == nil || f.window > first.window) && ready(f.window) {
+		if f.window == window && f.due(index, written) {
 			first = f
+			break
 		}
 	}
 	if first == nil {
