@@ -14,9 +14,6 @@ import (
 	"github.com/shardline/shardline/internal/storage/paged"
 )
 
-// maxMappings stays well under Linux's default limit of 65,530 for a process.
-const maxMappings = 20_000
-
 // mapping is an open file. Its copy counts as one user for as long as it points to it.
 type mapping struct {
 	pages *paged.File
@@ -127,9 +124,9 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		}
 		// Where no better copy is to be had, a damaged one still serves the parts whose checksums hold.
 		var m *mapping
-		m, err = s.mapFile(session, c, ref)
+		m, err = s.mapOnce(ctx, session, c, ref)
 		if err == nil {
-			return s.keep(c, m), nil
+			return m, nil
 		}
 		if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 			break
@@ -137,6 +134,40 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		s.verify(ctx, c, 0)
 	}
 	return nil, fmt.Errorf("open slice %v: %w", ref.ID, err)
+}
+
+// mapOnce opens a copy, or waits for the reader that is opening it.
+func (s *Store) mapOnce(ctx context.Context, session *paged.Session, c *localCopy, ref *cluster.FileRef) (*mapping, error) {
+	s.mu.Lock()
+	for c.opening != nil {
+		opening := c.opening
+		s.mu.Unlock()
+		if err := session.Await(ctx, opening); err != nil {
+			return nil, err
+		}
+		s.mu.Lock()
+	}
+	if m := c.mapping; m != nil {
+		m.pages.Retain()
+		s.mu.Unlock()
+		return m, nil
+	}
+	c.opening = make(chan struct{})
+	s.sweep()
+	s.mu.Unlock()
+
+	m, err := s.mapFile(session, c, ref)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(c.opening)
+	c.opening = nil
+	if err == nil && s.copies[c.id] == c && !c.damaged {
+		c.mapping = m
+		m.pages.Retain()
+		s.mapped = append(s.mapped, c)
+	}
+	return m, err
 }
 
 func (s *Store) mapFile(session *paged.Session, c *localCopy, ref *cluster.FileRef) (*mapping, error) {
@@ -164,24 +195,12 @@ func (s *Store) mapFile(session *paged.Session, c *localCopy, ref *cluster.FileR
 	return m, nil
 }
 
-// keep lets later reads share m.
-func (s *Store) keep(c *localCopy, m *mapping) *mapping {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.copies[c.id] == c && c.mapping == nil && !c.damaged {
-		c.mapping = m
-		m.pages.Retain()
-		s.mapped = append(s.mapped, c)
-	}
-	return m
-}
-
 // sweep closes a few files if too many are open, or their page tables take too much memory. One that was used
 // since its last turn gets another.
 func (s *Store) sweep() {
-	const most = 4 // more than a read opens on average
+	const most = 4 // as it is called for each file that is opened
 	for closed := 0; closed < most && len(s.mapped) > 0; {
-		if len(s.mapped) <= maxMappings && (s.cfg.TableBytes == 0 || s.pager.TableBytes() <= s.cfg.TableBytes) {
+		if len(s.mapped) <= paged.MaxMappings/2 && (s.cfg.TableBytes == 0 || s.pager.TableBytes() <= s.cfg.TableBytes) {
 			return
 		}
 		c := s.mapped[0]

@@ -76,6 +76,7 @@ type localCopy struct {
 	damaged  bool
 	promises uint64 // counts the times that another node was told that this copy exists
 	mapping  *mapping
+	opening  chan struct{} // closed when the reader that is making the mapping has done
 }
 
 const nameFormat = "%d-%d-%d-%x.slice"

@@ -1,6 +1,7 @@
 package paged
 
 import (
+	"errors"
 	"math/bits"
 	"os"
 	"sync"
@@ -17,6 +18,12 @@ const (
 	// tableWords is the words whose pages share one page of the kernel's page tables, which takes tableBytes.
 	tableWords, tableBytes = 512 / wordPages, 4096
 )
+
+// MaxMappings stays under Linux's default limit of 65,530 for a process, at which the runtime could get no memory.
+// Past half of it small files are copied instead.
+const MaxMappings = 50_000
+
+var errTooManyMappings = errors.New("too many files are being read at once")
 
 var pageBits = uint(bits.TrailingZeros(uint(os.Getpagesize())))
 
@@ -63,19 +70,28 @@ func (p *Pager) Open(path string) (*File, error) {
 	}
 	size := int(info.Size())
 	f := &File{pager: p, path: path, pages: (size + 1<<pageBits - 1) >> pageBits}
-	if file.Fd() == vfs.InvalidFd || size == 0 {
+	if file.Fd() == vfs.InvalidFd || size <= leastCost && p.mappings.Load() >= MaxMappings/2 || size == 0 {
 		f.Data, f.copied = make([]byte, size), make([]bool, f.pages)
-	} else {
-		f.Data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
-		if err != nil {
-			return nil, err
-		}
-		_ = unix.Madvise(f.Data, unix.MADV_RANDOM) // the kernel is to read only what it is asked for
+	} else if err := f.mapFrom(file, size); err != nil {
+		return nil, err
 	}
 	f.known = make([]atomic.Uint64, f.pages/wordPages+1)
 	f.users.Store(1)
 	f.charge(int64(8 * len(f.known)))
 	return f, nil
+}
+
+func (f *File) mapFrom(file vfs.File, size int) (err error) {
+	err = errTooManyMappings
+	if f.pager.mappings.Add(1) <= MaxMappings {
+		f.Data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+	}
+	if err != nil {
+		f.pager.mappings.Add(-1)
+		return err
+	}
+	_ = unix.Madvise(f.Data, unix.MADV_RANDOM) // the kernel is to read only what it is asked for
+	return nil
 }
 
 // Retain adds a user.
@@ -89,6 +105,7 @@ func (f *File) Release() {
 	f.pager.tableBytes.Add(-f.cost.Load())
 	if f.copied == nil {
 		_ = unix.Munmap(f.Data)
+		f.pager.mappings.Add(-1)
 	}
 }
 

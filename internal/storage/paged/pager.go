@@ -51,6 +51,7 @@ type Pager struct {
 	evicted      atomic.Uint64
 	paidAt       atomic.Int64 // when the misses so far would have ended at coldRate
 	tableBytes   atomic.Int64
+	mappings     atomic.Int64
 	reads, bytes prometheus.Counter
 
 	mu         sync.Mutex

@@ -52,6 +52,11 @@ func (s *Session) End() {
 	}
 }
 
+// Await parks the task until another has closed done.
+func (s *Session) Await(ctx context.Context, done <-chan struct{}) error {
+	return s.task.Park(func() error { return s.pager.rt.Wait(ctx, done, sched.Forever) })
+}
+
 // View returns a view of a file, which the caller must retain while it uses the view.
 func (s *Session) View(f *File) View { return View{session: s, file: f} }
 
