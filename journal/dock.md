@@ -1,4 +1,5 @@
 # Reading posts in rounds
+Status: removed. Its last commit is `c4c6424`, and the last section says why it went.
 
 ## The problem
 
@@ -36,3 +37,12 @@ Connections under TLS never dock, since their bytes cannot be peeked at, and nei
 
 Each of slow, pipelined, hurried, half-closed, cut-short, idle and TLS clients has a test, as has shutdown, and `FuzzHeads` holds a remembered head to what `net/http` makes of it.
 The one fault was outside the rounds: the wrapper of connections hid `CloseWrite`. A large request that was refused unread then ended in a reset, where `net/http` means to half-close first.
+
+## Why it was removed
+
+The second reading was wrong to find the rounds free of faults. Many small devices end a body with a CRLF that `Content-Length` does not count. `net/http` skips it, but only
+after a POST that it has itself read on that connection. The dock handed such a connection back as a new one, so the next good write got a bare 400, and from 256 connections on
+such a fleet lost points. Skipping the CRLF was a small patch, but the kind would have stayed: any state that `net/http` keeps between requests is lost at each handover.
+
+The dock took 750 lines to save an eighth of ingest's CPU, about one core of 64, and nothing under TLS. So it is gone, and only its limit on connections remains, as `socket.Limit`.
+`netutil.LimitListener` would not do for that: it hides `CloseWrite`, and lets idle clients keep every place.

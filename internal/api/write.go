@@ -17,12 +17,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// IsWrite reports whether a request is for one of the routes to which devices and collectors post.
-func IsWrite(r *http.Request) bool {
-	path := r.URL.Path
-	return path == "/api/v2/write" || path == "/write" || path == writePathV3 || path == "/api/v1/write"
-}
-
 // writeLines takes line protocol. It parses the body as it arrives, but stores nothing until it has all of it,
 // because a device's points become visible together.
 func (s *server) writeLines(w *response, r *http.Request) error {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
-	"github.com/shardline/shardline/internal/replication/control"
 )
 
 // A small write costs far less than the messages, wake-ups and syncs that carry it, and those can be shared. So
@@ -28,13 +27,6 @@ const (
 	// syncs as a whole tick. It may need look-ups in files, so it travels alone, and waits at its leader.
 	crowd, stragglerPoints = 8, 1024
 )
-
-// ReadEvery is how often a gateway reads the posts of devices that can wait. One reading is readAhead before each tick,
-// in which time it is parsed.
-const ReadEvery, readAhead = tick / 2, 5 * time.Millisecond
-
-// UntilReading returns the time until the next of those readings.
-func UntilReading(c *control.Client) time.Duration { return c.UntilTick(ReadEvery, -readAhead) }
 
 // pace is how soon a write must go.
 type pace int

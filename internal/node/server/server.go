@@ -22,7 +22,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/dock"
+	"github.com/shardline/shardline/internal/net/socket"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/node/machine"
@@ -37,7 +37,6 @@ type server struct {
 	lobby       *lobby
 	credentials *credentials
 	web         *http.Server
-	dock        *dock.Dock
 	node        atomic.Pointer[node.Node] // nil while none runs
 	handler     atomic.Pointer[http.Handler]
 	starting    context.Context // ends when the node first opens, or after startHold
@@ -115,11 +114,11 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	s.dock = s.newDock(web, l)
+	l = socket.Limit(web, l, clientConnections())
 	if web.TLSConfig != nil {
-		go func() { _ = web.ServeTLS(s.dock, "", "") }() // ends with shutDown
+		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
 	} else {
-		go func() { _ = web.Serve(s.dock) }()
+		go func() { _ = web.Serve(l) }()
 	}
 	return web, nil
 }
@@ -130,7 +129,6 @@ func (s *server) shutDown() {
 	if s.web.Shutdown(ctx) != nil {
 		_ = s.web.Close()
 	}
-	s.dock.Wait(ctx)
 }
 
 // follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new clients
