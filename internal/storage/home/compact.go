@@ -28,6 +28,7 @@ type compactor struct {
 	newest    int64
 	written   atomic.Int64 // the newest window until it is quiet, and then state.NoWindow
 	finisher  finisher
+	purger    purger
 	long      longMerges
 	notBefore atomic.Int64 // a time.Duration
 }
@@ -126,7 +127,7 @@ func (r *replica) compact(ctx context.Context) error {
 		}
 	}
 	rewritten, err := r.purge(ctx)
-	if merged == 0 && len(r.compactor.wasteful) == 0 {
+	if merged == 0 && (len(r.compactor.wasteful) == 0 || !r.mayPurge()) {
 		r.finishLayer(ctx)
 	}
 	if err != nil || merged == 0 && !rewritten {

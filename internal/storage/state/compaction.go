@@ -97,7 +97,7 @@ func (s *State) chooseMerge(window int64, ahead, quiet bool, filePoints int64, a
 		switch w := wastes[f]; {
 		case w.deadSeries == f.series:
 			dead.files = append(dead.files, f)
-		case w.holed || 4*w.expired >= f.points || 4*w.deadSeries >= f.series:
+		case wasted == nil && (w.holed || 4*w.expired >= f.points || 4*w.deadSeries >= f.series): // the oldest, so each has its turn
 			wasted = &layer{files: []*file{f}, points: f.points}
 		}
 	}

@@ -44,3 +44,15 @@ func (s *State) wastesIn(window int64) map[*file]waste {
 	}
 	return wastes
 }
+
+// SealedPoints counts the points in live files, waste included.
+func (s *State) SealedPoints() (points int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, f := range s.manifest.files {
+		if f.live() {
+			points += f.points
+		}
+	}
+	return points
+}
