@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // Config is what a Client runs on.
@@ -35,6 +36,11 @@ func New(cfg Config) *Client { return &Client{cfg: cfg} }
 // Write stores the parts and returns their outcomes once a cut covers them. After an error any part
 // may have been stored. Large parts go straight into slice files.
 func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome, error) {
+	return c.WriteAs(ctx, state.Writer{}, parts)
+}
+
+// WriteAs is Write for a run of a restore, which groups refuse once it is over.
+func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Part) ([]batch.Outcome, error) {
 	// A group keeps receipts for longer than this, or knows that it has not, so a part that is sent again never counts as its own replay.
 	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, chart.MaxTimeout)
 	defer cancel()
@@ -52,7 +58,7 @@ func (c *Client) Write(ctx context.Context, parts []batch.Part) ([]batch.Outcome
 			pace = hurried // a lone sender would wait for nobody
 		}
 	}
-	parcels := c.post(parts, known, pace, ctx.Value(excessKey{}) != nil)
+	parcels := c.post(by, parts, known, pace, ctx.Value(excessKey{}) != nil)
 	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

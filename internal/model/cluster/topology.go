@@ -183,6 +183,15 @@ func (c Cut) Covers(positions []Position) bool {
 	return true
 }
 
+// Clock puts cuts in order: a later one that differs has a higher number. It is never zero.
+func (c Cut) Clock() uint64 {
+	sum := uint64(1)
+	for _, index := range c {
+		sum += index
+	}
+	return sum
+}
+
 // ResumedRules returns the retention rules as they would be with the suspended ones, which give way to any set since.
 func (t *Topology) ResumedRules() []RetentionRule {
 	rules := slices.Clone(t.Retention)

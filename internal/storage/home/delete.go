@@ -11,15 +11,22 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // deleteStall is how long a group may make no progress.
 const deleteStall = chart.MaxTimeout
 
-// Delete deletes or counts points in all groups at once, and returns once a cut covers that. After an error some
-// devices may have lost their points, and a repeat with the same ID does the others. progress may be nil. It is
-// called from one goroutine at a time, and must not block.
+var (
+	errIDReused     = cluster.Errorf(cluster.BadRequest, "id: it has been used to delete other series or times")
+	errProgressLost = cluster.Errorf(cluster.BadRequest,
+		"id: its delete was cut short, and how far it came is no longer known. With a new ID, it deletes what is there now")
+)
+
+// Delete deletes or counts points in all groups at once, and returns once a cut covers that. After a
+// cluster.BadRequest it has deleted nothing. After another error some devices may have lost their points, and a repeat
+// with the same ID does the others. progress may be nil. It is called from one goroutine at a time, and must not block.
 func (s *Service) Delete(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error) {
 	limited, cancel := s.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
@@ -27,13 +34,61 @@ func (s *Service) Delete(ctx context.Context, d *chart.Deletion, progress func(c
 	if err != nil {
 		return chart.Deleted{}, err
 	}
-	requests := s.deleteRequests(d, cut)
+	common := s.deleteRequest(d)
+	if _, err := common.target(); err != nil {
+		return chart.Deleted{}, err
+	}
+	if s.Control.Topology().Has(cluster.Release4) {
+		common.Began = cut.Clock()
+	}
+	if d.DryRun || d.ID == "" || common.Began == 0 {
+		return s.deleteInGroups(ctx, common.split(d.Exact, cut), progress)
+	}
+
+	id, err := s.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began})
+	switch {
+	case err != nil:
+		return chart.Deleted{}, err
+	case id.Digest != d.Digest:
+		return chart.Deleted{}, errIDReused
+	case id.Finished != 0:
+		return chart.Deleted{Series: id.Series, Points: id.Points, Fraction: 1}, nil
+	case id.Began == 0:
+		return chart.Deleted{}, errProgressLost
+	}
+	common.Began = id.Began
+	requests := common.split(d.Exact, cut)
+	if err := s.checkDelete(ctx, requests); err != nil {
+		return chart.Deleted{}, err
+	}
+	total, err := s.deleteInGroups(ctx, requests, progress)
+	if err == nil {
+		id.Finished, id.Series, id.Points = id.Claimed, total.Series, total.Points
+		_, err = s.claim(ctx, id)
+	}
+	return total, err
+}
+
+// checkDelete fails if a group has lost the progress of an earlier try, or knows the ID from before there were claims.
+func (s *Service) checkDelete(ctx context.Context, requests []deleteRequest) error {
+	ctx, cancel := s.Runtime.WithTimeout(ctx, deleteStall)
+	defer cancel()
+	return sched.Each(s.Runtime, len(requests), len(requests), func(i int) error {
+		req := requests[i]
+		req.Check = true
+		_, err := callLeader(ctx, s, req.Group, deleteMethod, &req)
+		return err
+	})
+}
+
+func (s *Service) deleteInGroups(ctx context.Context, requests []deleteRequest, progress func(chart.Deleted)) (chart.Deleted, error) {
 	var (
-		mu    sync.Mutex
-		total chart.Deleted
+		mu      sync.Mutex
+		total   chart.Deleted
+		refused int // groups
 	)
-	err = sched.Each(s.Runtime, len(requests), len(requests), func(i int) error {
-		return s.deleteInGroup(ctx, requests[i], func(more chart.Deleted) {
+	err := sched.Each(s.Runtime, len(requests), len(requests), func(i int) error {
+		err := s.deleteInGroup(ctx, requests[i], func(more chart.Deleted) {
 			mu.Lock()
 			defer mu.Unlock()
 			total.Series, total.Points = total.Series+more.Series, total.Points+more.Points
@@ -42,11 +97,22 @@ func (s *Service) Delete(ctx context.Context, d *chart.Deletion, progress func(c
 				progress(total)
 			}
 		})
+		if cluster.Is(err, cluster.BadRequest) {
+			mu.Lock()
+			defer mu.Unlock()
+			refused++
+		}
+		return err
 	})
+	// It is too late to refuse, unless no group has begun. Only before there are claims is that known.
+	if cluster.Is(err, cluster.BadRequest) && !requests[0].DryRun && (refused < len(requests) || requests[0].Began != 0) {
+		err = cluster.Errorf(cluster.Unavailable, "%v", err)
+	}
 	return total, err
 }
 
-func (s *Service) deleteRequests(d *chart.Deletion, cut cluster.Cut) []deleteRequest {
+// deleteRequest returns what all groups' requests have in common.
+func (s *Service) deleteRequest(d *chart.Deletion) deleteRequest {
 	common := deleteRequest{
 		ID: state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
 		Selectors: d.Selectors, Only: d.Only, Except: d.Except, First: d.Start, Last: d.End - 1,
@@ -58,14 +124,19 @@ func (s *Service) deleteRequests(d *chart.Deletion, cut cluster.Cut) []deleteReq
 	if d.End == math.MaxInt64 {
 		common.Last = d.End
 	}
+	return common
+}
+
+// split returns a request for each group that may have some of the series.
+func (req *deleteRequest) split(exact []series.Series, cut cluster.Cut) []deleteRequest {
 	requests := make([]deleteRequest, len(cut))
 	for g, index := range cut {
-		requests[g] = common
+		requests[g] = *req
 		requests[g].Group, requests[g].Index = cluster.GroupID(g), index
 	}
-	for _, name := range d.Exact {
-		req := &requests[cluster.HomeOf(name.Device, len(cut))]
-		req.Exact = append(req.Exact, name)
+	for _, name := range exact {
+		home := &requests[cluster.HomeOf(name.Device, len(cut))]
+		home.Exact = append(home.Exact, name)
 	}
 	return slices.DeleteFunc(requests, func(req deleteRequest) bool { return len(req.Selectors)+len(req.Exact) == 0 })
 }

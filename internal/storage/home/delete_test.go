@@ -174,3 +174,32 @@ func TestAFloodOfSmallWritesLosesReceiptsAndNoPromise(t *testing.T) {
 		r.require(cluster.Is(err, cluster.Overloaded) && r.pointsLeft() == 6002, "a copy of deleted points got %v, and %d are stored", err, r.pointsLeft())
 	})
 }
+
+func TestSmallDeletesShareTheirRewrites(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		const points, deletes = 200_000, 300
+		var b batch.Builder
+		times, values := make([]int64, points), make([]float64, points)
+		for i := range times {
+			times[i], values[i] = r.now()-int64(points-i), math.Sin(float64(i))
+		}
+		b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f", times, values, 1)
+		_, err := r.Writer.Write(context.Background(), b.Split(1))
+		r.must(err)
+		r.process.Sleep(5 * time.Minute)
+		summary := func() *home.Summary {
+			s, err := r.Home.Summary(context.Background(), 0)
+			r.must(err)
+			return s
+		}
+		before := summary().BytesByNode[1]
+		for i := range deletes {
+			r.delete(chart.Deletion{Selectors: []string{"f"}, Start: times[500*i], End: times[500*i+1]})
+			r.process.Sleep(500 * time.Millisecond)
+			now := summary().BytesByNode[1]
+			r.require(now < before*5/2, "after %d deletes, files take %d bytes in place of %d", i, now, before)
+		}
+		r.process.Sleep(2 * time.Minute)
+		r.require(summary().SealedPoints == points-deletes, "the files still hold %d points", summary().SealedPoints)
+	})
+}

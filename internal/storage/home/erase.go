@@ -54,7 +54,7 @@ func (e *erasure) run(ctx context.Context) error {
 		if err := e.catchUp(); err != nil {
 			return err
 		}
-		if e.done.Done || e.passed > 0 && e.svc.Runtime.Now()-began >= deleteCallTime {
+		if e.req.Check || e.done.Done || e.passed > 0 && e.svc.Runtime.Now()-began >= deleteCallTime {
 			return nil
 		}
 		if err := e.batch(ctx); err != nil {
@@ -66,10 +66,14 @@ func (e *erasure) run(ctx context.Context) error {
 // catchUp drops the devices that are done, by this call or by another with the same ID.
 func (e *erasure) catchUp() error {
 	if !e.req.DryRun {
-		e.done = e.state.Deletion(e.req.ID)
+		var lost bool
+		e.done, lost = e.state.Deletion(e.req.ID, e.req.Began)
+		if lost {
+			return errProgressLost
+		}
 	}
 	if e.done.Index != 0 && e.done.Digest != e.req.Digest {
-		return cluster.Errorf(cluster.BadRequest, "id: it has been used to delete other series or times")
+		return errIDReused
 	}
 	passed, _ := slices.BinarySearch(e.devices, e.done.Next)
 	if e.done.Done {
@@ -118,6 +122,9 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 	}
 	if !e.req.DryRun {
 		entry.ID, entry.Digest, entry.From = e.req.ID, e.req.Digest, e.done.Next
+		if e.req.Began != 0 {
+			entry.Began, entry.Keep = e.req.Began, e.deletionLimit()
+		}
 		if !entry.Done { // the next batch may be in the same files
 			e.compactor.holdRewrites(e.svc.Runtime.Now() + deleteCallTime)
 		}

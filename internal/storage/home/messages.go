@@ -8,7 +8,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Summary WriteHeader WriteReceipt position clockReply deleteRequest deleteReply
+//msgp:vartuple Summary WriteHeader WriteReceipt position clockReply deleteRequest deleteReply claimRequest fenceRequest fenceReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -24,6 +24,8 @@ var (
 	holdMethod      = rpc.NewMethod[position, rpc.Empty]("home.Hold")
 	retentionMethod = rpc.NewMethod[position, rpc.Empty]("home.Retention")
 	deleteMethod    = rpc.NewMethod[deleteRequest, deleteReply]("home.Delete")
+	claimMethod     = rpc.NewMethod[claimRequest, state.DeleteID]("home.Claim")
+	fenceMethod     = rpc.NewMethod[fenceRequest, fenceReply]("home.Fence")
 	summaryMethod   = rpc.NewMethod[position, Summary]("home.Summary")
 	clockMethod     = rpc.NewMethod[rpc.Empty, clockReply]("home.Clock")
 )
@@ -48,6 +50,7 @@ type WriteHeader struct {
 	TickNanos int64
 	Sent      uint64 // see state.Write
 	Excess    bool   // its files are built in the time that others leave
+	By        state.Writer
 }
 
 // WriteReceipt is a leader's answer about a part.
@@ -77,6 +80,8 @@ type deleteRequest struct {
 	First, Last int64
 	DryRun      bool
 	Counted     state.Deletion // how far a dry run has come; the group itself knows that of a delete
+	Began       uint64         // see state.Deletion
+	Check       bool           // only find out whether the group would refuse it
 }
 
 type deleteReply struct {
@@ -84,3 +89,15 @@ type deleteReply struct {
 	Devices, DevicesLeft int // that this call has passed, and has not
 	Position             cluster.Position
 }
+
+type claimRequest struct {
+	Group cluster.GroupID
+	IDs   []state.DeleteID
+}
+
+type fenceRequest struct {
+	Group cluster.GroupID
+	Fence state.Fence
+}
+
+type fenceReply struct{ Restored int64 }

@@ -33,6 +33,11 @@ func (r *replica) headLimit() int64 {
 // tombstoneLimit is the bytes of tombstones at which deletes wait. One delete of all series fits, however full the index is.
 func (r *replica) tombstoneLimit() int64 { return max(r.svc.Host.Share(r.group)/2, minHeadBytes) }
 
+// deletionLimit is how many deletes the group remembers the progress of.
+func (r *replica) deletionLimit() int {
+	return int(min(max(r.svc.Host.Share(r.group)/4/state.DeletionBytes, 1<<10), state.MaxDeletions))
+}
+
 // receiptLimit is the bytes of receipts from which the oldest go before their time.
 func (r *replica) receiptLimit() int64 { return max(r.svc.Host.Share(r.group)/4, 64<<10) }
 

@@ -106,6 +106,8 @@ func New(cfg Config) *Service {
 	holdMethod.Handle(cfg.Net, s.serveHold)
 	retentionMethod.Handle(cfg.Net, s.serveRetention)
 	deleteMethod.Handle(cfg.Net, s.serveDelete)
+	claimMethod.Handle(cfg.Net, s.serveClaim)
+	fenceMethod.Handle(cfg.Net, s.serveFence)
 	summaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)

@@ -66,6 +66,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		if !result.Stale {
 			return r.receiptOf(header, result.Receipt)
 		}
+		if err := r.checkFence(header.By); err != nil {
+			return nil, err
+		}
 		if r.state.Stats().MayUndoErasure(header.Sent) {
 			return nil, cluster.Errorf(cluster.Overloaded, "the write took too long to reach group %d", r.group)
 		}
@@ -124,6 +127,7 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit) *state.Write {
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Fair = header.Sent, true
+	entry.By = header.By
 	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
 	return entry
 }

@@ -16,7 +16,7 @@ func (e *Adopt) apply(s *State, _ []byte) *Result {
 		return &Result{Clash: !s.defineAs(e.Series)}
 	}
 	open, done := s.closeJob(e.Job), &s.Adoption
-	if !open || e.Run < done.Run || e.Run == done.Run && e.Step <= done.Step {
+	if !open || s.fencedOff(e.By) || e.Run < done.Run || e.Run == done.Run && e.Step <= done.Step {
 		return &Result{Stale: true}
 	}
 	if slices.ContainsFunc(e.Files, s.clashes) {

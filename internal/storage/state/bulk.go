@@ -37,7 +37,7 @@ type Column struct {
 // stores nothing. ids are the series of the part's columns. The result is nil if w's check is stale.
 func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	columns := make([]Column, 0, len(ids))
-	commit := &Bulk{Checked: w.Checked, Sent: w.Sent, Receipt: Receipt{ID: w.ID}}
+	commit := &Bulk{Checked: w.Checked, Sent: w.Sent, By: w.By, Receipt: Receipt{ID: w.ID}}
 	sv := w.sieve(&commit.Receipt)
 	var (
 		reader batch.Reader
@@ -71,11 +71,13 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 	if first := s.receipts.find(b.Receipt.ID); first != nil {
 		return &Result{Receipt: first}
 	}
-	if !open || s.MayUndoErasure(b.Sent) || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
+	if !open || s.fencedOff(b.By) || s.MayUndoErasure(b.Sent) || s.LastErasure > b.Checked && b.Receipt.Replays+len(b.Receipt.Conflicts) > 0 {
 		return &Result{Stale: true}
 	}
+	var points int64
 	for _, built := range b.Files {
 		for _, run := range built.Runs {
+			points += int64(run.Count) * int64(run.More+1)
 			for id := range run.EachSeries {
 				r := s.index.byID(id)
 				if r == nil || r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
@@ -85,6 +87,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 		}
 	}
 	s.addFiles(b.Files, Lifetime{From: s.Applied, Added: s.Applied})
+	s.credit(b.By, points)
 	receipt := b.Receipt
 	receipt.Index = s.Applied
 	s.receipts.add(&receipt)

@@ -1,18 +1,21 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
 )
 
 // A delete goes through a group's devices in the order of their keys, some in each entry. The group remembers how
-// far each delete has come, so no device is visited twice, whoever repeats the request and however late.
+// far each recent delete has come, and refuses one that it may have forgotten. So no device is visited twice, whoever
+// repeats the request and however late.
 
 const (
-	// MaxDeletions is how many deletes a group remembers. The oldest is forgotten first.
-	MaxDeletions  = 1 << 16
-	deletionBytes = 144
+	// MaxDeletions is the most deletes whose progress a group remembers.
+	MaxDeletions = 1 << 16
+	// DeletionBytes is the memory of one.
+	DeletionBytes = 160
 )
 
 // Target is the points that a delete is about.
@@ -43,7 +46,7 @@ func (s *State) Devices(target *Target, from series.Device) ([]series.Device, er
 }
 
 // PlanDelete takes devices from the start of a list until it has looked at about maxSeries. It returns the entry
-// for them, with the views of its series. The caller must fill in the entry's ID, Digest, From and Sealed.
+// for them, with the views of its series. The caller must fill in the entry's ID, Digest, Began, Keep, From and Sealed.
 func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries int) (*Delete, []View) {
 	exact := make(map[series.Series]bool, len(target.Exact))
 	for _, name := range target.Exact {
@@ -78,7 +81,10 @@ func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries in
 func (e *Delete) apply(s *State, _ []byte) *Result {
 	done := s.deletions.byID[e.ID]
 	if done == nil {
-		done = &Deletion{ID: e.ID, Digest: e.Digest}
+		if s.mayHaveLost(e.Began) {
+			return &Result{Stale: true}
+		}
+		done = &Deletion{ID: e.ID, Digest: e.Digest, Began: e.Began}
 	}
 	if done.Done || done.Next != e.From || done.Digest != e.Digest || !e.stillHolds(s) {
 		return &Result{Stale: true}
@@ -97,7 +103,7 @@ func (e *Delete) apply(s *State, _ []byte) *Result {
 	if done.Done {
 		done.Next = ""
 	}
-	s.remember(done)
+	s.remember(done, e.Keep)
 	return &Result{}
 }
 
@@ -127,22 +133,30 @@ type deletions struct {
 	order []*Deletion
 }
 
-func (s *State) remember(d *Deletion) {
-	ds := &s.deletions
-	if ds.byID[d.ID] != nil {
-		return
-	}
+func (ds *deletions) add(d *Deletion) {
 	if ds.byID == nil {
 		ds.byID = map[WriteID]*Deletion{}
 	}
 	ds.byID[d.ID], ds.order = d, append(ds.order, d)
-	if len(ds.order) <= MaxDeletions {
-		s.index.bytes += deletionBytes
-		return
-	}
-	delete(ds.byID, ds.order[0].ID)
-	ds.order[0], ds.order = nil, ds.order[1:]
 }
+
+// remember forgets the deletes that have been idle longest, or without a Delete.Keep those that began first.
+func (s *State) remember(d *Deletion, keep int) {
+	ds := &s.deletions
+	if ds.byID[d.ID] == nil {
+		ds.add(d)
+	} else if keep > 0 {
+		at := slices.Index(ds.order, d)
+		ds.order = append(slices.Delete(ds.order, at, at+1), d)
+	}
+	for len(ds.order) > cmp.Or(keep, MaxDeletions) {
+		s.LostDeletes = max(s.LostDeletes, ds.order[0].Began)
+		delete(ds.byID, ds.order[0].ID)
+		ds.order[0], ds.order = nil, ds.order[1:]
+	}
+}
+
+func (s *State) mayHaveLost(began uint64) bool { return began != 0 && began <= s.LostDeletes }
 
 func (s *State) storedDeletions() []Deletion {
 	stored := make([]Deletion, len(s.deletions.order))
@@ -152,12 +166,12 @@ func (s *State) storedDeletions() []Deletion {
 	return stored
 }
 
-// Deletion says how far a delete has come. Its Index is zero if it has not begun.
-func (s *State) Deletion(id WriteID) Deletion {
+// Deletion says how far a delete has come. Its Index is zero if it has not begun, or if the group may have lost it.
+func (s *State) Deletion(id WriteID, began uint64) (_ Deletion, lost bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if d := s.deletions.byID[id]; d != nil {
-		return *d
+		return *d, false
 	}
-	return Deletion{ID: id}
+	return Deletion{ID: id}, s.mayHaveLost(began)
 }

@@ -13,7 +13,7 @@ import (
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
 //msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Retain Delete Move
-//msgp:vartuple Adopt Numbered
+//msgp:vartuple Adopt Numbered Claim Fence Writer
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -53,7 +53,11 @@ type Write struct {
 	NoRoom []uint32
 	// Sent is one more than an index that was committed before the part was first sent. Zero is unknown.
 	Sent uint64
+	By   Writer
 }
+
+// Writer is the run of a restore that an entry's points come from. It is zero for a client's.
+type Writer struct{ Key, Epoch uint64 }
 
 // Begin opens a job, whose files are named by this entry's index. A Seal, Bulk or Compact closes it.
 type Begin struct {
@@ -80,6 +84,7 @@ type Bulk struct {
 	Files   []manifest.Built
 	Receipt Receipt
 	Sent    uint64 // as in Write
+	By      Writer
 }
 
 // Compact replaces files with others that hold the same unexpired points.
@@ -123,6 +128,20 @@ type Delete struct {
 	Series  []uint32
 	Sealed  []int64
 	Newest  uint32
+	Began   uint64 // see Deletion
+	Keep    int    // how many deletes the group then remembers the progress of; zero is 65,536
+}
+
+// Claim takes those of the IDs that are free, and marks those as finished that say so. The group then keeps the newest Keep.
+type Claim struct {
+	IDs  []DeleteID
+	Keep int
+}
+
+// Fence opens, renews or closes an epoch of a restore. See Restoring.
+type Fence struct {
+	Key, Attempt, Epoch uint64
+	Open                bool
 }
 
 // Move records new holders of files. They all have their copies already.
@@ -139,6 +158,7 @@ type Adopt struct {
 	Job     uint64
 	Files   []manifest.Built
 	Lacking bool // some files of the step were missing or damaged
+	By      Writer
 }
 
 // Numbered is a series with its ID.
@@ -167,6 +187,9 @@ const (
 	kindAdopt  byte = 11
 	kindRetain byte = 12
 	kindDelete byte = 13
+
+	kindClaim byte = 17
+	kindFence byte = 18
 )
 
 func (*Write) kind() byte   { return kindWrite }
@@ -179,6 +202,8 @@ func (*Expire) kind() byte  { return kindExpire }
 func (*Retain) kind() byte  { return kindRetain }
 func (*Delete) kind() byte  { return kindDelete }
 func (*Adopt) kind() byte   { return kindAdopt }
+func (*Claim) kind() byte   { return kindClaim }
+func (*Fence) kind() byte   { return kindFence }
 func (*Move) kind() byte    { return kindMove }
 func (*Forget) kind() byte  { return kindForget }
 
@@ -211,6 +236,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Delete)
 	case kindAdopt:
 		e = new(Adopt)
+	case kindClaim:
+		e = new(Claim)
+	case kindFence:
+		e = new(Fence)
 	case kindMove:
 		e = new(Move)
 	case kindForget:

@@ -98,7 +98,7 @@ func (w *world) delete() {
 }
 
 func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series]bool) {
-	from := w.s.Deletion(id)
+	from, _ := w.s.Deletion(id, 0)
 	devices, err := w.s.Devices(target, from.Next)
 	if err != nil {
 		w.t.Fatal(err)
@@ -112,7 +112,7 @@ func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series
 		}
 	}
 	w.later(func() {
-		want := w.s.Deletion(id)
+		want, _ := w.s.Deletion(id, 0)
 		if !want.Done {
 			w.later(func() { w.deleteSome(id, target, visited) })
 		}
@@ -131,7 +131,7 @@ func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series
 			want.Add(int64(len(w.visible(s, w.index, target.First, target.Last))))
 			w.erase(s, target.First, target.Last)
 		}
-		if got := w.s.Deletion(id); exact && (got.Series != want.Series || got.Points != want.Points) {
+		if got, _ := w.s.Deletion(id, 0); exact && (got.Series != want.Series || got.Points != want.Points) {
 			w.t.Fatalf("the delete counted %+v, want %+v", got, want)
 		}
 	})

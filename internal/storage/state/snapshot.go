@@ -25,6 +25,7 @@ func (s *State) Snapshot() []byte {
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
+		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring,
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
@@ -132,8 +133,12 @@ func (s *State) decode(data []byte) error {
 		return errors.New("a tombstone is malformed")
 	}
 	for _, d := range header.Deletions {
-		s.remember(&d)
+		s.deletions.add(&d)
 	}
+	for _, d := range header.DeleteIDs {
+		s.deleteIDs.add(d)
+	}
+	s.restoring = header.Restoring
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
 	s.HeadBytes = int64(headBytes)
 	s.restoreRules(header.Rules, header.Eras)

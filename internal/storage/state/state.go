@@ -32,6 +32,8 @@ type State struct {
 	eras         []era     // oldest first
 	entombed     []*record // the series that have tombstones
 	deletions    deletions
+	deleteIDs    deleteIDs
+	restoring    []Restoring         // by epoch, latest first
 	labeled      uint64              // no later entry brought a new label; a restored replica may know less than the others
 	restores     int                 // counts the times that all of the above was replaced
 	claims       map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
@@ -61,6 +63,7 @@ func (s *State) reset() {
 	s.manifest = newFileList()
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
+	s.deleteIDs, s.restoring = deleteIDs{}, nil
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.restores++
@@ -136,4 +139,8 @@ type Result struct {
 	Receipt *Receipt
 	// Series are the IDs of the series that a Begin defined.
 	Series []uint32
+	// Held is what the group has for the last ID of a Claim.
+	Held DeleteID
+	// Restored is the points of the attempt that a Fence is about.
+	Restored int64
 }

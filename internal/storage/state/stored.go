@@ -3,7 +3,7 @@ package state
 import "github.com/shardline/shardline/internal/format/manifest"
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption
+//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -25,6 +25,7 @@ type Counters struct {
 	HeadBytes     int64 // without spare room
 	LatePoints    int64 // head points that lie between sealed points of their series, past its first few
 	Adoption      Adoption
+	LostDeletes   uint64 // the latest Began of the deletes whose progress the group has forgotten
 }
 
 // Adoption is how far the latest restore has come.
@@ -90,6 +91,26 @@ type Deletion struct {
 	Next           string // the devices with lesser keys are done
 	Done           bool   // all are
 	Series, Points int64
+	Began          uint64 // the cluster.Cut.Clock of its first try, or zero if that is unknown
+}
+
+// DeleteID is the claim to the ID of a delete.
+type DeleteID struct {
+	ID                WriteID
+	Digest            uint64
+	Began             uint64 // as in Deletion; zero if it began in the cluster that a backup was made of
+	Claimed, Finished uint64 // log indexes; Finished is zero until all groups are done
+	Series, Points    int64  // of all groups
+}
+
+// Restoring is the latest run of one restore.
+type Restoring struct {
+	Key     uint64 // stands for the backup, and the points that are asked of it
+	Attempt uint64 // is shared by the runs of one command
+	Epoch   uint64 // the cluster.Cut.Clock at which the run began
+	Open    bool
+	Renewed uint64 // a log index
+	Points  int64  // that the attempt has written, and that were new
 }
 
 // Arrivals is the log index of each point that one seal took out of the head.
@@ -114,6 +135,8 @@ type storedState struct {
 	Eras       []Era
 	Tombstones []storedTombstones
 	Deletions  []Deletion
+	DeleteIDs  []DeleteID
+	Restoring  []Restoring
 	Gaps       []idGap // ascending
 	Lasting    []LastingJob
 }

@@ -293,9 +293,9 @@ func (z *Buried) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 19
+	// map header, size 20
 	// string "Applied"
-	o = append(o, 0xde, 0x0, 0x13, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = append(o, 0xde, 0x0, 0x14, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Applied)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -355,6 +355,9 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Adoption.Run)
 	o = msgp.AppendUint32(o, z.Adoption.Step)
 	o = msgp.AppendUint32(o, z.Adoption.Whole)
+	// string "LostDeletes"
+	o = append(o, 0xab, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x73)
+	o = msgp.AppendUint64(o, z.LostDeletes)
 	return
 }
 
@@ -524,6 +527,12 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "LostDeletes":
+			z.LostDeletes, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LostDeletes")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -538,7 +547,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size
 	return
 }
 
@@ -596,10 +605,112 @@ func (z Cutoff) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *DeleteID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 7
 	o = append(o, 0x97)
+	o, err = z.ID.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "ID")
+		return
+	}
+	o = msgp.AppendUint64(o, z.Digest)
+	o = msgp.AppendUint64(o, z.Began)
+	o = msgp.AppendUint64(o, z.Claimed)
+	o = msgp.AppendUint64(o, z.Finished)
+	o = msgp.AppendInt64(o, z.Series)
+	o = msgp.AppendInt64(o, z.Points)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *DeleteID) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		bts, err = z.ID.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Digest, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Digest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Began, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Claimed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Claimed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Finished, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Finished")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Series, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Series")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *DeleteID) Msgsize() (s int) {
+	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 8
+	o = append(o, 0x98)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -611,6 +722,7 @@ func (z *Deletion) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendBool(o, z.Done)
 	o = msgp.AppendInt64(o, z.Series)
 	o = msgp.AppendInt64(o, z.Points)
+	o = msgp.AppendUint64(o, z.Began)
 	return
 }
 
@@ -679,6 +791,14 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Began, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -693,7 +813,7 @@ func (z *Deletion) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Deletion) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Next) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.StringPrefixSize + len(z.Next) + msgp.BoolSize + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size
 	return
 }
 
@@ -1011,6 +1131,95 @@ func (z *OwnCutoff) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z OwnCutoff) Msgsize() (s int) {
 	s = 1 + msgp.Uint32Size + msgp.Int64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Restoring) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 6
+	o = append(o, 0x96)
+	o = msgp.AppendUint64(o, z.Key)
+	o = msgp.AppendUint64(o, z.Attempt)
+	o = msgp.AppendUint64(o, z.Epoch)
+	o = msgp.AppendBool(o, z.Open)
+	o = msgp.AppendUint64(o, z.Renewed)
+	o = msgp.AppendInt64(o, z.Points)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Restoring) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Key, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Key")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Attempt, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Attempt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Epoch, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Epoch")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Open, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Open")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Renewed, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Renewed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Points, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Points")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Restoring) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
 	return
 }
 
@@ -1638,9 +1847,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 16
 	// string "Counters"
-	o = append(o, 0x8e, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0xde, 0x0, 0x10, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -1771,23 +1980,43 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	// string "DeleteIDs"
+	o = append(o, 0xa9, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x49, 0x44, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.DeleteIDs)))
+	for za0012 := range z.DeleteIDs {
+		o, err = z.DeleteIDs[za0012].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "DeleteIDs", za0012)
+			return
+		}
+	}
+	// string "Restoring"
+	o = append(o, 0xa9, 0x52, 0x65, 0x73, 0x74, 0x6f, 0x72, 0x69, 0x6e, 0x67)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Restoring)))
+	for za0013 := range z.Restoring {
+		o, err = z.Restoring[za0013].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Restoring", za0013)
+			return
+		}
+	}
 	// string "Gaps"
 	o = append(o, 0xa4, 0x47, 0x61, 0x70, 0x73)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Gaps)))
-	for za0012 := range z.Gaps {
+	for za0014 := range z.Gaps {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint32(o, z.Gaps[za0012].First)
-		o = msgp.AppendUint32(o, z.Gaps[za0012].Count)
+		o = msgp.AppendUint32(o, z.Gaps[za0014].First)
+		o = msgp.AppendUint32(o, z.Gaps[za0014].Count)
 	}
 	// string "Lasting"
 	o = append(o, 0xa7, 0x4c, 0x61, 0x73, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Lasting)))
-	for za0013 := range z.Lasting {
+	for za0015 := range z.Lasting {
 		// array header, size 2
 		o = append(o, 0x92)
-		o = msgp.AppendUint64(o, z.Lasting[za0013].Job)
-		o = msgp.AppendUint32(o, z.Lasting[za0013].Runner)
+		o = msgp.AppendUint64(o, z.Lasting[za0015].Job)
+		o = msgp.AppendUint32(o, z.Lasting[za0015].Runner)
 	}
 	return
 }
@@ -2118,43 +2347,81 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
-		case "Gaps":
+		case "DeleteIDs":
 			var zb0015 uint32
 			zb0015, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "DeleteIDs")
+				return
+			}
+			if cap(z.DeleteIDs) >= int(zb0015) {
+				z.DeleteIDs = (z.DeleteIDs)[:zb0015]
+			} else {
+				z.DeleteIDs = make([]DeleteID, zb0015)
+			}
+			for za0012 := range z.DeleteIDs {
+				bts, err = z.DeleteIDs[za0012].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "DeleteIDs", za0012)
+					return
+				}
+			}
+		case "Restoring":
+			var zb0016 uint32
+			zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Restoring")
+				return
+			}
+			if cap(z.Restoring) >= int(zb0016) {
+				z.Restoring = (z.Restoring)[:zb0016]
+			} else {
+				z.Restoring = make([]Restoring, zb0016)
+			}
+			for za0013 := range z.Restoring {
+				bts, err = z.Restoring[za0013].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Restoring", za0013)
+					return
+				}
+			}
+		case "Gaps":
+			var zb0017 uint32
+			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Gaps")
 				return
 			}
-			if cap(z.Gaps) >= int(zb0015) {
-				z.Gaps = (z.Gaps)[:zb0015]
+			if cap(z.Gaps) >= int(zb0017) {
+				z.Gaps = (z.Gaps)[:zb0017]
 			} else {
-				z.Gaps = make([]idGap, zb0015)
+				z.Gaps = make([]idGap, zb0017)
 			}
-			for za0012 := range z.Gaps {
-				var zb0016 uint32
-				zb0016, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0014 := range z.Gaps {
+				var zb0018 uint32
+				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Gaps", za0012)
+					err = msgp.WrapError(err, "Gaps", za0014)
 					return
 				}
-				for zb0016 > 0 {
-					z.Gaps[za0012].First, bts, err = msgp.ReadUint32Bytes(bts)
+				for zb0018 > 0 {
+					z.Gaps[za0014].First, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0012, "First")
+						err = msgp.WrapError(err, "Gaps", za0014, "First")
 						return
 					}
-					if zb0016--; zb0016 == 0 {
+					if zb0018--; zb0018 == 0 {
 						break
 					}
-					z.Gaps[za0012].Count, bts, err = msgp.ReadUint32Bytes(bts)
+					z.Gaps[za0014].Count, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Gaps", za0012, "Count")
+						err = msgp.WrapError(err, "Gaps", za0014, "Count")
 						return
 					}
-					if zb0016--; zb0016 == 0 {
+					if zb0018--; zb0018 == 0 {
 						break
 					}
-					for ; zb0016 > 0; zb0016-- {
+					for ; zb0018 > 0; zb0018-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2164,42 +2431,42 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				}
 			}
 		case "Lasting":
-			var zb0017 uint32
-			zb0017, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0019 uint32
+			zb0019, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Lasting")
 				return
 			}
-			if cap(z.Lasting) >= int(zb0017) {
-				z.Lasting = (z.Lasting)[:zb0017]
+			if cap(z.Lasting) >= int(zb0019) {
+				z.Lasting = (z.Lasting)[:zb0019]
 			} else {
-				z.Lasting = make([]LastingJob, zb0017)
+				z.Lasting = make([]LastingJob, zb0019)
 			}
-			for za0013 := range z.Lasting {
-				var zb0018 uint32
-				zb0018, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			for za0015 := range z.Lasting {
+				var zb0020 uint32
+				zb0020, bts, err = msgp.ReadArrayHeaderBytes(bts)
 				if err != nil {
-					err = msgp.WrapError(err, "Lasting", za0013)
+					err = msgp.WrapError(err, "Lasting", za0015)
 					return
 				}
-				for zb0018 > 0 {
-					z.Lasting[za0013].Job, bts, err = msgp.ReadUint64Bytes(bts)
+				for zb0020 > 0 {
+					z.Lasting[za0015].Job, bts, err = msgp.ReadUint64Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Lasting", za0013, "Job")
+						err = msgp.WrapError(err, "Lasting", za0015, "Job")
 						return
 					}
-					if zb0018--; zb0018 == 0 {
+					if zb0020--; zb0020 == 0 {
 						break
 					}
-					z.Lasting[za0013].Runner, bts, err = msgp.ReadUint32Bytes(bts)
+					z.Lasting[za0015].Runner, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
-						err = msgp.WrapError(err, "Lasting", za0013, "Runner")
+						err = msgp.WrapError(err, "Lasting", za0015, "Runner")
 						return
 					}
-					if zb0018--; zb0018 == 0 {
+					if zb0020--; zb0020 == 0 {
 						break
 					}
-					for ; zb0018 > 0; zb0018-- {
+					for ; zb0020 > 0; zb0020-- {
 						bts, err = msgp.Skip(bts)
 						if err != nil {
 							err = msgp.WrapError(err)
@@ -2222,7 +2489,7 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *storedState) Msgsize() (s int) {
-	s = 1 + 9 + z.Counters.Msgsize() + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
+	s = 3 + 9 + z.Counters.Msgsize() + 7 + msgp.IntSize + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Files {
 		s += 1 + z.Files[za0001].Built.Msgsize() + z.Files[za0001].Lifetime.Msgsize() + z.Files[za0001].Runs.Msgsize()
 	}
@@ -2268,6 +2535,14 @@ func (z *storedState) Msgsize() (s int) {
 	s += 10 + msgp.ArrayHeaderSize
 	for za0011 := range z.Deletions {
 		s += z.Deletions[za0011].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0012 := range z.DeleteIDs {
+		s += z.DeleteIDs[za0012].Msgsize()
+	}
+	s += 10 + msgp.ArrayHeaderSize
+	for za0013 := range z.Restoring {
+		s += z.Restoring[za0013].Msgsize()
 	}
 	s += 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (12 + msgp.Uint64Size + msgp.Uint32Size))
 	return

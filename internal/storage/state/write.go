@@ -85,12 +85,12 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if s.LastErasure > w.Checked && len(w.Replays)+len(w.Conflicts) > 0 { // the points that it found may be gone
 		return &Result{Stale: true}
 	}
-	if s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
+	if s.fencedOff(w.By) || s.MayUndoErasure(w.Sent) || s.LastForget > w.Checked && s.namesForgotten(part) {
 		return &Result{Stale: true}
 	}
 	warmPart(part)
 	sv := w.sieve(&Receipt{ID: w.ID, Index: s.Applied})
-	unjudged := sv.idle()
+	unjudged, before := sv.idle(), s.HeadPoints
 	var (
 		at    cursor
 		shape uint64 // that the last head had before its column went through the sieve
@@ -124,6 +124,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 	if len(part) > 1<<20 {
 		s.scratch, s.heads = scratch{}, headWriter{shapes: s.heads.shapes}
 	}
+	s.credit(w.By, s.HeadPoints-before)
 	s.receipts.add(sv.receipt)
 	return &Result{Receipt: sv.receipt}
 }
