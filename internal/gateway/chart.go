@@ -14,12 +14,18 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 	if err := check(req); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
-	q, err := gw.begin(&req.Scope)
+	scope := req.Scope
+	q, err := gw.begin(&scope)
 	if err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
 	defer q.end()
 	q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
+	if req.Grid {
+		if err := q.widen(); err != nil {
+			return nil, gw.metrics.failed(ctx, err)
+		}
+	}
 	q.packed, q.neighbours = req.Packed, req.Neighbours
 	q.follow(req.Held)
 	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
@@ -38,6 +44,8 @@ func check(req *chart.Request) error {
 		return cluster.Errorf(cluster.BadRequest, "method: must be lttb, lttb-time or m4")
 	case req.Points < least:
 		return cluster.Errorf(cluster.BadRequest, "points: %s needs at least %d", req.Method, least)
+	case req.Grid && req.Method == chart.LTTB:
+		return cluster.Errorf(cluster.BadRequest, "grid: needs the method lttb-time or m4")
 	case req.GapNanos < 0:
 		return cluster.Errorf(cluster.BadRequest, "gaps: must be positive")
 	case len(req.Selectors)+len(req.Exact) == 0:
@@ -45,6 +53,20 @@ func check(req *chart.Request) error {
 	case len(req.Exact) > wire.MaxSeries:
 		return wire.TooManySeries(wire.MaxSeries)
 	}
+	return nil
+}
+
+// widen puts the query on the grid.
+func (q *query) widen() error {
+	if !q.topo.Has(cluster.Release4) {
+		return cluster.Errorf(cluster.BadRequest, "grid: works once every node has been upgraded")
+	}
+	g, ok := chart.GridOf(q.spec.Method, q.spec.Start, q.spec.End, q.spec.Points)
+	if !ok {
+		return cluster.Errorf(cluster.BadRequest, "points: no one column of the grid holds times on both sides of 1970; ask for 2")
+	}
+	q.scope.Start, q.scope.End = g.Start, g.End
+	q.spec.Start, q.spec.End, q.spec.Step = g.Start, g.End, g.Step
 	return nil
 }
 
@@ -95,7 +117,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		sent()
 	})
 	return &chart.Answer{
-		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(),
+		Snapshot: q.token(), Start: q.spec.Start, End: q.spec.End, Step: q.spec.Step, Lines: held.lines, Neighbours: q.neighbours, Cost: q.spent(),
 		OnCore: onCore, Release: release,
 	}, nil
 }

@@ -71,7 +71,7 @@ type testNode struct {
 
 func newWorld(seed uint64, nodes, groups int) *world {
 	w := &world{
-		World: sim.NewWorld(seed), rng: rand.New(rand.NewPCG(seed, 1)), topo: &cluster.Topology{ClusterID: 77},
+		World: sim.NewWorld(seed), rng: rand.New(rand.NewPCG(seed, 1)), topo: &cluster.Topology{ClusterID: 77, ClusterVersion: cluster.NewestVersion},
 		files: map[cluster.FileID]*slice.File{}, lost: map[cluster.FileID]bool{},
 	}
 	w.net = w.NewNetwork()
@@ -308,14 +308,21 @@ func (n *testNode) mustChart(req *chart.Request) (chart.Cost, time.Duration) {
 
 // compare expects each selector to be a bare name.
 func (w *world) compare(req *chart.Request, answer *chart.Answer) error {
+	g := chart.Grid{Start: req.Start, End: req.End}
+	if req.Grid {
+		g, _ = chart.GridOf(req.Method, req.Start, req.End, req.Points)
+	}
+	if got := (chart.Grid{Start: answer.Start, End: answer.End, Step: answer.Step}); got != g {
+		return fmt.Errorf("got the range %+v, want %+v", got, g)
+	}
 	var want []chart.Line
 	for _, s := range w.stored {
-		raw, _ := reference.Clip(s.t, s.v, req.Start, req.End)
+		raw, _ := reference.Clip(s.t, s.v, g.Start, g.End)
 		if len(raw) > 0 && (slices.Contains(req.Selectors, s.view.Series.Name) || slices.Contains(req.Exact, s.view.Series)) {
 			line := chart.Line{Series: s.view.Series, RawPoints: int64(len(raw))}
-			line.T, line.V = reference.Chart(req.Method, s.t, s.v, req.Start, req.End, req.Points)
+			line.T, line.V = reference.OnGrid(req.Method, s.t, s.v, g, req.Points)
 			if req.GapNanos > 0 {
-				line.Gaps = reference.Gaps(s.t, s.v, req.Start, req.End, req.GapNanos)
+				line.Gaps = reference.Gaps(s.t, s.v, g.Start, g.End, req.GapNanos)
 			}
 			want = append(want, line)
 		}

@@ -77,6 +77,8 @@ type Request struct {
 	Scope
 	Method Method
 	Points int
+	// Grid widens the range as GridOf says, and draws the chart on that step.
+	Grid bool
 	// GapNanos, if positive, asks for the gaps between neighbouring raw points that are longer than this.
 	GapNanos int64
 	// Packed lets the answer's lines be Packed. Held, if not nil, lets them be patches.
@@ -134,6 +136,7 @@ type Listing struct {
 type Answer struct {
 	Snapshot   string
 	Start, End int64
+	Step       uint64 // zero unless the chart is on the grid
 	Lines      []Line
 	Neighbours bool // were asked for
 	Cost       Cost

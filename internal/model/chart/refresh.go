@@ -12,6 +12,7 @@ type Basis struct {
 	Method     Method
 	Points     int
 	GapNanos   int64
+	Step       uint64 // zero unless the answer is on the grid
 }
 
 // Held is what a client says it holds of an earlier answer.

@@ -10,14 +10,14 @@ import (
 
 // SpecOf is the form in which a stitch.Spec travels.
 func SpecOf(s *stitch.Spec) Spec {
-	return Spec{string(s.Method), s.Start, s.End, s.Points, s.GapNanos, s.MaxGaps, aggregationOf(s.Aggregation)}
+	return Spec{string(s.Method), s.Start, s.End, s.Points, s.GapNanos, s.MaxGaps, aggregationOf(s.Aggregation), s.Step}
 }
 
 // Stitch undoes SpecOf.
 func (s *Spec) Stitch() *stitch.Spec {
 	return &stitch.Spec{
 		Method: chart.Method(s.Method), Start: s.Start, End: s.End, Points: s.Points, GapNanos: s.GapNanos, MaxGaps: s.MaxGaps,
-		Aggregation: s.Aggregation.model(),
+		Aggregation: s.Aggregation.model(), Step: s.Step,
 	}
 }
 

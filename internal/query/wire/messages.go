@@ -47,6 +47,7 @@ type Spec struct {
 	GapNanos    int64
 	MaxGaps     int
 	Aggregation *Aggregation
+	Step        uint64
 }
 
 // Aggregation is a chart.Aggregation.

@@ -1653,8 +1653,8 @@ func (z *SeriesPlan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Method)
 	o = msgp.AppendInt64(o, z.Start)
 	o = msgp.AppendInt64(o, z.End)
@@ -1670,6 +1670,7 @@ func (z *Spec) MarshalMsg(b []byte) (o []byte, err error) {
 			return
 		}
 	}
+	o = msgp.AppendUint64(o, z.Step)
 	return
 }
 
@@ -1749,6 +1750,14 @@ func (z *Spec) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Step, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Step")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1769,6 +1778,7 @@ func (z *Spec) Msgsize() (s int) {
 	} else {
 		s += z.Aggregation.Msgsize()
 	}
+	s += msgp.Uint64Size
 	return
 }
 

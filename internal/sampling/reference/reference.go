@@ -12,13 +12,23 @@ import (
 
 // Chart returns the chart of the points in [start, end). The times must ascend and the values be finite.
 func Chart(method chart.Method, t []int64, v []float64, start, end int64, points int) (outT []int64, outV []float64) {
+	return OnGrid(method, t, v, chart.Grid{Start: start, End: end}, points)
+}
+
+// OnGrid is Chart for the range and the step of an answer. A step of zero means that it is not on the grid.
+func OnGrid(method chart.Method, t []int64, v []float64, g chart.Grid, points int) (outT []int64, outV []float64) {
+	start, end, step := g.Start, g.End, new(big.Int).SetUint64(g.Step)
 	t, v = Clip(t, v, start, end)
 	var picks []int
 	switch {
+	case method == chart.M4 && g.Step != 0:
+		picks = m4(v, steps(t, 0, len(t), step))
 	case method == chart.M4:
-		picks = m4(t, v, start, end, points)
+		picks = m4(v, columnEdges(t, start, end, points))
 	case len(t) <= points:
 		return slices.Clone(t), slices.Clone(v)
+	case g.Step != 0:
+		picks = lttb(t, v, steps(t, 1, len(t)-1, step))
 	case method == chart.LTTBTime:
 		picks = lttb(t, v, gridEdges(t, start, end, points))
 	default:
@@ -73,7 +83,12 @@ func countEdges(n, m int) []int {
 func gridEdges(t []int64, start, end int64, m int) []int {
 	step := difference(end, start)
 	step.Add(step, big.NewInt(int64(m-4))).Div(step, big.NewInt(int64(m-3)))
-	return groups(1, len(t)-1, func(cell *big.Int, i int) {
+	return steps(t, 1, len(t)-1, step)
+}
+
+// steps returns the edges of the groups in [from, to) that share floor(t / step).
+func steps(t []int64, from, to int, step *big.Int) []int {
+	return groups(from, to, func(cell *big.Int, i int) {
 		cell.Div(cell.SetInt64(t[i]), step) // rounds down, as step is positive
 	})
 }
@@ -92,11 +107,14 @@ func groups(from, to int, setKey func(key *big.Int, i int)) []int {
 	return append(edges, to)
 }
 
-func m4(t []int64, v []float64, start, end int64, m int) []int {
+func columnEdges(t []int64, start, end int64, m int) []int {
 	origin, columns, span := big.NewInt(start), big.NewInt(int64(m)), difference(end, start)
-	edges := groups(0, len(t), func(column *big.Int, i int) {
+	return groups(0, len(t), func(column *big.Int, i int) {
 		column.SetInt64(t[i]).Sub(column, origin).Mul(column, columns).Div(column, span)
 	})
+}
+
+func m4(v []float64, edges []int) []int {
 	var picks []int
 	for k := range len(edges) - 1 {
 		first, last := edges[k], edges[k+1]-1

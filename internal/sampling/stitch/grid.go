@@ -18,16 +18,14 @@ type grid struct {
 
 // timeGrid returns m4's pixel columns, or lttb-time's steps.
 func timeGrid(s *Spec) grid {
-	span := uint64(s.End - s.Start)
-	if s.Method == chart.M4 {
+	span, step := uint64(s.End-s.Start), s.Step
+	if step == 0 && s.Method == chart.M4 {
 		return grid{origin: s.Start, length: span, cells: uint64(s.Points)}
 	}
-	step := (span-1)/uint64(s.Points-3) + 1
-	phase := uint64(s.Start) % step
-	if s.Start < 0 {
-		phase = step - 1 - uint64(-(s.Start+1))%step
+	if step == 0 {
+		step = (span-1)/uint64(s.Points-3) + 1
 	}
-	return grid{origin: s.Start, phase: phase, length: step, cells: 1}
+	return grid{origin: s.Start, phase: chart.Past(s.Start, step), length: step, cells: 1}
 }
 
 // cell returns the cell of x, which must lie in the range that the grid was made for.

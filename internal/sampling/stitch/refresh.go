@@ -32,6 +32,9 @@ func (s *Spec) Follows(held *chart.Basis) bool {
 	if held.Method != s.Method || held.Points != s.Points || held.GapNanos != s.GapNanos || held.Start > s.Start || held.End > s.End {
 		return false
 	}
+	if s.Step != 0 || held.Step != 0 {
+		return s.Step == held.Step
+	}
 	span := uint64(s.End - s.Start)
 	switch s.Method {
 	case chart.LTTBTime:

@@ -19,7 +19,8 @@ type Spec struct {
 	Start, End int64
 	Points     int
 	GapNanos   int64
-	MaxGaps    int // in one series
+	MaxGaps    int    // in one series
+	Step       uint64 // if not zero, the cells are the multiples of this, by either method
 
 	Aggregation *chart.Aggregation // in place of a Method
 }

@@ -73,8 +73,9 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 		return w.raw(dst, 0, n), nil
 	case w.spec.Method == chart.M4:
 		w.edges = append(w.edges[:0], 0)
-		w.Part.AimColumns(int64(min(uint64(w.spec.End-w.spec.Start)/uint64(w.spec.Points), math.MaxInt64)))
-		w.appendTimeEdges(timeGrid(w.spec), 0, n)
+		g := timeGrid(w.spec)
+		w.Part.AimColumns(int64(min(g.length/g.cells, math.MaxInt64)))
+		w.appendTimeEdges(g, 0, n)
 		w.picks = w.Part.AppendM4(w.picks[:0], w.edges)
 	default:
 		b, err := w.buckets(place{first: true, last: true, shape: as, total: int64(n)})

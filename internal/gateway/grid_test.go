@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+)
+
+func TestGridChartsOfAwkwardSeriesEqualReference(t *testing.T) {
+	for seed := range uint64(300) {
+		w := newWorld(seed, 1+int(seed%9), 1+int(seed%5))
+		s := w.addAwkward("a")
+		w.run(t, func() {
+			for range 6 {
+				req := awkward.Request(w.rng, s.t)
+				req.Selectors, req.Grid, req.Points = []string{"a"}, true, max(req.Points, 4)
+				if req.Method == chart.LTTB {
+					req.Method = chart.LTTBTime
+				}
+				w.nodes[0].mustChart(req)
+			}
+		})
+	}
+}
+
+func TestGridIsRefusedWhereItHasNoMeaning(t *testing.T) {
+	w := newWorld(1, 3, 1)
+	w.addWalks("a", 1, 2, 100, 10)
+	refused := func(req *chart.Request) {
+		req.Grid = true
+		if _, _, err := w.nodes[0].chart(req); !cluster.Is(err, cluster.BadRequest) {
+			w.Failf("%+v: got %v, want a bad request", req, err)
+		}
+	}
+	w.run(t, func() {
+		req := request("a", 1500)
+		refused(req)
+		req.Method, req.Points, req.Start = chart.M4, 1, -1
+		refused(req)
+		req.Points, w.topo.ClusterVersion = 1500, cluster.SliceFormat2 // an older node would ignore the step
+		refused(req)
+	})
+}
