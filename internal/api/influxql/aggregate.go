@@ -11,7 +11,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
-	"github.com/shardline/shardline/internal/model/series"
 )
 
 // summary is the windows of one series.
@@ -25,10 +24,18 @@ type aggregation struct {
 	*tableSelect
 	windows chart.Windows
 	fill    filling
+	groups  groups[merged]
+	held    int // points in those
+}
+
+// merged is one input of one group, before it is filled.
+type merged struct {
+	input int
+	points
 }
 
 func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table, error) {
-	a := &aggregation{tableSelect: q, fill: fillingOf(q.st)}
+	a := &aggregation{tableSelect: q, fill: fillingOf(q.st), groups: groups[merged]{}}
 	if q.interval.every > 0 && q.sel.end == math.MaxInt64 {
 		q.sel.end = s.now.UnixNano() + 1
 	}
@@ -48,15 +55,16 @@ func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table
 	for _, name := range slices.Sorted(maps.Keys(needs)) {
 		names[needs[name]] = append(names[needs[name]], name)
 	}
-	var found []summary
 	for _, functions := range slices.Sorted(maps.Keys(names)) {
-		some, err := s.aggregate(ctx, q.sel, names[functions], chart.Aggregation{Windows: a.windows, Functions: functions, Unrounded: true})
+		found, err := s.aggregate(ctx, q.sel, names[functions], chart.Aggregation{Windows: a.windows, Functions: functions, Unrounded: true})
+		if err == nil {
+			err = a.merge(found)
+		}
 		if err != nil {
 			return nil, err
 		}
-		found = append(found, some...)
 	}
-	return tabulate(q, found, func(m summary) series.Series { return m.Series }, a.columns)
+	return a.groups.tables(q, a.columns)
 }
 
 // zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time.
@@ -72,17 +80,17 @@ func (a *aggregation) zonedStart(ctx context.Context, names []string) (int64, er
 	return start, err
 }
 
+// aggregate returns summaries that are good until the store is asked again.
 func (s *session) aggregate(ctx context.Context, sel selection, names []string, of chart.Aggregation) ([]summary, error) {
 	sel.labels = sel.labels.and(oneOf(names))
 	scope, err := s.scope(sel)
 	if scope == nil {
 		return nil, err
 	}
-	answer, err := s.store.Aggregate(ctx, &chart.AggregateRequest{Scope: *scope, Aggregation: of})
+	answer, err := s.store.aggregates(ctx, &chart.AggregateRequest{Scope: *scope, Aggregation: of})
 	if err != nil {
 		return nil, err
 	}
-	s.releases, s.snapshot = append(s.releases, answer.Release), answer.Snapshot
 	found := make([]summary, len(answer.Rows))
 	for i, row := range answer.Rows {
 		found[i] = summary{row, answer}
@@ -90,26 +98,51 @@ func (s *session) aggregate(ctx context.Context, sel selection, names []string, 
 	return found, nil
 }
 
-// columns returns the times and the inputs of one group.
-func (a *aggregation) columns(group []summary) (t []int64, inputs []cells, err error) {
-	byName := map[string][]summary{}
-	for _, m := range group {
-		byName[m.Series.Name] = append(byName[m.Series.Name], m)
+// merge reduces one answer of the store, which has all the series of its fields, to the inputs of each group.
+func (a *aggregation) merge(found []summary) error {
+	type fieldOf struct {
+		group *group[merged]
+		name  string
 	}
-	all := make([]points, len(a.list.inputs))
-	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		var wanted []int
+	fields := map[fieldOf][]summary{}
+	for _, m := range found {
+		g, err := a.groups.of(a.tableSelect, m.Series)
+		if err != nil {
+			return err
+		}
+		if g != nil {
+			field := fieldOf{g, m.Series.Name}
+			fields[field] = append(fields[field], m)
+		}
+	}
+	for field, all := range fields {
+		var wanted []merged
 		for i, in := range a.list.inputs {
-			if in.name == name {
-				wanted = append(wanted, i)
+			if in.name == field.name {
+				wanted = append(wanted, merged{input: i})
 			}
 		}
-		mergeWindows(byName[name], func(w *chart.Window, total *exact.Total) {
-			for _, i := range wanted {
-				at, v := a.result(a.list.inputs[i], w, total)
-				all[i].t, all[i].v = append(all[i].t, at), append(all[i].v, v)
+		mergeWindows(all, func(w *chart.Window, total *exact.Total) {
+			for i := range wanted {
+				m := &wanted[i]
+				at, v := a.result(a.list.inputs[m.input], w, total)
+				m.t, m.v = append(m.t, at), append(m.v, v)
 			}
+			a.held += len(wanted)
 		})
+		if a.held > maxCells-a.session.cells {
+			return errTooManyCells
+		}
+		field.group.members = append(field.group.members, wanted...)
+	}
+	return nil
+}
+
+// columns returns the times and the inputs of one group.
+func (a *aggregation) columns(members []merged) (t []int64, inputs []cells, err error) {
+	all := make([]points, len(a.list.inputs))
+	for _, m := range members {
+		all[m.input] = m.points
 	}
 	for i := range all {
 		all[i], err = a.rows(all[i], a.list.inputs[i])
@@ -208,7 +241,7 @@ func (a *aggregation) rows(p points, in input) (points, error) {
 			slices.Reverse(t)
 		}
 		p = points{t, p.at(t, a.descending, math.NaN())}
-		a.fill.apply(p.t, p.v, int64(a.interval.every), in.function == chart.Count.String())
+		a.fill.apply(p.v, in.function == chart.Count.String())
 	}
 	kept := points{page(p.t, a.st.Offset, a.st.Limit), page(p.v, a.st.Offset, a.st.Limit)}
 	if dropped := len(p.t) - len(kept.t); dropped > 0 { // they were work too

@@ -58,15 +58,15 @@ func (p points) at(times []int64, descending bool, absent float64) []float64 {
 	return values
 }
 
-// apply fills the nulls of an input whose windows begin at t. Counts stay whole numbers.
-func (f filling) apply(t []int64, v []float64, every int64, counts bool) {
+// apply fills the nulls of an input, which has a value for each window. Counts stay whole numbers.
+func (f filling) apply(v []float64, counts bool) {
 	before := -1
 	for i := range v {
 		switch {
 		case !math.IsNaN(v[i]):
 			for k := before + 1; k < i && before >= 0 && f.option == ql.LinearFill; k++ {
-				slope := (v[i] - v[before]) / float64(t[i]/every-t[before]/every)
-				v[k] = whole(slope*float64(t[k]/every-t[before]/every)+v[before], counts)
+				slope := (v[i] - v[before]) / float64(i-before)
+				v[k] = whole(float64(slope*float64(k-before))+v[before], counts) // the conversion forbids a fused multiply-add
 			}
 			before = i
 		case f.option == ql.PreviousFill && before >= 0:

@@ -126,8 +126,8 @@ func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
-	if timeUnderOr(c.where, false) {
-		return selection{}, refuse("a condition on time must be joined by AND, not OR: put the tag conditions in parentheses")
+	if _, err := timeIn(c.where); err != nil {
+		return selection{}, err
 	}
 	rest, span, err := ql.ConditionExpr(c.where, &ql.NowValuer{Now: s.now, Location: c.zone})
 	if err != nil {
@@ -190,7 +190,7 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 	if len(sel.labels) == 0 || sel.start >= sel.end {
 		return nil, nil
 	}
-	scope := &chart.Scope{Start: sel.start, End: sel.end, Snapshot: s.snapshot, Timeout: chart.DefaultTimeout, Client: s.client}
+	scope := &chart.Scope{Start: sel.start, End: sel.end, Timeout: chart.DefaultTimeout, Client: s.client}
 	var budget series.Budget
 	for _, matchers := range sel.labels {
 		text := "{" + strings.Join(matchers, ",") + "}"
@@ -200,20 +200,6 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 		scope.Selectors = append(scope.Selectors, text)
 	}
 	return scope, nil
-}
-
-// timeUnderOr finds what the parser library would silently treat as AND.
-func timeUnderOr(e ql.Expr, underOr bool) bool {
-	switch e := e.(type) {
-	case *ql.ParenExpr:
-		return timeUnderOr(e.Expr, underOr)
-	case *ql.BinaryExpr:
-		underOr = underOr || e.Op == ql.OR
-		return timeUnderOr(e.LHS, underOr) || timeUnderOr(e.RHS, underOr)
-	case *ql.VarRef:
-		return underOr && strings.EqualFold(e.Val, "time")
-	}
-	return false
 }
 
 func tagFilter(e ql.Expr) (filter, error) {

@@ -134,7 +134,7 @@ func (r *rowValues) Value(variable string) (any, bool) {
 	switch in, v := r.list.inputs[at], r.inputs[at].v; {
 	case in.tag || math.IsNaN(v[r.row]):
 		return nil, true
-	case in.function == chart.Count.String():
+	case in.function == chart.Count.String() && math.Abs(v[r.row]) < 1<<63: // fill() can pass that, where processors convert differently
 		return int64(v[r.row]), true
 	default:
 		return v[r.row], true

@@ -13,7 +13,6 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -22,13 +21,6 @@ const (
 	maxQueryBytes = 64 << 10
 	maxStatements = 64
 )
-
-// Store is what queries read. *gateway.Gateway is one.
-type Store interface {
-	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
-	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
-	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
-}
 
 // Front is what package api adds to a ResponseWriter.
 type Front interface {
@@ -55,15 +47,13 @@ type handler struct{ store Store }
 
 // session runs the statements of one request, all at one snapshot and one value of now().
 type session struct {
-	store    Store
+	store    reader
 	client   string
 	database string
 	policy   string
 	now      time.Time
-	snapshot string
-	releases []func() // of the answers that its tables refer to
-	listing  *chart.Listing
-	cells    int // in those tables
+	cells    int // in its tables
+	picks    int // of its samples
 	tags     int // of their groups
 	listed   int // rows of SHOW statements
 }
@@ -79,12 +69,11 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		front = plainFront{w}
 	}
-	s := &session{store: h.store, client: front.Client(), database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
-	defer s.release()
+	s := &session{store: reader{store: h.store}, client: front.Client(), database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
+	defer s.store.giveBack()
 
 	var results []result
 	for _, statement := range query.Statements {
-		s.dropListing()
 		tables, err := s.run(r.Context(), statement)
 		if cluster.Is(err, cluster.Unavailable) || cluster.Is(err, cluster.Overloaded) {
 			w.Header().Set("Retry-After", "1")
@@ -94,6 +83,10 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if err == nil {
 			err = s.spendListed(tables)
 		}
+		if err != nil && r.FormValue("chunked") == "true" { // some readers of chunks skip errors, and would report no rows
+			writeError(w, http.StatusBadRequest, err.Error())
+			return
+		}
 		if err != nil {
 			tables = nil
 		}
@@ -102,7 +95,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "application/json")
 	front.Stream(func(out io.Writer) { writeResults(out, results, unit) }, func() {
 		results = nil
-		s.release()
+		s.store.giveBack()
 	})
 }
 
@@ -176,14 +169,6 @@ func (s *session) run(ctx context.Context, statement ql.Statement) ([]table, err
 	}
 	return nil, refuse("this statement is not supported; Shardline answers SELECT, CREATE DATABASE and " +
 		"SHOW DATABASES, RETENTION POLICIES, MEASUREMENTS, FIELD KEYS, TAG KEYS, TAG VALUES and SERIES")
-}
-
-func (s *session) release() {
-	for _, release := range s.releases {
-		release()
-	}
-	s.releases = nil
-	s.dropListing()
 }
 
 func refuse(format string, args ...any) error {

@@ -29,6 +29,9 @@ type fakeStore struct {
 	borrowed int // answers not yet released
 }
 
+// errWaitsForItself is what a node with memory for just one answer would say.
+var errWaitsForItself = cluster.Errorf(cluster.Overloaded, "the request asked again while it held an answer")
+
 func newFakeStore() *fakeStore {
 	s := &fakeStore{v: []float64{0, 1, 5, 2, 0.5, -3, 1, 4}}
 	for _, second := range []int64{1, 2, 3, 4, 101, 102, 103, 104} {
@@ -61,6 +64,9 @@ func (s *fakeStore) List(ctx context.Context, scope *chart.Scope, limit int) (*c
 }
 
 func (s *fakeStore) Series(_ context.Context, scope *chart.Scope, limit int) (string, []series.Series, error) {
+	if s.borrowed > 0 {
+		return "", nil, errWaitsForItself
+	}
 	if scope.Snapshot == "" {
 		s.fresh++
 	}
@@ -91,11 +97,20 @@ func (s *fakeStore) Chart(ctx context.Context, req *chart.Request) (*chart.Answe
 		return nil, refuse("too few points")
 	}
 	s.borrowed++
-	answer := &chart.Answer{Snapshot: token, Release: func() { s.borrowed-- }}
+	answer := &chart.Answer{Snapshot: token}
+	answer.Release = func() {
+		s.borrowed--
+		for _, line := range answer.Lines {
+			clear(line.T)
+			clear(line.V)
+			clear(line.Gaps)
+		}
+	}
 	raw, _ := reference.Clip(s.t, s.v, req.Start, req.End)
 	for _, one := range found {
 		line := chart.Line{Series: one, RawPoints: int64(len(raw))}
 		line.T, line.V = reference.Chart(req.Method, s.t, s.v, req.Start, req.End, req.Points)
+		line.T, line.V = slices.Clone(line.T), slices.Clone(line.V)
 		if req.GapNanos > 0 {
 			line.Gaps = reference.Gaps(s.t, s.v, req.Start, req.End, req.GapNanos)
 		}
@@ -110,7 +125,8 @@ func (s *fakeStore) Aggregate(ctx context.Context, req *chart.AggregateRequest) 
 		return nil, err
 	}
 	s.borrowed++
-	answer := &chart.Aggregates{Snapshot: token, Functions: req.Functions, Release: func() { s.borrowed-- }}
+	answer := &chart.Aggregates{Snapshot: token, Functions: req.Functions}
+	answer.Release = func() { s.borrowed, answer.Table = s.borrowed-1, chart.Table{} }
 	for _, one := range found {
 		from := int32(len(answer.T))
 		for _, w := range reference.Aggregate(s.t, s.v, req.Start, req.End, req.Every) {
@@ -258,6 +274,61 @@ func TestUnavailableNamesTheRanges(t *testing.T) {
 	status, body := ask(s, "db=farm", `SELECT lttb(wind) FROM scada`)
 	if status != http.StatusServiceUnavailable || !strings.Contains(body, "wind from 1970-01-01T00:00:00Z to 1970-01-01T00:01:00Z") {
 		t.Errorf("got %d %s", status, body)
+	}
+}
+
+func TestARequestHoldsOneAnswerAtATime(t *testing.T) {
+	statements := []string{
+		`SELECT lttb(wind, 4), m4(power, 2) FROM scada WHERE time > 0 GROUP BY turbine SLIMIT 1`,
+		`SELECT mean(wind), max(power) FROM scada WHERE time < 200s GROUP BY time(1m), * tz('Asia/Tokyo')`,
+		`SHOW SERIES`,
+		`SELECT * FROM scada`,
+		`SELECT wind FROM scada LIMIT 1`,
+	}
+	var alone []string
+	for _, q := range statements {
+		status, body := ask(newFakeStore(), "db=farm", q)
+		if status != http.StatusOK || strings.Contains(body, `"error"`) || !strings.Contains(body, `"values"`) {
+			t.Errorf("%s gave %d %s", q, status, body)
+		}
+		alone = append(alone, brief(t, body))
+	}
+	s := newFakeStore()
+	if _, body := ask(s, "db=farm", strings.Join(statements, ";")); brief(t, body) != strings.Join(alone, " ") || s.borrowed != 0 || s.fresh != 1 {
+		t.Errorf("together they gave %s", body)
+	}
+}
+
+func TestAChunkedErrorIsNoSuccess(t *testing.T) {
+	for q, want := range map[string]int{
+		`SELECT wind FROM scada`:                        http.StatusOK,
+		`SELECT median(wind) FROM scada`:                http.StatusBadRequest,
+		`SHOW DATABASES; SELECT lttb(power) FROM scada`: http.StatusBadRequest,
+	} {
+		if status, body := ask(newFakeStore(), "db=farm&chunked=true", q); status != want || strings.HasPrefix(body, `{"error":`) != (want != http.StatusOK) {
+			t.Errorf("%s gave %d %s", q, status, body)
+		}
+	}
+}
+
+func TestTimeBesideOr(t *testing.T) {
+	const north, south, none, refused = `scada [[site north]]`, `scada [[site south]]`, ``, `must be joined by AND`
+	for where, want := range map[string]string{
+		`"turbine"::tag = 'T1' OR "turbine"::tag = 'T2' AND time > now() - 12h`:              none,
+		`"turbine"::tag = 'T1' OR "turbine"::tag = 'T2' AND time > 5s`:                       north,
+		`time > 5s AND time < 200s AND turbine = 'T2' OR turbine = 'T3' OR turbine = 'T10'`:  south,
+		`(turbine = 'T1' OR turbine = 'T2' AND (time > 5s AND time < 9s))`:                   none,
+		`(turbine = 'T1' AND time > 5s) OR (time > 5s AND turbine = 'T2')`:                   north,
+		`(turbine = 'T1' AND time > 5s) OR turbine = 'T2'`:                                   refused,
+		`turbine = 'T1' AND time > 5s OR turbine = 'T2' AND time > 6s`:                       refused,
+		`turbine = 'T1' AND time > 5s OR turbine = 'T3' OR turbine = 'T2' AND time < 60000s`: refused,
+		`turbine = 'T1' OR time > 5s AND time < 9s`:                                          refused,
+		`time < 5s OR time > 9s`: refused,
+	} {
+		_, body := ask(newFakeStore(), "db=farm", `SHOW TAG VALUES FROM "scada" WITH KEY = "site" WHERE `+where)
+		if got := brief(t, body); got != want && (want != refused || !strings.Contains(got, refused)) {
+			t.Errorf("%s gave %s", where, got)
+		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -60,6 +61,13 @@ func TestShowStatementsShareOneLimit(t *testing.T) {
 		if strings.Contains(body, "rows in all") == fits {
 			t.Errorf("%d statements gave %s", statements, body)
 		}
+	}
+}
+
+func TestSamplesShareOneLimit(t *testing.T) {
+	s, half := new(session), []chart.Line{{T: make([]int64, maxPicks/2-linePicks)}}
+	if s.spendPicks(half) != nil || s.spendPicks(half) != nil || s.spendPicks(make([]chart.Line, 1)) == nil {
+		t.Errorf("%d points were let through, and the limit is %d", s.picks, maxPicks)
 	}
 }
 

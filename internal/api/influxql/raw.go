@@ -42,7 +42,17 @@ func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error
 	if err != nil {
 		return nil, err
 	}
-	return tabulate(q, lines, func(l chart.Line) series.Series { return l.Series }, q.join)
+	all := groups[chart.Line]{}
+	for _, line := range lines {
+		g, err := all.of(q, line.Series)
+		if err != nil {
+			return nil, err
+		}
+		if g != nil {
+			g.members = append(g.members, line)
+		}
+	}
+	return all.tables(q, q.join)
 }
 
 // endPoints returns the one point of each series that can be in the first row.
@@ -72,35 +82,33 @@ func (s *session) rawLines(ctx context.Context, q *tableSelect, names []string) 
 		reach = q.st.Limit + q.st.Offset
 		points = min(max(64*reach, 512), maxRawPoints)
 	}
-	answer, err := s.store.Chart(ctx, &chart.Request{Scope: *scope, Method: chart.LTTB, Points: points})
+	lines, err := s.store.lines(ctx, &chart.Request{Scope: *scope, Method: chart.LTTB, Points: points})
 	if err != nil {
 		return nil, err
 	}
-	s.releases, s.snapshot = append(s.releases, answer.Release), answer.Snapshot
-	for i := range answer.Lines {
-		line, narrow := &answer.Lines[i], *scope
+	lines = slices.DeleteFunc(lines, func(l chart.Line) bool { return q.leftOut(l.Series) })
+	for i := range lines {
+		line, narrow := &lines[i], *scope
 		if line.RawPoints > int64(points) && reach == 0 {
 			return nil, refuse("%s has %d points in this range, and the limit without a function is %d: add a LIMIT of up to %d, use an aggregate, or %s",
 				line.Series, line.RawPoints, maxRawPoints, maxRawLimit, usage)
 		}
 		// A sample's picks are stored points, so the range can close in on the last or first of them.
-		narrow.Selectors, narrow.Exact, narrow.Snapshot = nil, []series.Series{line.Series}, answer.Snapshot
+		narrow.Selectors, narrow.Exact = nil, []series.Series{line.Series}
 		for line.RawPoints > int64(points) {
 			if q.descending {
 				narrow.Start = line.T[len(line.T)-reach]
 			} else {
 				narrow.End = line.T[reach-1] + 1
 			}
-			closer, err := s.store.Chart(ctx, &chart.Request{Scope: narrow, Method: chart.LTTB, Points: points})
+			closer, err := s.store.lines(ctx, &chart.Request{Scope: narrow, Method: chart.LTTB, Points: points})
 			if err != nil {
 				return nil, err
 			}
-			got := &closer.Lines[0]
-			line.RawPoints, line.T, line.V = got.RawPoints, slices.Clone(got.T), slices.Clone(got.V)
-			closer.Release()
+			*line = closer[0]
 		}
 	}
-	return answer.Lines, nil
+	return lines, nil
 }
 
 // join returns a row for each time at which a device of the group has a point.

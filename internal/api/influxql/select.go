@@ -132,6 +132,11 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 		}
 	}
 	keys := groups.expand(charts)
+	leftOut, err := s.limitGroups(ctx, st, sel, keys)
+	if err != nil {
+		return nil, err
+	}
+	charts = slices.DeleteFunc(charts, func(g grouped) bool { return leftOut(g.Series) })
 	if err := s.spendTags(len(charts), len(keys)); err != nil {
 		return nil, err
 	}
@@ -140,7 +145,7 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 		return nil, err
 	}
 	var tables []table
-	for _, run := range page(runs, st.SOffset, st.SLimit) {
+	for _, run := range runs {
 		for _, g := range run {
 			f := fields[g.field]
 			t := table{Name: g.measurement, Tags: g.tags, Columns: []string{"time", f.column}, zone: cmp.Or(st.Location, time.UTC)}
@@ -180,16 +185,14 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 	if nulls {
 		req.GapNanos = cmp.Or(int64(f.longGap), visibleGap(sel, s.now, f.points))
 	}
-	answer, err := s.store.Chart(ctx, req)
+	lines, err := s.store.lines(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	s.releases, s.snapshot = append(s.releases, answer.Release), answer.Snapshot
-	for i := range answer.Lines {
-		line := &answer.Lines[i]
+	for i := range lines {
 		if f.longGap == 0 {
-			line.KeepOutages()
+			lines[i].KeepOutages()
 		}
 	}
-	return answer.Lines, nil
+	return lines, s.spendPicks(lines)
 }

@@ -31,36 +31,16 @@ func (s *session) spendListed(tables []table) error {
 
 // list returns the reductions of all the selected series, or an error if they are too many.
 func (s *session) list(ctx context.Context, sel selection, reduce chart.Reduction) ([]series.Series, error) {
-	defer s.dropListing()
-	return s.listAndHold(ctx, sel, reduce)
-}
-
-// listAndHold keeps the listing's budget until the next statement, or until the answer is sent.
-func (s *session) listAndHold(ctx context.Context, sel selection, reduce chart.Reduction) ([]series.Series, error) {
 	scope, err := s.scope(sel)
 	if scope == nil {
 		return nil, err
 	}
 	scope.Reduce = reduce
-	s.dropListing()
-	s.listing, err = s.store.List(ctx, scope, maxListed+1)
-	if err != nil {
-		return nil, err
-	}
-	found := s.listing.Series
-	s.snapshot = s.listing.Snapshot
+	found, err := s.store.names(ctx, scope, maxListed+1)
 	if len(found) > maxListed {
 		return nil, refuse("over %d rows match: narrow the statement with FROM or WHERE", maxListed)
 	}
-	return found, nil
-}
-
-// dropListing frees the latest listing's budget, which until then stands for the rows that are made of it.
-func (s *session) dropListing() {
-	if s.listing != nil {
-		s.listing.Release()
-		s.listing = nil
-	}
+	return found, err
 }
 
 // show is list for the clauses of a SHOW statement.
@@ -73,7 +53,7 @@ func (s *session) show(ctx context.Context, c clauses, order ql.SortFields, redu
 	if err != nil {
 		return nil, err
 	}
-	return s.listAndHold(ctx, sel, reduce)
+	return s.list(ctx, sel, reduce)
 }
 
 func onlyLabels(labels ...string) chart.Reduction {

@@ -10,6 +10,7 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -23,6 +24,21 @@ func (s *session) spend(rows, columns int) error {
 		return errTooManyCells
 	}
 	s.cells += rows * columns
+	return nil
+}
+
+// maxPicks bounds the points of one request's samples, at 16 bytes each. Each line counts as linePicks more.
+const maxPicks, linePicks = chart.BudgetBytes / 16, 16
+
+func (s *session) spendPicks(lines []chart.Line) error {
+	picks := s.picks
+	for i := range lines {
+		picks += linePicks + len(lines[i].T) + len(lines[i].Gaps)
+	}
+	if picks > maxPicks {
+		return refuse("the request's samples would have over %d points in all: ask for fewer, or send the statements apart", maxPicks)
+	}
+	s.picks = picks
 	return nil
 }
 
@@ -43,7 +59,8 @@ type tableSelect struct {
 	st         *ql.SelectStatement // expanded, and without time()
 	list       *selectList
 	interval   interval
-	keys       []string // of GROUP BY
+	keys       []string                 // of GROUP BY
+	leftOut    func(series.Series) bool // by SLIMIT
 	sel        selection
 	descending bool
 }
@@ -66,59 +83,71 @@ func (s *session) selectTables(ctx context.Context, st *ql.SelectStatement, sel 
 	if err != nil {
 		return nil, err
 	}
-	groups, err := parseGrouping(q.st.Dimensions)
+	by, err := parseGrouping(q.st.Dimensions)
 	if err != nil {
 		return nil, err
 	}
-	q.keys = groups.expand(nil)
+	q.keys = by.expand(nil)
+	q.leftOut, err = s.limitGroups(ctx, st, sel, q.keys)
+	if err != nil {
+		return nil, err
+	}
 	if st.IsRawQuery {
 		return s.selectRaw(ctx, q)
 	}
 	return s.selectAggregates(ctx, q)
 }
 
-// tabulate sorts members into groups by their series, and makes a table from the inputs of each.
-func tabulate[M any](q *tableSelect, members []M, seriesOf func(M) series.Series, inputsOf func([]M) ([]int64, []cells, error)) ([]table, error) {
-	groups, keys := map[string][]M{}, map[string][]string{}
-	for _, m := range members {
-		s := seriesOf(m)
-		key := []string{nameOf(s, measurementLabel)}
-		for _, tag := range q.keys {
-			key = append(key, series.Value(s.Device, tag))
-		}
-		id := strings.Join(key, "\xff")
-		if groups[id] == nil {
-			if err := q.session.spendTags(1, len(q.keys)); err != nil {
-				return nil, err
-			}
-		}
-		groups[id], keys[id] = append(groups[id], m), key
+// group is what falls in one table.
+type group[M any] struct {
+	key     []string // the measurement, and the values of GROUP BY's tags
+	members []M
+}
+
+// groups holds a statement's groups by their joined keys.
+type groups[M any] map[string]*group[M]
+
+// of returns the group of a series, or nil if SLIMIT leaves it out.
+func (all groups[M]) of(q *tableSelect, s series.Series) (*group[M], error) {
+	if q.leftOut(s) {
+		return nil, nil
 	}
-	ids := slices.SortedFunc(maps.Keys(keys), func(a, b string) int { return slices.Compare(keys[a], keys[b]) })
+	key := []string{nameOf(s, measurementLabel)}
+	for _, tag := range q.keys {
+		key = append(key, series.Value(s.Device, tag))
+	}
+	id := strings.Join(key, "\xff")
+	if all[id] == nil {
+		if err := q.session.spendTags(1, len(q.keys)); err != nil {
+			return nil, err
+		}
+		all[id] = &group[M]{key: key}
+	}
+	return all[id], nil
+}
+
+// tables makes a table from the inputs of each group.
+func (all groups[M]) tables(q *tableSelect, inputsOf func([]M) ([]int64, []cells, error)) ([]table, error) {
 	var tables []table
 	columns := q.st.ColumnNames()
-	for from, to := 0, 0; from < len(ids); from = to { // SLIMIT counts within a measurement
-		for to < len(ids) && keys[ids[to]][0] == keys[ids[from]][0] {
-			to++
+	for _, g := range slices.SortedFunc(maps.Values(all), func(a, b *group[M]) int { return slices.Compare(a.key, b.key) }) {
+		t, inputs, err := inputsOf(g.members)
+		if err == nil {
+			err = q.session.spend(len(t), max(0, len(columns)-1-len(inputs)))
 		}
-		for _, id := range page(ids[from:to], q.st.SOffset, q.st.SLimit) {
-			t, inputs, err := inputsOf(groups[id])
-			if err == nil {
-				err = q.session.spend(len(t), max(0, len(columns)-1-len(inputs)))
-			}
-			if err != nil {
-				return nil, err
-			}
-			if len(t) == 0 {
-				continue
-			}
-			tb := table{Name: keys[id][0], Tags: map[string]string{}, Columns: columns, zone: cmp.Or(q.st.Location, time.UTC)}
-			for i, tag := range q.keys {
-				tb.Tags[tag] = keys[id][1+i]
-			}
-			tb.t, tb.cells = t, q.list.evaluate(inputs, len(t))
-			tables = append(tables, tb)
+		if err != nil {
+			return nil, err
 		}
+		g.members = nil
+		if len(t) == 0 {
+			continue
+		}
+		tb := table{Name: g.key[0], Tags: map[string]string{}, Columns: columns, zone: cmp.Or(q.st.Location, time.UTC)}
+		for i, tag := range q.keys {
+			tb.Tags[tag] = g.key[1+i]
+		}
+		tb.t, tb.cells = t, q.list.evaluate(inputs, len(t))
+		tables = append(tables, tb)
 	}
 	if q.descending {
 		slices.Reverse(tables)

@@ -50,10 +50,10 @@ func takeInterval(st *ql.SelectStatement, now time.Time) (in interval, err error
 
 // windows returns the division of [start, end). With a zone, the windows go by its clocks.
 func (in interval) windows(start, end int64, zone *time.Location) (chart.Windows, error) {
+	if in.offset < 0 {
+		in.offset += in.every
+	}
 	if in.every == 0 || zone == nil || zone == time.UTC {
-		if in.offset < 0 {
-			in.offset += in.every
-		}
 		return chart.Windows{Every: int64(in.every), Offset: int64(in.offset)}, nil
 	}
 	const longest = 3660 * 24 * time.Hour
@@ -64,9 +64,9 @@ func (in interval) windows(start, end int64, zone *time.Location) (chart.Windows
 		return chart.Windows{}, refuse("with tz(), GROUP BY time() may make %d windows: choose longer ones, or a shorter range", maxZonedWindows)
 	}
 	var edges []int64
-	for at := time.Unix(0, start).In(zone).Add(-in.offset - 3*in.every); ; {
+	for at := time.Unix(0, start).In(zone).Add(-3 * in.every); ; {
 		at = in.nextEdge(at)
-		switch edge := at.Add(in.offset).UnixNano(); {
+		switch edge := at.UnixNano(); {
 		case edge >= end:
 			return chart.Windows{Edges: edges}, nil
 		case edge <= start:
@@ -77,17 +77,20 @@ func (in interval) windows(start, end int64, zone *time.Location) (chart.Windows
 	}
 }
 
-// nextEdge returns when the clocks of t's zone next reach a multiple of the interval. If they are put back by a
-// whole window or more, the windows repeat with them. Otherwise one window grows or shrinks.
+// nextEdge returns when the clocks of t's zone next reach the offset past a multiple of the interval. If they are put
+// back by a whole window or more, the windows repeat with them. Otherwise one window grows or shrinks.
 func (in interval) nextEdge(t time.Time) time.Time {
 	wait := func(t time.Time) time.Duration { // in (0, every]
-		past := (time.Duration(t.UnixNano()) + zoneOffset(t)) % in.every
+		past := (time.Duration(t.UnixNano()) + zoneOffset(t) - in.offset) % in.every
 		return in.every - (past+in.every)%in.every
 	}
 	edge := t.Add(wait(t))
 	for {
 		_, change := t.ZoneBounds()
-		if change.IsZero() || edge.Before(change) || !change.After(t) {
+		if !change.IsZero() && !change.After(t) { // where a zone goes by a yearly rule, Go ends a leap year a day early
+			change = t.Add(24 * time.Hour)
+		}
+		if change.IsZero() || edge.Before(change) {
 			return edge
 		}
 		shift := zoneOffset(change) - zoneOffset(t)
