@@ -74,7 +74,7 @@ func appendValues(dst []byte, values []float64) []byte {
 		v = math.Abs(v)
 		// Most sensors give up to four decimals. No two decimals of up to 15 digits read as the same float, so
 		// one that reads back is the shortest. Adding 2^52 rounds to an integer, and leaves it in the low bits.
-		rounded := v*1e4 + 1<<52
+		rounded := float64(v*1e4) + 1<<52
 		n := math.Float64bits(rounded) - math.Float64bits(1<<52)
 		switch {
 		case n >= 1e12 || (rounded-1<<52)/1e4 != v:

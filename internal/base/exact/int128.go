@@ -40,9 +40,9 @@ func (x Int128) Float() float64 {
 	}
 	if x.Hi < 0 {
 		x = Int128{}.Sub(x)
-		return -(float64(uint64(x.Hi))*0x1p64 + float64(x.Lo))
+		return -(float64(float64(uint64(x.Hi))*0x1p64) + float64(x.Lo))
 	}
-	return float64(x.Hi)*0x1p64 + float64(x.Lo)
+	return float64(float64(x.Hi)*0x1p64) + float64(x.Lo)
 }
 
 // Big sets z to x and returns z.

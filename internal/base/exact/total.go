@@ -156,7 +156,7 @@ func (s *Total) Float(scale int) float64 {
 	skip := max(len(limbs)-3, 0)
 	var x float64
 	for _, limb := range limbs[skip:] {
-		x = x*0x1p-52 + float64(limb)
+		x = float64(x*0x1p-52) + float64(limb)
 	}
 	e := (first+len(limbs)-1)*limbBits - 1074 + scale
 	if e < -1022 || e > 1023 {

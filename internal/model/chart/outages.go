@@ -66,7 +66,7 @@ func (l *Line) longestUsual() float64 {
 	short := pace{count: float64(l.RawPoints-1) - float64(len(gaps)), sum: float64(span)}
 	if short.count > 0 {
 		mean := short.sum / short.count
-		short.squares = short.sum * mean
+		short.squares = float64(short.sum * mean)
 		if !onGrid(steps, mean) {
 			short.squares *= 2 // as if they were exponential
 		}
@@ -104,7 +104,7 @@ func (p pace) longest(intervals []float64) float64 {
 	total := p.count + float64(len(intervals))
 	// What happens more often than this is no exception, however long it is.
 	mostOutages := int(max(total/5, min(total/2, fewestForPace)))
-	spreads := math.Log(total) + surprise
+	spreads := logarithm(total) + surprise
 	for i, length := range intervals {
 		if len(intervals)-i <= mostOutages && length > p.limit(spreads) {
 			break
@@ -118,6 +118,13 @@ func (p pace) limit(spreads float64) float64 {
 	mean := p.sum / p.count
 	spread := math.Sqrt(max(0, p.squares/p.count-float64(mean*mean)))
 	return max(outageIntervals*mean, mean+float64(spreads*spread)) // the conversions forbid fused operations, which differ by CPU
+}
+
+// logarithm is within 0.0002 of math.Log, whose last bit differs by CPU.
+func logarithm(x float64) float64 {
+	fraction, exponent := math.Frexp(x)
+	z := (fraction - 1) / (fraction + 1)
+	return float64(float64(exponent)*math.Ln2) + float64(2*z*(1+z*z/3+z*z*z*z/5))
 }
 
 func distance(from, to int64) float64 { return float64(uint64(to - from)) }

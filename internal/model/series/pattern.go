@@ -47,7 +47,7 @@ func measurePattern(text string) pattern {
 	count, length := countValues(re, true, true)
 	if count <= float64(max(shortList, strings.Count(text, "|")+1)) {
 		// A list is compiled too, but that is garbage at once, and has no repetition to make it large.
-		p.list, p.bytes = re, p.bytes+int64(count*listedBytes+length*1.25)
+		p.list, p.bytes = re, p.bytes+int64(float64(count*listedBytes)+float64(length*1.25))
 		return p
 	}
 	p.bytes += patternBytes + size.bytes
@@ -139,7 +139,7 @@ func countValues(re *syntax.Regexp, first, last bool) (count, length float64) {
 		count = 1
 		for i, sub := range re.Sub {
 			c, l := countValues(sub, first && i == 0, last && i == len(re.Sub)-1)
-			count, length = count*c, length*c+l*count
+			count, length = count*c, float64(length*c)+float64(l*count)
 		}
 		return count, length
 	}

@@ -122,7 +122,7 @@ func (b *balancer) bestMove(from cluster.NodeID, order []cluster.NodeID) (best s
 		tried++
 		for _, n := range b.takers(s, from, order) {
 			inWindow := b.inWindow[nodeWindow{from, s.window}] - b.inWindow[nodeWindow{n, s.window}] - s.bytes
-			if gain := s.bytes * (b.load[from] - b.load[n] - s.bytes + windowWeight*inWindow); to == 0 || gain > bestGain {
+			if gain := s.bytes * (b.load[from] - b.load[n] - s.bytes + float64(windowWeight*inWindow)); to == 0 || gain > bestGain {
 				best, to, bestGain = s, n, gain
 			}
 		}
