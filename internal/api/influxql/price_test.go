@@ -66,8 +66,10 @@ func TestShowStatementsShareOneLimit(t *testing.T) {
 
 func TestSamplesShareOneLimit(t *testing.T) {
 	s, half := new(session), []chart.Line{{T: make([]int64, maxPicks/2-linePicks)}}
-	if s.spendPicks(half) != nil || s.spendPicks(half) != nil || s.spendPicks(make([]chart.Line, 1)) == nil {
-		t.Errorf("%d points were let through, and the limit is %d", s.picks, maxPicks)
+	for i, lines := range [][]chart.Line{half, half, {{}}} {
+		if err := s.spendPicks(lines); (err == nil) != (i < 2) {
+			t.Errorf("sample %d gave %v", i, err)
+		}
 	}
 }
 
