@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -17,7 +18,12 @@ const (
 	exportSeries = 512      // series planned at a time
 	pagePoints   = 64 << 10 // points in one step, and one call of emit
 	batchPages   = 4 << 10
+	// freshPlan is the age up to which a plan is trusted to know where the data lies.
+	freshPlan = time.Second
 )
+
+// errMoved says that some data is no longer where an old plan has it.
+var errMoved = errors.New("the data has moved")
 
 // exportSizes returns how many names an export lists at a time, and how many points it fetches in one round. It holds
 // both for as long as its reader takes, so two dozen exports together must fit in a quarter of the memory for queries.
@@ -97,6 +103,10 @@ type exporter struct {
 	points int64
 	steps  int // that it has asked a turn for
 
+	planned    time.Duration // when the pages' plans were made
+	lastSeries series.Series // of the last point emitted
+	lastTime   int64
+
 	batchNames  int
 	batchPoints int64
 }
@@ -127,7 +137,33 @@ func (x *exporter) inTurn(ctx context.Context, cost admission.Cost, f func(conte
 	return x.step(ctx, f)
 }
 
+// exportSeries emits some series, which are sorted. A reader may take days over them, while files and replicas move. So
+// whenever a plan leads nowhere, it plans anew what follows the last point emitted.
 func (x *exporter) exportSeries(ctx context.Context, names []series.Series) error {
+	for len(names) > 0 {
+		some, start := names, x.q.scope.Start
+		if names[0] == x.lastSeries {
+			some, start = names[:1], x.lastTime+1
+		}
+		switch err := x.exportFrom(ctx, some, start); {
+		case err == nil:
+			names = names[len(some):]
+		case errors.Is(err, errMoved):
+			names = names[max(0, slices.Index(names, x.lastSeries)):]
+		default:
+			return err
+		}
+	}
+	return nil
+}
+
+// exportFrom emits the series' points from a time on, by one plan.
+func (x *exporter) exportFrom(ctx context.Context, names []series.Series, start int64) error {
+	if start >= x.q.spec.End {
+		return nil
+	}
+	x.q.spec.Start = start
+	defer func() { x.q.spec.Start = x.q.scope.Start }()
 	var groups []*groupPlan
 	err := x.step(ctx, func(ctx context.Context) (err error) {
 		groups, err = x.q.resolve(ctx, wire.ResolveRequest{}, names)
@@ -136,6 +172,7 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 	if err != nil {
 		return err
 	}
+	x.planned = x.q.gw.rt.Now()
 	x.q.replies = nil // the plans refer to them for longer than one round
 	plans := x.q.plansOf(groups)
 	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
@@ -181,13 +218,23 @@ func (x *exporter) flush(ctx context.Context) error {
 	}
 	bytes := stitch.PointBytes*x.points + wire.SeriesBytes
 	cost := admission.Cost{Cores: requestTime + time.Duration(x.points)*pointTime, Bytes: 2 * bytes}
-	err := x.inTurn(ctx, cost, func(ctx context.Context) error { return x.q.runJobs(ctx, plans, nil) })
+	moved := false
+	err := x.inTurn(ctx, cost, func(ctx context.Context) error {
+		for i := range plans {
+			plans[i].aged = x.q.began-x.planned > freshPlan
+		}
+		return x.q.runJobs(ctx, plans, func(p *plan) { moved, p.resplit, p.active = true, false, nil })
+	})
 	if err == nil {
 		defer x.q.handOver(bytes, encodingTime(int(x.points)/8))() // Arrow is that much cheaper than JSON
+		if moved {
+			err = errMoved
+		}
 	}
 	for i := 0; i < len(x.pages) && err == nil; i++ {
 		if page := x.pages[i]; len(page.T) > 0 {
-			err = x.emit(x.owners[i].Series, page.T, page.V)
+			x.lastSeries, x.lastTime = x.owners[i].Series, page.T[len(page.T)-1]
+			err = x.emit(x.lastSeries, page.T, page.V)
 		}
 	}
 	wire.Recycle(x.q.replies)

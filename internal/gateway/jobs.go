@@ -134,7 +134,7 @@ func (s *steps) accept(task int32, data []byte) error {
 
 func (s *steps) withdraw(task int32) bool {
 	p := s.owners[task].plan
-	p.resplit = p.resplit || len(p.pieces[s.round.Steps[task].Piece].segments) > 1
+	p.resplit = p.resplit || p.aged || len(p.pieces[s.round.Steps[task].Piece].segments) > 1
 	if !p.resplit {
 		s.q.askHolders(s.ctx)
 	}

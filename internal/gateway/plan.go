@@ -32,6 +32,7 @@ type plan struct {
 	pieces  []piece
 	splits  int  // how often it has been split into pieces
 	resplit bool // a piece has no node left, but its segments may
+	aged    bool // its data may have moved since, so a piece with no node left is given up at once
 	jobs    []stitch.Job
 	active  []stitch.Job     // those that may have more to ask
 	lists   [2][2]stitch.Job // hold those two
