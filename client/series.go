@@ -6,6 +6,7 @@ import (
 	"maps"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/shardline/shardline/internal/model/series"
@@ -97,7 +98,8 @@ func (c *Client) Labels(ctx context.Context, f Filter) (*Names, error) {
 
 // LabelValues lists one label's values among the series that f picks. The label __name__ lists their names.
 func (c *Client) LabelValues(ctx context.Context, label string, f Filter) (*Names, error) {
-	return c.names(ctx, "/api/v1/labels/"+url.PathEscape(label)+"/values", f)
+	segment := strings.ReplaceAll(url.PathEscape(label), ".", "%2E") // or ".." would be a step up
+	return c.names(ctx, "/api/v1/labels/"+segment+"/values", f)
 }
 
 func (c *Client) names(ctx context.Context, path string, f Filter) (*Names, error) {

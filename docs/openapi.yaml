@@ -183,7 +183,7 @@ paths:
       summary: List a label's values among the matching series
       parameters: *lookup
       responses:
-        "200":
+        "200": &values
           description: The values, sorted.
           content:
             application/json:
@@ -191,6 +191,16 @@ paths:
                 allOf:
                   - $ref: "#/components/schemas/Listing"
                   - {type: object, required: [values], properties: {values: {type: array, items: {type: string}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/values:
+    parameters:
+      - {name: label, in: query, required: true, description: "A label, or __name__.", schema: {type: string}}
+    get:
+      operationId: listValuesByParameter
+      summary: The same, also for a label that a path cannot hold, such as ".."
+      parameters: *lookup
+      responses:
+        "200": *values
         default: {$ref: "#/components/responses/Error"}
   /query:
     get:
@@ -433,6 +443,7 @@ components:
               series: {type: string}
               start: {$ref: "#/components/schemas/Nanos"}
               end: {$ref: "#/components/schemas/Nanos"}
+        silent_nodes: {type: array, items: {type: string}, description: With unreachable. The nodes that this one cannot reach.}
         refused_count: {type: integer, format: int64}
         refused:
           type: array

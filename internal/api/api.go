@@ -50,6 +50,8 @@ type Backend struct {
 	Groups func() int
 	// Health and Ready return nil, or the reason for a 503.
 	Health, Ready func(ctx context.Context) error
+	// Silent, if set, names the nodes that this one cannot reach.
+	Silent func() []string
 }
 
 // Config is what the API runs on. Only Backend is required.
@@ -112,6 +114,7 @@ func New(cfg Config) http.Handler {
 	s.route("/api/v1/series", "GET", reader, s.listSeries)
 	s.route("/api/v1/labels", "GET", reader, s.listLabels)
 	s.route("/api/v1/labels/{name}/values", "GET", reader, s.listValues)
+	s.route("/api/v1/values", "GET", reader, s.listValues)
 	s.route("/query", "", reader, s.joined(s.mount(cfg.InfluxQL)))
 
 	s.route("/api/v1/admin/seal", "POST", admin, s.joined(s.seal))
@@ -153,9 +156,18 @@ func (s *server) route(path, method string, needs role, serve handler) {
 			err = serve(w, r)
 		}
 		if err != nil {
-			w.fail(err)
+			w.fail(s.withSilentNodes(err))
 		}
 	})
+}
+
+// withSilentNodes adds the likely cause to an error that lists unreachable data.
+func (s *server) withSilentNodes(err error) error {
+	f := *asFailure(err)
+	if len(f.Unreachable) > 0 && s.Silent != nil {
+		f.SilentNodes = s.Silent()
+	}
+	return &f
 }
 
 var errNotJoined = cluster.Errorf(cluster.Unavailable, "this node has not joined its cluster yet")

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -113,8 +114,12 @@ func (s *server) listLabels(w *response, r *http.Request) error {
 	})
 }
 
+// listValues takes the label from the path or from a parameter, since a browser cannot put "." or ".." in a path.
 func (s *server) listValues(w *response, r *http.Request) error {
-	label := r.PathValue("name")
+	label := cmp.Or(r.PathValue("name"), r.URL.Query().Get("label"))
+	if label == "" {
+		return badField("label", "name a label, or __name__")
+	}
 	reduce := chart.Reduction{DropName: label != series.NameLabel, Keep: []string{label}, Others: chart.DropOthers}
 	return s.listDistinct(w, r, "values", reduce, func(one series.Series, seen map[string]bool) {
 		if label == series.NameLabel {

@@ -73,7 +73,7 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 					return err
 				}
 				if err := w.exchange.accept(tasks[k], reply.Results[k].Data); err != nil {
-					return fmt.Errorf("the answer of node %d: %w", node, err)
+					return fmt.Errorf("the answer of %s: %w", q.topo.Name(node), err)
 				}
 				return nil
 			},

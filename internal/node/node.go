@@ -131,6 +131,12 @@ func Open(cfg Config) (*Node, error) {
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
 		Missed: func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
+		Topology: func() *cluster.Topology {
+			if !n.opened.Load() {
+				return nil
+			}
+			return n.Control.Topology()
+		},
 	})
 	dispatcher := scatter.New(cfg.Runtime, peers)
 	n.Store, err = holder.Open(holder.Config{
@@ -206,7 +212,7 @@ func (cfg *Config) prepareDir() (create bool, err error) {
 	case err != nil:
 		return false, err
 	case self != cfg.Net.Self() || saved.ClusterID != cfg.Topology.ClusterID:
-		return false, fmt.Errorf("%s belongs to node %d of cluster %x, not to node %d of cluster %x",
+		return false, fmt.Errorf("%s belongs to the node with ID %d in cluster %x, not to that with ID %d in cluster %x",
 			cfg.Dir, self, saved.ClusterID, cfg.Net.Self(), cfg.Topology.ClusterID)
 	case saved.Version > cfg.Topology.Version:
 		cfg.Topology = saved

@@ -42,8 +42,8 @@ func Errorf(code Code, format string, args ...any) *Error {
 }
 
 // NotLeading is the answer of a node that was taken for a group's leader. leader is zero if it knows of none.
-func NotLeading(self NodeID, group GroupID, leader NodeID) error {
-	err := Errorf(NotLeader, "node %d does not lead group %d", self, group)
+func NotLeading(group GroupID, leader NodeID) error {
+	err := Errorf(NotLeader, "the node does not lead group %d", group)
 	err.Leader = leader
 	return err
 }

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -119,6 +120,14 @@ func (t *Topology) Node(id NodeID) Node {
 		return Node{ID: id, State: Dead}
 	}
 	return t.Nodes[id-1]
+}
+
+// Name returns what messages call a node. Operators know nodes by name, and would misread an ID: node-2 often has the ID 3.
+func (t *Topology) Name(id NodeID) string {
+	if t == nil || t.Node(id).Name == "" {
+		return fmt.Sprint("the node with ID ", id)
+	}
+	return t.Node(id).Name
 }
 
 // Named finds the member of that name. A removed node's name is free again.

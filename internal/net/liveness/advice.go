@@ -7,6 +7,25 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
+// Name returns what messages call a node.
+func (t *Table) Name(id cluster.NodeID) string {
+	var topo *cluster.Topology
+	if t.cfg.Topology != nil {
+		topo = t.cfg.Topology()
+	}
+	return topo.Name(id)
+}
+
+// SilentMembers names the cluster's members that do not answer.
+func (t *Table) SilentMembers(topo *cluster.Topology) (names []string) {
+	for _, n := range topo.Nodes {
+		if n.State != cluster.Removed && t.Status(n.ID).Health >= Quiet {
+			names = append(names, n.Name)
+		}
+	}
+	return names
+}
+
 // Advice ends the message of a request that timed out while it needed some of the nodes. It names those that do not
 // answer, and says what an operator can do. If all answer, it is empty.
 func (t *Table) Advice(topo *cluster.Topology, needed []cluster.NodeID) string {
@@ -17,15 +36,11 @@ func (t *Table) Advice(topo *cluster.Topology, needed []cluster.NodeID) string {
 	}
 	var names []string
 	for _, id := range silent[:min(len(silent), shown)] {
-		if n := topo.Node(id); n.Name != "" {
-			names = append(names, n.Name)
-		} else {
-			names = append(names, fmt.Sprint("node ", id))
-		}
+		names = append(names, topo.Name(id))
 	}
 	if len(silent) > shown {
 		names = append(names, fmt.Sprint(len(silent)-shown, " more"))
 	}
-	return fmt.Sprintf("; waiting for %s, which this node cannot reach: start or reconnect what is down. `shardline admin status` "+
+	return fmt.Sprintf("; waiting for %s, which this node cannot reach: start or reconnect what is down. `shardline status` "+
 		"shows each group's state, and `shardline admin override` revives a group whose other replicas are lost for good", strings.Join(names, ", "))
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Load    func() Load
 	// Missed reports the nodes whose heartbeats are missing, so that no call has to find out.
 	Missed func(cluster.NodeID) bool
+	// Topology has the nodes' names, for messages. It may return nil.
+	Topology func() *cluster.Topology
 }
 
 // Table is safe for concurrent use.

@@ -29,7 +29,7 @@ func (r *round) chase(now time.Duration) {
 		switch health := d.Peers.Await(c.node, c.sent); {
 		case age < tuning.PingAfter:
 		case health == liveness.Down || health == liveness.Quiet && d.takeHedge(0):
-			r.s.LastFailure = fmt.Errorf("node %d: %w", c.node, errSilent)
+			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
 		case age > stuck && d.Peers.LeastWait() <= idle && d.takeHedge(forSilence/2):
 			d.Peers.Shun(c.node)

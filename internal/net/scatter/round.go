@@ -318,7 +318,7 @@ func (r *round) receive(c *call) error {
 		r.queued, r.disks = append(r.queued, c.reply.Report.Waited+tuning.TransitWeight*c.delay), append(r.disks, c.reply.Report.Load.Disk)
 	}
 	if failure != nil {
-		r.s.LastFailure = fmt.Errorf("node %d: %w", c.node, failure)
+		r.s.LastFailure = fmt.Errorf("%s: %w", r.s.d.Peers.Name(c.node), failure)
 		if c.err == nil {
 			r.s.d.Peers.Shun(c.node)
 			r.refusedBy(c.node)

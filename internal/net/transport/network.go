@@ -101,7 +101,7 @@ func (n *Network) callSelf(ctx context.Context, method string, request []byte) (
 func (n *Network) endpoint(to cluster.NodeID) (endpoint, error) {
 	addr := n.addr(to)
 	if addr == "" {
-		return endpoint{}, cluster.Errorf(cluster.Unavailable, "node %d has no known address", to)
+		return endpoint{}, cluster.Errorf(cluster.Unavailable, "the node with ID %d has no known address", to)
 	}
 	return endpoint{addr, route{n.clusterID, n.self, to}}, nil
 }
@@ -114,7 +114,7 @@ func (n *Network) admit(r route) error {
 	case r.clusterID != n.clusterID:
 		return errors.New("the node at this address belongs to another cluster")
 	case r.to != n.self:
-		return fmt.Errorf("node %d has the address of node %d", n.self, r.to)
+		return fmt.Errorf("the node at this address has the ID %d, not %d", n.self, r.to)
 	}
 	return nil
 }

@@ -79,6 +79,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 			Querier: n.Query, Writer: n.Door, Seal: n.Home.Seal, Delete: n.Home.Delete, Groups: func() int { return groups },
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
+			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },
 		},
 		Turns: n.Turns, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
 	})

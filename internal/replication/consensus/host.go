@@ -219,14 +219,14 @@ func (h *Host) replica(group cluster.GroupID) (*replica, error) {
 	if r := h.replicas[group]; r != nil {
 		return r, nil
 	}
-	return nil, errNoReplica(h.self, group)
+	return nil, errNoReplica(group)
 }
 
 // with runs f under a running replica's lock.
 func (h *Host) with(group cluster.GroupID, f func(*replica)) error {
 	r, err := h.replica(group)
 	if err == nil && !r.do(func() { f(r) }) {
-		return errNoReplica(h.self, group)
+		return errNoReplica(group)
 	}
 	return err
 }

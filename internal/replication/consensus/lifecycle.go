@@ -212,7 +212,7 @@ func (h *Host) Override(ctx context.Context, group cluster.GroupID, minIndex uin
 	empty := false
 	old.do(func() { empty = old.store.last().Index == 0 })
 	if empty {
-		return cluster.Errorf(cluster.BadRequest, "node %d has no data of group %d; choose a node that has", h.self, group)
+		return cluster.Errorf(cluster.BadRequest, "the node has no data of group %d; choose a node that has", group)
 	}
 	next, err := old.override(minIndex)
 	if err != nil {

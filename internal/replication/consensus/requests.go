@@ -24,7 +24,7 @@ func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []
 		}
 		running := r.do(func() { p = r.offer(data, wait) })
 		if !running {
-			err = errNoReplica(h.self, group)
+			err = errNoReplica(group)
 		}
 	}
 	if err != nil {
@@ -83,11 +83,11 @@ func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uin
 	for err == nil {
 		switch v := r.view.Load(); {
 		case !v.Running:
-			return errNoReplica(h.self, group)
+			return errNoReplica(group)
 		case v.Applied >= index:
 			return nil
 		case v.Leader != 0 && v.Leader != h.self && stalled(h.writer.waiting(h.rt.Now()), h.peers.get(v.Leader).disk):
-			return cluster.Errorf(cluster.Unavailable, "the disk of node %d has stalled", h.self)
+			return cluster.Errorf(cluster.Unavailable, "the node's disk has stalled")
 		default:
 			_ = h.rt.Wait(ctx, v.replaced, pulseInterval)
 			err = ctx.Err()

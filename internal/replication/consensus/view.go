@@ -61,7 +61,7 @@ func (r *replica) await(ctx context.Context, ok func(*view) bool) (*view, error)
 	for {
 		v := r.view.Load()
 		if !v.Running {
-			return nil, errNoReplica(r.host.self, r.group)
+			return nil, errNoReplica(r.group)
 		}
 		if ok(v) {
 			return v, nil
@@ -82,11 +82,9 @@ func (r *replica) awaitLead(ctx context.Context, ok func(*view) bool) error {
 }
 
 func (r *replica) errNotLeader(leader cluster.NodeID) error {
-	err := cluster.Errorf(cluster.NotLeader, "node %d does not lead group %d", r.host.self, r.group)
-	err.Leader = leader
-	return err
+	return cluster.NotLeading(r.group, leader)
 }
 
-func errNoReplica(node cluster.NodeID, group cluster.GroupID) error {
-	return cluster.Errorf(cluster.Unavailable, "node %d runs no replica of group %d", node, group)
+func errNoReplica(group cluster.GroupID) error {
+	return cluster.Errorf(cluster.Unavailable, "the node runs no replica of group %d", group)
 }

@@ -31,7 +31,7 @@ func (s *Store) DropSurplus(ctx context.Context, ref *cluster.FileRef) error {
 	s.mu.Unlock()
 	for _, node := range ref.Holders {
 		if _, err := confirmMethod.Call(ctx, s.cfg.Net, node, &ref.ID); err != nil {
-			return fmt.Errorf("node %d: %w", node, err)
+			return fmt.Errorf("%s: %w", s.cfg.Scatter.Peers.Name(node), err)
 		}
 	}
 	return s.deleteIf(ctx, ref.ID, func(c *localCopy) bool { return c == before && c.promises == promises })

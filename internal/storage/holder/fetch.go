@@ -176,7 +176,7 @@ func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID
 		cancel()
 		if err != nil {
 			s.cfg.Scatter.Peers.Failed(node)
-			return fmt.Errorf("from node %d: %w", node, err)
+			return fmt.Errorf("from %s: %w", s.cfg.Scatter.Peers.Name(node), err)
 		}
 		if _, err := w.Write(chunk); err != nil {
 			return err

@@ -262,7 +262,7 @@ func (s *Store) save(ctx context.Context, ref cluster.FileRef, data []byte, copi
 				durable++
 			} else {
 				failed++
-				failures = errors.Join(failures, fmt.Errorf("node %d: %w", node, err))
+				failures = errors.Join(failures, fmt.Errorf("%s: %w", s.cfg.Scatter.Peers.Name(node), err))
 			}
 			if durable >= copies || len(ref.Holders)-failed < copies {
 				decided.Notify()

@@ -22,7 +22,7 @@ type (
 func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection) (*Reading, error) {
 	r := s.replica(group)
 	if r == nil {
-		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no replica of group %d", s.Net.Self(), group)
+		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d", group)
 	}
 	s.noteRead()
 	if need := max(index+1, sel.Layout) - 1; r.state.Stats().Applied < need {
@@ -81,7 +81,7 @@ func (s *Service) countSealed(ctx context.Context, views []View, last int64) ([]
 func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error) {
 	r := s.replica(group)
 	if r == nil || r.state.Stats().Applied < index {
-		return nil, cluster.Errorf(cluster.Unavailable, "node %d has no replica of group %d at index %d", s.Net.Self(), group, index)
+		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d at index %d", group, index)
 	}
 	return r.state.Labels(limit)
 }

@@ -165,7 +165,7 @@ func (s *Service) replica(group cluster.GroupID) *replica {
 func (s *Service) leader(group cluster.GroupID) (*replica, error) {
 	r, status := s.replica(group), s.Host.Status(group)
 	if r == nil || !status.Leading {
-		return nil, cluster.NotLeading(s.Net.Self(), group, status.Leader)
+		return nil, cluster.NotLeading(group, status.Leader)
 	}
 	return r, nil
 }

@@ -39,7 +39,7 @@ func (c *census) ask(ctx context.Context, groups []cluster.GroupID) (*censusRepl
 func (c *census) serve(ctx context.Context, req *censusRequest) (*censusReply, error) {
 	before := c.begun.Load()
 	if status := c.cfg.Host.Status(cluster.ControlGroup); !status.Leading {
-		return nil, cluster.NotLeading(c.cfg.Net.Self(), cluster.ControlGroup, status.Leader)
+		return nil, cluster.NotLeading(cluster.ControlGroup, status.Leader)
 	}
 	if err := c.turn.Acquire(ctx, c.cfg.Runtime); err != nil {
 		return nil, err

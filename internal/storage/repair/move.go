@@ -81,7 +81,7 @@ func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []clus
 			answers[node] = m.Ping(ctx, node)
 		}
 		if err := answers[node]; err != nil {
-			return fmt.Errorf("node %d does not answer: %w", node, err)
+			return fmt.Errorf("%s does not answer: %w", m.Layout().Name(node), err)
 		}
 	}
 	for _, node := range nodes {
