@@ -37,6 +37,7 @@ export class Refusal extends Error {
     readonly code: string,
     message: string,
     readonly unreachable: Unreachable[] = [],
+    readonly silentNodes: string[] = [],
   ) {
     super(message);
   }
@@ -94,8 +95,12 @@ export async function fetchLabels(selectors: string[], signal: AbortSignal): Pro
   return (await lookUp<{ labels: string[] }>("labels", selectors, signal)).labels;
 }
 
-export async function fetchValues(label: string, selectors: string[], signal: AbortSignal): Promise<string[]> {
-  return (await lookUp<{ values: string[] }>(`labels/${encodeURIComponent(label)}/values`, selectors, signal)).values;
+/** The first values of a label. */
+export function fetchValues(label: string, selectors: string[], limit: number, signal: AbortSignal) {
+  return lookUp<{ values: string[]; truncated: boolean }>("values", selectors, signal, [
+    ["label", label],
+    ["limit", String(limit)],
+  ]);
 }
 
 /** Sets the clock before any answer has. If the node does not answer, the next request says so. */
@@ -146,7 +151,7 @@ export function parseRefusal(status: number, text: string): Refusal {
     const body = JSON.parse(text.replace(/("(?:start|end)":\s*)(-?\d+)/g, '$1"$2"'));
     const listed: Record<keyof Unreachable, string>[] = body.unreachable ?? [];
     const unreachable = listed.map(({ series, start, end }) => ({ series, start: BigInt(start), end: BigInt(end) }));
-    return new Refusal(body.code, body.message ?? `HTTP ${status}`, unreachable);
+    return new Refusal(body.code, body.message ?? `HTTP ${status}`, unreachable, body.silent_nodes);
   } catch {
     return new Refusal("", `HTTP ${status}: ${text.slice(0, 200)}`);
   }

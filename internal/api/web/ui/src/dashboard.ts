@@ -2,8 +2,10 @@
 import { fetchChart, fetchClock, mayPass, type Question, RETRY_SECONDS, Refusal } from "./api";
 import { dateOf, now } from "./clock";
 import { exactSelector, extentOf, suggestPanels } from "./discover";
-import { byId, messageOf } from "./dom";
+import { byId } from "./dom";
+import { plainly } from "./explain";
 import { gapThreshold } from "./gaps";
+import { learnPaces } from "./pace";
 import { Panel, type PanelActions } from "./panel";
 import { askTogether } from "./refresh";
 import { Search } from "./search";
@@ -87,7 +89,7 @@ export class Dashboard {
       byId("welcome").hidden = false;
     } catch (error) {
       if (signal.aborted) return;
-      notify(messageOf(error));
+      notify(plainly(error));
       if (!mayPass(error)) return;
     }
     this.suggestions++;
@@ -142,7 +144,7 @@ export class Dashboard {
       if (extent) this.change(pinned(extent));
       else notify("No series with points matches.");
     } catch (error) {
-      if (view === this.view) notify(messageOf(error));
+      if (view === this.view) notify(plainly(error));
     }
   }
 
@@ -177,7 +179,7 @@ export class Dashboard {
     } catch (error) {
       this.range = undefined;
       for (const panel of panels) panel.fail(error, view, undefined);
-      return notify(messageOf(error));
+      return notify(plainly(error));
     }
     for (const panel of panels) panel.wait(state);
     const questions = panels.map((panel) => questionFor(panel.text, view, range));
@@ -187,17 +189,17 @@ export class Dashboard {
       return ask(true).catch((error) => (missesOnlyOutside(error, range) ? ask(false) : Promise.reject(error)));
     });
     const progress: Progress = { shown: 0, failed: 0, retries: false };
-    const noteRetry = (error: unknown) => {
+    const noteRetry = (error: unknown): undefined => {
       progress.retries ||= mayPass(error);
     };
     const shown = panels.map(async (panel, i) => {
       let annotated: Promise<void> | undefined;
       try {
         const answer = await answers[i]!;
-        if (view.gaps === "auto") await panel.paces.learn(answer, signal).catch(noteRetry);
+        const paces = view.gaps === "auto" ? await learnPaces(answer, signal).catch(noteRetry) : undefined;
         if (signal.aborted) return;
         this.range = { start: answer.start, end: answer.end };
-        panel.show(answer, view, questions[i]!.method);
+        panel.show(answer, paces, view, questions[i]!.method);
         annotated = panel.annotate(answer, signal).catch(noteRetry);
         progress.shown++;
         progress.readAt ??= dateOf(answer.headers);
@@ -244,7 +246,7 @@ function questionFor(text: string, view: View, range: Range): Question {
 /** Passes on selectors as they are, and a series as the selector of it alone. */
 function withSelector(what: string | Series, use: (text: string) => void): void {
   if (typeof what === "string") use(what);
-  else exactSelector(what, new AbortController().signal).then(use, (error) => notify(messageOf(error)));
+  else exactSelector(what, new AbortController().signal).then(use, (error) => notify(plainly(error)));
 }
 
 function notify(text: string): void {

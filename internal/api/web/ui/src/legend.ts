@@ -24,7 +24,7 @@ export class Legend {
   private keys: string[] = [];
   private rows: HTMLElement[] = [];
   private traces: Trace[] = [];
-  private readonly list = element("div", { className: "legend" });
+  private readonly list = element("tbody", { className: "legend" });
   private readonly headings = new Map<Column, HTMLElement>();
   private figures = new Map<string, Figures>();
   private order = { by: "name" as Column, sign: 1 };
@@ -36,7 +36,9 @@ export class Legend {
         button(text, `Sort by ${text.toLowerCase()}`, () => this.sortBy(column)),
       );
     }
-    this.root.append(element("div", { className: "headings" }, ...this.headings.values()), this.list);
+    const cells = [...this.headings.values()].map((heading) => element("th", { scope: "col" }, heading));
+    const head = element("thead", { className: "headings" }, element("tr", {}, ...cells));
+    this.root.append(element("table", {}, head, this.list));
   }
 
   /** axes has the place of each series' scale, and only is the selector of one that is singled out. */
@@ -82,11 +84,13 @@ export class Legend {
   }
 
   private row({ name, labels }: Series, index: number): HTMLElement {
-    const row = button("", `Open ${selectorOf({ name, labels })}`, () => this.events.open({ name, labels }));
-    const figures = FIGURES.map(() => element("data"));
-    row.append(element("span", {}, ...wrappable(this.names[index]!)), element("b"), element("time"), ...figures);
-    row.onmouseenter = row.onfocus = () => this.events.highlight(index);
-    row.onmouseleave = row.onblur = () => this.events.highlight(undefined);
+    const open = button("", `Open ${selectorOf({ name, labels })}`, () => this.events.open({ name, labels }));
+    open.append(element("span", {}, ...wrappable(this.names[index]!)));
+    const cells = FIGURES.map(() => element("td", {}, element("data")));
+    cells.at(-1)!.append(element("div", { className: "pointed" }, element("b"), element("time")));
+    const row = element("tr", {}, element("th", { scope: "row" }, open), ...cells);
+    row.onmouseenter = open.onfocus = () => this.events.highlight(index);
+    row.onmouseleave = open.onblur = () => this.events.highlight(undefined);
     return row;
   }
 
@@ -94,7 +98,7 @@ export class Legend {
     const first = by === "name" || by === "min" ? 1 : -1;
     this.order = { by, sign: by === this.order.by ? -this.order.sign : first };
     this.sort();
-    this.list.scrollTop = 0;
+    this.root.scrollTop = 0;
   }
 
   private sort(): void {

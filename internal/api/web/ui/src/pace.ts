@@ -1,4 +1,5 @@
 // Finds a sensor's usual interval around a range that holds too few of its points to show it.
+// The result depends only on the range and on that sensor's points at the snapshot: not on other lines, nor on earlier answers.
 import { type Answer, fetchChart } from "./api";
 import { gapThreshold, withNeighbours } from "./gaps";
 import { FEWEST_FOR_PACE, findOutages, longestUsual } from "./outages";
@@ -6,7 +7,9 @@ import { type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
 
 const ENOUGH_POINTS = 40;
-/** Each look adds this many lengths of the last range on either side. */
+/** Enough to tell a steady sensor from one that reports at random. */
+const PICKS = 256;
+/** Each look reaches this many times as far from the range as what is known of the line. */
 const WIDENING = 8n;
 const LOOKS = 3;
 /** Intervals are alike if none is this many times as long as another. */
@@ -32,38 +35,38 @@ function usualIn(line: Line, range: Range): number {
   }, longestUsual(line));
 }
 
-/** The longest usual intervals of a panel's sparse series, by selector. They hold until the view changes. */
-export class Paces {
-  private readonly lengths = new Map<string, number>();
+/** The longest usual intervals of an answer's sparse lines, by selector. */
+export type Paces = Map<string, number>;
 
-  /** Judges the gaps of a line that has its neighbours as points. own is the line without them. */
-  outages(line: Line, own: Line): boolean[] {
-    if (line.gaps.t.length === 0) return [];
-    const usual = this.lengths.get(selectorOf(line)) ?? longestUsual(own);
-    const slowed = steady(line);
-    return findOutages(line, usual).map((outage, i) => outage && !slowed[i]);
-  }
+/** Judges the gaps of a line that has its neighbours as points. own is the line without them. */
+export function outagesOf(line: Line, own: Line, paces: Paces): boolean[] {
+  if (line.gaps.t.length === 0) return [];
+  const usual = paces.get(selectorOf(line)) ?? longestUsual(own);
+  const slowed = steady(line);
+  return findOutages(line, usual).map((outage, i) => outage && !slowed[i]);
+}
 
-  /** Looks around the answer's range for those of its lines that are sparse, and not yet known. */
-  async learn(answer: Answer, signal: AbortSignal): Promise<void> {
-    const threshold = gapThreshold("auto", answer.end - answer.start);
-    let lines = answer.lines
-      .filter((line) => line.rawPoints < FEWEST_FOR_PACE && !this.lengths.has(selectorOf(line)))
-      .map((line) => withNeighbours(line, threshold))
-      .filter((line) => line.gaps.t.length > 0);
-    const ends = BigInt64Array.of(answer.start, answer.end, ...lines.flatMap(({ t }) => [t[0]!, t.at(-1)!])).sort();
-    let range: Range = { start: ends[0]!, end: ends.at(-1)! };
-    for (let look = 0; look < LOOKS && lines.length > 0; look++) {
-      const more = WIDENING * (range.end - range.start);
-      range = { start: clamp(range.start - more), end: clamp(range.end + more) };
-      const series = lines.map(({ name, labels }) => ({ name, labels: Object.fromEntries(labels) }));
-      const gaps = gapThreshold("auto", range.end - range.start);
-      const wider = await fetchChart(
-        { series, ...range, method: "m4", points: 1, gaps, snapshot: answer.snapshot },
-        signal,
-      );
-      for (const line of wider.lines) this.lengths.set(selectorOf(line), usualIn(line, answer));
-      lines = wider.lines.filter((line) => line.rawPoints < ENOUGH_POINTS);
-    }
+/** Looks around the answer's range for those of its lines that are sparse. */
+export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<Paces> {
+  const paces: Paces = new Map();
+  const look = async (lines: Line[], reach: bigint, looks: number): Promise<void> => {
+    const range = { start: clamp(answer.start - reach), end: clamp(answer.end + reach) };
+    const series = lines.map(({ name, labels }) => ({ name, labels: Object.fromEntries(labels) }));
+    const gaps = gapThreshold("auto", range.end - range.start);
+    const question = { series, ...range, method: "lttb", points: PICKS, gaps, snapshot: answer.snapshot };
+    const wider = (await fetchChart(question, signal)).lines;
+    for (const line of wider) paces.set(selectorOf(line), usualIn(line, answer));
+    const sparse = wider.filter((line) => line.rawPoints < ENOUGH_POINTS);
+    if (sparse.length > 0 && looks > 1) await look(sparse, 2n * WIDENING * reach, looks - 1);
+  };
+  const byReach = new Map<bigint, Line[]>();
+  for (const own of answer.lines.filter((line) => line.rawPoints < FEWEST_FOR_PACE)) {
+    if (withNeighbours(own, gapThreshold("auto", answer.end - answer.start)).gaps.t.length === 0) continue;
+    const span = (own.after?.t ?? answer.end) - (own.before?.t ?? answer.start);
+    // A power of two, so that similar lines share a request.
+    const reach = 1n << BigInt(((WIDENING * span) / 2n).toString(2).length);
+    byReach.set(reach, [...(byReach.get(reach) ?? []), own]);
   }
+  await Promise.all([...byReach].map(([reach, lines]) => look(lines, reach, LOOKS)));
+  return paces;
 }

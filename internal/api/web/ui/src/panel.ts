@@ -2,10 +2,11 @@
 import { type Answer, fetchFigures, fetchSeries, Refusal, type Unreachable } from "./api";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
-import { button, download, element, messageOf } from "./dom";
+import { button, download, element } from "./dom";
+import { explain, plainly } from "./explain";
 import { clipped, gapThreshold, isBlank, type Trace, traceOf, withNeighbours } from "./gaps";
 import { Legend } from "./legend";
-import { Paces } from "./pace";
+import { outagesOf, type Paces } from "./pace";
 import { Plot, type Pointing } from "./plot";
 import { assignScales } from "./scales";
 import { type Line, type Series, selectorOf, splitSelectors } from "./series";
@@ -28,7 +29,6 @@ export class Panel {
   readonly root = element("section", { className: "panel" });
   /** The last answer, which a refresh builds on. */
   held?: Answer;
-  paces = new Paces();
   private readonly cost = element("span", { className: "cost" });
   private readonly legend = new Legend({
     open: (series) => this.actions.open(series),
@@ -76,16 +76,13 @@ export class Panel {
   wait(state: "loading" | "refreshing"): void {
     if (state === "refreshing" && this.root.dataset.state === "failed") return; // Its reason still holds.
     this.root.dataset.state = state;
-    if (state === "loading") {
-      this.paces = new Paces();
-      this.legend.setFigures(new Map());
-    }
+    if (state === "loading") this.legend.setFigures(new Map());
     this.csv.disabled = state === "loading" || this.lines.length === 0;
   }
 
-  show(answer: Answer, view: View, method: string): void {
+  show(answer: Answer, paces: Paces | undefined, view: View, method: string): void {
     this.held = answer;
-    this.replace("ready", answer, answer.lines, view);
+    this.replace("ready", answer, answer.lines, view, paces);
     const sum = (count: (line: Line) => number) => answer.lines.reduce((sum, line) => sum + count(line), 0);
     const [raw, shown] = [sum((line) => line.rawPoints), sum((line) => line.t.length)];
     this.cost.textContent = [
@@ -129,7 +126,7 @@ export class Panel {
     } catch (error) {
       if (signal.aborted) return;
       this.legend.setFigures(new Map());
-      this.warning.textContent = `No figures: ${messageOf(error)}`;
+      this.warning.textContent = `No figures: ${plainly(error)}`;
       throw error;
     }
   }
@@ -140,8 +137,9 @@ export class Panel {
     this.warning.textContent = "";
     const unreachable = error instanceof Refusal ? error.unreachable : [];
     const heading = unreachable.length > 0 ? "No chart: some data could not be reached" : "No chart";
-    this.message.append(element("strong", { role: "alert" }, heading), element("p", {}, messageOf(error)));
+    this.message.append(element("strong", { role: "alert" }, heading));
     if (range && unreachable.length > 0) this.showMissing(unreachable, range);
+    this.message.append(...explain(error));
   }
 
   destroy(): void {
@@ -149,11 +147,11 @@ export class Panel {
     this.root.remove();
   }
 
-  private replace(state: string, range: Range | undefined, lines: Line[], view: View): void {
+  private replace(state: string, range: Range | undefined, lines: Line[], view: View, paces: Paces = new Map()): void {
     const threshold = range ? gapThreshold(view.gaps, range.end - range.start) : 0n;
     const traces = lines.map((own) => {
       const line = withNeighbours(own, threshold);
-      return clipped(traceOf(line, view.gaps === "auto" ? this.paces.outages(line, own) : undefined), range!);
+      return clipped(traceOf(line, view.gaps === "auto" ? outagesOf(line, own, paces) : undefined), range!);
     });
     this.root.dataset.state = state;
     this.lines = lines.filter((_, i) => !isBlank(traces[i]!));

@@ -1,10 +1,12 @@
 // The side bar: the names that match the search, each of which unfolds into its series.
 import { fetchLabels, fetchSeries, fetchValues, mayPass, RETRY_SECONDS } from "./api";
-import { button, byId, element, messageOf, wrappable } from "./dom";
+import { button, byId, element, wrappable } from "./dom";
+import { plainly } from "./explain";
 import { naturally, type Series, selectorOf, shortNames, splitSelectors } from "./series";
-import { ranked, readingsOf, selectorFor } from "./words";
+import { NAME, type Probe, type Reading, ranked, readingsOf, scopeOf, selectorFor, typedNames } from "./words";
 
 const MAX_ROWS = 300;
+const MAX_RANKED = 10_000;
 /** Series are counted up to this many. */
 const MAX_COUNTED = 1000;
 const TYPING_PAUSE_MS = 150;
@@ -48,7 +50,7 @@ export class Search {
     this.viewport.disconnect();
     const rows = await this.rows(signal).catch((error) => {
       if (mayPass(error)) setTimeout(() => signal.aborted || this.run(), RETRY_SECONDS * 1000);
-      return [note(messageOf(error))];
+      return [note(plainly(error))];
     });
     if (!signal.aborted) this.results.replaceChildren(...rows);
     return !signal.aborted;
@@ -63,16 +65,13 @@ export class Search {
     if (this.holdsSelector()) {
       return [note("Press Enter to chart them all."), ...(await this.seriesRows(splitSelectors(text), signal))];
     }
-    const readings = readingsOf(text, text ? await labelValues(signal) : new Map());
-    const namesOf = await Promise.all(
-      readings.map(({ matchers }) => fetchValues("__name__", matchers.length ? [`{${matchers}}`] : [], signal)),
-    );
+    const probe: Probe = async (label, selector) => (await fetchValues(label, [selector], 2, signal)).values;
+    // Each search asks anew, so that it finds what was written a moment ago.
+    const readings = await readingsOf(text, text ? await fetchLabels([], signal) : [], probe);
+    const found = await Promise.all(readings.map((reading) => namesOf(reading, text, signal)));
     const selectors = new Map<string, string[]>();
     for (const [i, reading] of readings.entries()) {
-      for (const name of namesOf[i]!) {
-        const selector = selectorFor(name, reading);
-        if (selector) selectors.set(name, [...(selectors.get(name) ?? []), selector]);
-      }
+      for (const name of found[i]!) selectors.set(name, [...(selectors.get(name) ?? []), selectorFor(name, reading)]);
     }
     const names = ranked(selectors.keys(), text);
     const rows = names.slice(0, MAX_ROWS).map((name) => this.nameRow(name, selectors.get(name)!));
@@ -125,11 +124,11 @@ export class Search {
   }
 }
 
-/** The values of every label. Each search asks anew, so that it finds what was written a moment ago. */
-async function labelValues(signal: AbortSignal): Promise<Map<string, string[]>> {
-  const labels = [...new Set(["__name__", ...(await fetchLabels([], signal))])];
-  const values = await Promise.all(labels.map((label) => fetchValues(label, [], signal)));
-  return new Map(labels.map((label, i) => [label, values[i]!]));
+/** The first names that a reading picks. Those that were typed in full are among them, however many there are. */
+async function namesOf(reading: Reading, text: string, signal: AbortSignal): Promise<Set<string>> {
+  const list = (...more: string[]) => fetchValues(NAME, [scopeOf(reading, ...more)], MAX_RANKED, signal);
+  const { values, truncated } = await list();
+  return new Set([...values, ...(truncated && text ? (await list(typedNames(text))).values : [])]);
 }
 
 function note(text: string): HTMLElement {
@@ -142,5 +141,5 @@ function withEnding(rows: HTMLElement[], truncated: boolean): HTMLElement[] {
 }
 
 function rowsOrError(rows: () => Promise<HTMLElement[]>): Promise<HTMLElement[]> {
-  return rows().catch((error) => [note(messageOf(error))]);
+  return rows().catch((error) => [note(plainly(error))]);
 }

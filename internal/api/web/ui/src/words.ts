@@ -1,51 +1,64 @@
 // Turns search words into selectors. A series matches if each word is in its name or in one of its label values.
+// The cluster does all matching, since a label may have more values than any list holds.
 import { matcher, naturally, selector } from "./series";
 
 const MAX_READINGS = 32;
+export const NAME = "__name__";
 
-/** One way to place every word. */
+/** One way to place every word, as matchers. */
 export interface Reading {
-  inName: string[];
-  matchers: string[];
+  onName: string[];
+  onLabels: string[];
 }
 
-const contains = (text: string, word: string) => text.toLowerCase().includes(word.toLowerCase());
+/** Lists up to two values of a label, among the series that a selector matches. */
+export type Probe = (label: string, selector: string) => Promise<string[]>;
 
-/** The readings that can match, given the values of each label, __name__ included. A word may be label=value, and have spaces in quotes. */
-export function readingsOf(text: string, values: Map<string, string[]>): Reading[] {
-  let readings: Reading[] = [{ inName: [], matchers: [] }];
-  for (const word of text.match(/(?:"(?:\\.|[^"\\])*"?|\S)+/g) ?? []) {
-    const places = placesOf(word, values);
-    readings = readings.flatMap(({ inName, matchers }) =>
-      places.map((place) => ({ inName: [...inName, ...place.inName], matchers: [...matchers, ...place.matchers] })),
+const wordsOf = (text: string) => text.match(/(?:"(?:\\.|[^"\\])*"?|\S)+/g) ?? [];
+const unquoted = (text: string) => /^"(.+?)"?$/s.exec(text)?.[1]?.replace(/\\(["\\])/g, "$1") ?? text;
+const literal = (word: string) => word.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&");
+
+/** The readings that can match. A word may be label=value, and have spaces in quotes. */
+export async function readingsOf(text: string, labels: string[], probe: Probe): Promise<Reading[]> {
+  let readings: Reading[] = [{ onName: [], onLabels: [] }];
+  for (const places of await Promise.all(wordsOf(text).map((word) => placesOf(word, [NAME, ...labels], probe)))) {
+    readings = readings.flatMap(({ onName, onLabels }) =>
+      places.map((place) => ({ onName: [...onName, ...place.onName], onLabels: [...onLabels, ...place.onLabels] })),
     );
     if (readings.length > MAX_READINGS) throw new Error("These words fit too many labels. Type more, or label=value.");
   }
   return readings;
 }
 
-const unquoted = (text: string) => /^"(.+?)"?$/s.exec(text)?.[1]?.replace(/\\(["\\])/g, "$1") ?? text;
-
-function placesOf(typed: string, values: Map<string, string[]>): Reading[] {
+async function placesOf(typed: string, labels: string[], probe: Probe): Promise<Reading[]> {
   const [word, named = "", value = ""] = (/^([^=]+)=(.+)$/s.exec(typed) ?? [typed]).map(unquoted) as [
     string,
     ...string[],
   ];
-  if (values.has(named)) return [{ inName: [], matchers: [matcher(named, "=", value)] }];
-  return [...values].flatMap(([label, all]): Reading[] => {
-    const found = all.filter((value) => contains(value, word));
-    if (found.length === 0) return [];
-    if (label === "__name__") return [{ inName: [word], matchers: [] }];
-    const pattern = `(?is).*${word.replace(/[\\.+*?()|[\]{}^$]/g, "\\$&")}.*`;
-    return [
-      { inName: [], matchers: [found.length > 1 ? matcher(label, "=~", pattern) : matcher(label, "=", found[0]!)] },
-    ];
+  const on = (label: string, test: string): Reading =>
+    label === NAME ? { onName: [test], onLabels: [] } : { onName: [], onLabels: [test] };
+  if (labels.includes(named)) return [on(named, matcher(named, "=", value))];
+  const places = labels.map(async (label) => {
+    const contains = matcher(label, "=~", `(?is).*${literal(word)}.*`);
+    const found = await probe(label, `{${contains}}`);
+    return found.length === 0 ? [] : [on(label, found.length > 1 ? contains : matcher(label, "=", found[0]!))];
   });
+  return (await Promise.all(places)).flat();
 }
 
-/** The selector with which a reading picks series of this name, if it can. */
-export function selectorFor(name: string, reading: Reading): string | undefined {
-  return reading.inName.every((word) => contains(name, word)) ? selector(name, reading.matchers) : undefined;
+/** The selector of all that a reading picks, or of that which passes more matchers too. */
+export function scopeOf({ onName, onLabels }: Reading, ...more: string[]): string {
+  return `{${[...onName, ...onLabels, ...more].join(",") || `${NAME}!=""`}}`;
+}
+
+/** The selector with which a reading picks series of one of its names. */
+export function selectorFor(name: string, reading: Reading): string {
+  return selector(name, reading.onLabels);
+}
+
+/** A matcher of the names that were typed in full. */
+export function typedNames(text: string): string {
+  return matcher(NAME, "=~", `(?i)${[text, ...wordsOf(text).map(unquoted)].map(literal).join("|")}`);
 }
 
 /** Names that were typed in full come first, and then those that begin with a typed word. */

@@ -32,8 +32,8 @@ export function pageTests(setting: () => { browser: Browser; cluster: Cluster })
         if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest()) {
           problems.push(`request to ${request.url()}`);
         }
-        // The page also asks for single columns, to learn an extent or a pace.
-        if (request.url().endsWith("/chart") && request.postDataJSON().points > 1) charts.push(request);
+        // The page also asks for smaller charts, to learn an extent or a pace.
+        if (request.url().endsWith("/chart") && request.postDataJSON().points >= 1000) charts.push(request);
       });
       try {
         await body(page, charts);

@@ -10,7 +10,7 @@ import { type Line, selector, shortNames, splitSelectors } from "../src/series";
 import { timeTicks, ValueScale } from "../src/ticks";
 import { ALL_TIME, formatTime, formatUTC, HOUR, parseTime, SECOND } from "../src/time";
 import { formatView, parseView, pinned, resolve } from "../src/view";
-import { readingsOf, selectorFor } from "../src/words";
+import { readingsOf, scopeOf } from "../src/words";
 
 const utc = (text: string) => parseTime(text, "UTC", 0n);
 
@@ -115,14 +115,21 @@ test("selectors", () => {
   assert.deepEqual(shortNames([at("T1"), at("T2")]), ["T1", "T2"]);
 });
 
-test("search words may be in the name or in any label", () => {
-  const values = new Map(Object.entries({ __name__: ["power", "north_wind"], site: ["north"], id: ["T1.", "T1.5"] }));
-  const find = (text: string, name: string) => readingsOf(text, values).flatMap((r) => selectorFor(name, r) ?? []);
-  assert.deepEqual(find("POW north", "power"), ['power{site="north"}']);
-  assert.deepEqual(find("north", "north_wind"), ["north_wind", 'north_wind{site="north"}']);
-  assert.deepEqual(find("t1.", "power"), ['power{id=~"(?is).*t1\\\\..*"}']);
-  assert.deepEqual(find("id=T1.", "power"), ['power{id="T1."}']);
-  assert.deepEqual(find("south", "power"), []);
+test("search words may be in the name or in any label", async () => {
+  const values: Record<string, string[]> = { __name__: ["power", "north_wind"], site: ["north"], id: ["T1.", "T1.5"] };
+  const probe = async (label: string, selector: string) => {
+    const pattern = new RegExp(JSON.parse(/=~(.*)}$/.exec(selector)![1]!).replace("(?is)", ""), "is");
+    return values[label]!.filter((value) => pattern.test(value));
+  };
+  const find = async (text: string) => (await readingsOf(text, ["site", "id"], probe)).map((r) => scopeOf(r));
+  assert.deepEqual(await find("POW north"), [
+    '{__name__="power",__name__="north_wind"}',
+    '{__name__="power",site="north"}',
+  ]);
+  assert.deepEqual(await find("north"), ['{__name__="north_wind"}', '{site="north"}']);
+  assert.deepEqual(await find("t1."), ['{id=~"(?is).*t1\\\\..*"}']);
+  assert.deepEqual(await find("id=T1."), ['{id="T1."}']);
+  assert.deepEqual(await find("south"), []);
 });
 
 test("a view survives its URL", () => {

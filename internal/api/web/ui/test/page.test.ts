@@ -492,6 +492,14 @@ pageTest("an unavailable answer replaces the chart with the missing ranges", asy
     await page.locator(".message li").first().innerText(),
     /^2010-01-01 00:00:00 to 2010-01-01 01:00:00 wind/,
   );
+  assert.deepEqual((await page.locator(".message").innerText()).split(/\n+/), [
+    "No chart: some data could not be reached",
+    "2010-01-01 00:00:00 to 2010-01-01 01:00:00 wind",
+    "node-1 and node-2 do not answer. Start or reconnect them.",
+    `To see more, run shardline status --url ${cluster.url}`,
+    "Details",
+  ]);
+  assert.doesNotMatch((await page.locator(".message details").textContent())!, /node \d|admin status/);
   assert.ok(await page.locator(".missing div").first().isVisible());
   assert.deepEqual([await inked(page, 0, 1), await cost(page)], [false, ""]);
   assert.ok(await page.getByRole("button", { name: "CSV" }).isDisabled());

@@ -76,7 +76,7 @@ pageTest("the legend has true figures and sorts, and colours stay", async (page)
   await page.goto(`/#panel=rpm&${HOUR_2010}`);
   await settled(page);
   assert.deepEqual(await names(page), ["T0", "T1", "T2", "T10"]);
-  const row = page.locator(".legend button", { hasText: "T10" });
+  const row = page.locator(".legend tr", { hasText: "T10" });
   await row.getByText("490").waitFor();
   const figures = await row.locator("data").evaluateAll((cells: HTMLElement[]) => cells.map((cell) => cell.title));
   assert.deepEqual(figures.map(Number), [11, 10, 490, (10.5 * 3600 + 479) / 3600]);
@@ -164,4 +164,67 @@ pageTest("touch zooms by a drag and by a pinch", async (page) => {
   await touch([0.25], [0.75], 30);
   await touch([0.4, 0.6], [0.2, 0.8], 10);
   await touch([0.3, 0.7], [0.4, 0.6], 20);
+});
+
+pageTest("each figure is under its heading, however wide it is and however narrow the panel", async (page) => {
+  const meter = (id: number, i: number) => `meter,id=M${id} energy=${1e3 ** id * (719 + i / 7)} ${second(60 * i)}`;
+  await write(cluster, repeat(4, (id) => repeat(60, (i) => meter(id, i))).flat());
+  for (const cols of [1, 3, 4]) {
+    await page.goto(`/#panel=energy&panel=rpm&panel=speed&panel=level&${HOUR_2010}&cols=${cols}`);
+    const key = page.locator(".key").first();
+    await key.locator("data", { hasText: /\d/ }).nth(15).waitFor();
+    const edges = (what: string) =>
+      key.locator(what).evaluateAll((all) => all.map((one) => Math.round(one.getBoundingClientRect().right)));
+    const headings = (await edges(".headings button")).slice(1);
+    assert.deepEqual(await edges("data"), repeat(4, () => headings).flat(), `${cols} wide`);
+  }
+});
+
+pageTest("an outage is a break, whatever the panel's other lines do", async (page) => {
+  const logger = (id: string, hours: number) =>
+    repeat(30 * 144, (i) => (i > 2160 && i < 2160 + 6 * hours ? "" : `tank,id=${id} fill=${i % 7} ${second(600 * i)}`));
+  await write(cluster, [...logger("a", 2), ...logger("b", 12), ...logger("c", 200)]);
+  for (const ids of ["a", "a|b", "a|b|c"]) {
+    for (const range of ["15T23:45&to=2010-01-16T02:15", "16T00:30&to=2010-01-16T01:30"]) {
+      await page.goto(`/#${panel(`fill{id=~"${ids}"}`)}&from=2010-01-${range}`);
+      await page.reload();
+      await settled(page);
+      assert.equal(await inked(page, 0.3, 0.7), false, `${ids} from ${range}`);
+    }
+  }
+});
+
+pageTest("a live view judges gaps by the pace that a sensor has now", async (page) => {
+  const began = Math.floor(Date.now() / 1000) - 3600;
+  const at = (s: number) => `young pressure=${s % 5} ${began + s}000000000`;
+  await write(cluster, [at(100), at(400), at(700)]);
+  await page.goto("/#panel=pressure&from=now-1h&live=1");
+  await page.getByText("3 raw points").waitFor();
+  await write(
+    cluster,
+    repeat(2800, (i) => (i > 700 && i < 1600 ? "" : at(701 + i))),
+  );
+  await page.getByText("1,904 raw points").waitFor();
+  await settled(page);
+  assert.deepEqual([await inked(page, 0.25, 0.3), await inked(page, 0.45, 0.55)], [true, false]);
+});
+
+pageTest("search finds one value or name among 12,000, also beside labels that a path cannot hold", async (page) => {
+  await write(cluster, [
+    ...repeat(12_000, (i) => `fleet,unit=WT${i} yaw=1 ${second(1)}`),
+    ...repeat(120, (i) => `wide ${repeat(100, (k) => `a_zone_${100 * i + k}=1`).join(",")} ${second(1)}`),
+    `dots,..=upward,.=here zone=1 ${second(1)}`,
+  ]);
+  await page.goto(`/#${HOUR_2010}`);
+  for (const [text, first] of Object.entries({
+    WT9500: 'yaw{unit="WT9500"}',
+    "yaw wt9999": 'yaw{unit="WT9999"}',
+    zone_9999: "a_zone_9999",
+    zone: "zone",
+    upward: 'zone{".."="upward"}',
+    "zone here": 'zone{"."="here"}',
+  })) {
+    await page.getByRole("searchbox").fill(text);
+    await page.locator("#results > :first-child").getByTitle(`Open ${first}`, { exact: true }).waitFor();
+  }
 });

@@ -1,0 +1,44 @@
+// Words a failure for someone who reads charts. The node's own message is written for a program's author.
+import { Refusal } from "./api";
+import { element } from "./dom";
+
+const MOST_NAMED = 5;
+const listOf = (items: string[]) => new Intl.ListFormat("en-GB").format(items);
+const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
+
+const BY_CODE: Record<string, string> = {
+  "": "Something between this page and the cluster, such as a proxy, refused the request.",
+  overloaded: "The cluster is busy.",
+  over_budget: "This is more than one panel can hold. Choose fewer series, or a shorter range.",
+  snapshot_expired: "Reading took too long.",
+  too_large: "This panel's selectors are too long.",
+  unauthorized: "Sign in to see this.",
+  unavailable: "The cluster did not answer in time.",
+};
+
+/** What went wrong, and what to do about it. */
+export function plainly(error: unknown): string {
+  if (!(error instanceof Refusal)) return messageOf(error);
+  const { silentNodes: nodes } = error;
+  if (nodes.length > 0) {
+    const more = nodes.length > MOST_NAMED ? [`${nodes.length - MOST_NAMED} more`] : [];
+    const [verb, them] = nodes.length > 1 ? ["do", "them"] : ["does", "it"];
+    return `${listOf([...nodes.slice(0, MOST_NAMED), ...more])} ${verb} not answer. Start or reconnect ${them}.`;
+  }
+  // A bad request's message begins with the name of a field, which the user never saw.
+  if (error.code === "bad_request") return error.message.replace(/^(series(\[\d+\])?|match): /, "");
+  return BY_CODE[error.code] ?? error.message;
+}
+
+/** The same with more room: a command to run, and the node's own words. */
+export function explain(error: unknown): HTMLElement[] {
+  const text = plainly(error);
+  const parts: HTMLElement[] = [element("p", {}, text)];
+  if (error instanceof Refusal && error.code === "unavailable") {
+    parts.push(element("p", {}, "To see more, run ", element("code", {}, `shardline status --url ${location.origin}`)));
+  }
+  if (!messageOf(error).endsWith(text)) {
+    parts.push(element("details", {}, element("summary", {}, "Details"), messageOf(error)));
+  }
+  return parts;
+}
