@@ -67,7 +67,7 @@ func (r *run) sendLines(ctx context.Context, requests []lineRequest) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for range r.Workers {
 		group.Go(func() error {
-			w := newLineSender(r.target, r.Fleet)
+			w := newLineSender(r.target, r.Fleet, false)
 			for i := next.Add(1) - 1; i < int64(len(requests)); i = next.Add(1) - 1 {
 				w.render(requests[i])
 				written := w.send(ctx, time.Now())

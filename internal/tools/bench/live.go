@@ -24,9 +24,9 @@ type lineSender struct {
 // lineWriters are shared, as a fleet may have tens of thousands of senders.
 var lineWriters = sync.Pool{New: func() any { return new(fleet.LineWriter) }}
 
-func newLineSender(t *Target, f *fleet.Fleet) *lineSender {
+func newLineSender(t *Target, f *fleet.Fleet, noRetry bool) *lineSender {
 	return &lineSender{fleet: f, write: func(ctx context.Context, lines []byte) (client.WriteResult, error) {
-		return t.Write(ctx, lines, client.WriteOptions{})
+		return t.client(noRetry).Write(ctx, lines, client.WriteOptions{})
 	}}
 }
 
@@ -74,6 +74,7 @@ type FeedOptions struct {
 	Traffic     Traffic
 	Every       time.Duration
 	BatchPoints int
+	NoRetry     bool // a collector's failed try is logged, before the feed sends it again
 	// Failed, if set, is told of each request that failed.
 	Failed func(error)
 
@@ -102,7 +103,7 @@ func StartFeed(ctx context.Context, t *Target, o FeedOptions) *Feed {
 			continue
 		}
 		offset := o.Every * time.Duration(i+1) / time.Duration(len(f.writers))
-		f.running.Go(func() { w.run(ctx, newLineSender(t, o.Fleet), o, first.Add(offset)) })
+		f.running.Go(func() { w.run(ctx, newLineSender(t, o.Fleet, o.NoRetry), o, first.Add(offset)) })
 	}
 	return f
 }

@@ -47,6 +47,8 @@ type Options struct {
 	Panels      int           `group:"Dashboards" default:"1" help:"Send each dashboard as this many requests at once."`
 	Burst       int           `group:"Dashboards" help:"Open this many more dashboards at the start of each healthy or faulty window."`
 	BurstWithin time.Duration `group:"Dashboards" default:"5s" help:"How long a burst lasts."`
+	Clients     int           `group:"Dashboards" help:"Send each dashboard in the name of one of this many clients (default: one, known by its address)."`
+	NoRetry     bool          `group:"Dashboards" help:"Send each dashboard and live write once, to a random node, so that every refusal counts as an error."`
 	Checks      int           `group:"Dashboards" default:"2" help:"Dashboards to check for each class and window."`
 	CheckSeries int           `group:"Dashboards" default:"2" help:"Series of a checked dashboard to hold to the reference."`
 
@@ -61,6 +63,7 @@ type Options struct {
 	FaultFor   time.Duration `group:"Schedule" default:"10s" help:"How long each fault lasts."`
 	RecoverFor time.Duration `group:"Schedule" default:"5s" help:"Least length of the window after each fault."`
 	StepUp     float64       `group:"Schedule" placeholder:"FACTOR" help:"Multiply the rate by this after each window, until a class's p99 reaches 1 s or a dashboard fails."`
+	Steps      []Step        `group:"Schedule" name:"step" placeholder:"RATE:DURATION" help:"Have a window at each of these rates in turn, with no pause between them."`
 	Serial     bool          `group:"Schedule" help:"Open one dashboard at a time, in a window for each class."`
 	Cold       int           `group:"Schedule" placeholder:"N" help:"Open N dashboards of each class, each after a restart with the nodes' files out of the page cache."`
 }
@@ -109,6 +112,8 @@ func (o *Options) Complete() error {
 		return errors.New("--step-up needs a factor above 1, and a --rate to start from")
 	case oneAtATime && (o.StepUp != 0 || o.Burst > 0) || len(o.Faults) > 0 && (oneAtATime || o.StepUp != 0):
 		return errors.New("--serial, --cold, --step-up and --fault are separate kinds of run, and only the last two take --burst")
+	case len(o.Steps) > 0 && (oneAtATime || o.StepUp != 0 || o.Burst > 0 || len(o.Faults) > 0):
+		return errors.New("--step takes none of --serial, --cold, --step-up, --burst and --fault")
 	case o.Boards > 0 && (!o.live() || o.RefreshEvery <= 0):
 		return errors.New("--boards needs live writes, and a positive --refresh-every")
 	case o.NoLoad && o.End.IsZero():

@@ -62,7 +62,7 @@ func TestLinePlansCoverEveryPointOnce(t *testing.T) {
 			if slices.Min(covered) != end-someTime || slices.Max(covered) != end-someTime {
 				t.Errorf("%s, %s: devices are covered for %d to %d ns", name, order, slices.Min(covered), slices.Max(covered))
 			}
-			sender := newLineSender(nil, o.Fleet)
+			sender := newLineSender(nil, o.Fleet, false)
 			sender.render(measured[0])
 			if sender.points != o.BatchPoints {
 				t.Errorf("%s, %s: a request has %d points, want %d", name, order, sender.points, o.BatchPoints)
@@ -84,7 +84,9 @@ func TestAFaultPhaseTakesTheRequestsThatItDelays(t *testing.T) {
 	} {
 		log.addDashboard(opened{attempt: a})
 	}
-	for i, want := range []Waits{{1, 0, "", 1000, 1000, 1000}, {2, 1, "late", 6000, 6000, 6000}, {1, 0, "", 2000, 2000, 2000}} {
+	for i, want := range []Waits{
+		{1, 0, "", 1000, 1000, 1000, 0, 0, 1000}, {2, 1, "late", 6000, 6000, 6000, 0, 0, 4000}, {1, 0, "", 2000, 2000, 2000, 0, 0, 2000},
+	} {
 		if got := log.summarize(phases, i, nil).Dashboards.Waits; got != want {
 			t.Errorf("window %d: got %+v, want %+v", i, got, want)
 		}

@@ -52,6 +52,10 @@ func (w *Phase) print(out io.Writer) {
 	if w.Dashboards.Count > 0 {
 		fmt.Fprintf(out, "%.1f dashboards/s, %.4f CPU-s each on all nodes\n", float64(w.Dashboards.Count)/w.Seconds, w.CPUPerDashboard)
 	}
+	if d := w.Dashboards; d.Refused > 0 {
+		fmt.Fprintf(out, "%.1f answered/s with a p99 of %.0f ms; %d refused with a p99 of %.0f ms; %d failed otherwise\n",
+			float64(d.Count-d.Errors)/w.Seconds, d.AnsweredP99, d.Refused, d.RefusedP99, d.Errors-d.Refused)
+	}
 	if w.CPUPerRefresh > 0 {
 		fmt.Fprintf(out, "%.1f refreshes/s, %.3f CPU-ms each on all nodes\n", float64(w.Refreshes.Count)/w.Seconds, 1000*w.CPUPerRefresh)
 	}

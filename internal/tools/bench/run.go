@@ -175,7 +175,7 @@ func (r *run) seal(ctx context.Context) error {
 func (r *run) measure(ctx context.Context) error {
 	if r.live() {
 		r.feed = StartFeed(ctx, r.target, FeedOptions{
-			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Traffic: r.Traffic, Every: r.WriteEvery, BatchPoints: r.BatchPoints, log: &r.log,
+			Fleet: r.Fleet, Part: r.Part, Start: r.loadedUntil, Traffic: r.Traffic, Every: r.WriteEvery, BatchPoints: r.BatchPoints, NoRetry: r.NoRetry, log: &r.log,
 		})
 		defer r.feed.Stop()
 	}
@@ -199,6 +199,8 @@ func (r *run) measure(ctx context.Context) error {
 		return r.measureCold(ctx)
 	case r.Serial:
 		return r.measureSerial(ctx)
+	case len(r.Steps) > 0:
+		return r.takeSteps(ctx, began)
 	case r.StepUp > 0:
 		return r.stepUp(ctx, began)
 	}

@@ -51,6 +51,15 @@ func TestOnARealCluster(t *testing.T) {
 	o.Fleet, o.Slice, o.History, o.Rate, o.Burst, o.Points = mustFleet(t, "scada", 2), time.Hour, Length(3*time.Hour), 10, 5, 100
 	o.WarmUp, o.Duration, o.FaultFor, o.RecoverFor, o.BurstWithin = 0, time.Second, time.Second, 0, time.Second/2
 
+	t.Run("each step has its own rate", func(t *testing.T) {
+		stepped := o
+		stepped.Burst, stepped.NoRetry, stepped.Clients, stepped.Steps = 0, true, 3, []Step{{0.001, time.Second / 2}, {40, time.Second}}
+		report, err := Run(t.Context(), target, stepped)
+		if err != nil || len(report.Windows) != 3 || report.Windows[1].Dashboards.Count > 2 || report.Windows[2].Dashboards.Count < 10 {
+			t.Fatalf("error %v, report %+v", err, report)
+		}
+	})
+
 	t.Run("answers are exact beside live writes and faults", func(t *testing.T) {
 		faulty := o
 		faulty.Faults = []Fault{{pause, busiestNode}, {kill, 1}}

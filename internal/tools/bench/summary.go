@@ -1,9 +1,11 @@
 package bench
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/base/percentile"
 )
 
@@ -56,6 +58,10 @@ type Waits struct {
 	P50        float64 `json:"p50_ms"`
 	P99        float64 `json:"p99_ms"`
 	Max        float64 `json:"max_ms"`
+	// Refused is the errors that said "overloaded". The two percentiles are of those alone, and of the answers alone.
+	Refused     int     `json:"refused,omitempty"`
+	RefusedP99  float64 `json:"refused_p99_ms,omitempty"`
+	AnsweredP99 float64 `json:"answered_p99_ms"`
 }
 
 // Views describes some dashboards.
@@ -71,19 +77,27 @@ func summarizeWaits(attempts []attempt) Waits {
 	if len(attempts) == 0 {
 		return w
 	}
-	var waits []time.Duration
+	var waits, refused, answered []time.Duration
 	for _, a := range attempts {
 		waits = append(waits, a.wait())
-		if a.err != nil {
+		if errors.Is(a.err, client.Overloaded) {
+			refused = append(refused, a.wait())
+		}
+		if a.err == nil {
+			answered = append(answered, a.wait())
+		} else {
 			w.Errors++
 			if w.Errors == 1 {
 				w.FirstError = a.err.Error()
 			}
 		}
 	}
-	slices.Sort(waits)
-	millis := func(percent int) float64 { return percentile.Of(waits, percent).Seconds() * 1000 }
-	w.P50, w.P99, w.Max = millis(50), millis(99), millis(100)
+	millis := func(of []time.Duration, percent int) float64 {
+		slices.Sort(of)
+		return percentile.Of(of, percent).Seconds() * 1000
+	}
+	w.P50, w.P99, w.Max = millis(waits, 50), millis(waits, 99), millis(waits, 100)
+	w.Refused, w.RefusedP99, w.AnsweredP99 = len(refused), millis(refused, 99), millis(answered, 99)
 	return w
 }
 

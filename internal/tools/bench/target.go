@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,15 @@ type Target struct {
 	urls  []string
 	token string
 	wire  *wire
+	once  []*client.Client // for each node, one that never tries again
+}
+
+// client returns the usual client, or one for a single try at a random node.
+func (t *Target) client(noRetry bool) *client.Client {
+	if noRetry {
+		return t.once[rand.IntN(len(t.once))]
+	}
+	return t.Client
 }
 
 // Connect returns the Target at cfg.URLs. CPU figures cover only the nodes that are listed.
@@ -34,6 +44,11 @@ func Connect(cfg client.Config) (*Target, error) {
 	t := &Target{urls: cfg.URLs, token: cfg.Token, wire: &wire{next: transport}}
 	cfg.Transport = t.wire
 	t.Client, err = client.New(cfg)
+	t.once = make([]*client.Client, len(t.urls))
+	for i := 0; i < len(t.urls) && err == nil; i++ {
+		cfg.URLs, cfg.RetryFor = t.urls[i:i+1], -1
+		t.once[i], err = client.New(cfg)
+	}
 	return t, err
 }
 
@@ -67,6 +82,10 @@ type wire struct {
 }
 
 func (w *wire) RoundTrip(req *http.Request) (*http.Response, error) {
+	if name, ok := req.Context().Value(clientKey{}).(string); ok {
+		req = req.Clone(req.Context())
+		req.Header.Set("X-Shardline-Client", name)
+	}
 	resp, err := w.next.RoundTrip(req)
 	if err != nil || req.Method != http.MethodPost {
 		return resp, err
@@ -84,7 +103,10 @@ func (w *wire) RoundTrip(req *http.Request) (*http.Response, error) {
 // checked then adds nothing to their wait.
 type arrival struct{ at atomic.Pointer[time.Time] }
 
-type arrivalKey struct{}
+type (
+	arrivalKey struct{}
+	clientKey  struct{}
+)
 
 type timedBody struct {
 	io.ReadCloser

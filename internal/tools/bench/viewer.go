@@ -77,6 +77,9 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 	var last arrival
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, arrivalKey{}, &last), patience)
 	defer cancel()
+	if r.Clients > 0 {
+		ctx = context.WithValue(ctx, clientKey{}, fmt.Sprint("bench-", rand.IntN(r.Clients)))
+	}
 	checked := r.checker.wants(d.class)
 	panels := d.board.panels(r.Panels)
 	costs := make([]client.Cost, len(panels))
@@ -109,7 +112,7 @@ func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked b
 	if checked {
 		claims = r.claimsOf(d, panel, r.Method)
 	}
-	answer, err := r.target.Chart(ctx, req)
+	answer, err := r.target.client(r.NoRetry).Chart(ctx, req)
 	if err != nil {
 		return client.Cost{}, err
 	}
