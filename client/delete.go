@@ -9,13 +9,15 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // Deletion names the points to delete: those in [Start, End) of the series that Selectors match, and of Series.
 type Deletion struct {
 	Selectors  []string
 	Series     []Series
-	Start, End Time // all time by default
+	Start, End Time // all time by default; nanoseconds within 1e17 of zero may be a slip, so use At for those years
 	DryRun     bool // only count them
 	// ID makes the deletion apply at most once to each device, so that a repeat spares what was written since.
 	// If it is empty, Delete draws one for its own retries. Set it to be able to call Delete again after an error.
@@ -28,10 +30,18 @@ type Deletion struct {
 type Deleted struct {
 	Series int64 `json:"series"`
 	Points int64 `json:"points"`
+	// The range, in nanoseconds. The ends of int64 stand for no bound.
+	Start int64 `json:"start"`
+	End   int64 `json:"end"`
 }
 
-// Delete deletes points for good. It needs the admin token. After an error, some devices may have lost theirs.
+// Delete deletes points for good. It needs the admin token. After an error other than BadRequest, some devices may have lost theirs.
 func (c *Client) Delete(ctx context.Context, d Deletion) (Deleted, error) {
+	times, err := chart.ParseRange(chart.BoundOf(string(d.Start)), chart.BoundOf(string(d.End)), time.Now())
+	// Only the node's clock can tell whether a date lies before now.
+	if err != nil && !errors.Is(err, chart.ErrEmptyRange) {
+		return Deleted{}, &Error{Status: http.StatusBadRequest, Code: BadRequest, Message: err.Error()}
+	}
 	body, err := json.Marshal(struct {
 		Series []any  `json:"series"`
 		Start  Time   `json:"start,omitempty"`
@@ -52,7 +62,7 @@ func (c *Client) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 		if err != nil {
 			return Deleted{}, err
 		}
-		done, err := c.followDelete(r, func(so Deleted, fraction float64) {
+		done, err := c.followDelete(r, times, func(so Deleted, fraction float64) {
 			if so.Points > most {
 				most, advanced = so.Points, time.Now()
 			}
@@ -73,7 +83,7 @@ func (c *Client) Delete(ctx context.Context, d Deletion) (Deleted, error) {
 }
 
 // followDelete reads an answer's lines up to the last.
-func (c *Client) followDelete(r *reply, progress func(Deleted, float64)) (Deleted, error) {
+func (c *Client) followDelete(r *reply, asked chart.Range, progress func(Deleted, float64)) (Deleted, error) {
 	defer c.watch(r)()
 	for lines := json.NewDecoder(r.stream); ; {
 		var line struct {
@@ -82,6 +92,7 @@ func (c *Client) followDelete(r *reply, progress func(Deleted, float64)) (Delete
 			Code     Code     `json:"code"`
 			Message  string   `json:"message"`
 		}
+		line.Start, line.End = asked.Start, asked.End // unless the node says
 		switch err := lines.Decode(&line); {
 		case err != nil:
 			r.node.setFailed(true)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -14,7 +15,7 @@ func TestDeleteGoesOnUnderOneID(t *testing.T) {
 	answers := []string{
 		`{"series":1,"points":5,"progress":0.25}` + "\n", // and the connection ends
 		`{"series":2,"points":7,"progress":0.5}` + "\n" + `{"code":"unavailable","message":"no leader"}` + "\n",
-		`{"series":3,"points":9}` + "\n",
+		`{"series":3,"points":9,"start":4,"end":6}` + "\n",
 	}
 	var (
 		mu  sync.Mutex
@@ -36,9 +37,12 @@ func TestDeleteGoesOnUnderOneID(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer c.Close()
+	if _, err := c.Delete(t.Context(), Deletion{Selectors: []string{"power"}, Start: Nanos(1772323200)}); !errors.Is(err, BadRequest) {
+		t.Errorf("a start in seconds got %v", err)
+	}
 	var fractions []float64
 	done, err := c.Delete(t.Context(), Deletion{Selectors: []string{"power"}, Progress: func(_ Deleted, f float64) { fractions = append(fractions, f) }})
-	if err != nil || done != (Deleted{3, 9}) || !slices.Equal(fractions, []float64{0.25, 0.5}) {
+	if err != nil || done != (Deleted{3, 9, 4, 6}) || !slices.Equal(fractions, []float64{0.25, 0.5}) {
 		t.Errorf("got %+v after %v: %v", done, fractions, err)
 	}
 	mu.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 type deleteCommand struct {
@@ -31,9 +32,8 @@ Examples:
 }
 
 func (c *deleteCommand) Run(ctx context.Context, parent *adminCommand) error {
-	// An unset variable in a script must not widen the range.
-	if c.Start.blank || c.End.blank {
-		return errors.New("--start or --end is blank: give a time, or leave it out to delete all points on that side")
+	if err := c.checkBounds(); err != nil {
+		return err
 	}
 	cluster, err := (&connectFlags{URL: parent.URL, Token: parent.Token, CACert: parent.CACert}).dialChecked(ctx)
 	if err != nil {
@@ -55,23 +55,37 @@ func (c *deleteCommand) Run(ctx context.Context, parent *adminCommand) error {
 		},
 	})
 	refusal, _ := errors.AsType[*client.Error](err)
+	loss := fmt.Sprint(describeLoss(done.Series, done.Points), ", ", chart.Range{Start: done.Start, End: done.End})
 	switch {
 	case err != nil && c.Yes && (refusal == nil || refusal.Code == client.Unavailable || refusal.Code == client.Overloaded):
 		return fmt.Errorf("%w\nSome devices may have lost their points. To do the others, run this again with --id %s", explain(err), id)
 	case err != nil:
 		return explain(err)
 	case !c.Yes:
-		return notConfirmed(done.Series, done.Points)
+		return notConfirmed(loss)
 	}
-	fmt.Println("Deleted", describeLoss(done.Series, done.Points))
+	fmt.Println("Deleted", loss)
 	return nil
+}
+
+// checkBounds refuses a slip, such as an unset variable, in a command that changes stored points.
+func (f *rangeFlags) checkBounds() error {
+	_, err := chart.ParseRange(f.Start.bound(), f.End.bound(), time.Now())
+	if err == nil || errors.Is(err, chart.ErrEmptyRange) { // the node's clock decides that
+		return nil
+	}
+	return fmt.Errorf("--%w", err)
+}
+
+func (t *timeFlag) bound() chart.Bound {
+	return chart.Bound{Text: string(t.Time), Given: t.blank || t.Time != ""}
 }
 
 func describeLoss(series, points int64) string {
 	return quantity(points, "point") + " of " + humanize.Comma(series) + " series"
 }
 
-func notConfirmed(series, points int64) error {
-	fmt.Println("This would delete", describeLoss(series, points))
+func notConfirmed(loss string) error {
+	fmt.Println("This would delete", loss)
 	return errors.New("nothing was changed: add --yes to go ahead")
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -33,12 +34,19 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if (c.From == "") != c.Abandon {
 		return errors.New("give either --from or --abandon")
 	}
+	if err := c.checkBounds(); err != nil {
+		return err
+	}
 	began := time.Now()
 	result, err := c.act(ctx, c.From, backups.Request{
-		Action: backups.Restore, Backup: c.Backup, Selectors: c.Match, Start: string(c.Start.Time), End: string(c.End.Time), Abandon: c.Abandon,
+		Action: backups.Restore, Backup: c.Backup, Selectors: c.Match, Start: c.Start.bound(), End: c.End.bound(), Abandon: c.Abandon,
+		Attempt: rand.Text(), // so that the counts go on, however soon the first node fails
 	})
 	if err != nil || c.Abandon {
 		return err
+	}
+	if len(c.Match) > 0 && result.Range != nil {
+		fmt.Printf("Read backup %s %s.\n", result.Backups[0].ID, result.Range)
 	}
 	if p := result.Points; len(c.Match) > 0 || p.Different > 0 {
 		fmt.Printf("Brought back %s. %s were there already, and %s have other values now, which stay.\n",

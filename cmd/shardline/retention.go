@@ -72,7 +72,7 @@ func (c *retentionCommand) confirm(ctx context.Context, node *admin.Client, chan
 	case err != nil || loss.Points == 0:
 		return err
 	case !c.Yes:
-		return notConfirmed(loss.Series, loss.Points)
+		return notConfirmed(describeLoss(loss.Series, loss.Points))
 	}
 	fmt.Println("This deletes", describeLoss(loss.Series, loss.Points))
 	return nil

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -13,6 +12,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -26,25 +26,25 @@ const (
 // deleteJSON is the body of a delete.
 type deleteJSON struct {
 	Series []json.RawMessage `json:"series"`
-	Start  *scalar           `json:"start"`
-	End    *scalar           `json:"end"`
+	Start  chart.Bound       `json:"start"`
+	End    chart.Bound       `json:"end"`
 	DryRun bool              `json:"dry_run"`
 	ID     string            `json:"id"`
 }
 
 type deletedJSON struct {
-	Series   int64    `json:"series"`
-	Points   int64    `json:"points"`
+	Series int64 `json:"series"`
+	Points int64 `json:"points"`
+	chart.Range
 	Progress *float64 `json:"progress,omitempty"` // not in the last line
 }
 
 func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
-	start, badStart := boundOf("start", in.Start)
-	end, badEnd := boundOf("end", in.End)
-	if err := cmp.Or(badStart, badEnd); err != nil {
-		return nil, err
+	times, err := chart.ParseRange(in.Start, in.End, now)
+	if err != nil {
+		return nil, cluster.Errorf(cluster.BadRequest, "%v", err)
 	}
-	scope, err := (&scopeJSON{Series: in.Series, Start: start, End: end}).parse(now)
+	scope, err := (&scopeJSON{Series: in.Series}).parse(now)
 	if err != nil {
 		return nil, err
 	}
@@ -57,31 +57,20 @@ func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
 	if len(in.ID) > maxDeleteIDBytes {
 		return nil, badField("id", "it has %d bytes, and the limit is %d", len(in.ID), maxDeleteIDBytes)
 	}
-	d := &chart.Deletion{Selectors: scope.Selectors, Exact: scope.Exact, Start: scope.Start, End: scope.End, DryRun: in.DryRun, ID: in.ID}
+	d := &chart.Deletion{Selectors: scope.Selectors, Exact: scope.Exact, Start: times.Start, End: times.End, DryRun: in.DryRun, ID: in.ID}
 	digest := xxhash.New()
 	_, _ = fmt.Fprintf(digest, "%q %q %q %q", slices.Sorted(slices.Values(d.Selectors)),
-		slices.SortedFunc(slices.Values(d.Exact), series.Compare), asAsked(start, d.Start), asAsked(end, d.End))
+		slices.SortedFunc(slices.Values(d.Exact), series.Compare), asAsked(in.Start.Text, d.Start), asAsked(in.End.Text, d.End))
 	d.Digest = digest.Sum64()
 	return d, nil
-}
-
-// boundOf returns "" for a time that is left out. A blank one may be an unset variable, so it must not widen the range.
-func boundOf(field string, text *scalar) (scalar, error) {
-	if text == nil {
-		return "", nil
-	}
-	if *text == "" {
-		return "", badField(field, "it is blank. Give a time, or leave it out to delete all points on that side")
-	}
-	return *text, nil
 }
 
 func hasValue(m series.Matcher) bool { return !slices.Equal(m.OneOf, []string{""}) }
 
 // asAsked spells a time so that it stays the same in a repeat of the request.
-func asAsked(text scalar, t int64) string {
-	if strings.HasPrefix(string(text), "now") {
-		return string(text)
+func asAsked(text string, t int64) string {
+	if strings.HasPrefix(text, "now") {
+		return text
 	}
 	return fmt.Sprint(t)
 }
@@ -111,23 +100,23 @@ func (s *server) delete(w *response, r *http.Request) error {
 		return done, err
 	}
 	if strings.Contains(r.Header.Get("Accept"), progressType) {
-		return reportProgress(w, run)
+		return reportProgress(w, chart.Range{Start: d.Start, End: d.End}, run)
 	}
 	done, err := run(nil)
 	if err == nil {
-		w.json(http.StatusOK, deletedJSON{Series: done.Series, Points: done.Points})
+		w.json(http.StatusOK, deletedJSON{done.Series, done.Points, done.Range, nil})
 	}
 	return err
 }
 
 // reportProgress writes a line now and then while run works. The last line is the result, or an error.
-func reportProgress(w *response, run func(progress func(chart.Deleted)) (chart.Deleted, error)) error {
+func reportProgress(w *response, asked chart.Range, run func(progress func(chart.Deleted)) (chart.Deleted, error)) error {
 	var (
 		latest   atomic.Pointer[chart.Deleted]
 		done     chart.Deleted
 		finished = make(chan error, 1)
 	)
-	latest.Store(new(chart.Deleted))
+	latest.Store(&chart.Deleted{Range: asked})
 	go func() {
 		var err error
 		done, err = run(func(so chart.Deleted) { latest.Store(&so) })
@@ -145,11 +134,11 @@ func reportProgress(w *response, run func(progress func(chart.Deleted)) (chart.D
 		select {
 		case <-tick.C:
 			so := latest.Load()
-			line(deletedJSON{so.Series, so.Points, &so.Fraction})
+			line(deletedJSON{so.Series, so.Points, so.Range, &so.Fraction})
 		case err := <-finished:
 			switch {
 			case err == nil:
-				line(deletedJSON{Series: done.Series, Points: done.Points})
+				line(deletedJSON{done.Series, done.Points, done.Range, nil})
 			case w.status == 0:
 				return err
 			default:

@@ -14,7 +14,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/replication/placement"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // adopt gives the group the step's files as they are. It reports false if their points must be written instead.
@@ -31,7 +30,7 @@ func (st *step) adopt(ctx context.Context) (bool, error) {
 	case !st.plan.defined:
 		return false, nil
 	}
-	return st.Home.Adopt(ctx, req.Group, state.Writer{}, req.Run, req.Step, func(job uint64, l *placement.Layout) ([]manifest.Built, bool, error) {
+	return st.Home.Adopt(ctx, req.Group, req.By, req.Run, req.Step, func(job uint64, l *placement.Layout) ([]manifest.Built, bool, error) {
 		built := make([]manifest.Built, len(st.files))
 		err := st.eachFile(ctx, func(ctx context.Context, i int, f *archive.File) error {
 			ref := f.Ref

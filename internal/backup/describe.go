@@ -49,6 +49,9 @@ func (s *Service) serveDescribe(ctx context.Context, req *describeRequest) (*des
 	if err := d.listFiles(); err != nil {
 		return nil, err
 	}
+	if err := d.listDeleteIDs(); err != nil {
+		return nil, err
+	}
 	return &d.reply, d.putImage(ctx)
 }
 

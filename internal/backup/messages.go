@@ -5,6 +5,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
@@ -73,6 +74,7 @@ type stepRequest struct {
 	Run         uint64   // of a restore that may adopt files, or zero
 	Selectors   []string // none is all
 	First, Last int64
+	By          state.Writer
 }
 
 type stepReply struct {

@@ -598,8 +598,8 @@ func (z *stepReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 12
-	o = append(o, 0x9c)
+	// array header, size 13
+	o = append(o, 0x9d)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -623,6 +623,11 @@ func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
+	o, err = z.By.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "By")
+		return
+	}
 	return
 }
 
@@ -752,6 +757,14 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.By.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "By")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -770,7 +783,7 @@ func (z *stepRequest) Msgsize() (s int) {
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
-	s += msgp.Int64Size + msgp.Int64Size
+	s += msgp.Int64Size + msgp.Int64Size + z.By.Msgsize()
 	return
 }
 

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"strconv"
 	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -15,10 +17,15 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 func (a *action) restore(ctx context.Context) error {
 	steps, err := a.selection()
+	if err != nil {
+		return err
+	}
+	epoch, err := a.newEpoch(ctx) // first, so that whatever ends the restore after this run has seen it unfinished ends this run too
 	if err != nil {
 		return err
 	}
@@ -27,40 +34,34 @@ func (a *action) restore(ctx context.Context) error {
 		return err
 	}
 	defer release()
-	if len(steps.Selectors) > 0 {
-		return a.restorePoints(ctx, c, steps)
+	if len(steps.Selectors) == 0 {
+		return a.restoreAll(ctx, c, steps, epoch)
 	}
-	return a.restoreAll(ctx, c, steps)
+	a.changed = true
+	attempt := cmp.Or(a.req.Attempt, strconv.FormatUint(a.Runtime.Rand(), 10))
+	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = attempt })
+	key := keyOf(c.ID, append([]string{a.req.Start.Text, a.req.End.Text}, steps.Selectors...)...)
+	return a.inEpoch(ctx, state.Fence{Key: key, Attempt: xxhash.Sum64String(attempt), Epoch: epoch}, func(by state.Writer) error {
+		steps.By = by
+		return a.restorePoints(ctx, c, steps)
+	})
 }
 
 // selection checks which points the request asks for.
-func (a *action) selection() (steps stepRequest, err error) {
-	req, now := a.req, a.Runtime.Wall()
-	steps = stepRequest{Selectors: req.Selectors, First: math.MinInt64, Last: math.MaxInt64}
-	if len(req.Selectors) == 0 && req.Start+req.End != "" {
+func (a *action) selection() (steps stepRequest, _ error) {
+	req := a.req
+	if len(req.Selectors) == 0 && (req.Start.Given || req.End.Given) {
 		return steps, cluster.Errorf(cluster.BadRequest, "a range needs a selector")
 	}
 	if _, err := parseSelectors(req.Selectors); err != nil {
 		return steps, err
 	}
-	if req.Start != "" {
-		steps.First, err = chart.ParseTime(req.Start, now)
-		if err != nil {
-			return steps, cluster.Errorf(cluster.BadRequest, "start: %v", err)
-		}
-	}
-	if req.End == "" {
-		return steps, nil
-	}
-	end, err := chart.ParseTime(req.End, now)
+	times, err := chart.ParseRange(req.Start, req.End, a.Runtime.Wall())
 	if err != nil {
-		return steps, cluster.Errorf(cluster.BadRequest, "end: %v", err)
+		return steps, cluster.Errorf(cluster.BadRequest, "%v", err)
 	}
-	if end <= steps.First {
-		return steps, cluster.Errorf(cluster.BadRequest, "end: it must be after start")
-	}
-	steps.Last = end - 1
-	return steps, nil
+	a.result.Range = &times
+	return stepRequest{Selectors: req.Selectors, First: times.Start, Last: times.Last()}, nil
 }
 
 func parseSelectors(texts []string) ([]series.Selector, error) {
@@ -96,7 +97,7 @@ func (a *action) restorePoints(ctx context.Context, c *archive.Catalogue, steps 
 	return nil
 }
 
-func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps stepRequest) error {
+func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps stepRequest, epoch uint64) error {
 	var run cluster.Restore
 	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
 		run, err = a.claimCluster(ctx, c)
@@ -105,13 +106,16 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps ste
 	if err != nil {
 		return err
 	}
+	a.changed = true
+	fence := state.Fence{Key: keyOf(c.ID), Attempt: run.Run, Epoch: epoch}
 	a.update(func(p *backups.Progress, _ *backups.Result) { p.Attempt = strconv.FormatUint(run.Run, 10) })
 	t := a.Control.Topology()
 	if len(t.Suspended) > 0 {
 		a.note("Retention is suspended, or old points would expire at once. `shardline admin retention` shows the rules, and --resume applies them.")
 	}
 	if !run.Unfinished { // the node that was asked first got this far
-		return nil
+		_, err := a.closeAll(ctx, fence)
+		return err
 	}
 	switch {
 	case len(t.Groups) != len(c.Groups):
@@ -124,13 +128,16 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps ste
 		_, err := callLeader(ctx, a.Service, cluster.GroupID(g), prepareMethod, &stepRequest{Leader: cluster.GroupID(g)})
 		return err
 	})
-	if err == nil {
-		err = a.restorePoints(ctx, c, steps)
-	}
-	if err != nil || a.result.ProblemCount > 0 {
+	if err != nil {
 		return err
 	}
-	return a.endRestore(ctx, run.Run)
+	return a.inEpoch(ctx, fence, func(by state.Writer) error {
+		steps.By = by
+		if err := a.restorePoints(ctx, c, steps); err != nil || a.result.ProblemCount > 0 {
+			return err
+		}
+		return a.endRestore(ctx, run.Run)
+	})
 }
 
 func (s *Service) servePrepare(ctx context.Context, req *stepRequest) (*rpc.Empty, error) {
@@ -217,6 +224,10 @@ func (a *action) abandon(ctx context.Context) error {
 	run := a.Control.Topology().Restore
 	if !run.Unfinished {
 		return cluster.Errorf(cluster.BadRequest, "no restore is unfinished")
+	}
+	a.changed = true
+	if _, err := a.closeAll(ctx, state.Fence{Key: keyOf(run.Backup), Attempt: run.Run}); err != nil {
+		return err
 	}
 	a.note("The restore of backup %s is given up. The cluster keeps the points that it has.", run.Backup)
 	return a.Control.Edit(ctx, func(t *cluster.Topology) error {

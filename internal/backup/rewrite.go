@@ -24,20 +24,19 @@ func (st *step) rewrite(ctx context.Context, _ int, f *archive.File) error {
 		return err
 	}
 	defer st.rewriting.Release()
-	data, release, err := st.Spool.hold(st.Runtime.Rand(), f.Ref.Size, func(w io.Writer) error {
-		return st.download(ctx, &st.req.Ticket, st.blobOf(f), w)
-	})
-	if err != nil {
-		return err
-	}
-	defer release()
 	w := &rewriter{step: st, source: f}
+	return st.Spool.hold(st.Runtime.Rand(), f.Ref.Size,
+		func(to io.Writer) error { return st.download(ctx, &st.req.Ticket, st.blobOf(f), to) },
+		func(data []byte) error { return w.addFile(ctx, data) })
+}
+
+func (w *rewriter) addFile(ctx context.Context, data []byte) (err error) {
 	w.file, err = slice.Open(data)
 	if err != nil {
 		return w.unreadable(err)
 	}
-	for i := range f.Runs {
-		for _, one := range st.plan.image.SeriesOf(&f.Runs[i]) {
+	for i := range w.source.Runs {
+		for _, one := range w.plan.image.SeriesOf(&w.source.Runs[i]) {
 			if err := w.add(ctx, &one); err != nil {
 				return err
 			}
@@ -99,7 +98,7 @@ func (w *rewriter) flush(ctx context.Context) error {
 	var outcomes []batch.Outcome
 	err := w.persist(ctx, func() (err error) {
 		began = w.Runtime.Now()
-		outcomes, err = w.Write(ctx, parts)
+		outcomes, err = w.Write(ctx, w.req.By, parts)
 		return err
 	})
 	if err != nil {

@@ -27,6 +27,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // Config is what a Service runs on.
@@ -44,7 +45,7 @@ type Config struct {
 	BufferBytes int64 // for the files that are on their way
 
 	Open      func(backups.Location) (store.Store, error)
-	Write     func(context.Context, []batch.Part) ([]batch.Outcome, error)
+	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
 	Busy      func() bool // whether queries are at work on this node now
 }
@@ -174,7 +175,11 @@ func (s *Service) Do(ctx context.Context, req *backups.Request, report func(back
 	}
 	s.Runtime.Go(func() { a.stopWhenCutOff(ctx) })
 	if err := run(ctx); err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		err = cmp.Or(context.Cause(ctx), err)
+		if a.changed && isFinal(err) { // it is too late to refuse
+			err = cluster.Errorf(cluster.Overloaded, "%v", err)
+		}
+		return nil, err
 	}
 	return &a.result, nil
 }
@@ -182,11 +187,12 @@ func (s *Service) Do(ctx context.Context, req *backups.Request, report func(back
 // action is one request, on the node that runs it.
 type action struct {
 	*Service
-	req    *backups.Request
-	store  store.Store
-	ticket ticket
-	stop   context.CancelCauseFunc // fails the action
-	report func(backups.Progress)
+	req     *backups.Request
+	store   store.Store
+	ticket  ticket
+	stop    context.CancelCauseFunc // fails the action
+	report  func(backups.Progress)
+	changed bool // it may have changed the cluster or the store
 
 	mu       sync.Mutex
 	progress backups.Progress

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -24,33 +26,61 @@ type Spool struct {
 // clear removes what a process that was killed has left.
 func (s Spool) clear() { _ = s.FS.RemoveAll(s.Dir) }
 
-// hold returns the size bytes that fill writes, which are valid until release.
-func (s Spool) hold(name uint64, size int64, fill func(io.Writer) error) (data []byte, release func(), err error) {
+// hold gives use the size bytes that fill writes. Only use's own goroutine may read them.
+func (s Spool) hold(name uint64, size int64, fill func(io.Writer) error, use func([]byte) error) error {
 	if size <= heapBytes {
 		buffer := bytes.NewBuffer(make([]byte, 0, size))
-		err := fill(buffer)
-		return buffer.Bytes(), func() {}, err
+		if err := fill(buffer); err != nil {
+			return err
+		}
+		return use(buffer.Bytes())
 	}
+	data, err := s.mapFile(name, size, fill)
+	if err != nil {
+		return err
+	}
+	return useMapped(data, use)
+}
+
+// errSpoolUnreadable is this node's trouble and not the backup's, so the step is tried again.
+var errSpoolUnreadable = errors.New("this node's disk cannot read back a file that it took from the backup")
+
+// useMapped ends a mapping after use, and turns the signal from a page that the disk cannot supply into an error.
+func useMapped(data []byte, use func([]byte) error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		_ = unix.Munmap(data)
+		switch r := recover().(type) {
+		case nil:
+		case interface{ Addr() uintptr }:
+			err = errSpoolUnreadable
+		default:
+			panic(r)
+		}
+	}()
+	return use(data)
+}
+
+func (s Spool) mapFile(name uint64, size int64, fill func(io.Writer) error) ([]byte, error) {
 	giveBack, err := s.Space.Take(size, space.Backfill)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer giveBack()
 	if err := s.FS.MkdirAll(s.Dir, 0o750); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	path := s.FS.PathJoin(s.Dir, fmt.Sprintf("%016x", name))
 	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer file.Close()
 	if err := s.FS.Remove(path); err != nil { // it lasts as long as its mapping
-		return nil, nil, err
+		return nil, err
 	}
 	if err := fill(file); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	data, err = unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
-	return data, func() { _ = unix.Munmap(data) }, err
+	return unix.Mmap(int(file.Fd()), 0, int(size), unix.PROT_READ, unix.MAP_SHARED)
 }

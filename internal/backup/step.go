@@ -144,9 +144,7 @@ func (s *Service) serveStep(ctx context.Context, req *stepRequest) (*stepReply, 
 		return nil, err
 	}
 	st := &step{Service: s, req: req, plan: p, reply: stepReply{Steps: uint32(len(p.steps))}}
-	if req.Step == 0 {
-		st.reply.TotalBytes = p.bytes
-	} else if err := st.run(ctx); err != nil {
+	if err := st.run(ctx); err != nil {
 		return nil, err
 	}
 	if req.Step >= st.reply.Steps {
@@ -167,6 +165,13 @@ type step struct {
 }
 
 func (st *step) run(ctx context.Context) error {
+	if st.req.Step == 0 {
+		st.reply.TotalBytes = st.plan.bytes
+		if st.req.By.Epoch == 0 || len(st.req.Selectors) > 0 { // a live cluster's IDs are its own
+			return nil
+		}
+		return st.restoreDeleteIDs(ctx, st.plan.image)
+	}
 	st.files = st.plan.steps[st.req.Step-1]
 	for _, f := range st.files {
 		st.reply.Done.Files++

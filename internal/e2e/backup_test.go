@@ -95,7 +95,7 @@ func TestBackupToADirectory(t *testing.T) {
 
 	// Undoing part of the delete overwrites nothing.
 	s.wantText(s.shardline("restore", "--from", to, "--backup", first, "--match", `noise{turbine="T1"}`, "--start", "1700090000000000000", "--end", "1700300000000000000"),
-		"Brought back 9,999 points. 11,000 were there already, and 1 have other values")
+		"from 2023-11-15T23:13:20Z until 2023-11-18T09:33:20Z", "Brought back 9,999 points. 11,000 were there already, and 1 have other values")
 	mended := before[`noise{turbine="T1"}`]
 	mended.V[15_000] = 7
 	after[`noise{turbine="T1"}`] = mended

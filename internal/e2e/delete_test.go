@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -61,11 +63,12 @@ func TestDeleteAndCorrect(t *testing.T) {
 	s := newSite(t, 3)
 	noon := s.writeDays()
 	_, before := s.rawPoints("")
+	spell := func(daysAgo int) string { return string(client.At(time.Unix(0, noon(daysAgo)))) }
 	command := []string{"admin", "delete", `power{turbine="A"}`, "--start", fmt.Sprint(noon(20)), "--end", fmt.Sprint(noon(10)), "--id", "fix"}
-	s.wantText(s.refused(command...), "would delete 10 points of 1 series", "--yes")
+	s.wantText(s.refused(command...), "would delete 10 points of 1 series, from "+spell(20)+" until "+spell(10), "--yes")
 	s.wantRawPoints("", 120)
 	command = append(command, "--yes")
-	s.wantText(s.shardline(command...), "Deleted 10 points of 1 series")
+	s.wantText(s.shardline(command...), "Deleted 10 points of 1 series, from "+spell(20))
 	s.wantRawPoints("", 110)
 	s.wantRawPoints(before, 120)
 	if out := s.shardline("series", "--start", fmt.Sprint(noon(15)), "--end", fmt.Sprint(noon(14))); strings.Contains(out, `"A"`) || !strings.Contains(out, `"B"`) {
@@ -78,16 +81,22 @@ func TestDeleteAndCorrect(t *testing.T) {
 	s.wantText(s.refused("admin", "delete", "power", "--id", "fix", "--yes"), "id: it has been used")
 	s.wantText(s.refused("admin", "delete", `{turbine=""}`, "--yes"), "no name and no value")
 	for _, side := range []string{"start", "end"} {
-		s.wantText(s.refused("admin", "delete", "power", "--"+side, "", "--yes"), "is blank")
-		r, err := http.Post(s.URLs()[0]+"/api/v1/admin/delete", "application/json", strings.NewReader(`{"series":["power"],"`+side+`":""}`))
-		s.check(err)
-		s.wantText(string(must(io.ReadAll(r.Body))), side+": it is blank")
-		s.check(r.Body.Close())
+		for slip, why := range map[string]string{"": "it is blank", "1772323200": "an integer is nanoseconds", "20260301": "an integer is nanoseconds"} {
+			s.wantText(s.refused("admin", "delete", "power", "--"+side, slip, "--yes"), side+": "+why)
+			s.wantText(s.refused("restore", "--from", "file:///none", "--match", "power", "--"+side, slip), side+": "+why)
+			for path, rest := range map[string]string{"delete": "", "backup": fmt.Sprintf(`,"action":"restore","store":{"url":"file://%s"}`, t.TempDir())} {
+				body := fmt.Sprintf(`{"series":["power"],%q:%s%s}`, side, cmp.Or(slip, "null"), rest)
+				r, err := http.Post(s.URLs()[0]+"/api/v1/admin/"+path, "application/json", strings.NewReader(body))
+				s.check(err)
+				s.wantText(string(must(io.ReadAll(r.Body))), "bad_request", side+": "+why)
+				s.check(r.Body.Close())
+			}
+		}
 	}
 	s.wantRawPoints("", 111)
 
 	b := client.Series{Name: "power", Labels: map[string]string{"_measurement": "m", "turbine": "B"}}
-	if got := must(s.client.Delete(t.Context(), client.Deletion{Series: []client.Series{b}})); got != (client.Deleted{Series: 1, Points: 60}) {
+	if got := must(s.client.Delete(t.Context(), client.Deletion{Series: []client.Series{b}})); got != (client.Deleted{Series: 1, Points: 60, Start: math.MinInt64, End: math.MaxInt64}) {
 		t.Errorf("deleted %+v", got)
 	}
 	if out := s.shardline("series", "--values", "turbine"); out != "A\n" {

@@ -29,7 +29,7 @@ func TestTheClientsRefreshEqualsAFreshChart(t *testing.T) {
 		func() { write("new", 3000, 4000) },
 		func() { must(s.client.Write(ctx, []byte("m a=9999 4000500000000"), client.WriteOptions{})) },
 		func() {
-			s.shardline("admin", "delete", "b", "--start", "2000000000000", "--end", "2100000000000", "--yes")
+			s.shardline("admin", "delete", "b", "--start", "1970-01-01T00:33:20Z", "--end", "1970-01-01T00:35:00Z", "--yes")
 		},
 		func() { s.shardline("admin", "delete", "a", "--yes") },
 	}

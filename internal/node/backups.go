@@ -18,7 +18,7 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk, queries *wire
 	cfg := &n.cfg
 	return backup.New(backup.Config{
 		Runtime: cfg.Runtime, Net: n.Control.Router().Network(), Peers: peers, Control: n.Control, Home: n.Home, Files: n.Store,
-		Spool: backup.Spool{FS: cfg.FS, Dir: cfg.path(spoolDir), Space: disk}, Log: cfg.Log, Metrics: cfg.Metrics, Write: n.Writer.Write,
+		Spool: backup.Spool{FS: cfg.FS, Dir: cfg.path(spoolDir), Space: disk}, Log: cfg.Log, Metrics: cfg.Metrics, Write: n.Writer.WriteAs,
 		BufferBytes: cfg.Memory.Buffers,
 		Open: func(at backups.Location) (store.Store, error) {
 			return store.Open(at, cmp.Or(cfg.BackupFS, cfg.FS), cfg.Runtime)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -44,9 +45,7 @@ func (c *Client) Backups(ctx context.Context, req backups.Request, others []stri
 		began := time.Now()
 		result, err := node.followBackups(ctx, req, func(news *BackupNews) {
 			urls = node.withMembers(urls, news.Nodes)
-			if p := news.Progress; p.Attempt != "" || p.Backup != "" {
-				req.Attempt, req.Backup = p.Attempt, p.Backup
-			}
+			req.Attempt, req.Backup = cmp.Or(news.Progress.Attempt, req.Attempt), cmp.Or(news.Progress.Backup, req.Backup)
 			report(news.Progress)
 		})
 		refusal, refused := errors.AsType[*Error](err)

@@ -7,13 +7,22 @@ import (
 )
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false
-//msgp:vartuple Image Series File Group
+//msgp:vartuple Image Series File Group DeleteID
 
 // Image is one group at one log index. Its points are those of its files' runs, less each series' expired and
 // deleted ones. An image says nothing of indexes or holders, so that of a group that has not changed is stored once.
 type Image struct {
-	Series []Series // by ID
-	Files  []File   // by window, and then by ID
+	Series    []Series   // by ID
+	Files     []File     // by window, and then by ID
+	DeleteIDs []DeleteID // that the group owned, oldest first
+}
+
+// DeleteID is a delete that a repeat must not apply again.
+type DeleteID struct {
+	High, Low, Digest uint64 // hashes of the ID and of the request
+	Start, End        int64
+	Finished          bool
+	Series, Points    int64
 }
 
 // Series is a series that may have points.

@@ -1,7 +1,11 @@
 // Package backups holds what an operator asks about backups, and the answers.
 package backups
 
-import "time"
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+)
 
 // Action is something to do with a store of backups.
 type Action string
@@ -32,10 +36,10 @@ type Request struct {
 	KeepWithin time.Duration `json:"keep_within_ns,omitempty"` // Prune: and those this close to its newest
 	DryRun     bool          `json:"dry_run,omitempty"`        // Prune
 
-	Selectors []string `json:"series,omitempty"` // Restore: only these, into a live cluster
-	Start     string   `json:"start,omitempty"`
-	End       string   `json:"end,omitempty"`
-	Abandon   bool     `json:"abandon,omitempty"` // Restore: only give up the one that is unfinished
+	Selectors []string    `json:"series,omitempty"` // Restore: only these, into a live cluster
+	Start     chart.Bound `json:"start,omitzero"`
+	End       chart.Bound `json:"end,omitzero"`
+	Abandon   bool        `json:"abandon,omitempty"` // Restore: only give up the one that is unfinished
 }
 
 // DefaultBusyRate is a quarter of a gigabit link.
@@ -74,10 +78,11 @@ type Result struct {
 	Files int64 `json:"files"`
 	Bytes int64 `json:"bytes"`
 	// Points is what a restore wrote point by point, beside the files that it copied whole.
-	Points       Points   `json:"points,omitzero"`
-	Notes        []string `json:"notes,omitempty"`
-	Problems     []string `json:"problems,omitempty"`
-	ProblemCount int      `json:"problem_count,omitempty"`
+	Points       Points       `json:"points,omitzero"`
+	Range        *chart.Range `json:"range,omitempty"` // that a restore covered
+	Notes        []string     `json:"notes,omitempty"`
+	Problems     []string     `json:"problems,omitempty"`
+	ProblemCount int          `json:"problem_count,omitempty"`
 }
 
 // AddProblems counts all of them, and lists as many as fit.

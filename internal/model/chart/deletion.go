@@ -19,5 +19,6 @@ type Deletion struct {
 // Deleted is the series that have lost points so far, and those points. A repeat includes what earlier tries did.
 type Deleted struct {
 	Series, Points int64
+	Range          Range   // that of the first try with the ID, which may have read "now" earlier
 	Fraction       float64 // of the work that is done
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 	"sync"
 
@@ -34,7 +33,7 @@ func (s *Service) Delete(ctx context.Context, d *chart.Deletion, progress func(c
 	if err != nil {
 		return chart.Deleted{}, err
 	}
-	common := s.deleteRequest(d)
+	common, times := s.deleteRequest(d), chart.Range{Start: d.Start, End: d.End}
 	if _, err := common.target(); err != nil {
 		return chart.Deleted{}, err
 	}
@@ -42,26 +41,27 @@ func (s *Service) Delete(ctx context.Context, d *chart.Deletion, progress func(c
 		common.Began = cut.Clock()
 	}
 	if d.DryRun || d.ID == "" || common.Began == 0 {
-		return s.deleteInGroups(ctx, common.split(d.Exact, cut), progress)
+		return s.deleteInGroups(ctx, common.split(d.Exact, times, cut), times, progress)
 	}
 
-	id, err := s.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began})
+	id, err := s.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began, Start: d.Start, End: d.End})
+	times = chart.Range{Start: id.Start, End: id.End}
 	switch {
 	case err != nil:
 		return chart.Deleted{}, err
 	case id.Digest != d.Digest:
 		return chart.Deleted{}, errIDReused
 	case id.Finished != 0:
-		return chart.Deleted{Series: id.Series, Points: id.Points, Fraction: 1}, nil
+		return chart.Deleted{Series: id.Series, Points: id.Points, Range: times, Fraction: 1}, nil
 	case id.Began == 0:
 		return chart.Deleted{}, errProgressLost
 	}
 	common.Began = id.Began
-	requests := common.split(d.Exact, cut)
+	requests := common.split(d.Exact, times, cut)
 	if err := s.checkDelete(ctx, requests); err != nil {
 		return chart.Deleted{}, err
 	}
-	total, err := s.deleteInGroups(ctx, requests, progress)
+	total, err := s.deleteInGroups(ctx, requests, times, progress)
 	if err == nil {
 		id.Finished, id.Series, id.Points = id.Claimed, total.Series, total.Points
 		_, err = s.claim(ctx, id)
@@ -81,10 +81,10 @@ func (s *Service) checkDelete(ctx context.Context, requests []deleteRequest) err
 	})
 }
 
-func (s *Service) deleteInGroups(ctx context.Context, requests []deleteRequest, progress func(chart.Deleted)) (chart.Deleted, error) {
+func (s *Service) deleteInGroups(ctx context.Context, requests []deleteRequest, times chart.Range, progress func(chart.Deleted)) (chart.Deleted, error) {
 	var (
 		mu      sync.Mutex
-		total   chart.Deleted
+		total   = chart.Deleted{Range: times}
 		refused int // groups
 	)
 	err := sched.Each(s.Runtime, len(requests), len(requests), func(i int) error {
@@ -115,24 +115,22 @@ func (s *Service) deleteInGroups(ctx context.Context, requests []deleteRequest, 
 func (s *Service) deleteRequest(d *chart.Deletion) deleteRequest {
 	common := deleteRequest{
 		ID: state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
-		Selectors: d.Selectors, Only: d.Only, Except: d.Except, First: d.Start, Last: d.End - 1,
+		Selectors: d.Selectors, Only: d.Only, Except: d.Except,
 	}
 	if d.ID != "" {
 		sum := sha256.Sum256([]byte(d.ID))
 		common.ID = state.WriteID{High: binary.BigEndian.Uint64(sum[:]), Low: binary.BigEndian.Uint64(sum[8:])}
 	}
-	if d.End == math.MaxInt64 {
-		common.Last = d.End
-	}
 	return common
 }
 
 // split returns a request for each group that may have some of the series.
-func (req *deleteRequest) split(exact []series.Series, cut cluster.Cut) []deleteRequest {
+func (req *deleteRequest) split(exact []series.Series, times chart.Range, cut cluster.Cut) []deleteRequest {
 	requests := make([]deleteRequest, len(cut))
 	for g, index := range cut {
 		requests[g] = *req
 		requests[g].Group, requests[g].Index = cluster.GroupID(g), index
+		requests[g].First, requests[g].Last = times.Start, times.Last()
 	}
 	for _, name := range exact {
 		home := &requests[cluster.HomeOf(name.Device, len(cut))]

@@ -42,10 +42,10 @@ func (s *Service) serveFence(ctx context.Context, req *fenceRequest) (*fenceRepl
 	return &fenceReply{result.Restored}, nil
 }
 
-// checkFence fails if the group refuses a writer. That passes if its run is alive, and renews the epoch.
+// checkFence fails if the group refuses a writer.
 func (r *replica) checkFence(w state.Writer) error {
 	if w.Epoch != 0 && r.state.FencedOff(w) {
-		return cluster.Errorf(cluster.Overloaded, "group %d takes no more points from this run of the restore", r.group)
+		return cluster.Errorf(cluster.BadRequest, "group %d takes no more points from this run of the restore: run it again", r.group)
 	}
 	return nil
 }

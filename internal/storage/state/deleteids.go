@@ -23,7 +23,7 @@ func (e *Claim) apply(s *State, _ []byte) *Result {
 	ids, result := &s.deleteIDs, new(Result)
 	for _, d := range e.IDs {
 		if ids.byID[d.ID] == nil {
-			ids.add(DeleteID{ID: d.ID, Digest: d.Digest, Began: d.Began, Claimed: s.Applied})
+			ids.add(DeleteID{ID: d.ID, Digest: d.Digest, Began: d.Began, Start: d.Start, End: d.End, Claimed: s.Applied})
 		}
 		held := ids.byID[d.ID]
 		if d.Finished != 0 && held.Finished == 0 && held.Digest == d.Digest {

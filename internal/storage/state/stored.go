@@ -99,6 +99,7 @@ type DeleteID struct {
 	ID                WriteID
 	Digest            uint64
 	Began             uint64 // as in Deletion; zero if it began in the cluster that a backup was made of
+	Start, End        int64  // its range
 	Claimed, Finished uint64 // log indexes; Finished is zero until all groups are done
 	Series, Points    int64  // of all groups
 }

@@ -607,8 +607,8 @@ func (z Cutoff) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteID) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 9
+	o = append(o, 0x99)
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "ID")
@@ -616,6 +616,8 @@ func (z *DeleteID) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Digest)
 	o = msgp.AppendUint64(o, z.Began)
+	o = msgp.AppendInt64(o, z.Start)
+	o = msgp.AppendInt64(o, z.End)
 	o = msgp.AppendUint64(o, z.Claimed)
 	o = msgp.AppendUint64(o, z.Finished)
 	o = msgp.AppendInt64(o, z.Series)
@@ -651,6 +653,22 @@ func (z *DeleteID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.Began, bts, err = msgp.ReadUint64Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Began")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Start, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Start")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.End, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "End")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -702,7 +720,7 @@ func (z *DeleteID) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteID) Msgsize() (s int) {
-	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
+	s = 1 + z.ID.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Int64Size + msgp.Int64Size
 	return
 }
 

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// closeLimit is how long a run that has failed tries to close its epoch, which otherwise lapses.
+const closeLimit = 3 * time.Second
+
+// keyOf names a restore. Of the runs that share a key, only the latest may write.
+func keyOf(backup string, what ...string) uint64 {
+	return xxhash.Sum64String(fmt.Sprintf("%q %q", backup, what))
+}
+
+// newEpoch returns one that no earlier run exceeds, or zero if the cluster's version has none.
+func (a *action) newEpoch(ctx context.Context) (epoch uint64, _ error) {
+	err := a.persistBriefly(ctx, func(ctx context.Context) error {
+		cut, err := a.Control.ReadCut(ctx)
+		if err == nil && a.Control.Topology().Has(cluster.Release4) {
+			epoch = cut.Clock()
+		}
+		return err
+	})
+	return epoch, err
+}
+
+func (a *action) fence(ctx context.Context, f state.Fence) (restored int64, _ error) {
+	if f.Epoch == 0 {
+		return a.result.Points.Restored, nil
+	}
+	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
+		restored, err = a.Home.Fence(ctx, f)
+		return err
+	})
+	return restored, err
+}
+
+// inEpoch lets the steps that run starts write, and sees to it that none does once it has returned. That holds for
+// the steps of the restore's earlier runs too, wherever they are stuck.
+func (a *action) inEpoch(ctx context.Context, f state.Fence, run func(state.Writer) error) error {
+	opened := f
+	opened.Open = true
+	_, err := a.fence(ctx, opened)
+	if err == nil {
+		renewing, stop := context.WithCancel(ctx)
+		a.Runtime.Go(func() { a.renew(renewing, opened) })
+		err = run(state.Writer{Key: f.Key, Epoch: f.Epoch})
+		stop()
+	}
+	if err != nil {
+		limited, cancel := a.Runtime.WithTimeout(context.WithoutCancel(ctx), closeLimit)
+		defer cancel()
+		_, _ = a.fence(limited, f)
+		return err
+	}
+	restored, err := a.closeAll(ctx, f)
+	if err == nil && f.Epoch != 0 { // a step that was done again took what its first try wrote for points that were there
+		p := &a.result.Points
+		p.Restored, p.Present = restored, max(0, p.Present+p.Restored-restored)
+	}
+	return err
+}
+
+func (a *action) renew(ctx context.Context, f state.Fence) {
+	for every := a.Home.Tuning.FloorDelay / 12; f.Epoch != 0 && sched.Sleep(ctx, a.Runtime, every) == nil; {
+		limited, cancel := a.Runtime.WithTimeout(ctx, every)
+		_, err := a.Home.Fence(limited, f)
+		cancel()
+		if isFinal(err) && ctx.Err() == nil {
+			a.stop(err)
+		}
+	}
+}
+
+// closeAll ends all the runs of a restore that have begun, and returns the points that its attempt has brought back.
+func (a *action) closeAll(ctx context.Context, f state.Fence) (restored int64, err error) {
+	f.Epoch, err = a.newEpoch(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return a.fence(ctx, f)
+}
