@@ -46,7 +46,7 @@ func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 			continue
 		}
 		if cold {
-			*file = file.With(&disk{tally: &cost, cached: make([]bool, len(data)/pageBytes+1)})
+			*file = file.With(newDisk(data, &cost))
 		}
 		runs = append(runs, run)
 		pieces = append(pieces, stitch.Piece{

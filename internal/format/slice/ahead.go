@@ -29,7 +29,7 @@ func (r *Run) ReadWholeAhead(share float64) bool {
 		return false
 	}
 	if r.file.src != nil {
-		r.file.ahead(from, r.table+(r.units()+1)*offsetSize)
+		r.file.ahead(from, r.table+(r.units()+1)*offsetSize, Points)
 	}
 	return true
 }
@@ -56,17 +56,17 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 	from := offset(i - margin)
 	margin = s.PageLen() + min(j, r.n-j)/16
 	if to, rows := offset(j+margin), s.to-s.tableSize(r.n); rows-to > ReadBytes {
-		r.file.ahead(from, to)
+		r.file.ahead(from, to, Summary)
 		from = rows
 	}
-	vector.Prefetch(r.file.data[s.to-s.tableSize(r.n) : s.to])
+	vector.Prefetch(r.file.peek(s.to-s.tableSize(r.n), s.to))
 	end := min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
 	switch {
 	case s.copied > 0:
 		end = s.to + min(s.copied, end-r.tier.gaps)
 	case r.tier.gaps-s.to > ReadBytes:
-		r.file.ahead(from, s.to)
+		r.file.ahead(from, s.to, Summary)
 		from = r.tier.gaps
 	}
-	r.file.ahead(from, end)
+	r.file.ahead(from, end, Summary)
 }

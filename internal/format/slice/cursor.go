@@ -11,6 +11,7 @@ import (
 type cursor struct {
 	b       []byte
 	at, end int
+	from    int    // the unit's offset in its file
 	ahead   []byte // to prefetch while the points are decoded
 	share   int    // how much of it the next column takes
 }
@@ -34,9 +35,12 @@ func (c *cursor) expectAnother() {
 // lowBytes masks the first few bytes of a number.
 var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 1, 1<<48 - 1, 1<<56 - 1, 1<<64 - 1}
 
+// columnHeadRoom is how many bytes head may load.
+const columnHeadRoom = 64
+
 // head reads what comes before a column's fields. A plain column is described by p alone.
 func (c *cursor) head(p *vector.Packing, g *vector.Groups) (isGrouped bool) {
-	head := (*[64]byte)(c.b[c.at:])
+	head := (*[columnHeadRoom]byte)(c.b[c.at:])
 	base, step, unit := uint(head[1]&15), uint(head[1]>>4), uint(head[2]&15)
 	p.Base = vector.Unzigzag(le.Uint64(head[3:]) & lowBytes[base])
 	p.Step = vector.Unzigzag(le.Uint64(head[3+base:]) & lowBytes[step])

@@ -32,14 +32,9 @@ func (r *Run) Extract(maxBytes int) ([]byte, error) {
 
 // Verify reads all of the file, and compares it with the xxhash that it was stored under.
 func (f *File) Verify(checksum uint64) error {
-	const step = 1 << 20
-	sum, end := xxhash.New(), len(f.data)
-	for at := 0; at < end; at += step {
-		b, err := f.bytes(at, min(at+step, end-vector.Overread), end)
-		if err != nil {
-			return err
-		}
-		_, _ = sum.Write(b[:min(step, len(b))]) // it never fails
+	sum := xxhash.New()
+	if err := f.each(0, f.size, f.size, Points, func(b []byte) { _, _ = sum.Write(b) }); err != nil { // Write never fails
+		return err
 	}
 	if sum.Sum64() != checksum {
 		return fmt.Errorf("%w: its checksum is %x, want %x", ErrDamaged, sum.Sum64(), checksum)
@@ -52,7 +47,7 @@ func (r *Run) start() (int, error) {
 	if r.HasTier() {
 		return r.tier.start(), nil
 	}
-	table, err := r.file.bytes(r.table, r.table+offsetSize, 0)
+	table, err := r.file.bytes(r.table, r.table+offsetSize, 0, Summary)
 	if err != nil {
 		return 0, err
 	}
@@ -62,16 +57,13 @@ func (r *Run) start() (int, error) {
 	return uint40(table), nil
 }
 
-// Copy adds a run as it is, after all with lower IDs. If it has no tier it may be given one.
+// Copy adds a run as it is, after all with lower IDs. If it has no tier it may be given one. After an error the Builder is of no use.
 func (b *Builder) Copy(r *Run, t *Tier) error {
 	from, err := r.start()
 	if err != nil {
 		return err
 	}
 	tableSize := (r.units() + 1) * offsetSize
-	if _, err := r.file.bytes(from, r.table+tableSize, 0); err != nil {
-		return err
-	}
 	b.endRun()
 	b.run = *r
 	b.reserve(t.Size() + r.table - from + tableSize + idSize + entrySize + vector.Overread)
@@ -80,13 +72,15 @@ func (b *Builder) Copy(r *Run, t *Tier) error {
 		b.run.tier.shift(len(b.data))
 		b.data = buffers.Append(b.data, t.data)
 	}
-	data, by := r.file.data, len(b.data)-from
+	by := len(b.data) - from
 	if r.HasTier() {
 		b.run.tier.shift(by)
 	}
-	b.data = buffers.Append(b.data, data[from:r.table])
-	for table := data[r.table:][:tableSize]; len(table) > 0; table = table[offsetSize:] {
-		b.data = appendUint40(b.data, uint40(table)+by)
+	if err := r.file.each(from, r.table+tableSize, 0, Points, func(piece []byte) { b.data = buffers.Append(b.data, piece) }); err != nil {
+		return err
+	}
+	for table := b.data[r.table+by:]; len(table) > 0; table = table[offsetSize:] {
+		appendUint40(table[:0], uint40(table)+by)
 	}
 	b.addEntry(r.table + by)
 	b.run = Run{id: r.id}

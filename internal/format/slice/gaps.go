@@ -32,7 +32,7 @@ func (r *Reader) Gaps(l *GapList, nanos uint64) (ok bool, err error) {
 	if l.Others <= nanos || !r.run.HasTier() {
 		return l.Others <= nanos, nil
 	}
-	b, err := r.run.bytes(t.gaps, t.head, 0)
+	b, err := r.run.bytes(t.gaps, t.head, 0, Summary)
 	if err != nil {
 		return false, err
 	}

@@ -40,7 +40,7 @@ func (g *guidePage) end(leaf int) int { return g.start + int(g.ends[uint(leaf)%P
 func (r *Reader) guideRecord(index int) ([]byte, error) {
 	t := &r.run.tier
 	at := t.guide + index*t.guideRecord()
-	return r.run.bytes(at, at+t.guideRecord(), t.leaves)
+	return r.run.bytes(at, at+t.guideRecord(), t.leaves, Summary)
 }
 
 // locateLeaves returns the offsets of the leaves [a, b).
@@ -55,7 +55,7 @@ func (r *Reader) locateLeaves(a, b int) (from, to int, err error) {
 func (r *Reader) locateInHead(page int) (from, to int, err error) {
 	t := &r.run.tier
 	at := t.guide - 4*(t.headPages+1-page)
-	b, err := r.run.bytes(at, at+8, 0)
+	b, err := r.run.bytes(at, at+8, 0, Summary)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -131,11 +131,13 @@ func (r *Reader) improveGuess(guess int, t int64) int {
 		if leaf <= low || leaf >= high {
 			leaf = (low + high) / 2
 		}
-		at := g.end(leaf - 1)
-		if at < 0 || at >= r.run.table || !r.run.file.has(at, at+vector.Overread) {
+		var c cursor
+		if at := g.end(leaf - 1); at >= 0 && at < r.run.table {
+			c.b = r.run.file.peek(at, at+columnHeadRoom)
+		}
+		if len(c.b) < columnHeadRoom {
 			return min(max(guess, low), high-1)
 		}
-		c := cursor{b: r.run.file.data, at: at}
 		var p vector.Packing
 		c.head(&p, new(vector.Groups))
 		if p.Base <= t {

@@ -87,7 +87,7 @@ func (r *Reader) locate(u unitID, count int) (from, to int, err error) {
 		return r.locateInHead(u.index)
 	}
 	at := r.entry(u)
-	b, err := r.run.file.bytes(at, at+(count+1)*offsetSize, r.tableEnd)
+	b, err := r.run.file.bytes(at, at+(count+1)*offsetSize, r.tableEnd, Summary)
 	if err != nil {
 		return 0, 0, err
 	}
@@ -102,13 +102,13 @@ func (r *Reader) open(c *cursor, u unitID) {
 	c.b = noUnit[:]
 	from, to, err := r.locate(u, 1)
 	r.err = err
-	if from+crcSize >= to || to > r.run.table {
+	if from+crcSize >= to || to > min(r.run.table, from+maxUnitSize) {
 		return
 	}
-	b, err := r.run.bytes(from, to, r.run.table)
+	b, err := r.run.bytes(from, to, r.run.table, u.kind())
 	r.err = err
 	if err == nil {
-		c.b, c.end = b, to-from-crcSize
+		c.b, c.end, c.from = b, to-from-crcSize, from
 	}
 }
 
@@ -120,7 +120,7 @@ func (r *Reader) check(u unitID, c *cursor, decoded bool) error {
 	case c.end == 0:
 		return damaged("table", r.entry(u))
 	case !decoded || !checksumOK(c.b[:c.end+crcSize], u.seed(r.run.id)):
-		return damaged("unit", len(r.run.file.data)-len(c.b))
+		return damaged("unit", c.from)
 	}
 	return nil
 }
@@ -148,26 +148,26 @@ func (r *Reader) PrefetchLater(index int) {
 	}
 }
 
-// toPrefetch returns some bytes of the file, which are the unit's unless it is damaged or not in memory.
+// toPrefetch returns some bytes of the file, which are the unit's unless it is damaged, or none if it is not in memory.
 func (r *Reader) toPrefetch(u unitID) []byte {
-	data, at := r.run.file.data, r.entry(u)
+	var from, to int
 	if t := &r.run.tier; r.run.HasTier() && (u.level == 0 || u.sums && u.level == 1 && u.index < t.headPages) {
-		if r.run.file.has(r.run.place(t.head, t.leaves)) {
-			if from, to, _ := r.locate(u, 1); from < to && to <= r.run.table {
-				return data[from:min(to, from+4096)]
+		if r.guide.held(u.index) == nil || u.level > 0 {
+			if at, end := r.run.place(t.head, t.leaves); len(r.run.file.peek(at, end)) < end-at {
+				return nil
 			}
 		}
-		return data[:1]
-	}
-	if ahead := at + 192; u.level == 0 && ahead < len(data) {
-		vector.Prefetch(data[ahead : ahead+1])
-	}
-	if r.run.file.has(at, at+2*offsetSize) {
-		if from, to := uint40(data[at:]), uint40(data[at+offsetSize:]); from < to && to <= r.run.table {
-			return data[from:min(to, from+4096)]
+		from, to, _ = r.locate(u, 1)
+	} else if b := r.run.file.peek(r.entry(u), r.tableEnd); len(b) >= 2*offsetSize {
+		if ahead := 192; u.level == 0 && ahead < len(b) {
+			vector.Prefetch(b[ahead : ahead+1])
 		}
+		from, to = uint40(b), uint40(b[offsetSize:])
 	}
-	return data[:1]
+	if from >= to || to > r.run.table {
+		return nil
+	}
+	return r.run.file.peek(r.run.place(from, min(to, from+4096)))
 }
 
 // ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
@@ -189,7 +189,8 @@ func (r *Reader) ReadSumsAhead(level, i, j int) {
 func (r *Reader) readUnitsAhead(u unitID, j int) {
 	if count := unitsAt(u.level, j) - u.index; count > 0 && u.level <= r.top && r.run.file.src != nil {
 		if from, to, _ := r.locate(u, count); from < to && to <= r.run.table {
-			r.run.file.ahead(r.run.place(from, to))
+			from, to = r.run.place(from, to)
+			r.run.file.ahead(from, to, u.kind())
 		}
 	}
 }
@@ -315,12 +316,12 @@ func (r *Reader) decodePage(level, index int) (*Page, error) {
 	p.first = index << (p.bits + pageBits)
 	p.end = min(p.first+PageLen<<p.bits, r.run.n)
 	u := unitID{level: level, index: index}
+	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && !r.run.HasTier() && at < r.tableEnd {
+		vector.Prefetch(r.run.file.peek(at, at+PageLen*offsetSize)) // where the next page's leaves are
+	}
 	var c cursor
 	r.open(&c, u)
 	c.expectAnother()
-	if at := r.entry(unitID{index: (index + 1) * PageLen}); level == 1 && !r.run.HasTier() && at+PageLen*offsetSize < len(r.run.file.data) {
-		vector.Prefetch(r.run.file.data[at : at+PageLen*offsetSize]) // where that page's leaves are
-	}
 	if err := r.check(u, &c, p.decode(&c)); err != nil {
 		return nil, err
 	}

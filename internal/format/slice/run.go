@@ -42,6 +42,13 @@ type unitID struct {
 	sums         bool
 }
 
+func (u unitID) kind() Kind {
+	if u.level == 0 {
+		return Points
+	}
+	return Summary
+}
+
 func (u unitID) seed(series uint32) uint32 {
 	kind := u.level
 	if u.sums {

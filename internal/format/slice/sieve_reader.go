@@ -24,7 +24,7 @@ type sieveCache struct {
 
 // rows returns the sieve's table. Nothing vouches for it yet.
 func (r *Reader) rows(s *Sieve) ([]byte, error) {
-	return r.run.file.bytes(s.to-s.tableSize(r.run.n), s.to, 0)
+	return r.run.file.bytes(s.to-s.tableSize(r.run.n), s.to, 0, Summary)
 }
 
 // SievePage returns a page of one of the run's sieves.
@@ -54,14 +54,14 @@ func (r *Reader) decodeSievePage(s *Sieve, index int) (*SievePage, error) {
 	p.bits, p.index, p.first = s.BlockBits, index, index*s.PageLen()
 	p.n = min(s.PageLen(), r.run.n-p.first)
 	c := cursor{end: to - from - crcSize}
-	c.b, err = r.run.file.bytes(from, to, s.to)
+	c.b, err = r.run.file.bytes(from, to, s.to, Summary)
 	if err != nil {
 		return nil, err
 	}
 	if !follows {
 		vector.Prefetch(c.b[:to-from])
 	}
-	c.ahead = c.b[to-from : min(2*(to-from), s.to-from)] // the next page is about as long
+	c.ahead = c.b[to-from : min(2*(to-from), s.to-from, len(c.b))] // the next page is about as long
 	if !p.decode(&c) || !checksumOK(c.b[:to-from], s.seed(r.run.id, index)) {
 		return nil, damaged("sieve's page", from)
 	}

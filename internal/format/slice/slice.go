@@ -31,6 +31,7 @@ const (
 	crcSize    = 4
 
 	usualPointSize = 3
+	maxUnitSize    = 128 << 10 // over three times the largest page
 
 	flagEven = 1 // the run's times are evenly spaced
 	flagTier = 2 // the run has a record of its tier
@@ -59,19 +60,22 @@ func damaged(what string, offset int) error {
 
 // File reads a file in place. Without a Source it is safe for concurrent use.
 type File struct {
-	data        []byte
-	src         Source // nil if all of data is in memory
+	data        []byte // the whole file, unless it has a Source
+	src         Source
+	joined      []byte // see join
+	size        int
 	version     int
 	runs, tiers int
 	directory   int // the offset of the runs' IDs, which their entries follow
 }
 
 // Open checks a file's footer or header in constant time. Other bytes are checked when they are read.
-func Open(data []byte) (*File, error) { return OpenFrom(data, nil) }
+func Open(data []byte) (*File, error) { return open(&File{data: data, size: len(data)}) }
 
-// OpenFrom is Open for a file that may not be in memory.
-func OpenFrom(data []byte, src Source) (*File, error) {
-	f := &File{data: data, src: src}
+// OpenFrom is Open for a file of some size that may not be in memory.
+func OpenFrom(src Source, size int) (*File, error) { return open(&File{src: src, size: size}) }
+
+func open(f *File) (*File, error) {
 	label, err := f.label()
 	if err != nil {
 		return nil, err
@@ -83,8 +87,8 @@ func OpenFrom(data []byte, src Source) (*File, error) {
 	if f.version > 1 {
 		f.tiers = int(le.Uint32(label[16:]))
 	}
-	if want := f.directory + f.runs*(idSize+entrySize) + f.tiers*tierSize + vector.Overread; len(data) != want {
-		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, len(data), want)
+	if want := f.directory + f.runs*(idSize+entrySize) + f.tiers*tierSize + vector.Overread; f.size != want {
+		return nil, fmt.Errorf("%w: %d bytes long, want %d", ErrDamaged, f.size, want)
 	}
 	return f, nil
 }
@@ -92,18 +96,16 @@ func OpenFrom(data []byte, src Source) (*File, error) {
 // label returns the footer or, if the file has none, the header. A usual directory comes in with the footer.
 func (f *File) label() ([]byte, error) {
 	const usualDirectory = 6 << 10
-	end := len(f.data)
-	if end < vector.Overread {
+	if f.size < vector.Overread {
 		return nil, damaged("footer", 0)
 	}
-	if _, err := f.bytes(max(0, end-usualDirectory), end-vector.Overread, 0); err != nil {
-		return nil, err
-	}
-	at, size := end-footerSize, footerSize
-	if string(f.data[at:][:len(magic)]) != magic {
+	f.ahead(max(0, f.size-usualDirectory), f.size, Summary)
+	at, size := f.size-footerSize, footerSize
+	b, err := f.bytes(at, f.size, 0, Summary)
+	if err == nil && string(b[:len(magic)]) != magic {
 		at, size = 0, headerSize
+		b, err = f.bytes(0, size, 0, Summary)
 	}
-	b, err := f.bytes(at, at+size, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -131,7 +133,10 @@ func (f *File) RunAt(k int) (Run, error) { return f.entry(k) }
 
 // Run returns the points of a series. A series that the file lacks is an error.
 func (f *File) Run(id uint32) (Run, error) {
-	k, err := f.search(id)
+	if end := f.size - vector.Overread; end-f.directory <= ReadBytes {
+		f.ahead(f.directory, end, Summary)
+	}
+	k, err := f.search(f.directory, f.runs, idSize, id)
 	if err != nil {
 		return Run{}, err
 	}
@@ -146,18 +151,12 @@ func (f *File) Run(id uint32) (Run, error) {
 	return Run{}, fmt.Errorf("slice file has no series %d", id)
 }
 
-// search returns the place of the first ID that is not below id. Its neighbours are then in memory.
-func (f *File) search(id uint32) (int, error) {
-	const oneRead = 32 << 10 // a disk takes about as long for this much as for less
-	if end := len(f.data) - vector.Overread; end-f.directory <= oneRead {
-		if _, err := f.bytes(f.directory, end, 0); err != nil {
-			return 0, err
-		}
-	}
-	low, high := 0, f.runs
-	for (high-low)*idSize > oneRead {
+// search returns the place of the first ID that is not below id, among count records of some size that begin with theirs.
+func (f *File) search(at, count, size int, id uint32) (int, error) {
+	low, high := 0, count
+	for (high-low)*size > ReadBytes {
 		middle := (low + high) / 2
-		b, err := f.bytes(f.directory+middle*idSize, f.directory+(middle+1)*idSize, 0)
+		b, err := f.bytes(at+middle*size, at+middle*size+idSize, 0, Summary)
 		if err != nil {
 			return 0, err
 		}
@@ -167,23 +166,30 @@ func (f *File) search(id uint32) (int, error) {
 			high = middle
 		}
 	}
-	ids, err := f.bytes(f.directory+low*idSize, f.directory+high*idSize, 0)
+	if low == high {
+		return low, nil
+	}
+	b, err := f.bytes(at+low*size, at+high*size, 0, Summary)
 	if err != nil {
 		return 0, err
 	}
-	return low + sort.Search(high-low, func(k int) bool { return le.Uint32(ids[k*idSize:]) >= id }), nil
+	return low + sort.Search(high-low, func(k int) bool { return le.Uint32(b[k*size:]) >= id }), nil
 }
 
 func (f *File) entry(k int) (Run, error) {
-	at := f.directory + f.runs*idSize + k*entrySize
-	b, err := f.bytes(at, at+entrySize, 0)
+	b, err := f.bytes(f.directory+k*idSize, f.directory+(k+1)*idSize, 0, Summary)
+	if err != nil {
+		return Run{}, err
+	}
+	id, at := le.Uint32(b), f.directory+f.runs*idSize+k*entrySize
+	b, err = f.bytes(at, at+entrySize, 0, Summary)
 	if err != nil {
 		return Run{}, err
 	}
 	b = b[:entrySize]
 	r := Run{
 		file:  f,
-		id:    le.Uint32(f.data[f.directory+k*idSize:]),
+		id:    id,
 		table: uint40(b),
 		n:     uint40(b[5:]),
 		first: int64(le.Uint64(b[10:])),
@@ -197,24 +203,28 @@ func (f *File) entry(k int) (Run, error) {
 	if b[26]&flagTier != 0 {
 		err = f.findTier(&r)
 		r.from = r.tier.leaves
-	} else if k > 0 && f.has(at-entrySize, at) { // it begins where the run before it ends
-		before := Run{table: uint40(f.data[at-entrySize:]), n: uint40(f.data[at-entrySize+offsetSize:])}
-		r.from = min(before.table+(before.units()+1)*offsetSize, r.table)
 	} else if k > 0 {
 		r.from = max(0, r.table-usualPointSize*r.n)
+		if b := f.peek(at-entrySize, at); len(b) == entrySize { // it begins where the run before it ends
+			before := Run{table: uint40(b), n: uint40(b[offsetSize:])}
+			r.from = min(before.table+(before.units()+1)*offsetSize, r.table)
+		}
 	}
 	return r, err
 }
 
 func (f *File) findTier(r *Run) error {
 	at := f.directory + f.runs*(idSize+entrySize)
-	tiers, err := f.bytes(at, at+f.tiers*tierSize, 0)
+	k, err := f.search(at, f.tiers, tierSize, r.id)
 	if err != nil {
 		return err
 	}
-	k := sort.Search(f.tiers, func(k int) bool { return le.Uint32(tiers[k*tierSize:]) >= r.id })
-	if k == f.tiers || !r.tier.decode(tiers[k*tierSize:][:tierSize], r) {
-		return damaged("record of a tier", at+k*tierSize)
+	at += k * tierSize
+	if k < f.tiers {
+		b, err := f.bytes(at, at+tierSize, 0, Summary)
+		if err != nil || r.tier.decode(b[:tierSize], r) {
+			return err
+		}
 	}
-	return nil
+	return damaged("record of a tier", at)
 }

@@ -2,38 +2,95 @@ package slice
 
 import "github.com/shardline/shardline/internal/base/vector"
 
-// Source brings a file's bytes [from, to) into memory, where they may then be touched at no risk of
-// waiting for a disk. It is for one goroutine.
+// Kind tells a cache what some bytes are worth.
+type Kind uint8
+
+const (
+	// Points are leaves. A chart that starts elsewhere needs others.
+	Points Kind = iota
+	// Summary is all that leads to leaves or stands in for them. Every long chart of a series needs the same.
+	Summary
+)
+
+// Source supplies a file's bytes. It is for one goroutine.
+//
+// What it returns is the file from an offset on, for as far as that lies in one piece, which may be more or less than
+// was asked for. The capacity goes on for vector.Overread bytes of no meaning. All of it is valid until the next call of
+// Read or Peek.
 type Source interface {
-	// Has reports whether the bytes are known to be in memory.
-	Has(from, to int) bool
-	// Need waits for the bytes. If it must read, it may read on as far as limit.
-	Need(from, to, limit int) error
+	// Read starts reading the bytes [from, to), and waits for the first. If it must read, it may read on as far as limit.
+	Read(from, to, limit int, kind Kind) ([]byte, error)
+	// Peek returns nothing if it would have to wait.
+	Peek(from int) []byte
 	// Ahead starts reading bytes that will be needed.
-	Ahead(from, to int)
+	Ahead(from, to int, kind Kind)
 }
 
-// With returns the same file, which asks src for its bytes before it touches them.
+// With returns the same file, which asks src for its bytes.
 func (f *File) With(src Source) File {
 	with := *f
-	with.src = src
+	with.src, with.joined = src, nil
 	return with
 }
 
-// bytes returns the file from an offset on. It may be read up to vector.Overread past to.
-func (f *File) bytes(from, to, limit int) ([]byte, error) {
-	if f.src != nil {
-		if err := f.src.Need(from, to+vector.Overread, limit); err != nil {
-			return nil, err
-		}
+// bytes returns the file from one offset to another or further, and then vector.Overread bytes that may be anything. They
+// are valid until the next call of bytes, each or peek.
+func (f *File) bytes(from, to, limit int, kind Kind) ([]byte, error) {
+	if f.src == nil {
+		return f.data[from:], nil
 	}
-	return f.data[from:], nil
+	b, err := f.src.Read(from, to, limit, kind)
+	if err != nil {
+		return nil, err
+	}
+	if len(b) < to-from {
+		return f.join(from, to, kind)
+	}
+	return b[:len(b)+vector.Overread], nil
 }
 
-func (f *File) has(from, to int) bool { return f.src == nil || f.src.Has(from, to) }
+// join is bytes for some that the source has in pieces.
+func (f *File) join(from, to int, kind Kind) ([]byte, error) {
+	size := to - from + vector.Overread
+	if cap(f.joined) < size {
+		f.joined = make([]byte, size)
+	}
+	b := f.joined[:0]
+	return b[:size], f.each(from, to, 0, kind, func(piece []byte) { b = append(b, piece...) })
+}
 
-func (f *File) ahead(from, to int) {
+// each passes the bytes [from, to) to take, piece by piece.
+func (f *File) each(from, to, limit int, kind Kind, take func([]byte)) error {
+	const step = 1 << 20
+	if f.src == nil {
+		take(f.data[from:to])
+		return nil
+	}
+	for from < to {
+		b, err := f.src.Read(from, min(from+step, to), limit, kind)
+		if err != nil {
+			return err
+		}
+		b = b[:min(len(b), to-from)]
+		take(b)
+		from += len(b)
+	}
+	return nil
+}
+
+// peek returns as many of the bytes [from, to) as are at hand. They are valid as those of bytes are.
+func (f *File) peek(from, to int) []byte {
+	b := f.data
 	if f.src != nil {
-		f.src.Ahead(from, to+vector.Overread)
+		b = f.src.Peek(from)
+	} else {
+		b = b[from:]
+	}
+	return b[:min(len(b), to-from)]
+}
+
+func (f *File) ahead(from, to int, kind Kind) {
+	if f.src != nil && from < to {
+		f.src.Ahead(from, to, kind)
 	}
 }

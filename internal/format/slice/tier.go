@@ -119,9 +119,9 @@ func (r *Run) place(from, to int) (int, int) {
 }
 
 // bytes is File.bytes for a part of the run that may have a copy.
-func (r *Run) bytes(from, to, limit int) ([]byte, error) {
+func (r *Run) bytes(from, to, limit int, kind Kind) ([]byte, error) {
 	from, to = r.place(from, to)
-	return r.file.bytes(from, to, limit)
+	return r.file.bytes(from, to, limit, kind)
 }
 
 // EndValues returns the values of the first and last points of a run with a tier.

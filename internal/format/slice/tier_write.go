@@ -36,8 +36,11 @@ func (r *Run) NewTier() (*Tier, error) {
 		return nil, err
 	}
 	from, _ := r.start() // it has just been read
-	t.leafData = r.file.data[from:][:t.LeafBytes()]
-	return t, nil
+	if r.file.src == nil {
+		t.leafData = r.file.data[from:][:t.LeafBytes()]
+		return t, nil
+	}
+	return t, r.file.each(from, from+t.LeafBytes(), 0, Points, func(b []byte) { t.leafData = append(t.leafData, b...) })
 }
 
 // With returns the tier with sieves before it. A chart's first read goes on from its sieve to the first leaves,

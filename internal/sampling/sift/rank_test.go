@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/colddisk"
 )
 
 // rankBursts ranks times in a run that has a tier and comes in bursts, so that the guide's guesses are poor.
@@ -39,7 +40,9 @@ func rankBursts(t *testing.T, seed uint64) {
 		want[k], _ = slices.BinarySearch(times, at)
 	}
 	var reader slice.Reader
-	run = must(must(slice.OpenFrom(data, &counter{cached: map[int]bool{}})).Run(0))
+	disk := colddisk.New(data, 4096)
+	disk.Prompt = true
+	run = must(must(slice.OpenFrom(disk, len(data))).Run(0))
 	for damage := range 20 {
 		reader.Reset(&run)
 		err := reader.Ranks(got, asked)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/colddisk"
 	"github.com/shardline/shardline/internal/format/slice/slicetest"
 	"github.com/shardline/shardline/internal/sampling/sample"
 	"github.com/shardline/shardline/internal/tools/fleet"
@@ -84,41 +85,14 @@ func TestSiftingChangesNoPointAndNoChart(t *testing.T) {
 	}
 }
 
-// counter is a slice.Source that counts the reads of a cold file, in pages of 4 KiB.
-type counter struct {
-	cached       map[int]bool
-	reads, bytes int
-}
-
-func (c *counter) Has(from, to int) bool {
-	for page := from >> 12; page<<12 < to; page++ {
-		if !c.cached[page] {
-			return false
-		}
-	}
-	return true
-}
-
-func (c *counter) Need(from, to, _ int) error { c.Ahead(from, to); return nil }
-
-func (c *counter) Ahead(from, to int) {
-	if !c.Has(from, to) {
-		c.reads++
-	}
-	for page := from >> 12; page<<12 < to; page++ {
-		if !c.cached[page] {
-			c.cached[page], c.bytes = true, c.bytes+4096
-		}
-	}
-}
-
 func TestALongChartReadsLittle(t *testing.T) {
 	data := must(File(t.Context(), sensors(slice.Version, "current_1")))
 	for _, aim := range []sample.Aim{{Points: 1728}, {Points: 5184}, {Nanos: 1731e9}, {Nanos: 5194e9}} {
-		c := &counter{cached: map[int]bool{}}
-		must(chart(new(sample.Part), must(must(slice.OpenFrom(data, c)).Run(0)), aim))
-		if c.reads > 6 || c.bytes > len(data)/5 {
-			t.Errorf("%+v took %d reads, and %d of %d bytes", aim, c.reads, c.bytes, len(data))
+		c := colddisk.New(data, 4096)
+		c.Prompt = true
+		must(chart(new(sample.Part), must(must(slice.OpenFrom(c, len(data))).Run(0)), aim))
+		if c.Reads > 6 || c.Bytes > len(data)/5 {
+			t.Errorf("%+v took %d reads, and %d of %d bytes", aim, c.Reads, c.Bytes, len(data))
 		}
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/format/slice/colddisk"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
@@ -125,63 +126,11 @@ func noError[T any](x T, err error) T {
 	return x
 }
 
-// coldFile is a slice.Source whose bytes are garbage until they are waited for.
-type coldFile struct {
-	stored, mapped []byte
-	has            []bool
-	prompt         bool // reads ahead finish at once
-}
-
-const coldPage = 256
-
-func (f *coldFile) pages(from, to int) (a, b int) {
-	return from / coldPage, min((to+coldPage-1)/coldPage, len(f.has))
-}
-
-func (f *coldFile) Has(from, to int) bool {
-	a, b := f.pages(from, to)
-	return !slices.Contains(f.has[a:b], false)
-}
-
-func (f *coldFile) Ahead(from, to int) {
-	if from < 0 || from > len(f.stored) {
-		panic(fmt.Sprint("read ahead from ", from, " in a file of ", len(f.stored)))
-	}
-	if f.prompt {
-		noError(0, f.Need(from, to, to))
-	}
-}
-
-func (f *coldFile) Need(from, to, _ int) error {
-	for a, b := f.pages(from, to); a < b; a++ {
-		if !f.has[a] {
-			f.has[a] = true
-			copy(f.mapped[a*coldPage:], f.stored[a*coldPage:min(len(f.stored), (a+1)*coldPage)])
-		}
-	}
-	return nil
-}
-
-// set evicts the file, or loads all of it.
-func (f *coldFile) set(cold bool) {
-	for k, has := range f.has {
-		if cold && has {
-			f.has[k] = false
-			for i := k * coldPage; i < min(len(f.stored), (k+1)*coldPage); i++ {
-				f.mapped[i] = ^f.stored[i]
-			}
-		}
-	}
-	if !cold {
-		noError(0, f.Need(0, len(f.stored), 0))
-	}
-}
-
 type history struct {
 	columns // what is left after the deletes
 	rng     *rand.Rand
 	windows []shard
-	files   []*coldFile
+	files   []*colddisk.Disk
 	seams   []int64 // where runs and holes begin and end
 	eager   bool    // runs get sieves whether those pay or not
 	untidy  bool    // there are many deletes, and more layers of late points than a Part has readers
@@ -277,9 +226,9 @@ func (h *history) addFile(t *testing.T, c columns) slice.Run {
 	if h.eager || h.rng.IntN(4) == 0 { // as a gateway copies it
 		data = noError(run.Extract(math.MaxInt))
 	}
-	cold := &coldFile{stored: data, mapped: slices.Clone(data), has: make([]bool, (len(data)+coldPage-1)/coldPage)}
-	file := noError(slice.Open(cold.mapped)).With(cold)
-	cold.set(false)
+	cold := colddisk.New(data, []int{256, 4096}[len(h.files)%2])
+	cold.SetCached(true)
+	file := noError(slice.OpenFrom(cold, len(data)))
 	h.files, h.seams = append(h.files, cold), append(h.seams, c.t[0], c.t[c.len()-1])
 	return noError(file.Run(1))
 }
@@ -337,8 +286,8 @@ func (h *history) plan(spec *Spec, try int) ([]shard, []Piece) {
 		p.runs, p.holes, p.t, p.v = slices.Concat(p.runs, s.runs), slices.Concat(p.holes, s.holes), slices.Concat(p.t, s.t), slices.Concat(p.v, s.v)
 	}
 	for _, f := range h.files {
-		f.prompt = h.rng.IntN(2) == 0
-		f.set(try%3 == 1 || try%3 == 2 && h.rng.IntN(2) == 0)
+		f.Prompt = h.rng.IntN(2) == 0
+		f.SetCached(try%3 == 0 || try%3 == 2 && h.rng.IntN(2) != 0)
 	}
 	shards, pieces := clip(all, spec)
 	for i := range pieces {

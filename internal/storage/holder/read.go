@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/format/slice"
@@ -17,8 +18,8 @@ import (
 // mapping is an open file. Its copy counts as one user for as long as it points to it.
 type mapping struct {
 	pages *paged.File
-	file  slice.File // with no source
-	used  bool       // since the last sweep
+	file  atomic.Pointer[slice.File] // with no source; nil until it is read as a slice
+	used  bool                       // since the last sweep
 }
 
 // Read is ReadFor a chore.
@@ -30,12 +31,57 @@ func (s *Store) Read(ctx context.Context, refs []cluster.FileRef, f func(files [
 // runs taken from them, are valid only inside f and only on its goroutine, which is parked while they
 // wait for the disk. If f fails because a copy is damaged or unreadable, that copy is replaced.
 func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func(files []*slice.File) error) error {
-	held := make([]struct {
-		*mapping
-		view paged.View
-		file slice.File
-	}, len(refs))
 	files := make([]*slice.File, len(refs))
+	return s.withFiles(ctx, task, refs, (*heldFile).openSlice, func(held []heldFile) error {
+		for i := range held {
+			files[i] = &held[i].slice
+		}
+		return f(files)
+	})
+}
+
+// ReadSummary fills dst from an offset of any file, which is cached as a summary. It fetches and parks as ReadFor does.
+// It checks none of the bytes, so a caller that finds them wrong must Doubt the file.
+func (s *Store) ReadSummary(ctx context.Context, task paged.Task, ref *cluster.FileRef, dst []byte, offset int64) error {
+	if offset < 0 || offset > ref.Size-int64(len(dst)) {
+		return fmt.Errorf("%w: %d bytes at offset %d are not among its %d", slice.ErrDamaged, len(dst), offset, ref.Size)
+	}
+	return s.withFiles(ctx, task, []cluster.FileRef{*ref}, func(*heldFile) error { return nil }, func(held []heldFile) error {
+		for from, n := int(offset), 0; n < len(dst); {
+			b, err := held[0].view.Read(from+n, from+len(dst), 0, slice.Summary)
+			if err != nil {
+				return err
+			}
+			n += copy(dst[n:], b)
+		}
+		return nil
+	})
+}
+
+// heldFile is one reader's use of a file.
+type heldFile struct {
+	*mapping
+	view  paged.View
+	slice slice.File
+}
+
+func (h *heldFile) openSlice() error {
+	known := h.file.Load()
+	if known == nil {
+		file, err := slice.OpenFrom(&h.view, len(h.pages.Data))
+		if err != nil {
+			return err
+		}
+		known = new(file.With(nil))
+		h.file.Store(known)
+	}
+	h.slice = known.With(&h.view)
+	return nil
+}
+
+// withFiles calls f once prepare has accepted each file.
+func (s *Store) withFiles(ctx context.Context, task paged.Task, refs []cluster.FileRef, prepare func(*heldFile) error, f func([]heldFile) error) error {
+	held := make([]heldFile, len(refs))
 	session := s.pager.Begin(ctx, task)
 	defer func() {
 		session.End()
@@ -54,21 +100,21 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 	s.mu.Unlock()
 	for i := range refs {
 		h := &held[i]
-		if h.mapping == nil {
-			if _, chore := task.(paged.Chore); !chore && s.awaitsRepair(&refs[i]) {
-				return cluster.Errorf(cluster.Unavailable, "slice %v has yet to be copied to this node", refs[i].ID)
-			}
-			var err error
-			h.mapping, err = s.open(ctx, session, &refs[i])
-			if err != nil {
-				return err
-			}
+		use := func() error {
+			h.view = session.View(h.pages)
+			return catchFault(func() error { return prepare(h) })
 		}
-		h.view = session.View(h.pages)
-		h.file = h.mapping.file.With(&h.view)
-		files[i] = &h.file
+		if h.mapping != nil && use() == nil {
+			continue
+		}
+		if _, chore := task.(paged.Chore); !chore && s.awaitsRepair(&refs[i]) {
+			return cluster.Errorf(cluster.Unavailable, "slice %v has yet to be copied to this node", refs[i].ID)
+		}
+		if err := s.open(ctx, session, &refs[i], h, use); err != nil {
+			return err
+		}
 	}
-	err := catchFault(func() error { return f(files) })
+	err := catchFault(func() error { return f(held) })
 	if isDamage(err) {
 		s.suspect(refs)
 	}
@@ -108,10 +154,10 @@ func catchFault(f func() error) (err error) {
 	return f()
 }
 
-// open returns a mapping that the caller must release.
-func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.FileRef) (*mapping, error) {
+// open gives h a mapping that use accepts. The caller must release it.
+func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.FileRef, h *heldFile, use func() error) error {
 	if !s.Has(ref.ID) && s.stalled() { // another holder will answer sooner
-		return nil, cluster.Errorf(cluster.Unavailable, "slice %v is not here, and the disk has stalled", ref.ID)
+		return cluster.Errorf(cluster.Unavailable, "slice %v is not here, and the disk has stalled", ref.ID)
 	}
 	var err error
 	for range 2 { // the first try may discover that the copy is bad
@@ -120,20 +166,23 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		c := s.copies[ref.ID]
 		s.mu.Unlock()
 		if c == nil {
-			return nil, errors.Join(fetchErr, fmt.Errorf("slice %v is missing", ref.ID))
+			return errors.Join(fetchErr, fmt.Errorf("slice %v is missing", ref.ID))
 		}
 		// Where no better copy is to be had, a damaged one still serves the parts whose checksums hold.
-		var m *mapping
-		m, err = s.mapOnce(ctx, session, c, ref)
+		h.release()
+		h.mapping, err = s.mapOnce(ctx, session, c, ref)
 		if err == nil {
-			return m, nil
+			err = use()
+		}
+		if err == nil {
+			return nil
 		}
 		if !isDamage(err) && !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 		s.verify(ctx, c, 0)
 	}
-	return nil, fmt.Errorf("open slice %v: %w", ref.ID, err)
+	return fmt.Errorf("open slice %v: %w", ref.ID, err)
 }
 
 // mapOnce opens a copy, or waits for the reader that is opening it.
@@ -156,7 +205,7 @@ func (s *Store) mapOnce(ctx context.Context, session *paged.Session, c *localCop
 	s.sweep()
 	s.mu.Unlock()
 
-	m, err := s.mapFile(session, c, ref)
+	m, err := s.mapFile(c, ref)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -170,29 +219,17 @@ func (s *Store) mapOnce(ctx context.Context, session *paged.Session, c *localCop
 	return m, err
 }
 
-func (s *Store) mapFile(session *paged.Session, c *localCopy, ref *cluster.FileRef) (*mapping, error) {
+func (s *Store) mapFile(c *localCopy, ref *cluster.FileRef) (*mapping, error) {
 	pages, err := s.pager.Open(s.path(c))
 	if err != nil {
 		return nil, err
 	}
-	m := &mapping{pages: pages, used: true}
-	err = catchFault(func() error {
-		if size := int64(len(pages.Data)); size != ref.Size || c.checksum != ref.Checksum {
-			return fmt.Errorf("%w: it has %d bytes and is named for checksum %x, want %d and %x",
-				slice.ErrDamaged, size, c.checksum, ref.Size, ref.Checksum)
-		}
-		view := session.View(pages)
-		file, err := slice.OpenFrom(pages.Data, &view)
-		if err == nil {
-			m.file = file.With(nil)
-		}
-		return err
-	})
-	if err != nil {
-		m.release()
-		return nil, err
+	if size := int64(len(pages.Data)); size != ref.Size || c.checksum != ref.Checksum {
+		pages.Release()
+		return nil, fmt.Errorf("%w: it has %d bytes and is named for checksum %x, want %d and %x",
+			slice.ErrDamaged, size, c.checksum, ref.Size, ref.Checksum)
 	}
-	return m, nil
+	return &mapping{pages: pages, used: true}, nil
 }
 
 // sweep closes a few files if too many are open, or their page tables take too much memory. One that was used

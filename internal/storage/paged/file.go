@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 const (
@@ -71,7 +72,7 @@ func (p *Pager) Open(path string) (*File, error) {
 	size := int(info.Size())
 	f := &File{pager: p, path: path, pages: (size + 1<<pageBits - 1) >> pageBits}
 	if file.Fd() == vfs.InvalidFd || size <= leastCost && p.mappings.Load() >= MaxMappings/2 || size == 0 {
-		f.Data, f.copied = make([]byte, size), make([]bool, f.pages)
+		f.Data, f.copied = make([]byte, size, size+vector.Overread), make([]bool, f.pages)
 	} else if err := f.mapFrom(file, size); err != nil {
 		return nil, err
 	}
@@ -84,13 +85,14 @@ func (p *Pager) Open(path string) (*File, error) {
 func (f *File) mapFrom(file vfs.File, size int) (err error) {
 	err = errTooManyMappings
 	if f.pager.mappings.Add(1) <= MaxMappings {
-		f.Data, err = unix.Mmap(int(file.Fd()), 0, size, unix.PROT_READ, unix.MAP_SHARED)
+		f.Data, err = unix.Mmap(int(file.Fd()), 0, size+vector.Overread, unix.PROT_READ, unix.MAP_SHARED)
 	}
 	if err != nil {
 		f.pager.mappings.Add(-1)
 		return err
 	}
 	_ = unix.Madvise(f.Data, unix.MADV_RANDOM) // the kernel is to read only what it is asked for
+	f.Data = f.Data[:size]
 	return nil
 }
 
@@ -104,7 +106,7 @@ func (f *File) Release() {
 	}
 	f.pager.tableBytes.Add(-f.cost.Load())
 	if f.copied == nil {
-		_ = unix.Munmap(f.Data)
+		_ = unix.Munmap(f.Data[:cap(f.Data)])
 		f.pager.mappings.Add(-1)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -80,7 +81,7 @@ func TestAnyMixOfRequestsGivesTheFile(t *testing.T) {
 		for at := 0; at < len(content); at += r.IntN(40 << 10) {
 			to := min(at+1+r.IntN(1<<r.IntN(21)), len(content))
 			if r.IntN(3) == 0 {
-				v.Ahead(min(at+r.IntN(1<<20), to-1), to)
+				v.Ahead(min(at+r.IntN(1<<20), to-1), to, slice.Points)
 			} else {
 				need(t, v, at, to, to+r.IntN(1<<20))
 			}
@@ -123,7 +124,7 @@ func TestReadsFitThePattern(t *testing.T) {
 			reader := new(task)
 			v := f.viewFor(reader)
 			if c.ahead {
-				v.Ahead(0, 16<<20)
+				v.Ahead(0, 16<<20, slice.Points)
 			}
 			for range 2 { // the second time it is all in memory
 				for at := 0; at+300 < 16<<20; at += c.stride {
@@ -139,7 +140,7 @@ func TestReadsFitThePattern(t *testing.T) {
 
 func TestAShortReadPassesALongQueue(t *testing.T) {
 	simulate(t, func(p *sim.Process, _ *sim.Disk, f *File) {
-		f.viewFor(&task{client: "long"}).Ahead(0, 30<<20)
+		f.viewFor(&task{client: "long"}).Ahead(0, 30<<20, slice.Points)
 		p.Sleep(5 * time.Millisecond)
 		if backlog := f.pager.Backlog(); backlog < 40*time.Millisecond || backlog > 80*time.Millisecond {
 			t.Errorf("55 ms of reads are left, and the backlog is %v", backlog)

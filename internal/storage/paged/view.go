@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 var (
@@ -75,11 +76,26 @@ type read struct {
 	err   error
 }
 
-// Has reports whether the bytes [from, to) are known to be in memory.
-func (v *View) Has(from, to int) bool { return v.file.has(v.file.spanOf(from, to)) }
+// Read implements slice.Source.
+func (v *View) Read(from, to, limit int, _ slice.Kind) ([]byte, error) {
+	if err := v.Need(from, to, limit); err != nil {
+		return nil, err
+	}
+	return v.file.Data[from:min(max(to, (from>>pageBits+1)<<pageBits), len(v.file.Data))], nil
+}
+
+// Peek implements slice.Source.
+func (v *View) Peek(from int) []byte {
+	for _, size := range [...]int{32 << 10, 1} {
+		if s := v.file.spanOf(from, from+size); v.file.has(s) {
+			return v.file.Data[from:min(s.to<<pageBits, len(v.file.Data))]
+		}
+	}
+	return nil
+}
 
 // Ahead starts reading those of the bytes [from, to) that are not in memory.
-func (v *View) Ahead(from, to int) {
+func (v *View) Ahead(from, to int, _ slice.Kind) {
 	if s := v.file.spanOf(from, to); !v.file.has(s) {
 		v.start(s)
 	}
