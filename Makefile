@@ -23,6 +23,7 @@ lint: lint-go lint-scripts lint-page
 
 lint-go:
 	golangci-lint run ./...
+	golangci-lint run --build-tags invariants ./internal/base/... ./internal/node/...
 	cd experiments/rpc && golangci-lint run ./...
 
 lint-scripts:
@@ -36,7 +37,7 @@ lint-page:
 test: test-go test-page
 
 test-go:
-	go test ./...
+	go test -tags invariants ./...
 
 test-page:
 	npm --prefix $(page) test --silent
@@ -65,7 +66,7 @@ fuzz:
 	done
 
 simulate:
-	SHARDLINE_SEEDS=$(SEEDS) go test -timeout 0 -run 'TestSimulation$$' ./internal/sim/promises ./internal/replication/consensus
+	SHARDLINE_SEEDS=$(SEEDS) go test -tags invariants -timeout 0 -run 'TestSimulation$$' ./internal/sim/promises ./internal/replication/consensus
 
 mutants:
 	scripts/mutants.sh

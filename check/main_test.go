@@ -15,7 +15,7 @@ import (
 
 var binary string
 
-func TestMain(m *testing.M) { localtest.Main(m, &binary) }
+func TestMain(m *testing.M) { localtest.Main(m, &binary, "invariants") }
 
 func must(t *testing.T, err error) {
 	t.Helper()

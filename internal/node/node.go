@@ -12,7 +12,6 @@ import (
 	"maps"
 	"runtime"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/gateway"
@@ -102,7 +102,7 @@ type Node struct {
 	service  *control.Service
 	changing sched.Semaphore // held while replicas are started, removed or overridden
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Node]
 	replicas []cluster.GroupID // those that are started
 	followed uint64            // the version of the topology that replicas follows
 	ready    bool

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 )
 
@@ -127,6 +128,7 @@ func (p *Process) Wait(ctx context.Context, ch <-chan struct{}, limit time.Durat
 	if t == nil || t.process != p {
 		panic("sim: Wait was called outside a goroutine of its process")
 	}
+	locks.CheckNoneHeld()
 	t.ch, t.ctx, t.done, t.timer = ch, ctx, ctx.Done(), nil
 	if limit != sched.Forever {
 		t.timer = w.after(limit, func() {

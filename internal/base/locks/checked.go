@@ -60,3 +60,12 @@ func (m *RWMutex[Class]) RUnlock() {
 		m.mu.RUnlock()
 	}
 }
+
+// TryRLock is like Mutex.TryLock.
+func (m *RWMutex[Class]) TryRLock() bool {
+	taken := m.mu.TryRLock()
+	if taken {
+		take(reflect.TypeFor[Class](), false)
+	}
+	return taken
+}

@@ -13,6 +13,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
 )
 
 // ErrTimeout is what Wait returns when its time limit passes.
@@ -74,6 +76,7 @@ func (realRuntime) WithTimeout(ctx context.Context, limit time.Duration) (contex
 }
 
 func (realRuntime) Wait(ctx context.Context, ch <-chan struct{}, limit time.Duration) error {
+	locks.CheckNoneHeld()
 	var expired <-chan time.Time
 	if limit != Forever {
 		timer := time.NewTimer(limit)

@@ -9,9 +9,9 @@ import (
 	"log/slog"
 	"math"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -54,7 +54,7 @@ type Table struct {
 	cfg Config
 	rt  sched.Runtime
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Table]
 	peers    map[cluster.NodeID]*peer
 	farthest horizon
 	transit  spread // of the time that messages spend on their way

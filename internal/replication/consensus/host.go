@@ -9,13 +9,13 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -90,16 +90,19 @@ type Host struct {
 	trimming       atomic.Bool
 	transfers      sched.Semaphore
 
-	jobsMu sync.Mutex
+	jobsMu locks.Mutex[hostJobs]
 	jobs   int
 	idle   sched.Signal
 
-	mu       sync.RWMutex // never held while taking a replica's lock
+	mu       locks.RWMutex[Host] // never held while taking a replica's lock
 	replicas map[cluster.GroupID]*replica
 	ordered  []*replica     // replaced, never changed
 	stored   raftlog.Groups // the groups that do not run
 	created  map[cluster.GroupID]bool
 }
+
+// hostJobs is the class of Host.jobsMu.
+type hostJobs struct{}
 
 // Open reads the node's log; Run must follow, to close it. A damaged log is set aside, so that the replicas
 // are rebuilt from their peers, but Open fails with raftlog.ErrDamaged if a group has no other voter.

@@ -3,9 +3,9 @@ package consensus
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -33,7 +33,7 @@ const (
 // peers decides, once for each pair of nodes, whether the other is alive. A wrong verdict costs an
 // election, never an answer.
 type peers struct {
-	mu         sync.Mutex
+	mu         locks.Mutex[peers]
 	list       []*peer       // sorted by id
 	jitter     time.Duration // how late this node's own timers have been lately
 	judged     time.Duration

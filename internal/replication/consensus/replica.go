@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -9,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/raftlog"
@@ -24,7 +24,7 @@ type replica struct {
 
 	owed time.Duration // the elapsed time of a tick that it missed; belongs to Run
 
-	mu      sync.Mutex
+	mu      locks.Mutex[replica]
 	stopped bool
 	jobs    int // goroutines that use the state machine or the group's files
 	raft    *raft.RawNode

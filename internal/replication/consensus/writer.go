@@ -3,9 +3,9 @@ package consensus
 import (
 	"context"
 	"math"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/replication/raftlog"
 )
@@ -13,7 +13,7 @@ import (
 // writer puts the updates of all groups into the log, in order. Those that arrive during one fsync
 // share the next.
 type writer struct {
-	mu       sync.Mutex
+	mu       locks.Mutex[writer]
 	queue    []write
 	queued   sched.Signal
 	busy     bool // in a write, since began

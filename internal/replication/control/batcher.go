@@ -2,8 +2,8 @@ package control
 
 import (
 	"context"
-	"sync"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 )
 
@@ -13,7 +13,7 @@ type batcher[In, Out any] struct {
 	rt  sched.Runtime
 	run func(ctx context.Context, in []In) (Out, error)
 
-	mu      sync.Mutex
+	mu      locks.Mutex[batching]
 	next    *round[In, Out]
 	running bool
 }
@@ -73,3 +73,6 @@ func (b *batcher[In, Out]) drain() {
 		close(r.done)
 	}
 }
+
+// batching is the class of all batchers' locks.
+type batching struct{}

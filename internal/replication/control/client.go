@@ -7,13 +7,13 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
@@ -50,7 +50,7 @@ type Client struct {
 	clock         sharedClock
 	majorityReads prometheus.Counter
 
-	mu        sync.Mutex
+	mu        locks.Mutex[Client]
 	cut       cluster.Cut
 	labeled   cluster.Cut
 	changed   chan struct{} // closed when the topology is replaced

@@ -1,14 +1,15 @@
 package control
 
 import (
-	"sync"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
 )
 
 // sharedClock is a node's estimate of the control leader's clock. Nodes that act on the same tick share messages and syncs,
 // and machines' own clocks are seldom close enough for that. An error costs only CPU time.
 type sharedClock struct {
-	mu      sync.Mutex
+	mu      locks.Mutex[sharedClock]
 	offset  time.Duration // to add to this node's clock
 	heardAt time.Duration
 }

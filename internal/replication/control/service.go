@@ -3,9 +3,9 @@ package control
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -24,7 +24,7 @@ type Service struct {
 	covers batcher[[]cluster.Position, struct{}]
 	wake   sched.Signal // the warden has work
 
-	mu     sync.Mutex
+	mu     locks.Mutex[Service]
 	heard  map[cluster.NodeID]sighting
 	absent []cluster.NodeID // as the warden last found them; replaced, never changed
 	since  time.Duration    // silence before this moment does not count, as this node was not listening

@@ -4,17 +4,17 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // state is the control group's replicated state. Its cut never decreases, and neither its cut nor its
 // topology is changed in place, so readers keep them without a copy.
 type state struct {
-	mu       sync.Mutex
+	mu       locks.Mutex[state]
 	cut      cluster.Cut
 	labeled  cluster.Cut       // as in news
 	topology *cluster.Topology // nil until the first snapshot

@@ -4,10 +4,10 @@ package route
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
@@ -38,7 +38,7 @@ type Router struct {
 	cfg      Config
 	onOutage atomic.Pointer[func()]
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Router]
 	groups   map[cluster.GroupID]*belief
 	attempts []*attempt // in flight, oldest first
 	watching bool

@@ -80,7 +80,7 @@ func (s *Service) prepare(p *parcel) bool {
 		r.checkDisks(space.Full) != nil || r.state.Stats().HeadBytes >= r.headLimit() {
 		return false
 	}
-	lookups, err := r.state.Lookups(p.part, s.times.known)
+	lookups, err := r.state.Lookups(p.part, s.times.files)
 	if err != nil || len(lookups.Probes) > 0 || !r.isNearPresent(lookups) {
 		return false
 	}

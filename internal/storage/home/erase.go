@@ -169,8 +169,6 @@ func (req *deleteRequest) target() (*state.Target, error) {
 	except, only := selectors[len(req.Selectors):len(selectors)-1], selectors[len(selectors)-1]
 	return &state.Target{
 		Selectors: selectors[:len(req.Selectors)], Exact: req.Exact, First: req.First, Last: req.Last,
-		Where: func(s series.Series) bool {
-			return only.Matches(s) && !slices.ContainsFunc(except, func(sel series.Selector) bool { return sel.Matches(s) })
-		},
+		Only: only, Except: except,
 	}, nil
 }

@@ -2,10 +2,8 @@ package home
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/cache"
-	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -24,25 +22,11 @@ const (
 //
 // A set is fetched once the probes so far have cost as much as reading the file, so a stray late point stays cheap.
 type fileTimes struct {
-	files *cache.Cache[cluster.FileID, *probedFile]
-}
-
-type probedFile struct {
-	probes   atomic.Int64
-	fetching atomic.Bool
-	times    atomic.Pointer[manifest.TimeSet]
+	files *state.ProbedFiles
 }
 
 func newFileTimes() fileTimes {
-	return fileTimes{cache.New[cluster.FileID, *probedFile](fileTimesBytes)}
-}
-
-// known returns a file's times, or nil.
-func (ft fileTimes) known(id cluster.FileID) *manifest.TimeSet {
-	if f, ok := ft.files.Get(id); ok {
-		return f.times.Load()
-	}
-	return nil
+	return fileTimes{cache.New[cluster.FileID, *state.ProbedFile](fileTimesBytes)}
 }
 
 // learn counts a part's probes, and fetches the sets that they have paid for. It reports whether it got any.
@@ -50,10 +34,10 @@ func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *sta
 	for i, cost := range lookups.Costs {
 		f, ok := ft.files.Get(lookups.Files[i].ID)
 		if !ok {
-			f = new(probedFile)
+			f = new(state.ProbedFile)
 			ft.files.Put(lookups.Files[i].ID, f, 0)
 		}
-		if f.probes.Add(int64(cost.Probes))*pointsPerProbe < cost.Points || f.fetching.Swap(true) {
+		if f.Probes.Add(int64(cost.Probes))*pointsPerProbe < cost.Points || f.Fetching.Swap(true) {
 			continue
 		}
 		times, err := store.Times(ctx, lookups.Files[i], cost.Runs())
@@ -61,7 +45,7 @@ func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *sta
 			ft.files.Remove(lookups.Files[i].ID)
 			break
 		}
-		f.times.Store(times)
+		f.Times.Store(times)
 		ft.files.Put(lookups.Files[i].ID, f, int64(len(times.Grids))*gridBytes)
 		learnt = true
 	}

@@ -4,9 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -19,7 +19,7 @@ const revokeRest = 2 * time.Second
 // leases are the indexes that exports and backups are reading. Only the leader knows them: it pins each as the
 // floor passes it, and unpins it when its lease lapses or is revoked. A lost lease fails its reader, explicitly.
 type leases struct {
-	mu       sync.Mutex
+	mu       locks.Mutex[leases]
 	byIndex  map[uint64]*lease
 	judgedAt time.Duration
 }

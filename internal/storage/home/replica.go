@@ -2,10 +2,10 @@ package home
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -28,7 +28,7 @@ type replica struct {
 	scatter   scatter
 	repairs
 
-	jobsMu  sync.Mutex
+	jobsMu  locks.Mutex[replica]
 	running []uint64 // the jobs that this node is working on
 }
 
@@ -36,7 +36,7 @@ func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
 	r.compactor.written.Store(state.NoWindow)
-	r.state.SealBegun = s.wake.Notify
+	r.state.SealBegun = s.wake
 	r.initRepairs()
 	return r
 }

@@ -2,9 +2,9 @@ package home
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -51,7 +51,7 @@ func (r *replica) floorBehind() bool {
 
 // roomQueue is the writes that wait for a seal. Once the first has given up, the others need not wait to learn the same.
 type roomQueue struct {
-	mu    sync.Mutex
+	mu    locks.Mutex[roomQueue]
 	after uint64 // one more than the last seal when they began to wait
 	since time.Duration
 }

@@ -2,8 +2,8 @@ package home
 
 import (
 	"maps"
-	"sync"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -11,7 +11,7 @@ import (
 // scatter is what the head's points far from the present will add to the manifest. A point takes a few bytes in the
 // head, but alone in its window it becomes a file. Only the leader counts, so a new one starts from zero.
 type scatter struct {
-	mu      sync.Mutex
+	mu      locks.Mutex[scatter]
 	windows map[int64]struct{}
 	runs    int
 	sealing int64 // the bytes of the seal in progress

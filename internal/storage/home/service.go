@@ -8,12 +8,12 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -83,7 +83,7 @@ type Service struct {
 	finishAt     atomic.Int64 // a time.Duration: when the node may next start to finish a layer
 	layout       atomic.Pointer[placement.Layout]
 
-	mu       sync.RWMutex
+	mu       locks.RWMutex[Service]
 	replicas map[cluster.GroupID]*replica
 }
 

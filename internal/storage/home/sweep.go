@@ -2,9 +2,9 @@ package home
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -14,7 +14,7 @@ type sweeper struct {
 	floor   uint64 // at the last sweep
 	sweptAt time.Duration
 
-	mu        sync.Mutex // for writes that found the index full
+	mu        locks.Mutex[sweeper] // for writes that found the index full
 	leaving   int
 	recountAt time.Duration
 	sealAt    time.Duration // when they may next ask for a seal

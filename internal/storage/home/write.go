@@ -92,9 +92,9 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*Write
 
 // write checks a part against the sealed points, and logs it.
 func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, mayBulk bool) (*state.Result, error) {
-	lookups, err := r.state.Lookups(part, r.svc.times.known)
+	lookups, err := r.state.Lookups(part, r.svc.times.files)
 	if err == nil && r.svc.times.learn(ctx, r.svc.Store, lookups) {
-		lookups, err = r.state.Lookups(part, r.svc.times.known)
+		lookups, err = r.state.Lookups(part, r.svc.times.files)
 	}
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)

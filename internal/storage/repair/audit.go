@@ -7,13 +7,13 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -55,7 +55,7 @@ type Auditor struct {
 	restored atomic.Bool
 	missing  atomic.Int64
 
-	mu         sync.Mutex
+	mu         locks.Mutex[Auditor]
 	due        map[cluster.GroupID]time.Duration
 	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
 	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when

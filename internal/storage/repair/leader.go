@@ -4,9 +4,9 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -36,7 +36,7 @@ func Misplaced(l *placement.Layout, f state.FileInfo) bool {
 
 // Lacking is the copies that a group's holders lacked at their last audit. One that lacks any audits again and again.
 type Lacking struct {
-	mu     sync.Mutex
+	mu     locks.Mutex[Lacking]
 	byNode map[cluster.NodeID]lack
 	built  map[uint64]time.Duration // when the latest jobs stored their files
 }

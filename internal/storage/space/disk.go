@@ -12,13 +12,12 @@
 package space
 
 import (
-	"sync"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -93,7 +92,7 @@ type Disk struct {
 	name    string
 	reserve int64
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Disk]
 	promises Promises
 	taken    int64 // by files that are being written
 }

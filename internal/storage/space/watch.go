@@ -5,10 +5,10 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -40,7 +40,7 @@ type Watch struct {
 	own  atomic.Uint32 // a Level
 	some atomic.Bool   // short is not empty
 
-	mu    sync.Mutex
+	mu    locks.Mutex[Watch]
 	short map[cluster.NodeID]heard
 }
 

@@ -21,7 +21,7 @@ func (b *Begin) apply(s *State, _ []byte) *Result {
 	}
 	if b.Seal {
 		s.sealPlan.Store(newSealPlan(s.Applied))
-		s.SealBegun()
+		s.SealBegun.Notify()
 	}
 	return result
 }

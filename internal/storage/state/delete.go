@@ -22,8 +22,13 @@ const (
 type Target struct {
 	Selectors   []series.Selector
 	Exact       []series.Series
-	Where       func(series.Series) bool // of those, only the series that it accepts
-	First, Last int64                    // inclusive
+	Only        series.Selector   // of those, only the series that it picks
+	Except      []series.Selector // and none of these does
+	First, Last int64             // inclusive
+}
+
+func (t *Target) allows(name series.Series) bool {
+	return t.Only.Matches(name) && !slices.ContainsFunc(t.Except, func(sel series.Selector) bool { return sel.Matches(name) })
 }
 
 // Devices returns, in order, the devices from a key on that may have points of the target.
@@ -37,7 +42,7 @@ func (s *State) Devices(target *Target, from series.Device) ([]series.Device, er
 	}
 	var devices []series.Device
 	for _, r := range records {
-		if n := len(devices); r.device.key >= from && (n == 0 || devices[n-1] != r.device.key) && target.Where(r.series()) {
+		if n := len(devices); r.device.key >= from && (n == 0 || devices[n-1] != r.device.key) && target.allows(r.series()) {
 			devices = append(devices, r.device.key)
 		}
 	}
@@ -54,7 +59,7 @@ func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries in
 	}
 	picks := func(name series.Series) bool {
 		return (exact[name] || slices.ContainsFunc(target.Selectors, func(sel series.Selector) bool { return sel.Matches(name) })) &&
-			target.Where(name)
+			target.allows(name)
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()

@@ -87,8 +87,14 @@ func TestChoresNeedNoWriteLock(t *testing.T) {
 	for i, entry := range history() {
 		s.Apply(uint64(i+1), 1, entry)
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	read := make(chan struct{})
+	go func() {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		close(read)
+		<-t.Context().Done()
+	}()
+	<-read
 	_, versions := s.Unsettled()
 	s.Settle(0, versions[0])
 	if windows, _ := s.Unsettled(); len(windows) != 0 || len(s.TakeUnplaced()) != 2 || len(s.TakeUnnotified()) != 1 {

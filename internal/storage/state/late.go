@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/cache"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/packed"
@@ -28,7 +30,7 @@ type Lookups struct {
 	places map[*file]int
 	points []lookedUp // for each probe
 
-	known  func(cluster.FileID) *manifest.TimeSet
+	known  *ProbedFiles
 	absent []*file // by the place of a file in a device's list: that file, if it lacks all times of the column at hand
 }
 
@@ -39,14 +41,24 @@ type FileCost struct {
 	Probes int
 }
 
+// ProbedFile is what a leader has learnt of a file that late points keep probing.
+type ProbedFile struct {
+	Probes   atomic.Int64
+	Fetching atomic.Bool
+	Times    atomic.Pointer[manifest.TimeSet] // nil until they are fetched
+}
+
+// ProbedFiles is a node's cache of those.
+type ProbedFiles = cache.Cache[cluster.FileID, *ProbedFile]
+
 type lookedUp struct {
 	ordinal uint32
 	values  []float64
 }
 
-// Lookups returns what must be read for a part. known returns the times of a file, or nil.
+// Lookups returns what must be read for a part. known may be nil.
 // It fails if the part cannot be decoded.
-func (s *State) Lookups(part []byte, known func(cluster.FileID) *manifest.TimeSet) (*Lookups, error) {
+func (s *State) Lookups(part []byte, known *ProbedFiles) (*Lookups, error) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.lateLookups(part, 0, known, true)
@@ -54,7 +66,7 @@ func (s *State) Lookups(part []byte, known func(cluster.FileID) *manifest.TimeSe
 
 // lateLookups considers only the files with points that were sealed or imported after index since.
 // With numbering, the same pass prepares for Encode.
-func (s *State) lateLookups(part []byte, since uint64, known func(cluster.FileID) *manifest.TimeSet, numbering bool) (*Lookups, error) {
+func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, numbering bool) (*Lookups, error) {
 	l := &Lookups{index: s.Applied, known: known, First: math.MaxInt64, Last: math.MinInt64}
 	warmPart(part)
 	reader, at := batch.Scan(part), cursor{}
@@ -152,7 +164,10 @@ func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
 	if k < len(l.absent) && l.absent[k] == f {
 		return true
 	}
-	if l.known == nil || !l.known(f.ref.ID).Lacks(times) {
+	if l.known == nil {
+		return false
+	}
+	if probed, ok := l.known.Get(f.ref.ID); !ok || !probed.Times.Load().Lacks(times) {
 		return false
 	}
 	l.absent = append(l.absent, make([]*file, max(0, k+1-len(l.absent)))...)

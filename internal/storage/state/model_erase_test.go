@@ -86,7 +86,6 @@ func (w *world) delete() {
 	first := []int64{w.now - w.rng.Int64N(30), w.rng.Int64N(testSpan) - testSpan/4}[w.rng.IntN(2)]
 	target := &Target{
 		Selectors: []series.Selector{selector}, First: first, Last: first + w.rng.Int64N(1<<w.rng.IntN(9)),
-		Where: func(series.Series) bool { return true },
 	}
 	if w.rng.IntN(20) == 0 {
 		target.First, target.Last = math.MinInt64, math.MaxInt64

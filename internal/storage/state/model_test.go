@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/cache"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -116,14 +117,18 @@ func (w *world) newPart() batch.Part {
 
 // check does the leader's look-up in files.
 func (w *world) check(part batch.Part) *Write {
-	l, err := w.s.Lookups(part.Data, func(id cluster.FileID) *manifest.TimeSet {
+	known := cache.New[cluster.FileID, *ProbedFile](1 << 30)
+	for _, f := range w.s.Files() {
 		var times []int64
-		for _, run := range w.files[id] {
+		for _, run := range w.files[f.Ref.ID] {
 			times = append(times, run.T...)
 		}
 		slices.Sort(times)
-		return manifest.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)])) // unknown half of the time
-	})
+		probed := new(ProbedFile)
+		probed.Times.Store(manifest.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)]))) // unknown half of the time
+		known.Put(f.Ref.ID, probed, 0)
+	}
+	l, err := w.s.Lookups(part.Data, known)
 	if err != nil {
 		w.t.Fatal(err)
 	}

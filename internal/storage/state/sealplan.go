@@ -4,7 +4,8 @@ import (
 	"encoding/binary"
 	"math"
 	"slices"
-	"sync"
+
+	"github.com/shardline/shardline/internal/base/locks"
 )
 
 // seriesPerStep is how many series a long task takes with one hold of the lock: about a millisecond.
@@ -16,7 +17,7 @@ const seriesPerStep = 256
 type sealPlan struct {
 	job uint64
 
-	mu       sync.Mutex
+	mu       locks.Mutex[sealPlan]
 	arrivals *Arrivals
 	cuts     []headCut // by series
 	next     uint32    // the first series that has not been walked

@@ -3,15 +3,19 @@
 // The state can be read as of any log index from its floor on. Unsealed points carry the index that wrote
 // them; files carry the indexes between which they count; and a seal remembers when each of its points
 // arrived, until the floor has passed it.
+//
+// No caller's code runs under the state's lock, where a call back into the state would deadlock with a waiting entry.
+// So methods take data, not functions. The two that stream their results let go of the lock for each call.
 package state
 
 import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -19,7 +23,7 @@ import (
 type State struct {
 	group cluster.GroupID
 
-	mu sync.RWMutex
+	mu locks.RWMutex[State]
 	Counters
 	index        index
 	manifest     fileList
@@ -40,10 +44,10 @@ type State struct {
 
 	// workMu lets a holder of mu's read lock use the manifest's lists of work. A waiting writer stops new readers,
 	// so only entries take the write lock.
-	workMu sync.Mutex
+	workMu locks.Mutex[fileList]
 
-	// SealBegun is called when PlanSeal has work, and must not block. It may be set before the first entry.
-	SealBegun func()
+	// SealBegun, if set before the first entry, is notified when PlanSeal has work.
+	SealBegun sched.Signal
 	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated
 
 	heads headWriter
@@ -52,7 +56,7 @@ type State struct {
 
 // New returns the empty state.
 func New(group cluster.GroupID) *State {
-	s := &State{group: group, SealBegun: func() {}}
+	s := &State{group: group}
 	s.reset()
 	return s
 }

@@ -135,7 +135,7 @@ func TestAPositionIsQuietBackToTheLastNewLabel(t *testing.T) {
 func TestDeleteIsStaleOnceItsDeviceHasANewSeries(t *testing.T) {
 	s := New(0)
 	s.Apply(1, 1, Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(1, 1, 5).Data))
-	target := &Target{Selectors: []series.Selector{{}}, Last: 9, Where: func(series.Series) bool { return true }}
+	target := &Target{Selectors: []series.Selector{{}}, Last: 9}
 	devices, _ := s.Devices(target, "")
 	entry, _ := s.PlanDelete(target, devices, 1)
 	entry.Sealed = []int64{0}

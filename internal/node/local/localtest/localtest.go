@@ -11,14 +11,14 @@ import (
 )
 
 // Main is a TestMain that builds the shardline program once, and puts its path in binary while the tests run.
-func Main(m *testing.M, binary *string) {
+func Main(m *testing.M, binary *string, tags ...string) {
 	dir, err := os.MkdirTemp("", "shardline-test")
 	if err != nil {
 		panic(err)
 	}
 	defer func() { _ = os.RemoveAll(dir) }()
 	*binary = filepath.Join(dir, "shardline")
-	if err := local.Build(context.Background(), *binary); err != nil {
+	if err := local.Build(context.Background(), *binary, tags...); err != nil {
 		panic(err)
 	}
 	m.Run()
