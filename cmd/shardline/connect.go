@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/importer"
@@ -91,7 +93,11 @@ func (t *timeFlag) UnmarshalText(text []byte) error {
 // zoneFlag is a time zone or a fixed offset.
 type zoneFlag struct{ zone *time.Location }
 
-func (z *zoneFlag) UnmarshalText(text []byte) (err error) {
-	z.zone, err = importer.ParseZone(string(text))
+// Decode takes the next argument even if it starts like a flag, as -07:00 does.
+func (z *zoneFlag) Decode(ctx *kong.DecodeContext) (err error) {
+	if ctx.Scan.Peek().IsEOL() {
+		return errors.New("expected a zone such as Europe/Berlin, or an offset such as -07:00")
+	}
+	z.zone, err = importer.ParseZone(ctx.Scan.Pop().String())
 	return err
 }

@@ -35,6 +35,7 @@ type importCommand struct {
 	DayFirst     bool     `group:"Times" xor:"order" help:"01/02/2024 is in February."`
 	MonthFirst   bool     `group:"Times" xor:"order" help:"01/02/2024 is in January."`
 	RepeatedHour string   `group:"Times" enum:",first,second,in-order" default:"" help:"Which pass of the hour repeated at the end of summer time a row is in: in-order, first or second."`
+	SpanStart    bool     `group:"Times" help:"Store a row whose time is a span, such as 08:00-09:00, at its start."`
 	Epoch        string   `group:"Times" enum:",s,ms,us,ns,excel" default:"" placeholder:"UNIT" help:"The unit of numeric times: s, ms, us, ns or excel."`
 	TimeFormat   string   `group:"Times" placeholder:"LAYOUT" help:"How the file would write 2006-01-02 15:04:05, such as '06/01/02 15h04'."`
 
@@ -62,7 +63,7 @@ func (c *importCommand) options() (importer.Options, error) {
 		Format: importer.Format(c.Format), Labels: map[string]string{}, Database: c.DB,
 		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: map[string]byte{"point": '.', "comma": ','}[c.Decimal],
 		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
-		Zone: c.Timezone.zone, RepeatedHour: importer.RepeatedHour(c.RepeatedHour), Epoch: c.Epoch, TimeLayout: c.TimeFormat,
+		Zone: c.Timezone.zone, RepeatedHour: importer.RepeatedHour(c.RepeatedHour), SpanStart: c.SpanStart, Epoch: c.Epoch, TimeLayout: c.TimeFormat,
 	}
 	maps.Copy(opts.Labels, c.Label)
 	if c.Measurement != "" {
@@ -129,8 +130,11 @@ func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, 
 	for _, p := range report.Problems {
 		fmt.Fprintf(os.Stderr, "%s %d: %s\n", report.Unit, p.Line, render.Plain(p.Text))
 	}
-	if report.Conflicts > 0 && report.Format == importer.Delimited {
-		fmt.Fprintln(os.Stderr, "A timestamp keeps its first value. If times repeat because the file holds several devices, see --tag-column;\n"+
+	if report.Conflicts > 0 {
+		fmt.Fprintln(os.Stderr, "A timestamp keeps its first value. To correct stored points, remove them with `shardline admin delete` and import again.")
+	}
+	if report.Conflicts > 0 && (report.Format == importer.Delimited || report.Format == importer.Workbook) {
+		fmt.Fprintln(os.Stderr, "If times repeat because the file holds several devices, see --tag-column;\n"+
 			"if they repeat because summer time ended, see --timezone and --repeated-hour.")
 	}
 	if c.DryRun {

@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -133,13 +134,19 @@ func columnNames(labels []string) []string {
 func newFlatTable(out io.Writer, labels []string, h arrowio.Header) *flatTable {
 	columns, words := &ordered{Group: parquet.Group{}}, parquet.Encoded(parquet.String(), &parquet.RLEDictionary)
 	columns.add(nameColumn, words)
-	for _, name := range columnNames(labels) {
+	renamed := map[string]string{}
+	for i, name := range columnNames(labels) {
 		columns.add(name, parquet.Optional(words))
+		if name != labels[i] {
+			renamed[name] = labels[i]
+		}
 	}
+	originals, _ := json.Marshal(renamed) // strings cannot fail
 	columns.add(timeColumn, parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
 	columns.add(valueColumn, parquet.Leaf(parquet.DoubleType))
 	return &flatTable{labels: labels, run: make([]parquet.Value, runRows), file: parquet.NewGenericWriter[any](out,
 		parquet.NewSchema("points", columns), parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata("snapshot", h.Snapshot),
+		parquet.KeyValueMetadata("renamed_labels", string(originals)),
 		parquet.KeyValueMetadata("start", strconv.FormatInt(h.Start, 10)), parquet.KeyValueMetadata("end", strconv.FormatInt(h.End, 10)))}
 }
 

@@ -121,7 +121,6 @@ func TestFilesThatStoreNothing(t *testing.T) {
 	whole := gzipped("time,v\n" + strings.Repeat("2024-01-01,1\n", 200_000))
 	for message, content := range map[string]string{
 		"is empty":      "\n",
-		"would be one":  "time,v,v\n2024-01-01,1,2\n",
 		"one order":     "time,v\n13/01/2024,1\n01/14/2024,2\n",
 		"decimal comma": "time;v\n2024-01-01;1.5\n2024-01-02;1,5\n",
 		"another table": "time,a,b\n2024-01-01,1,2\ntime,b,a\n2024-01-02,2,1\n",

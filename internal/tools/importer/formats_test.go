@@ -20,6 +20,7 @@ import (
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/exporter"
 )
 
 func TestLineProtocol(t *testing.T) {
@@ -104,6 +105,45 @@ func TestDamagedParquetTakesLittleMemory(t *testing.T) {
 		copy(content[at:], "\xfe\xff\xff\xff\x01") // a length of 256 Mi or more
 		checkInLittleMemory(t, path, content)
 	}
+}
+
+func TestParquetPagesOfMillionsOfValuesAreRefused(t *testing.T) {
+	type record struct {
+		Time int64 `parquet:"time,delta"`
+		V    int64 `parquet:"v,delta"`
+	}
+	var b bytes.Buffer
+	out := parquet.NewGenericWriter[record](&b, parquet.PageBufferSize(1<<30), parquet.Compression(&parquet.Zstd))
+	run := make([]record, 100_000)
+	for range 100 {
+		must(out.Write(run))
+	}
+	must(0, out.Close())
+	expect(t, b.String(), Options{}, "!smaller row groups")
+	checkInLittleMemory(t, filepath.Join(t.TempDir(), "file"), b.Bytes())
+}
+
+func TestEveryExportRestoresItsSeries(t *testing.T) {
+	odd := map[string]string{"name": " a, \"b\"\n", "label_name": "c", "Time": "1.50", "x y": "\ufffd"}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		out := arrowio.NewWriter(w, arrowio.Header{Snapshot: "s"})
+		_ = out.WritePoints(series.Series{Name: "a"}, []int64{math.MinInt64, 1, math.MaxInt64 - 1}, []float64{math.Copysign(0, -1), 1.234, 1 << 60})
+		_ = out.WritePoints(series.Series{Name: "b c", Device: series.NewDevice(odd)}, []int64{7}, []float64{5e-324})
+		_ = out.Close()
+	}))
+	defer server.Close()
+	want := "a 1677-09-21T00:12:43.145224192=-0 1970-01-01T00:00:00.000000001=1.234 2262-04-11T23:47:16.854775806=1.152921504606847e+18; " +
+		client.Series{Name: "b c", Labels: odd}.String() + " 1970-01-01T00:00:00.000000007=5e-324"
+	for _, format := range []exporter.Format{exporter.Arrow, exporter.Parquet, exporter.CSV} {
+		var b strings.Builder
+		must(exporter.Write(t.Context(), must(client.New(client.Config{URLs: []string{server.URL}})), client.Scope{}, format, &b, func(exporter.Totals) {}))
+		expect(t, b.String(), Options{}, want)
+		expect(t, b.String(), Options{Zone: time.UTC}, "!do not apply")
+		expect(t, b.String()[:b.Len()-2], Options{}, "!")
+	}
+	const table = "series,time,value\n\"flow\",2024-01-01T00:00:00Z,1\n"
+	expect(t, table, Options{TagColumns: []string{"series"}}, `value{series="flow"} 2024-01-01T00:00:00=1`)
+	expect(t, strings.ReplaceAll(table, `"`, ""), Options{}, "value 2024-01-01T00:00:00=1")
 }
 
 func FuzzParquet(f *testing.F) {

@@ -107,19 +107,24 @@ func distinct(names []string, columns []int) bool {
 	return true
 }
 
-// completeNames returns the headings in a row. If they repeat, it joins them with those below or above, such as
-// a device over its sensors, in which a blank continues the cell to its left as merged cells do.
+// completeNames returns the headings in a row. If they repeat, or have gaps over names that repeat, it joins them with those below or
+// above, such as a device over its sensors, in which a blank continues the cell to its left as merged cells do.
 func (p *top) completeNames(at int, numeric []int) []string {
 	names := p.rows[at].cells
+	gaps := slices.ContainsFunc(numeric, func(c int) bool { return p.rows[at].cell(c) == "" })
 	for _, other := range []int{at + 1, at - 1} {
-		if distinct(names, numeric) || other < 0 || other >= p.first || p.rank(&p.rows[other], numeric) == (headingRank{}) {
+		if other < 0 || other >= p.first || p.rank(&p.rows[other], numeric) == (headingRank{}) ||
+			distinct(names, numeric) && (!gaps || other < at || distinct(p.rows[other].cells, numeric)) {
 			continue
 		}
 		upper, lower, group := &p.rows[min(at, other)], &p.rows[max(at, other)], ""
-		joined := slices.Clone(names)
+		joined := make([]string, max(len(upper.cells), len(lower.cells)))
+		for c := range joined {
+			joined[c] = cmp.Or(p.rows[at].cell(c), p.rows[other].cell(c))
+		}
 		for _, c := range numeric {
 			group = cmp.Or(upper.cell(c), group)
-			if c < len(joined) {
+			if c < len(joined) && group != lower.cell(c) {
 				joined[c] = strings.TrimSpace(group + " " + lower.cell(c))
 			}
 		}

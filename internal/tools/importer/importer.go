@@ -70,6 +70,7 @@ type Options struct {
 	Zone         *time.Location // of times that name none; UTC by default
 	DateOrder    DateOrder
 	RepeatedHour RepeatedHour
+	SpanStart    bool   // a time such as 08:00-09:00 is its start
 	Epoch        string // the unit of numeric times: s, ms, us, ns or excel
 	TimeLayout   string // as in package time
 
@@ -114,14 +115,17 @@ func Run(ctx context.Context, c *client.Client, path string, stdin io.Reader, op
 	}
 	switch j.Format {
 	case Arrow:
-		err = j.importArrow(ctx)
+		err = j.importExport(ctx, j.readArrow)
 	case LineProtocol:
 		err = j.importLineProtocol(ctx)
 	case Parquet:
-		err = j.importTable(ctx, j.openParquet)
+		err = j.importParquet(ctx)
 	case Workbook:
 		err = j.importTable(ctx, j.openWorkbook)
 	default:
+		if read := j.csvExport(); read != nil {
+			return j.report, j.importExport(ctx, read)
+		}
 		err = j.importTable(ctx, j.openDelimited)
 	}
 	return j.report, err

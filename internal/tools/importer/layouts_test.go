@@ -75,7 +75,7 @@ func TestNoColumnThatMaySayWhenIsDropped(t *testing.T) {
 		"day,saved,v\n2024-03-20,2024-06-01 10:15,1\n":                                  "!--time-column",
 		"time,tz_cd,v\n2024-03-20 10:00,EDT,1\n":                                        "!--timezone",
 		"Date,Start time,v\n2024-03-20,1430,1\n":                                        `!"Start time"`,
-		"Date,Time,v\n2024-03-20,0.25,1\n":                                              `!"Time"`,
+		"Date,Time,v\n2024-03-20,0.25,1\n":                                              "!--epoch excel",
 		"time,timestamp,v\n2024-03-20 10:00,2024-03-20 10:07,1\n":                       "!--time-column",
 		"Year,Week,v\n2024,3,1\n":                                                       "!--time-column",
 		"d,x,v\n2024-03-20,.1,1.5\n2024-03-20,.2,2\n2024-03-20,.3,3\n2024-03-20,.4,4\n": "!no time of day",
@@ -176,4 +176,88 @@ func TestLayouts(t *testing.T) {
 	expect(t, ",T1,,T2\ntime,a,b,a\n2024-03-20,1,2,3\n", Options{},
 		`{"T1 a"} 2024-03-20T00:00:00=1; {"T1 b"} 2024-03-20T00:00:00=2; {"T2 a"} 2024-03-20T00:00:00=3`)
 	expect(t, "time,v\n2024-03-20,1\n", Options{Database: "farm/year"}, `v{_db="farm",_rp="year"} 2024-03-20T00:00:00=1`)
+}
+
+func TestSpansOfTime(t *testing.T) {
+	for _, content := range []string{
+		"Date,Time,kw\n2024-03-20,09:05-10:00,1.5\n2024-03-21,14:30-15:00,2.5\n",
+		"Date,Time,kw\n2024-03-20,9:05 - 19:00,1.5\n2024-03-21,14:30 – 24:00,2.5\n",
+		"Date,Time,kw\n2024-03-20,0905-1000,1.5\n2024-03-21,1430-1500,2.5\n",
+		"Date,Time,kw\n2024-03-20,09:05:00-10:00:00,1.5\n2024-03-21,2:30 PM to 3:00 PM,2.5\n",
+		"Slot;kw\n20.03.2024 09.05-10.00;1,5\n21.03.2024 14.30-00.00;2,5\n",
+		"Period,kw\n2024-03-20 09:05 to 2024-03-20 10:00,1.5\n2024-03-21 14:30 - 2024-03-21 15:00,2.5\n",
+		"Period,kw\n2024-03-20T10:05+01:00/2024-03-20T11:00+01:00,1.5\n2024-03-21T14:30Z/2024-03-21T15:00Z,2.5\n",
+	} {
+		expect(t, content, Options{}, "!holds two times, a start and an end: pass --span-start")
+		expect(t, content, Options{SpanStart: true}, twoPoints)
+	}
+	expect(t, "Week,v\n2024-03-18 - 2024-03-24,1\n", Options{SpanStart: true}, "v 2024-03-18T00:00:00=1")
+	// What follows the end may hold for the start too.
+	for _, ending := range []string{" PM", " UTC", "+01:00"} {
+		expect(t, "time,v\n2024-03-20 08:00-09:00"+ending+",1\n", Options{SpanStart: true}, "!--time-format")
+	}
+	const west = "v 2024-03-20T17:00:00=1"
+	expect(t, "time,v\n2024-03-20 08:00-09:00,1\n", Options{TimeLayout: "2006-01-02 15:04-07:00"}, west)
+	for _, when := range []string{"T08:00-09:00", " 08:00:00-09:00", " 08:00 -09:00", " 08:00-0900", " 08:00-09"} {
+		expect(t, "time,v\n2024-03-20"+when+",1\n", Options{}, west)
+	}
+}
+
+func TestAColumnForEachPartOfTheDay(t *testing.T) {
+	numbered := func(format string) (headings string) {
+		for hour := range 24 {
+			headings += fmt.Sprintf(","+format, hour+1)
+		}
+		return headings
+	}
+	for _, headings := range []string{",00:00-12:00,12:00-00:00", ",0:30,1:00,Total", ",kWh 00:30,kWh 01:00", ",1 AM,2 AM", numbered("%d"), numbered("HE%02d")} {
+		content := "Day" + headings + "\n2024-03-20" + strings.Repeat(",0.5", strings.Count(headings, ",")) + "\n"
+		expect(t, content, Options{}, "!line 1 heads the columns with times")
+		if report, err := newFakeCluster(t).load(t, content, Options{HeadingLine: 1}); err != nil || report.Series != strings.Count(headings, ",") {
+			t.Errorf("%q as daily series: %v", headings, err)
+		}
+	}
+}
+
+func TestAdviceThatWorks(t *testing.T) {
+	for _, tc := range []struct {
+		content, message string
+		advised          Options
+		want             string
+	}{
+		{"Date,Time,kw\n45371,0.378472222222,1.5\n45372,0.604166666667,2.5\n", "--epoch excel", Options{Epoch: excel}, twoPoints},
+		{"Date;Time;kw\n20.03.2024;0,378472222222;1,5\n21.03.2024;0,604166666667;2,5\n", "--epoch excel", Options{Epoch: excel}, twoPoints},
+		{"Date,Time,v\n45371,0,1\n45371,0.5,2\n45371,1,3\n", "--epoch excel", Options{Epoch: excel}, "v 2024-03-20T00:00:00=1 2024-03-20T12:00:00=2 2024-03-21T00:00:00=3"},
+		{"Year,DOY,PST,kw\n2024,80,105,1.5\n2024,81,630,2.5\n", "--timezone", Options{Zone: time.FixedZone("", -8*3600)}, twoPoints},
+		{
+			"Year,DOY,Klo,v\n2024,1,0,0.5\n2024,1,930,1.5\n", "--time-column", Options{TimeColumns: []string{"Year", "DOY", "Klo"}},
+			"v 2024-01-01T00:00:00=0.5 2024-01-01T09:30:00=1.5",
+		},
+		{
+			"ean,day,v\n540000000000000123,2024-01-14,1\n", `--tag-column "ean"`, Options{TagColumns: []string{"ean"}},
+			`v{ean="540000000000000123"} 2024-01-14T00:00:00=1`,
+		},
+		{
+			"time,v,time,v\n2024-01-01 10:00,1,2024-01-01 10:07,2\n", "like column_", Options{TimeColumns: []string{"column_3"}, SkipColumns: []string{"column_2"}},
+			"v 2024-01-01T10:07:00=2",
+		},
+	} {
+		expect(t, tc.content, Options{}, "!"+tc.message)
+		expect(t, tc.content, tc.advised, tc.want)
+	}
+	const unnamedFraction = "Date,Part,kw\n45371,0.378472222222,1.5\n45372,0.604166666667,2.5\n"
+	expect(t, unnamedFraction, Options{Epoch: excel}, `!--time-column "Date" --time-column "Part"`)
+	expect(t, unnamedFraction, Options{Epoch: excel, TimeColumns: []string{"Date", "Part"}}, twoPoints)
+	expect(t, "time,v,time,v\n2024-01-01 10:00,1,2024-01-01 10:07,2\n", Options{TimeColumns: []string{"time"}}, "!different times")
+}
+
+func TestTwinHeadingsStayApart(t *testing.T) {
+	expect(t, "time,v,v\n2024-01-01,1,2\n", Options{}, `v 2024-01-01T00:00:00=1; {"v (column 3)"} 2024-01-01T00:00:00=2`)
+	expect(t, "time,v,v\n2024-01-01,,2\n", Options{}, `{"v (column 3)"} 2024-01-01T00:00:00=2`)
+	expect(t, "time,v,v\n2024-01-01,1,2\n", Options{SkipColumns: []string{"column_3"}}, "v 2024-01-01T00:00:00=1")
+}
+
+func TestPassesOfTheRepeatedHourThatAlternate(t *testing.T) {
+	const content = "time,v\n2023-10-29 02:00,1\n2023-10-29 02:00,3\n2023-10-29 02:30,2\n2023-10-29 02:30,4\n"
+	expect(t, content, Options{Zone: berlin(), RepeatedHour: InOrder}, "!the whole first pass comes before the second")
 }

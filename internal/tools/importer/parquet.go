@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,35 +30,43 @@ func openParquetFile(content io.ReaderAt, size int64) (*parquet.File, error) {
 	return parquet.OpenFile(content, size, parquet.SkipBloomFilters(true), parquet.SkipPageIndex(true))
 }
 
-func (j *job) newParquetReader() (*parquetReader, error) {
-	s := j.source
-	magic := make([]byte, len(parquetMagic))
-	if _, err := s.file.ReadAt(magic, 0); err != nil || string(magic) != parquetMagic {
-		if err := s.read(checking, s.spool); err != nil { // a compressed file cannot seek
-			return nil, err
-		}
+func (j *job) importParquet(ctx context.Context) error {
+	p, read, err := j.newParquetReader()
+	if err != nil {
+		return err
+	} else if read != nil {
+		return j.importExport(ctx, read)
 	}
-	p := &parquetReader{source: s}
-	err := checkParquetSizes(s.file, s.size)
+	return j.importTable(ctx, func(times *timeline) (*table, error) { return j.openParquet(p, times) })
+}
+
+// newParquetReader also returns the file as an export, if it is one and no flag makes a table of it.
+func (j *job) newParquetReader() (p *parquetReader, read export, err error) {
+	defer recoverDamage(&err)
+	s := j.source
+	if err := s.unpack(parquetMagic); err != nil {
+		return nil, nil, err
+	}
+	p = &parquetReader{source: s}
+	err = checkParquetSizes(s.file, s.size)
 	if err == nil {
 		p.file, err = openParquetFile(s.file, s.size)
 	}
 	if err == nil {
 		p.wide, err = widened(p.file, s.file, s.size)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("the Parquet file is cut short or damaged: %w", err)
+	if err != nil && !errors.Is(err, errLargePages) {
+		err = fmt.Errorf("the Parquet file is cut short or damaged: %w", err)
 	}
-	return p, nil
+	if err == nil && len(j.TagColumns) == 0 {
+		read, err = p.export()
+	}
+	return p, read, err
 }
 
-func (j *job) openParquet(times *timeline) (t *table, err error) {
+func (j *job) openParquet(p *parquetReader, times *timeline) (t *table, err error) {
 	defer recoverDamage(&err)
 	j.report.Unit, times.place = "row", "row"
-	p, err := j.newParquetReader()
-	if err != nil {
-		return nil, err
-	}
 	t = &table{likelyDot: true, rows: p.read, index: pandasIndexColumns(p.file)}
 	for _, path := range p.file.Schema().Columns() {
 		leaf, _ := p.file.Schema().Lookup(path...)
@@ -72,7 +81,7 @@ func (j *job) openParquet(times *timeline) (t *table, err error) {
 		column.skipped = slices.Contains(j.SkipColumns, name)
 		t.headings, p.columns = append(t.headings, name), append(p.columns, column)
 	}
-	t.above = sample{{cells: t.headings}}
+	t.above = sample{{line: 1, cells: t.headings}}
 	if err := p.read("", t.sample.keepFirst(sampleRows)); err != nil && !errors.Is(err, errEnoughRows) {
 		return nil, err
 	}
@@ -80,7 +89,7 @@ func (j *job) openParquet(times *timeline) (t *table, err error) {
 		return nil, err
 	}
 	for c := range p.columns {
-		p.columns[c].direct = p.columns[c].isFloat && !slices.Contains(t.time.columns(), c) && !slices.Contains(j.TagColumns, t.headings[c])
+		p.columns[c].direct = p.columns[c].isFloat && t.isFree(c, &j.Options)
 	}
 	return t, nil
 }

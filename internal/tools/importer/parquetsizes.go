@@ -11,6 +11,13 @@ import (
 	"github.com/parquet-go/parquet-go/format"
 )
 
+// The library decodes a page whole, and a few bytes can stand for millions of values. A page of each column is held at once,
+// and together they may take pageAllowance and pageGrowth times the file's size.
+const pageAllowance, pageGrowth = 128 << 20, 16
+
+var errLargePages = errors.New("the Parquet file's pages unpack to over 128 MiB and 16 times its size: " +
+	"write it with smaller row groups, such as pyarrow's row_group_size=100000")
+
 // checkParquetSizes holds the lengths in a file's footer and page headers against each other. They have no
 // checksum, and the library allocates whatever they say.
 func checkParquetSizes(file io.ReaderAt, size int64) error {
@@ -28,40 +35,53 @@ func checkParquetSizes(file io.ReaderAt, size int64) error {
 		return fmt.Errorf("its footer: %w", err)
 	}
 	for _, group := range footer.RowGroups {
+		room := pageAllowance + pageGrowth*size
 		for i := range group.Columns {
-			if err := checkPages(buffer, file, size, &group.Columns[i].MetaData); err != nil {
+			held, err := checkPages(buffer, file, size, &group.Columns[i].MetaData)
+			if err != nil {
 				return fmt.Errorf("column %d: %w", i+1, err)
 			}
+			room -= held
+		}
+		if room < 0 {
+			return errLargePages
 		}
 	}
 	return nil
 }
 
-func checkPages(buffer *bufio.Reader, file io.ReaderAt, size int64, chunk *format.ColumnMetaData) error {
+// checkPages returns about how many bytes the chunk's dictionary and its largest page take once they are decoded.
+func checkPages(buffer *bufio.Reader, file io.ReaderAt, size int64, chunk *format.ColumnMetaData) (int64, error) {
+	var dictionary, largest int64
 	at, left := chunk.DataPageOffset, chunk.TotalCompressedSize
 	if chunk.DictionaryPageOffset != 0 {
 		at = chunk.DictionaryPageOffset
 	}
 	if at < 0 || left > size-at {
-		return errors.New("it lies outside the file")
+		return 0, errors.New("it lies outside the file")
 	}
 	for left > 0 {
 		var h format.PageHeader
 		n, err := decodeThrift(buffer, io.NewSectionReader(file, at, left), &h)
 		if err != nil {
-			return fmt.Errorf("the page at byte %d: %w", at, err)
+			return 0, fmt.Errorf("the page at byte %d: %w", at, err)
 		}
 		// Some writers get the chunk's totals wrong, which does no harm while a page is small.
 		const harmless = 16 << 20
+		values := int64(max(h.DataPageHeader.V.NumValues, h.DataPageHeaderV2.V.NumValues, 0))
 		n += int64(h.CompressedPageSize)
 		if h.CompressedPageSize < 0 || n > left || int64(h.UncompressedPageSize) > max(harmless, chunk.TotalUncompressedSize) ||
-			int64(max(h.DataPageHeader.V.NumValues, h.DataPageHeaderV2.V.NumValues)) > chunk.NumValues ||
-			int64(h.DictionaryPageHeader.V.NumValues) > 8*int64(h.UncompressedPageSize) {
-			return fmt.Errorf("the page at byte %d is larger than its column", at)
+			values > chunk.NumValues || int64(h.DictionaryPageHeader.V.NumValues) > 8*int64(h.UncompressedPageSize) {
+			return 0, fmt.Errorf("the page at byte %d is larger than its column", at)
+		}
+		if unpacked := int64(max(h.UncompressedPageSize, 0)); h.Type == format.DictionaryPage {
+			dictionary += unpacked
+		} else {
+			largest = max(largest, unpacked, 8*values)
 		}
 		at, left = at+n, left-n
 	}
-	return nil
+	return dictionary + largest, nil
 }
 
 // decodeThrift reads v from the start of a section, and returns the bytes that it took.

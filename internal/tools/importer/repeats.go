@@ -103,11 +103,16 @@ func (p *repeats) check(columns []*column, times *timeline) error {
 			best, mostDiffers = c, differs
 		}
 	}
+	days := !times.anyClock && (times.epoch == "" || times.epoch == excel)
 	switch {
 	case best != nil:
+		clock := ""
+		if days && best.numbers() > 0 {
+			clock = "; if it is the time of day, name the date's columns and then it with a --time-column each"
+		}
 		return fmt.Errorf("%[2]ss %d and %d have the same time, as others do, and %[1]q tells such rows apart, so the file seems to hold "+
-			"several devices: "+tagAdvice, best.name, times.place, first.line, first.againLine)
-	case common && differing >= 3 && times.dates+times.numbersAreDates > 0 && times.epoch == "" && !times.anyClock:
+			"several devices: "+tagAdvice+"%[5]s", best.name, times.place, first.line, first.againLine, clock)
+	case common && differing >= 3 && days:
 		return fmt.Errorf("%ss %d and %d have the same date and no time of day, as others do: name the date and the time of day "+
 			"with a --time-column each, or a device with --tag-column", times.place, first.line, first.againLine)
 	}

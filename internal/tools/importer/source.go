@@ -74,6 +74,15 @@ func (s *source) spool(r io.Reader) error {
 	})
 }
 
+// unpack decompresses a file that does not start with its format's magic, so that it can be read at any place.
+func (s *source) unpack(magic string) error {
+	start := make([]byte, len(magic))
+	if _, err := s.file.ReadAt(start, 0); err == nil && string(start) == magic {
+		return nil
+	}
+	return s.read(checking, s.spool)
+}
+
 // replace makes the source's file a temporary one that write fills.
 func (s *source) replace(write func(io.Writer) error) error {
 	file, err := os.CreateTemp("", "shardline-import-")
@@ -194,7 +203,7 @@ func (s *source) format(encodingName string) (Format, error) {
 		return Parquet, nil
 	case starts("\xff\xff\xff\xff"), starts("ARROW1"):
 		return Arrow, nil
-	case starts("PK\x03\x04"):
+	case starts(zipMagic):
 		return Workbook, nil
 	case starts("\xd0\xcf\x11\xe0"):
 		return "", errors.New("this is an Excel workbook in the old format, or one with a password: save it as plain .xlsx or as CSV")

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"regexp"
 	"strings"
 	"time"
 )
@@ -14,6 +15,7 @@ type stamp struct {
 	clock     time.Duration // since midnight
 	zoned     bool
 	offset    time.Duration
+	span      bool // it starts a span, whose end follows
 }
 
 // cursor reads a time from left to right. The time package takes one layout at a time, and cannot say that
@@ -92,12 +94,49 @@ func parseStamp(s string) (st stamp, ok bool) {
 	if !c.date(&st) {
 		return st, false
 	}
-	if c.done() {
+	if c.done() || st.spansTo(c.s[c.i:], "") {
 		return st, true
 	}
-	c.take("Tt_,:")
+	iso := c.take("Tt")
+	_ = iso || c.take("_,:")
 	c.skipSpace()
-	return st, c.clock(&st) && c.zone(&st) && c.done()
+	start := c.i
+	if !c.clock(&st) {
+		return st, false
+	} else if c.done() {
+		return st, true
+	}
+	clock, rest, zoned := s[start:c.i], s[c.i:], st
+	if slot := !iso && len(clock) <= len("08:00") && slotLike.MatchString(s[start:]); !slot && c.zone(&zoned) {
+		if c.done() || zoned.spansTo(s[c.i:], clock) {
+			return zoned, true
+		}
+	}
+	return st, st.spansTo(rest, clock)
+}
+
+var (
+	// slotLike matches two times of day, of which the second also reads as an offset.
+	slotLike = regexp.MustCompile(`^(\d\d?[:.h]\d\d-\d\d?[:.h]\d\d|\d{4}-\d{4})`)
+	spanEnd  = regexp.MustCompile(`^ *(?:[-–—/~]|(?i:to|until|bis|tot|à) ) *(\d.{3,40})$`)
+)
+
+// spansTo marks a stamp as the start of a span, if the text after it is an end that adds no zone or half of the day to it.
+func (st *stamp) spansTo(rest, clock string) bool {
+	if len(rest) < len("-0900") || isDigit(rest[1]) && (rest[0] == ' ' || rest[0] == 'T') { // most are a time of day
+		return false
+	}
+	match := spanEnd.FindStringSubmatch(rest)
+	if match == nil {
+		return false
+	}
+	end, ok := parseStamp(match[1])
+	if c := (cursor{s: match[1]}); !ok && clock != "" {
+		end = stamp{}
+		ok = c.clock(&end) && c.done() && strings.ContainsAny(clock, "Mm") == strings.ContainsAny(c.s, "Mm")
+	}
+	st.span = ok && !end.span && end.zoned == st.zoned
+	return st.span
 }
 
 // isClock reports whether s is a time of day alone.

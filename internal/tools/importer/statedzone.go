@@ -8,13 +8,15 @@ import (
 	"time"
 )
 
+const zoneWords = `[CEMP][SD]T|[CEW]ES?T|MES?Z|[BIJKHL]ST|A[CEWK][SD]T|NZ[SD]T|MSK`
+
 var (
 	// zoneText matches an offset, a zone's name, or UTC alone.
 	zoneText = regexp.MustCompile(`(?:^|[^A-Za-z])((?i:UTC|GMT)(?: ?[+-] ?\d[\d:.]*|\b)|` +
 		`(?:Africa|America|Asia|Atlantic|Australia|Europe|Indian|Pacific|US|Etc)/[\w/+-]+)`)
 	bareOffset = regexp.MustCompile(`(?:^|[ (\[])([+-]\d\d?:\d\d|[+-]\d{4})\b`)
 	// zoneWord matches what names a zone without settling it. CST is three zones, and CET is often written all summer.
-	zoneWord = regexp.MustCompile(`(?:^|[^A-Za-z])([CEMP][SD]T|[CEW]ES?T|MES?Z|[BIJKHL]ST|A[CEWK][SD]T|NZ[SD]T|MSK)(?:[^A-Za-z]|$)|` +
+	zoneWord = regexp.MustCompile(`(?:^|[^A-Za-z])(` + zoneWords + `)(?:[^A-Za-z]|$)|` +
 		`(?i:(standard|daylight|summer) time)|^\((UTC|GMT)[+-][\d:]+\) \pL`)
 	anyClock = regexp.MustCompile(`(^|[^-+\d])\d\d?:\d\d`)
 )

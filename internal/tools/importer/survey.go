@@ -19,6 +19,9 @@ type column struct {
 	examples [formCount]example
 	last     form // of the latest cell
 	decimal  byte
+
+	inexact     int // integers that float64 cannot hold
+	longExample example
 }
 
 func (c *column) numbers() (n int) {
@@ -33,6 +36,12 @@ func (c *column) observe(r *row) {
 	f, _ := classify(cell)
 	if r.floats != nil && !math.IsNaN(r.floats[c.index]) {
 		f = dotted
+	}
+	if f == whole && len(cell) > exactDigits {
+		if _, err := parseNumber(cell, f, false, '.'); errors.Is(err, errInexact) {
+			c.inexact++
+			c.longExample.keepFirst(r.line, cell)
+		}
 	}
 	c.last = f
 	c.counts[f]++
@@ -100,7 +109,7 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 	if untagged.line > 0 {
 		j.report.note("%s %d is the first with an empty %q; such rows go to series without that label", times.place, untagged.line, untagged.text)
 	}
-	if err := times.settle(j.report); err != nil {
+	if err := times.settle(t.names(t.time.columns()), j.report); err != nil {
 		return nil, err
 	}
 	if err := times.settleZone(t.statedZones(), j.report); err != nil {
@@ -129,19 +138,29 @@ func (j *job) keepNumeric(all []*column) (kept []*column, err error) {
 			return nil, fmt.Errorf("%s %d: %.40q in %q is not a plain number, and neither are most of that column's cells: remove the "+
 				"units or symbols, or pass --skip-column %q", j.report.Unit, dress.line, dress.text, c.name, c.name)
 		}
-		if c.numbers() == 0 {
-			if word.line > 0 {
-				texts = append(texts, fmt.Sprintf("%q (%.20q)", c.name, word.text))
-			}
+		if long := c.longExample; 2*c.inexact > c.numbers() {
+			return nil, fmt.Errorf("%s %d: %.40s in %q %v, as most of that column's are: pass --tag-column %[4]q if it names a device, "+
+				"or --skip-column %[4]q", j.report.Unit, long.line, long.text, c.name, errInexact)
+		}
+		if c.numbers() == 0 && word.line > 0 {
+			texts = append(texts, fmt.Sprintf("%q (%.20q)", c.name, word.text))
 			continue
+		}
+		// An empty column keeps its name too, or its twin would join its series in a month without readings.
+		heading := c.name
+		for names[c.name] {
+			c.name = fmt.Sprintf("%s (column %d)", c.name, c.index+1)
+		}
+		names[c.name] = true
+		if c.numbers() == 0 {
+			continue
+		} else if c.name != heading {
+			j.report.note("the heading %q comes again, and is stored as %q (--skip-column %s%d leaves it out)", heading, c.name, unnamed, c.index+1)
 		}
 		if err := errors.Join(checkText(c.name), series.CheckName([]byte(c.name))); err != nil {
 			return nil, fmt.Errorf("the heading of column %d: %w", c.index+1, err)
 		}
-		if names[c.name] {
-			return nil, fmt.Errorf("two columns of numbers have the heading %q, and would be one series: rename one", c.name)
-		}
-		names[c.name], kept = true, append(kept, c)
+		kept = append(kept, c)
 		if word.line > 0 {
 			j.report.note("%q has %d numbers and %d cells of text, such as %.40q on %s %d; the text is left out",
 				c.name, c.numbers(), c.counts[text], word.text, j.report.Unit, word.line)

@@ -115,13 +115,24 @@ func (t *table) name(column int) string {
 	return t.headings[column]
 }
 
+// isAmong reports whether one of the names is a column's heading or, like column_3, its number.
+func (t *table) isAmong(column int, names []string) bool {
+	number := unnamed + strconv.Itoa(column+1)
+	return slices.Contains(names, t.name(column)) || slices.Contains(names, number) && !slices.Contains(t.headings, number)
+}
+
+// isFree reports whether neither a flag nor the time has taken a column.
+func (t *table) isFree(column int, opts *Options) bool {
+	return !t.isAmong(column, opts.TagColumns) && !t.isAmong(column, opts.SkipColumns) && !slices.Contains(t.time.columns(), column)
+}
+
 // find returns the columns that a flag names.
 func (t *table) find(flag string, names []string) ([]int, error) {
 	var columns []int
 	for _, name := range names {
 		var found []int
 		for c := range t.headings {
-			if t.name(c) == name {
+			if t.isAmong(c, []string{name}) {
 				found = append(found, c)
 			}
 		}
@@ -155,9 +166,9 @@ func (t *table) assignRoles(opts *Options, labels map[string]string) (err error)
 	if err := checkLabels(labels); err != nil {
 		return err
 	}
-	skipped, err := t.find("--skip-column", opts.SkipColumns)
+	_, err = t.find("--skip-column", opts.SkipColumns)
 	for c := range t.headings {
-		if !slices.Contains(t.time.columns(), c) && !slices.Contains(t.tags, c) && !slices.Contains(skipped, c) {
+		if t.isFree(c, opts) {
 			t.values = append(t.values, c)
 		}
 	}

@@ -30,22 +30,52 @@ func (j *job) findTime(t *table, times *timeline) error {
 		return err
 	case len(j.TimeColumns) > 1:
 		err = f.joinNamed(named)
+	case len(named) > 1: // they share a heading
+		err = f.chooseAmong(named)
 	case len(named) > 0:
 		err = f.complete(named[0])
 	default:
 		err = f.choose()
 	}
-	if err == nil {
-		j.report.note("the time is in %s", quoteAll(t.names(t.time.columns())))
+	if err != nil {
+		return err
 	}
-	return err
+	j.report.note("the time is in %s", quoteAll(t.names(t.time.columns())))
+	return f.checkGrid()
+}
+
+var (
+	clockInHeading = regexp.MustCompile(`(^|\D)\d\d?([:h]\d\d|\.[0-5][05]$|(?i: ?[ap]m)\b)`)
+	slotHeading    = regexp.MustCompile(`(?i)^(h|he|hh|hr|hour|hour ending|period|sp|p|interval|slot|day|d)?[ _]?\d{1,4}(-\d{1,4})?h?$`)
+)
+
+// checkGrid refuses a table with a row for each day and a column for each part of it, unless its headings are stated.
+func (f timeFinder) checkGrid() error {
+	const fewestHours = 23
+	if _, anyClock := f.dated(); anyClock || f.HeadingLine > 0 {
+		return nil
+	}
+	values := f.free(func(c int) bool { return f.mostly(c, isNumeric) })
+	for _, r := range f.above {
+		headed := func(heading *regexp.Regexp) []int {
+			return slices.DeleteFunc(slices.Clone(values), func(c int) bool { return !heading.MatchString(r.cell(c)) })
+		}
+		times := headed(clockInHeading)
+		if slots := headed(slotHeading); len(slots) >= fewestHours {
+			times = slots
+		}
+		if len(times) >= 2 && 2*len(times) >= len(values) {
+			return fmt.Errorf("%s %d heads the columns with times, such as %.40q and %.40q, and a value gets only its row's time: give each time a row "+
+				"of its own, or pass --heading-line %[2]d to store each column as a daily series", f.times.place, r.line, r.cell(times[0]), r.cell(times[1]))
+		}
+	}
+	return nil
 }
 
 // free returns the columns that pass a test, and that neither a flag nor the time has taken.
 func (f timeFinder) free(test func(column int) bool) (columns []int) {
 	for c := range f.headings {
-		taken := slices.Contains(f.TagColumns, f.name(c)) || slices.Contains(f.SkipColumns, f.name(c)) || slices.Contains(f.time.columns(), c)
-		if !taken && test(c) {
+		if f.isFree(c, f.Options) && test(c) {
 			columns = append(columns, c)
 		}
 	}
@@ -118,8 +148,8 @@ func (f timeFinder) chooseAmong(rivals []int) error {
 		// A logger's own time comes first, and others are those of events, such as the highest gust.
 		isEvent := best == 0 && rowTimeHeading.MatchString(f.headings[best]) && !rowTimeHeading.MatchString(f.headings[c]) && f.detail(c) > toTheDay
 		if c != best && !isEvent && !f.agrees(c, best, f.likeness(c, best)) {
-			return fmt.Errorf("the columns %s hold different times: pass --time-column with the one that says when a row was measured",
-				quoteAll(f.names(rivals)))
+			return fmt.Errorf("the columns %s hold different times: pass --time-column with the one that says when a row was measured, "+
+				"by its heading or like %s%d, and --skip-column for any values that go with another", quoteAll(f.names(rivals)), unnamed, c+1)
 		}
 	}
 	return f.complete(best)

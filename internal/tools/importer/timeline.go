@@ -26,6 +26,7 @@ type timeline struct {
 	layout string
 	epoch  string
 	order  DateOrder
+	starts bool // a span stands for its start
 	clock  localClock
 	place  string // "line" or "row"
 
@@ -33,7 +34,8 @@ type timeline struct {
 	dayFirst, monthFirst, either, tiny example // tiny has a two-digit year
 	local                              bool    // some time has no zone
 	swapped                            example // has no month where the layout has one
-	anyClock                           bool    // some date has a time of day
+	span                               example
+	anyClock                           bool // some date has a time of day
 	numbers                            epochRange
 	numbersAreDates                    int // how many also read as 20240131 or 202401311200
 	numbersAreHours                    int // how many also read as 2024013112
@@ -41,7 +43,7 @@ type timeline struct {
 
 func (j *job) newTimeline() *timeline {
 	return &timeline{
-		layout: j.TimeLayout, epoch: j.Epoch, order: j.DateOrder, place: j.report.Unit,
+		layout: j.TimeLayout, epoch: j.Epoch, order: j.DateOrder, starts: j.SpanStart, place: j.report.Unit,
 		clock: localClock{zone: j.Zone, repeated: j.RepeatedHour},
 	}
 }
@@ -99,9 +101,11 @@ func (tl *timeline) observe(s string, line int) bool {
 	}
 	st, ok := parseStamp(s)
 	if isPlainNumber(s) {
-		tl.numbers.add(plainFloat(s), line)
+		v := plainFloat(s)
+		tl.numbers.add(v, line)
+		tl.anyClock = tl.anyClock || ok && st.clock > 0 || v != math.Floor(v)
 		if ok {
-			tl.numbersAreDates, tl.anyClock = tl.numbersAreDates+1, tl.anyClock || st.clock > 0
+			tl.numbersAreDates++
 		} else if len(s) == len("2024013112") {
 			if _, ok := parseStamp(s + "00"); ok {
 				tl.numbersAreHours++
@@ -113,10 +117,14 @@ func (tl *timeline) observe(s string, line int) bool {
 		days, _, ok := cutSerial(s)
 		if ok {
 			tl.numbers.add(plainFloat(days), line)
+			tl.anyClock = true
 		}
 		return ok
 	}
 	tl.dates++
+	if st.span {
+		tl.span.keepFirst(line, s)
+	}
 	tl.local, tl.anyClock = tl.local || !st.zoned, tl.anyClock || st.clock > 0
 	if st.swappable && st.shortYear {
 		tl.tiny.keepFirst(line, s)
@@ -134,18 +142,26 @@ func (tl *timeline) observe(s string, line int) bool {
 }
 
 func (tl *timeline) observeLayout(s string, line int) bool {
-	_, zoned, err := tl.reading(s)
+	t, zoned, err := tl.reading(s)
 	if errors.Is(err, errNoSuchMonth) {
 		tl.swapped.keepFirst(line, s)
 	}
 	if err == nil {
-		tl.local = tl.local || !zoned
+		tl.local, tl.anyClock = tl.local || !zoned, tl.anyClock || stampOf(t, zoned).clock > 0
 	}
 	return err == nil
 }
 
-// settle decides how the times are read, and notes each decision that the user did not make.
-func (tl *timeline) settle(report *Report) error {
+// settle decides how the times in the named columns are read, and notes each decision that the user did not make.
+func (tl *timeline) settle(columns []string, report *Report) error {
+	if tl.span.line > 0 && !tl.starts {
+		offset := ""
+		if slotLike.MatchString(tl.span.text[strings.LastIndexByte(tl.span.text, ' ')+1:]) {
+			offset = ", or if the second is an offset from UTC, a --time-format such as '2006-01-02 15:04-07:00'"
+		}
+		return fmt.Errorf("%s %d: %q in %s holds two times, a start and an end: pass --span-start to store each row at its start%s",
+			tl.place, tl.span.line, tl.span.text, quoteAll(columns), offset)
+	}
 	if err := tl.settleOrder(report); err != nil {
 		return err
 	}
@@ -249,7 +265,7 @@ func (tl *timeline) reading(s string) (t time.Time, zoned bool, err error) {
 	if st.swappable && tl.order == MonthFirst {
 		st = st.swapped()
 	}
-	if !ok || !st.valid() {
+	if !ok || !st.valid() || st.span && !tl.starts {
 		return t, false, errNotATime
 	}
 	return st.instant(), st.zoned, nil

@@ -14,6 +14,7 @@ type timePart struct {
 	before, after string // what joins it to the other parts
 	digits        int    // its number is padded with zeros to this many
 	trim          string // an ending that says nothing
+	fraction      bool   // its number is a fraction of a day
 }
 
 // timeParts spells a time that is spread over columns as if it were in one, so that all times obey the same rules.
@@ -34,6 +35,9 @@ func (parts timeParts) text(r *row) string {
 	text := make([]byte, 0, 64)
 	for _, p := range parts {
 		cell := strings.TrimSuffix(r.cell(p.column), p.trim)
+		if p.fraction && isFraction(cell) {
+			cell = dayClock(plainFloat(cell))
+		}
 		text = append(text, p.before...)
 		for n := skipDigits(cell, 0); n > 0 && n < p.digits; n++ {
 			text = append(text, '0')
@@ -62,8 +66,9 @@ var (
 	minuteHeading    = headingOf(`minute|min|mm|mi|mn|minuto|minuut`)
 	secondHeading    = headingOf(`second|sec|ss|sekunde|seconde|segundo`)
 	milliHeading     = headingOf(`millisecond|millis|millitm|msec`)
-	clockHeading     = headingOf(`time|time[ _]?of[ _]?day|clock|hh:?mm(:?ss)?|hrmn|utc|gmt|zeit|uhrzeit|tid|tijd|czas`)
-	zoneHeading      = regexp.MustCompile(`(?i)time[ _]?zone|zeitzone|(^|[^a-z])tz([^a-z]|$)|(utc|gmt)[ _]?offset`)
+	clockHeading     = headingOf(`time|time[ _]?of[ _]?day|clock|hh:?mm(:?ss)?|hrmn|utc|gmt|zeit|uhrzeit|tid|tijd|czas|` +
+		`day[ _]?frac(tion)?|frac(tion)?[ _]of[ _]day|(?-i:` + zoneWords + `)`)
+	zoneHeading = regexp.MustCompile(`(?i)time[ _]?zone|zeitzone|(^|[^a-z])tz([^a-z]|$)|(utc|gmt)[ _]?offset`)
 
 	// A count of seconds or minutes must not pass for 1430.
 	unitInHeading = regexp.MustCompile(`(?i)[(\[](m?s|secs?|seconds|mins?|minutes|h|hours)[)\]]`)
@@ -97,13 +102,18 @@ func (f timeFinder) complete(first int) error {
 	return f.addEndings()
 }
 
-func isFraction(cell string) bool { return plainFloat(cell) < 1 }
+func isFraction(cell string) bool {
+	v := plainFloat(cell)
+	return isPlainNumber(cell) && v >= 0 && v <= 1
+}
+
+func isPastMonths(cell string) bool { return plainFloat(cell) > 12 }
 
 func isYear(cell string) bool {
 	return len(strings.TrimSuffix(cell, ".0")) == len("2024") && skipDigits(cell, 0) == len("2024")
 }
 
-// joinNamed takes a year, month and day, or a date, and then a time of day, or an hour, minute and second.
+// joinNamed takes a year, month and day, or a year and its day, or a date, and then a time of day, or an hour, minute and second.
 func (f timeFinder) joinNamed(columns []int) error {
 	f.time = timeParts{{column: columns[0]}}
 	rest := columns[1:]
@@ -113,6 +123,8 @@ func (f timeFinder) joinNamed(columns []int) error {
 			f.time = append(f.time, timePart{column: c, before: " "})
 		}
 		return nil
+	case f.mostly(columns[0], isYear) && (dayOfYearHeading.MatchString(f.headings[rest[0]]) || f.mostly(rest[0], isPastMonths)):
+		f.time, rest = timeParts{numberPart(columns[0], "", 0), numberPart(rest[0], ordinalDay, 0)}, rest[1:]
 	case len(rest) >= 2 && f.mostly(columns[0], isYear):
 		f.time, rest = timeParts{numberPart(columns[0], "", 0), numberPart(rest[0], "-", 0), numberPart(rest[1], "-", 0)}, rest[2:]
 	}
@@ -150,7 +162,8 @@ func (f timeFinder) addClock() error {
 	if len(named) == 0 {
 		named = f.free(func(c int) bool { return hourHeading.MatchString(f.headings[c]) })
 	}
-	others, beside := f.free(func(c int) bool { return isClocks(c) || f.mayBeBareClock(c, rows) }), f.time[len(f.time)-1].column+1
+	beside := f.time[len(f.time)-1].column + 1
+	others := f.free(func(c int) bool { return isClocks(c) || f.mayBeBareClock(c, rows) })
 	// Under any other heading, such as Sunrise, a time of day is the row's only if it tells apart the rows of one date.
 	datesRepeat := len(rows) > 1 && f.time.text(&rows[len(rows)/2]) == f.time.text(&rows[len(rows)/2-1])
 	switch {
@@ -158,6 +171,8 @@ func (f timeFinder) addClock() error {
 		return f.joinClock(f.withMinutes(named[0]))
 	case len(named) == 0 && slices.Contains(others, beside) && (f.headings[beside] == "" || datesRepeat):
 		return f.joinClock([]int{beside})
+	case len(named)+len(f.TimeColumns) == 0 && f.Epoch == excel && f.sample.count(beside, isFraction) == len(f.sample) && f.isFree(beside, f.Options):
+		others = []int{beside}
 	case len(named) == 0 && (len(others) == 0 || len(f.TimeColumns) > 0):
 		return nil
 	}
@@ -201,6 +216,7 @@ func (f timeFinder) joinClock(columns []int) error {
 		f.time[0].trim = midnight.FindString(rows[0].cell(f.time[0].column))
 	}
 	isHour, isCount := hourHeading.MatchString(f.headings[c]), unitInHeading.MatchString(f.headings[c])
+	fractions := !isHour && !isCount && f.mostly(c, isFraction) && f.sample.count(c, isFraction) == f.sample.count(c, isPlainNumber)
 	var parts timeParts
 	switch {
 	case len(columns) > 1:
@@ -208,7 +224,11 @@ func (f timeFinder) joinClock(columns []int) error {
 		for _, c := range columns[1:] {
 			parts = append(parts, numberPart(c, ":", 2))
 		}
-	case marks != "" && f.mostly(c, isPlainNumber) && (isHour || isCount || f.mostly(c, isFraction)): // 13.50 may be half past, and 0.50 noon
+	case fractions && (f.Epoch == excel || f.Format == Workbook):
+		parts = timeParts{{column: c, before: " ", fraction: true}}
+	case fractions && marks != "": // 0.50 may be noon, or ten to one
+		return fmt.Errorf("%q seems to hold the time of day as a fraction: pass --epoch excel if 0.5 is noon, or --skip-column %[1]q if the rows are whole days", f.name(c))
+	case marks != "" && f.mostly(c, isPlainNumber) && (isHour || isCount): // 13.50 may be half past
 	case marks != "":
 		parts = timeParts{{column: c, before: " "}}
 	case longest <= len("24") && isHour:
@@ -217,7 +237,7 @@ func (f timeFinder) joinClock(columns []int) error {
 		parts = timeParts{numberPart(c, " ", max(longest, len("0930")))}
 	}
 	// Colons prove the form, and a bad cell among them is only a bad row.
-	if bad := f.misfits(rows, parts); parts == nil || len(bad) > 0 && (!f.mostly(c, isClock) || 2*len(bad) > len(rows)) {
+	if bad := f.misfits(rows, parts); parts == nil || len(bad) > 0 && (!f.mostly(c, isClock) && !fractions || 2*len(bad) > len(rows)) {
 		return fmt.Errorf("%q seems to hold the time of day, but import cannot read it (as in %.40q): pass --time-column for each "+
 			"part with --time-format, or --skip-column %[1]q if the rows are whole days", f.name(c), append(bad, f.sample...)[0].cell(c))
 	}

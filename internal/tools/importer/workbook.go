@@ -6,219 +6,207 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"regexp"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/xuri/excelize/v2"
 )
 
-// A sheet holds a date as a count of days, and only the cell's format tells it from a number. The library's row reader
-// does not give the format, but applies it. So each format of time is replaced by one that shows only these marks.
-const (
-	dateMark  = "\x01date"
-	clockMark = "\x01clock"
-)
-
-// maxWorkbookBytes bounds a workbook once it is unpacked.
-const maxWorkbookBytes = 8 << 30
+const zipMagic = "PK\x03\x04"
 
 // openWorkbook turns a sheet into CSV, line for row, so that both obey the same rules.
-func (j *job) openWorkbook(times *timeline) (t *table, err error) {
-	defer recoverDamage(&err)
+func (j *job) openWorkbook(times *timeline) (*table, error) {
 	j.report.Unit, times.place = "row", "row"
-	book, err := j.source.workbook()
-	if err != nil {
+	if err := j.source.unpack(zipMagic); err != nil {
 		return nil, err
 	}
-	defer book.Close()
-	sheet, err := chooseSheet(book, j.Sheet)
+	archive := *j.source // the CSV takes its place
+	j.source.file = nil
+	defer archive.Close()
+	book, err := openXLSX(archive.file, archive.size)
 	if err != nil {
-		return nil, err
+		return nil, unreadable(err)
 	}
-	if err := j.source.replace(func(w io.Writer) error { return j.writeSheet(w, book, sheet) }); err != nil {
+	s := &sheetText{book: book, source: j.source, merged: map[place]int{}}
+	s.name, err = s.choose(j.Sheet)
+	if err != nil {
 		return nil, err
 	}
 	j.Delimiter, j.Encoding = ',', ""
-	j.report.note("the sheet is %q", sheet)
-	return j.openDelimited(times)
-}
-
-func (s *source) workbook() (book *excelize.File, err error) {
-	err = s.read(checking, func(r io.Reader) error {
-		book, err = excelize.OpenReader(r, excelize.Options{UnzipSizeLimit: maxWorkbookBytes})
-		return err
-	})
-	if err != nil {
-		return nil, fmt.Errorf("this is a ZIP archive, but not an Excel workbook that import can read (%w): unpack it, or save the sheet as CSV", err)
+	j.report.note("the sheet is %q", s.name)
+	err = j.source.replace(s.write)
+	if err == nil && len(s.merged) > 0 { // a sheet lists those after its rows
+		err = j.source.replace(s.write)
 	}
-	return book, nil
+	if err != nil {
+		return nil, err
+	}
+	t, err := j.openDelimited(times)
+	if err != nil && len(s.uncalculated) > 0 {
+		return nil, fmt.Errorf("%w; also, row %d %s", err, slices.Max(slices.Collect(maps.Values(s.uncalculated))), neverCalculated)
+	} else if err != nil {
+		return nil, err
+	}
+	return t, s.fit(t, j)
 }
 
-// chooseSheet returns the named sheet, or the only one with numbers.
-func chooseSheet(book *excelize.File, name string) (string, error) {
-	sheets := book.GetSheetList()
+func unreadable(err error) error {
+	return fmt.Errorf("this ZIP archive is damaged, or is no Excel workbook that import can read (%w): copy or save it again, or save the sheet as CSV", err)
+}
+
+const neverCalculated = "has a formula that was never calculated: recalculate the workbook in a spreadsheet program and save it"
+
+// sheetText writes a sheet as CSV, and keeps what that cannot say.
+type sheetText struct {
+	book   *xlsx
+	source *source
+	name   string
+	merged map[place]int // the last row of each area of several rows, by its first cell
+	values map[int]bool  // the columns whose numbers are values, once that is known
+
+	// These hold the last row in which each column has such a cell.
+	uncalculated, mergedNumbers, clocks, commas map[int]int
+}
+
+// choose returns the named sheet, or the only one with numbers.
+func (s *sheetText) choose(name string) (string, error) {
+	sheets := s.book.names
 	if name != "" && !slices.Contains(sheets, name) {
 		return "", fmt.Errorf("--sheet %q is not among the sheets, which are %.1000s", name, quoteAll(sheets))
 	}
 	if len(sheets) > 1 && name == "" {
-		sheets = slices.DeleteFunc(sheets, func(sheet string) bool { return !hasNumbers(book, sheet) })
+		sheets = slices.DeleteFunc(slices.Clone(sheets), func(sheet string) bool {
+			_, err := s.book.readSheet(sheet, func(_ int, cells []sheetCell) error {
+				if slices.ContainsFunc(cells, func(c sheetCell) bool { return c.uncalculated || isNumeric(c.text) }) {
+					return errEnoughRows
+				}
+				return s.source.ctx.Err()
+			})
+			return err == nil // a damaged sheet may have held numbers
+		})
 	}
 	switch {
 	case len(sheets) == 0:
-		return "", errors.New("no sheet of this ZIP archive or Excel workbook holds numbers")
+		return "", errors.New("no sheet of this Excel workbook holds numbers")
 	case len(sheets) > 1 && name == "":
-		return "", fmt.Errorf("the sheets %.1000s all hold numbers: import each with --sheet, and its own --measurement or --label", quoteAll(sheets))
+		return "", fmt.Errorf("the sheets %.1000s may all hold numbers: import each with --sheet, and its own --measurement or --label", quoteAll(sheets))
 	}
 	return cmp.Or(name, sheets[0]), nil
 }
 
-func hasNumbers(book *excelize.File, sheet string) bool {
-	rows, err := book.Rows(sheet)
-	if err != nil { // a chart
-		return false
+// write gives a cell that is merged over several rows to each of them.
+func (s *sheetText) write(w io.Writer) error {
+	s.uncalculated, s.mergedNumbers, s.clocks, s.commas = map[int]int{}, map[int]int{}, map[int]int{}, map[int]int{}
+	out, written := csv.NewWriter(w), 0
+	var texts []string
+	var until []int // the last row that each text stands in
+	var failure error
+	areas, err := s.book.readSheet(s.name, func(line int, cells []sheetCell) error {
+		for c := range texts {
+			if until[c] < line {
+				texts[c] = ""
+			}
+		}
+		for _, c := range cells {
+			for len(texts) <= c.column {
+				texts, until = append(texts, ""), append(until, 0)
+			}
+			texts[c.column], until[c.column] = s.spell(line, c), s.merged[place{line, c.column}]
+			if until[c.column] > line && isNumeric(texts[c.column]) {
+				s.mergedNumbers[c.column] = line
+			}
+		}
+		if len(cells) == 0 {
+			return s.source.ctx.Err()
+		}
+		for written++; written < line; written++ {
+			_ = out.Write(nil) // a failure recurs below
+		}
+		failure = cmp.Or(s.source.ctx.Err(), out.Write(texts))
+		return failure
+	})
+	if err != nil {
+		return cmp.Or(failure, s.source.ctx.Err(), unreadable(err))
 	}
-	defer rows.Close()
-	for rows.Next() {
-		if cells, err := rows.Columns(excelize.Options{RawCellValue: true}); err != nil || slices.ContainsFunc(cells, isNumeric) {
-			return true
+	for _, a := range areas {
+		if a.last.row > a.first.row {
+			s.merged[a.first] = a.last.row
 		}
 	}
-	return false
+	out.Flush()
+	return out.Error()
 }
 
-// literalInFormat matches what a number format shows as it is, and its colours, conditions and locales.
-var literalInFormat = regexp.MustCompile(`"[^"]*"|[\\_*].|\[[^\]hH][^\]]*\]|(?i:general)`)
-
-// markOf returns the mark for a style that shows a time, or "".
-func markOf(style *excelize.Style) string {
-	if style.CustomNumFmt != nil {
-		switch code := strings.ToLower(literalInFormat.ReplaceAllString(*style.CustomNumFmt, "")); {
-		case strings.ContainsAny(code, "yd"):
-			return dateMark
-		case strings.ContainsAny(code, "hs"):
-			return clockMark
-		}
+func (s *sheetText) spell(line int, c sheetCell) string {
+	const daysTo1904 = 1462
+	f, _ := classify(c.text)
+	switch {
+	case c.uncalculated:
+		s.uncalculated[c.column] = line
 		return ""
+	case !c.number && f == commaed:
+		s.commas[c.column] = line
 	}
-	switch id := style.NumFmt; { // the built-in formats of ECMA-376, part 1, 18.8.30
-	case id >= 18 && id <= 21, id >= 32 && id <= 35, id >= 45 && id <= 47:
-		return clockMark
-	case id >= 14 && id <= 22, id >= 27 && id <= 36, id >= 50 && id <= 58:
-		return dateMark
+	if c.shown != asNumber {
+		days, bad := strconv.ParseFloat(c.text, 64)
+		t, err := serialTime(days + float64(daysTo1904*oneIf(s.book.from1904)))
+		switch isClock := days < 1 || days == 1 && c.shown == asClock; {
+		case bad != nil || err != nil || days < 0:
+		case isClock && !s.values[c.column]:
+			s.clocks[c.column] = line
+			return dayClock(days)
+		case !isClock && (c.shown == asDate || days >= firstLikelySerial):
+			return t.Format(time.DateTime + ".999")
+		}
 	}
-	return ""
+	if c.number && f == dotEither && s.values[c.column] {
+		return c.text + "0" // its mark is a decimal point, whatever the column's text has
+	}
+	return c.text
 }
 
-// markTimes makes each style of the workbook, in memory, show its mark or else the plain value.
-func markTimes(book *excelize.File) error {
-	if _, err := book.GetStyle(0); err != nil { // this loads the styles
-		return nil //nolint:nilerr // a workbook without styles has no dates
-	}
-	marks := make([]string, len(book.Styles.CellXfs.Xf))
-	for i := range marks {
-		style, err := book.GetStyle(i)
-		if err != nil {
-			return err
+// fit checks the sheet against the roles of its columns, and writes it again if those change what a cell means.
+func (s *sheetText) fit(t *table, j *job) error {
+	s.values = map[int]bool{}
+	var lengths []string
+	again := j.Decimal == ','
+	heading := t.headingLine * oneIf(t.headingLine < t.sample[0].line) // there may be none
+	for c, line := range s.uncalculated {
+		if c >= len(t.headings) && line >= heading {
+			return fmt.Errorf("row %d %s", line, neverCalculated)
 		}
-		marks[i] = markOf(style)
 	}
-	formats := map[string]*int{"": nil}
-	for _, mark := range []string{dateMark, clockMark} {
-		id, err := book.NewStyle(&excelize.Style{CustomNumFmt: new(`"` + mark + `"`)})
-		if err != nil {
-			return err
+	for c := range t.headings {
+		s.values[c] = t.isFree(c, &j.Options)
+		switch {
+		case t.isAmong(c, j.SkipColumns):
+		case s.uncalculated[c] >= max(heading, 1):
+			return fmt.Errorf("row %d of %q %s, or pass --skip-column %[2]q", s.uncalculated[c], t.name(c), neverCalculated)
+		case !s.values[c]:
+		case s.mergedNumbers[c] > heading:
+			return fmt.Errorf("row %d of %q has a number that is merged over several rows, and so has no one time: "+
+				"pass --tag-column %[2]q if it names a device, or --skip-column %[2]q, or unmerge the cells", s.mergedNumbers[c], t.name(c))
+		case s.clocks[c] > heading:
+			lengths, again = append(lengths, t.name(c)), true
+		case s.commas[c] > heading:
+			again = true
 		}
-		formats[mark] = book.Styles.CellXfs.Xf[id].NumFmtID
 	}
-	for i, mark := range marks {
-		book.Styles.CellXfs.Xf[i].NumFmtID = formats[mark]
+	if lengths != nil {
+		j.report.note("the lengths of time in %s are stored in days, as the sheet holds them", quoteAll(lengths))
+	}
+	if again {
+		return j.source.replace(s.write)
 	}
 	return nil
 }
 
-// sheetRows reads a sheet, blank rows included, as it is stored or as it is shown.
-func sheetRows(book *excelize.File, sheet string, stored bool) reading {
-	return func(_ string, visit func(*row) error) (err error) {
-		defer recoverDamage(&err)
-		rows, err := book.Rows(sheet)
-		if err != nil {
-			return err
-		}
-		defer rows.Close()
-		for r := (row{}); err == nil && rows.Next(); {
-			r.cells, err = rows.Columns(excelize.Options{RawCellValue: stored})
-			if err == nil {
-				err = visit(&r)
-			}
-		}
-		return cmp.Or(err, rows.Error())
+// dayClock spells a fraction of a day as a time of day, to the millisecond as spreadsheets keep it.
+func dayClock(fraction float64) string {
+	t, _ := serialTime(fraction) // it is in range
+	if clock := t.Format(time.TimeOnly + ".999"); fraction < 0.5 || !strings.HasPrefix(clock, "00") {
+		return clock
 	}
-}
-
-// writeSheet reads the values and their marks side by side. Each has its own copy of the workbook, which is for one goroutine.
-func (j *job) writeSheet(w io.Writer, book *excelize.File, sheet string) error {
-	marked, err := j.source.workbook()
-	if err != nil {
-		return err
-	}
-	defer marked.Close()
-	properties, err := book.GetWorkbookProps()
-	err = errors.Join(err, markTimes(marked))
-	if err != nil {
-		return err
-	}
-	from1904 := properties.Date1904 != nil && *properties.Date1904
-	var marksErr error
-	nextMarks, stop := iter.Pull(func(yield func(*row) bool) {
-		marksErr = sheetRows(marked, sheet, false).ahead()("", func(r *row) error {
-			if !yield(r) {
-				return errAbandoned
-			}
-			return nil
-		})
-	})
-	defer stop()
-	out, width := csv.NewWriter(w), 0
-	err = sheetRows(book, sheet, true)("", func(r *row) error {
-		marks, ok := nextMarks()
-		if !ok {
-			return cmp.Or(marksErr, io.ErrUnexpectedEOF)
-		}
-		for c, cell := range r.cells {
-			r.cells[c] = spellCell(cell, marks.cell(c), from1904)
-		}
-		width = max(width, len(r.cells))
-		if len(r.cells) > 0 { // a sheet leaves out a row's last empty cells
-			r.cells = append(r.cells, make([]string, width-len(r.cells))...)
-		}
-		return cmp.Or(j.source.ctx.Err(), out.Write(r.cells))
-	})
-	out.Flush()
-	return cmp.Or(err, out.Error())
-}
-
-func spellCell(cell, mark string, from1904 bool) string {
-	const daysTo1904, clock = 1462, "15:04:05.999"
-	days, err := strconv.ParseFloat(cell, 64)
-	if err != nil {
-		return strings.Join(strings.Fields(cell), " ") // a heading may be wrapped
-	} else if mark != dateMark && mark != clockMark {
-		return cell
-	}
-	t, err := serialTime(days + float64(daysTo1904*oneIf(from1904)))
-	switch {
-	case err != nil:
-		return cell
-	case days < 1:
-		return t.Format(clock)
-	case days == 1 && mark == clockMark:
-		return "24:00:00"
-	case mark == clockMark && days < firstLikelySerial: // a length of time
-		return cell
-	}
-	return t.Format(time.DateOnly + " " + clock)
+	return "24:00:00"
 }

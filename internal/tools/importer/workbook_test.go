@@ -65,6 +65,82 @@ func TestWorkbooks(t *testing.T) {
 	expect(t, two[:len(two)/2], Options{}, "!Excel")
 }
 
+// edited returns a workbook with some text replaced in its parts, which are stored without compression.
+func edited(book string, oldNew ...string) string {
+	var file strings.Builder
+	out := zip.NewWriter(&file)
+	for _, part := range must(zip.NewReader(strings.NewReader(book), int64(len(book)))).File {
+		w := must(out.CreateHeader(&zip.FileHeader{Name: part.Name}))
+		must(strings.NewReplacer(oldNew...).WriteString(w, string(must(io.ReadAll(must(part.Open()))))))
+	}
+	must(0, out.Close())
+	return file.String()
+}
+
+func merging(book string, areas ...string) string {
+	return edited(book, "</sheetData>", `</sheetData><mergeCells><mergeCell ref="`+strings.Join(areas, `"/><mergeCell ref="`)+`"/></mergeCells>`)
+}
+
+func TestADamagedWorkbookGivesEveryPointOrNone(t *testing.T) {
+	book := edited(workbook(t, true, []string{"d-mmm"}, [][]any{{"when", "kw"}, {43909 + 545.0/1440, 1.5}, {43910 + 870.0/1440, 2.5}}))
+	expect(t, book, Options{}, twoPoints)
+	for _, edit := range [][]string{{"<v>2.5", "<v>\x1b2.5"}, {"</sheetData>", ""}, {`r="B4"`, `r="B3"`}, {`<row r="4"`, `<row r="3"`}, {"<v>1</v>", "<v>9</v>"}} {
+		expect(t, edited(book, edit...), Options{}, "!damaged")
+	}
+	f := newFakeCluster(t)
+	for at := 0; at < len(book); at += 37 {
+		flipped := []byte(book)
+		flipped[at] ^= 1 << (at % 8)
+		clear(f.points)
+		report, err := f.load(t, string(flipped), Options{})
+		if want := map[bool]string{true: twoPoints}[err == nil && report.Refused == 0]; f.String() != want {
+			t.Fatalf("with byte %d changed, stored %s; error %v", at, f, err)
+		}
+	}
+}
+
+func TestMergedCells(t *testing.T) {
+	const day1, day2 = " 2024-01-01T00:00:00=", " 2024-01-02T00:00:00="
+	for _, names := range [][]any{{"A", "B"}, {7, 8}} {
+		book := merging(workbook(t, false, nil, [][]any{
+			{"Unit", "time", "v"}, {names[0], "2024-01-01", 1}, {nil, "2024-01-02", 2}, {names[1], "2024-01-03", 3}, {nil, "2024-01-04", 4}, {nil, "2024-01-05", 5},
+		}), "A3:A4", "A5:A6")
+		expect(t, book, Options{}, `!--tag-column "Unit"`)
+		expect(t, book, Options{TagColumns: []string{"Unit"}}, fmt.Sprintf(`v 2024-01-05T00:00:00=5; v{Unit="%v"}%s1%s2; `+
+			`v{Unit="%v"} 2024-01-03T00:00:00=3 2024-01-04T00:00:00=4`, names[0], day1, day2, names[1]))
+	}
+	dates := merging(workbook(t, false, nil, [][]any{{"Date", "Time", "v", "sum"}, {"2024-01-01", "00:00", 1, 3}, {nil, "00:10", 2}}), "A3:A4", "D3:D4")
+	expect(t, dates, Options{}, `!--skip-column "sum"`)
+	expect(t, dates, Options{SkipColumns: []string{"sum"}}, "v"+day1+"1 2024-01-01T00:10:00=2")
+	grouped := workbook(t, false, nil, [][]any{{"time", "T1", nil, "T2"}, {nil, "a", "b", "a", "b"}, {"2024-01-01", 1, 2, 3, 4}})
+	expect(t, merging(grouped, "A2:A3", "B2:C2", "D2:E2"), Options{}, `{"T1 a"}`+day1+`1; {"T1 b"}`+day1+`2; {"T2 a"}`+day1+`3; {"T2 b"}`+day1+"4")
+}
+
+func TestFormulas(t *testing.T) {
+	book := workbook(t, false, nil, [][]any{{"time", "a", "b"}, {"2024-01-01", 5, 7.5}})
+	const a, stale = "a 2024-01-01T00:00:00=5", `<calcPr fullCalcOnLoad="1" `
+	expect(t, edited(book, "<v>7.5</v>", "<f>B3-5</f><v>0</v>"), Options{}, a+"; b 2024-01-01T00:00:00=0")
+	expect(t, edited(book, "<v>7.5</v>", "<f>B3</f><v>5</v>", "<calcPr ", stale), Options{}, a+"; b 2024-01-01T00:00:00=5")
+	for _, result := range []string{"", "<v/>", "<v>0</v>"} {
+		uncalculated := edited(book, "<v>7.5</v>", "<f>B3</f>"+result, "<calcPr ", stale)
+		expect(t, uncalculated, Options{}, `!row 3 of "b" has a formula that was never calculated`)
+		expect(t, uncalculated, Options{SkipColumns: []string{"b"}}, a)
+	}
+}
+
+func TestCellsOfValuesKeepTheirNumbers(t *testing.T) {
+	table := [][]any{{"time", "ran"}, {"2024-01-01 06:00", 0.25}, {"2024-01-02 06:00", 1}, {"2024-01-03 06:00", 1.5}}
+	for _, format := range []string{"[h]:mm:ss", "[mm]:ss", "h:mm", "mm:ss"} {
+		expect(t, workbook(t, false, []string{"@", format}, table), Options{}, "ran 2024-01-01T06:00:00=0.25 2024-01-02T06:00:00=1 2024-01-03T06:00:00=1.5")
+	}
+	toMidnight := [][]any{{"Date", "Time", "v"}, {45371, 0.5, 1}, {45371, 1, 2}}
+	for _, format := range []string{"[h]:mm", "h:mm", "0.00"} {
+		expect(t, workbook(t, false, []string{"d-mmm", format}, toMidnight), Options{}, "v 2024-03-20T12:00:00=1 2024-03-21T00:00:00=2")
+	}
+	mixed := workbook(t, false, nil, [][]any{{"time", "v"}, {"2024-01-01", 1.234}, {"2024-01-02", "1,5"}})
+	expect(t, mixed, Options{}, "!a decimal point on row 3")
+}
+
 // The fuzzer changes the parts inside a sound archive, or it would never get past the checksums.
 func FuzzWorkbook(f *testing.F) {
 	whole := workbook(f, false, []string{"d-mmm"}, [][]any{{"when", "kw"}, {45371.5, 1.5}, {45372.5, 2.5}})

@@ -74,6 +74,10 @@ func (c *localClock) instant(wall time.Time, device []byte) (time.Time, error) {
 
 func (c *localClock) inOrder(t, late time.Time, device []byte) (time.Time, error) {
 	latest := c.latest[string(device)]
+	if repeated := !t.Equal(late); repeated && late.Equal(latest) {
+		return t, clockChangeError{fmt.Errorf("comes again after the second pass of the repeated hour has reached it, and --repeated-hour %s needs "+
+			"each device's rows oldest first: order them so that the whole first pass comes before the second, or give the times their offsets", InOrder)}
+	}
 	if !t.After(latest) {
 		t = late
 	}
