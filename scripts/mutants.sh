@@ -18,6 +18,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
+  prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder write-outage
@@ -40,17 +41,32 @@ choose() {
   sweep-lease | condemn* | unsettled | draft-* | backup-holes | adopt-*)
     tests=(./internal/sim/promises -run '^TestBackups$|Prune|Frozen')
     case $1 in
-    sweep-lease) set -- backup/archive/prune.go 'used || err != nil' 'used && err != nil' ;;
+    sweep-lease) set -- backup/archive/prune.go 'if used {' 'if used && false {' ;;
     condemned) set -- backup/archive/inventory.go '!condemned[o.Key]' 'condemned != nil' ;;
     condemn-first) set -- backup/archive/condemned.go 'lease.Renew(ctx); err != nil' 'lease.Renew(ctx); false' ;;
-    unsettled) set -- backup/manage.go 'archive.Settled(' 'archive.Summaries(' ;;
-    draft-root) set -- backup/archive/prune.go 'drafted[o.Key] ||' '' ;;
+    unsettled) set -- backup/archive/lease.go 'return uses(o, id) })' 'return false })' ;;
+    draft-root) set -- backup/archive/survey.go 'kept.inspect(ctx, c.Summary(), c)' 'kept.apart().inspect(ctx, c.Summary(), c)' ;;
     draft-renew) set -- backup/archive/draft.go 'err != nil || lost != nil' 'err != nil' ;;
     draft-void) set -- backup/archive/catalogue.go 'slices.Contains(void, id)' 'slices.Contains(void, "")' ;;
     backup-holes) set -- backup/describe.go 'view.Hidden.In(run.File.ID) == nil' 'true' ;;
     adopt-twice) set -- storage/state/adopt.go 'done.Step = e.Step' 'done.Step = 0' ;;
     adopt-clash) set -- storage/state/adopt.go 'if slices.ContainsFunc(e.Files, s.clashes) {' 'if slices.ContainsFunc(e.Files, s.clashes) && false {' ;;
     esac
+    ;;
+  prune-* | s3-answers)
+    tests=(./internal/backup/...)
+    case $1 in
+    prune-flawed) set -- backup/archive/survey.go '(f.unread || succeeds)' '(f.unread && succeeds)' ;;
+    prune-one-listing) set -- backup/archive/listing.go 'append(second, first...)' 'append(second, first[:0]...)' ;;
+    prune-witness) set -- backup/archive/listing.go 'return nil, unlisted(witness)' 'return objects, nil' ;;
+    prune-own-lease) set -- backup/archive/lease.go 'return false, unlisted(l.name)' '' ;;
+    prune-named-key) set -- backup/archive/condemned.go 'add(strings.ReplaceAll(key, "_", "/"))' '_ = key' ;;
+    s3-answers) set -- backup/store/answers.go 'if !isAnswer(' 'if false && !isAnswer(' ;;
+    esac
+    ;;
+  export-moved)
+    tests=(./internal/gateway -run Export)
+    set -- gateway/jobs.go '|| p.aged ||' '||'
     ;;
   shared-window | hidden-end | hidden-latest)
     tests=(./internal/gateway ./internal/storage/state -run 'Aggregates|PlainModel')

@@ -17,9 +17,10 @@ import (
 // storeFlags say how the nodes reach a store of backups.
 type storeFlags struct {
 	operatorFlags
-	S3Endpoint string   `name:"s3-endpoint" env:"SHARDLINE_S3_ENDPOINT" placeholder:"URL" help:"An S3-compatible server (default: $AWS_ENDPOINT_URL, or else Amazon's)."`
-	S3Region   string   `name:"s3-region" env:"SHARDLINE_S3_REGION" help:"The bucket's region (default: $AWS_REGION, or else the server is asked)."`
-	BusyRate   byteSize `default:"32MiB" placeholder:"SIZE" help:"What a node may move in a second while it serves queries. An idle node has no limit."`
+	S3Endpoint   string   `name:"s3-endpoint" env:"SHARDLINE_S3_ENDPOINT" placeholder:"URL" help:"An S3-compatible server (default: $AWS_ENDPOINT_URL, or else Amazon's)."`
+	S3Region     string   `name:"s3-region" env:"SHARDLINE_S3_REGION" help:"The bucket's region (default: $AWS_REGION, or else the server is asked)."`
+	S3Addressing string   `name:"s3-addressing" env:"SHARDLINE_S3_ADDRESSING" placeholder:"STYLE" help:"Name the bucket in the 'path', or in a 'virtual' host (default: virtual only for Amazon, Google and Alibaba)."`
+	BusyRate     byteSize `default:"32MiB" placeholder:"SIZE" help:"What a node may move in a second while it serves queries. An idle node has no limit."`
 }
 
 // act runs an action and shows its progress. It prints the result's notes.
@@ -28,13 +29,20 @@ func (f *storeFlags) act(ctx context.Context, store string, req backups.Request)
 	if err != nil {
 		return nil, err
 	}
-	req.Store = backups.Location{URL: store, Endpoint: f.S3Endpoint, Region: f.S3Region}.WithEnvironment(os.Getenv)
+	req.Store = backups.Location{URL: store, Endpoint: f.S3Endpoint, Region: f.S3Region, Addressing: f.S3Addressing}.WithEnvironment(os.Getenv)
 	req.BusyRate = int64(f.BusyRate)
 	var bar transferBar
 	told := time.Now()
 	result, err := node.Backups(ctx, req, f.urls(), func(p backups.Progress) {
 		bar.show(p.Phase, p.Done, p.Total)
-		if time.Since(told) >= 2*time.Second && (p.Total == 0 || !term.IsTerminal(int(os.Stderr.Fd()))) {
+		if time.Since(told) < 2*time.Second {
+			return
+		}
+		if p.Trouble != "" {
+			told = time.Now()
+			bar.clear()
+			fmt.Fprintf(os.Stderr, "trying the store again: %s\n", p.Trouble)
+		} else if p.Total == 0 || !term.IsTerminal(int(os.Stderr.Fd())) {
 			told = time.Now()
 			fmt.Fprintf(os.Stderr, "%s: %s of %s\n", p.Phase, size(p.Done), size(p.Total))
 		}
@@ -127,7 +135,7 @@ func printBackups(all []backups.Summary) error {
 }
 
 type backupVerifyCommand struct {
-	Backup string `env:"-" placeholder:"ID" help:"Which backup (default: the newest)."`
+	Backup string `env:"-" placeholder:"ID" help:"Which backup (default: this cluster's newest)."`
 }
 
 func (c *backupVerifyCommand) Run(ctx context.Context, parent *backupCommand) error {
@@ -160,10 +168,14 @@ func (c *backupPruneCommand) Run(ctx context.Context, parent *backupCommand) err
 		return err
 	}
 	backups, files := quantity(len(result.Backups), "backup"), quantity(result.Files, "file")
+	space := "of " + size(result.Bytes)
+	if result.HiddenBytes > 0 {
+		space = fmt.Sprintf("without freeing space: the bucket keeps their %s as old versions, until a lifecycle rule expires those", size(result.HiddenBytes))
+	}
 	if !c.Yes {
-		fmt.Printf("This would drop %s, and delete %s of %s.\n", backups, files, size(result.Bytes))
+		fmt.Printf("This would drop %s, and delete %s %s.\n", backups, files, space)
 		return errors.New("nothing was changed: add --yes to go ahead")
 	}
-	fmt.Printf("Dropped %s, and deleted %s of %s.\n", backups, files, size(result.Bytes))
+	fmt.Printf("Dropped %s, and deleted %s %s.\n", backups, files, space)
 	return nil
 }

@@ -50,7 +50,7 @@ func (a *action) create(ctx context.Context) error {
 
 // claimStore returns once all nodes can use the store, and no prune will delete what they find there.
 func (a *action) claimStore(ctx context.Context) (id string, lease *archive.Lease, _ error) {
-	limited, cancel := a.Runtime.WithTimeout(ctx, briefly)
+	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
 	defer cancel()
 	earlier, err := archive.IDs(limited, a.store)
 	if err == nil && a.req.Attempt != "" {

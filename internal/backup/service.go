@@ -161,17 +161,17 @@ func (s *Service) Do(ctx context.Context, req *backups.Request, report func(back
 	run := map[backups.Action]func(context.Context) error{
 		backups.Create: a.create, backups.List: a.list, backups.Verify: a.verify, backups.Prune: a.prune, backups.Restore: a.restore,
 	}[req.Action]
-	var err error
 	switch {
 	case run == nil:
 		return nil, cluster.Errorf(cluster.BadRequest, "action is %.40q, want create, list, verify, prune or restore", req.Action)
 	case req.Action == backups.Restore && req.Abandon:
 		run = a.abandon
 	default:
-		a.store, err = s.Open(req.Store)
+		opened, err := s.Open(req.Store)
 		if err != nil {
 			return nil, err
 		}
+		a.store = patientStore{opened, a}
 	}
 	s.Runtime.Go(func() { a.stopWhenCutOff(ctx) })
 	if err := run(ctx); err != nil {

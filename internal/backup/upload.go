@@ -182,20 +182,21 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 			return &tally{}, err
 		}
 	}
-	file, err := s.Files.OpenUncached(ctx, req.File.Ref.ID)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
 	ctx, m, end := s.pacer.begin(ctx, req.Ticket.BusyRate)
 	defer end()
-	paced := &pacedReader{m, file}
-	if err := to.Put(ctx, blob.Key, blob.Size, blob.Checked(paced)); err != nil {
+	body := func() (io.ReadCloser, error) {
+		file, err := s.Files.OpenUncached(ctx, req.File.Ref.ID)
+		return struct {
+			io.Reader
+			io.Closer
+		}{blob.Checked(&pacedReader{m, file}), file}, err
+	}
+	if err := to.Put(ctx, blob.Key, blob.Size, body); err != nil {
 		if archive.IsDamage(err) {
 			s.Files.Doubt(&req.File.Ref)
 		}
 		return nil, err
 	}
 	s.sentBytes.Add(float64(blob.Size))
-	return &tally{1, blob.Size}, paced.settle()
+	return &tally{1, blob.Size}, m.settle()
 }

@@ -237,12 +237,8 @@ func TestBackupToS3OutlivesItsNodeAndItsCommand(t *testing.T) {
 	t.Cleanup(front.Close)
 	t.Cleanup(g.open)
 	s, fresh := openSite(t, local.Options{Nodes: 4, Dir: t.TempDir(), Slice: 48 * time.Hour}), newSite(t, 3)
-	// Only the commands have the credentials.
-	for name, value := range map[string]string{
-		"AWS_ENDPOINT_URL_S3": front.URL, "AWS_ACCESS_KEY_ID": at.KeyID, "AWS_SECRET_ACCESS_KEY": at.Secret, "AWS_SESSION_TOKEN": "",
-	} {
-		t.Setenv(name, value)
-	}
+	at.Endpoint = front.URL
+	useS3(t, at) // only the commands have the credentials
 	want := s.fill(8, 70_000)
 	s.check(s.client.Seal(t.Context()))
 

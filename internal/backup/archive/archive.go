@@ -5,6 +5,7 @@
 //	data/CLUSTER/GROUP/CHECKSUM-UPLOAD.image           an Image: the group's series, and which points of which files count
 //	leases/KIND-ID-NONCE-COUNT                         who is at work; see Lease
 //	condemned/NONCE                                    keys that a sweep may yet delete, one to a line
+//	leases/condemned-NONCE-KEY                         one such key, on a store that has no room for a list
 //
 // Objects under data never change, and backups share them.
 package archive
@@ -64,6 +65,8 @@ func splitKey(key string) (stem string, _ Upload) {
 	return key[:at], Upload(upload)
 }
 
+const isMissing, isArchived = "is missing", "is archived, and cannot be read until it is brought back"
+
 // Damage says that an object is missing or wrong.
 type Damage struct{ Key, What string }
 
@@ -76,6 +79,31 @@ func IsDamage(err error) bool { return AsDamage(err) != nil }
 func AsDamage(err error) *Damage {
 	damage, _ := errors.AsType[*Damage](err)
 	return damage
+}
+
+// get is Store.Get, but fails with a Damage if the object is missing or archived.
+func get(ctx context.Context, from store.Store, key string) (io.ReadCloser, error) {
+	body, err := from.Get(ctx, key)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, &Damage{key, isMissing}
+	case errors.Is(err, store.ErrArchived):
+		return nil, &Damage{key, isArchived}
+	}
+	return body, err
+}
+
+// compare returns what a listing shows to be wrong with a blob's object, which is zero if it was not listed.
+func (b Blob) compare(listed store.Object) *Damage {
+	switch {
+	case listed.Size == 0:
+		return &Damage{b.Key, isMissing}
+	case listed.Archived:
+		return &Damage{b.Key, isArchived}
+	case listed.Size != b.Size:
+		return &Damage{b.Key, fmt.Sprintf("has %d bytes, not %d", listed.Size, b.Size)}
+	}
+	return nil
 }
 
 // Checked passes on a blob's bytes. If they are wrong it holds back the last of them, and fails with a Damage.
@@ -105,10 +133,7 @@ func (c *checker) Read(p []byte) (int, error) {
 
 // Copy writes a blob to w, and checks it.
 func (b Blob) Copy(ctx context.Context, from store.Store, w io.Writer) error {
-	body, err := from.Get(ctx, b.Key)
-	if errors.Is(err, fs.ErrNotExist) {
-		return &Damage{b.Key, "is missing"}
-	}
+	body, err := get(ctx, from, b.Key)
 	if err != nil {
 		return err
 	}
@@ -127,5 +152,5 @@ func (b Blob) Read(ctx context.Context, from store.Store) ([]byte, error) {
 
 // Put stores an object that is in memory.
 func Put(ctx context.Context, to store.Store, key string, data []byte) error {
-	return to.Put(ctx, key, int64(len(data)), bytes.NewReader(data))
+	return to.Put(ctx, key, int64(len(data)), store.InMemory(data))
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
 	"regexp"
 	"slices"
 	"strings"
@@ -73,9 +72,17 @@ func (c *Catalogue) Image(group cluster.GroupID) Blob {
 	return ImageBlob(c.ClusterID, group, &c.Groups[group])
 }
 
+// ClusterName returns a cluster's ID as a backups.Summary has it.
+func ClusterName(id uint64) string { return fmt.Sprintf("%x", id) }
+
+// NoSuchBackup is the error for an ID that the store does not list.
+func NoSuchBackup(id string) error {
+	return cluster.Errorf(cluster.BadRequest, "the store has no backup %.60q", id)
+}
+
 // Summary describes the backup.
 func (c *Catalogue) Summary() backups.Summary {
-	s := backups.Summary{ID: c.ID, Cluster: fmt.Sprintf("%x", c.ClusterID), Taken: c.Taken, Groups: len(c.Groups), Slice: c.Slice}
+	s := backups.Summary{ID: c.ID, Cluster: ClusterName(c.ClusterID), Taken: c.Taken, Groups: len(c.Groups), Slice: c.Slice}
 	for _, g := range c.Groups {
 		s.Series, s.Files, s.Bytes = s.Series+g.Series, s.Files+g.Files, s.Bytes+g.Bytes
 	}
@@ -126,12 +133,12 @@ func DecodeCatalogue(data []byte) (*Catalogue, error) {
 
 // IDs lists the whole backups in a store, oldest first.
 func IDs(ctx context.Context, from store.Store) ([]string, error) {
-	return listIDs(ctx, from, catalogueSuffix)
+	objects, err := listTwice(ctx, from, catalogueDir)
+	return idsIn(objects, catalogueSuffix), err
 }
 
-// listIDs lists the catalogues or the drafts that have not been given up.
-func listIDs(ctx context.Context, from store.Store, suffix string) ([]string, error) {
-	objects, err := from.List(ctx, catalogueDir)
+// idsIn returns the catalogues or the drafts of a listing that have not been given up.
+func idsIn(objects []store.Object, suffix string) []string {
 	having := func(suffix string) (ids []string) {
 		for _, o := range objects {
 			if id, ok := strings.CutSuffix(strings.TrimPrefix(o.Key, catalogueDir+"/"), suffix); ok && validID.MatchString(id) {
@@ -141,7 +148,7 @@ func listIDs(ctx context.Context, from store.Store, suffix string) ([]string, er
 		return ids
 	}
 	void := having(voidSuffix)
-	return slices.DeleteFunc(having(suffix), func(id string) bool { return slices.Contains(void, id) }), err
+	return slices.DeleteFunc(having(suffix), func(id string) bool { return slices.Contains(void, id) })
 }
 
 // ReadCatalogue fails with a Damage if the catalogue is missing or wrong.
@@ -151,9 +158,6 @@ func ReadCatalogue(ctx context.Context, from store.Store, id string) (*Catalogue
 
 func readCatalogue(ctx context.Context, from store.Store, key, id string) (*Catalogue, error) {
 	data, err := readSmall(ctx, from, key, maxCatalogueBytes)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, &Damage{key, "is missing"}
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -173,16 +177,22 @@ func Summaries(ctx context.Context, from store.Store) ([]backups.Summary, error)
 	if err != nil {
 		return nil, err
 	}
-	all := make([]backups.Summary, len(ids))
+	all, _, err := readCatalogues(ctx, from, ids)
+	return all, err
+}
+
+// readCatalogues gives nil, and a summary with its Damage, for one that cannot be read.
+func readCatalogues(ctx context.Context, from store.Store, ids []string) ([]backups.Summary, []*Catalogue, error) {
+	all, catalogues := make([]backups.Summary, len(ids)), make([]*Catalogue, len(ids))
 	for i, id := range ids {
 		switch c, err := ReadCatalogue(ctx, from, id); {
 		case IsDamage(err):
 			all[i] = backups.Summary{ID: id, Damage: err.Error()}
 		case err != nil:
-			return nil, err
+			return nil, nil, err
 		default:
-			all[i] = c.Summary()
+			all[i], catalogues[i] = c.Summary(), c
 		}
 	}
-	return all, nil
+	return all, catalogues, nil
 }

@@ -1,11 +1,12 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/shardline/shardline/internal/backup/store"
@@ -24,18 +25,47 @@ import (
 const (
 	condemnedDir      = "condemned"
 	maxCondemnedBytes = 1 << 20 // of one list
+	// deletesPerRenewal bounds what a sweep does on one look at its lease.
+	deletesPerRenewal = 256
+	// namedPrefix is beside the leases, since a full disk may have no room for another directory.
+	namedPrefix = leaseDir + "/condemned-"
 )
 
-// deleteCondemned deletes objects that no backup needed while the lease was held.
-func deleteCondemned(ctx context.Context, lease *Lease, objects []store.Object) error {
-	ctx, cancel := lease.rt.WithTimeout(ctx, leaseLife/2)
-	defer cancel()
+// sweep deletes objects that no backup needed while the lease was held. Until the store has room for their list, it
+// deletes them one by one, the largest first.
+func sweep(ctx context.Context, lease *Lease, objects []store.Object, namedKeys bool) error {
+	slices.SortStableFunc(objects, func(a, b store.Object) int { return cmp.Compare(b.Size, a.Size) })
 	keys := make([]string, len(objects))
 	for i, o := range objects {
 		keys[i] = o.Key
 	}
-	list := fmt.Sprintf("%s/%016x", condemnedDir, lease.rt.Rand())
-	if err := Put(ctx, lease.store, list, []byte(strings.Join(keys, "\n"))); err != nil {
+	alone := condemnInList
+	if namedKeys {
+		alone = condemnInName
+	}
+	for ; len(keys) > 0; keys = keys[1:] {
+		if err := deleteCondemned(ctx, lease, slices.Sorted(slices.Values(keys)), condemnInList); !errors.Is(err, store.ErrFull) {
+			return err
+		}
+		if err := deleteCondemned(ctx, lease, keys[:1], alone); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func condemnInList(nonce uint64, keys []string) (list string, text []byte) {
+	return fmt.Sprintf("%s/%016x", condemnedDir, nonce), []byte(strings.Join(keys, "\n"))
+}
+
+// condemnInName lists one key in an empty object, which takes no room.
+func condemnInName(nonce uint64, keys []string) (list string, text []byte) {
+	return fmt.Sprintf("%s%016x-%s", namedPrefix, nonce, strings.ReplaceAll(keys[0], "/", "_")), nil
+}
+
+func deleteCondemned(ctx context.Context, lease *Lease, keys []string, condemn func(uint64, []string) (string, []byte)) error {
+	list, text := condemn(lease.rt.Rand(), keys)
+	if err := Put(ctx, lease.store, list, text); err != nil {
 		return err
 	}
 	if err := lease.Renew(ctx); err != nil {
@@ -47,21 +77,35 @@ func deleteCondemned(ctx context.Context, lease *Lease, objects []store.Object) 
 	return lease.store.Delete(ctx, list)
 }
 
+// readCondemned returns the condemned keys under a directory.
 func readCondemned(ctx context.Context, in store.Store, dir string) (map[string]bool, error) {
-	lists, err := in.List(ctx, condemnedDir)
+	condemned := map[string]bool{}
+	add := func(key string) {
+		if strings.HasPrefix(key, dir+"/") {
+			condemned[key] = true
+		}
+	}
+	names, err := listTwice(ctx, in, leaseDir)
 	if err != nil {
 		return nil, err
 	}
-	condemned := map[string]bool{}
+	for _, o := range names {
+		if rest, ok := strings.CutPrefix(o.Key, namedPrefix); ok {
+			_, key, _ := strings.Cut(rest, "-")
+			add(strings.ReplaceAll(key, "_", "/"))
+		}
+	}
+	lists, err := listTwice(ctx, in, condemnedDir)
+	if err != nil {
+		return nil, err
+	}
 	for _, list := range lists {
 		text, err := readSmall(ctx, in, list.Key, maxCondemnedBytes)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !IsDamage(err) { // one that has gone, or has been archived, is of a sweep that has ended
 			return nil, err
 		}
 		for key := range strings.FieldsSeq(string(text)) {
-			if strings.HasPrefix(key, dir+"/") {
-				condemned[key] = true
-			}
+			add(key)
 		}
 	}
 	return condemned, nil
@@ -69,7 +113,7 @@ func readCondemned(ctx context.Context, in store.Store, dir string) (map[string]
 
 // readSmall returns the first bytes of an object.
 func readSmall(ctx context.Context, from store.Store, key string, limit int64) ([]byte, error) {
-	body, err := from.Get(ctx, key)
+	body, err := get(ctx, from, key)
 	if err != nil {
 		return nil, err
 	}

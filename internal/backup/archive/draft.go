@@ -3,12 +3,9 @@ package archive
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/shardline/shardline/internal/backup/store"
-	"github.com/shardline/shardline/internal/model/backups"
 )
 
 // A lease cannot stop a catalogue that is already on its way, and that must be whole whenever it arrives.
@@ -59,60 +56,24 @@ func Publish(ctx context.Context, lease *Lease, c *Catalogue, persist func(conte
 	return nil
 }
 
-// readDrafts leaves out those that have gone or cannot be read.
-func readDrafts(ctx context.Context, in store.Store) (drafts []*Catalogue, _ error) {
-	ids, err := listIDs(ctx, in, draftSuffix)
-	if err != nil {
-		return nil, err
-	}
+// readDrafts leaves out those that cannot be read. For one that has been published since it was listed, it returns the catalogue.
+func readDrafts(ctx context.Context, in store.Store, ids []string) (drafts []*Catalogue, _ error) {
 	for _, id := range ids {
-		switch c, err := readCatalogue(ctx, in, draftKey(id), id); {
-		case err == nil:
+		c, err := readCatalogue(ctx, in, draftKey(id), id)
+		if IsDamage(err) {
+			c, err = ReadCatalogue(ctx, in, id)
+		}
+		if err == nil {
 			drafts = append(drafts, c)
-		case !IsDamage(err):
+		} else if !IsDamage(err) {
 			return nil, err
 		}
 	}
 	return drafts, nil
 }
 
-// markDrafts notes what drafts list, as far as that is left: one whose lease was lost may have no image.
-func markDrafts(ctx context.Context, in store.Store, going []string, needed map[string]bool) error {
-	drafts, err := readDrafts(ctx, in)
-	for _, c := range drafts {
-		if slices.Contains(going, c.ID) {
-			continue
-		}
-		if err := markNeeded(ctx, in, c, needed); err != nil && !IsDamage(err) {
-			return fmt.Errorf("backup %s: %w", c.ID, err)
-		}
-	}
-	return err
-}
-
-// OutdatedDrafts returns the IDs of the drafts that nobody is at work on, and that would be Outdated as backups.
-func OutdatedDrafts(ctx context.Context, in store.Store, settled []backups.Summary, keep int, within time.Duration) (ids []string, _ error) {
-	drafts, err := readDrafts(ctx, in)
-	if err != nil {
-		return nil, err
-	}
-	leases, err := in.List(ctx, leaseDir)
-	for _, c := range drafts {
-		later := slices.DeleteFunc(slices.Clone(settled), func(b backups.Summary) bool { return b.ID <= c.ID })
-		outdated := Outdated(slices.Insert(later, 0, c.Summary()), keep, within)
-		if len(outdated) > 0 && outdated[0].ID == c.ID && !inUse(leases, c.ID) {
-			ids = append(ids, c.ID)
-		}
-	}
-	return ids, err
-}
-
-// Drop removes backups and drafts, and leaves their objects to a sweep.
-func Drop(ctx context.Context, in store.Store, ids []string) error {
-	drafts, err := listIDs(ctx, in, draftSuffix)
-	if err != nil {
-		return err
-	}
+// drop removes backups, and gives up those of them that have drafts.
+func drop(ctx context.Context, in store.Store, ids, drafts []string) error {
 	var keys []string
 	for _, id := range ids {
 		keys = append(keys, CatalogueKey(id))
@@ -120,7 +81,7 @@ func Drop(ctx context.Context, in store.Store, ids []string) error {
 			continue
 		}
 		keys = append(keys, draftKey(id))
-		if err := Put(ctx, in, catalogueDir+"/"+id+voidSuffix, []byte("This backup was given up.\n")); err != nil {
+		if err := Put(ctx, in, catalogueDir+"/"+id+voidSuffix, nil); err != nil {
 			return err
 		}
 	}

@@ -53,26 +53,26 @@ func neededOf(ctx context.Context, in store.Store, clusterID uint64, group clust
 	if err != nil {
 		return nil, err
 	}
-	needed := map[string]bool{}
+	found := newInspector(in, nil)
 	for _, id := range ids {
 		c, err := ReadCatalogue(ctx, in, id)
 		if err == nil && c.ClusterID == clusterID && int(group) < len(c.Groups) {
-			err = markGroup(ctx, in, c, group, needed)
+			_, err = found.inspectGroup(ctx, c, group)
 		}
 		if err != nil && !IsDamage(err) {
 			return nil, err
 		}
 	}
-	return needed, nil
+	return found.needed, nil
 }
 
-// Find returns the upload of an object for the blob's contents, and whether that has the right size. It prefers one
-// that has. With none at all, it returns the blob's own upload.
+// Find returns the upload of an object for the blob's contents, and whether that has the right size and is not archived.
+// It prefers such a one. With none at all, it returns the blob's own upload.
 func (v Inventory) Find(blob Blob) (_ Upload, whole bool) {
 	stem, upload := splitKey(blob.Key)
 	for _, o := range v[stem] {
 		_, upload = splitKey(o.Key)
-		if o.Size == blob.Size {
+		if blob.compare(o) == nil {
 			return upload, true
 		}
 	}

@@ -56,7 +56,7 @@ func TakeLease(ctx context.Context, in store.Store, rt sched.Runtime, kind Kind,
 func (l *Lease) key(count int) string { return fmt.Sprintf("%s-%09d", l.name, count) }
 
 func (l *Lease) put(ctx context.Context, count int) error {
-	return Put(ctx, l.store, l.key(count), []byte("Shardline is using this store.\n"))
+	return Put(ctx, l.store, l.key(count), nil) // an empty object fits on a full disk
 }
 
 // Name begins the key of the lease, which changes when it is renewed.
@@ -64,7 +64,7 @@ func (l *Lease) Name() string { return l.name }
 
 // Sees reports whether a store has a key that begins with a name.
 func Sees(ctx context.Context, in store.Store, name string) (bool, error) {
-	objects, err := in.List(ctx, path.Dir(name))
+	objects, err := listTwice(ctx, in, path.Dir(name))
 	return slices.ContainsFunc(objects, func(o store.Object) bool { return strings.HasPrefix(o.Key, name) }), err
 }
 
@@ -123,9 +123,12 @@ func (l *Lease) Release() {
 // Rivals reports whether a lease of the kind is held, once it has deleted those that have lapsed.
 func (l *Lease) Rivals(ctx context.Context, kind Kind) (bool, error) {
 	for {
-		leases, err := l.store.List(ctx, leaseDir)
+		leases, err := listTwice(ctx, l.store, leaseDir)
 		if err != nil {
 			return false, err
+		}
+		if !slices.ContainsFunc(leases, func(o store.Object) bool { return strings.HasPrefix(o.Key, l.name) }) {
+			return false, unlisted(l.name)
 		}
 		var (
 			now    time.Time // by the store's clock
@@ -154,6 +157,10 @@ func (l *Lease) Rivals(ctx context.Context, kind Kind) (bool, error) {
 // uses reports whether a lease is for making or reading a backup.
 func uses(lease store.Object, id string) bool {
 	return strings.HasPrefix(lease.Key, fmt.Sprintf("%s/%s-%s-", leaseDir, Use, id))
+}
+
+func inUse(leases []store.Object, id string) bool {
+	return slices.ContainsFunc(leases, func(o store.Object) bool { return uses(o, id) })
 }
 
 // Evict ends the lease of a backup whose node has failed. If that node lives, its backup fails.

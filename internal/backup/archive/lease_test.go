@@ -22,7 +22,7 @@ func TestSweepWaitsForALeaseUntilItLapses(t *testing.T) {
 		}
 		in, _ := store.Open(backups.Location{URL: "file:///b"}, w.NewDisk().Mount(p), p)
 		sweep := func() (deleted int) {
-			_, err := SweepGarbage(ctx, in, p, func(objects []store.Object, _ int64) { deleted += len(objects) })
+			_, err := Pruner{Store: in, Runtime: p, Deleted: func(objects []store.Object, _ int64) { deleted += len(objects) }}.Prune(ctx, Policy{Keep: 1})
 			require(err == nil, "a sweep failed")
 			return deleted
 		}

@@ -1,9 +1,11 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5" //nolint:gosec // S3's checksum of an upload
+	"crypto/tls"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
@@ -12,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 
@@ -30,13 +33,26 @@ const (
 	deleteWidth     = 16
 )
 
+var (
+	addressings = map[string]minio.BucketLookupType{
+		"": minio.BucketLookupAuto, "auto": minio.BucketLookupAuto, "path": minio.BucketLookupPath, "virtual": minio.BucketLookupDNS,
+	}
+	archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
+
+	// The codes of failures that only an operator can mend, and the statuses that always mean one.
+	fullCodes     = []string{"QuotaExceeded", "XMinioAdminBucketQuotaExceeded", "XMinioStorageFull"}
+	lastingCodes  = []string{minio.NoSuchBucket, minio.AuthorizationHeaderMalformed, "ExpiredToken", "InvalidRequest", "InvalidToken"}
+	lastingStatus = []int{http.StatusMovedPermanently, http.StatusUnauthorized, http.StatusForbidden, http.StatusMethodNotAllowed, http.StatusNotImplemented}
+)
+
 type bucket struct {
 	client       minio.Core
+	transport    *strictTransport
 	name, prefix string
 }
 
 // openBucket signs with the given keys only. It never asks a machine's metadata service for any.
-func openBucket(at backups.Location, name, prefix string) (*bucket, error) {
+func openBucket(at backups.Location, name, prefix string, newTransport func(secure bool) (*http.Transport, error)) (*bucket, error) {
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "s3://%s: %v", name, err)
 	}
@@ -47,18 +63,23 @@ func openBucket(at backups.Location, name, prefix string) (*bucket, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, cluster.Errorf(cluster.BadRequest, "the S3 endpoint is written https://HOST:PORT or http://HOST:PORT")
 	}
-	transport, err := narrowTransport(endpoint.Scheme == "https")
+	lookup, known := addressings[at.Addressing]
+	if !known {
+		return nil, cluster.Errorf(cluster.BadRequest, "the S3 addressing is %.40q, want auto, path or virtual", at.Addressing)
+	}
+	plain, err := newTransport(endpoint.Scheme == "https")
 	if err != nil {
 		return nil, err
 	}
+	transport := &strictTransport{next: plain}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(at.KeyID, at.Secret, at.Token), Secure: endpoint.Scheme == "https", Region: at.Region, MaxRetries: 3,
-		Transport: transport,
+		Transport: transport, BucketLookup: lookup,
 	})
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "the S3 endpoint: %v", err)
 	}
-	return &bucket{*client, name, prefix}, nil
+	return &bucket{*client, transport, name, prefix}, nil
 }
 
 // narrowTransport limits what each connection has on its way. Left to itself, TCP fills a link's queue with megabytes.
@@ -79,15 +100,33 @@ func narrowTransport(secure bool) (*http.Transport, error) {
 	return transport, nil
 }
 
-// Put makes one request, since no object comes near the 5 GB that one may carry.
-func (b *bucket) Put(ctx context.Context, key string, size int64, body io.Reader) error {
-	if _, inMemory := body.(*bytes.Reader); !inMemory { // the library can send that again, as long as it sees its Seek
-		lent := &loan{body: body}
-		defer lent.end()
-		body = lent
+// Put makes one request, since no object comes near the 5 GB that one may carry. It reads the body twice, as the one
+// checksum that every store takes, and Object Lock requires, goes before it. That is signed, so the body need not be.
+func (b *bucket) Put(ctx context.Context, key string, size int64, body Body) error {
+	sum, err := contentMD5(body)
+	if err != nil {
+		return err
 	}
-	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, key), body, size, minio.PutObjectOptions{DisableMultipart: true})
+	contents, err := body()
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
+	lent := &loan{body: contents}
+	defer lent.end()
+	_, err = b.client.PutObject(ctx, b.name, path.Join(b.prefix, key), lent, size, sum, "", minio.PutObjectOptions{DisableContentSha256: true})
 	return b.explain(key, err)
+}
+
+func contentMD5(body Body) (string, error) {
+	contents, err := body()
+	if err != nil {
+		return "", err
+	}
+	defer contents.Close()
+	hash := md5.New() //nolint:gosec // as above
+	_, err = io.Copy(hash, contents)
+	return base64.StdEncoding.EncodeToString(hash.Sum(nil)), err
 }
 
 // loan is a body that its owner can take back. When a store answers early, net/http may go on reading after the call has
@@ -124,7 +163,7 @@ func (b *bucket) List(ctx context.Context, dir string) (objects []Object, _ erro
 		if o.Err != nil {
 			return nil, b.explain(dir, o.Err)
 		}
-		objects = append(objects, Object{dir + strings.TrimPrefix(o.Key, under), o.Size, o.LastModified})
+		objects = append(objects, Object{dir + strings.TrimPrefix(o.Key, under), o.Size, o.LastModified, slices.Contains(archiveClasses, o.StorageClass)})
 	}
 	// The library ends a listing quietly when ctx does, and a part of one must never pass for the whole.
 	return sortByKey(objects), ctx.Err()
@@ -141,17 +180,31 @@ func (b *bucket) Delete(ctx context.Context, keys ...string) error {
 	})
 }
 
+// KeepsDeleted goes by what deletes have answered, since the keys may not allow a look at the bucket's settings.
+func (b *bucket) KeepsDeleted(ctx context.Context) bool {
+	if b.transport.sawMarker.Load() {
+		return true
+	}
+	versioning, err := b.client.GetBucketVersioning(ctx, b.name)
+	return err == nil && versioning.Enabled()
+}
+
 func (b *bucket) explain(key string, err error) error {
 	if err == nil {
 		return nil
 	}
 	where := "s3://" + path.Join(b.name, b.prefix, key)
-	switch refusal := minio.ToErrorResponse(err); {
-	case refusal.Code == minio.NoSuchKey:
+	lasting := cluster.Errorf(cluster.BadRequest, "%s: %v", where, err)
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	switch answer := minio.ToErrorResponse(err); {
+	case answer.Code == minio.NoSuchKey:
 		return fmt.Errorf("%s: %w", where, fs.ErrNotExist)
-	case refusal.Code == minio.NoSuchBucket, refusal.StatusCode == http.StatusForbidden, refusal.StatusCode == http.StatusUnauthorized,
-		refusal.StatusCode == http.StatusMovedPermanently:
-		return cluster.Errorf(cluster.BadRequest, "%s: %v", where, err)
+	case answer.Code == "InvalidObjectState":
+		return refusal{lasting, ErrArchived}
+	case answer.StatusCode == http.StatusInsufficientStorage, slices.Contains(fullCodes, answer.Code):
+		return refusal{lasting, ErrFull}
+	case untrusted, slices.Contains(lastingCodes, answer.Code), slices.Contains(lastingStatus, answer.StatusCode):
+		return lasting
 	}
 	return fmt.Errorf("%s: %w", where, err)
 }

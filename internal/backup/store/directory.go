@@ -27,7 +27,12 @@ type directory struct {
 	root string
 }
 
-func (d *directory) Put(ctx context.Context, key string, size int64, body io.Reader) error {
+func (d *directory) Put(ctx context.Context, key string, size int64, body Body) error {
+	contents, err := body()
+	if err != nil {
+		return err
+	}
+	defer contents.Close()
 	final, aside := path.Join(d.root, key), path.Join(d.root, Incoming, fmt.Sprintf("%016x.part", d.rt.Rand()))
 	for _, dir := range []string{path.Dir(aside), path.Dir(final)} {
 		if err := durable.MkdirAll(d.fs, dir); err != nil {
@@ -38,7 +43,7 @@ func (d *directory) Put(ctx context.Context, key string, size int64, body io.Rea
 	if err != nil {
 		return lasting(err)
 	}
-	written, err := uncached.Fill(file, cancellable{ctx, body})
+	written, err := uncached.Fill(file, cancellable{ctx, contents})
 	if err == nil && written != size {
 		err = fmt.Errorf("%s has %d bytes, want %d", key, written, size)
 	}
@@ -91,7 +96,7 @@ func (d *directory) appendObjects(ctx context.Context, objects []Object, dir str
 		case info.IsDir():
 			objects, err = d.appendObjects(ctx, objects, key)
 		default:
-			objects, err = append(objects, Object{key, info.Size(), info.ModTime()}), ctx.Err()
+			objects, err = append(objects, Object{Key: key, Size: info.Size(), Modified: info.ModTime()}), ctx.Err()
 		}
 	}
 	return objects, err
@@ -118,9 +123,16 @@ func (d *directory) Delete(ctx context.Context, keys ...string) error {
 	return nil
 }
 
+func (*directory) KeepsDeleted(context.Context) bool { return false }
+
 // lasting marks the errors that only an operator can mend.
 func lasting(err error) error {
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ENOTDIR) || durable.NoSpace(err) {
+	switch {
+	case durable.NoSpace(err):
+		return refusal{cluster.Errorf(cluster.BadRequest, "%v", err), ErrFull}
+	case errors.Is(err, syscall.EROFS):
+		return cluster.Errorf(cluster.BadRequest, "%v. Under systemd, the unit's ReadWritePaths must have the directory", err)
+	case errors.Is(err, fs.ErrPermission), errors.Is(err, syscall.ENOTDIR):
 		return cluster.Errorf(cluster.BadRequest, "%v", err)
 	}
 	return err

@@ -2,7 +2,9 @@
 package store
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/url"
 	"path"
@@ -19,15 +21,41 @@ import (
 
 // Store is objects under keys like paths. What a call has changed, every later call sees, on any node.
 //
-// A missing object is fs.ErrNotExist, and a failure that will not pass by itself is cluster.BadRequest.
+// A missing object is fs.ErrNotExist, and a failure that will not pass by itself is cluster.BadRequest. Such a failure
+// may also be ErrFull or ErrArchived.
 type Store interface {
 	// Put stores an object whole and durably, or not at all. It reads the body to its end, and never after it has returned.
-	Put(ctx context.Context, key string, size int64, body io.Reader) error
+	Put(ctx context.Context, key string, size int64, body Body) error
 	Get(ctx context.Context, key string) (io.ReadCloser, error)
 	// List returns the objects at any depth under a directory, sorted by key.
 	List(ctx context.Context, dir string) ([]Object, error)
 	// Delete also succeeds if an object is gone already.
 	Delete(ctx context.Context, keys ...string) error
+	// KeepsDeleted reports whether deleting is known to free no space, as in a bucket with versioning.
+	KeepsDeleted(ctx context.Context) bool
+}
+
+// The failures that callers treat apart.
+var (
+	ErrFull     = errors.New("the store is full")
+	ErrArchived = errors.New("the object is archived")
+)
+
+// refusal is a cluster.BadRequest of one of those kinds.
+type refusal struct {
+	cause *cluster.Error
+	kind  error
+}
+
+func (r refusal) Error() string   { return r.cause.Error() }
+func (r refusal) Unwrap() []error { return []error{r.cause, r.kind} }
+
+// Body opens the contents of an object at their start. It may be called more than once.
+type Body func() (io.ReadCloser, error)
+
+// InMemory returns data as a Body.
+func InMemory(data []byte) Body {
+	return func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }
 }
 
 // Object describes a stored object.
@@ -35,6 +63,15 @@ type Object struct {
 	Key      string
 	Size     int64
 	Modified time.Time // by the store's clock; zero if it went during the listing
+	Archived bool      // its class of storage cannot be read without a request that takes hours
+}
+
+// Bytes returns the size of all the objects.
+func Bytes(objects []Object) (total int64) {
+	for _, o := range objects {
+		total += o.Size
+	}
+	return total
 }
 
 // Open returns the store at a location, and touches nothing. A directory is on fs.
@@ -47,7 +84,7 @@ func Open(at backups.Location, fs vfs.FS, rt sched.Runtime) (Store, error) {
 	case u.User != nil || u.RawQuery != "" || u.Fragment != "":
 		return nil, cluster.Errorf(cluster.BadRequest, "a store's URL takes no user, query or fragment: put credentials in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	case u.Scheme == "s3":
-		return openBucket(at, u.Host, strings.Trim(path.Clean("/"+u.Path), "/"))
+		return openBucket(at, u.Host, strings.Trim(path.Clean("/"+u.Path), "/"), narrowTransport)
 	case u.Host != "" && u.Host != "localhost" || !path.IsAbs(u.Path):
 		return nil, cluster.Errorf(cluster.BadRequest, "a directory is written file:///DIR, with three slashes")
 	}

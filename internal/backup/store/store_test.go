@@ -41,6 +41,10 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func bodyOf(open func() io.Reader) store.Body {
+	return func() (io.ReadCloser, error) { return io.NopCloser(open()), nil }
+}
+
 func TestDirectory(t *testing.T) {
 	checkStore(t, open(t, backups.Location{URL: "file://" + t.TempDir() + "/new%20dir"}))
 }
@@ -72,7 +76,7 @@ func checkStore(t *testing.T, s store.Store) {
 	for i, size := range []int{1, 4095, 4096, 4097, uncached.ChunkBytes, 2*uncached.ChunkBytes + 4096, 3*uncached.ChunkBytes - 1} {
 		key, data := fmt.Sprint("a/b/", i), make([]byte, size)
 		_, _ = random.Read(data)
-		check(t, s.Put(ctx, key, int64(size), iotest.HalfReader(bytes.NewReader(data))))
+		check(t, s.Put(ctx, key, int64(size), bodyOf(func() io.Reader { return iotest.HalfReader(bytes.NewReader(data)) })))
 		body, err := s.Get(ctx, key)
 		check(t, err)
 		got, err := io.ReadAll(body)
@@ -82,12 +86,15 @@ func checkStore(t *testing.T, s store.Store) {
 		}
 		want, keys = append(want, fmt.Sprint(key, " ", size)), append(keys, key)
 	}
-	check(t, s.Put(ctx, "ab/c", 1, strings.NewReader("x")))
+	check(t, s.Put(ctx, "ab/c", 1, store.InMemory([]byte("x"))))
+	check(t, s.Put(ctx, "ab/empty", 0, store.InMemory(nil)))
 
 	// A body that fails leaves nothing, and replaces nothing, also if only its last byte is lacking.
 	broken := errors.New("the body broke")
 	for _, key := range []string{"a/new", keys[0]} {
-		body := io.MultiReader(bytes.NewReader(make([]byte, 200_000)), iotest.ErrReader(broken))
+		body := bodyOf(func() io.Reader {
+			return io.MultiReader(bytes.NewReader(make([]byte, 200_000)), iotest.ErrReader(broken))
+		})
 		if err := s.Put(ctx, key, 200_001, body); !errors.Is(err, broken) {
 			t.Errorf("a broken body gave: %v", err)
 		}
@@ -104,8 +111,11 @@ func checkStore(t *testing.T, s store.Store) {
 		t.Error("a listing that was cancelled passed for whole")
 	}
 	check(t, s.Delete(ctx, append(keys, "a/new")...))
-	if got := slices.Concat(list("a"), list("none"), list("ab")); !slices.Equal(got, []string{"ab/c 1"}) {
+	if got := slices.Concat(list("a"), list("none"), list("ab")); !slices.Equal(got, []string{"ab/c 1", "ab/empty 0"}) {
 		t.Errorf("after deleting, listed %q", got)
+	}
+	if s.KeepsDeleted(ctx) {
+		t.Error("it is taken to keep what is deleted")
 	}
 }
 
@@ -133,7 +143,12 @@ func TestAPutThatIsRefusedEarlyHasLetGoOfItsBody(t *testing.T) {
 	defer server.Close()
 	s := open(t, backups.Location{URL: "s3://bucket", Endpoint: server.URL, Region: "here", KeyID: "id", Secret: "secret"})
 	body := &slowBody{began: sync.OnceFunc(func() { close(began) })}
-	if err := s.Put(t.Context(), "key", 64<<20, body); err == nil || body.reading.Load() {
+	passes := []io.Reader{strings.NewReader("for the checksum"), body}
+	next := func() (pass io.Reader) {
+		pass, passes = passes[0], passes[1:]
+		return pass
+	}
+	if err := s.Put(t.Context(), "key", 64<<20, bodyOf(next)); err == nil || body.reading.Load() {
 		t.Errorf("got %v; still reading: %v", err, body.reading.Load())
 	}
 }
@@ -144,6 +159,7 @@ func TestBadLocationsAreRefusedWithoutRepeatingSecrets(t *testing.T) {
 		{URL: "/tmp/x"}, {URL: "file://relative/x"}, {URL: "file:x"}, {URL: "s3://"}, {URL: "s3://key:hunter2@bucket"}, {URL: "s3://bucket?secret=hunter2"},
 		{URL: "s3://key:hunter2/x@bucket"}, {URL: "s3://bucket"}, {URL: "s3://bucket", KeyID: "key"},
 		{URL: "s3://bucket", KeyID: "key", Secret: "hunter2", Endpoint: "127.0.0.1:1"},
+		{URL: "s3://bucket", KeyID: "key", Secret: "hunter2", Endpoint: "http://127.0.0.1:1", Addressing: "dns"},
 		{URL: "s3://bucket", KeyID: "key", Secret: "hunter2", Endpoint: "http://key:hunter2@127.0.0.1:1"},
 	} {
 		if _, err := store.Open(at, vfs.NewMem(), sched.Real); !cluster.Is(err, cluster.BadRequest) || strings.Contains(err.Error(), "hunter2") {

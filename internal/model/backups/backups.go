@@ -23,7 +23,8 @@ const (
 type Request struct {
 	Action Action   `json:"action"`
 	Store  Location `json:"store"`
-	// Backup names one backup. Verify and Restore take the newest without it, and Prune drops just that one.
+	// Backup names one backup. Without it, Verify and Restore take the newest of a cluster that is not in doubt.
+	// Prune drops just that one.
 	Backup string `json:"backup,omitempty"`
 	// BusyRate is the bytes a second that a node may move while it serves queries.
 	BusyRate int64 `json:"busy_rate,omitempty"`
@@ -52,6 +53,7 @@ type Progress struct {
 	Phase   string `json:"phase"`
 	Done    int64  `json:"done_bytes"`
 	Total   int64  `json:"total_bytes"`
+	Trouble string `json:"trouble,omitempty"` // the store's failure, while it is being tried again
 }
 
 // Summary describes one whole backup.
@@ -77,6 +79,8 @@ type Result struct {
 	// Files and Bytes were uploaded, read or deleted.
 	Files int64 `json:"files"`
 	Bytes int64 `json:"bytes"`
+	// HiddenBytes stands for Bytes when a prune's store keeps what is deleted, as old versions.
+	HiddenBytes int64 `json:"hidden_bytes,omitempty"`
 	// Points is what a restore wrote point by point, beside the files that it copied whole.
 	Points       Points       `json:"points,omitzero"`
 	Range        *chart.Range `json:"range,omitempty"` // that a restore covered

@@ -17,6 +17,8 @@ type Location struct {
 	KeyID  string `json:"access_key_id,omitempty"`
 	Secret string `json:"secret_access_key,omitempty"`
 	Token  string `json:"session_token,omitempty"`
+
+	Addressing string `json:"addressing,omitempty"` // where a request names the bucket: auto, path or virtual
 }
 
 func (l Location) String() string { return l.URL }
@@ -24,10 +26,11 @@ func (l Location) String() string { return l.URL }
 // LogValue implements slog.LogValuer.
 func (l Location) LogValue() slog.Value { return slog.StringValue(l.URL) }
 
-// WithEnvironment fills in what an S3 location lacks from the variables that AWS's own tools read.
+// WithEnvironment fills in what an S3 location lacks from the variables that AWS's own tools read, and one of ours.
 func (l Location) WithEnvironment(getenv func(string) string) Location {
 	l.Endpoint = cmp.Or(l.Endpoint, getenv("AWS_ENDPOINT_URL_S3"), getenv("AWS_ENDPOINT_URL"))
 	l.Region = cmp.Or(l.Region, getenv("AWS_REGION"), getenv("AWS_DEFAULT_REGION"))
+	l.Addressing = cmp.Or(l.Addressing, getenv("SHARDLINE_S3_ADDRESSING"))
 	if l.KeyID == "" {
 		l.KeyID, l.Secret, l.Token = getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY"), getenv("AWS_SESSION_TOKEN")
 	}

@@ -9,14 +9,15 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *Location) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 6
-	o = append(o, 0x96)
+	// array header, size 7
+	o = append(o, 0x97)
 	o = msgp.AppendString(o, z.URL)
 	o = msgp.AppendString(o, z.Endpoint)
 	o = msgp.AppendString(o, z.Region)
 	o = msgp.AppendString(o, z.KeyID)
 	o = msgp.AppendString(o, z.Secret)
 	o = msgp.AppendString(o, z.Token)
+	o = msgp.AppendString(o, z.Addressing)
 	return
 }
 
@@ -77,6 +78,14 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Addressing, bts, err = msgp.ReadStringBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Addressing")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -91,7 +100,7 @@ func (z *Location) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Location) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.URL) + msgp.StringPrefixSize + len(z.Endpoint) + msgp.StringPrefixSize + len(z.Region) + msgp.StringPrefixSize + len(z.KeyID) + msgp.StringPrefixSize + len(z.Secret) + msgp.StringPrefixSize + len(z.Token)
+	s = 1 + msgp.StringPrefixSize + len(z.URL) + msgp.StringPrefixSize + len(z.Endpoint) + msgp.StringPrefixSize + len(z.Region) + msgp.StringPrefixSize + len(z.KeyID) + msgp.StringPrefixSize + len(z.Secret) + msgp.StringPrefixSize + len(z.Token) + msgp.StringPrefixSize + len(z.Addressing)
 	return
 }
 

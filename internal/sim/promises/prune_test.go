@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"io"
 	"strings"
 	"testing"
 	"time"
@@ -28,13 +27,15 @@ func (f *freezer) pass(key string) {
 	}
 }
 
-func (f *freezer) Put(_ context.Context, key string, size int64, body io.Reader) error {
+func (f *freezer) Put(_ context.Context, key string, size int64, body store.Body) error {
 	f.pass(key)
 	return f.Store.Put(context.Background(), key, size, body)
 }
 
 func (f *freezer) Delete(_ context.Context, keys ...string) error {
-	f.pass(keys[0])
+	for _, key := range keys {
+		f.pass(key)
+	}
 	return f.Store.Delete(context.Background(), keys...)
 }
 
@@ -68,7 +69,7 @@ func (r *rig) backUpBesideFrozenPrune(prefix string) {
 
 	f, ended := &freezer{Store: in, rig: r, at: func(key string) bool { return strings.HasPrefix(key, prefix) }}, false
 	main.Go(func() {
-		_, _ = archive.SweepGarbage(ctx, f, main, func([]store.Object, int64) {})
+		_, _ = archive.Pruner{Store: f, Runtime: main, Deleted: func([]store.Object, int64) {}}.Prune(ctx, archive.Policy{Keep: 1})
 		ended = true
 	})
 	for !f.frozen {

@@ -22,7 +22,14 @@ import (
 const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`
 
 // Start returns a place in an empty bucket. It skips the test if the program weed is not on the PATH.
-func Start(t *testing.T) backups.Location {
+func Start(t *testing.T) backups.Location { return start(t, minio.MakeBucketOptions{}) }
+
+// StartLocked is Start for a bucket with Object Lock, which keeps every version of an object.
+func StartLocked(t *testing.T) backups.Location {
+	return start(t, minio.MakeBucketOptions{ObjectLocking: true})
+}
+
+func start(t *testing.T, opts minio.MakeBucketOptions) backups.Location {
 	t.Helper()
 	weed, err := exec.LookPath("weed")
 	if err != nil {
@@ -56,7 +63,7 @@ func Start(t *testing.T) backups.Location {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	defer cancel()
-	for err = makeBucket(ctx, address, at); err != nil && ctx.Err() == nil; err = makeBucket(ctx, address, at) {
+	for err = makeBucket(ctx, address, at, opts); err != nil && ctx.Err() == nil; err = makeBucket(ctx, address, at, opts) {
 		time.Sleep(100 * time.Millisecond)
 	}
 	if err != nil {
@@ -66,7 +73,7 @@ func Start(t *testing.T) backups.Location {
 	return at
 }
 
-func makeBucket(ctx context.Context, address string, at backups.Location) error {
+func makeBucket(ctx context.Context, address string, at backups.Location, opts minio.MakeBucketOptions) error {
 	conn, err := net.Dial("tcp", address)
 	if err != nil {
 		return err
@@ -76,7 +83,7 @@ func makeBucket(ctx context.Context, address string, at backups.Location) error 
 	if err != nil {
 		return err
 	}
-	_ = client.MakeBucket(ctx, "bucket", minio.MakeBucketOptions{}) // the next call tells
-	_, err = client.PutObject(ctx, "bucket", "ready", strings.NewReader("x"), 1, minio.PutObjectOptions{})
+	_ = client.MakeBucket(ctx, "bucket", opts) // the next call tells
+	_, err = client.PutObject(ctx, "bucket", "ready", strings.NewReader("x"), 1, minio.PutObjectOptions{SendContentMd5: true})
 	return err
 }

@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// asker is the cluster on which a backup is to be verified or restored.
+type asker struct {
+	cluster      string
+	restoredFrom string // the ID of a backup, if any
+	empty        bool
+	replacing    bool // it is to become a copy of the backup, so its own backups have no better claim than others
+}
+
+// choose returns the backup that is meant when none is named, of a list from oldest to newest. That is the asker's own
+// newest. Failing that, it is the newest of a store that has only one cluster's, if the asker is empty or was restored
+// from one of them. A catalogue that cannot be read may be any cluster's.
+func (k asker) choose(all []backups.Summary) (id string, ok bool) {
+	for _, b := range slices.Backward(all) {
+		if b.Damage != "" {
+			return "", false
+		}
+		if b.Cluster == k.cluster && !k.replacing {
+			return b.ID, true
+		}
+	}
+	newest := all[len(all)-1]
+	several := slices.ContainsFunc(all, func(b backups.Summary) bool { return b.Cluster != newest.Cluster })
+	heir := slices.ContainsFunc(all, func(b backups.Summary) bool { return b.ID == k.restoredFrom })
+	return newest.ID, !several && (k.replacing || k.empty || heir)
+}
+
+// choices lists each cluster's newest backup, and those that cannot be read.
+func choices(all []backups.Summary) string {
+	var text strings.Builder
+	seen := map[string]bool{}
+	for _, b := range slices.Backward(all) {
+		if b.Damage != "" {
+			fmt.Fprintf(&text, "\n  %s  %s", b.ID, b.Damage)
+		} else if !seen[b.Cluster] {
+			fmt.Fprintf(&text, "\n  %s  the newest of cluster %s, with %d series", b.ID, b.Cluster, b.Series)
+		}
+		seen[b.Cluster] = true
+	}
+	return text.String()
+}
+
+// chooseBackup returns the ID of the backup that the request names or means.
+func (a *action) chooseBackup(ctx context.Context) (string, error) {
+	if id := a.req.Backup; id != "" {
+		ids, err := archive.IDs(ctx, a.store)
+		if err == nil && !slices.Contains(ids, id) {
+			err = archive.NoSuchBackup(id)
+		}
+		return id, err
+	}
+	all, err := archive.Summaries(ctx, a.store)
+	if err != nil {
+		return "", err
+	}
+	if len(all) == 0 {
+		return "", cluster.Errorf(cluster.BadRequest, "%s has no whole backup", a.req.Store)
+	}
+	t := a.Control.Topology()
+	k := asker{
+		cluster: archive.ClusterName(t.ClusterID), restoredFrom: t.Restore.Backup,
+		replacing: a.req.Action == backups.Restore && len(a.req.Selectors) == 0,
+	}
+	id, ok := k.choose(all)
+	if !ok && !k.replacing { // only now, since a cluster that has lost data may be unable to say
+		has, err := a.HasPoints(ctx)
+		k.empty = err == nil && !has
+		id, ok = k.choose(all)
+	}
+	if !ok {
+		return "", cluster.Errorf(cluster.BadRequest, "it is not certain which backup is meant, so name one with --backup. This is cluster %s, and %s has:%s",
+			k.cluster, a.req.Store, choices(all))
+	}
+	return id, nil
+}
+
+// openBackup reads the catalogue that the request is about, and keeps sweeps away if it may write.
+func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release func(), _ error) {
+	a.begin("starting")
+	limited, cancel := a.Runtime.WithTimeout(ctx, patience+briefly)
+	defer cancel()
+	id, err := a.chooseBackup(limited)
+	if err != nil {
+		return nil, nil, notHere(err)
+	}
+	c, err := archive.ReadCatalogue(limited, a.store, id)
+	if archive.IsDamage(err) {
+		err = cluster.Errorf(cluster.BadRequest, "%v", err)
+	}
+	if err == nil && c.Version > cluster.NewestVersion {
+		err = cluster.Errorf(cluster.BadRequest, "backup %s is from a later release of Shardline", id)
+	}
+	if err != nil {
+		return nil, nil, notHere(err)
+	}
+	a.ticket.Witness, a.ticket.ClusterID = archive.CatalogueKey(id), c.ClusterID
+	a.update(func(p *backups.Progress, r *backups.Result) { p.Backup, r.Backups = id, append(r.Backups, c.Summary()) })
+	a.note("Backup %s was taken of cluster %s at %s.", id, archive.ClusterName(c.ClusterID), c.Taken.Format(time.RFC3339))
+	if err := a.checkNodes(ctx); err != nil {
+		return nil, nil, err
+	}
+	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
+	if err != nil { // the store may be read-only; what a prune takes then shows as missing
+		return c, func() {}, nil
+	}
+	a.Runtime.Go(func() { _ = lease.Keep(ctx) })
+	return c, lease.Release, nil
+}
