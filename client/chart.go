@@ -41,7 +41,10 @@ type ChartRequest struct {
 	Method Method        // LTTB by default
 	Points int           // 1,500 by default
 	Gaps   time.Duration // if positive, also find the gaps between raw points that are longer than this
-	Align  bool          // for M4: move the range on to whole columns that are fixed to the epoch, so that a live chart holds still
+	// Grid draws LTTBTime or M4 on steps that are fixed to the epoch. That is the cheapest chart of a long range, and a live
+	// one holds still. The answer has the Step, and a slightly wider range.
+	Grid  bool
+	Align bool // for M4 off the grid: move the range on to whole columns that are fixed to the epoch
 	// Neighbours asks for each line's Before and After. A selector then also brings series that have only a Before.
 	Neighbours bool
 
@@ -58,6 +61,7 @@ type requestBody struct {
 	Method   Method `json:"method,omitempty"`
 	Points   int    `json:"points,omitempty"`
 	Gaps     int64  `json:"gaps,omitempty"`
+	Grid     bool   `json:"grid,omitempty"`
 	Align    bool   `json:"align,omitempty"`
 	Held     []byte `json:"held,omitempty"`
 
@@ -83,7 +87,7 @@ func (r *ChartRequest) body() *requestBody {
 	body := &requestBody{
 		Series: seriesItems(r.Selectors, r.Series),
 		Start:  r.Start, End: r.End, Snapshot: r.Snapshot, Method: r.Method, Points: r.Points, Gaps: int64(r.Gaps), Align: r.Align,
-		Neighbours: r.Neighbours,
+		Grid: r.Grid, Neighbours: r.Neighbours,
 	}
 	if r.Timeout != 0 {
 		body.Timeout = r.Timeout.String()
@@ -136,6 +140,7 @@ type Chart struct {
 	Snapshot string `json:"snapshot"`
 	Start    int64  `json:"start"`
 	End      int64  `json:"end"`
+	Step     uint64 `json:"step,omitempty"` // in nanoseconds; zero unless the chart is on the grid
 	Lines    []Line `json:"series"`
 	Cost     Cost   `json:"-"`
 
@@ -261,6 +266,7 @@ func (c *Chart) decodeArrow(body *bytes.Buffer) error {
 		return err
 	}
 	c.Snapshot, c.Start, c.End = in.Header.Snapshot, in.Header.Start, in.Header.End
+	c.Step = in.Header.Step
 	for t, v := c.columns.t[:0], c.columns.v[:0]; ; t, v = t[len(t):], v[len(v):] {
 		row, err := in.Next()
 		if errors.Is(err, io.EOF) {

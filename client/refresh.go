@@ -11,8 +11,9 @@ import (
 )
 
 // Refresh makes a chart, in place, what Chart would return for the request. The cluster sends only what has changed
-// if the chart came from Chart or Refresh with the same Points and Gaps, its range was as long and no later, and the method
-// is LTTBTime, or M4 with Align. A zero Chart will do to begin with. After an error the chart is as it was.
+// if the chart came from Chart or Refresh with the same Points and Gaps, its range was no later, and it is on the Grid with the
+// same Step. Off the grid the range must have been as long, by LTTBTime or by M4 with Align.
+// A zero Chart will do to begin with. After an error the chart is as it was.
 //
 // The caller must not have changed the chart's lines. With Discard, they get times but no labels, values or gaps.
 func (c *Client) Refresh(ctx context.Context, held *Chart, req *ChartRequest) error {
@@ -99,7 +100,7 @@ func (c *Chart) apply(answer *compact.Answer, room func(points int) columns) {
 		}
 	}
 	c.Snapshot, c.Start, c.End, c.Lines = answer.Snapshot, answer.Start, answer.End, lines
-	c.basis, c.keys = answer.Basis, keys
+	c.Step, c.basis, c.keys = answer.Step, answer.Basis, keys
 }
 
 // splice puts front in place of the line's points up to its last, and drops those after until.

@@ -352,11 +352,12 @@ components:
           properties:
             points: {type: integer, minimum: 1, default: 1500}
             method: {type: string, enum: [lttb, lttb-time, m4], default: lttb}
-            align: {type: boolean, default: false, description: Move an m4 range on to whole columns that are fixed to the epoch.}
+            grid: {type: boolean, default: false, description: "Draw lttb-time or m4 on steps from the ladder in http-api.md, over a slightly wider range."}
+            align: {type: boolean, default: false, description: "Off the grid, move an m4 range on to whole columns that are fixed to the epoch."}
             held: {type: string, format: byte, description: What the client holds of an earlier compact answer. See refresh.md.}
             neighbours: {type: boolean, default: false, description: Also give the nearest raw point on each side of the range.}
             gaps:
-              description: List the gaps that are longer than this duration, or this many nanoseconds. `auto` lists those that are outages at the series' own pace.
+              description: List the gaps that are longer than this duration, or this many nanoseconds. `step` lists those wider than a step of the chart, and `auto` those of them that are outages at the series' own pace.
               oneOf: [{type: string}, {type: integer, format: int64}]
     Points:
       type: object
@@ -371,6 +372,7 @@ components:
         snapshot: {type: string}
         start: {$ref: "#/components/schemas/Nanos"}
         end: {$ref: "#/components/schemas/Nanos"}
+        step: {type: integer, minimum: 1, description: "On the grid only, in nanoseconds. The widest step needs an unsigned 64-bit integer."}
         series:
           type: array
           items:

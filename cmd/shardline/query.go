@@ -20,7 +20,8 @@ type queryCommand struct {
 	connectFlags
 	rangeFlags
 	Points     int           `short:"n" placeholder:"N" help:"Points a series, or columns for m4 (default: 1500, or a chart's width)."`
-	Method     string        `enum:"lttb,lttb-time,m4" default:"lttb" help:"lttb, lttb-time or m4."`
+	Method     string        `enum:",lttb,lttb-time,m4" default:"" placeholder:"METHOD" help:"lttb, lttb-time or m4 (default: lttb, or lttb-time with --grid)."`
+	Grid       bool          `help:"Draw on steps that are fixed to the epoch, which is fastest for a long range. The range is widened a little."`
 	Format     string        `short:"f" enum:"table,csv,json,arrow,chart" default:"table" env:"-" help:"table, csv, json, arrow or chart."`
 	Gaps       longDuration  `placeholder:"DURATION" help:"Also find silences longer than this. A chart is not drawn across them."`
 	Neighbours bool          `help:"Also give the nearest point on each side of the range, except in CSV or a chart."`
@@ -33,6 +34,7 @@ func (*queryCommand) Help() string {
 	return `Examples:
 
   shardline query 'power{turbine="T7"}' --start now-1d --format chart
+  shardline query power --start now-90d --grid --format json
   shardline query '{site="north"}' --start 2024-07-01 --end 2024-08-01 --method m4 -n 800 -f csv > july.csv`
 }
 
@@ -49,13 +51,17 @@ func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error 
 	if err := checkArrowOutput(c.Format); err != nil {
 		return err
 	}
+	method := client.LTTB
+	if c.Grid {
+		method = client.LTTBTime
+	}
 	width := terminalWidth()
 	req := &client.ChartRequest{
 		Scope: client.Scope{
 			Selectors: c.Selectors, Snapshot: c.Snapshot, Timeout: c.Timeout,
 			Start: cmp.Or(c.Start.Time, client.Nanos(math.MinInt64)), End: cmp.Or(c.End.Time, client.Nanos(math.MaxInt64)),
 		},
-		Method: client.Method(c.Method), Points: c.Points, Gaps: time.Duration(c.Gaps), JSON: c.Format == "json",
+		Method: cmp.Or(client.Method(c.Method), method), Grid: c.Grid, Points: c.Points, Gaps: time.Duration(c.Gaps), JSON: c.Format == "json",
 		Neighbours: c.Neighbours && c.Format != "csv" && c.Format != "chart",
 	}
 	// These need a range that fits the data, since they divide it.
@@ -80,8 +86,12 @@ func (c *queryCommand) query(ctx context.Context, cluster *client.Client) error 
 	if len(answer.Lines) == 0 {
 		fmt.Fprintln(os.Stderr, noMatches)
 	} else if c.Format != "csv" {
-		fmt.Fprintf(os.Stderr, "%s of %s in %v, at snapshot %s\n", humanize.Comma(answer.Cost.Points),
-			quantity(answer.Cost.RawPoints, "point"), took, answer.Snapshot)
+		var steps string
+		if c.Grid {
+			steps = fmt.Sprint(" on steps of ", time.Duration(min(answer.Step, math.MaxInt64)))
+		}
+		fmt.Fprintf(os.Stderr, "%s of %s%s in %v, at snapshot %s\n", humanize.Comma(answer.Cost.Points),
+			quantity(answer.Cost.RawPoints, "point"), steps, took, answer.Snapshot)
 	}
 	return nil
 }

@@ -146,7 +146,7 @@ func (s *server) observeChart(req *chart.Request, answer *chart.Answer, err erro
 		first = req.Exact[0].String()
 	}
 	attrs := []any{
-		"took", took, "outcome", outcome, "client", req.Client, "method", req.Method, "points", req.Points,
+		"took", took, "outcome", outcome, "client", req.Client, "method", req.Method, "points", req.Points, "grid", req.Grid,
 		"start", req.Start, "end", req.End, "items", len(req.Selectors) + len(req.Exact), "first", fmt.Sprintf("%.200s", first),
 	}
 	if err == nil {

@@ -50,7 +50,8 @@ type compactSource struct {
 // newCompactSource sets the length of an answer that is one chunk, which saves a write.
 func newCompactSource(h http.Header, in *chartJSON, req *chart.Request, answer *chart.Answer) *compactSource {
 	basis := chart.Basis{
-		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Method: req.Method, Points: req.Points, GapNanos: req.GapNanos,
+		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Step: answer.Step,
+		Method: req.Method, Points: req.Points, GapNanos: req.GapNanos,
 	}
 	if in.Gaps == autoGaps {
 		basis.GapNanos = -1

@@ -43,12 +43,19 @@ func TestChartRequests(t *testing.T) {
 		`"series":[]`: "series:", `"series":"a"`: "series:", `"series":["a",1]`: "series[1]:", `"series":["a{"]`: "series[0]:",
 		`"series":[{"labels":{}}]`: "series[0]:", `"series":[{"name":"a","labels":{"k":1}}]`: "series[0].labels",
 		`"align":true`: "align:", `"align":true,"method":"m4","end":9223372036854775807`: "align:", `"held":"AA=="`: "held: a refresh needs",
+		`"align":true,"method":"m4","grid":true`: "align:", `"grid":1`: "grid:",
 		`"snapshop":"x"`: `body: unknown field \"snapshop`, `"end":9}{"end":9`: "body:",
 		`"series":[` + strings.Repeat(`"a",`, maxSelectors) + `"a"]`: "series[2000]:",
 	} {
 		h.want(h.do("POST /api/v1/chart", `{"series":["a"],"start":0,"end":9,`+fields+`}`), 400, `"code":"bad_request","message":"`+want)
 	}
 	h.want(h.do("POST /api/v1/chart", `{"series":["a"],"start":-21,"end":12,"method":"m4","points":4,"align":true}`), 200, `"start":-18,"end":18`)
+	for _, gaps := range []string{"auto", "step"} {
+		h.want(h.do("POST /api/v1/chart", `{"series":["a"],"start":"now-7d","end":"now","method":"m4","grid":true,"gaps":"`+gaps+`"}`), 200)
+		if r := h.request; !r.Grid || r.GapNanos != int64(7*time.Minute) {
+			t.Errorf("gaps %s on the grid: got %+v, want the step", gaps, r)
+		}
+	}
 	h.want(h.do("POST /api/v1/chart", `{"series":["a"],"start":0,"end":9,"held":"AA=="}`, "Accept", compact.ContentType), 400, "held: it must")
 	h.want(h.do("POST /api/v1/chart", strings.Repeat(" ", maxQueryBytes+1)), 413)
 }

@@ -33,6 +33,7 @@ type chartJSON struct {
 	Points scalar `json:"points"`
 	Method string `json:"method"`
 	Gaps   scalar `json:"gaps"`
+	Grid   bool   `json:"grid"`
 	Align  bool   `json:"align"`
 	Held   string `json:"held"`
 
@@ -89,8 +90,10 @@ func decodeStrictly(text []byte, dst any, where string) error {
 	}
 }
 
-// autoGaps asks for the gaps that would show on the chart, and that are outages for their series.
-const autoGaps = "auto"
+const (
+	stepGaps = "step" // asks for the gaps that would show on the chart
+	autoGaps = "auto" // and for only those of them that are outages for their series
+)
 
 func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	scope, err := in.scopeJSON.parse(now)
@@ -102,7 +105,9 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	case in.End == "":
 		return nil, badField("end", "it is missing")
 	}
-	req := &chart.Request{Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints, Neighbours: in.Neighbours}
+	req := &chart.Request{
+		Scope: *scope, Method: cmp.Or(chart.Method(in.Method), chart.LTTB), Points: chart.DefaultPoints, Grid: in.Grid, Neighbours: in.Neighbours,
+	}
 	fewest := req.Method.MinPoints()
 	if fewest == 0 {
 		return nil, badField("method", "%.32q is not one of lttb, lttb-time and m4", in.Method)
@@ -117,16 +122,16 @@ func (in *chartJSON) parse(now time.Time) (*chart.Request, error) {
 	if in.Align {
 		var ok bool
 		req.Start, req.End, ok = chart.AlignColumns(req.Start, req.End, req.Points)
-		if !ok || req.Method != chart.M4 {
-			return nil, badField("align", "it needs the method m4, and a range that stays within 1677 to 2262")
+		if !ok || req.Method != chart.M4 || req.Grid {
+			return nil, badField("align", "it needs the method m4, no grid, and a range that stays within 1677 to 2262")
 		}
 	}
-	if in.Gaps == autoGaps {
-		req.GapNanos = chart.VisibleGap(req.Start, req.End, req.Points)
+	if in.Gaps == autoGaps || in.Gaps == stepGaps {
+		req.GapNanos = req.VisibleGap()
 	} else if in.Gaps != "" {
 		req.GapNanos, err = parseNanos(in.Gaps)
 		if err != nil {
-			return nil, badField("gaps", "%.32q is not \"auto\", a positive duration such as \"10m\", or an integer of nanoseconds", in.Gaps)
+			return nil, badField("gaps", "%.32q is not \"auto\", \"step\", a positive duration such as \"10m\", or an integer of nanoseconds", in.Gaps)
 		}
 	}
 	return req, nil

@@ -89,7 +89,8 @@ type arrowSource struct {
 func newArrowSource(answer *chart.Answer, gaps bool) *arrowSource {
 	s := &arrowSource{lines: answer.Lines}
 	s.writer = arrowio.NewWriter(&s.sink, arrowio.Header{
-		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Chart: true, Gaps: gaps, Neighbours: answer.Neighbours,
+		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Step: answer.Step,
+		Chart: true, Gaps: gaps, Neighbours: answer.Neighbours,
 	})
 	return s
 }

@@ -33,21 +33,25 @@ func TestTheClientsRefreshEqualsAFreshChart(t *testing.T) {
 		},
 		func() { s.shardline("admin", "delete", "a", "--yes") },
 	}
-	held := map[client.Method]*client.Chart{client.LTTBTime: {}, client.M4: {}}
+	type way struct {
+		method client.Method
+		grid   bool
+	}
+	held := map[way]*client.Chart{{client.LTTBTime, false}: {}, {client.M4, false}: {}, {client.LTTBTime, true}: {}, {client.M4, true}: {}}
 	for step, change := range changes {
 		change()
 		end := 5000 + 37*(step+1)
 		write("b", end-37, end)
-		for method, chart := range held {
-			req := &client.ChartRequest{Method: method, Points: 200, Gaps: 5 * time.Second, Align: method == client.M4}
+		for by, chart := range held {
+			req := &client.ChartRequest{Method: by.method, Grid: by.grid, Points: 200, Gaps: 5 * time.Second, Align: by == way{client.M4, false}}
 			req.Selectors, req.Start, req.End = []string{`{_measurement="m"}`}, client.Nanos(int64(end-4900)*1e9), client.Nanos(int64(end)*1e9)
 			s.check(s.client.Refresh(ctx, chart, req))
 			req.Snapshot, req.JSON = chart.Snapshot, true
 			if fresh := must(s.client.Chart(ctx, req)); !reflect.DeepEqual(chart.Lines, fresh.Lines) || chart.Start != fresh.Start {
-				t.Fatalf("%s, step %d:\n got %v\nwant %v", method, step, chart.Lines, fresh.Lines)
+				t.Fatalf("%v, step %d:\n got %v\nwant %v", by, step, chart.Lines, fresh.Lines)
 			}
 			if step > 0 && chart.Cost.Patched == 0 {
-				t.Errorf("%s, step %d: no line came as a patch", method, step)
+				t.Errorf("%v, step %d: no line came as a patch", by, step)
 			}
 		}
 	}

@@ -74,6 +74,8 @@ func NewBoundedReader(r io.Reader, reserve func(bytes int64) error) (*Reader, er
 	in.Header = Header{Chart: in.index[colRawPoints] >= 0, Gaps: in.index[colGapT] >= 0 && in.index[colGapV] >= 0, Neighbours: neighbours}
 	in.Header.Snapshot, _ = schema.Metadata().GetValue("snapshot")
 	in.Header.Start, in.Header.End = metadataInt(schema, "start"), metadataInt(schema, "end")
+	step, _ := schema.Metadata().GetValue("step")
+	in.Header.Step, _ = strconv.ParseUint(step, 10, 64) // zero if absent
 	return in, nil
 }
 

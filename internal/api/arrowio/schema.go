@@ -26,9 +26,10 @@ const ContentType = "application/vnd.apache.arrow.stream"
 type Header struct {
 	Snapshot   string
 	Start, End int64
-	Chart      bool // rows have raw_points
-	Gaps       bool // rows of a chart have gap_t and gap_v
-	Neighbours bool // they have before_t, before_v, after_t and after_v
+	Step       uint64 // of a chart on the grid
+	Chart      bool   // rows have raw_points
+	Gaps       bool   // rows of a chart have gap_t and gap_v
+	Neighbours bool   // they have before_t, before_v, after_t and after_v
 }
 
 // The columns, in the order written.
@@ -70,8 +71,11 @@ func (h Header) columns() int {
 }
 
 func (h Header) schema() *arrow.Schema {
-	metadata := arrow.NewMetadata([]string{"snapshot", "start", "end"},
-		[]string{h.Snapshot, strconv.FormatInt(h.Start, 10), strconv.FormatInt(h.End, 10)})
+	keys, values := []string{"snapshot", "start", "end"}, []string{h.Snapshot, strconv.FormatInt(h.Start, 10), strconv.FormatInt(h.End, 10)}
+	if h.Step != 0 {
+		keys, values = append(keys, "step"), append(values, strconv.FormatUint(h.Step, 10))
+	}
+	metadata := arrow.NewMetadata(keys, values)
 	if h.Neighbours {
 		return arrow.NewSchema(slices.Concat(fields[:h.columns()], neighbourFields), &metadata)
 	}

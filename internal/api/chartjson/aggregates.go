@@ -20,7 +20,7 @@ type aggregateWriter struct {
 
 // WriteAggregates writes an answer. It stops at the first error.
 func WriteAggregates(w io.Writer, a *chart.Aggregates) error {
-	out := &aggregateWriter{to: w, text: appendHeader(nil, a.Snapshot, a.Start, a.End)}
+	out := &aggregateWriter{to: w, text: appendHeader(nil, a.Snapshot, a.Start, a.End, 0)}
 	functions := slices.Collect(a.Functions.All())
 	for i := 0; i < len(a.Rows) && out.err == nil; i++ {
 		row := &a.Rows[i]
@@ -77,9 +77,12 @@ func appendValuesOrNull(dst []byte, values []float64) []byte {
 	}
 }
 
-func appendHeader(dst []byte, snapshot string, start, end int64) []byte {
+func appendHeader(dst []byte, snapshot string, start, end int64, step uint64) []byte {
 	dst = appendString(append(dst, `{"snapshot":`...), snapshot)
 	dst = strconv.AppendInt(append(dst, `,"start":`...), start, 10)
 	dst = strconv.AppendInt(append(dst, `,"end":`...), end, 10)
+	if step != 0 {
+		dst = strconv.AppendUint(append(dst, `,"step":`...), step, 10)
+	}
 	return append(dst, `,"series":[`...)
 }

@@ -45,7 +45,7 @@ func Split(answer *chart.Answer, gaps bool) []Chunk {
 func (p Chunk) Append(dst []byte) []byte {
 	a := p.answer
 	if p.from == (place{}) {
-		dst = appendHeader(dst, a.Snapshot, a.Start, a.End)
+		dst = appendHeader(dst, a.Snapshot, a.Start, a.End, a.Step)
 	}
 	for at := p.from; at != p.to; {
 		next, end := place{line: at.line + 1}, items(&a.Lines[at.line])

@@ -11,13 +11,26 @@ import (
 // ContentType names a compact answer in HTTP.
 const ContentType = "application/vnd.shardline.chart"
 
-const magic = "SHC\x01"
+const magic = "SHC"
+
+// The byte after the magic. Only a client that asks for the grid gets the second.
+const (
+	plainBasis = 1
+	gridBasis  = 2 // ends with the step
+)
 
 // appendBasis writes the start of an answer, which is also the start of what a client says it holds.
 func appendBasis(dst []byte, b *chart.Basis) []byte {
-	dst = appendText(appendText(append(dst, magic...), b.Snapshot), string(b.Method))
+	kind := byte(plainBasis)
+	if b.Step != 0 {
+		kind = gridBasis
+	}
+	dst = appendText(appendText(append(append(dst, magic...), kind), b.Snapshot), string(b.Method))
 	for _, x := range [...]int64{b.Start, b.End, int64(b.Points), b.GapNanos} {
 		dst = appendNumber(dst, x)
+	}
+	if kind == gridBasis {
+		dst = binary.AppendUvarint(dst, b.Step)
 	}
 	return dst
 }
@@ -26,9 +39,17 @@ func (r *reader) basis() chart.Basis {
 	if string(r.take(len(magic))) != magic {
 		r.fail()
 	}
-	return chart.Basis{
+	kind := r.byte()
+	b := chart.Basis{
 		Snapshot: r.text(), Method: chart.Method(r.text()), Start: r.number(), End: r.number(), Points: int(r.number()), GapNanos: r.number(),
 	}
+	if kind == gridBasis {
+		b.Step = r.uvarint()
+	}
+	if kind != plainBasis && b.Step == 0 {
+		r.fail()
+	}
+	return b
 }
 
 // Encoder writes an answer a line at a time.

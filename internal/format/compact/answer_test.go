@@ -125,3 +125,18 @@ func FuzzParseHeld(f *testing.F) {
 		}
 	})
 }
+
+func TestABasisOnTheGridKeepsItsStep(t *testing.T) {
+	for _, step := range []uint64{1, 60e9, 1<<63 + 5} {
+		basis := exampleBasis
+		basis.Step = step
+		answer, err := Parse(new(Encoder).AppendHeader(nil, &basis, 0), 0)
+		if err != nil || answer.Basis != basis {
+			t.Errorf("an answer: got %+v and %v, want %+v", answer, err, basis)
+		}
+		held, err := ParseHeld(new(HeldEncoder).AppendHeader(nil, &basis, 0), 0)
+		if err != nil || held.Basis != basis {
+			t.Errorf("held: got %+v and %v, want %+v", held, err, basis)
+		}
+	}
+}

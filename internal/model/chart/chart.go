@@ -88,6 +88,16 @@ type Request struct {
 	Neighbours bool
 }
 
+// Drawn returns the range and the step that a valid request's answer has.
+func (r *Request) Drawn() Grid {
+	if r.Grid && r.Method != LTTB {
+		if g, ok := GridOf(r.Method, r.Start, r.End, r.Points); ok {
+			return g
+		}
+	}
+	return Grid{Start: r.Start, End: r.End}
+}
+
 // Gap is two neighbouring raw points that lie far apart.
 type Gap struct {
 	BeforeT, AfterT int64

@@ -19,6 +19,14 @@ func VisibleGap(start, end int64, points int) int64 {
 	return int64(min(uint64(end-start)/uint64(points), math.MaxInt64-1)) + 1
 }
 
+// VisibleGap returns the same for a request. On the grid it is the step, which stored summaries can answer.
+func (r *Request) VisibleGap() int64 {
+	if step := r.Drawn().Step; step != 0 {
+		return int64(min(step, math.MaxInt64))
+	}
+	return VisibleGap(r.Start, r.End, r.Points)
+}
+
 // KeepOutages drops the gaps that the series' own pace explains.
 //
 // The longest of n random intervals grows as ln n, so no fixed multiple of the usual interval will do. A gap is

@@ -60,9 +60,9 @@ func (r *run) keepBoards(ctx context.Context) (stop func()) {
 func (r *run) refresh(ctx context.Context, b *liveBoard) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	req := &client.ChartRequest{Method: client.LTTBTime, Points: r.Points, Discard: !b.whole}
+	req := &client.ChartRequest{Method: client.LTTBTime, Points: r.Points, Grid: r.Grid, Discard: !b.whole}
 	if r.Method == chart.M4 {
-		req.Method, req.Align = client.M4, true
+		req.Method, req.Align = client.M4, !r.Grid
 	}
 	b.start, b.end = b.due.UnixNano()-b.length, b.due.UnixNano()
 	req.Selectors, req.Start, req.End = []string{b.board.selector(r.Fleet)}, client.Nanos(b.start), client.Nanos(b.end)
@@ -78,7 +78,7 @@ func (r *run) refresh(ctx context.Context, b *liveBoard) {
 	if claims == nil || result.err != nil {
 		return
 	}
-	for i := range claims {
+	for i := 0; req.Align && i < len(claims); i++ {
 		claims[i].start, claims[i].end = b.held.Start, b.held.End
 	}
 	r.checker.keep(claims, b.held.Lines, r.CheckSeries)

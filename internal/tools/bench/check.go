@@ -33,8 +33,9 @@ type claim struct {
 	series          int
 	method          chart.Method
 	start, end      int64
-	ackedUntil      int64 // earlier points were acknowledged before the question was sent
-	holed           bool  // later points may have come out of order, so nothing says which the answer should have
+	step            uint64 // of the grid, or zero
+	ackedUntil      int64  // earlier points were acknowledged before the question was sent
+	holed           bool   // later points may have come out of order, so nothing says which the answer should have
 	asked, answered time.Time
 	rawPoints       int64
 	t               []int64
@@ -174,12 +175,18 @@ func (c *checker) checkWhole(_ context.Context, a claim) error {
 	if int64(len(t)) != a.rawPoints {
 		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, len(t))
 	}
-	t, v = reference.Chart(a.method, t, v, a.start, a.end, c.points)
-	if len(t) != len(a.t) {
-		return fmt.Errorf("%d points came, want %d", len(a.t), len(t))
+	t, v = reference.OnGrid(a.method, t, v, a.grid(), c.points)
+	return a.mustBe(t, v)
+}
+
+func (c *claim) grid() chart.Grid { return chart.Grid{Start: c.start, End: c.end, Step: c.step} }
+
+func (c *claim) mustBe(t []int64, v []float64) error {
+	if len(t) != len(c.t) {
+		return fmt.Errorf("%d points came, want %d", len(c.t), len(t))
 	}
 	for k := range t {
-		if err := a.mustHave(k, t[k], v[k]); err != nil {
+		if err := c.mustHave(k, t[k], v[k]); err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,22 @@ func (s *longSeries) read(b *buffer, from, to int64) ([]int64, []float64) {
 	return b.t[from-base : to-base], b.v[from-base : to-base]
 }
 
-// checkByBucket checks each LTTB pick given the one before it, which by induction checks them all.
+// ranks returns how many points come before each multiple of a step inside the range.
+func (s *longSeries) ranks(ctx context.Context, step int64) ([]int64, error) {
+	first := s.start - int64(chart.Past(s.start, uint64(step))) + step
+	ranks := make([]int64, (s.end-first+step-1)/step)
+	err := eachInParallel(ctx, len(ranks), func(k int, b *buffer) error {
+		at := first + int64(k)*step
+		stretch := int((at - s.start) / s.step)
+		s.appendStretch(b, stretch)
+		within, _ := slices.BinarySearch(b.t, at)
+		ranks[k] = s.before[stretch] + int64(within)
+		return nil
+	})
+	return ranks, err
+}
+
+// checkByBucket checks a chart by lttb or on the grid, holding only a few buckets at a time.
 func (c *checker) checkByBucket(ctx context.Context, a claim) error {
 	s, err := newLongSeries(ctx, c.fleet, a.series, c.keptFrom(a), a.storedUntil())
 	if err != nil {
@@ -89,21 +104,52 @@ func (c *checker) checkByBucket(ctx context.Context, a claim) error {
 	switch {
 	case n != a.rawPoints:
 		return fmt.Errorf("raw_points is %d, want %d", a.rawPoints, n)
-	case a.method != chart.LTTB || n <= m || n/m > wholePoints:
+	case a.method != chart.LTTB && a.step == 0 || n <= m || n/m > wholePoints:
 		return errTooLong
-	case len(a.t) != c.points:
-		return fmt.Errorf("%d points came, want %d", len(a.t), m)
 	}
-	edge := func(i int) int64 { return min(n, 1+int64(i)*(n-2)/(m-2)) }
-	return eachInParallel(ctx, c.points, func(k int, b *buffer) error {
-		if k == 0 || k == c.points-1 {
-			i := min(int64(k), 1) * (n - 1)
-			t, v := s.read(b, i, i+1)
+	var edges []int64 // the index at which each bucket starts, and then n
+	if a.method == chart.LTTB {
+		for i := range m - 2 {
+			edges = append(edges, 1+i*(n-2)/(m-2))
+		}
+	} else if edges, err = s.ranks(ctx, int64(a.step)); err != nil {
+		return err
+	}
+	edges = append(edges, 0, n)
+	check := s.checkColumns
+	if a.method != chart.M4 {
+		edges, check = append(edges, 1, n-1), s.checkWalk
+	}
+	slices.Sort(edges)
+	return check(ctx, a, slices.Compact(edges))
+}
+
+// checkWalk checks each LTTB pick given the one before it, which by induction checks them all.
+func (s *longSeries) checkWalk(ctx context.Context, a claim, edges []int64) error {
+	if len(a.t) != len(edges)-1 {
+		return fmt.Errorf("%d points came, want %d", len(a.t), len(edges)-1)
+	}
+	return eachInParallel(ctx, len(a.t), func(k int, b *buffer) error {
+		if k == 0 || k == len(a.t)-1 {
+			t, v := s.read(b, edges[k], edges[k+1])
 			return a.mustHave(k, t[0], v[0])
 		}
-		t, v := s.read(b, edge(k-1)-1, edge(k+1))
+		t, v := s.read(b, edges[k]-1, edges[k+2])
 		t[0], v[0] = a.t[k-1], a.v[k-1]
-		pick := reference.Pick(t, v, 1+int(edge(k)-edge(k-1)))
+		pick := reference.Pick(t, v, 1+int(edges[k+1]-edges[k]))
 		return a.mustHave(k, t[pick], v[pick])
 	})
+}
+
+func (s *longSeries) checkColumns(ctx context.Context, a claim, edges []int64) error {
+	times, values := make([][]int64, len(edges)-1), make([][]float64, len(edges)-1)
+	err := eachInParallel(ctx, len(times), func(k int, b *buffer) error {
+		t, v := s.read(b, edges[k], edges[k+1])
+		times[k], values[k] = reference.OnGrid(chart.M4, t, v, a.grid(), 1)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return a.mustBe(slices.Concat(times...), slices.Concat(values...))
 }

@@ -28,7 +28,7 @@ func mustFleet(t *testing.T, name string, devices int) *fleet.Fleet {
 func honestLine(c *checker, a claim, storedUntil int64) client.Line {
 	t, v := c.fleet.Append(nil, nil, 0, a.start, storedUntil)
 	line := client.Line{Series: publicSeries(c.fleet, 0), RawPoints: int64(len(t))}
-	line.T, line.V = reference.Chart(a.method, t, v, a.start, a.end, c.points)
+	line.T, line.V = reference.OnGrid(a.method, t, v, a.grid(), c.points)
 	return line
 }
 
@@ -74,19 +74,24 @@ func TestCheckerTellsRightFromWrong(t *testing.T) {
 
 func TestCheckByBucketAgreesWithTheWholeReference(t *testing.T) {
 	for _, name := range []string{"scada", "sparse", "flat"} {
-		c := &checker{fleet: mustFleet(t, name, 1), points: 12}
-		a := claim{method: chart.LTTB, start: someTime, end: someTime + int64(day), ackedUntil: someTime + int64(day)}
-		line := honestLine(c, a, a.end)
-		a.rawPoints, a.t, a.v = line.RawPoints, line.T, line.V
-		if err := c.checkByBucket(t.Context(), a); err != nil {
-			t.Errorf("%s: %v", name, err)
-		}
-		for k := range a.t {
-			wrong := a
-			wrong.t = slices.Clone(a.t)
-			wrong.t[k] += int64(time.Second)
-			if c.checkByBucket(t.Context(), wrong) == nil {
-				t.Errorf("%s: a wrong point %d passed", name, k)
+		for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {
+			c := &checker{fleet: mustFleet(t, name, 1), points: 12}
+			req := chart.Request{Scope: chart.Scope{Start: someTime, End: someTime + int64(day)}, Method: method, Points: c.points, Grid: true}
+			g := req.Drawn()
+			a := claim{method: method, start: g.Start, end: g.End, step: g.Step, ackedUntil: g.End}
+			line := honestLine(c, a, a.end)
+			a.rawPoints, a.t, a.v = line.RawPoints, line.T, line.V
+			if err := c.checkByBucket(t.Context(), a); err != nil {
+				t.Errorf("%s by %s: %v", name, method, err)
+			}
+			for k := range a.t {
+				moved, short := a, a
+				moved.t = slices.Clone(a.t)
+				moved.t[k] += int64(time.Second)
+				short.t, short.v = slices.Delete(slices.Clone(a.t), k, k+1), slices.Delete(slices.Clone(a.v), k, k+1)
+				if c.checkByBucket(t.Context(), moved) == nil || c.checkByBucket(t.Context(), short) == nil {
+					t.Errorf("%s by %s: a wrong or missing point %d passed", name, method, k)
+				}
 			}
 		}
 	}

@@ -39,6 +39,7 @@ type Options struct {
 	Rate        float64       `group:"Dashboards" default:"70" help:"Dashboards a second, opened at random moments. 0 measures only writes."`
 	Classes     []Class       `group:"Dashboards" name:"class" placeholder:"RANGE[xSERIES][:WEIGHT]" help:"The mix (default: 1h:35,1d:45,7d:10,30d:4,90d:3,90dx200:3, cut to the history)."`
 	Method      chart.Method  `group:"Dashboards" default:"lttb" enum:"lttb,lttb-time,m4" help:"lttb, lttb-time or m4."`
+	Grid        bool          `group:"Dashboards" help:"Ask for charts on the grid, as the page does: by m4 if that is the method, or else by lttb-time."`
 	Gaps        bool          `group:"Dashboards" help:"Also ask for the gaps that are wider than one point, as the page does."`
 	Uniform     bool          `group:"Dashboards" help:"Make every board as likely as any other."`
 	Points      int           `group:"Dashboards" default:"1500" help:"Points in each chart."`
@@ -52,7 +53,7 @@ type Options struct {
 	Checks      int           `group:"Dashboards" default:"2" help:"Dashboards to check for each class and window."`
 	CheckSeries int           `group:"Dashboards" default:"2" help:"Series of a checked dashboard to hold to the reference."`
 
-	Boards       int           `group:"Live boards" help:"Keep this many distinct boards open beside those, by lttb-time or aligned m4, and refresh them."`
+	Boards       int           `group:"Live boards" help:"Keep this many distinct boards open beside those, by lttb-time or m4, and refresh them."`
 	RefreshEvery time.Duration `group:"Live boards" default:"10s" help:"How often each is refreshed."`
 
 	StartAt    time.Time     `group:"Schedule" help:"Begin the warm-up at this RFC 3339 time, to line up several generators."`
@@ -85,6 +86,9 @@ func (o *Options) Complete() error {
 	if o.Workers <= 0 {
 		o.Workers = max(2, runtime.GOMAXPROCS(0)/2)
 	}
+	if o.Grid && o.Method == chart.LTTB {
+		o.Method = chart.LTTBTime
+	}
 	if o.WriteEvery == 0 {
 		o.WriteEvery = time.Second
 		if o.Traffic == Posts {
@@ -106,6 +110,8 @@ func (o *Options) Complete() error {
 	switch {
 	case min(o.Slice, o.WriteEvery, o.Duration, o.FaultFor) <= 0 || min(o.BatchPoints, o.Points, o.Panels) <= 0:
 		return errors.New("--slice, --write-every, --duration, --fault-for, --batch-points, --points and --panels must be positive")
+	case o.Points < o.Method.MinPoints():
+		return fmt.Errorf("%s needs --points of at least %d", o.Method, o.Method.MinPoints())
 	case o.Rate < 0 || o.Burst > 0 && o.BurstWithin < 0:
 		return errors.New("--rate and --burst-within cannot be negative")
 	case o.StepUp != 0 && (o.StepUp <= 1 || o.Rate == 0):

@@ -87,9 +87,19 @@ func TestOnARealCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("charts on the grid are exact", func(t *testing.T) {
+		grid := o
+		grid.Grid, grid.Gaps = true, true
+		report, err := Run(t.Context(), target, grid)
+		if err != nil || report.Err() != nil || report.Checks.Exact == 0 {
+			t.Fatalf("error %v, report %+v", err, report)
+		}
+	})
+
 	t.Run("live boards are patched, exact, and reported apart", func(t *testing.T) {
-		for _, method := range []chart.Method{chart.LTTB, chart.M4} {
+		for i, method := range []chart.Method{chart.LTTB, chart.M4, chart.LTTB, chart.M4} {
 			live := o
+			live.Grid = i >= 2
 			live.Method, live.Rate, live.Burst, live.Boards, live.RefreshEvery = method, 0, 0, 8, 200*time.Millisecond
 			report, err := Run(t.Context(), target, live)
 			if err != nil || report.Err() != nil || report.Checks.Exact == 0 {

@@ -103,10 +103,10 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 }
 
 func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked bool, panels int) (client.Cost, error) {
-	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, JSON: r.JSON, Arrow: r.Arrow, Discard: !checked}
+	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, Grid: r.Grid, JSON: r.JSON, Arrow: r.Arrow, Discard: !checked}
 	req.Selectors, req.Start, req.End = []string{panel.selector(r.Fleet)}, client.Nanos(d.start), client.Nanos(d.end)
 	if r.Gaps {
-		req.Gaps = time.Duration(chart.VisibleGap(d.start, d.end, r.Points))
+		req.Gaps = time.Duration(r.question(d, r.Method).VisibleGap())
 	}
 	var claims []claim
 	if checked {
@@ -123,11 +123,17 @@ func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked b
 	return answer.Cost, nil
 }
 
+// question returns a dashboard's request, without its series.
+func (r *run) question(d dashboard, method chart.Method) *chart.Request {
+	return &chart.Request{Scope: chart.Scope{Start: d.start, End: d.end}, Method: method, Points: r.Points, Grid: r.Grid}
+}
+
 // claimsOf returns what an answer must say of each of a panel's series, if it is asked for now.
 func (r *run) claimsOf(d dashboard, panel board, method chart.Method) (claims []claim) {
+	g := r.question(d, method).Drawn()
 	for _, i := range panel.series(r.Fleet) {
 		device := i / r.Fleet.Fields()
-		c := claim{series: i, method: method, start: d.start, end: d.end, ackedUntil: r.ackedUntil(device), asked: time.Now()}
+		c := claim{series: i, method: method, start: g.Start, end: g.End, step: g.Step, ackedUntil: r.ackedUntil(device), asked: time.Now()}
 		c.holed = r.Traffic == Posts && flaky(device) && c.ackedUntil < c.end
 		claims = append(claims, c)
 	}
