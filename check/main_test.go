@@ -34,13 +34,16 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
 		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
 		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared",
-		"patched lines compared, lttb-time", "patched lines compared, m4")
+		"patched lines compared, lttb-time", "patched lines compared, m4",
+		"charts compared, lttb-time on the grid", "charts compared, m4 on the grid",
+		"patched lines compared, lttb-time on the grid", "patched lines compared, m4 on the grid")
 }
 
 func TestPromisesHoldForLongSeries(t *testing.T) {
 	run := localCmd{Options: rig.Options{Nodes: 4, Slice: 24 * time.Hour, Long: true}, Calm: 6 * time.Second, Rate: 5}
 	run.Fault = []string{"tokens", "truncated-slices", "backup"}
-	wantKept(t, run, "long series: writes", "long series: charts, lttb", "long series: charts, lttb-time", "long series: exports")
+	wantKept(t, run, "long series: writes", "long series: charts, lttb", "long series: charts, lttb-time", "long series: exports",
+		"long series: charts, lttb-time on the grid")
 }
 
 // wantKept requires that a run breaks no rule, and has some of each kind of evidence.

@@ -94,9 +94,33 @@ type Question struct {
 	Gaps       time.Duration `json:",omitempty"`
 	Refresh    bool          `json:",omitempty"` // Lines is what an answer makes of the one before
 
+	// A chart on the grid asks for the range in Asked. Start, End and Step are what its answer must have.
+	Asked [2]int64 `json:",omitzero"`
+	Step  uint64   `json:",omitempty"`
+
 	Neighbours bool            `json:",omitempty"`
 	Functions  chart.Functions `json:",omitempty"`
 	Every      int64           `json:",omitempty"`
+}
+
+// OnGrid returns the question for the same chart on the grid, unless its method has none.
+func (q Question) OnGrid() Question {
+	req := chart.Request{Scope: chart.Scope{Start: q.Start, End: q.End}, Method: chart.Method(q.Method), Points: q.Points, Grid: true}
+	if g := req.Drawn(); g.Step != 0 {
+		q.Asked, q.Start, q.End, q.Step = [2]int64{q.Start, q.End}, g.Start, g.End, g.Step
+	}
+	return q
+}
+
+// Drawn returns the range and the step that an answer must have.
+func (q Question) Drawn() chart.Grid { return chart.Grid{Start: q.Start, End: q.End, Step: q.Step} }
+
+// Way names a chart's method, and says if it is on the grid.
+func (q Question) Way() string {
+	if q.Step != 0 {
+		return q.Method + " on the grid"
+	}
+	return q.Method
 }
 
 // Asks reports whether the question includes a series.

@@ -34,6 +34,8 @@ type Client struct {
 	TLS    *tls.Config
 	// Earlier is set while the nodes run a release from before deletes, refreshes, aggregates and neighbours.
 	Earlier atomic.Bool
+	// Grid is set once the cluster's version has the grid.
+	Grid atomic.Bool
 	// Command runs the shardline program, and Backups is a store for it. With both, the load has long series.
 	Command func(ctx context.Context, args ...string) error
 	Backups string

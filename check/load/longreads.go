@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/long"
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
 )
 
 // longRead asks a question, and fills in op's snapshot.
@@ -73,13 +74,13 @@ func (d *longDevice) someRead() longRead {
 	req := d.someChart()
 	req.Arrow, req.JSON = choice == 3 || choice != 4 && d.client.Earlier.Load(), choice == 4
 	return func(ctx context.Context, c *client.Client, op *history.Op) (long.Answer, error) {
-		req.Scope, op.Method, op.Points, op.Neighbours = d.scope(op, start, end), "charts, "+string(req.Method), req.Points, req.Neighbours
+		req.Scope, op.Method, op.Points, op.Neighbours = d.scope(op, start, end), "charts, "+wayOf(req), req.Points, req.Neighbours
 		got, err := c.Chart(ctx, req)
 		if err != nil {
 			return nil, err
 		}
 		op.Snapshot = got.Snapshot
-		return long.Chart(req, got), nil
+		return long.Chart(req, start, end, got), nil
 	}
 }
 
@@ -90,7 +91,17 @@ func (d *longDevice) someChart() *client.ChartRequest {
 	if rand.IntN(4) == 0 {
 		req.Gaps = 2*time.Second + rand.N(10*time.Minute)
 	}
+	if req.Method != client.LTTB && d.client.drawsGrid() {
+		req.Grid, req.Points = true, req.Points+chart.TiledPoints*min(1, rand.IntN(4)) // mostly whole tiles, whose picks are stored
+	}
 	return req
+}
+
+func wayOf(req *client.ChartRequest) string {
+	if req.Grid {
+		return string(req.Method) + " on the grid"
+	}
+	return string(req.Method)
 }
 
 // follow keeps a live chart of most of the device.
@@ -99,17 +110,17 @@ func (d *longDevice) follow(ctx context.Context) {
 	if req.Method == client.LTTB {
 		req.Method = client.M4
 	}
-	req.Align = req.Method == client.M4
+	req.Align = req.Method == client.M4 && !req.Grid
 	length, end := longSpan/4+rand.Int64N(longSpan), d.start+longSpan
 	for range 12 {
 		for _, p := range d.Current().Stored() {
 			end = max(end, p.T[len(p.T)-1]+int64(time.Minute))
 		}
 		d.ask(func(ctx context.Context, c *client.Client, op *history.Op) (long.Answer, error) {
-			req.Scope, op.Method, op.Points = d.scope(op, end-length, end), "refreshes, "+string(req.Method), req.Points
+			req.Scope, op.Method, op.Points = d.scope(op, end-length, end), "refreshes, "+wayOf(req), req.Points
 			err := c.Refresh(ctx, held, req)
 			op.Snapshot, op.Patched = held.Snapshot, int(held.Cost.Patched)
-			return long.Chart(req, held), err
+			return long.Chart(req, op.Start, op.End, held), err
 		}, "", nil)
 		if !sleep(ctx, rand.N(3*time.Second)) {
 			return

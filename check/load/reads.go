@@ -23,10 +23,20 @@ func (l *Load) ask(n *node, b *board, op *history.Op) *history.Op {
 	return op
 }
 
+// drawsGrid decides whether a chart is on the grid.
+func (c *Client) drawsGrid() bool { return c.Grid.Load() && rand.IntN(2) == 0 }
+
+func (l *Load) someChart(b *board) history.Question {
+	if l.client.drawsGrid() {
+		return b.question().OnGrid()
+	}
+	return b.question()
+}
+
 // look draws a chart on a fresh snapshot. Through other nodes it then reads that snapshot's raw points,
 // draws another chart of it, and repeats the first at some later time.
 func (l *Load) look(ctx context.Context, b *board) {
-	n, q := l.client.pick(), b.question()
+	n, q := l.client.pick(), l.someChart(b)
 	if rand.IntN(10) == 0 {
 		q = b.whole()
 	} else if rand.IntN(10) == 0 && !l.client.Earlier.Load() {
@@ -47,7 +57,7 @@ func (l *Load) look(ctx context.Context, b *board) {
 			break
 		}
 	}
-	again(b.question())
+	again(l.someChart(b))
 	if !l.client.Earlier.Load() {
 		again(b.besideChart())
 	}
@@ -78,7 +88,7 @@ func (l *Load) probe(n *node, b *board, failed *history.Op) {
 				q.Start = u.End
 			}
 		}
-		q.Neighbours = false // they would be in the parts that were listed
+		q.Neighbours, q.Step, q.Asked = false, 0, [2]int64{} // they would reach into the parts that were listed
 		q.Objects = 1 << s
 		if q.Start < q.End {
 			probes.Go(func() { l.ask(n, b, &history.Op{Question: q, At: failed.At, Probes: failed.ID}) })

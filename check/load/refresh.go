@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -30,16 +29,20 @@ func (l *Load) follow(ctx context.Context, b *board) {
 	width := max(b.ticks, 200) * b.tick / int64(q.Points)
 	b.mu.Unlock()
 	q.Start = b.base - 2*width
+	grid := l.client.drawsGrid()
 	for range 8 {
 		q.End = q.Start + width*int64(q.Points)
 		op := &history.Op{Question: q}
+		if grid {
+			op.Question = q.OnGrid()
+		}
 		header := http.Header{"Content-Type": {"application/json"}, "Accept": {compact.ContentType}}
 		l.client.send(l.client.pick(), names, op, "/api/v1/chart", header, names.readBody(op))
 		if op.Status == http.StatusOK {
 			l.ask(l.client.pick(), b, &history.Op{Question: b.whole(), At: op.Snapshot})
 		}
 		q.Start += width * rand.Int64N(2)
-		if q.Method != "m4" {
+		if q.Method != "m4" || grid {
 			q.Start += rand.Int64N(width + 1)
 		}
 		if !sleep(ctx, rand.N(400*time.Millisecond)) {
@@ -81,8 +84,5 @@ func (n naming) decodeCompact(op *history.Op, body []byte) error {
 	}
 	// The body depends on what was held, so two answers are compared by what they lead to.
 	*v, op.Snapshot, op.Digest = next, answer.Snapshot, digestOf(fmt.Append(nil, op.Lines))
-	if answer.Start != op.Start || answer.End != op.End {
-		return errors.New("the range is not the one asked for")
-	}
-	return nil
+	return checkRange(op, chart.Grid{Start: answer.Start, End: answer.End, Step: answer.Step})
 }

@@ -121,6 +121,9 @@ func (n naming) readBody(op *history.Op) []byte {
 	if op.Kind == history.Chart {
 		request["method"], request["points"] = op.Method, op.Points
 	}
+	if op.Step != 0 {
+		request["grid"], request["start"], request["end"] = true, op.Asked[0], op.Asked[1]
+	}
 	if op.Gaps > 0 {
 		request["gaps"] = op.Gaps.String()
 	}
@@ -190,9 +193,9 @@ func digestOf(body []byte) string {
 
 func (n naming) decodeJSON(op *history.Op, body []byte) error {
 	var answer struct {
-		Snapshot   string
-		Start, End int64
-		Series     []struct {
+		Snapshot string
+		chart.Grid
+		Series []struct {
 			object
 			Raw  int64 `json:"raw_points"`
 			T    []int64
@@ -209,8 +212,12 @@ func (n naming) decodeJSON(op *history.Op, body []byte) error {
 	for _, s := range answer.Series {
 		op.Lines = append(op.Lines, history.Line{S: n.find(s.object), Raw: s.Raw, T: s.T, V: s.V, Gaps: s.Gaps, Before: s.Before, After: s.After})
 	}
-	if answer.Start != op.Start || answer.End != op.End {
-		return fmt.Errorf("the range is [%d, %d)", answer.Start, answer.End)
+	return checkRange(op, answer.Grid)
+}
+
+func checkRange(op *history.Op, got chart.Grid) error {
+	if got != op.Drawn() {
+		return fmt.Errorf("the range is %+v, want %+v", got, op.Drawn())
 	}
 	return nil
 }
@@ -224,7 +231,7 @@ func (n naming) decodeArrow(op *history.Op, body []byte) error {
 	for {
 		row, err := in.Next()
 		if errors.Is(err, io.EOF) {
-			return nil
+			return checkRange(op, chart.Grid{Start: in.Header.Start, End: in.Header.End, Step: in.Header.Step})
 		} else if err != nil {
 			return err
 		}

@@ -13,9 +13,14 @@ import (
 // Answer is what a read of the whole device gave. It returns how that differs from what a state gives, or nil.
 type Answer func(State) error
 
-// Chart judges a chart. The caller must not change it afterwards.
-func Chart(req *client.ChartRequest, got *client.Chart) Answer {
+// Chart judges a chart that was asked for over [start, end). The caller must not change it afterwards.
+func Chart(req *client.ChartRequest, start, end int64, got *client.Chart) Answer {
+	asked := chart.Request{Scope: chart.Scope{Start: start, End: end}, Method: chart.Method(req.Method), Points: req.Points, Grid: req.Grid}
 	return func(s State) error {
+		drawn := chart.Grid{Start: got.Start, End: got.End, Step: got.Step}
+		if !req.Align && drawn != asked.Drawn() {
+			return fmt.Errorf("its range is %+v, want %+v", drawn, asked.Drawn())
+		}
 		var want []client.Line
 		for _, p := range s {
 			t, v := reference.Clip(p.T, p.V, got.Start, got.End)
@@ -34,7 +39,7 @@ func Chart(req *client.ChartRequest, got *client.Chart) Answer {
 		}
 		for i, raw := range want {
 			line := got.Lines[i]
-			t, v := reference.Chart(chart.Method(req.Method), raw.T, raw.V, got.Start, got.End, req.Points)
+			t, v := reference.OnGrid(asked.Method, raw.T, raw.V, drawn, req.Points)
 			if err := samePoints(client.Points{Series: line.Series, T: line.T, V: line.V}, client.Points{Series: raw.Series, T: t, V: v}); err != nil {
 				return err
 			}

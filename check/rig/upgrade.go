@@ -41,6 +41,7 @@ func (s *strike) rollingUpgrade() error {
 	if last, err := s.version(); err != nil || last.InUse != held.Newest {
 		return errors.Join(err, fmt.Errorf("want version %d, got %+v", held.Newest, last))
 	}
+	s.Client.Grid.Store(true)
 	return s.replace(s.spared[0], s.wantPreviousRefused)
 }
 

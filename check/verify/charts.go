@@ -28,13 +28,13 @@ func (b *board) checkCharts() {
 		} else if op.Neighbours {
 			b.Checked["neighbours compared"]++
 		} else if !op.Whole() {
-			b.Checked["charts compared, "+op.Method]++
+			b.Checked["charts compared, "+op.Way()]++
 		}
 		for _, line := range op.Lines {
 			b.Checked["gaps compared"] += len(line.Gaps)
 		}
 		if op.Patched > 0 {
-			b.Checked["patched lines compared, "+op.Method] += op.Patched
+			b.Checked["patched lines compared, "+op.Way()] += op.Patched
 		}
 		if !slices.EqualFunc(op.Lines, want, sameLine) {
 			b.fail(Inexact, "%s, %+v, does not follow from the points in %s", describe(op), op.Question, describe(whole))
@@ -65,7 +65,7 @@ func expected(q history.Question, raw []history.Line) []history.Line {
 			}
 		}
 		if q.Kind == history.Chart {
-			line.T, line.V = reference.Chart(chart.Method(q.Method), line.T, line.V, q.Start, q.End, q.Points)
+			line.T, line.V = reference.OnGrid(chart.Method(q.Method), line.T, line.V, q.Drawn(), q.Points)
 		}
 		if q.Kind == history.Aggregate {
 			table := new(chart.Table)
