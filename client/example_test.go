@@ -1,17 +1,25 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log"
+	"os"
+	"strings"
 
 	"github.com/shardline/shardline/client"
 )
 
+// connect reads the variables that `shardline secure` writes. A cluster on loopback needs none.
 func connect() *client.Client {
-	c, err := client.New(client.Config{URLs: []string{"http://127.0.0.1:8400", "http://127.0.0.1:8401"}})
+	c, err := client.New(client.Config{
+		URLs:   strings.Split(cmp.Or(os.Getenv("SHARDLINE_URL"), "http://127.0.0.1:8400,http://127.0.0.1:8401"), ","),
+		Token:  cmp.Or(os.Getenv("SHARDLINE_TOKEN"), os.Getenv("SHARDLINE_WRITE_TOKEN"), os.Getenv("SHARDLINE_READ_TOKEN")),
+		CAFile: os.Getenv("SHARDLINE_CA_CERT"),
+	})
 	if err != nil {
 		log.Fatal(err)
 	}

@@ -275,7 +275,7 @@ components:
   parameters:
     db: {name: db, in: query, description: Becomes the label _db., schema: {type: string}}
     rp: {name: rp, in: query, description: "Becomes the label _rp, unless it is autogen.", schema: {type: string}}
-    strings: {name: strings, in: query, description: Also as the header X-Shardline-Strings., schema: {type: string, enum: [refuse, skip], default: refuse}}
+    strings: {name: strings, in: query, description: Also as the header X-Shardline-Strings. The node's --strings sets the default., schema: {type: string, enum: [refuse, skip], default: refuse}}
     precision: {name: precision, in: query, schema: {type: string, enum: [ns, "n", us, u, ms, s, m, h, auto], default: ns}}
     gzip: {name: Content-Encoding, in: header, schema: {type: string, enum: [gzip, identity]}}
   requestBodies:

@@ -1,10 +1,13 @@
 """Ask a node for a chart as Arrow, and print a line about each series.
 
 usage: python read_chart.py URL SELECTOR START END
+
+On a secured cluster it takes the token and the certificate from the variables that the shardline command reads.
 """
 
 import json
 import os
+import ssl
 import sys
 import urllib.error
 import urllib.request
@@ -15,14 +18,19 @@ import pyarrow as pa
 def chart(url, selector, start, end, points=1500):
     """Return a table with a row for each series. Its schema's metadata holds the snapshot."""
     headers = {"Content-Type": "application/json", "Accept": "application/vnd.apache.arrow.stream"}
-    if token := os.environ.get("SHARDLINE_TOKEN"):
+    tokens = (os.environ.get(f"SHARDLINE_{name}") for name in ("TOKEN", "READ_TOKEN", "WRITE_TOKEN"))
+    if token := next(filter(None, tokens), None):
         headers["Authorization"] = f"Bearer {token}"
+    trust = ssl.create_default_context(cafile=os.environ.get("SHARDLINE_CA_CERT") or None)
     body = json.dumps({"series": [selector], "start": start, "end": end, "points": points})
+    request = urllib.request.Request(f"{url}/api/v1/chart", body.encode(), headers)
     try:
-        with urllib.request.urlopen(urllib.request.Request(f"{url}/api/v1/chart", body.encode(), headers)) as answer:
+        with urllib.request.urlopen(request, context=trust) as answer:
             return pa.ipc.open_stream(answer.read()).read_all()
     except urllib.error.HTTPError as refusal:
         sys.exit(f"{refusal.code}: {refusal.read().decode()}")
+    except urllib.error.URLError as failure:
+        sys.exit(f"{url}: {failure.reason}")
 
 
 def lines(table):
@@ -33,5 +41,7 @@ def lines(table):
 
 
 if __name__ == "__main__":
+    if len(sys.argv) != 5:
+        sys.exit(__doc__)
     for name, labels, times, values in lines(chart(*sys.argv[1:5])):
         print(name, labels, f"{len(times)} points from {times[0]} to {times[-1]}, highest {max(values)}")

@@ -19,7 +19,7 @@ type commands struct {
 	Secure  secureCommand  `cmd:"" help:"Make the secret, tokens and certificate for a cluster of real machines."`
 	Status  statusCommand  `cmd:"" help:"Show the nodes, their balance and lag, and anything short of copies."`
 	Admin   adminCommand   `cmd:"" help:"Drain and remove nodes, set retention, delete points, or override a lost majority."`
-	Version versionCommand `cmd:"" help:"Print the version."`
+	Version versionCommand `cmd:"" help:"Print the version. --version does too."`
 
 	// Moving data.
 	Import    importCommand    `cmd:"" help:"Load CSV, TSV, Excel, line protocol, Parquet, or an export."`
@@ -41,10 +41,23 @@ var environment = kong.DefaultEnvars("SHARDLINE")
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	cli := kong.Parse(&commands{},
+	parser := kong.Must(&commands{},
 		kong.Name("shardline"),
 		kong.Description("A distributed time-series store that returns exact chart samples."),
 		environment, durations,
 		kong.BindTo(ctx, (*context.Context)(nil)))
+	cli, err := parser.Parse(respelled(os.Args[1:]))
+	parser.FatalIfErrorf(err)
 	cli.FatalIfErrorf(cli.Run())
+}
+
+// respelled takes `help COMMAND` for `COMMAND --help`, and `--version` for `version`.
+func respelled(args []string) []string {
+	switch {
+	case len(args) > 0 && args[0] == "help":
+		return append(args[1:], "--help")
+	case len(args) > 0 && args[0] == "--version":
+		return []string{"version"}
+	}
+	return args
 }

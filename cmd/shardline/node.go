@@ -21,10 +21,11 @@ type nodeCommand struct {
 	Seed          []string `placeholder:"HOST:PORT" help:"The --listen addresses of a few nodes. Give every node the same ones."`
 	Name          string   `help:"Name by which the node is known again after losing its disk (default: its advertised address)."`
 	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
+	Strings       string   `default:"refuse" enum:"refuse,skip" help:"What becomes of string fields in a write that does not say: refuse or skip. Give every node the same."`
 
 	securityFlags
 
-	Memory      byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine)."`
+	Memory      byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine). A lower GOMEMLIMIT replaces it."`
 	DiskReserve byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
 	Cores       uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
 	DeadAfter   time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
@@ -72,7 +73,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
 		Memory: int64(c.Memory), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
-		Version: buildVersion(), Log: slog.New(handler),
+		Strings: c.Strings, Version: buildVersion(), Log: slog.New(handler),
 	})
 	if errors.Is(err, node.ErrRemoved) {
 		return removedError{err}

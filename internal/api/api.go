@@ -69,6 +69,8 @@ type Config struct {
 	Turns *admission.Cores
 	// SlowQuery is the wait above which a query is logged. The default is one second.
 	SlowQuery time.Duration
+	// Strings is what becomes of string fields in a write that does not say: "skip", or by default "refuse".
+	Strings string
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
 	SpoolDir string
 	Version  string

@@ -35,7 +35,7 @@ type lineOptions struct {
 	allOrNone bool // store nothing if the parser refuses anything
 }
 
-func lineOptionsOf(r *http.Request) (lineOptions, error) {
+func (s *server) lineOptionsOf(r *http.Request) (lineOptions, error) {
 	params, database, err := writeParams(r)
 	if err != nil {
 		return lineOptions{}, err
@@ -49,8 +49,8 @@ func lineOptionsOf(r *http.Request) (lineOptions, error) {
 	if err != nil {
 		return opts, badField("precision", "%v", err)
 	}
-	// Telegraf's v1 output can add only a header, and its v3 output only a parameter.
-	switch choice := cmp.Or(params.Get("strings"), r.Header.Get("X-Shardline-Strings"), "refuse"); choice {
+	// Telegraf's v1 output can add only a header, its v3 output only a parameter, and Home Assistant neither.
+	switch choice := cmp.Or(params.Get("strings"), r.Header.Get("X-Shardline-Strings"), s.Strings, "refuse"); choice {
 	case "skip", "refuse":
 		opts.SkipStrings = choice == "skip"
 		return opts, nil

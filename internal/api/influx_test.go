@@ -59,6 +59,11 @@ func TestStringsAreSkippedOnRequest(t *testing.T) {
 	h.want(h.do("POST /write?strings=skip", `m s="x",v=NaN,w=1 1`), 400, `"refused_count":1`, "non_finite")
 	h.want(h.do("POST /write?strings=drop", line), 400, "strings")
 	h.want(h.do("GET /metrics", ""), 200, `shardline_http_points_total{outcome="skipped"} 3`)
+	h.want(h.do("POST /write", line), 400, "--strings skip")
+
+	h = start(t, Config{Strings: "skip"})
+	h.want(h.do("POST /write", line), 204)
+	h.want(h.do("POST /write?strings=refuse", line), 400, `"reason":"string"`)
 }
 
 func TestFinalErrorsSayThePhraseThatStopsRetries(t *testing.T) {

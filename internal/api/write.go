@@ -20,7 +20,7 @@ import (
 // writeLines takes line protocol. It parses the body as it arrives, but stores nothing until it has all of it,
 // because a device's points become visible together.
 func (s *server) writeLines(w *response, r *http.Request) error {
-	opts, err := lineOptionsOf(r)
+	opts, err := s.lineOptionsOf(r)
 	if err != nil {
 		return err
 	}
@@ -146,7 +146,21 @@ func (s *server) answerWrite(w *response, report *batch.Report) error {
 	first := report.First[0]
 	return &failure{
 		status: http.StatusBadRequest, Code: "refused_points", RefusedCount: report.Refused, Refused: report.First,
-		Message: fmt.Sprintf("%d refused, and all other points are stored; the first is on line %d: %s: %s",
-			report.Refused, first.Line, first.Reason, cmp.Or(first.Message, first.Series)),
+		Message: fmt.Sprintf("%d refused, and all other points are stored; the first is on line %d: %s: %s%s",
+			report.Refused, first.Line, first.Reason, cmp.Or(first.Message, first.Series), adviceOn(report.First)),
 	}
+}
+
+// adviceOn says what a sender can do about the refusals that come of ordinary use.
+func adviceOn(refusals []batch.Refusal) (advice string) {
+	has := func(reason batch.Reason) bool {
+		return slices.ContainsFunc(refusals, func(r batch.Refusal) bool { return r.Reason == reason })
+	}
+	if has(batch.Conflict) {
+		advice += ". A timestamp keeps its first value: to correct it, remove it with `shardline admin delete` and write it again"
+	}
+	if has(batch.String) {
+		advice += ". To have strings skipped, send strings=skip or start the nodes with --strings skip"
+	}
+	return advice
 }

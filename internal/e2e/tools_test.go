@@ -91,12 +91,18 @@ func TestInfluxShell(t *testing.T) {
 	s.wantText(fmt.Sprint(err), "median() is not supported")
 }
 
-func TestPythonExamples(t *testing.T) {
+func example(name string) string { return must(filepath.Abs("../../examples/" + name)) }
+
+func pythonWithArrow(t *testing.T) string {
 	python := cmp.Or(os.Getenv("PYTHON"), "python3")
 	if exec.Command(python, "-c", "import pyarrow").Run() != nil {
 		t.Skip("set PYTHON to an interpreter that has pyarrow")
 	}
-	example := func(name string) string { return must(filepath.Abs("../../examples/" + name)) }
+	return python
+}
+
+func TestPythonExamples(t *testing.T) {
+	python := pythonWithArrow(t)
 	s := farm(t)
 	out, err := s.run(python, example("read_chart.py"), s.URLs()[0], `power{turbine="T1"}`, "2024-01-01T00:00:00Z", "now")
 	s.check(err)

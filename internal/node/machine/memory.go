@@ -18,6 +18,9 @@ import (
 // MinMemory is the least that a node works in: it leaves room for a query of the full budget.
 const MinMemory = 256 << 20
 
+// GoMemoryLimit is what GOMEMLIMIT allows the process, or the largest int64. It is read before LimitMemory replaces it.
+var GoMemoryLimit = debug.SetMemoryLimit(-1)
+
 // MemoryShare returns the memory for each of so many nodes on this machine, or in this container.
 // Half is left to the page cache, which holds the slice files.
 func MemoryShare(nodes int) int64 {

@@ -38,6 +38,7 @@ type Config struct {
 	Cores       int
 	DeadAfter   time.Duration
 	SlowQuery   time.Duration
+	Strings     string // see api.Config
 	Version     string
 	Log         *slog.Logger
 }
@@ -51,6 +52,10 @@ func (c *Config) complete() (cluster.Node, error) {
 	if c.Memory < machine.MinMemory {
 		return cluster.Node{}, fmt.Errorf("--memory is %d bytes, and a node needs %d MiB", c.Memory, machine.MinMemory>>20)
 	}
+	if machine.GoMemoryLimit < machine.MinMemory {
+		return cluster.Node{}, fmt.Errorf("GOMEMLIMIT is %d bytes, and a node needs %d MiB", machine.GoMemoryLimit, machine.MinMemory>>20)
+	}
+	c.Memory = min(c.Memory, machine.GoMemoryLimit)
 	hostname, err := os.Hostname()
 	if err != nil {
 		return cluster.Node{}, err
