@@ -25,7 +25,8 @@ type aggregation struct {
 	windows chart.Windows
 	fill    filling
 	groups  groups[merged]
-	held    int // points in those
+	held    int             // points in those
+	fields  map[string]bool // that exist, which fill(number) must know
 }
 
 // merged is one input of one group, before it is filled.
@@ -35,7 +36,7 @@ type merged struct {
 }
 
 func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table, error) {
-	a := &aggregation{tableSelect: q, fill: fillingOf(q.st), groups: groups[merged]{}}
+	a := &aggregation{tableSelect: q, fill: fillingOf(q.st), groups: groups[merged]{}, fields: map[string]bool{}}
 	if q.interval.every > 0 && q.sel.end == math.MaxInt64 {
 		q.sel.end = s.now.UnixNano() + 1
 	}
@@ -64,7 +65,23 @@ func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table
 			return nil, err
 		}
 	}
+	if err := a.findFields(ctx, slices.Sorted(maps.Keys(needs))); err != nil {
+		return nil, err
+	}
 	return a.groups.tables(q, a.columns)
+}
+
+// findFields completes a.fields. A field that the sources lack stays null under fill(number), so a wrong name does not read as 0.
+func (a *aggregation) findFields(ctx context.Context, names []string) error {
+	if a.fill.option != ql.NumberFill || len(a.groups) == 0 {
+		return nil
+	}
+	unseen := slices.DeleteFunc(names, func(name string) bool { return a.fields[name] })
+	found, err := a.session.fieldsAmong(ctx, a.sel.wholeWeeks(), unseen)
+	for _, name := range found {
+		a.fields[name] = true
+	}
+	return err
 }
 
 // zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time.
@@ -106,6 +123,7 @@ func (a *aggregation) merge(found []summary) error {
 	}
 	fields := map[fieldOf][]summary{}
 	for _, m := range found {
+		a.fields[m.Series.Name] = true
 		g, err := a.groups.of(a.tableSelect, m.Series)
 		if err != nil {
 			return err
@@ -160,7 +178,10 @@ func (a *aggregation) columns(members []merged) (t []int64, inputs []cells, err 
 		return nil, nil, err
 	}
 	for i, p := range all {
-		absent := whole(a.fill.number, a.list.inputs[i].function == chart.Count.String())
+		in, absent := a.list.inputs[i], math.NaN()
+		if counts := in.function == chart.Count.String(); counts || a.fields[in.name] {
+			absent = whole(a.fill.number, counts)
+		}
 		inputs = append(inputs, cells{v: p.at(t, a.descending, absent)})
 	}
 	return t, inputs, nil

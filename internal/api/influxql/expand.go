@@ -35,15 +35,11 @@ func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
 
 // expand returns the statement with its wildcards and patterns spelt out, and each name typed as a field or a tag.
 // As in InfluxDB, neither depends on WHERE, so a panel's columns stay the same.
-func (s *session) expand(ctx context.Context, st *ql.SelectStatement) (*ql.SelectStatement, error) {
+func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sources filter) (*ql.SelectStatement, error) {
 	known := schema{fields: map[string]ql.DataType{}, tags: map[string]struct{}{}}
 	st.RewriteTimeFields()
 	if st.HasWildcard() || st.IsRawQuery && len(st.Fields) > 1 {
-		sources, err := s.sourceFilter(clauses{policy: policyChoice{name: s.policy}, from: st.Sources})
-		if err != nil {
-			return nil, err
-		}
-		found, err := s.list(ctx, selection{sources, math.MinInt64, math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
+		found, err := s.list(ctx, selection{labels: sources, start: math.MinInt64, end: math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
 		if err != nil {
 			return nil, err
 		}

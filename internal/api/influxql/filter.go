@@ -119,6 +119,7 @@ type clauses struct {
 type selection struct {
 	labels     filter
 	start, end int64
+	sources    filter // labels, without WHERE
 }
 
 func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
@@ -133,41 +134,59 @@ func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 	if err != nil {
 		return selection{}, refuse("WHERE: %v", err)
 	}
+	ql.WalkFunc(rest, putTagFirst)
 	conditions, err := tagFilter(rest)
 	if err != nil {
 		return selection{}, err
 	}
-	sel := selection{labels: sources.and(conditions), start: math.MinInt64, end: math.MaxInt64}
+	sel := selection{labels: sources.and(conditions), sources: sources, start: math.MinInt64, end: math.MaxInt64}
 	if !span.Min.IsZero() {
 		sel.start = nanos(span.Min)
 	}
 	if !span.Max.IsZero() {
 		sel.end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
 	}
-	return sel, s.refuseFields(ctx, selection{sources, sel.start, sel.end}, rest)
+	return sel, s.refuseFields(ctx, sel, rest)
+}
+
+// putTagFirst turns 'north' = site around.
+func putTagFirst(n ql.Node) {
+	if e, ok := n.(*ql.BinaryExpr); ok && (e.Op == ql.EQ || e.Op == ql.NEQ) {
+		if _, ok := e.LHS.(*ql.StringLiteral); ok {
+			e.LHS, e.RHS = e.RHS, e.LHS
+		}
+	}
 }
 
 // refuseFields fails if a condition that holds for an absent tag names a field of the sources, since it would
 // let every row through. Any other comparison of a number with a string selects nothing, as in InfluxDB.
-func (s *session) refuseFields(ctx context.Context, sources selection, where ql.Expr) error {
+func (s *session) refuseFields(ctx context.Context, sel selection, where ql.Expr) error {
 	var names []string
 	ql.WalkFunc(where, func(n ql.Node) {
 		if e, ok := n.(*ql.BinaryExpr); ok && holdsIfAbsent(e) {
 			if ref, ok := e.LHS.(*ql.VarRef); ok && ref.Type == ql.Unknown {
-				names = append(names, regexp.QuoteMeta(ref.Val))
+				names = append(names, ref.Val)
 			}
 		}
 	})
-	if names == nil {
-		return nil
-	}
-	sources.labels = sources.labels.and(matcher(series.NameLabel, "=~", strings.Join(names, "|")))
-	fields, err := s.list(ctx, sources, chart.Reduction{Others: chart.DropOthers})
+	fields, err := s.fieldsAmong(ctx, sel, names)
 	if len(fields) > 0 {
-		name := fields[0].Name
-		return refuse("WHERE: %q is a field, and conditions on values are not supported; for a tag of that name write %q::tag", name, name)
+		return refuse("WHERE: %q is a field, and conditions on values are not supported; for a tag of that name write %[1]q::tag", fields[0])
 	}
 	return err
+}
+
+// fieldsAmong returns those of some names that are fields of the sources in the range.
+func (s *session) fieldsAmong(ctx context.Context, sel selection, names []string) (fields []string, err error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	sel.labels = sel.sources.and(oneOf(names))
+	found, err := s.list(ctx, sel, chart.Reduction{Others: chart.DropOthers})
+	for _, one := range found {
+		fields = append(fields, one.Name)
+	}
+	return fields, err
 }
 
 func holdsIfAbsent(e *ql.BinaryExpr) bool {

@@ -75,7 +75,7 @@ func (s *session) selectTables(ctx context.Context, st *ql.SelectStatement, sel 
 	if _, err := parseGrouping(st.Dimensions); err != nil {
 		return nil, err
 	}
-	q.st, err = s.expand(ctx, st)
+	q.st, err = s.expand(ctx, st, sel.sources)
 	if err != nil {
 		return nil, err
 	}

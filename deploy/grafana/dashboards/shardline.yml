@@ -1,0 +1,7 @@
+# Has Grafana load the boards in the folder beside this file. docs/grafana.md says where it goes.
+apiVersion: 1
+providers:
+  - name: Shardline
+    type: file
+    options:
+      path: /etc/grafana/provisioning/dashboards/shardline
