@@ -11,7 +11,7 @@ FUZZTIME ?= 10s
 SEEDS ?= 1-10000
 
 .PHONY: build install-tools lint lint-go lint-scripts lint-page test test-go test-page race \
-	generate current cross fuzz simulate mutants bench
+	generate current cross arm64 fuzz simulate mutants bench
 
 build:
 	go build ./cmd/shardline
@@ -59,6 +59,10 @@ cross:
 	for target in linux/arm64 darwin/amd64 darwin/arm64; do \
 		CGO_ENABLED=0 GOOS=$${target%/*} GOARCH=$${target#*/} go build -o /dev/null ./cmd/shardline; \
 	done
+
+arm64:
+	scripts/fused.sh
+	scripts/arm64.sh
 
 fuzz:
 	git grep -o '^func Fuzz[A-Za-z0-9]*' -- '*_test.go' | while IFS=: read -r file name; do \

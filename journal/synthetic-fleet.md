@@ -31,7 +31,7 @@ Go may fuse a multiply and an add on arm64, and on amd64 with `GOAMD64=v3`, whic
 product that feeds a sum is wrapped in `float64()`, which forbids that. The arm64 assembly still has three fused
 instructions, all scalings by a power of two, which are exact. Normal numbers come from a table of 4,096 quantiles rounded
 to 2^-16, so their tails end at 3.7 deviations. The arc is a polynomial, since `math.Sin` may differ between machines. A
-test fixes a checksum of every fleet. It passes at `GOAMD64` v1 and v3, and has not been run on arm64.
+test fixes a checksum of every fleet. It passes at `GOAMD64` v1 and v3, and on arm64 under QEMU.
 
 ## A wrong guess
 

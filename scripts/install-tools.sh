@@ -21,6 +21,7 @@ need influx influxdb-client
 need influxd influxdb
 need firefox-esr firefox-esr
 need promtool prometheus
+need qemu-aarch64 qemu-user
 need shellcheck shellcheck
 need pyflakes3 pyflakes3
 if ((${#packages[@]})); then

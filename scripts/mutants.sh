@@ -22,6 +22,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder write-outage
+  waits-for-itself
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -110,6 +111,10 @@ choose() {
   stall)
     tests=(./internal/admission -run Outage)
     set -- admission/permit.go 'if p.running && !p.resting {' 'if false {'
+    ;;
+  waits-for-itself)
+    tests=(./internal/api/influxql -run OneAnswerAtATime)
+    set -- api/influxql/store.go $'r.giveBack()\n\tscope' 'scope'
     ;;
   held-up)
     tests=(./internal/gateway -run FailOver)
