@@ -1,4 +1,5 @@
 # What InfluxQL means here
+Status: current.
 
 ## Problem
 
@@ -58,3 +59,5 @@ differences. The 25 that we read were of two kinds, and reading the source had s
 | `fill(previous)` at the start of a group | The value is left over from the group before | Null: another turbine's reading is no fill |
 
 The generator leaves those three out, and 6,000 statements from a new seed then agreed.
+
+That generator still had one measurement, the same tags on every device, and offsets of a few minutes. [influxql-faults.md](influxql-faults.md) has what it missed.

@@ -41,6 +41,9 @@ func TestLongHistoriesEqualReference(t *testing.T) {
 	vector.Limit(vector.Tier(*historyTier))
 	t.Cleanup(func() { vector.Limit(vector.AVX512) })
 	for seed := *historyFrom; seed < *historyFrom+*historySeeds; seed++ {
+		if thinned(seed) {
+			continue
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			rng := rand.New(rand.NewPCG(uint64(seed), 5))

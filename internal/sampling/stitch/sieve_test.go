@@ -25,6 +25,9 @@ func TestSievesChangeNoPick(t *testing.T) {
 			t.Parallel()
 			var w Worker
 			for seed := range *sieveSeeds {
+				if thinned(seed) {
+					continue
+				}
 				rng := rand.New(rand.NewPCG(uint64(seed*parts+part), 2))
 				times, values := siftable(rng, 600+rng.IntN(6000))
 				checkSifted(t, fmt.Sprint("seed ", seed), &w, rng, times, values)

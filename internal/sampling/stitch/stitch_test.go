@@ -127,9 +127,15 @@ func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost 
 	}
 }
 
+// thinned reports whether -short leaves a seed out, as it does six in seven for the run under emulation.
+func thinned[S int | uint64](seed S) bool { return testing.Short() && seed%7 != 0 }
+
 func TestAnyCutEqualsReference(t *testing.T) {
 	var w Worker
 	for seed := range uint64(9000) {
+		if thinned(seed) {
+			continue
+		}
 		rng := rand.New(rand.NewPCG(seed, 0))
 		times, values := awkward.Series(rng, 1+rng.IntN(1<<(2+rng.IntN(9))))
 		var all []shard
