@@ -1,8 +1,8 @@
 // The node's HTTP API.
-import { setClock } from "./clock";
+import { dateOf, now, setClock } from "./clock";
 import { type Chart, COMPACT_TYPE, describe, readChart } from "./compact";
 import { type Series, selectorOf } from "./series";
-import type { Range } from "./time";
+import { parseTime, type Range } from "./time";
 import { currentToken, replaceToken } from "./token";
 
 /** A node answers within its own timeout of 5 s unless it is paused or cut off. */
@@ -16,13 +16,15 @@ export interface Question {
   end: bigint | string;
   method: string;
   points: number;
-  gaps?: bigint;
-  align?: boolean;
+  gaps?: bigint | "step";
+  grid?: boolean;
   neighbours?: boolean;
   snapshot?: string;
 }
 
 export interface Answer extends Chart {
+  /** The range that was asked for. On the grid, the chart's own is wider. */
+  asked: Range;
   /** From the request to the last byte. */
   millis: number;
   headers: Headers;
@@ -56,22 +58,27 @@ export const mayPass = (error: unknown) => error instanceof Refusal && error.pas
 /** With a chart that it held before, the node may send only the difference. */
 export async function fetchChart(question: Question, signal: AbortSignal, held?: Chart): Promise<Answer> {
   const { body, headers, millis } = await send("chart", signal, encode({ ...question, held: held && describe(held) }));
-  return { ...readChart(new Uint8Array(body), held), millis, headers };
+  const fixed = (t: bigint | string) => (typeof t === "bigint" ? t : parseTime(t, "UTC", dateOf(headers) ?? now()));
+  const asked = { start: fixed(question.start), end: fixed(question.end) };
+  return { ...readChart(new Uint8Array(body), held), asked, millis, headers };
 }
 
 export const FIGURES = ["last", "min", "max", "mean"] as const;
-export type Figures = Record<(typeof FIGURES)[number], number>;
+export type Figures = Record<(typeof FIGURES)[number] | "count", number>;
 
-/** The figures of all raw points that a chart samples, by selector. */
-export async function fetchFigures(series: string[], { start, end, snapshot }: Chart, signal: AbortSignal) {
+/** The figures of all raw points in the range that was asked for, by selector. */
+export async function fetchFigures(series: string[], { asked, snapshot }: Answer, signal: AbortSignal) {
   type Row = { name: string; labels: Record<string, string> } & Record<keyof Figures, [number]>;
-  const { body } = await send("aggregate", signal, encode({ series, start, end, snapshot, functions: FIGURES }));
+  const functions = [...FIGURES, "count"];
+  const { body } = await send("aggregate", signal, encode({ series, ...asked, snapshot, functions }));
   const rows: Row[] = JSON.parse(new TextDecoder().decode(body)).series;
   return new Map(
-    rows.map(({ name, labels, last: [last], min: [min], max: [max], mean: [mean] }): [string, Figures] => [
-      selectorOf({ name, labels: new Map(Object.entries(labels)) }),
-      { last, min, max, mean },
-    ]),
+    rows.map(
+      ({ name, labels, last: [last], min: [min], max: [max], mean: [mean], count: [count] }): [string, Figures] => [
+        selectorOf({ name, labels: new Map(Object.entries(labels)) }),
+        { last, min, max, mean, count },
+      ],
+    ),
   );
 }
 

@@ -8,26 +8,50 @@ function colorOf(index: number): string {
   return PALETTE[index] ?? `hsl(${(index * 137.508) % 360} 62% ${46 + (index % 3) * 6}%)`;
 }
 
+/** A short name for a series in a link: its selector's FNV-1a hash. */
+function tagOf(selector: string): string {
+  let hash = 0x811c9dc5;
+  for (const letter of selector) hash = Math.imul(hash ^ letter.codePointAt(0)!, 0x01000193);
+  return (hash >>> 0).toString(36);
+}
+
 /** The colours of one panel. It remembers series that have left the range, as they may come back. */
 export class Colors {
   private readonly own = new Map<string, number>();
 
-  of(selectors: string[]): string[] {
-    const taken = new Set(this.own.values());
-    const take = (selector: string, index: number) => {
-      taken.add(index);
-      this.own.set(selector, index);
-      if (!given.has(selector)) given.set(selector, index);
+  /**
+   * A fresh page colours a panel's lines by their places. Any other colour comes of what was shown before, so a link
+   * must pin it. This takes the link's pins, and returns those that it needs now.
+   */
+  of(selectors: string[], pins = ""): { colors: string[]; pins: string } {
+    const tags = selectors.map(tagOf);
+    const pinned = new Map([...pins.matchAll(/(\w+)\.(\d{1,5})/g)].map(([, tag, index]) => [tag!, Number(index)]));
+    const indexes: (number | undefined)[] = selectors.map(() => undefined);
+    const taken = new Set<number>();
+    const offer = (wish: (selector: string, place: number) => number | undefined) => {
+      for (const [place, selector] of selectors.entries()) {
+        const index = indexes[place] === undefined ? wish(selector, place) : undefined;
+        if (index === undefined || taken.has(index)) continue;
+        taken.add(index);
+        indexes[place] = index;
+        this.own.set(selector, index);
+        if (!given.has(selector) && !pinned.has(tags[place]!)) given.set(selector, index);
+      }
     };
-    for (const selector of selectors) {
-      const usual = given.get(selector);
-      if (!this.own.has(selector) && usual !== undefined && !taken.has(usual)) take(selector, usual);
-    }
+    offer((_, place) => pinned.get(tags[place]!));
+    offer((selector) => this.own.get(selector));
+    for (const index of this.own.values()) taken.add(index);
+    offer((selector) => given.get(selector));
+    offer((_, place) => place);
     let free = 0;
-    return selectors.map((selector) => {
+    offer(() => {
       while (taken.has(free)) free++;
-      if (!this.own.has(selector)) take(selector, free);
-      return colorOf(this.own.get(selector)!);
+      return free;
     });
+    const needed = tags.flatMap((tag, place) => {
+      const plain = indexes[place] === place && given.get(selectors[place]!) === place;
+      return plain ? [] : [`${tag}.${indexes[place]}`];
+    });
+    return { colors: indexes.map((index) => colorOf(index!)), pins: needed.join("-") };
   }
 }

@@ -5,13 +5,16 @@ import { type Range, SECOND } from "./time";
 
 export const COMPACT_TYPE = "application/vnd.shardline.chart";
 
-const MAGIC = "SHC\x01";
+/** The first bytes of an answer off the grid, and of one on it. */
+const [PLAIN, ON_GRID] = ["SHC\x01", "SHC\x02"];
 /** The points of a line that stand for it, counted from its start and from its end. */
 const FRONT_MARKS = [0, 2, 5, 14, 60, 300];
 const BACK_MARKS = [300, 20, 3, 2, 0];
 
 export interface Chart extends Range {
   snapshot: string;
+  /** Its lines list the gaps that are longer than this, or none if it is 0. */
+  gapLength: bigint;
   lines: Line[];
   /** The answer's first bytes, and the key of each line. */
   basis: Uint8Array;
@@ -23,10 +26,12 @@ const originOf = (start: bigint) => start - (start % SECOND);
 /** Reads an answer. held is the chart that the request described, which is left as it is. */
 export function readChart(body: Uint8Array, held?: Chart): Chart {
   const reader = new Reader(body);
-  if (String.fromCharCode(...reader.take(MAGIC.length)) !== MAGIC) throw new Error("The answer is not a chart");
+  const magic = String.fromCharCode(...reader.take(PLAIN.length));
+  if (magic !== PLAIN && magic !== ON_GRID) throw new Error("The answer is not a chart");
   const [snapshot, _method] = [reader.text(), reader.text()];
   const [start, end, _points, gapLength] = [reader.number(), reader.number(), reader.number(), reader.number()];
-  const chart: Chart = { snapshot, start, end, lines: [], basis: body.slice(0, reader.at), keys: [] };
+  if (magic === ON_GRID) reader.varint(); // The step.
+  const chart: Chart = { snapshot, start, end, gapLength, lines: [], basis: body.slice(0, reader.at), keys: [] };
   const origin = originOf(start);
   const readGaps = () => (gapLength === 0n ? join() : reader.points(origin));
   for (let left = reader.count(), patched = -1; left > 0; left--) {

@@ -1,22 +1,20 @@
 // Keeps the panels in step with the view in the URL. Every change goes through the URL, so Back undoes it.
-import { fetchChart, fetchClock, mayPass, type Question, RETRY_SECONDS, Refusal } from "./api";
+import { fetchClock, mayPass, RETRY_SECONDS } from "./api";
 import { dateOf, now } from "./clock";
 import { exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId } from "./dom";
 import { plainly } from "./explain";
-import { gapThreshold } from "./gaps";
 import { learnPaces } from "./pace";
 import { Panel, type PanelActions } from "./panel";
+import { fetchBest, questionFor } from "./questions";
 import { askTogether } from "./refresh";
 import { Search } from "./search";
-import { type Series, splitSelectors } from "./series";
+import type { Series } from "./series";
 import { type Progress, statusLine } from "./status";
-import { clamp, HOUR, parseRelative, type Range } from "./time";
+import { HOUR, type Range } from "./time";
 import { offerSignIn } from "./token";
 import { Toolbar } from "./toolbar";
 import { formatView, parseView, pinned, resolve, type View } from "./view";
-
-const POINTS = 1500;
 
 export class Dashboard {
   private view = parseView("");
@@ -33,10 +31,10 @@ export class Dashboard {
     {
       change: (settings) => this.change(settings),
       move: (start, end) => this.move(start, end),
-      fit: () => this.fit(this.view.panels),
-      refresh: (settings) => {
+      fit: () => this.fit(this.panels.map((panel) => panel.text)),
+      refresh: () => {
         this.search.run();
-        this.change(settings);
+        this.change({});
       },
     },
     () => this.view,
@@ -48,7 +46,8 @@ export class Dashboard {
   });
 
   private readonly panelActions: PanelActions = {
-    edit: (panel, text) => this.change({ panels: this.panels.map((other) => (other === panel ? text : other.text)) }),
+    edit: (panel, text) => this.edit(panel, text),
+    remember: () => history.replaceState(null, "", formatView(this.view)),
     open: (series) => withSelector(series, (text) => this.open(text)),
     fit: (panel) => this.fit([panel.text]),
     zoom: (range) => this.change(pinned(range)),
@@ -61,6 +60,7 @@ export class Dashboard {
       if (this.overdue && !document.hidden) this.overdue();
       else if (this.view.live && !document.hidden) this.load("loading");
     });
+    byId("skip").onclick = () => (document.querySelector<HTMLElement>(".title input") ?? byId("search")).focus();
     offerSignIn(() => this.begin());
     await this.begin();
   }
@@ -81,7 +81,7 @@ export class Dashboard {
       const extent = await extentOf(panels, signal);
       const when = extent && extent.end < now() - HOUR ? pinned(extent) : { live: 5 };
       if (panels.length > 0) {
-        history.replaceState(null, "", formatView({ ...this.view, panels, ...when }));
+        history.replaceState(null, "", formatView({ ...this.view, panels: panels.map((text) => ({ text })), ...when }));
         if (this.suggestions > 0) this.search.run();
         return this.follow();
       }
@@ -113,26 +113,39 @@ export class Dashboard {
     }, seconds * 1000);
   }
 
+  /** A range that was typed and not yet entered goes along, unless the settings have their own. */
   private change(settings: Partial<View>): void {
-    const fragment = formatView({ ...this.view, ...settings });
+    const fragment = formatView({ ...this.view, ...(settings.from ? {} : this.toolbar.typed()), ...settings });
     if (fragment !== location.hash) history.pushState(null, "", fragment);
     this.follow();
   }
 
   private open(text: string): void {
-    this.change({ panels: [...this.view.panels, text] });
+    this.change({ panels: [...this.view.panels, { text }] });
     this.panels.at(-1)?.root.scrollIntoView({ block: "nearest" });
   }
 
   private addToLast(text: string): void {
+    const last = this.panels.at(-1);
+    if (last) this.edit(last, `${last.text}; ${text}`);
+    else this.open(text);
+  }
+
+  /** A panel with other selectors shows all of them, and keeps its order. */
+  private edit(panel: Panel, text: string): void {
     const { panels } = this.view;
-    this.change({ panels: [...panels.slice(0, -1), [...panels.slice(-1), text].join("; ")] });
+    this.change({ panels: panels.map((own, i) => (this.panels[i] === panel ? { ...own, text, only: "" } : own)) });
   }
 
   private move(start: bigint, end: bigint): void {
-    if (!this.range) return;
-    const half = (this.range.end - this.range.start + 1n) / 2n;
-    this.change(pinned({ start: this.range.start + start * half, end: this.range.end + end * half }));
+    const typed = this.toolbar.typed();
+    try {
+      const range = typed.from === undefined && this.range ? this.range : resolve({ ...this.view, ...typed }, now());
+      const half = (range.end - range.start + 1n) / 2n;
+      this.change(pinned({ start: range.start + start * half, end: range.end + end * half }));
+    } catch {
+      this.change({}); // Loading the view says what is wrong with it.
+    }
   }
 
   private async fit(panels: string[]): Promise<void> {
@@ -152,9 +165,11 @@ export class Dashboard {
   private follow(): void {
     this.view = parseView(location.hash);
     const spare = [...this.panels];
-    this.panels = this.view.panels.map((text) => {
-      const kept = spare.findIndex((panel) => panel.text === text);
-      return kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(text, this.panelActions);
+    this.panels = this.view.panels.map((own) => {
+      const kept = spare.findIndex((panel) => panel.text === own.text);
+      const panel = kept >= 0 ? spare.splice(kept, 1)[0]! : new Panel(own.text, this.panelActions);
+      panel.adopt(own);
+      return panel;
     });
     for (const panel of spare) panel.destroy();
     const grid = byId("panels");
@@ -183,11 +198,9 @@ export class Dashboard {
     }
     for (const panel of panels) panel.wait(state);
     const questions = panels.map((panel) => questionFor(panel.text, view, range));
-    const answers = askTogether(questions, (question, i) => {
-      const ask = (neighbours: boolean) =>
-        fetchChart({ ...question, neighbours }, signal, view.live ? panels[i]!.held : undefined);
-      return ask(true).catch((error) => (missesOnlyOutside(error, range) ? ask(false) : Promise.reject(error)));
-    });
+    const answers = askTogether(questions, (question, i) =>
+      fetchBest(question, range, signal, view.live ? panels[i]!.held : undefined),
+    );
     const progress: Progress = { shown: 0, failed: 0, retries: false };
     const noteRetry = (error: unknown): undefined => {
       progress.retries ||= mayPass(error);
@@ -198,9 +211,9 @@ export class Dashboard {
         const answer = await answers[i]!;
         const paces = view.gaps === "auto" ? await learnPaces(answer, signal).catch(noteRetry) : undefined;
         if (signal.aborted) return;
-        this.range = { start: answer.start, end: answer.end };
-        panel.show(answer, paces, view, questions[i]!.method);
-        annotated = panel.annotate(answer, signal).catch(noteRetry);
+        this.range = answer.asked;
+        panel.show(answer, view, paces);
+        annotated = panel.annotate(answer, view, signal).catch(noteRetry);
         progress.shown++;
         progress.readAt ??= dateOf(answer.headers);
       } catch (error) {
@@ -216,31 +229,6 @@ export class Dashboard {
     if (signal.aborted || !(view.live || progress.retries)) return;
     this.later(view.live || RETRY_SECONDS, () => this.load("refreshing"));
   }
-}
-
-/** Whether a chart failed only for want of its neighbours. */
-function missesOnlyOutside(error: unknown, range: Range): boolean {
-  const unreachable = error instanceof Refusal ? error.unreachable : [];
-  return unreachable.length > 0 && unreachable.every(({ start, end }) => end <= range.start || start >= range.end);
-}
-
-function questionFor(text: string, view: View, range: Range): Question {
-  // The node works out relative times, since the browser's clock may be wrong.
-  const bound = (text: string, fixed: bigint) => {
-    const distance = parseRelative(text);
-    if (distance === undefined || clamp(distance) !== distance) return fixed;
-    return distance === 0n ? "now" : `now${distance > 0n ? "+" : ""}${distance}ns`;
-  };
-  return {
-    series: splitSelectors(text),
-    start: bound(view.from, range.start),
-    end: bound(view.to, range.end),
-    method: view.live && view.method === "lttb" ? "lttb-time" : view.method,
-    points: POINTS,
-    // Columns that slide with the clock would shimmer, and share nothing with the last refresh.
-    align: (view.live > 0 && view.method === "m4") || undefined,
-    gaps: clamp(gapThreshold(view.gaps, range.end - range.start)) || undefined,
-  };
 }
 
 /** Passes on selectors as they are, and a series as the selector of it alone. */

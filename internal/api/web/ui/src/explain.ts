@@ -9,7 +9,7 @@ const messageOf = (error: unknown) => (error instanceof Error ? error.message : 
 const BY_CODE: Record<string, string> = {
   "": "Something between this page and the cluster, such as a proxy, refused the request.",
   overloaded: "The cluster is busy.",
-  over_budget: "This is more than one panel can hold. Choose fewer series, or a shorter range.",
+  over_budget: "This is more than one panel can hold. Choose fewer series, a shorter range, or longer gaps.",
   snapshot_expired: "Reading took too long.",
   too_large: "This panel's selectors are too long.",
   unauthorized: "Sign in to see this.",
@@ -25,8 +25,12 @@ export function plainly(error: unknown): string {
     const [verb, them] = nodes.length > 1 ? ["do", "them"] : ["does", "it"];
     return `${listOf([...nodes.slice(0, MOST_NAMED), ...more])} ${verb} not answer. Start or reconnect ${them}.`;
   }
-  // A bad request's message begins with the name of a field, which the user never saw.
-  if (error.code === "bad_request") return error.message.replace(/^(series(\[\d+\])?|match): /, "");
+  if (error.code === "bad_request") {
+    // Its message begins with the name of a field, which the user never saw.
+    return error.message
+      .replace(/^(series(\[\d+\])?|match): /, "")
+      .replace(/ is not a valid selector: .*/s, ' cannot be read. Write a name such as power, or power{turbine="T7"}.');
+  }
   return BY_CODE[error.code] ?? error.message;
 }
 

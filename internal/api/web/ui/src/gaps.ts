@@ -1,15 +1,12 @@
 // Decides where a line breaks. Sampled points cannot show that: the cluster finds gaps in the raw data.
-import type { Line, Point, Points } from "./series";
+import { type Line, type Point, type Points, upTo } from "./series";
 import type { ValueScale } from "./ticks";
 import { parseDuration, type Range } from "./time";
 
-/** An automatic gap is wider than this share of the chart, which is about a pixel. */
-const NARROWEST_SHARE = 1000n;
-
-/** The gap length to ask for over a range of this length. The setting is auto, off or a duration. 0 asks for none. */
-export function gapThreshold(setting: string, length: bigint): bigint {
-  if (setting === "off") return 0n;
-  return setting === "auto" ? length / NARROWEST_SHARE + 1n : parseDuration(setting);
+/** The gaps to ask for. The setting is auto, off or a duration. A step is about a pixel, and costs the cluster least. */
+export function gapsFor(setting: string): bigint | "step" | undefined {
+  if (setting === "off") return undefined;
+  return setting === "auto" ? "step" : parseDuration(setting) || undefined;
 }
 
 /** What is drawn of a line: its points and the edges of its outages. */
@@ -71,18 +68,23 @@ function between(before: Point[], points: Points, after: Point[]): Points {
   return { t, v };
 }
 
-/** Cuts a trace that may have one point beyond each end of the range. */
-export function clipped({ t, v, breaks }: Trace, range: Range): Trace {
-  const from = Number(t.length > 0 && t[0]! < range.start);
-  const to = t.length - Number(t.length > 0 && t.at(-1)! >= range.end);
+/** The points that lie in a range. */
+export function within(points: Points, range: Range): Points {
+  const [from, to] = [upTo(points, range.start - 1n), upTo(points, range.end - 1n)];
+  return { t: points.t.subarray(from, to), v: points.v.subarray(from, to) };
+}
+
+/** Cuts a trace to a range. */
+export function clipped(trace: Trace, range: Range): Trace {
+  const { t, v, breaks } = trace;
+  const [from, to] = [upTo(trace, range.start - 1n), upTo(trace, range.end - 1n)];
   const crossing = (i: number, edge: bigint) => {
     if (i < 0 || i + 1 >= t.length || breaks.has(i)) return undefined;
     const share = Number(edge - t[i]!) / Number(t[i + 1]! - t[i]!);
     return v[i] === v[i + 1] ? v[i] : (1 - share) * v[i]! + share * v[i + 1]!;
   };
   return {
-    t: t.subarray(from, to),
-    v: v.subarray(from, to),
+    ...within(trace, range),
     breaks: new Set([...breaks].map((i) => i - from)),
     enters: crossing(from - 1, range.start),
     leaves: crossing(to - 1, range.end),

@@ -54,9 +54,11 @@ export function spotNear(
 }
 
 /** A value for a legend, to the digits that the chart can tell apart. "≈" says that it has more. */
-export function briefValue(value: number, scale: ValueScale): string {
-  const rounded = Number(value.toPrecision(scale.digits));
-  return rounded === value ? formatValue(value) : `≈${rounded}`;
+export function briefValue(value: number, scale: ValueScale, mostDigits = Infinity): string {
+  const rounded = Number(value.toPrecision(Math.min(scale.digits, mostDigits)));
+  const plain = formatValue(rounded === value ? value : rounded);
+  const text = plain.length > mostDigits + 5 ? rounded.toExponential().replace("+", "") : plain;
+  return rounded === value ? text : `≈${text}`;
 }
 
 /** A time for a legend, without the parts that the whole range shares or that it cannot tell apart. */

@@ -4,6 +4,7 @@ import { formatValue } from "./csv";
 import { button, element, wrappable } from "./dom";
 import type { Trace } from "./gaps";
 import { briefTime, briefValue } from "./hover";
+import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames } from "./series";
 import type { Range } from "./time";
 
@@ -12,9 +13,14 @@ const MOST_POINTED = 24;
 const HEADINGS = { name: "Series", last: "Last", min: "Lowest", max: "Highest", mean: "Mean" };
 type Column = keyof typeof HEADINGS;
 
+/** The figures lose digits, in these steps, until they fit the panel. */
+const DIGITS = [Infinity, 7, 5, 4, 3, 2];
+
 export interface LegendEvents {
   open(series: Series): void;
   highlight(index: number | undefined): void;
+  /** Takes a column's name, after "-" if it descends. */
+  sort(order: string): void;
 }
 
 export class Legend {
@@ -22,12 +28,17 @@ export class Legend {
   /** These are in the order of the panel's lines. */
   names: string[] = [];
   private keys: string[] = [];
+  /** A series keeps its row, and so the focus, while others come and go. */
   private rows: HTMLElement[] = [];
   private traces: Trace[] = [];
   private readonly list = element("tbody", { className: "legend" });
   private readonly headings = new Map<Column, HTMLElement>();
+  private readonly resizing = new ResizeObserver(() => requestAnimationFrame(() => this.fill()));
   private figures = new Map<string, Figures>();
   private order = { by: "name" as Column, sign: 1 };
+  /** The series that is singled out, and whether its row is still to be brought into view. */
+  private only?: string;
+  private reveal = false;
 
   constructor(private readonly events: LegendEvents) {
     for (const [column, text] of Object.entries(HEADINGS) as [Column, string][]) {
@@ -39,17 +50,38 @@ export class Legend {
     const cells = [...this.headings.values()].map((heading) => element("th", { scope: "col" }, heading));
     const head = element("thead", { className: "headings" }, element("tr", {}, ...cells));
     this.root.append(element("table", {}, head, this.list));
+    new Roving(this.root, "tr");
+    this.resizing.observe(this.root);
+  }
+
+  destroy(): void {
+    this.resizing.disconnect();
+  }
+
+  /** The line whose row has the keyboard's focus or is under the mouse. */
+  get pointedAt(): number | undefined {
+    const index = this.rows.findIndex((row) => row.matches(":hover, :has(:focus-visible)"));
+    return index < 0 ? undefined : index;
+  }
+
+  setOrder(order = ""): void {
+    const by = [...this.headings.keys()].find((column) => column === order.replace(/^-/, ""));
+    this.order = { by: by ?? "name", sign: by && order.startsWith("-") ? -1 : 1 };
+    this.sort();
   }
 
   /** axes has the place of each series' scale, and only is the selector of one that is singled out. */
   show(all: Series[], traces: Trace[], axes: number[], only: string | undefined): void {
     const keys = all.map(selectorOf);
     if (keys.join() !== this.keys.join()) {
+      const old = new Map(this.keys.map((key, i) => [key, this.rows[i]!]));
       [this.keys, this.names] = [keys, shortNames(all)];
-      this.rows = all.map((series, i) => this.row(series, i));
-      this.list.replaceChildren(...this.rows);
+      this.rows = all.map((series, i) => old.get(keys[i]!) ?? this.row(series));
+      for (const [i, row] of this.rows.entries())
+        row.querySelector("span")!.replaceChildren(...wrappable(this.names[i]!));
     }
-    this.traces = traces;
+    this.reveal ||= only !== this.only;
+    [this.traces, this.only] = [traces, only];
     this.root.hidden = all.length === 0;
     for (const [i, row] of this.rows.entries()) {
       row.style.setProperty("--series", traces[i]!.color!);
@@ -62,14 +94,12 @@ export class Legend {
   /** Takes the figures by selector. */
   setFigures(figures: Map<string, Figures>): void {
     this.figures = figures;
-    for (const [i, row] of this.rows.entries()) {
-      for (const [k, cell] of row.querySelectorAll("data").entries()) {
-        const value = figures.get(this.keys[i]!)?.[FIGURES[k]!];
-        cell.textContent = value === undefined ? "" : briefValue(value, this.traces[i]!.scale!);
-        cell.title = value === undefined ? "" : formatValue(value);
-      }
-    }
     this.sort();
+    this.fill();
+    const row = this.reveal ? this.rows[this.keys.indexOf(this.only!)] : undefined;
+    if (row) this.root.scrollTop = row.offsetTop - this.list.offsetTop;
+    // The first figures may sort it elsewhere.
+    if (figures.size > 0) this.reveal = false;
   }
 
   /** Shows a point of each trace in place of its figures. Each has its own picks, so each value comes with its time. */
@@ -83,21 +113,34 @@ export class Legend {
     }
   }
 
-  private row({ name, labels }: Series, index: number): HTMLElement {
+  private fill(): void {
+    for (const digits of DIGITS) {
+      for (const [i, row] of this.rows.entries()) {
+        for (const [k, cell] of row.querySelectorAll("data").entries()) {
+          const value = this.figures.get(this.keys[i]!)?.[FIGURES[k]!];
+          cell.textContent = value === undefined ? "" : briefValue(value, this.traces[i]!.scale!, digits);
+          cell.title = value === undefined ? "" : formatValue(value);
+        }
+      }
+      if (this.root.scrollWidth <= this.root.clientWidth) return;
+    }
+  }
+
+  private row({ name, labels }: Series): HTMLElement {
     const open = button("", `Open ${selectorOf({ name, labels })}`, () => this.events.open({ name, labels }));
-    open.append(element("span", {}, ...wrappable(this.names[index]!)));
+    open.append(element("span"));
     const cells = FIGURES.map(() => element("td", {}, element("data")));
     cells.at(-1)!.append(element("div", { className: "pointed" }, element("b"), element("time")));
     const row = element("tr", {}, element("th", { scope: "row" }, open), ...cells);
-    row.onmouseenter = open.onfocus = () => this.events.highlight(index);
+    row.onmouseenter = open.onfocus = () => this.events.highlight(this.rows.indexOf(row));
     row.onmouseleave = open.onblur = () => this.events.highlight(undefined);
     return row;
   }
 
   private sortBy(by: Column): void {
     const first = by === "name" || by === "min" ? 1 : -1;
-    this.order = { by, sign: by === this.order.by ? -this.order.sign : first };
-    this.sort();
+    const sign = by === this.order.by ? -this.order.sign : first;
+    this.events.sort(sign < 0 ? `-${by}` : by);
     this.root.scrollTop = 0;
   }
 
@@ -109,10 +152,21 @@ export class Legend {
       const [x, y] = [a, b].map((i) => this.figures.get(this.keys[i]!)?.[by] ?? sign * Infinity);
       return sign * (x! - y!) || byName(a, b);
     };
-    const sorted = [...this.rows.keys()].sort(compare).map((i) => this.rows[i]!);
-    if (sorted.some((row, i) => row !== this.list.children[i])) this.list.append(...sorted);
+    this.arrange([...this.rows.keys()].sort(compare).map((i) => this.rows[i]!));
     for (const [column, heading] of this.headings) {
       heading.dataset.order = column !== by ? "" : sign > 0 ? "↑" : "↓";
     }
+  }
+
+  /** Moves the other rows around the one that has the focus, which would lose it if it moved. */
+  private arrange(rows: HTMLElement[]): void {
+    const { list, root } = this;
+    if (rows.length === list.children.length && rows.every((row, i) => row === list.children[i])) return;
+    const { scrollTop } = root;
+    const focused = rows.findIndex((row) => row.contains(document.activeElement));
+    for (const row of [...list.children]) if (row !== rows[focused]) row.remove();
+    list.prepend(...rows.slice(0, Math.max(0, focused)));
+    list.append(...rows.slice(focused + 1));
+    root.scrollTop = scrollTop;
   }
 }

@@ -1,7 +1,7 @@
 // Finds a sensor's usual interval around a range that holds too few of its points to show it.
 // The result depends only on the range and on that sensor's points at the snapshot: not on other lines, nor on earlier answers.
 import { type Answer, fetchChart } from "./api";
-import { gapThreshold, withNeighbours } from "./gaps";
+import { withNeighbours } from "./gaps";
 import { FEWEST_FOR_PACE, findOutages, longestUsual } from "./outages";
 import { type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
@@ -12,6 +12,8 @@ const PICKS = 256;
 /** Each look reaches this many times as far from the range as what is known of the line. */
 const WIDENING = 8n;
 const LOOKS = 3;
+/** A look lists the gaps that are longer than one part in this many of its range. */
+const GAP_SHARE = 1000n;
 /** Intervals are alike if none is this many times as long as another. */
 const ALIKE = 1.25;
 
@@ -52,7 +54,7 @@ export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<P
   const look = async (lines: Line[], reach: bigint, looks: number): Promise<void> => {
     const range = { start: clamp(answer.start - reach), end: clamp(answer.end + reach) };
     const series = lines.map(({ name, labels }) => ({ name, labels: Object.fromEntries(labels) }));
-    const gaps = gapThreshold("auto", range.end - range.start);
+    const gaps = (range.end - range.start) / GAP_SHARE + 1n;
     const question = { series, ...range, method: "lttb", points: PICKS, gaps, snapshot: answer.snapshot };
     const wider = (await fetchChart(question, signal)).lines;
     for (const line of wider) paces.set(selectorOf(line), usualIn(line, answer));
@@ -61,7 +63,7 @@ export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<P
   };
   const byReach = new Map<bigint, Line[]>();
   for (const own of answer.lines.filter((line) => line.rawPoints < FEWEST_FOR_PACE)) {
-    if (withNeighbours(own, gapThreshold("auto", answer.end - answer.start)).gaps.t.length === 0) continue;
+    if (withNeighbours(own, answer.gapLength).gaps.t.length === 0) continue;
     const span = (own.after?.t ?? answer.end) - (own.before?.t ?? answer.start);
     // A power of two, so that similar lines share a request.
     const reach = 1n << BigInt(((WIDENING * span) / 2n).toString(2).length);

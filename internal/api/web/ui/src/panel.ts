@@ -1,24 +1,26 @@
 // A panel: its selectors, its chart or the reason that it has none, its legend and its cost.
-import { type Answer, fetchFigures, fetchSeries, Refusal, type Unreachable } from "./api";
+import { type Answer, type Figures, fetchFigures, fetchSeries } from "./api";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
-import { button, download, element } from "./dom";
-import { explain, plainly } from "./explain";
-import { clipped, gapThreshold, isBlank, type Trace, traceOf, withNeighbours } from "./gaps";
+import { button, download, element, wrappable } from "./dom";
+import { plainly } from "./explain";
+import { bands, missingParts, report } from "./failure";
+import { clipped, isBlank, type Trace, traceOf, within, withNeighbours } from "./gaps";
 import { Legend } from "./legend";
 import { outagesOf, type Paces } from "./pace";
 import { Plot, type Pointing } from "./plot";
 import { assignScales } from "./scales";
 import { type Line, type Series, selectorOf, splitSelectors } from "./series";
-import { timePosition } from "./ticks";
 import { formatTime, type Range } from "./time";
-import type { View } from "./view";
+import { titleOf } from "./titles";
+import { METHODS, type PanelView, type View } from "./view";
 
-const MAX_LISTED_RANGES = 200;
 const NOTHING = { t: new BigInt64Array(), v: new Float64Array(), enters: undefined, leaves: undefined };
 
 export interface PanelActions {
   edit(panel: Panel, text: string): void;
+  /** Writes the panels' settings to the link. */
+  remember(): void;
   open(series: Series): void;
   fit(panel: Panel): void;
   zoom(range: Range): void;
@@ -33,6 +35,10 @@ export class Panel {
   private readonly legend = new Legend({
     open: (series) => this.actions.open(series),
     highlight: (index) => this.plot.highlight(index),
+    sort: (sort) => {
+      this.adjust({ sort: sort === "name" ? "" : sort });
+      this.legend.setOrder(sort);
+    },
   });
   private readonly warning = element("p", { className: "warning" });
   private readonly colors = new Colors();
@@ -44,8 +50,11 @@ export class Panel {
   private lines: Line[] = [];
   private traces: Trace[] = [];
   private range?: Range;
-  /** The selector of the series that is singled out. */
-  private only?: string;
+  private readonly showAll = button("", "Show all series", () => this.singleOut(undefined));
+  /** Its part of the view. */
+  private own: PanelView = { text: "" };
+  /** The selectors that are not known to match a series. */
+  private doubted: string[] = [];
   private zone = "UTC";
 
   constructor(
@@ -56,8 +65,11 @@ export class Panel {
     input.onchange = () => actions.edit(this, input.value);
     const close = button("×", "Close the panel", () => actions.edit(this, ""));
     const host = element("div", { className: "plot" });
+    // The box lies over the heading, and shows while it has the focus.
+    const name = element("div", { className: "name" }, element("h2", {}, ...wrappable(titleOf(text))), input);
+    Object.assign(this.showAll, { className: "only", hidden: true });
     this.root.append(
-      element("div", { className: "title" }, input, this.csv, close),
+      element("div", { className: "title" }, name, this.showAll, this.csv, close),
       element("div", { className: "body" }, host, this.message),
       this.legend.root,
       this.warning,
@@ -72,29 +84,32 @@ export class Panel {
     this.plot.area.append(this.missing, this.tip);
   }
 
+  /** Takes its part of a new view, which it keeps up to date. */
+  adopt(own: PanelView): void {
+    this.own = own;
+    this.legend.setOrder(own.sort);
+  }
+
   /** Marks the chart as out of date: at once for a new view, and for a live refresh only if that is slow. */
   wait(state: "loading" | "refreshing"): void {
     if (state === "refreshing" && this.root.dataset.state === "failed") return; // Its reason still holds.
     this.root.dataset.state = state;
-    if (state === "loading") this.legend.setFigures(new Map());
+    if (state === "loading") {
+      this.legend.setFigures(new Map());
+      this.doubted = splitSelectors(this.text);
+    }
     this.csv.disabled = state === "loading" || this.lines.length === 0;
   }
 
-  show(answer: Answer, paces: Paces | undefined, view: View, method: string): void {
+  show(answer: Answer, view: View, paces: Paces = new Map()): void {
     this.held = answer;
-    this.replace("ready", answer, answer.lines, view, paces);
-    const sum = (count: (line: Line) => number) => answer.lines.reduce((sum, line) => sum + count(line), 0);
-    const [raw, shown] = [sum((line) => line.rawPoints), sum((line) => line.t.length)];
-    this.cost.textContent = [
-      `${this.lines.length.toLocaleString("en")} series`,
-      `${raw.toLocaleString("en")} raw points`,
-      raw === shown ? "all shown" : `${shown.toLocaleString("en")} shown by ${method}`,
-      `${Math.ceil(answer.millis).toLocaleString("en")} ms`,
-    ].join(" · ");
-    this.cost.title = [...answer.headers]
-      .filter(([name]) => name === "server-timing" || name.startsWith("x-shardline-"))
-      .map(([name, value]) => `${name.replace("x-shardline-", "")}: ${value}`)
-      .join("\n");
+    const traces = answer.lines.map((own) => {
+      const line = withNeighbours(own, answer.gapLength);
+      return clipped(traceOf(line, view.gaps === "auto" ? outagesOf(line, own, paces) : undefined), answer.asked);
+    });
+    const lines = answer.lines.map((line) => ({ ...line, ...within(line, answer.asked) }));
+    if (this.root.dataset.state !== "refreshing") this.cost.textContent = "";
+    this.replace("ready", answer.asked, lines, traces, view);
     if (this.lines.length === 0) {
       const fit = button("Show all data", "Go to the range that holds this panel's points", () =>
         this.actions.fit(this),
@@ -103,29 +118,28 @@ export class Panel {
     }
   }
 
-  /** Adds what the chart need not wait for: the legend's figures, and word of selectors that match nothing. */
-  async annotate(answer: Answer, signal: AbortSignal): Promise<void> {
+  /** Adds what the chart need not wait for: the figures, the cost, and word of selectors that match nothing. */
+  async annotate(answer: Answer, view: View, signal: AbortSignal): Promise<void> {
     const selectors = splitSelectors(this.text);
-    const named = new Set(answer.lines.map((line) => line.name));
-    // With lines to show, only a plain name that none of them has is worth a look-up.
-    const doubted = selectors.filter(
-      (text) => named.size === 0 || !named.has(/^\w+/.exec(text)?.[0] ?? answer.lines[0]!.name),
-    );
+    if (selectors.length === 1 && answer.lines.length > 0) this.doubted = [];
     try {
       const [figures, ...listings] = await Promise.all([
         this.lines.length > 0 ? fetchFigures(selectors, answer, signal) : new Map(),
-        ...doubted.map((text) => fetchSeries([text], 1, signal)),
+        ...this.doubted.map((text) => fetchSeries([text], 1, signal)),
       ]);
       if (signal.aborted) return;
       this.legend.setFigures(figures);
-      const unknown = doubted.filter((_, i) => listings[i]!.series.length === 0);
+      this.showCost(answer, figures, view);
+      const unknown = this.doubted.filter((_, i) => listings[i]!.series.length === 0);
       const text = unknown.length > 0 ? `No series matches ${unknown.join(" or ")}. Check the spelling.` : "";
       const none = unknown.length === selectors.length;
+      this.doubted = unknown;
       if (none) this.message.replaceChildren(element("p", {}, text));
       this.warning.textContent = none ? "" : text;
     } catch (error) {
       if (signal.aborted) return;
       this.legend.setFigures(new Map());
+      this.cost.textContent = "";
       this.warning.textContent = `No figures: ${plainly(error)}`;
       throw error;
     }
@@ -133,77 +147,83 @@ export class Panel {
 
   /** Removes the chart, and says why. */
   fail(error: unknown, view: View, range: Range | undefined): void {
-    this.replace("failed", range, [], view);
-    this.warning.textContent = "";
-    const unreachable = error instanceof Refusal ? error.unreachable : [];
-    const heading = unreachable.length > 0 ? "No chart: some data could not be reached" : "No chart";
-    this.message.append(element("strong", { role: "alert" }, heading));
-    if (range && unreachable.length > 0) this.showMissing(unreachable, range);
-    this.message.append(...explain(error));
+    const opened = this.message.querySelector("details")?.open ?? false;
+    const missing = missingParts(error, range);
+    this.replace("failed", range, [], [], view);
+    this.warning.textContent = this.cost.textContent = "";
+    this.message.append(...report(error, missing, view.tz));
+    this.message.querySelector("details")?.toggleAttribute("open", opened);
+    if (range) this.missing.append(...bands(missing, range));
   }
 
   destroy(): void {
     this.plot.destroy();
+    this.legend.destroy();
     this.root.remove();
   }
 
-  private replace(state: string, range: Range | undefined, lines: Line[], view: View, paces: Paces = new Map()): void {
-    const threshold = range ? gapThreshold(view.gaps, range.end - range.start) : 0n;
-    const traces = lines.map((own) => {
-      const line = withNeighbours(own, threshold);
-      return clipped(traceOf(line, view.gaps === "auto" ? outagesOf(line, own, paces) : undefined), range!);
-    });
+  private showCost(answer: Answer, figures: Map<string, Figures>, view: View): void {
+    const raw = [...figures.values()].reduce((sum, { count }) => sum + count, 0);
+    const shown = this.lines.reduce((sum, line) => sum + line.t.length, 0);
+    this.cost.textContent = [
+      `${this.lines.length.toLocaleString("en")} series`,
+      `${raw.toLocaleString("en")} raw points`,
+      raw === shown ? "all shown" : `${shown.toLocaleString("en")} shown by ${METHODS.get(view.method)}`,
+      `${Math.ceil(answer.millis).toLocaleString("en")} ms`,
+    ].join(" · ");
+    this.cost.title = [...answer.headers]
+      .filter(([name]) => name === "server-timing" || name.startsWith("x-shardline-"))
+      .map(([name, value]) => `${name.replace("x-shardline-", "")}: ${value}`)
+      .join("\n");
+  }
+
+  private replace(state: string, range: Range | undefined, lines: Line[], traces: Trace[], view: View): void {
     this.root.dataset.state = state;
     this.lines = lines.filter((_, i) => !isBlank(traces[i]!));
     this.traces = traces.filter((trace) => !isBlank(trace));
     this.range = range;
     this.zone = view.tz;
     this.csv.disabled = this.lines.length === 0;
-    for (const part of [this.message, this.missing, this.cost]) part.replaceChildren();
+    for (const part of [this.message, this.missing]) part.replaceChildren();
     this.draw();
   }
 
+  /** The place of the line that is singled out, or -1. */
+  private get only(): number {
+    return this.own.only ? this.lines.findIndex((line) => selectorOf(line) === this.own.only) : -1;
+  }
+
   private draw(): void {
+    const { only } = this;
     const keys = this.lines.map(selectorOf);
-    const only = keys.find((key) => key === this.only);
-    const colors = this.colors.of(keys);
-    const traces = this.traces.map((trace, i): Trace => {
-      return { ...trace, ...(only !== undefined && keys[i] !== only && NOTHING), color: colors[i] };
-    });
+    const { colors, pins } = this.colors.of(keys, this.own.colors);
+    if (keys.length > 0) this.adjust({ colors: pins });
+    for (const [i, trace] of this.traces.entries()) trace.color = colors[i];
+    const traces = this.traces.map((trace, i): Trace => ({ ...trace, ...(only >= 0 && i !== only && NOTHING) }));
     const scales = assignScales(
       traces,
       this.lines.map((line) => line.name),
     );
-    this.legend.show(
-      this.lines,
-      traces,
-      traces.map((trace) => scales.indexOf(trace.scale!)),
-      only,
-    );
+    const axes = traces.map((trace) => scales.indexOf(trace.scale!));
+    this.legend.show(this.lines, traces, axes, keys[only]);
     this.plot.show(this.range, traces, scales, this.zone);
+    this.plot.highlight(this.legend.pointedAt);
+    this.showAll.hidden = only < 0;
+    this.showAll.textContent = `Only ${this.legend.names[only]} ×`;
+  }
+
+  /** Changes what the link says of this panel, which needs no new chart. */
+  private adjust(settings: Omit<PanelView, "text">): void {
+    const changed = Object.entries(settings).some(([key, value]) => value !== (this.own[key as keyof PanelView] ?? ""));
+    Object.assign(this.own, settings);
+    if (changed) this.actions.remember();
   }
 
   /** Shows only one trace, or all again. */
   private singleOut(trace: number | undefined): void {
-    const keys = this.lines.map(selectorOf);
-    if (keys.length < 2) return;
-    this.only = trace === undefined || keys.some((key) => key === this.only) ? undefined : keys[trace];
+    const all = trace === undefined || this.only >= 0 || this.lines.length < 2;
+    this.adjust({ only: all ? "" : selectorOf(this.lines[trace]!) });
     this.draw();
-  }
-
-  private showMissing(unreachable: Unreachable[], range: Range): void {
-    const items = unreachable.slice(0, MAX_LISTED_RANGES).map(({ series, start, end }) => {
-      const span = `${formatTime(start, this.zone)} to ${formatTime(end, this.zone)}`;
-      return element("li", {}, element("b", {}, span), " ", series);
-    });
-    if (unreachable.length > items.length)
-      items.push(element("li", {}, `and ${unreachable.length - items.length} more`));
-    this.message.append(element("ul", {}, ...items));
-    for (const { start, end } of new Map(unreachable.map((part) => [`${part.start} ${part.end}`, part])).values()) {
-      const band = this.missing.appendChild(element("div"));
-      band.style.left = `${100 * Math.max(0, timePosition(start, range))}%`;
-      band.style.right = `${100 * Math.max(0, 1 - timePosition(end, range))}%`;
-    }
   }
 
   private point({ points, nearest }: Pointing): void {
@@ -211,7 +231,7 @@ export class Panel {
     this.tip.hidden = !nearest;
     if (!nearest) return;
     const { trace, index: i, left, top } = nearest;
-    const { t, v } = this.traces[trace]!;
+    const { t, v, color } = this.traces[trace]!;
     const parts = [
       this.legend.names[trace]!,
       element("b", {}, formatValue(v[i]!)),
@@ -220,14 +240,19 @@ export class Panel {
     this.tip.replaceChildren(element("div", {}, ...parts));
     this.tip.classList.toggle("flipped", left > this.plot.area.clientWidth / 2);
     this.tip.style.translate = `${left}px ${top}px`;
-    this.tip.style.setProperty("--series", this.colors.of([selectorOf(this.lines[trace]!)])[0]!);
+    this.tip.style.setProperty("--series", color!);
   }
 
   private async download(): Promise<void> {
-    const name = this.text.match(/\w+/g)?.join("-").slice(0, 60) ?? "chart";
+    const only = this.lines[this.only];
+    const name =
+      titleOf(only ? selectorOf(only) : this.text)
+        .match(/\w+/g)
+        ?.join("-")
+        .slice(0, 60) ?? "chart";
     if (this.csv.ariaBusy === "true") return;
     this.csv.ariaBusy = "true";
-    const file = await csvFile(this.lines);
+    const file = await csvFile(only ? [only] : this.lines);
     this.csv.ariaBusy = "false";
     download(`${name}.csv`, file);
   }

@@ -57,7 +57,8 @@ export class Plot {
       {
         width: 600,
         height: 200,
-        padding: [6, 18, 0, 0],
+        // Half of a date must fit beyond the last tick.
+        padding: [6, () => (this.scales.length > 1 ? 18 : 38), 0, 0],
         legend: { show: false },
         scales: { x: unit, y: unit },
         series: [{}, { paths: () => null, points: { show: false } }],

@@ -24,9 +24,10 @@ export function askTogether(
       const own = await ask(question, index);
       first ??= own;
       announce();
-      if (own.snapshot === first.snapshot && own.start === first.start && own.end === first.end) return own;
+      const { start, end } = first.asked;
+      if (own.snapshot === first.snapshot && own.asked.start === start && own.asked.end === end) return own;
     }
-    return ask({ ...question, snapshot: first.snapshot, start: first.start, end: first.end }, index);
+    return ask({ ...question, snapshot: first.snapshot, ...first.asked }, index);
   };
 
   return questions.map((question, index) => {

@@ -2,6 +2,7 @@
 import { fetchLabels, fetchSeries, fetchValues, mayPass, RETRY_SECONDS } from "./api";
 import { button, byId, element, wrappable } from "./dom";
 import { plainly } from "./explain";
+import { Roving } from "./roving";
 import { naturally, type Series, selectorOf, shortNames, splitSelectors } from "./series";
 import { NAME, type Probe, type Reading, ranked, readingsOf, scopeOf, selectorFor, typedNames } from "./words";
 
@@ -29,6 +30,7 @@ export class Search {
   });
 
   constructor(private readonly actions: SearchActions) {
+    new Roving(this.results, ".row", ".open");
     this.input.oninput = () => {
       this.running.abort();
       clearTimeout(this.typing);

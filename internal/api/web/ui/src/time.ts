@@ -30,8 +30,8 @@ const UNITS = new Map([
 
 const MAX_TEXT = 64;
 
-export function clamp(t: bigint): bigint {
-  return t < ALL_TIME.start ? ALL_TIME.start : t > ALL_TIME.end ? ALL_TIME.end : t;
+export function clamp(t: bigint, { start, end } = ALL_TIME): bigint {
+  return t < start ? start : t > end ? end : t;
 }
 
 export function floorTo(t: bigint, step: bigint): bigint {

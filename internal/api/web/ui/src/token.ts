@@ -8,34 +8,47 @@ export function currentToken(): string | null {
   return sessionStorage.getItem(KEY);
 }
 
-/** Once the user has declined, only the button asks again. It then calls signedIn. */
-export function offerSignIn(signedIn: () => void): void {
+/** Keeps or forgets a token. Without one, the user has declined, and only the button asks again. */
+function settle(token: string | undefined): void {
+  if (token) sessionStorage.setItem(KEY, token);
+  else sessionStorage.removeItem(KEY);
+  byId("ask-token").hidden = Boolean(token);
+  byId("sign-out").hidden = !token;
+}
+
+/** Sets up the buttons that sign in and out, which then call changed. */
+export function offerSignIn(changed: () => void): void {
+  byId("sign-out").hidden = !currentToken();
+  byId("sign-out").onclick = () => {
+    settle(undefined);
+    changed();
+  };
   byId("ask-token").onclick = async () => {
     byId("ask-token").hidden = true;
-    if (await replaceToken(currentToken())) signedIn();
+    if (await replaceToken(currentToken())) changed();
   };
 }
 
 /** Asks for a token to replace the refused one, once for all waiting requests. It is false if the user declines. */
 export function replaceToken(refused: string | null): Promise<boolean> {
-  if (currentToken() !== refused) return Promise.resolve(true);
   if (!byId("ask-token").hidden) return Promise.resolve(false);
+  if (currentToken() !== refused) return Promise.resolve(true);
   asking ??= new Promise((resolve) => {
     const dialog = byId<HTMLDialogElement>("sign-in");
     const input = byId<HTMLInputElement>("token");
-    let given = false;
+    let given: string | undefined;
     byId("token-hint").textContent = refused ? "That token was refused." : "Enter its read token.";
     byId("token-form").onsubmit = (event) => {
       event.preventDefault();
-      sessionStorage.setItem(KEY, input.value.trim());
-      given = true;
+      given = input.value.trim();
       dialog.close();
     };
+    byId("cancel-sign-in").onclick = () => dialog.close();
     dialog.onclose = () => {
       input.value = "";
       asking = undefined;
-      byId("ask-token").hidden = given;
-      resolve(given);
+      settle(given);
+      resolve(given !== undefined);
     };
     dialog.showModal();
   });

@@ -2,7 +2,7 @@
 import { now } from "./clock";
 import { button, byId, element } from "./dom";
 import { formatTime, formatUTC, parseRelative, parseTime } from "./time";
-import { following, type View } from "./view";
+import { following, METHODS, type View } from "./view";
 
 const PRESETS = ["5m", "1h", "6h", "1d", "7d", "30d", "90d"];
 const LIVE_SECONDS = 5;
@@ -12,7 +12,7 @@ export interface ToolbarActions {
   /** Moves each end of the range by this many halves of its length. */
   move(start: bigint, end: bigint): void;
   fit(): void;
-  refresh(settings: Partial<View>): void;
+  refresh(): void;
 }
 
 export class Toolbar {
@@ -29,11 +29,14 @@ export class Toolbar {
     ...["1s", "10s", "1m", "10m", "1h", "1d"].map((length): Option => [length, `Gaps over ${length}`]),
   ]);
   private readonly columns = choice("columns", [
-    ["0", "Grid"],
+    ["0", "Fit"],
     ...["1", "2", "3", "4"].map((count): Option => [count, `${count} wide`]),
   ]);
 
-  constructor(actions: ToolbarActions, current: () => View) {
+  constructor(
+    actions: ToolbarActions,
+    private readonly current: () => View,
+  ) {
     const { change } = actions;
     this.presets = PRESETS.map((length) =>
       button(length, `The last ${length}`, () => change({ from: `now-${length}`, to: "now" })),
@@ -42,25 +45,17 @@ export class Toolbar {
       ...this.presets,
       button("All", "The range that holds every point of these panels", actions.fit),
     );
-    // What the boxes hold, if it was edited. Typing a fixed end holds the view still, as a zoom does.
-    const typed = (): Partial<View> => {
-      const view = current();
-      if (this.from.value === shownAs(view.from, view.tz) && this.to.value === shownAs(view.to, view.tz)) return {};
-      const [from, to] = [rewrite(this.from.value, view.tz, formatUTC), rewrite(this.to.value, view.tz, formatUTC)];
-      return { from, to, live: to.startsWith("now") ? view.live : 0 };
-    };
     byId("range").onsubmit = (event) => {
       event.preventDefault();
-      change(typed());
+      change({});
     };
     byId("earlier").onclick = () => actions.move(-1n, -1n);
     byId("wider").onclick = () => actions.move(-1n, 1n);
     byId("later").onclick = () => actions.move(1n, 1n);
-    byId("lttb").onclick = () => change({ method: "lttb" });
-    byId("m4").onclick = () => change({ method: "m4" });
-    byId("refresh").onclick = () => actions.refresh(typed());
+    for (const method of METHODS.keys()) byId(method).onclick = () => change({ method });
+    byId("refresh").onclick = actions.refresh;
     byId("live").onclick = () => {
-      const view = { ...current(), ...typed() };
+      const view = { ...current(), ...this.typed() };
       change(current().live ? { ...view, live: 0 } : { ...view, ...following(view, now()), live: LIVE_SECONDS });
     };
     this.zone.onchange = () => change({ tz: this.zone.value });
@@ -68,15 +63,23 @@ export class Toolbar {
     this.columns.onchange = () => change({ cols: Number(this.columns.value) });
   }
 
+  /** What the boxes hold, if it was edited. Typing a fixed end holds the view still, as a zoom does. */
+  typed(): Partial<View> {
+    const view = this.current();
+    if (this.from.value === shownAs(view.from, view.tz) && this.to.value === shownAs(view.to, view.tz)) return {};
+    const [from, to] = [rewrite(this.from.value, view.tz, formatUTC), rewrite(this.to.value, view.tz, formatUTC)];
+    return { from, to, live: to.startsWith("now") ? view.live : 0 };
+  }
+
   show(view: View): void {
     for (const end of ["from", "to"] as const) {
       this[end].value = shownAs(view[end], view.tz);
-      this[end].style.width = `${Math.min(36, Math.max(8, this[end].value.length)) + 2}ch`;
+      this[end].title = this[end].value;
     }
     for (const [i, preset] of this.presets.entries()) {
       preset.ariaPressed = String(view.from === `now-${PRESETS[i]}` && view.to === "now");
     }
-    for (const method of ["lttb", "m4"]) byId(method).ariaPressed = String(view.method === method);
+    for (const method of METHODS.keys()) byId(method).ariaPressed = String(view.method === method);
     byId("live").ariaPressed = String(view.live > 0);
     byId("live").title = `Refresh every ${view.live || LIVE_SECONDS} s`;
     select(this.zone, view.tz);

@@ -1,10 +1,30 @@
 // A view is everything that the page shows. It lives in the URL's fragment.
-import { gapThreshold } from "./gaps";
+import { gapsFor } from "./gaps";
 import { clamp, DAY, formatUTC, HOUR, MINUTE, parseRelative, parseTime, type Range, SECOND, zoneOffset } from "./time";
 
+/** The ways to sample, with their names on the page. All but classic LTTB are on the grid. */
+export const METHODS = new Map([
+  ["lttb-time", "LTTB"],
+  ["m4", "M4"],
+  ["lttb", "classic LTTB"],
+]);
+
+export interface PanelView {
+  /** A selector, or several joined by ";". */
+  text: string;
+  /** The selector of the series that is singled out. */
+  only?: string;
+  /** The legend's column, after "-" if it descends. */
+  sort?: string;
+  /** The colours that a fresh page might not give. */
+  colors?: string;
+}
+
+/** In a link, these follow their panel. */
+const PANEL_KEYS = ["only", "sort", "colors"] as const;
+
 export interface View {
-  /** Each is a selector, or several joined by ";". */
-  panels: string[];
+  panels: PanelView[];
   from: string;
   to: string;
   tz: string;
@@ -17,14 +37,20 @@ export interface View {
   cols: number;
 }
 
-const DEFAULTS = { from: "now-1h", to: "now", tz: "local", method: "lttb", gaps: "auto", live: 0, cols: 0 };
+const DEFAULTS = { from: "now-1h", to: "now", tz: "local", method: "lttb-time", gaps: "auto", live: 0, cols: 0 };
 
 export function parseView(fragment: string): View {
   const pairs = new URLSearchParams(fragment.replace(/^#/, ""));
   const text = (key: "from" | "to" | "tz" | "method" | "gaps") => pairs.get(key)?.trim() || DEFAULTS[key];
   const count = (key: string, most: number) => Math.min(most, Math.max(0, Math.ceil(Number(pairs.get(key)) || 0)));
+  const panels: PanelView[] = [];
+  for (const [key, value] of pairs) {
+    if (key === "panel") panels.push({ text: value });
+    const own = PANEL_KEYS.find((known) => known === key);
+    if (own && panels.length > 0) panels.at(-1)![own] = value;
+  }
   return {
-    panels: pairs.getAll("panel").filter((panel) => panel.trim() !== ""),
+    panels: panels.filter(({ text }) => text.trim() !== ""),
     from: text("from"),
     to: text("to"),
     tz: text("tz"),
@@ -36,7 +62,11 @@ export function parseView(fragment: string): View {
 }
 
 export function formatView(view: View): string {
-  const pairs = new URLSearchParams(view.panels.map((panel) => ["panel", panel]));
+  const pairs = new URLSearchParams();
+  for (const panel of view.panels.filter(({ text }) => text.trim() !== "")) {
+    pairs.append("panel", panel.text);
+    for (const key of PANEL_KEYS) if (panel[key]) pairs.append(key, panel[key]);
+  }
   for (const key of Object.keys(DEFAULTS) as (keyof typeof DEFAULTS)[]) {
     if (view[key] !== DEFAULTS[key] || key === "from") pairs.set(key, String(view[key]));
   }
@@ -45,7 +75,7 @@ export function formatView(view: View): string {
 
 /** The view's range at the time now. It throws if any setting is invalid. */
 export function resolve(view: View, now: bigint): Range {
-  if (view.method !== "lttb" && view.method !== "m4") throw new Error(`The method "${view.method}" is not lttb or m4`);
+  if (!METHODS.has(view.method)) throw new Error(`The method "${view.method}" is not lttb-time, m4 or lttb`);
   try {
     zoneOffset(0n, view.tz);
   } catch {
@@ -53,7 +83,7 @@ export function resolve(view: View, now: bigint): Range {
   }
   const range = { start: parseTime(view.from, view.tz, now), end: parseTime(view.to, view.tz, now) };
   if (range.start >= range.end) throw new Error("The range must start before it ends");
-  gapThreshold(view.gaps, range.end - range.start);
+  gapsFor(view.gaps);
   return range;
 }
 

@@ -86,7 +86,7 @@ export async function downloadCSV(page: Page): Promise<string[]> {
   return (await readFile(await download.path(), "utf8")).trimEnd().split("\r\n");
 }
 
-export const cost = (page: Page) => page.locator(".cost").first().innerText();
+export const cost = (page: Page) => page.locator(".cost:not(:empty)").first().innerText();
 
 /** Moves the mouse to a share of a chart's width and height. */
 export async function hover(page: Page, x: number, y: number, chart = 0): Promise<void> {

@@ -134,7 +134,12 @@ test("search words may be in the name or in any label", async () => {
 
 test("a view survives its URL", () => {
   const range = { start: 1582568121499998209n, end: 1582568121499998210n + SECOND };
-  const view = { ...parseView(""), panels: ['a{b="&#+%3A "}', "c; d"], method: "m4", tz: "UTC", ...pinned(range) };
+  const panels = [
+    { text: 'a{b="&#+%3A "}', sort: "-mean" },
+    { text: "c; d", only: 'c{e="&"}', colors: "x1.2" },
+    { text: "f" },
+  ];
+  const view = { ...parseView(""), panels, method: "m4", tz: "UTC", ...pinned(range) };
   assert.deepEqual(parseView(formatView(view)), view);
   assert.deepEqual(resolve(view, 0n), range);
   for (const bad of ["tz=Mars", "method=mean", "gaps=big", "from=now&to=now"]) {
@@ -158,7 +163,7 @@ test("panels share a snapshot, also when the first fails or lags", { timeout: 50
   const ask = async ({ series: [name], snapshot }: Question) => {
     if (name === "fails") throw new Error(name);
     if (name === "lags") await held;
-    return { snapshot: snapshot ?? `of ${name}`, start: 0n, end: 1n } as Answer;
+    return { snapshot: snapshot ?? `of ${name}`, asked: { start: 0n, end: 1n } } as Answer;
   };
   const questions = ["fails", "lags", "third", "fourth"].map((name) => ({ series: [name] }) as Question);
   const [fails, lags, ...rest] = askTogether(questions, ask);

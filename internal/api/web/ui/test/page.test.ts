@@ -64,7 +64,7 @@ pageTest("search opens a panel, and Back closes it", async (page) => {
   await page.keyboard.press("Enter");
   await settled(page);
   assert.equal(await page.getByLabel("Selectors").inputValue(), 'wind{site="north"}');
-  assert.match(await cost(page), /^1 series · 2,400 raw points · 1,500 shown by lttb · [\d,]+ ms$/);
+  assert.match(await cost(page), /^1 series · 2,400 raw points · 802 shown by LTTB · [\d,]+ ms$/);
   await page.goBack();
   await page.getByText("Nothing to chart yet").waitFor();
 });
@@ -133,7 +133,7 @@ pageTest("the zone changes how times read, and not the range", async (page, char
 pageTest("200 series are painted over many frames, by either method", async (page) => {
   await page.goto(`/#panel=power&${HOUR_2010}`);
   await settled(page);
-  assert.match(await cost(page), /^200 series · 360,000 raw points · 300,000 shown by lttb/);
+  assert.match(await cost(page), /^200 series · 360,000 raw points · 240,200 shown by LTTB/);
   assert.equal(await page.locator(".legend button").count(), 200);
   const frames = await page.evaluate(async () => {
     document.getElementById("m4")!.click();
@@ -365,6 +365,7 @@ pageTest("a legend or a search opens one series, though another has all its labe
   await page.getByTitle("List the series of oil").click();
   await page.locator(".unfolded").getByTitle(title).click();
   await settled(page, 3);
+  await page.locator(".cost:not(:empty)").nth(2).waitFor();
   const counts = (await page.locator(".cost").allInnerTexts()).map((text) => text.split(" ")[0]);
   assert.deepEqual(counts, ["2", "1", "1"]);
 });
@@ -445,7 +446,7 @@ test("a compact answer has the points of JSON, bit for bit", async () => {
   );
 });
 
-for (const method of ["lttb", "m4"]) {
+for (const method of ["lttb-time", "m4"]) {
   pageTest(`a live ${method} view is patched into what a fresh answer has`, async (page) => {
     const began = BigInt(Date.now() - 70_000) * 1_000_000n;
     const out = (i: number) => i % 900 > 880;
@@ -463,11 +464,13 @@ for (const method of ["lttb", "m4"]) {
       patches += Number(response.headers()["x-shardline-patched"]);
       if (chart) assert.equal(question.held, describe(chart));
       chart = readChart(await response.body(), chart);
+      const end = BigInt(response.headers()["x-shardline-time"]!);
+      assert.equal(question.grid, true);
       const again = {
         ...question,
         held: undefined,
-        start: String(chart.start),
-        end: String(chart.end),
+        start: String(end - 60n * SECOND),
+        end: String(end),
         snapshot: chart.snapshot,
       };
       const fresh = await fetch(`${cluster.url}/api/v1/chart`, {
@@ -501,6 +504,6 @@ pageTest("an unavailable answer replaces the chart with the missing ranges", asy
   ]);
   assert.doesNotMatch((await page.locator(".message details").textContent())!, /node \d|admin status/);
   assert.ok(await page.locator(".missing div").first().isVisible());
-  assert.deepEqual([await inked(page, 0, 1), await cost(page)], [false, ""]);
+  assert.deepEqual([await inked(page, 0, 1), await page.locator(".cost").innerText()], [false, ""]);
   assert.ok(await page.getByRole("button", { name: "CSV" }).isDisabled());
 });

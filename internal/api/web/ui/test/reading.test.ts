@@ -27,7 +27,7 @@ before(async () => {
     ...repeat(3612, (i) => `slowed flow=${i % 5} ${second(i < 3600 ? i : 600 * (i - 3594))}`),
     `mast,site=Baltic active_power=1,power=2,on=1,${LONG}_drive_end_sensor=1,${LONG}_other_end_sensor=1 ${second(1)}`,
   ]);
-  // M4 keeps three of every six of these points.
+  // M4 keeps a third of these points, on steps of 10 s.
   for (let id = 0; id < 200; id += 20) {
     const turbine = (k: number) =>
       repeat(9000, (i) => `many,id=${id + k} load=${[0, 5, 9, 5, 4, 3][i % 6]} ${second(i)}`);
@@ -127,7 +127,7 @@ pageTest("a mistyped name says so", async (page) => {
   await page.locator(".warning").getByText("No series matches rmp").waitFor();
 });
 
-pageTest("a CSV of 900,000 rows is made over many turns", async (page) => {
+pageTest("a CSV of 600,000 rows is made over many turns", async (page) => {
   await page.goto("/#panel=load&from=2010-01-01&to=2010-01-01T02:30&method=m4");
   await settled(page);
   const turns = page.evaluate(async () => {
@@ -138,7 +138,7 @@ pageTest("a CSV of 900,000 rows is made over many turns", async (page) => {
     }
     return turns;
   });
-  assert.equal((await downloadCSV(page)).length, 900_001);
+  assert.equal((await downloadCSV(page)).length, 600_001);
   assert.ok((await turns) > 5);
 });
 
@@ -177,6 +177,7 @@ pageTest("each figure is under its heading, however wide it is and however narro
       key.locator(what).evaluateAll((all) => all.map((one) => Math.round(one.getBoundingClientRect().right)));
     const headings = (await edges(".headings button")).slice(1);
     assert.deepEqual(await edges("data"), repeat(4, () => headings).flat(), `${cols} wide`);
+    if (cols < 4) assert.ok(await key.evaluate((one) => one.scrollWidth <= one.clientWidth), `${cols} wide`);
   }
 });
 

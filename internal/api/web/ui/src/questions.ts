@@ -1,0 +1,45 @@
+// What a panel asks the cluster, and what it settles for.
+import { type Answer, fetchChart, type Question, Refusal } from "./api";
+import type { Chart } from "./compact";
+import { gapsFor } from "./gaps";
+import { splitSelectors } from "./series";
+import { clamp, parseRelative, type Range } from "./time";
+import type { View } from "./view";
+
+const POINTS = 1500;
+
+/** range is the view's, by the page's clock. */
+export function questionFor(text: string, view: View, range: Range): Question {
+  // The node works out relative times, since the browser's clock may be wrong.
+  const bound = (text: string, fixed: bigint) => {
+    const distance = parseRelative(text);
+    if (distance === undefined || clamp(distance) !== distance) return fixed;
+    return distance === 0n ? "now" : `now${distance > 0n ? "+" : ""}${distance}ns`;
+  };
+  return {
+    series: splitSelectors(text),
+    start: bound(view.from, range.start),
+    end: bound(view.to, range.end),
+    method: view.method,
+    points: POINTS,
+    grid: view.method !== "lttb" || undefined,
+    gaps: gapsFor(view.gaps),
+    neighbours: true,
+  };
+}
+
+/** Asks again off the grid if the cluster has none yet, and for the bare range if only what lies around it is out of reach. */
+export async function fetchBest(question: Question, range: Range, signal: AbortSignal, held?: Chart): Promise<Answer> {
+  try {
+    return await fetchChart(question, signal, question.method === "lttb" ? undefined : held);
+  } catch (error) {
+    if (!(error instanceof Refusal)) throw error;
+    const offGrid = { ...question, grid: undefined };
+    if (question.grid && error.message.startsWith("grid:")) return fetchBest(offGrid, range, signal, held);
+    const { unreachable } = error;
+    if (unreachable.length === 0 || unreachable.some(({ start, end }) => end > range.start && start < range.end)) {
+      throw error;
+    }
+    return fetchChart({ ...offGrid, neighbours: undefined }, signal);
+  }
+}

@@ -1,0 +1,34 @@
+// Words a panel's selectors as a title.
+import { splitSelectors } from "./series";
+
+const QUOTED = /"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`/.source;
+const PART = new RegExp(`(${QUOTED}|[\\w:]+)(?:\\s*(=~|!~|!=|=)\\s*(${QUOTED}))?`, "gs");
+const SIGNS: Record<string, string> = { "=~": "~", "!~": "≁", "!=": "≠" };
+
+const unescaped = (text: string) => text.replace(/\\(.)/gs, "$1");
+const unquoted = (text: string) =>
+  text.startsWith("`") ? text.slice(1, -1) : /^["']/.test(text) ? unescaped(text.slice(1, -1)) : text;
+
+function wordsFor(label: string, operator: string, value: string): string {
+  const name = label === "__name__" ? "name" : label.replace(/^_/, "");
+  if (operator === "=") return /^[\d.]+$/.test(value) ? `${name} ${value}` : value;
+  const searched = operator === "=~" && /^\(\?is\)\.\*(.*)\.\*$/s.exec(value);
+  if (searched) return `${name} has ${unescaped(searched[1]!)}`;
+  return operator === "!=" && value === "" ? `any ${name}` : `${name} ${SIGNS[operator]} ${value}`;
+}
+
+/** The name, the labels that people gave, and last those such as _measurement. */
+function titleOfOne(selector: string): string {
+  const parts = [...selector.matchAll(PART)].map(([, first, operator, value]) => {
+    const label = unquoted(first!);
+    if (!operator) return { rank: 0, words: label };
+    const rank = label === "__name__" ? 0 : label.startsWith("_") ? 2 : 1;
+    return { rank, words: wordsFor(label, operator, unquoted(value!)) };
+  });
+  const words = parts.sort((a, b) => a.rank - b.rank).map((part) => part.words);
+  return words.filter(Boolean).join(" · ") || selector;
+}
+
+export function titleOf(text: string): string {
+  return splitSelectors(text).map(titleOfOne).join(", ");
+}
