@@ -78,9 +78,9 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 		return err
 	}
 	reads, err := cluster.ColdReads(ctx)
-	fmt.Fprintln(os.Stderr, reads, "reads have missed the page cache since the nodes last started")
+	fmt.Fprintln(os.Stderr, reads, "reads have missed the cache since the nodes last started")
 	if err == nil && reads == 0 {
-		return errors.New("the nodes' files were not evicted")
+		return errors.New("the nodes read nothing from their disks")
 	}
 	return err
 }

@@ -21,8 +21,8 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
-  paged-need paged-short paged-error paged-stall paged-await paged-turns slow-clock leaderless-reminder write-outage
   waits-for-itself
+  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -186,14 +186,16 @@ choose() {
     ;;
   paged-*)
     tests=(./internal/storage/paged)
-    local view=storage/paged/view.go
+    local session=storage/paged/session.go
     case $1 in
-    paged-need) set -- $view 'err != nil || v.cached(want)' 'err != nil || len(v.pending) > 0' ;;
-    paged-short) set -- storage/paged/file.go '; n < size {' '; n == 0 {' ;;
-    paged-error) set -- $view 'return r.err' 'return nil' ;;
-    paged-stall) set -- $view 's.pager.stalled() ||' '' ;;
-    paged-await) set -- $view 'return r.overlaps(s)' 'return r.from <= s.from && r.overlaps(s)' ;;
-    paged-turns) set -- $view 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
+    paged-loading) set -- storage/paged/file.go 'if e.loading != nil {' 'if false {' ;;
+    paged-short) set -- storage/paged/disk.go 'if n >= size {' 'if n > 0 || size == 0 {' ;;
+    paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, nil' ;;
+    paged-failed) set -- $session 'f.forget(s)' '' ;;
+    paged-stall) set -- $session 's.pager.stalled() ||' '' ;;
+    paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
+    paged-summary) set -- storage/paged/cache.go 'c.laps%summaryLaps != 0' 'false' ;;
+    paged-turns) set -- $session 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
     esac
     ;;
   leaderless-reminder)

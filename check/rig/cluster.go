@@ -36,7 +36,7 @@ type Options struct {
 	Memory int64         `default:"512" help:"Each node's --memory, in MiB."`
 	Tmpfs  bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
 	Long   bool          `help:"Add series that are long enough for tiers, with deletes, expiry and restores. They need a --slice of 24h or more."`
-	Cold   bool          `help:"Keep evicting the nodes' slice files from the page cache. Only for root on Linux."`
+	Cold   bool          `help:"Give the nodes next to no cache for their slice files."`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
 	From   string `type:"existingfile" xor:"start" help:"An earlier release, which the nodes run until the fault upgrade."`
@@ -65,8 +65,6 @@ type node struct {
 	argv      []string
 	process   *local.Child // the latest, which may have ended
 
-	mounted     sync.Mutex // held to evict or unmount
-	evictionErr error
 }
 
 // Start creates a cluster. Even if it fails, the caller must call Stop.
@@ -183,6 +181,9 @@ func (c *Cluster) add(port int) error {
 		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", fmt.Sprintf("%dMiB", c.opts.Memory), "--cores", "2",
 		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", c.advertised(port),
 	}
+	if c.opts.Cold {
+		n.argv = append(n.argv, "--cache", "64KiB")
+	}
 	if err := os.MkdirAll(n.disk, 0o700); err != nil {
 		return err
 	}
@@ -206,9 +207,6 @@ func (c *Cluster) start(nodes ...int) error {
 		n.process, err = local.StartChild(cmd, n.disk+".log")
 		if err != nil {
 			return err
-		}
-		if c.opts.Cold {
-			go n.keepCold(n.process.Pid, n.process.Ended())
 		}
 		if err := c.network.attach(i, n.process.Pid, loopback(n.port+2), loopback(n.port+1)); err != nil {
 			return err

@@ -7,36 +7,16 @@ import (
 	"time"
 )
 
-// keepCold evicts a node's files again and again, until its process ends. The lock keeps that apart from an unmount.
-func (n *node) keepCold(pid int, ended <-chan struct{}) {
-	for {
-		select {
-		case <-ended:
-			return
-		case <-time.After(300 * time.Millisecond):
-			n.mounted.Lock()
-			n.evictionErr = errors.Join(n.evictionErr, n.evict(pid))
-			stop := n.evictionErr != nil
-			n.mounted.Unlock()
-			if stop {
-				return
-			}
-		}
-	}
-}
-
-// ColdReads returns how many reads have missed the page cache since each node last started.
+// ColdReads returns how many reads have missed the cache since each node last started.
 func (c *Cluster) ColdReads(ctx context.Context) (total int, err error) {
 	for _, i := range c.members {
 		reads, failed := c.Client.Metric(ctx, i, "shardline_slice_reads_total")
-		c.nodes[i].mounted.Lock()
-		total, err = total+int(reads), errors.Join(err, failed, c.nodes[i].evictionErr)
-		c.nodes[i].mounted.Unlock()
+		total, err = total+int(reads), errors.Join(err, failed)
 	}
 	return total, err
 }
 
-// truncateSlices cuts every slice file short under a running node, which may have mapped it.
+// truncateSlices cuts every slice file short under a running node.
 func (s *strike) truncateSlices() error {
 	err := s.eachFile(sliceFiles, func(path string) error {
 		info, err := os.Stat(path)
@@ -54,7 +34,7 @@ func (s *strike) truncateSlices() error {
 
 // loseDisk makes every read and write of a running node fail.
 func (s *strike) loseDisk() error {
-	if err := errors.Join(s.victim().evict(s.victim().process.Pid), s.victim().cutPower()); err != nil {
+	if err := s.victim().cutPower(); err != nil {
 		return err
 	}
 	s.hold(outage)

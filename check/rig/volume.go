@@ -35,8 +35,6 @@ func (n *node) mount() error {
 }
 
 func (n *node) unmount() error {
-	n.mounted.Lock()
-	defer n.mounted.Unlock()
 	return run(exec.Command("umount", n.disk))
 }
 

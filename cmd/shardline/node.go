@@ -25,7 +25,8 @@ type nodeCommand struct {
 
 	securityFlags
 
-	Memory      byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine). A lower GOMEMLIMIT replaces it."`
+	Memory      byteSize      `group:"Tuning" placeholder:"SIZE" help:"Memory limit, such as 8GiB (default: half of the machine, and idle memory as cache). A lower GOMEMLIMIT replaces it."`
+	Cache       byteSize      `group:"Tuning" placeholder:"SIZE" help:"Cache at most this much of the history (default: what the memory limit leaves)."`
 	DiskReserve byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
 	Cores       uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
 	DeadAfter   time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
@@ -72,7 +73,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Dir: c.Dir, HTTP: c.HTTP, Listen: c.Listen, Advertise: c.Advertise, Seeds: c.Seed, Name: c.Name, Domain: c.FailureDomain,
 		Secret: c.Secret, Tokens: c.tokens(), TokenFile: c.TokenFile, AllowedHosts: c.AllowHost,
 		CertFile: c.TLSCert, KeyFile: c.TLSKey,
-		Memory: int64(c.Memory), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
+		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Strings: c.Strings, Version: buildVersion(), Log: slog.New(handler),
 	})
 	if errors.Is(err, node.ErrRemoved) {

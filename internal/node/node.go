@@ -141,10 +141,13 @@ func Open(cfg Config) (*Node, error) {
 	dispatcher := scatter.New(cfg.Runtime, peers)
 	n.Store, err = holder.Open(holder.Config{
 		Scatter: dispatcher, Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
-		TableBytes: cfg.Memory.Tables, Turns: n.Turns,
+		Turns: n.Turns,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
+	}
+	if cfg.Memory.Lend != nil {
+		cfg.Memory.Lend(n.Store.Pager())
 	}
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,

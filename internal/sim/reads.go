@@ -11,7 +11,7 @@ type Reads struct {
 	// Latency later.
 	Each, Latency  time.Duration
 	BytesPerSecond int64
-	// Evicting makes the page cache forget all that it has, again and again.
+	// Evicting has each reader of a slice find nothing in the cache, as in a far larger history.
 	Evicting bool
 	// Failing is the chance that a read fails or comes short.
 	Failing float64
@@ -21,13 +21,8 @@ type Reads struct {
 	freeAt time.Duration
 }
 
-// Evictions returns a number that changes whenever the page cache has lost pages.
-func (m mount) Evictions() uint64 {
-	if !m.disk.Reads.Evicting {
-		return 0
-	}
-	return uint64(m.disk.world.now)
-}
+// Evicting tells the cache of slices whether to keep nothing.
+func (m mount) Evicting() bool { return m.disk.Reads.Evicting }
 
 // read waits as long as reading n bytes takes, and returns how many of them came.
 func (m mount) read(name string, n int) (int, error) {

@@ -21,13 +21,25 @@ type Shares struct {
 	Writes  int64 // at most: bodies of requests, and what they are parsed into
 	Buffers int64 // free ones, kept for reuse
 	Tasks   int64 // at most: the scratch memory of tasks that wait for the disk
-	Tables  int64 // at most: the kernel's page tables for mapped files
 	Scans   int   // groups whose series may be listed at once
 	Spare   Spare // may be nil
 	// Brake returns once work may go on, which it may not while the garbage that took the node past its heap's limit
 	// is collected. It may be nil.
 	Brake func()
+	// Lend has a cache follow the memory that all else leaves, in place of any earlier one. It may be nil.
+	Lend func(Cache)
 }
+
+// Cache is memory outside the heap that can be given back at once.
+type Cache interface {
+	Size() int64
+	// Fit sets the most that it may take. machineIdle says that the machine has more than that to spare, which the node
+	// may use only as page cache.
+	Fit(most int64, machineIdle bool)
+}
+
+// LeastCacheShare divides --memory into what the cache keeps beside a full heap. It comes out of the unused tenth.
+const LeastCacheShare = 32
 
 // Spare returns how much more the heap could hold at the latest garbage collection, which may be negative. behind says
 // that the Brake is on, so that nothing large may start.
@@ -57,7 +69,6 @@ func Split(memory int64) Shares {
 		Queries: max(memory*5/24, min(memory/4, 128<<20)),
 		Writes:  memory / 5,
 		Tasks:   memory / 32,
-		Tables:  memory / 32,
 		Scans:   int(max(1, memory>>29)),
 		Buffers: min(memory/16, 64<<20),
 	}

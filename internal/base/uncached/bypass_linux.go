@@ -5,7 +5,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-func bypass(file vfs.File, on bool) {
+// Bypass has reads and writes pass the page cache by, or not. While they do, their buffers, offsets and lengths must be aligned.
+func Bypass(file vfs.File, on bool) {
 	if file.Fd() == vfs.InvalidFd {
 		return
 	}

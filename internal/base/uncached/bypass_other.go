@@ -4,4 +4,5 @@ package uncached
 
 import "github.com/cockroachdb/pebble/v2/vfs"
 
-func bypass(vfs.File, bool) {}
+// Bypass does nothing outside Linux.
+func Bypass(vfs.File, bool) {}

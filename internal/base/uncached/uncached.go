@@ -35,7 +35,7 @@ type Reader struct {
 
 // NewReader takes over a file that has just been opened.
 func NewReader(file vfs.File) *Reader {
-	bypass(file, true)
+	Bypass(file, true)
 	return &Reader{file: file, chunk: chunks.Get().(*chunk)}
 }
 
@@ -45,7 +45,7 @@ func (r *Reader) Read(p []byte) (int, error) {
 		n, r.err = r.file.Read(r.chunk[:])
 		r.unread = r.chunk[:n]
 		if n%alignment != 0 {
-			bypass(r.file, false) // the end is near, and the offset is no longer aligned
+			Bypass(r.file, false) // the end is near, and the offset is no longer aligned
 		}
 	}
 	if len(r.unread) == 0 {
@@ -66,7 +66,7 @@ func (r *Reader) Close() error {
 func Fill(file vfs.File, source io.Reader) (written int64, err error) {
 	buffer := chunks.Get().(*chunk)
 	defer chunks.Put(buffer)
-	bypass(file, true)
+	Bypass(file, true)
 	for err == nil {
 		n := 0
 		for n < ChunkBytes && err == nil {
@@ -82,7 +82,7 @@ func Fill(file vfs.File, source io.Reader) (written int64, err error) {
 			return written, err
 		}
 		if whole < n {
-			bypass(file, false)
+			Bypass(file, false)
 			if _, err := file.Write(buffer[whole:n]); err != nil {
 				return written, err
 			}

@@ -2,6 +2,7 @@
 package machine
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -21,9 +22,14 @@ const MinMemory = 256 << 20
 // GoMemoryLimit is what GOMEMLIMIT allows the process, or the largest int64. It is read before LimitMemory replaces it.
 var GoMemoryLimit = debug.SetMemoryLimit(-1)
 
-// MemoryShare returns the memory for each of so many nodes on this machine, or in this container.
-// Half is left to the page cache, which holds the slice files.
-func MemoryShare(nodes int) int64 {
+// MemoryShare returns the memory for each of so many nodes on this machine, or in this container. Half is left for
+// caching slice files.
+func MemoryShare(nodes int) int64 { return max(MinMemory, totalMemory()/2/int64(nodes)) }
+
+// MostMemory returns what a node that has the machine to itself may take with its cache.
+func MostMemory() int64 { return max(MinMemory, totalMemory()) }
+
+func totalMemory() int64 {
 	total, err := memlimit.FromSystem()
 	if err != nil {
 		total = 4 << 30
@@ -31,30 +37,55 @@ func MemoryShare(nodes int) int64 {
 	if limit, err := memlimit.FromCgroup(); err == nil {
 		total = min(total, limit)
 	}
-	return max(MinMemory, int64(total)/2/int64(nodes))
+	return int64(total)
 }
 
-// LimitMemory keeps the process within limit bytes, and paces the garbage collector. It returns the Spare and the
-// Brake of tuning.Shares, and for how long the brake has been on in all.
+// Limits is a process's memory, in bytes.
+type Limits struct {
+	Memory    int64 // for all but the cache of slices
+	WithCache int64
+	Cache     int64 // zero is no limit of its own
+}
+
+// LimitMemory keeps the process within its limits, and paces the garbage collector. It returns the shares of the memory,
+// and for how long their Brake has been on in all.
 //
 // By default Go collects whenever the heap has doubled. A node's live heap may be 10 MB while each answer
 // allocates as much again, so it would collect all the time. Instead the room for garbage grows while
 // collections come quickly, and shrinks when they don't, so that an idle node stays small.
-func LimitMemory(limit int64) (spare tuning.Spare, wait func(), braked func() time.Duration) {
+func LimitMemory(limits Limits) (shares tuning.Shares, braked func() time.Duration) {
+	limit := limits.Memory
 	heap, live := tuning.Heap(limit)
 	debug.SetMemoryLimit(heap)
 	p := &pacer{room: minRoom, maxRoom: min(limit/4, 128<<20), last: time.Now()}
 	p.quiet = time.AfterFunc(quietAfter, debug.FreeOSMemory)
 	p.await()
-	b := &brake{least: heap + tuning.BrakeStep(limit), step: tuning.BrakeStep(limit), now: sched.Real.Now, used: mappedBytes, collect: freeAll}
+	l := &lender{least: limit / tuning.LeastCacheShare, most: limits.Cache, now: sched.Real.Now}
+	l.line, _ = tuning.Heap(limits.WithCache)
+	l.available = func() int64 { return availableMemory(os.DirFS("/")) }
+	// The cache gives way whenever the brake looks at the heap, and on an idle node to other programs.
+	used := func() int64 {
+		bytes := mappedBytes()
+		l.look(bytes)
+		return bytes
+	}
+	go func() {
+		for range time.Tick(4 * askEvery) {
+			used()
+		}
+	}()
+	b := &brake{least: heap + tuning.BrakeStep(limit), step: tuning.BrakeStep(limit), now: sched.Real.Now, used: used, collect: freeAll}
 	staleAfter := time.Duration(limit/MinMemory) * time.Second / 2 // a collection takes longer on a larger node
-	return func() (int64, bool) {
+	shares = tuning.Split(limit)
+	shares.Brake, shares.Lend = b.wait, l.lend
+	shares.Spare = func() (int64, bool) {
 		spare := live - p.live.Load()
 		if spare < shortOfRoom {
 			p.remeasure(staleAfter)
 		}
 		return spare, b.check() != nil
-	}, b.wait, b.timeOn
+	}
+	return shares, b.timeOn
 }
 
 // freeAll gives back all memory that nothing needs.

@@ -34,6 +34,7 @@ type Config struct {
 	CertFile, KeyFile string
 
 	Memory      int64
+	Cache       int64 // zero leaves it to Memory
 	DiskReserve int64 // zero is the default
 	Cores       int
 	DeadAfter   time.Duration
@@ -41,6 +42,8 @@ type Config struct {
 	Strings     string // see api.Config
 	Version     string
 	Log         *slog.Logger
+
+	withCache int64 // Memory if that was given, and otherwise the whole machine
 }
 
 // complete fills in the defaults, refuses unsafe settings, and returns the node's entry in the topology.
@@ -48,6 +51,7 @@ func (c *Config) complete() (cluster.Node, error) {
 	if err := c.checkExposure(); err != nil {
 		return cluster.Node{}, err
 	}
+	c.withCache = cmp.Or(c.Memory, machine.MostMemory())
 	c.Cores, c.Memory = cmp.Or(c.Cores, machine.Cores), cmp.Or(c.Memory, machine.MemoryShare(1))
 	if c.Memory < machine.MinMemory {
 		return cluster.Node{}, fmt.Errorf("--memory is %d bytes, and a node needs %d MiB", c.Memory, machine.MinMemory>>20)
@@ -55,7 +59,7 @@ func (c *Config) complete() (cluster.Node, error) {
 	if machine.GoMemoryLimit < machine.MinMemory {
 		return cluster.Node{}, fmt.Errorf("GOMEMLIMIT is %d bytes, and a node needs %d MiB", machine.GoMemoryLimit, machine.MinMemory>>20)
 	}
-	c.Memory = min(c.Memory, machine.GoMemoryLimit)
+	c.Memory, c.withCache = min(c.Memory, machine.GoMemoryLimit), min(c.withCache, machine.GoMemoryLimit)
 	hostname, err := os.Hostname()
 	if err != nil {
 		return cluster.Node{}, err

@@ -50,9 +50,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	machine.UseCores(cfg.Cores)
-	shares := tuning.Split(cfg.Memory)
-	var braked func() time.Duration
-	shares.Spare, shares.Brake, braked = machine.LimitMemory(cfg.Memory)
+	shares, braked := machine.LimitMemory(machine.Limits{Memory: cfg.Memory, WithCache: cfg.withCache, Cache: cfg.Cache})
 	buffers.Limit(int(shares.Buffers))
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
 		return err

@@ -37,7 +37,7 @@ type Runs struct {
 	fetched atomic.Int64
 	// Limit is the most bytes that the copies may take. It must not change while queries run.
 	Limit int64
-	// Cold, if set, reports whether the node is short of page cache. It must be set before the first query.
+	// Cold, if set, reports whether the node is short of cache. It must be set before the first query.
 	Cold func() bool
 
 	mu     sync.Mutex
@@ -124,7 +124,7 @@ func (c *Runs) earn(w wish, share float64) {
 	c.credit.Add(key, credit+share)
 }
 
-// limit leaves a cold node's memory to the page cache, where a run is kept once in the cluster and not at every gateway.
+// limit leaves a cold node's memory to its cache of files, where a run is kept once in the cluster and not at every gateway.
 func (c *Runs) limit() int64 {
 	if c.Cold != nil && c.Cold() {
 		return c.Limit / coldShare

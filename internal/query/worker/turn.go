@@ -54,7 +54,7 @@ func (c *core) run(ctx context.Context, f func() error) error {
 	if err := c.take(ctx); err != nil {
 		return err
 	}
-	defer c.leave() // also when a mapped page cannot be read, which panics
+	defer c.leave() // also after a panic
 	return f()
 }
 

@@ -16,6 +16,7 @@ func (s *Store) Delete(ctx context.Context, id cluster.FileID) error {
 }
 
 // DropSurplus removes this node's copy of a live file that belongs elsewhere, once all its holders confirm theirs.
+// A copy that is being read stays, as its reader may have to open it again.
 //
 // ref may be out of date, so two sets of nodes may each take the other for the holders. A node that
 // confirms its copy therefore gives up any drop that it has begun: the last drop to begin leaves the
@@ -34,7 +35,9 @@ func (s *Store) DropSurplus(ctx context.Context, ref *cluster.FileRef) error {
 			return fmt.Errorf("%s: %w", s.cfg.Scatter.Peers.Name(node), err)
 		}
 	}
-	return s.deleteIf(ctx, ref.ID, func(c *localCopy) bool { return c == before && c.promises == promises })
+	return s.deleteIf(ctx, ref.ID, func(c *localCopy) bool {
+		return c == before && c.promises == promises && (c.cached == nil || !c.cached.pages.Shared())
+	})
 }
 
 func (s *Store) serveConfirm(_ context.Context, id *cluster.FileID) (*rpc.Empty, error) {
@@ -61,7 +64,7 @@ func (s *Store) deleteIf(ctx context.Context, id cluster.FileID, unwanted func(*
 		return nil
 	}
 	delete(s.copies, id)
-	c.unmap()
+	c.uncache()
 	s.mu.Unlock()
 	if err := s.cfg.FS.Remove(s.path(c)); !errors.Is(err, fs.ErrNotExist) {
 		return err

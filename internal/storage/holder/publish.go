@@ -62,6 +62,9 @@ func (s *Store) publishAs(ref *cluster.FileRef, twin *localCopy) error {
 func (s *Store) addCopy(c *localCopy) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if old := s.copies[c.id]; old != nil {
+		old.uncache()
+	}
 	s.copies[c.id] = c
 }
 

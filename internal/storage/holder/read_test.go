@@ -1,9 +1,6 @@
 package holder
 
 import (
-	"bytes"
-	"errors"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,8 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/format/slice"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/paged"
 )
 
@@ -44,26 +39,5 @@ func TestAFileIsOpenedOnceHoweverManyReadersCome(t *testing.T) {
 	readers.Wait()
 	if opened := fs.opened.Load(); opened != 1 {
 		t.Errorf("the file was opened %d times", opened)
-	}
-}
-
-func TestAnyBytesOfAFileCanBeReadAsASummary(t *testing.T) {
-	c := newTestCluster(t)
-	ref, store := c.mustBuild(t, 1, 0, 1), c.stores[1]
-	want, err := os.ReadFile(store.path(store.copies[ref.ID]))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, node := range []cluster.NodeID{1, 3} { // 3 must fetch the file
-		for _, span := range [][2]int{{5000, 5010}, {4000, 9000}, {len(want) - 1, len(want)}, {0, len(want)}, {7, 7}} {
-			got := make([]byte, span[1]-span[0])
-			err := c.stores[node].ReadSummary(t.Context(), paged.Chore{}, &ref, got, int64(span[0]))
-			if err != nil || !bytes.Equal(got, want[span[0]:span[1]]) {
-				t.Errorf("node %d gave wrong bytes for %v, with error %v", node, span, err)
-			}
-		}
-	}
-	if err := store.ReadSummary(t.Context(), paged.Chore{}, &ref, make([]byte, 2), ref.Size-1); !errors.Is(err, slice.ErrDamaged) {
-		t.Errorf("a read past the end gave %v", err)
 	}
 }

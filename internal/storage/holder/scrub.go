@@ -39,10 +39,9 @@ func (s *Store) Run(ctx context.Context) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, c := range s.mapped {
-		c.unmap()
+	for _, c := range s.copies {
+		c.uncache()
 	}
-	s.mapped = nil
 }
 
 // scrub checks each file once, beginning after the cursor.
@@ -94,7 +93,7 @@ func (s *Store) suspect(refs []cluster.FileRef) {
 			s.mu.Lock()
 			c := s.copies[ref.ID]
 			if c != nil {
-				c.unmap()
+				c.uncache()
 			}
 			s.mu.Unlock()
 			if c != nil {
@@ -128,7 +127,7 @@ func (s *Store) verify(ctx context.Context, c *localCopy, bytesPerSecond int64) 
 		s.cfg.Log.Info("slice file can be read again", "path", s.path(c))
 		return
 	}
-	c.unmap()
+	c.uncache()
 	s.damagedFiles.Inc()
 	s.damage.Notify()
 	s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)

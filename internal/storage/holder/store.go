@@ -37,9 +37,7 @@ type Config struct {
 	Space   *space.Disk
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
-	// TableBytes, if set, bounds the memory for the page tables of mapped files.
-	TableBytes int64
-	Turns      *admission.Cores // may be nil
+	Turns   *admission.Cores // may be nil
 }
 
 // Store is the slice files of one node.
@@ -59,7 +57,6 @@ type Store struct {
 
 	mu      sync.Mutex
 	copies  map[cluster.FileID]*localCopy
-	mapped  []*localCopy                     // those with a mapping, oldest first; may hold stale items
 	busy    map[cluster.FileID]chan struct{} // being fetched or deleted; closed when that ends
 	offers  map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
 	syncing map[cluster.FileID]time.Duration // since when
@@ -74,9 +71,8 @@ type localCopy struct {
 	checksum uint64
 	size     int64
 	damaged  bool
-	promises uint64 // counts the times that another node was told that this copy exists
-	mapping  *mapping
-	opening  chan struct{} // closed when the reader that is making the mapping has done
+	promises uint64  // counts the times that another node was told that this copy exists
+	cached   *cached // nil until it is read
 }
 
 const nameFormat = "%d-%d-%d-%x.slice"

@@ -23,7 +23,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/paged"
 )
 
-// testNet joins stores in one process. They use real files, which the simulation cannot map.
+// testNet joins stores in one process. They use real files.
 type testNet struct {
 	rpc.Network
 	self     cluster.NodeID
@@ -145,14 +145,17 @@ func TestDamageIsAnErrorAndIsRepaired(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newTestCluster(t)
 			ref, s := c.mustBuild(t, 1, 0, 1), c.stores[1]
-			_, want, err := readAll(s, ref) // the file is now mapped
+			_, want, err := readAll(c.stores[2], ref)
+			if err == nil { // the footer is now known, and little else
+				err = s.Read(t.Context(), []cluster.FileRef{ref}, func([]*slice.File) error { return nil })
+			}
 			if err != nil {
 				t.Fatal(err)
 			}
 			if err := damage(s.path(s.copies[ref.ID]), ref.Size); err != nil {
 				t.Fatal(err)
 			}
-			if _, _, err := readAll(s, ref); !errors.Is(err, slice.ErrDamaged) {
+			if _, _, err := readAll(s, ref); !isDamage(err) {
 				t.Fatalf("reading the damaged file gave %v", err)
 			}
 			if err := sched.Real.Wait(t.Context(), s.Damage(), time.Minute); err != nil {

@@ -22,17 +22,15 @@ func (Chore) Park(wait func() error) error { return wait() }
 func (Chore) Bill(time.Duration) {}
 
 // ReadOnce is file.ReadAt for bytes that no chart has asked for, as in a scrub, a repair or a backup. It takes
-// turns with the charts, and while the cache is short it leaves nothing there.
+// turns with the charts, and while memory is short it leaves nothing in the page cache.
 func (p *Pager) ReadOnce(ctx context.Context, file vfs.File, dst []byte, offset int64) (n int, err error) {
-	if file.Fd() != vfs.InvalidFd {
-		readOnlyWhatIsAsked(file.Fd())
-	}
+	readOnlyWhatIsAsked(file)
 	for n < len(dst) && err == nil {
 		part, at := dst[n:min(n+longestRead, len(dst))], offset+int64(n)
 		var got int
 		got, err = p.inTurn(ctx, part, func(part []byte) (int, error) { return file.ReadAt(part, at) })
-		if p.Cold() && got > 0 && file.Fd() != vfs.InvalidFd {
-			forget(file.Fd(), at, int64(got))
+		if got > 0 && p.Cold() && !p.overflows() {
+			forget(file, at, int64(got))
 		}
 		n += got
 	}

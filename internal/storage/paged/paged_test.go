@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -44,11 +45,7 @@ func open(t *testing.T, rt sched.Runtime, fs vfs.FS, path string) *File {
 	if err := durable.WriteFile(fs, path, content); err != nil {
 		t.Fatal(err)
 	}
-	f, err := New(rt, fs, prometheus.NewRegistry()).Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return f
+	return New(rt, fs, prometheus.NewRegistry()).Open(path, int64(len(content)))
 }
 
 func (f *File) viewFor(t Task) *View {
@@ -58,9 +55,24 @@ func (f *File) viewFor(t Task) *View {
 
 func need(t *testing.T, v *View, from, to, limit int) {
 	t.Helper()
-	if err := v.Need(from, to, limit); err != nil || !bytes.Equal(v.file.Data[from:to], content[from:to]) {
-		t.Errorf("the bytes from %d to %d are wrong, with error %v", from, to, err)
+	needAs(t, v, from, to, limit, slice.Points)
+}
+
+func needAs(t *testing.T, v *View, from, to, limit int, kind slice.Kind) {
+	t.Helper()
+	for from < to {
+		b, err := v.Read(from, to, limit, kind)
+		if err != nil || len(b) == 0 || cap(b)-len(b) < vector.Overread || !bytes.HasPrefix(content[from:], b[:min(len(b), to-from+100)]) {
+			t.Errorf("the bytes from %d to %d are wrong, with error %v", from, to, err)
+			return
+		}
+		from += len(b)
 	}
+}
+
+// failure returns the error of reading some bytes.
+func failure(v *View, from, to int) error {
+	return v.session.ReadSummary(v.file, make([]byte, to-from), int64(from))
 }
 
 func simulate(t *testing.T, run func(p *sim.Process, disk *sim.Disk, f *File)) {
@@ -87,36 +99,24 @@ func TestAnyMixOfRequestsGivesTheFile(t *testing.T) {
 			}
 		}
 	}
-	simulate(t, func(_ *sim.Process, disk *sim.Disk, f *File) {
-		disk.Reads.Evicting = true
+	simulate(t, func(_ *sim.Process, _ *sim.Disk, f *File) {
+		f.pager.Fit(smallCache, false)
 		mix(f)
 	})
 	path := filepath.Join(t.TempDir(), "f")
 	f := open(t, sched.Real, vfs.Default, path)
 	defer f.Release()
-	evict(t, path)
+	f.pager.Fit(smallCache, false)
 	mix(f)
 }
 
-func evict(t *testing.T, path string) {
-	file, err := os.Open(path)
-	if err != nil {
-		t.Fatal(err)
-	}
-	forget(file.Fd(), 0, 0)
-	if err := file.Close(); err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestReadsFitThePattern(t *testing.T) {
-	page := 1 << pageBits
 	for name, c := range map[string]struct {
 		stride       int
 		ahead        bool
 		reads, bytes int
 	}{
-		"scattered":  {1 << 20, false, 16, 16 * page},
+		"scattered":  {1 << 20, false, 16, 16 * pageBytes},
 		"in turn":    {400, false, 32 + 8, 17 << 20},
 		"read ahead": {400, true, 32, 16 << 20},
 	} {
@@ -172,14 +172,14 @@ func TestFaultsAreErrors(t *testing.T) {
 		need(t, v, 0, 300, 0)
 		disk.Reads.Failing = 1
 		for i := range 8 { // some come short
-			if err := v.Need((i+1)<<20, (i+1)<<20+20_000, 0); !errors.Is(err, ErrUnreadable) {
+			if err := failure(v, (i+1)<<20, (i+1)<<20+20_000); !errors.Is(err, ErrUnreadable) {
 				t.Errorf("a failing read gave %v", err)
 			}
 		}
 		disk.Reads.Failing, disk.StallUntil = 0, p.Now()+10*time.Second
 		began := p.Now()
 		for i := range 5 { // only the first has to wait
-			if err := v.Need((i+10)<<20, (i+10)<<20+300, 0); !errors.Is(err, ErrStalled) || p.Now()-began > 2*stallLimit {
+			if err := failure(v, (i+10)<<20, (i+10)<<20+300); !errors.Is(err, ErrStalled) || p.Now()-began > 2*stallLimit {
 				t.Errorf("a stalled read gave %v after %v", err, p.Now()-began)
 			}
 		}
@@ -193,26 +193,10 @@ func TestFaultsAreErrors(t *testing.T) {
 	if err := os.Truncate(path, 1<<20); err != nil {
 		t.Fatal(err)
 	}
-	if err := f.viewFor(new(task)).Need(2<<20, 2<<20+300, 0); !errors.Is(err, ErrUnreadable) {
+	if err := failure(f.viewFor(new(task)), 2<<20, 2<<20+300); !errors.Is(err, ErrUnreadable) {
 		t.Errorf("a file that was cut short gave %v", err)
 	}
 	f.Release()
-}
-
-func TestPageTablesAreCounted(t *testing.T) {
-	simulate(t, func(_ *sim.Process, _ *sim.Disk, f *File) {
-		v, before := f.viewFor(new(task)), f.pager.TableBytes()
-		for _, page := range []int{0, 100, 511} {
-			need(t, v, page<<pageBits, page<<pageBits+1, 0)
-		}
-		if got := f.pager.TableBytes() - before; got != tableBytes {
-			t.Errorf("three neighbours took %d bytes", got)
-		}
-		f.Release()
-		if f.pager.TableBytes() != 0 {
-			t.Errorf("%d bytes are left", f.pager.TableBytes())
-		}
-	})
 }
 
 // A spinning disk takes longer than stallLimit for the reads that it has at once.

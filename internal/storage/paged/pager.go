@@ -1,12 +1,10 @@
-// Package paged reads mapped files without page faults that wait for the disk.
+// Package paged reads files into a cache of its own, which prefers summaries to points.
 //
-// A fault asks for one page, holds its thread's core while it waits, and cannot be ordered or given up. So a
-// reader asks its View for bytes before it touches them. If they are not in the page cache, the reader is parked
-// while another goroutine reads them, in its turn. Nothing is copied, and the page cache stays the only cache.
+// A reader asks its View for bytes. If they are not cached, the reader is parked while another goroutine reads them, in
+// its turn, straight from the disk into the cache. The kernel's page cache costs several times the CPU for each miss, and
+// cannot tell a summary from a scan. It is used only where the node has too little memory and its machine has plenty.
 //
-// Asking the kernel what it has cached costs a system call, so each File remembers the answer in a bit for each
-// page. The bits hold for one epoch, which ends when the kernel has evicted anything. A bit that is out of date
-// costs an ordinary fault, never a wrong byte.
+// A node's files may be any number: a File is only an index of cached bytes, and descriptors are shared and bounded.
 package paged
 
 import (
@@ -20,6 +18,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 const (
@@ -31,8 +30,8 @@ const (
 	inFlight = 64 * leastCost
 	// stallLimit is how long a read may take before another copy is the better hope.
 	stallLimit = 500 * time.Millisecond
-	// epochLength is well under the time for which the kernel keeps a page that was just used.
-	epochLength = 100 * time.Millisecond
+	// usualCache is the limit until Fit is called.
+	usualCache = 64 << 20
 	// A node is short of cache while its misses cost more than coldRate bytes a second, which is about a hundredth of a
 	// disk. It takes coldAfter of that to begin, so one old chart changes nothing, and at most coldFor to end.
 	coldRate           = 4 << 20
@@ -41,17 +40,14 @@ const (
 
 // Pager is one node's queue for its disk.
 type Pager struct {
-	rt        sched.Runtime
-	fs        vfs.FS
-	gate      *admission.Gate
-	evictions func() uint64
+	rt      sched.Runtime
+	gate    *admission.Gate
+	disk    *disk
+	cache   cache
+	evicter evicter // usually nil
 
-	epoch        atomic.Uint32
-	lookedAt     atomic.Int64 // when evictions was last called
-	evicted      atomic.Uint64
+	machineIdle  atomic.Bool
 	paidAt       atomic.Int64 // when the misses so far would have ended at coldRate
-	tableBytes   atomic.Int64
-	mappings     atomic.Int64
 	reads, bytes prometheus.Counter
 
 	mu         sync.Mutex
@@ -61,20 +57,17 @@ type Pager struct {
 	busy, done float64       // lately: the time that the disk worked, and the cost of what it read
 }
 
-// evicter is a file system with a cache of its own, such as a simulated one.
-type evicter interface{ Evictions() uint64 }
+// evicter is a simulated file system, whose few files may stand for a history so large that no two readers want the same bytes.
+type evicter interface{ Evicting() bool }
 
 // New returns a Pager for the files of fs.
 func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
-	p := &Pager{rt: rt, fs: fs, evictions: evictions}
-	p.gate = admission.NewGate(rt, inFlight)
-	if own, ok := fs.(evicter); ok {
-		p.evictions = own.Evictions
-	}
-	p.epoch.Store(1)
+	p := &Pager{rt: rt, gate: admission.NewGate(rt, inFlight), disk: newDisk(fs)}
+	p.evicter, _ = fs.(evicter)
+	p.cache.limit.Store(usualCache)
 	with := promauto.With(metrics)
 	p.reads = with.NewCounter(prometheus.CounterOpts{
-		Name: "shardline_slice_reads_total", Help: "Reads of slice files that missed the page cache.",
+		Name: "shardline_slice_reads_total", Help: "Reads of slice files that missed the cache.",
 	})
 	p.bytes = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_slice_read_bytes_total", Help: "Bytes of those reads.",
@@ -82,8 +75,29 @@ func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_slice_read_backlog_seconds", Help: "How long the disk needs for the reads that wait for it.",
 	}, func() float64 { return p.Backlog().Seconds() })
+	with.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_slice_cache_limit_bytes", Help: "The memory that the cache of slice files may take at present.",
+	}, func() float64 { return float64(p.cache.limit.Load()) })
+	for kind, name := range [...]string{slice.Points: "points", slice.Summary: "summaries"} {
+		with.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "shardline_slice_cache_bytes", Help: "Bytes of slice files in the cache.", ConstLabels: prometheus.Labels{"kind": name},
+		}, func() float64 { return float64(p.cache.held[kind].Load()) })
+	}
 	return p
 }
+
+// Size implements tuning.Cache.
+func (p *Pager) Size() int64 { return p.cache.size.Load() }
+
+// Fit implements tuning.Cache.
+func (p *Pager) Fit(most int64, machineIdle bool) {
+	p.cache.limit.Store(most)
+	p.machineIdle.Store(machineIdle)
+	p.cache.shrink(most)
+}
+
+// overflows reports whether reads should leave their bytes in the page cache too.
+func (p *Pager) overflows() bool { return p.machineIdle.Load() && p.cache.full() }
 
 // Backlog returns how long the disk needs for the reads that it has been given.
 func (p *Pager) Backlog() time.Duration {
@@ -98,19 +112,8 @@ func (p *Pager) Backlog() time.Duration {
 // Cold reports whether the node is short of cache. It takes no lock.
 func (p *Pager) Cold() bool { return time.Duration(p.paidAt.Load())-p.rt.Now() > coldAfter }
 
-// TableBytes returns the memory that the open files take, most of it in the kernel's page tables.
-func (p *Pager) TableBytes() int64 { return p.tableBytes.Load() }
-
-// refresh ends the epoch if it is due.
-func (p *Pager) refresh() {
-	now, last := int64(p.rt.Now()), p.lookedAt.Load()
-	if now-last < int64(epochLength) || !p.lookedAt.CompareAndSwap(last, now) {
-		return
-	}
-	if count := p.evictions(); p.evicted.Swap(count) != count {
-		p.epoch.Add(1)
-	}
-}
+// Keeps reports whether a file that stays open may serve a later reader. It is false only in a simulation.
+func (p *Pager) Keeps() bool { return p.evicter == nil || !p.evicter.Evicting() }
 
 // stalled reports whether the disk has ended none of its reads for long.
 func (p *Pager) stalled() bool {

@@ -1,19 +1,64 @@
 package paged
 
 import (
-	"bytes"
 	"os"
+	"path/filepath"
+	"syscall"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/base/sched"
 )
 
-func TestCountersAreReadWholeEachTime(t *testing.T) {
-	want, err := os.ReadFile("/proc/vmstat")
-	if err != nil {
-		t.Skip(err)
+func TestThePageCacheIsUsedOnlyByAFullCacheOnAnIdleMachine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	if file, err := os.OpenFile(path, os.O_CREATE|unix.O_DIRECT, 0o600); err != nil || file.Close() != nil {
+		t.Skip("no direct reads here:", err)
 	}
-	for range 2 {
-		if got := readCounters(make([]byte, 16<<10)); bytes.Count(got, []byte("\n")) != bytes.Count(want, []byte("\n")) {
-			t.Fatalf("got %s\nwant the lines of %s", got, want)
+	for _, c := range []struct {
+		limit        int64
+		idle, direct bool
+	}{{64 << 20, true, true}, {smallCache, false, true}, {smallCache, true, false}} {
+		f := open(t, sched.Real, vfs.Default, path)
+		f.pager.Fit(c.limit, c.idle)
+		v := f.viewFor(new(task))
+		need(t, v, 0, len(content), 0)
+		v.session.End()
+		key, h, _ := f.pager.disk.handles.GetOldest()
+		flags, err := unix.FcntlInt(h.file.Fd(), unix.F_GETFL, 0)
+		if err != nil || !key.direct || flags&unix.O_DIRECT == 0 || f.pager.disk.handles.Contains(handleKey{f, false}) == c.direct {
+			t.Errorf("%+v: the first descriptor has flags %x, of %d (%v)", c, flags, f.pager.disk.handles.Len(), err)
 		}
+		f.Release()
 	}
+}
+
+// refusingFS has a first descriptor that takes no read, as a direct one does where blocks are larger than a page.
+type refusingFS struct {
+	vfs.FS
+	opened int
+}
+
+type refusingFile struct{ vfs.File }
+
+func (r *refusingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	file, err := r.FS.Open(name, opts...)
+	if r.opened++; r.opened == 1 {
+		file = refusingFile{file}
+	}
+	return file, err
+}
+
+func (refusingFile) Fd() uintptr                       { return vfs.InvalidFd }
+func (refusingFile) ReadAt([]byte, int64) (int, error) { return 0, syscall.EINVAL }
+
+func TestAFileSystemMayRefuseDirectReads(t *testing.T) {
+	f := open(t, sched.Real, &refusingFS{FS: vfs.Default}, filepath.Join(t.TempDir(), "f"))
+	defer f.Release()
+	v := f.viewFor(new(task))
+	defer v.session.End()
+	need(t, v, 0, 100, 0)
+	need(t, v, len(content)-100, len(content), 0)
 }

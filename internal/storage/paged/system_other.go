@@ -2,10 +2,14 @@
 
 package paged
 
-// Elsewhere a page is read explicitly the first time, and faults if it has been evicted since.
+import "github.com/cockroachdb/pebble/v2/vfs"
 
-func residency(_, _ []byte) bool   { return false }
-func populate([]byte) error        { return errNoPopulate }
-func evictions() uint64            { return 0 }
-func forget(uintptr, int64, int64) {}
-func readOnlyWhatIsAsked(uintptr)  {}
+// Elsewhere all reads pass through the system's cache.
+
+func readAt(file vfs.File, buffers [][]byte, offset int) (int, error) {
+	return readAndCopy(file, buffers, offset)
+}
+
+func useHugePages([]byte)           {}
+func forget(vfs.File, int64, int64) {}
+func readOnlyWhatIsAsked(vfs.File)  {}

@@ -38,8 +38,8 @@ func (r *run) measureCold(ctx context.Context) error {
 	return nil
 }
 
-// chill restarts all nodes, and drops their files from the page cache while they are down, since
-// the kernel keeps pages that are mapped. It does so again once they are up, for what they read meanwhile.
+// chill restarts all nodes, and drops their files from the page cache while they are down. It does
+// so again once they are up, for what they read meanwhile.
 func (r *run) chill(ctx context.Context) error {
 	cluster := r.target.Local
 	var stopping sync.WaitGroup

@@ -63,7 +63,7 @@ func (w *Phase) print(out io.Writer) {
 		fmt.Fprintf(out, "%.1f MB read from disk for each dashboard\n", w.ReadBytesPerDashboard/1e6)
 	}
 	if n := float64(w.Dashboards.Count); n > 0 && u.Reads > 0 {
-		fmt.Fprintf(out, "%.0f reads of %.1f MB missed the page cache for each dashboard\n", u.Reads/n, u.ReadBytes/n/1e6)
+		fmt.Fprintf(out, "%.0f reads of %.1f MB missed the cache for each dashboard\n", u.Reads/n, u.ReadBytes/n/1e6)
 	}
 	if w.Points > 0 {
 		fmt.Fprintf(out, "%d points written, %.0f/s, %d replays", w.Points, float64(w.Points)/w.Seconds, w.Replays)

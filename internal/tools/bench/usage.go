@@ -38,7 +38,7 @@ type Usage struct {
 	NodesUnmeasured  int       `json:"nodes_unmeasured"` // gave no metrics at the start or at the end
 	ResidentBytes    float64   `json:"resident_bytes"`   // at the end
 	MaxResidentBytes float64   `json:"max_node_resident_bytes"`
-	Reads            float64   `json:"reads"` // of slice files, that missed the page cache
+	Reads            float64   `json:"reads"` // of slice files, that missed the cache
 	ReadBytes        float64   `json:"read_bytes"`
 	Refusals         int64     `json:"refusals"` // 5xx answers, also those that a retry made good
 	GeneratorCPUSecs float64   `json:"generator_cpu_s"`

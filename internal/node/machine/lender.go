@@ -1,0 +1,57 @@
+package machine
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+const (
+	// othersReserve is the memory that the cache leaves free on the machine, unless there is little.
+	othersReserve = 128 << 20
+	// leastRoom is what the reads of a few charts need at once.
+	leastRoom = 8 << 20
+	// askEvery is how long the system's word on its free memory counts.
+	askEvery = 100 * time.Millisecond
+)
+
+// lender gives the cache of slices the memory that neither the heap nor any other program uses.
+type lender struct {
+	line      int64 // for the heap and the cache together
+	least     int64 // what the cache may have however large the heap is
+	most      int64 // zero, unless the operator has bounded the cache
+	now       func() time.Duration
+	available func() int64
+
+	mu      locks.Mutex[lender]
+	cache   tuning.Cache
+	due     time.Duration
+	reached int64 // the heap, the cache and the free memory, when that was last asked for
+}
+
+func (l *lender) lend(cache tuning.Cache) {
+	l.mu.Lock()
+	l.cache, l.due = cache, 0
+	l.mu.Unlock()
+	l.look(mappedBytes())
+}
+
+// look fits the cache to a heap of some size.
+func (l *lender) look(heap int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cache == nil {
+		return
+	}
+	if now := l.now(); now >= l.due {
+		l.due, l.reached = now+askEvery, heap+l.cache.Size()+l.available()
+	}
+	free := max(l.reached-heap, 0)
+	room := max(leastRoom, min(max(l.line-heap, l.least), free-min(othersReserve, free/4)))
+	if l.most > 0 {
+		l.cache.Fit(min(room, l.most), false)
+	} else {
+		l.cache.Fit(room, free-room > room)
+	}
+}

@@ -1,0 +1,131 @@
+package paged
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/uncached"
+)
+
+// disk reads files through a bounded number of descriptors.
+type disk struct {
+	fs      vfs.FS
+	refuses atomic.Bool // direct reads
+
+	mu      locks.Mutex[disk]
+	handles *simplelru.LRU[handleKey, *handle]
+}
+
+type handleKey struct {
+	file   *File
+	direct bool
+}
+
+// handle is a descriptor. The list of them counts as one user.
+type handle struct {
+	users  atomic.Int32
+	opened sync.Once
+	file   vfs.File
+	err    error
+}
+
+func newDisk(fs vfs.FS) *disk {
+	limit := unix.Rlimit{Cur: 1024}
+	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit)
+	d := &disk{fs: fs}
+	// It fails only for a size of zero.
+	d.handles, _ = simplelru.NewLRU(int(min(limit.Cur/16+1, 4096)), func(_ handleKey, h *handle) { h.release() })
+	return d
+}
+
+func (h *handle) release() {
+	if h.users.Add(-1) == 0 && h.file != nil {
+		_ = h.file.Close() // nothing was written
+	}
+}
+
+// use calls f with the file's descriptor, which is opened once however many readers come.
+func (d *disk) use(key handleKey, f func(vfs.File) error) error {
+	d.mu.Lock()
+	h, ok := d.handles.Get(key)
+	if !ok {
+		h = new(handle)
+		h.users.Store(1)
+		d.handles.Add(key, h)
+	}
+	h.users.Add(1)
+	d.mu.Unlock()
+	defer h.release()
+	h.opened.Do(func() {
+		file, err := d.fs.Open(key.file.path)
+		if h.err = err; err == nil {
+			h.file = file
+			readOnlyWhatIsAsked(file)
+			uncached.Bypass(file, key.direct)
+		}
+	})
+	if h.err != nil {
+		d.close(key.file)
+		return h.err
+	}
+	return f(h.file)
+}
+
+func (d *disk) close(f *File) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.handles.Remove(handleKey{f, false})
+	d.handles.Remove(handleKey{f, true})
+}
+
+// read fills extents that follow each other in a file, past the page cache if it may and can.
+func (d *disk) read(f *File, pieces []*extent, direct bool) error {
+	from, rooms := pieces[0].from, make([][]byte, len(pieces))
+	for k, e := range pieces {
+		rooms[k] = e.data
+	}
+	size := min(pieces[len(pieces)-1].span().to, f.size) - from
+	read := func(file vfs.File) error {
+		n, err := readAt(file, rooms, from)
+		if n >= size {
+			return nil
+		}
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	if direct && !d.refuses.Load() {
+		// A file system may accept the flag and then refuse the read, as one with blocks larger than a page does.
+		if err := d.use(handleKey{f, true}, read); !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+		d.refuses.Store(true)
+	}
+	return d.use(handleKey{f, false}, read)
+}
+
+// readAndCopy is readAt for any file.
+func readAndCopy(file vfs.File, pieces [][]byte, offset int) (int, error) {
+	if len(pieces) == 1 {
+		return file.ReadAt(pieces[0], int64(offset))
+	}
+	size := 0
+	for _, piece := range pieces {
+		size += len(piece)
+	}
+	whole := buffers.Get(size)[:size]
+	defer buffers.Put(whole)
+	n, err := file.ReadAt(whole, int64(offset))
+	for rest := whole[:n]; len(rest) > 0; pieces = pieces[1:] {
+		rest = rest[copy(pieces[0], rest):]
+	}
+	return n, err
+}
