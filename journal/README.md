@@ -100,3 +100,6 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [ingest-0.2.0](ingest-0.2.0.md) | Against VictoriaMetrics; backfill, bulk loading and floods |
 | [scaling-0.2.0](scaling-0.2.0.md) | Up to 1,000 nodes on 50 machines |
 | [promises-0.2.0](promises-0.2.0.md) | The history check and its overloads |
+| [backup-prune](backup-prune.md) | A prune checks first, distrusts listings, and needs no room |
+| [influxql-faults](influxql-faults.md) | InfluxQL's wrong answers, and a request that waited for itself |
+| [same-bits-on-arm64](same-bits-on-arm64.md) | The same bits on ARM64 |
