@@ -23,7 +23,7 @@ lint: lint-go lint-scripts lint-page
 
 lint-go:
 	golangci-lint run ./...
-	golangci-lint run --build-tags invariants ./internal/base/... ./internal/node/...
+	golangci-lint run --build-tags checked ./internal/base/... ./internal/node/...
 	cd experiments/rpc && golangci-lint run ./...
 
 lint-scripts:
@@ -37,7 +37,7 @@ lint-page:
 test: test-go test-page
 
 test-go:
-	go test -tags invariants ./...
+	go test -tags checked ./...
 
 test-page:
 	npm --prefix $(page) test --silent
@@ -70,7 +70,7 @@ fuzz:
 	done
 
 simulate:
-	SHARDLINE_SEEDS=$(SEEDS) go test -tags invariants -timeout 0 -run 'TestSimulation$$' ./internal/sim/promises ./internal/replication/consensus
+	SHARDLINE_SEEDS=$(SEEDS) go test -tags checked -timeout 0 -run 'TestSimulation$$' ./internal/sim/promises ./internal/replication/consensus
 
 mutants:
 	scripts/mutants.sh

@@ -15,7 +15,7 @@ import (
 
 var binary string
 
-func TestMain(m *testing.M) { localtest.Main(m, &binary, "invariants") }
+func TestMain(m *testing.M) { localtest.Main(m, &binary, "checked") }
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -28,6 +28,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	run := localCmd{Options: rig.Options{Nodes: 4, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 40}
 	run.Fault = []string{
 		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "join",
+		"deadlock-and-stop", "raft-deadlock",
 	}
 	wantKept(t, run,
 		"deletes", "snapshots put in order with deletes",

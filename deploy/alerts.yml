@@ -17,6 +17,11 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "The disk of {{ $labels.instance }} has failed, or the node has no cluster. Its /health says which."}
+      - alert: ShardlineNodeStuck
+        # A deadlocked node exits within half a minute, so one scrape must do.
+        expr: max_over_time(shardline_node_stuck[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has stopped making progress, and given up its leads. Its /health and its log say where."}
       - alert: ShardlineNodeNotReady
         expr: shardline_node_ready == 0 and shardline_node_open == 1
         for: 10m

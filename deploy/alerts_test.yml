@@ -9,6 +9,7 @@ tests:
       - {series: 'shardline_nodes{state="dead",job="shardline",instance="a"}', values: 0x120}
       - {series: 'shardline_node_open{job="shardline",instance="a"}', values: 1x120}
       - {series: 'shardline_node_ready{job="shardline",instance="a"}', values: 1x120}
+      - {series: 'shardline_node_stuck{job="shardline",instance="a"}', values: 0x120}
       - {series: 'shardline_peer_detours{job="shardline",instance="a"}', values: 0x120}
       - {series: 'shardline_raft_leaders{job="shardline",instance="a"}', values: 17x120}
       - {series: 'shardline_groups{job="shardline",instance="a"}', values: 17x120}
@@ -48,6 +49,17 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 3m
         exp_samples: [{labels: '{alertname="ShardlineNodeDead"}', value: 1}]
+  - name: a replica is stuck for one scrape, and its node then restarts
+    interval: 1m
+    input_series:
+      - {series: 'shardline_node_stuck{job="shardline",instance="a"}', values: 0 1 0x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="ShardlineNodeStuck"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples: []
   - name: a link is cut
     interval: 1m
     input_series:

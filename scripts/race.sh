@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
-go build -race -tags invariants -o "$work/shardline" ./cmd/shardline
+go build -race -tags checked -o "$work/shardline" ./cmd/shardline
 go build -o "$work/check" ./check
 
 GORACE="log_path=$work/race" "$work/check" local --binary "$work/shardline" --dir "$work/run" \

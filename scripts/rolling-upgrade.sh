@@ -8,7 +8,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 work=$(mktemp -d)
-go build -tags invariants -o "$work/new" ./cmd/shardline
+go build -tags checked -o "$work/new" ./cmd/shardline
 if [[ ${1:--} == -* ]]; then
   go build -tags previous -o "$work/old" ./cmd/shardline
 else

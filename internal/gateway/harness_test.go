@@ -198,6 +198,12 @@ func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint
 	return hashes, nil
 }
 
+func (n *testNode) ReadOnCore(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection,
+	_ func(context.Context, func() error) error,
+) (*home.Reading, error) {
+	return n.Read(ctx, group, index, sel)
+}
+
 func (n *testNode) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error) {
 	reading, err := n.read(ctx, group, index, sel)
 	if err == nil && sel.Visit != nil {

@@ -185,6 +185,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
 	n.Door.Cores = n.Turns
 	router.OnOutage(n.Door.Outage)
+	router.ReportTroubles(n.troubles)
 	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,

@@ -77,8 +77,27 @@ func (n *Node) startReplica(id cluster.GroupID, g cluster.Group) error {
 	return n.Host.Start(id, n.Home.AddReplica(id), g.Members())
 }
 
+// Stuck returns nil while all replicas and the log make progress, or else the reason.
+func (n *Node) Stuck() error {
+	if stall := n.Host.Stall(); stall != nil {
+		return errors.New("the node is stuck: " + stall.Reason)
+	}
+	return nil
+}
+
+// troubles is what the cluster's status says of this node, and of its replica of a group.
+func (n *Node) troubles(cluster.GroupID) (troubles []string) {
+	if stall := n.Host.Stall(); stall != nil {
+		troubles = append(troubles, "is stuck: "+stall.Reason)
+	}
+	return troubles
+}
+
 // Health returns nil while the node can serve requests, or else the reason.
 func (n *Node) Health() error {
+	if err := n.Stuck(); err != nil {
+		return err
+	}
 	if !n.Control.InContact() {
 		return errors.New("the control group does not answer")
 	}
@@ -110,6 +129,9 @@ func (n *Node) Ready() error {
 	n.mu.Lock()
 	ready := n.ready
 	n.mu.Unlock()
+	if err := n.Stuck(); err != nil {
+		return err
+	}
 	if !n.Repair.Restored() {
 		return errors.New("the slices are being restored")
 	}

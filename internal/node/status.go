@@ -117,9 +117,17 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	problem := func(format string, args ...any) {
 		s.Problems = append(s.Problems, gs.Name+" "+fmt.Sprintf(format, args...))
 	}
+	addOnce := func(problem string) {
+		if !slices.Contains(s.Problems, problem) {
+			s.Problems = append(s.Problems, problem)
+		}
+	}
 	for m, v := range g.views {
 		ns := &s.Nodes[g.members[m]-1]
 		ns.Replicas++
+		for _, trouble := range v.Troubles {
+			addOnce(ns.Name + " " + trouble)
+		}
 		if v.CaughtUp {
 			gs.Running++
 		}
@@ -153,9 +161,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		problem("has %d files short of copies", sum.ShortFiles)
 	}
 	for _, name := range names(t, sum.ShortDisks) {
-		if short := "the disk of " + name + " is nearly full"; !slices.Contains(s.Problems, short) {
-			s.Problems = append(s.Problems, short)
-		}
+		addOnce("the disk of " + name + " is nearly full")
 	}
 	for id, size := range sum.BytesByNode {
 		if id >= 1 && id <= len(s.Nodes) {

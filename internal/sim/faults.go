@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // Plan says what Torment may do.
@@ -31,6 +33,7 @@ var faults = []fault{
 	{"shutdown", false, (*Fleet).shutdown},
 	{"pause", false, (*Fleet).pause},
 	{"stutter", false, (*Fleet).stutter},
+	{"wedge", false, (*Fleet).wedge},
 	{"partition", false, (*Fleet).partition},
 	{"one-way cut", false, (*Fleet).cutOneWay},
 	{"bad network", false, (*Fleet).degradeNetwork},
@@ -200,6 +203,14 @@ func (f *Fleet) stutter(m *Machine) {
 		p.Resume()
 		w.main.Sleep(w.Between(time.Millisecond, 200*time.Millisecond))
 	}
+}
+
+// wedge stops about half of a machine's replicas, or all.
+func (f *Fleet) wedge(m *Machine) {
+	chosen := f.World.Rand.Uint64() | []uint64{0, math.MaxUint64}[f.World.Rand.IntN(2)]
+	m.Wedge(func(group cluster.GroupID) bool { return chosen>>(group%64)&1 == 1 })
+	f.linger()
+	m.Wedge(nil)
 }
 
 // partition parts m, and perhaps others with it, from the rest.

@@ -57,6 +57,7 @@ type Machine struct {
 	backups []*Disk
 	busy    bool // a fault is keeping it down or paused
 	retired bool
+	wedged  func(cluster.GroupID) bool // nil if no replica is
 	stop    context.CancelFunc
 }
 
@@ -103,6 +104,7 @@ func (m *Machine) Start() {
 	m.Net.OnCall = func(method string) { f.spring(m, method) }
 	m.Disk.OnSync = func(path string) { f.spring(m, path) }
 	m.Starts++
+	m.wedged = nil
 	ctx, stop := context.WithCancel(context.Background())
 	m.stop = stop
 	f.Logf("node %d starts", m.ID)
@@ -126,6 +128,16 @@ func (m *Machine) Kill() {
 	if m.Process != nil {
 		m.Net.Kill()
 		m.Process = nil
+	}
+}
+
+// Wedge keeps the chosen replicas from applying entries, until Wedge(nil) or a restart.
+func (m *Machine) Wedge(chosen func(cluster.GroupID) bool) { m.wedged = chosen }
+
+// Hinder is the consensus.Tuning.Hinder of the machine's program.
+func (m *Machine) Hinder(group cluster.GroupID) {
+	for m.wedged != nil && m.wedged(group) {
+		m.Process.Sleep(pollInterval)
 	}
 }
 

@@ -1,4 +1,4 @@
-//go:build invariants
+//go:build checked
 
 package locks
 

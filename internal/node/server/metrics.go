@@ -11,7 +11,7 @@ import (
 // newMetrics returns a registry for one run of the node, as its parts register anew each time.
 func (s *server) newMetrics() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
-	with := promauto.With(registry)
+	with := promauto.With(impatient{registry})
 	s.credentials.measure(with)
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_peer_connections", Help: "Connections that other nodes hold to this one.",
@@ -40,6 +40,7 @@ func (s *server) newMetrics() *prometheus.Registry {
 		})
 	}
 	flag("shardline_node_open", "0 while this node has no cluster, or its disk has failed.", func(*node.Node) bool { return true })
+	flag("shardline_node_stuck", "1 while a replica or the log makes no progress.", func(n *node.Node) bool { return n.Stuck() != nil })
 	flag("shardline_node_ready", "1 while /ready says so.", func(n *node.Node) bool { return n.Ready() == nil })
 	for _, state := range []cluster.NodeState{cluster.Active, cluster.Dead, cluster.Draining} {
 		with.NewGaugeFunc(prometheus.GaugeOpts{

@@ -43,7 +43,7 @@ type server struct {
 	started     context.CancelFunc
 }
 
-// Run serves until ctx ends, or until the node is removed or cannot be opened.
+// Run serves until ctx ends, or until the node is removed, deadlocks or cannot be opened.
 func Run(ctx context.Context, cfg Config) error {
 	self, err := cfg.complete()
 	if err != nil {
@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer stop()
 	go s.credentials.follow(running)
 	defer context.AfterFunc(ctx, func() { s.shutDown(); stop() })()
-	err = s.keepRunning(running)
+	err = s.supervise(running, func() error { return s.keepRunning(running) })
 	if running.Err() != nil {
 		cfg.Log.Info("stopped")
 		return nil
@@ -187,7 +187,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 		Bug: func(err error, stack []byte) {
 			s.cfg.Log.Error("a task has panicked", "error", err, "stack", string(stack))
 		},
-		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: metrics,
+		Runtime: sched.Real, Net: network, FS: vfs.Default, Dir: s.cfg.Dir, Log: s.cfg.Log, Metrics: impatient{metrics},
 		Topology: m.topology, Create: m.create, Self: s.self, Cores: s.cfg.Cores, DeadAfter: s.cfg.DeadAfter,
 		Memory: s.shares, DiskReserve: s.cfg.DiskReserve,
 	})

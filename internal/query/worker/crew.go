@@ -92,14 +92,7 @@ func (s *shift) Park(wait func() error) error {
 		s.parked = true
 		s.call.crew.relieve(s.ctx, s.chunk, s.task+1)
 	}
-	if !s.core.held {
-		return wait()
-	}
-	s.core.leave()
-	if err := wait(); err != nil {
-		return err
-	}
-	return s.core.take(s.ctx)
+	return s.core.without(s.ctx, wait)
 }
 
 // run calls f on a core. It may be parked only in f, so a place among the node's open tasks comes first.

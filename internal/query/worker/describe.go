@@ -75,8 +75,9 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			results[i], err = w.list(ctx, turn, &req, ask, &sel)
 			return err
 		}
-		return turn.run(ctx, func() error {
-			reading, err := w.cfg.Home.Read(ctx, ask.Group, ask.Index, &sel)
+		core := core{turn: turn}
+		return core.run(ctx, func() error {
+			reading, err := w.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, &sel, core.without)
 			switch {
 			case cluster.Is(err, cluster.OverBudget):
 				results[i].Err = cluster.AsError(wire.TooManySeries(sel.MaxSeries))

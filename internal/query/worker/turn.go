@@ -58,6 +58,18 @@ func (c *core) run(ctx context.Context, f func() error) error {
 	return f()
 }
 
+// without gives the core to others while it waits.
+func (c *core) without(ctx context.Context, wait func() error) error {
+	if !c.held {
+		return wait()
+	}
+	c.leave()
+	if err := wait(); err != nil {
+		return err
+	}
+	return c.take(ctx)
+}
+
 func (t *turn) run(ctx context.Context, f func() error) error { return (&core{turn: t}).run(ctx, f) }
 
 // reply is for a request that ran in width goroutines.

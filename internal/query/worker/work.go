@@ -183,7 +183,7 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 
 func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) (err error) {
 	s, c := scratchPool.Get().(*scratch), sh.chunk
-	heads, err := call.readHeads(ctx, c, s)
+	heads, err := call.readHeads(ctx, sh, s)
 	defer call.worker.contain(&err)
 	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
 		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
@@ -221,7 +221,8 @@ func (call *workCall) answerTask(i int, s *scratch, c *chunk) error {
 }
 
 // readHeads returns the unsealed points that a chunk needs from this node's replica.
-func (call *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]home.View, error) {
+func (call *workCall) readHeads(ctx context.Context, sh *shift, s *scratch) ([]home.View, error) {
+	c := sh.chunk
 	at := call.Groups[call.Tasks[c.from].Group]
 	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, Room: &s.room}
 	for i := c.from; i < c.to; i++ {
@@ -235,7 +236,7 @@ func (call *workCall) readHeads(ctx context.Context, c *chunk, s *scratch) ([]ho
 	slices.Sort(sel.IDs)
 	sel.IDs = slices.Compact(sel.IDs)
 	s.ids = sel.IDs
-	reading, err := call.worker.cfg.Home.Read(ctx, at.Group, at.Index, &sel)
+	reading, err := call.worker.cfg.Home.ReadOnCore(ctx, at.Group, at.Index, &sel, sh.core.without)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,8 @@ import (
 // Home is what a Worker needs of a home.Service.
 type Home interface {
 	Read(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection) (*home.Reading, error)
+	ReadOnCore(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection,
+		offCore func(context.Context, func() error) error) (*home.Reading, error)
 	Count(ctx context.Context, group cluster.GroupID, index uint64, ids []uint32, first, last int64) ([]int64, error)
 }
 

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"time"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -28,6 +30,7 @@ func (r *replica) queueTask(t task) {
 }
 
 func (r *replica) runTasks() {
+	defer r.applying.rest()
 	for r.host.wait(r.host.ctx, r.tasked) == nil {
 		r.mu.Lock()
 		tasks, stopped := r.tasks, r.stopped
@@ -37,6 +40,7 @@ func (r *replica) runTasks() {
 			return
 		}
 		for _, t := range tasks {
+			r.applying.expect(stuckAfter)
 			switch {
 			case r.host.ctx.Err() != nil || !r.view.Load().Running:
 				return
@@ -48,6 +52,7 @@ func (r *replica) runTasks() {
 				r.takeCheckpoint()
 			}
 		}
+		r.applying.rest()
 	}
 }
 
@@ -56,14 +61,20 @@ func (r *replica) runTasks() {
 const largeEntry = 2 << 10
 
 func (r *replica) apply(m *pb.Message) {
+	if hinder := r.host.tuning.Hinder; hinder != nil {
+		hinder(r.group)
+	}
 	for rest := m.Entries; len(rest) > 0; {
 		entries := rest[:stepLength(rest)]
 		rest = rest[len(entries):]
 		last, bytes := entries[len(entries)-1], 0
 		isChange := last.GetType() == pb.EntryConfChange
 		// Others act on the new membership, so a restart must not forget that it was committed.
-		if isChange && r.host.store(raftlog.Update{}) != nil {
-			return
+		if isChange {
+			r.applying.rest() // the writer is watched
+			if r.host.store(raftlog.Update{}) != nil {
+				return
+			}
 		}
 		r.results = r.results[:0]
 		for _, e := range entries {
@@ -71,7 +82,11 @@ func (r *replica) apply(m *pb.Message) {
 			if isChange {
 				data = nil
 			}
-			r.host.turns.Apply(len(data) >= largeEntry, func() { r.results = append(r.results, r.sm.Apply(e.GetIndex(), e.GetTerm(), data)) })
+			r.applying.expect(turnPatience)
+			r.host.turns.Apply(len(data) >= largeEntry, func() {
+				r.applying.expect(stuckAfter + time.Duration(len(data))*timePerByte)
+				r.results = append(r.results, r.sm.Apply(e.GetIndex(), e.GetTerm(), data))
+			})
 			bytes += len(data)
 		}
 		buffered := r.bufferedBytes()
@@ -138,6 +153,7 @@ func (r *replica) finishProposals(entry raftlog.Position, result any) {
 
 // restore replaces the state machine with a checkpoint from the leader.
 func (r *replica) restore(cp *received) {
+	r.applying.expect(stuckAfter + time.Duration(len(cp.data))*timePerByte)
 	if err := r.sm.Restore(cp.Position.Index, cp.data); err != nil {
 		r.host.stop(errRestore(r.group, err))
 		return

@@ -61,6 +61,8 @@ type Tuning struct {
 	CheckpointBytes   int64 // of log between checkpoints, at least
 	CheckpointEntries int64 // between checkpoints, at most
 	ChunkBytes        int64 // of a checkpoint in one call
+	// Hinder, if set, is called before a state machine applies entries. A simulation makes it wait.
+	Hinder func(cluster.GroupID)
 }
 
 // Host is the replicas of one node.
@@ -89,6 +91,8 @@ type Host struct {
 	checkpointJobs atomic.Int32
 	trimming       atomic.Bool
 	transfers      sched.Semaphore
+	ticking        activity // by Run
+	stall          atomic.Pointer[Stall]
 
 	jobsMu locks.Mutex[hostJobs]
 	jobs   int
@@ -114,6 +118,7 @@ func Open(cfg Config) (*Host, error) {
 			CheckpointBytes:   cmp.Or(cfg.Tuning.CheckpointBytes, 8<<20),
 			CheckpointEntries: cmp.Or(cfg.Tuning.CheckpointEntries, 20_000),
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
+			Hinder:            cfg.Tuning.Hinder,
 		},
 		short: cfg.DiskShort, turns: cfg.Turns,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),

@@ -184,6 +184,7 @@ func (r *replica) halt() {
 	r.resign()
 	r.endCheckpoint()
 	r.publish()
+	r.stepping.rest()
 }
 
 // haltAndWait returns once nothing uses the replica's state machine or files.

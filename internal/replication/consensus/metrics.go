@@ -22,7 +22,7 @@ func newMetrics(h *Host, registerer prometheus.Registerer) *metrics {
 	sum := func(name, help string, of func(Status) uint64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + name, Help: help}, func() (total float64) {
 			for _, r := range h.all() {
-				total += float64(of(r.view.Load().Status))
+				total += float64(of(r.status()))
 			}
 			return total
 		})

@@ -24,6 +24,9 @@ type replica struct {
 
 	owed time.Duration // the elapsed time of a tick that it missed; belongs to Run
 
+	applying activity // by the state machine
+	stepping activity // under mu, which every tick takes
+
 	mu      locks.Mutex[replica]
 	stopped bool
 	jobs    int // goroutines that use the state machine or the group's files
@@ -138,6 +141,7 @@ func (r *replica) raiseTerm(term uint64) {
 
 // advance carries out all that Raft wants done.
 func (r *replica) advance() {
+	r.stepping.expect(stuckAfter + idleInterval)
 	for r.hasReady() {
 		rd := r.raft.Ready()
 		if r.host.ctx.Err() != nil {
@@ -287,7 +291,7 @@ func (r *replica) caughtUp() bool {
 // behind reports whether this replica would keep writes waiting if it took the lead now.
 func (r *replica) behind() bool {
 	const maxUnapplied = 256
-	return !r.caughtUp() || r.commit > r.applied.Index+maxUnapplied
+	return !r.caughtUp() || r.stuck() || r.commit > r.applied.Index+maxUnapplied
 }
 
 func (r *replica) leading() bool { return r.role == raft.StateLeader && r.applied.Term == r.term }

@@ -76,8 +76,8 @@ func (h *Host) ReadBarrier(ctx context.Context, group cluster.GroupID) error {
 	return h.WaitApplied(ctx, group, round.index)
 }
 
-// WaitApplied returns once this replica has applied the committed entry at index. It fails early if this
-// node's disk has stalled and the leader's has not, so that the caller turns to another replica.
+// WaitApplied returns once this replica has applied the committed entry at index. It fails early if it
+// is stuck, or this node's disk has stalled and the leader's has not, so that the caller turns to another replica.
 func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uint64) error {
 	r, err := h.replica(group)
 	for err == nil {
@@ -86,6 +86,8 @@ func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uin
 			return errNoReplica(group)
 		case v.Applied >= index:
 			return nil
+		case r.stuck():
+			return ErrStuck(group)
 		case v.Leader != 0 && v.Leader != h.self && stalled(h.writer.waiting(h.rt.Now()), h.peers.get(v.Leader).disk):
 			return cluster.Errorf(cluster.Unavailable, "the node's disk has stalled")
 		default:
@@ -110,5 +112,5 @@ func (h *Host) Status(group cluster.GroupID) Status {
 	if r == nil {
 		return Status{}
 	}
-	return r.view.Load().Status
+	return r.status()
 }

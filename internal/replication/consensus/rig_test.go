@@ -63,7 +63,9 @@ func (r *rig) addGroup(voters ...cluster.NodeID) {
 func (r *rig) Run(ctx context.Context, m *sim.Machine) (err error) {
 	defer func() { r.exits = append(r.exits, err) }()
 	p := m.Process
-	host, err := consensus.Open(consensus.Config{Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: r.tuning})
+	tuning := r.tuning
+	tuning.Hinder = m.Hinder
+	host, err := consensus.Open(consensus.Config{Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data/log", Log: m.Log, Tuning: tuning})
 	if err != nil {
 		return err
 	}

@@ -16,7 +16,9 @@ func (h *Host) Run(ctx context.Context) error {
 		due      []peer
 	)
 	h.requestTrim()
+	h.spawn(h.watch)
 	for ctx.Err() == nil && h.ctx.Err() == nil {
+		h.ticking.expect(stuckAfter + idleInterval)
 		now := h.rt.Now()
 		if h.regroup.Swap(false) {
 			h.watchPeers()
@@ -30,9 +32,13 @@ func (h *Host) Run(ctx context.Context) error {
 		interval, elapsed := h.peers.interval(), time.Duration(0)
 		if now >= pulsedAt+interval {
 			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now)
+			lag, deaf := disk, false
+			if stall := h.Stall(); stall != nil {
+				lag, deaf = max(disk, now-stall.since), stall.deaf
+			}
 			for _, p := range due {
 				h.send(p.id, kindPulse, 0, &pulse{
-					Watching: p.watched, Eager: eager, Deaf: p.unheard, DiskNanos: int64(disk), Share: h.share.Load(), Braced: braced,
+					Watching: p.watched, Eager: eager, Deaf: p.unheard || deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced,
 				})
 			}
 		}
@@ -103,7 +109,7 @@ func (h *Host) Share(group cluster.GroupID) int64 {
 	return least
 }
 
-// Silent reports whether a node that shares a group with this one has stopped answering, or its disk has.
+// Silent reports whether a node that shares a group with this one has stopped answering, or is stuck, or its disk is.
 func (h *Host) Silent(node cluster.NodeID) bool {
 	p := h.peers.get(node)
 	return p.silent() || p.watched && stalled(p.disk, h.writer.lag(h.rt.Now()))

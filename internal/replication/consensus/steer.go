@@ -14,13 +14,16 @@ import (
 // transferPause separates a hand-over that failed from the next attempt.
 const transferPause = 2 * time.Second
 
-// steer takes the next step towards the wanted members and leader, or away from a stalled disk.
+// steer takes the next step towards the wanted members and leader, or away from a node that is stuck.
 func (r *replica) steer(now time.Duration, followers []follower) {
 	if r.transferee != 0 {
 		return
 	}
 	s := situation{self: r.host.self, members: r.members, want: r.want, followers: followers}
 	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.leniency())
+	if heir == 0 && (r.stuck() || r.host.Stall() != nil && !r.host.writer.writing.stuck.Load()) {
+		heir = s.fittest(r.stuck())
+	}
 	stalled := heir != 0
 	if !stalled && r.takesProposals() && len(r.want) > 0 {
 		if kind, node := s.change(); node != 0 {
@@ -30,7 +33,7 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 		heir = s.heir()
 	}
 	if heir != 0 && (r.transferUntil == 0 || now > r.transferUntil+transferPause) {
-		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "disk_stalled", stalled)
+		r.host.log.Info("handing over the lead", "group", r.group, "to", heir, "stalled", stalled)
 		r.transferee, r.transferUntil = heir, now+transferLimit
 		r.raft.TransferLeader(uint64(heir))
 		r.host.Rouse()
@@ -154,4 +157,16 @@ func (s situation) relief(disk time.Duration) (heir cluster.NodeID) {
 		return 0
 	}
 	return heir
+}
+
+// fittest returns who should lead in place of a stuck node, which can still vote and store entries. Another stuck node
+// will do only if it is this very replica that is stuck here.
+func (s situation) fittest(desperate bool) (heir cluster.NodeID) {
+	var best follower
+	for _, f := range s.followers {
+		if !f.silent && !f.behind && s.members.IsVoter(f.id) && (desperate || f.disk < stuckAfter) && f.match > best.match {
+			best = f
+		}
+	}
+	return best.id
 }

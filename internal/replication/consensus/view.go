@@ -16,6 +16,7 @@ type Status struct {
 	Commit, Applied  uint64
 	Voters, Learners []cluster.NodeID // shared: do not change them
 	CaughtUp         bool             // it has applied all that was committed before it started
+	Stuck            bool             // it makes no progress, and is not Leading
 }
 
 // view is a published Status, which others read without the replica's lock.
@@ -87,4 +88,16 @@ func (r *replica) errNotLeader(leader cluster.NodeID) error {
 
 func errNoReplica(group cluster.GroupID) error {
 	return cluster.Errorf(cluster.Unavailable, "the node runs no replica of group %d", group)
+}
+
+func (r *replica) status() Status {
+	s := r.view.Load().Status
+	s.Stuck = r.stuck()
+	s.Leading = s.Leading && !s.Stuck
+	return s
+}
+
+// ErrStuck turns a caller away from a replica that would keep it waiting.
+func ErrStuck(group cluster.GroupID) error {
+	return cluster.Errorf(cluster.Unavailable, "the node's replica of %s is stuck", GroupName(group))
 }

@@ -14,7 +14,7 @@ type pulse struct {
 	Watching  bool  // the sender wants pulses back
 	Eager     bool  // and wants them often
 	Deaf      bool  // the sender has stopped hearing the receiver
-	DiskNanos int64 // how long the sender's log writes take
+	DiskNanos int64 // how long the sender's log writes take, or how long it has been stuck
 	Share     int64 // see Host.SetShare
 	Braced    bool  // see Host.Brace
 }

@@ -13,6 +13,8 @@ import (
 // writer puts the updates of all groups into the log, in order. Those that arrive during one fsync
 // share the next.
 type writer struct {
+	writing activity
+
 	mu       locks.Mutex[writer]
 	queue    []write
 	queued   sched.Signal
@@ -83,7 +85,10 @@ func (h *Host) writeBatch(batch []write) error {
 		began := h.rt.Now()
 		// A large write is not a stall: allow it 50 MB/s.
 		h.writer.begin(began + time.Duration(bytes)*20)
-		if err := h.disk.Write(updates); err != nil {
+		h.writer.writing.expect(diskPatience + time.Duration(bytes)*timePerByte)
+		err := h.disk.Write(updates)
+		h.writer.writing.rest()
+		if err != nil {
 			return err
 		}
 		now := h.rt.Now()

@@ -48,7 +48,7 @@ func simulate(seed uint64, main func(*rig)) sim.Result {
 // Run implements sim.Program.
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	first := r.hosts[m.ID] == nil
-	host, err := consensus.Open(consensus.Config{Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/log", Log: m.Log})
+	host, err := consensus.Open(consensus.Config{Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/log", Log: m.Log, Tuning: consensus.Tuning{Hinder: m.Hinder}})
 	if err != nil {
 		return err
 	}

@@ -2,13 +2,13 @@ package route
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
 //go:generate go tool msgp -file probe.go -o probe_gen.go -io=false -tests=false
@@ -33,29 +33,32 @@ type Replica struct {
 	Term, Commit, Applied      uint64
 	Voters, Learners           []cluster.NodeID
 	TopologyVersion            uint64
+	Troubles                   []string // of the replica or its node, for operators; each can follow the node's name
 }
 
 var methodReplica = rpc.NewMethod[Question, Replica]("route.Replica")
 
 // Name is what messages call a group.
-func Name(group cluster.GroupID) string {
-	if group == cluster.ControlGroup {
-		return "the control group"
-	}
-	return fmt.Sprintf("group %d", group)
-}
+func Name(group cluster.GroupID) string { return consensus.GroupName(group) }
 
 func (r *Router) describe(_ context.Context, q *Question) (*Replica, error) {
 	if r.cfg.Rouse != nil {
 		r.cfg.Rouse()
 	}
 	s := r.cfg.Status(q.Group)
+	var troubles []string
+	if f := r.troubles.Load(); f != nil {
+		troubles = (*f)(q.Group)
+	}
 	return &Replica{
 		Running: s.Running, Leading: s.Leading, CaughtUp: s.CaughtUp, Leader: s.Leader,
 		Term: s.Term, Commit: s.Commit, Applied: s.Applied, Voters: s.Voters, Learners: s.Learners,
-		TopologyVersion: r.cfg.Topology().Version,
+		TopologyVersion: r.cfg.Topology().Version, Troubles: troubles,
 	}, nil
 }
+
+// ReportTroubles has f fill in Replica.Troubles. It must not wait.
+func (r *Router) ReportTroubles(f func(cluster.GroupID) []string) { r.troubles.Store(&f) }
 
 // Ask returns a node's view of a group. A node that does not answer promptly has the zero view.
 func (r *Router) Ask(ctx context.Context, node cluster.NodeID, group cluster.GroupID) Replica {

@@ -58,8 +58,8 @@ func (z Question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 10
-	o = append(o, 0x9a)
+	// array header, size 11
+	o = append(o, 0x9b)
 	o = msgp.AppendBool(o, z.Running)
 	o = msgp.AppendBool(o, z.Leading)
 	o = msgp.AppendBool(o, z.CaughtUp)
@@ -76,6 +76,10 @@ func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendUint32(o, uint32(z.Learners[za0002]))
 	}
 	o = msgp.AppendUint64(o, z.TopologyVersion)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Troubles)))
+	for za0003 := range z.Troubles {
+		o = msgp.AppendString(o, z.Troubles[za0003])
+	}
 	return
 }
 
@@ -206,6 +210,27 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Troubles")
+			return
+		}
+		if cap(z.Troubles) >= int(zb0007) {
+			z.Troubles = (z.Troubles)[:zb0007]
+		} else {
+			z.Troubles = make([]string, zb0007)
+		}
+		for za0003 := range z.Troubles {
+			z.Troubles[za0003], bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Troubles", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -220,6 +245,9 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Replica) Msgsize() (s int) {
-	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint32Size)) + msgp.Uint64Size
+	s = 1 + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.ArrayHeaderSize + (len(z.Learners) * (msgp.Uint32Size)) + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0003 := range z.Troubles {
+		s += msgp.StringPrefixSize + len(z.Troubles[za0003])
+	}
 	return
 }

@@ -37,6 +37,7 @@ type Config struct {
 type Router struct {
 	cfg      Config
 	onOutage atomic.Pointer[func()]
+	troubles atomic.Pointer[func(cluster.GroupID) []string]
 
 	mu       locks.Mutex[Router]
 	groups   map[cluster.GroupID]*belief

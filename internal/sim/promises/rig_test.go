@@ -84,11 +84,13 @@ func member(id cluster.NodeID) cluster.Node {
 // Run implements sim.Program.
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	topology := r.topologies[m.ID-1]
+	logTuning := r.logTuning
+	logTuning.Hinder = m.Hinder
 	n, err := node.Open(node.Config{
 		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", BackupFS: r.backups.Mount(m.Process), Log: m.Log, Metrics: prometheus.NewRegistry(),
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
-		LogTuning: r.logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,
+		LogTuning: logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,
 	})
 	if err != nil {
 		return err

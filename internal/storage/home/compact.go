@@ -155,7 +155,11 @@ func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64
 		if merge.Sift {
 			perPoint += siftTimePerPoint
 		}
-		ctx, cancel := r.svc.Runtime.WithTimeout(ctx, mergeTimeout+time.Duration(points)*perPoint)
+		limit := mergeTimeout + time.Duration(points)*perPoint
+		if begin.Runner != 0 { // it may be away for so long
+			limit += r.svc.Tuning.FloorDelay
+		}
+		ctx, cancel := r.svc.Runtime.WithTimeout(ctx, limit)
 		defer cancel()
 		merge.Job = job
 		entry := &state.Compact{Job: job}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -20,13 +22,20 @@ type (
 // Read returns series as of a committed index, from this node's replica, once it has applied that index.
 // It fails with cluster.SnapshotExpired if the group has forgotten the index.
 func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection) (*Reading, error) {
-	r := s.replica(group)
-	if r == nil {
-		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d", group)
+	return s.ReadOnCore(ctx, group, index, sel, func(_ context.Context, wait func() error) error { return wait() })
+}
+
+// ReadOnCore is Read for a caller that holds a core. Each wait, for the log or for another node, runs inside offCore.
+func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index uint64, sel *Selection,
+	offCore func(ctx context.Context, wait func() error) error,
+) (*Reading, error) {
+	r, err := s.reader(group)
+	if err != nil {
+		return nil, err
 	}
 	s.noteRead()
 	if need := max(index+1, sel.Layout) - 1; r.state.Stats().Applied < need {
-		if err := s.Host.WaitApplied(ctx, group, need); err != nil {
+		if err := offCore(ctx, func() error { return s.Host.WaitApplied(ctx, group, need) }); err != nil {
 			return nil, err
 		}
 	}
@@ -35,13 +44,29 @@ func (s *Service) Read(ctx context.Context, group cluster.GroupID, index uint64,
 		return reading, err
 	}
 	for part := range unsealing.Parts(unsealedPerCall) {
-		runs, err := s.Store.Points(ctx, part.Files, part.Probes)
+		var runs []manifest.Points
+		err := offCore(ctx, func() (err error) {
+			runs, err = s.Store.Points(ctx, part.Files, part.Probes)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
 		part.Finish(reading, runs, sel.Last)
 	}
 	return reading, nil
+}
+
+// reader returns the local replica, unless readers would only pile up at its lock.
+func (s *Service) reader(group cluster.GroupID) (*replica, error) {
+	r := s.replica(group)
+	switch {
+	case r == nil:
+		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d", group)
+	case s.Host.Status(group).Stuck:
+		return nil, consensus.ErrStuck(group)
+	}
+	return r, nil
 }
 
 // unsealedPerCall bounds the points that are on their way back from a seal's files, as each takes several copies.
@@ -79,8 +104,11 @@ func (s *Service) countSealed(ctx context.Context, views []View, last int64) ([]
 // Labels returns the sorted hashes of a group's labels, from this node's replica. They include all that it had
 // at the index. If there are more than limit, it fails with cluster.OverBudget.
 func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error) {
-	r := s.replica(group)
-	if r == nil || r.state.Stats().Applied < index {
+	r, err := s.reader(group)
+	if err != nil {
+		return nil, err
+	}
+	if r.state.Stats().Applied < index {
 		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d at index %d", group, index)
 	}
 	return r.state.Labels(limit)

@@ -90,6 +90,7 @@ func (s *State) addFiles(built []manifest.Built, life Lifetime) {
 }
 
 func (s *State) addFile(ref cluster.FileRef, window int64, runs runTable, life Lifetime) {
+	s.progress.Add(1)
 	f := &file{ref: &ref, window: window, runs: runs, last: math.MinInt64, Lifetime: life}
 	for _, run := range f.eachRun {
 		f.last, f.points, f.series = max(f.last, run.Last), f.points+int64(run.Count), f.series+1
@@ -176,6 +177,7 @@ func (t *Tidy) apply(s *State, _ []byte) *Result {
 		if !dead(f) {
 			continue
 		}
+		s.progress.Add(1)
 		m.touch(f)
 		delete(m.unplaced, f)
 		thinned[f.window] = struct{}{}

@@ -96,7 +96,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		erasers = map[int64]*eraser{}
 		expired = map[*file]struct{}{} // with a run that has just expired whole
 	)
-	for _, r := range s.index.series {
+	for r := range s.eachSeries {
 		if r.keepFrom != old.keepFrom(r.rule) {
 			before.Stricter = append(before.Stricter, OwnCutoff{r.id, r.keepFrom})
 		}
@@ -125,6 +125,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 		if _, ok := expired[f]; !ok {
 			continue
 		}
+		s.progress.Add(1)
 		if s.wasteOf(f).expired == f.points {
 			s.manifest.retire(f, s.Applied)
 		}
@@ -138,7 +139,7 @@ func (s *State) findLatestCutoff() {
 	for _, r := range s.rules { // for the series to come
 		s.latestCutoff = max(s.latestCutoff, r.KeepFrom)
 	}
-	for _, r := range s.index.series {
+	for r := range s.eachSeries {
 		s.latestCutoff = max(s.latestCutoff, r.keepFrom)
 	}
 }
@@ -196,7 +197,7 @@ func (s *State) storedEras() (stored []Era) {
 // restoreRules follows the series, whose cut-offs are stored with them.
 func (s *State) restoreRules(plain []Rule, eras []Era) {
 	s.rules = parseRules(plain, nil)
-	for _, r := range s.index.series {
+	for r := range s.eachSeries {
 		r.rule = s.rules.placeOf(r, 0)
 	}
 	s.findLatestCutoff()

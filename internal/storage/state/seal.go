@@ -44,6 +44,7 @@ func (e *Seal) prepare(s *State) {
 		s.sealPlan.Store(newSealPlan(e.Job))
 	}
 	for s.PlanSeal() {
+		s.progress.Add(1)
 	}
 }
 
@@ -58,7 +59,7 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	s.LastSeal, s.SealedThrough = s.Applied, e.Job
 	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, 0, 0
 	previous := new(head)
-	for _, r := range s.index.series {
+	for r := range s.eachSeries {
 		h := &r.head
 		w := h.walk(math.MinInt64, math.MaxInt64)
 		w.walkState = plan.takeCut(r.id)

@@ -33,7 +33,7 @@ func (s *State) Snapshot() []byte {
 	data := make([]byte, 0, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
 	data, _ = header.MarshalMsg(append(append(data, snapshotMagic...), snapshotVersion))
 	var lastDevice *device
-	for _, r := range s.index.series {
+	for r := range s.eachSeries {
 		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.data}
 		if !stored.SameDevice {
 			lastDevice, stored.Device = r.device, r.device.key

@@ -50,6 +50,8 @@ type State struct {
 	SealBegun sched.Signal
 	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated
 
+	progress atomic.Uint64 // counts the series and files that steps which visit them all have come to
+
 	heads headWriter
 	scratch
 }
@@ -82,6 +84,19 @@ func (s *State) Stats() Counters {
 
 // BufferedBytes implements consensus.Buffering.
 func (s *State) BufferedBytes() int64 { return s.Stats().HeadBytes }
+
+// Progress implements consensus.Working.
+func (s *State) Progress() uint64 { return s.progress.Load() }
+
+// eachSeries is for an entry or a snapshot that visits all series. However many there are, it does not look stuck.
+func (s *State) eachSeries(yield func(*record) bool) {
+	for _, r := range s.index.series {
+		s.progress.Add(1)
+		if !yield(r) {
+			return
+		}
+	}
+}
 
 // SeriesCount returns how many series the group has.
 func (s *State) SeriesCount() int {

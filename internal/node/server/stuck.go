@@ -1,0 +1,87 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"runtime/pprof"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/node/machine"
+)
+
+const (
+	// stopLimit is how long the node's parts get to end, once its requests have. A crash loses nothing either.
+	stopLimit = 5 * time.Second
+	// sampleEvery separates the looks at a stuck node's goroutines. A deadlock then lasts long enough to be scraped.
+	sampleEvery = 6 * time.Second
+	pollEvery   = 500 * time.Millisecond
+)
+
+var errDeadlock = errors.New("the node is deadlocked, and must be started again; please report the stacks in its log")
+
+// supervise returns what run does, unless the node deadlocks, or takes too long to end after ctx has.
+func (s *server) supervise(ctx context.Context, run func() error) error {
+	ended := make(chan error, 2)
+	go func() { ended <- run() }()
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		if s.awaitDeadlock(watching) {
+			ended <- errDeadlock
+		}
+	}()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopLimit):
+		s.cfg.Log.Error("parts of the node do not end, so it stops without them", "stacks", stacks(grouped))
+		return nil
+	}
+}
+
+// awaitDeadlock logs each time that the node is stuck. It returns false when ctx ends.
+func (s *server) awaitDeadlock(ctx context.Context) bool {
+	for sched.Sleep(ctx, sched.Real, pollEvery) == nil {
+		reason := s.stuck()
+		if reason == nil {
+			continue
+		}
+		s.cfg.Log.Error("giving up all leads", "error", reason, "stacks", stacks(grouped))
+		for jam := new(machine.Jam); s.stuck() != nil; {
+			if jam.Deadlocked(stacks(oneByOne)) {
+				return true
+			}
+			if sched.Sleep(ctx, sched.Real, sampleEvery) != nil {
+				return false
+			}
+		}
+		s.cfg.Log.Info("the node is no longer stuck")
+	}
+	return false
+}
+
+func (s *server) stuck() error {
+	if n := s.node.Load(); n != nil {
+		return n.Stuck()
+	}
+	return nil
+}
+
+// These are levels of detail of package pprof.
+const (
+	grouped  = 1
+	oneByOne = 2
+)
+
+func stacks(detail int) string {
+	var text strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&text, detail) // a Builder takes all
+	return text.String()
+}

@@ -1,0 +1,126 @@
+package consensus
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// The watchdog notices work that stands still. It must never be stuck itself, so it reads counters, and takes no lock
+// that the work holds. It counts its own looks, not the clock, so a pause or a starved process makes nothing stuck.
+//
+// A node that is stuck anywhere gives up all its leads, since its groups share cores and chores. Its pulses say so as
+// they would of a stalled disk, and so the others hand it no lead and no reads.
+const (
+	lookInterval = 250 * time.Millisecond
+	stuckAfter   = 3 * time.Second
+	// timePerByte is added for a large entry or write, at a small part of their usual speed.
+	timePerByte = 250 * time.Nanosecond
+	// Others are often ahead in the queue for a core, or for the disk.
+	turnPatience = 4 * stuckAfter
+	diskPatience = 5 * time.Second
+)
+
+// Working is a StateMachine with steps that take longer the more it holds. It is not stuck while its count rises.
+type Working interface {
+	// Progress must not wait. It may be called at any time.
+	Progress() uint64
+}
+
+// activity is work that must keep moving.
+type activity struct {
+	moves    atomic.Uint64
+	patience atomic.Int64 // a time.Duration; zero while there is no work
+	stuck    atomic.Bool
+
+	// These belong to the watchdog.
+	seen  uint64
+	still time.Duration
+}
+
+// expect notes a move, and that the next is due within a time.
+func (a *activity) expect(within time.Duration) {
+	a.moves.Add(1)
+	a.patience.Store(int64(within))
+}
+
+// rest notes a move, and that no other is due.
+func (a *activity) rest() { a.expect(0) }
+
+// look reports whether the work is stuck. progress is any other count that rises as it goes on.
+func (a *activity) look(progress uint64, leniency time.Duration) bool {
+	patience := time.Duration(a.patience.Load())
+	a.still += lookInterval
+	if moves := a.moves.Load() + progress; moves != a.seen || patience == 0 {
+		a.seen, a.still = moves, 0
+	}
+	stuck := a.still > 0 && (a.still >= patience+leniency || a.stuck.Load())
+	a.stuck.Store(stuck)
+	return stuck
+}
+
+// Stall is why a node is stuck.
+type Stall struct {
+	Reason string
+	since  time.Duration
+	deaf   bool // it cannot take Raft's messages
+}
+
+// Stall returns nil unless some part of this node makes no progress. It never waits.
+func (h *Host) Stall() *Stall { return h.stall.Load() }
+
+func (h *Host) watch() {
+	for sched.Sleep(h.ctx, h.rt, lookInterval) == nil {
+		stall := h.look()
+		if (h.stall.Swap(stall) == nil) != (stall == nil) {
+			h.Rouse()
+		}
+	}
+}
+
+// look returns the stall that has lasted longest, as that is likely to be the cause of any others.
+func (h *Host) look() (oldest *Stall) {
+	now, leniency, deaf := h.rt.Now(), h.peers.leniency(), false
+	note := func(a *activity, reason string) {
+		if oldest == nil || now-a.still < oldest.since {
+			oldest = &Stall{Reason: reason, since: now - a.still}
+		}
+	}
+	if h.writer.writing.look(0, leniency) {
+		note(&h.writer.writing, "its disk does not finish a write")
+	}
+	if h.ticking.look(0, leniency) {
+		note(&h.ticking, "it sends no heartbeats")
+	}
+	for _, r := range h.all() {
+		var progress uint64
+		if w, ok := r.sm.(Working); ok {
+			progress = w.Progress()
+		}
+		if r.applying.look(progress, leniency) {
+			note(&r.applying, fmt.Sprintf("its replica of %s applies nothing", GroupName(r.group)))
+		}
+		if r.stepping.look(0, leniency) {
+			note(&r.stepping, fmt.Sprintf("its replica of %s takes no messages", GroupName(r.group)))
+			deaf = true
+		}
+	}
+	if oldest != nil {
+		oldest.deaf = deaf
+	}
+	return oldest
+}
+
+// stuck needs no lock.
+func (r *replica) stuck() bool { return r.applying.stuck.Load() || r.stepping.stuck.Load() }
+
+// GroupName is what messages call a group.
+func GroupName(group cluster.GroupID) string {
+	if group == cluster.ControlGroup {
+		return "the control group"
+	}
+	return fmt.Sprintf("group %d", group)
+}
