@@ -115,7 +115,7 @@ func (d *describer) readSeries(ctx context.Context) error {
 		for i := range reading.Views {
 			d.add(&reading.Views[i])
 		}
-		if err := d.pacer.yield(ctx, 0, d.req.Ticket.BusyRate, d.Runtime.Now()-began); err != nil {
+		if err := d.yield(ctx, &d.req.Ticket, 0, d.Runtime.Now()-began); err != nil {
 			return err
 		}
 		if d.loosePoints >= loosePoints {

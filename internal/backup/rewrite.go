@@ -113,5 +113,5 @@ func (w *rewriter) flush(ctx context.Context) error {
 	w.mu.Lock()
 	w.reply.Points.Add(points)
 	w.mu.Unlock()
-	return w.pacer.yield(ctx, 0, w.req.Ticket.BusyRate, w.Runtime.Now()-began)
+	return w.yield(ctx, &w.req.Ticket, 0, w.Runtime.Now()-began)
 }

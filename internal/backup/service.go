@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/backup/store"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -42,12 +43,12 @@ type Config struct {
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 
+	Background  *pace.Budget
 	BufferBytes int64 // for the files that are on their way
 
 	Open      func(backups.Location) (store.Store, error)
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
-	Busy      func() bool // whether queries are at work on this node now
 }
 
 // filesAtOnce is how many files a node has the memory to move at once. Each takes up to 2 MiB, and a backup and a
@@ -57,7 +58,6 @@ func filesAtOnce(bufferBytes int64) int { return int(min(max(4, bufferBytes/(4<<
 // Service is one node's part in backups.
 type Service struct {
 	Config
-	pacer pacer
 	// These bound the memory that all actions together take.
 	describing, uploading, accepting, pulling, rewriting sched.Semaphore
 	fromStore, fromPeers                                 *streams
@@ -73,7 +73,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	files := filesAtOnce(cfg.BufferBytes)
 	s := &Service{
-		Config: cfg, pacer: pacer{rt: cfg.Runtime, busy: cfg.Busy},
+		Config:     cfg,
 		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(files),
 		accepting: sched.NewSemaphore(files / 2), pulling: sched.NewSemaphore(files / 2), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		fromStore: newStreams(cfg.Runtime), fromPeers: newStreams(cfg.Runtime),
@@ -101,9 +101,6 @@ func (s *Service) registerMetrics() {
 	s.readBytes = with.NewCounter(prometheus.CounterOpts{
 		Name: "shardline_backup_read_bytes_total", Help: "Bytes of slice files that this node has read from stores of backups.",
 	})
-	with.NewCounterFunc(prometheus.CounterOpts{
-		Name: "shardline_backup_yielded_seconds_total", Help: "Time that this node's transfers have waited for the sake of queries, summed over them.",
-	}, func() float64 { return time.Duration(s.pacer.yielded.Load()).Seconds() })
 	gauge := func(name, help string, of func(*cluster.Topology) int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(of(s.Control.Topology())) })
 	}

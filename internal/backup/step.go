@@ -225,7 +225,7 @@ func (s *Service) download(ctx context.Context, t *ticket, blob archive.Blob, w 
 		return err
 	}
 	return s.fromStore.move(ctx, func() (int64, error) {
-		ctx, m, end := s.pacer.begin(ctx, t.BusyRate)
+		ctx, m, end := s.beginTransfer(ctx, t)
 		defer end()
 		paced := &pacedWriter{m, w}
 		if err := blob.Copy(ctx, from, paced); err != nil {

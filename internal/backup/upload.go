@@ -182,7 +182,7 @@ func (s *Service) serveUpload(ctx context.Context, req *uploadRequest) (*tally, 
 			return &tally{}, err
 		}
 	}
-	ctx, m, end := s.pacer.begin(ctx, req.Ticket.BusyRate)
+	ctx, m, end := s.beginTransfer(ctx, &req.Ticket)
 	defer end()
 	body := func() (io.ReadCloser, error) {
 		file, err := s.Files.OpenUncached(ctx, req.File.Ref.ID)

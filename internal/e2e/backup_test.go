@@ -119,7 +119,7 @@ func TestDamagedBackupNamesWhatItLacks(t *testing.T) {
 	s.shardline("backup", "--to", to)
 	again := s.shardline("backup", "--to", to)
 	s.wantText(again, "Uploaded 0 files")
-	s.wantText(s.metrics(0), "shardline_backup_yielded_seconds_total 0\n") // no query has run
+	s.wantText(s.metrics(0), `shardline_background_seconds_total{kind="backup"} 0`+"\n") // no query has run
 
 	files := filesUnder(dir, ".slice")
 	missing, flipped := files[0], files[len(files)-1]

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -79,7 +80,7 @@ func newWorld(seed uint64, nodes, groups int) *world {
 	for i := range nodes {
 		n := &testNode{w: w, id: cluster.NodeID(i + 1), process: w.NewProcess()}
 		n.endpoint = w.net.Attach(n.id, n.process)
-		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, 96<<20)
+		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, pace.New(n.process, nil, nil), 96<<20)
 		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: 2, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
 			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Caches: caches, Cores: 2,

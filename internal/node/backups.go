@@ -10,16 +10,15 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/net/liveness"
-	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
-func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk, queries *wire.Endpoint) *backup.Service {
+func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Service {
 	cfg := &n.cfg
 	return backup.New(backup.Config{
 		Runtime: cfg.Runtime, Net: n.Control.Router().Network(), Peers: peers, Control: n.Control, Home: n.Home, Files: n.Store,
 		Spool: backup.Spool{FS: cfg.FS, Dir: cfg.path(spoolDir), Space: disk}, Log: cfg.Log, Metrics: cfg.Metrics, Write: n.Writer.WriteAs,
-		BufferBytes: cfg.Memory.Buffers,
+		Background: n.Background, BufferBytes: cfg.Memory.Buffers,
 		Open: func(at backups.Location) (store.Store, error) {
 			return store.Open(at, cmp.Or(cfg.BackupFS, cfg.FS), cfg.Runtime)
 		},
@@ -27,6 +26,5 @@ func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk, queries *wire
 			_, found, err := n.Query.Series(ctx, &chart.Scope{Start: math.MinInt64, End: math.MaxInt64}, 1)
 			return len(found) > 0, err
 		},
-		Busy: func() bool { return queries.Load().Work > 0 }, // that has the queries which wait for the disk too
 	})
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/locks"
@@ -85,17 +86,18 @@ type Config struct {
 
 // Node is the parts of one node, which work while Run runs.
 type Node struct {
-	Turns   *admission.Cores // on the cores
-	Host    *consensus.Host
-	Control *control.Client
-	Store   *holder.Store
-	Space   *space.Watch
-	Home    *home.Service
-	Writer  *write.Client
-	Door    *write.Door // Writer, for clients
-	Repair  *repair.Auditor
-	Query   *gateway.Gateway
-	Backups *backup.Service
+	Turns      *admission.Cores // on the cores
+	Background *pace.Budget
+	Host       *consensus.Host
+	Control    *control.Client
+	Store      *holder.Store
+	Space      *space.Watch
+	Home       *home.Service
+	Writer     *write.Client
+	Door       *write.Door // Writer, for clients
+	Repair     *repair.Auditor
+	Query      *gateway.Gateway
+	Backups    *backup.Service
 
 	cfg      Config
 	opened   atomic.Bool // Host and Control are set
@@ -128,6 +130,7 @@ func Open(cfg Config) (*Node, error) {
 		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back room a segment at a time
 	}
 	endpoint := wire.NewEndpoint(cfg.Runtime, cfg.Net)
+	n.Background = pace.New(cfg.Runtime, func() bool { return endpoint.Load().Work > 0 }, cfg.Metrics) // with queries that wait for the disk
 	peers := liveness.New(liveness.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Cores: cfg.Cores, Load: endpoint.Load,
 		Missed: func(id cluster.NodeID) bool { return n.opened.Load() && (n.Host.Silent(id) || n.Control.Absent(id)) },
@@ -141,7 +144,7 @@ func Open(cfg Config) (*Node, error) {
 	dispatcher := scatter.New(cfg.Runtime, peers)
 	n.Store, err = holder.Open(holder.Config{
 		Scatter: dispatcher, Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SliceDir), Space: disk, Log: cfg.Log, Metrics: cfg.Metrics,
-		Turns: n.Turns,
+		Turns: n.Turns, Background: n.Background,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the slices: %w", err)
@@ -173,7 +176,7 @@ func Open(cfg Config) (*Node, error) {
 	router := n.Control.Router()
 	n.Home = home.New(home.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
-		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning,
+		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning, Background: n.Background,
 	})
 	n.Writer = write.New(write.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, BulkPoints: n.Home.Tuning.BulkPoints,
@@ -186,7 +189,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Door.Cores = n.Turns
 	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(n.troubles)
-	caches := cache.New(cfg.Runtime, cfg.Net, cfg.Memory.Copies)
+	caches := cache.New(cfg.Runtime, cfg.Net, n.Background, cfg.Memory.Copies)
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
@@ -197,7 +200,7 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
 		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
-	n.Backups = n.newBackups(peers, disk, endpoint)
+	n.Backups = n.newBackups(peers, disk)
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)
 	return n, nil

@@ -2,6 +2,7 @@
 package cache
 
 import (
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
@@ -13,6 +14,6 @@ type Caches struct {
 }
 
 // New returns empty caches that keep to so many bytes.
-func New(rt sched.Runtime, net rpc.Network, bytes int64) Caches {
-	return Caches{newRuns(rt, net, bytes-bytes/8), newHeads(bytes / 8)}
+func New(rt sched.Runtime, net rpc.Network, background *pace.Budget, bytes int64) Caches {
+	return Caches{newRuns(rt, net, background, bytes-bytes/8), newHeads(bytes / 8)}
 }

@@ -5,16 +5,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
 const (
-	mostRunBytes       = 16 << 20
-	copyCallBytes      = 1 << 20 // a call asks for more runs until it has about this much
-	copyBytesPerSecond = 64 << 20
-	copyTimeout        = 2 * time.Second
+	mostRunBytes  = 16 << 20
+	copyCallBytes = 1 << 20 // a call asks for more runs until it has about this much
+	copyTimeout   = 2 * time.Second
 )
 
 // Fetch copies the runs that are wished for, in the background and one call at a time. No query waits for it.
@@ -25,15 +24,13 @@ func (c *Runs) Fetch(pick func([]cluster.NodeID) cluster.NodeID) {
 	}
 	c.rt.Go(func() {
 		for wishes := c.nextWishes(); len(wishes) > 0; wishes = c.nextWishes() {
-			began, bytes := c.rt.Now(), 0
+			bytes := 0
 			for i, data := range c.fetchRuns(pick(wishes[0].file.Holders), wishes) {
 				c.Keep(&wishes[i].file, wishes[i].series, data)
 				bytes += len(data)
 			}
 			c.fetched.Add(int64(bytes))
-			if rest := time.Duration(bytes)*time.Second/copyBytesPerSecond - (c.rt.Now() - began); rest > 0 {
-				_ = sched.Sleep(context.Background(), c.rt, rest) // that context never ends
-			}
+			_ = c.budget.Spend(context.Background(), pace.Copying, pace.Step{Bytes: int64(bytes)}) // that context never ends
 		}
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -33,6 +34,7 @@ const (
 type Runs struct {
 	rt      sched.Runtime
 	net     rpc.Network
+	budget  *pace.Budget
 	self    cluster.NodeID
 	fetched atomic.Int64
 	// Limit is the most bytes that the copies may take. It must not change while queries run.
@@ -71,8 +73,8 @@ type wish struct {
 	bytes  int64 // a guess
 }
 
-func newRuns(rt sched.Runtime, net rpc.Network, limit int64) *Runs {
-	c := &Runs{rt: rt, net: net, self: net.Self(), Limit: limit}
+func newRuns(rt sched.Runtime, net rpc.Network, budget *pace.Budget, limit int64) *Runs {
+	c := &Runs{rt: rt, net: net, budget: budget, self: net.Self(), Limit: limit}
 	// These fail only for a size of zero.
 	c.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *Copy) { c.bytes -= run.bytes })
 	c.credit, _ = simplelru.NewLRU[runKey, float64](creditedRuns, nil)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -18,23 +19,22 @@ import (
 )
 
 const (
-	chunkBytes           = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
-	mostRefetches        = 3
-	refetchPeriod        = 500 * time.Millisecond
-	chunkTimeout         = 2 * time.Second
-	repairBytesPerSecond = 96 << 20
+	chunkBytes    = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
+	mostRefetches = 3
+	refetchPeriod = 500 * time.Millisecond
+	chunkTimeout  = 2 * time.Second
 )
 
 // gait is how a file is pulled.
 type gait struct {
 	chunk    int64         // bytes that are asked for at once
-	rate     int64         // bytes a second at most, if not zero
+	repair   bool          // one file at a time, out of the budget for background work
 	patience time.Duration // for one chunk, before the next holder is asked
 }
 
 var (
 	prompt = gait{chunk: chunkBytes, patience: chunkTimeout}
-	gentle = gait{chunk: chunkBytes, rate: repairBytesPerSecond, patience: chunkTimeout}
+	gentle = gait{chunk: chunkBytes, repair: true, patience: chunkTimeout}
 	// Many files at once may fill a link or a disk, so that any one chunk takes long.
 	bulk = gait{chunk: tuning.StreamBytes, patience: time.Minute}
 )
@@ -110,7 +110,7 @@ func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, 
 	if s.Has(ref.ID) {
 		return nil
 	}
-	if g.rate > 0 {
+	if g.repair {
 		if err := s.repairing.Acquire(ctx, s.cfg.Runtime); err != nil {
 			return err
 		}
@@ -181,8 +181,12 @@ func (s *Store) copyChunks(ctx context.Context, w io.Writer, node cluster.NodeID
 		if _, err := w.Write(chunk); err != nil {
 			return err
 		}
-		// A whole chunk that comes slowly shows a busy link or node, so repair takes at most a third of their time.
-		if err := s.pace(ctx, len(chunk), g.rate, 2*(s.cfg.Runtime.Now()-began)*time.Duration(len(chunk))/chunkBytes); err != nil {
+		if !g.repair {
+			continue
+		}
+		// A whole chunk that comes slowly shows a busy link or node. A short one shows only the round trip.
+		took := (s.cfg.Runtime.Now() - began) * time.Duration(len(chunk)) / chunkBytes
+		if err := s.cfg.Background.Spend(ctx, pace.Repair, pace.Step{Bytes: int64(len(chunk)), Device: took}); err != nil {
 			return err
 		}
 	}

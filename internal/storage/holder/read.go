@@ -120,7 +120,7 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		s.mu.Lock()
 		c.uncache()
 		s.mu.Unlock()
-		s.verify(ctx, c, 0)
+		s.verify(ctx, c, false)
 	}
 	if err != nil {
 		return fmt.Errorf("open slice %v: %w", ref.ID, err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -52,7 +53,7 @@ func (s *Store) scrub(ctx context.Context) {
 	s.mu.Unlock()
 	next := sort.Search(len(all), func(i int) bool { return cluster.CompareFileIDs(all[i].id, cursor) > 0 })
 	for _, c := range slices.Concat(all[next:], all[:next]) {
-		s.verify(ctx, c, scrubBytesPerSecond)
+		s.verify(ctx, c, true)
 		if ctx.Err() != nil {
 			return
 		}
@@ -97,7 +98,7 @@ func (s *Store) suspect(refs []cluster.FileRef) {
 			}
 			s.mu.Unlock()
 			if c != nil {
-				s.verify(context.Background(), c, 0)
+				s.verify(context.Background(), c, false)
 			}
 		})
 	}
@@ -105,14 +106,14 @@ func (s *Store) suspect(refs []cluster.FileRef) {
 
 // verify reads a whole copy, and marks it if it is damaged. It stays on disk until a good one replaces it, or
 // until the scrub, which has a pace, finds that the error has passed.
-func (s *Store) verify(ctx context.Context, c *localCopy, bytesPerSecond int64) {
+func (s *Store) verify(ctx context.Context, c *localCopy, scrubbing bool) {
 	s.mu.Lock()
 	known := c.damaged
 	s.mu.Unlock()
-	if known && bytesPerSecond == 0 || ctx.Err() != nil {
+	if known && !scrubbing || ctx.Err() != nil {
 		return
 	}
-	sum, err := s.checksum(ctx, c, bytesPerSecond)
+	sum, err := s.checksum(ctx, c, scrubbing)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.EIO) {
 		return // other errors, such as too many open files, say nothing about the copy
 	}
@@ -133,7 +134,7 @@ func (s *Store) verify(ctx context.Context, c *localCopy, bytesPerSecond int64) 
 	s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)
 }
 
-func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64) (uint64, error) {
+func (s *Store) checksum(ctx context.Context, c *localCopy, scrubbing bool) (uint64, error) {
 	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {
 		return 0, err
@@ -147,19 +148,11 @@ func (s *Store) checksum(ctx context.Context, c *localCopy, bytesPerSecond int64
 		if errors.Is(err, io.EOF) {
 			return hash.Sum64(), nil
 		}
-		if err == nil {
-			err = s.pace(ctx, n, bytesPerSecond, 0)
+		if err == nil && scrubbing {
+			err = s.cfg.Background.Spend(ctx, pace.Scrub, pace.Step{Bytes: int64(n), Rate: scrubBytesPerSecond})
 		}
 		if err != nil {
 			return 0, err
 		}
 	}
-}
-
-// pace waits as long as moving n bytes should take. A rate of zero is no limit.
-func (s *Store) pace(ctx context.Context, n int, bytesPerSecond int64, least time.Duration) error {
-	if bytesPerSecond == 0 {
-		return nil
-	}
-	return sched.Sleep(ctx, s.cfg.Runtime, max(least, time.Duration(int64(n)*int64(time.Second)/bytesPerSecond)))
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
@@ -29,15 +30,16 @@ import (
 
 // Config is what a Store runs on.
 type Config struct {
-	Runtime sched.Runtime
-	Net     rpc.Network
-	Scatter *scatter.Dispatcher
-	FS      vfs.FS
-	Dir     string
-	Space   *space.Disk
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
-	Turns   *admission.Cores // may be nil
+	Runtime    sched.Runtime
+	Net        rpc.Network
+	Scatter    *scatter.Dispatcher
+	FS         vfs.FS
+	Dir        string
+	Space      *space.Disk
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
+	Turns      *admission.Cores // may be nil
+	Background *pace.Budget     // nil gives it one of its own
 }
 
 // Store is the slice files of one node.
@@ -79,6 +81,9 @@ const nameFormat = "%d-%d-%d-%x.slice"
 
 // Open lists the files in cfg.Dir and starts answering other nodes.
 func Open(cfg Config) (*Store, error) {
+	if cfg.Background == nil {
+		cfg.Background = pace.New(cfg.Runtime, nil, nil)
+	}
 	s := &Store{
 		cfg:         cfg,
 		pager:       paged.New(cfg.Runtime, cfg.FS, cfg.Metrics),

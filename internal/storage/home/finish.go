@@ -2,10 +2,10 @@ package home
 
 import (
 	"context"
-	"math"
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -24,20 +24,10 @@ func (r *replica) finishingDue() bool {
 		f.lookAt, f.aged, f.seen = now+2*r.svc.Tuning.QuietAfter, f.seen, r.state.Stats().Applied
 		f.more = r.unfinishedBytes() > 0
 	}
-	return f.more && r.placeForTiers() != nil && (r.svc.isIdle() || int64(now) >= r.svc.finishAt.Load()) && r.svc.currentLayout().SliceFormat() > 1
+	return f.more && r.placeForTiers() != nil && (r.svc.isIdle() || r.svc.Background.Ready(pace.Rewrite)) && r.svc.currentLayout().SliceFormat() > 1
 }
 
 func (r *replica) unfinishedBytes() int64 { return r.state.UnfinishedBytes(r.compactor.written.Load()) }
-
-// takeRewriteTurn returns the function that ends the turn, or nil. A node's groups rewrite one at a time, and then all
-// rest for as long again, so rewriting takes about half a core of each node, and a like share of its disk.
-func (s *Service) takeRewriteTurn() (end func()) {
-	began, turn := s.Runtime.Now(), s.finishAt.Load()
-	if int64(began) < turn || !s.finishAt.CompareAndSwap(turn, math.MaxInt64) {
-		return nil
-	}
-	return func() { s.finishAt.Store(int64(2*s.Runtime.Now() - began)) }
-}
 
 // finishLayer starts to rewrite one layer, if it is the node's turn or there are no dashboards to spare.
 func (r *replica) finishLayer(ctx context.Context) {
@@ -63,7 +53,7 @@ func (r *replica) finishLayer(ctx context.Context) {
 	}
 	ended := func() {}
 	if !r.svc.isIdle() {
-		ended = r.svc.takeRewriteTurn()
+		ended = r.svc.Background.Turn(pace.Rewrite)
 	}
 	merge.Sift = true
 	if ended != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/shardline/shardline/internal/admission/pace"
 )
 
 const (
@@ -40,7 +42,7 @@ func (r *replica) mayPurge() bool {
 
 func (r *replica) purgeDue() bool {
 	c := &r.compactor
-	return len(c.wasteful) > 0 && int64(r.svc.Runtime.Now()) >= max(c.notBefore.Load(), r.svc.finishAt.Load()) && r.mayPurge()
+	return len(c.wasteful) > 0 && int64(r.svc.Runtime.Now()) >= c.notBefore.Load() && r.svc.Background.Ready(pace.Rewrite) && r.mayPurge()
 }
 
 // purge rewrites files without their deleted and expired points, a window after another. One delete can touch every
@@ -49,7 +51,7 @@ func (r *replica) purge(ctx context.Context) (purged bool, _ error) {
 	if !r.purgeDue() {
 		return false, nil
 	}
-	c, began, end := &r.compactor, r.svc.Runtime.Now(), r.svc.takeRewriteTurn()
+	c, began, end := &r.compactor, r.svc.Runtime.Now(), r.svc.Background.Turn(pace.Rewrite)
 	if end == nil {
 		return false, nil
 	}

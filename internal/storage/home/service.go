@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -41,6 +42,8 @@ type Config struct {
 	HeadBytes int64 // for unsealed points, over all replicas; with their indexes, twice that
 	Cores     int
 	Tuning    Tuning
+
+	Background *pace.Budget
 }
 
 // Tuning lets a simulation reach every path with little data and time. Zero fields take the defaults.
@@ -80,7 +83,6 @@ type Service struct {
 	wake         sched.Signal // some replica's head wants sealing
 	busyUntil    atomic.Int64 // a time.Duration: until when there are dashboards to spare
 	loadingUntil atomic.Int64 // a time.Duration: until when a bulk load counts as running
-	finishAt     atomic.Int64 // a time.Duration: when the node may next start to finish a layer
 	layout       atomic.Pointer[placement.Layout]
 
 	mu       locks.RWMutex[Service]
