@@ -103,3 +103,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [backup-prune](backup-prune.md) | A prune checks first, distrusts listings, and needs no room |
 | [influxql-faults](influxql-faults.md) | InfluxQL's wrong answers, and a request that waited for itself |
 | [same-bits-on-arm64](same-bits-on-arm64.md) | The same bits on ARM64 |
+| [background-budget](background-budget.md) | One budget for background work |
