@@ -66,7 +66,7 @@ Wall time into three nodes on a busy 32-core machine. Checking alone took as lon
 The new checks cost nothing that we could measure: 3.53 s of user CPU on the large CSV, against 3.56 s (one run each). Reading Parquet by
 columns took it from 3.1 s to 2.6 s.
 
-Excel was the worst by far, and nearly all of it is the library's XML decoding. Its row reader gives either the stored value or the shown one,
+Workbooks have since got [a reader of their own](import-refuses.md). Excel was the worst by far, and nearly all of it is the library's XML decoding. Its row reader gives either the stored value or the shown one,
 rounded to 15 digits, and only the shown one tells a date from a number. So the sheet is decoded twice. Doing both at once took a check
 from 2.93, 3.00 and 3.04 s to 1.96, 1.99 and 1.97 s, at the same CPU time. The sheet is then kept as CSV, so later readings cost little.
 Taking formats from the first rows alone would halve the CPU too, but would make a footer's count a date; we did not build it. It remains

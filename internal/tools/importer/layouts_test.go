@@ -168,6 +168,7 @@ func TestLayouts(t *testing.T) {
 	expect(t, settings+"Data\nTimestamp\tkw\n"+data, Options{}, twoPoints)
 	expect(t, settings+"t\tkw\n1710925500\t1.5\n1711031400\t2.5\n", Options{}, twoPoints)
 	expect(t, "time\tkw\n"+data+"\nMade by us", Options{}, twoPoints)
+	expect(t, "Mast\ntime\tkw\n"+data+"# restarted\nMast\ntime\tkw\n"+data, Options{}, twoPoints)
 	expect(t, data, Options{}, strings.Replace(twoPoints, "kw", "column_2", 1))
 	expect(t, "Logger 7\n1.5,1710925500\n2.5,1711031400\n", Options{TimeColumns: []string{"column_2"}}, strings.Replace(twoPoints, "kw", "column_1", 1))
 	expect(t, data+"time\tkw\n"+data, Options{}, "!--heading-line")
@@ -182,6 +183,7 @@ func TestSpansOfTime(t *testing.T) {
 	for _, content := range []string{
 		"Date,Time,kw\n2024-03-20,09:05-10:00,1.5\n2024-03-21,14:30-15:00,2.5\n",
 		"Date,Time,kw\n2024-03-20,9:05 - 19:00,1.5\n2024-03-21,14:30 – 24:00,2.5\n",
+		"Date,Time,kw\n2024-03-20,9:05 AM-10:00 AM,1.5\n2024-03-21,14:30 -15:00,2.5\n",
 		"Date,Time,kw\n2024-03-20,0905-1000,1.5\n2024-03-21,1430-1500,2.5\n",
 		"Date,Time,kw\n2024-03-20,09:05:00-10:00:00,1.5\n2024-03-21,2:30 PM to 3:00 PM,2.5\n",
 		"Slot;kw\n20.03.2024 09.05-10.00;1,5\n21.03.2024 14.30-00.00;2,5\n",
@@ -198,7 +200,7 @@ func TestSpansOfTime(t *testing.T) {
 	}
 	const west = "v 2024-03-20T17:00:00=1"
 	expect(t, "time,v\n2024-03-20 08:00-09:00,1\n", Options{TimeLayout: "2006-01-02 15:04-07:00"}, west)
-	for _, when := range []string{"T08:00-09:00", " 08:00:00-09:00", " 08:00 -09:00", " 08:00-0900", " 08:00-09"} {
+	for _, when := range []string{"T08:00-09:00", " 08:00:00-09:00", " 08:00:00 AM -09:00", " 08:00-0900", " 08:00-09"} {
 		expect(t, "time,v\n2024-03-20"+when+",1\n", Options{}, west)
 	}
 }
@@ -210,7 +212,10 @@ func TestAColumnForEachPartOfTheDay(t *testing.T) {
 		}
 		return headings
 	}
-	for _, headings := range []string{",00:00-12:00,12:00-00:00", ",0:30,1:00,Total", ",kWh 00:30,kWh 01:00", ",1 AM,2 AM", numbered("%d"), numbered("HE%02d")} {
+	for _, headings := range []string{
+		",00:00-12:00,12:00-00:00", ",0:30,1:00,Total", ",kWh 00:30,kWh 01:00", ",1 AM,2 AM", ",0000,1200", ",0h,12h", ",0-12,12-24",
+		numbered("%d"), numbered("HE%02d"),
+	} {
 		content := "Day" + headings + "\n2024-03-20" + strings.Repeat(",0.5", strings.Count(headings, ",")) + "\n"
 		expect(t, content, Options{}, "!line 1 heads the columns with times")
 		if report, err := newFakeCluster(t).load(t, content, Options{HeadingLine: 1}); err != nil || report.Series != strings.Count(headings, ",") {
@@ -245,6 +250,7 @@ func TestAdviceThatWorks(t *testing.T) {
 		expect(t, tc.content, Options{}, "!"+tc.message)
 		expect(t, tc.content, tc.advised, tc.want)
 	}
+	expect(t, "Date,v,Part\n45371,7.5,0.25\n45371,8.5,0.5\n", Options{Epoch: excel}, "!no time of day")
 	const unnamedFraction = "Date,Part,kw\n45371,0.378472222222,1.5\n45372,0.604166666667,2.5\n"
 	expect(t, unnamedFraction, Options{Epoch: excel}, `!--time-column "Date" --time-column "Part"`)
 	expect(t, unnamedFraction, Options{Epoch: excel, TimeColumns: []string{"Date", "Part"}}, twoPoints)

@@ -47,6 +47,9 @@ type nameWatch struct {
 	columns []*watched
 	devices map[string][]uint64 // the hash of the last name in each column
 	key     []byte
+
+	anyData       bool
+	caption, amid example // the first caption below some data, and the same once more data follows
 }
 
 type watched struct {
@@ -71,8 +74,20 @@ func newNameWatch(t *table, columns []*column, times *timeline) *nameWatch {
 	return w
 }
 
+// observeUntimed looks for a caption: a row of one text that is no comment and no title, as a name merged across a sheet is.
+func (w *nameWatch) observeUntimed(r *row) {
+	texts := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" })
+	if !w.anyData || len(texts) != 1 || texts[0][0] == '#' || startsWithDigit(texts[0]) {
+		return
+	}
+	if !slices.ContainsFunc(w.table.above, func(title row) bool { return slices.Contains(title.cells, texts[0]) }) {
+		w.caption.keepFirst(r.line, texts[0])
+	}
+}
+
 // observe sees a row, after the columns have.
 func (w *nameWatch) observe(r *row) {
+	w.anyData, w.amid = true, w.caption
 	var last []uint64
 	for i, c := range w.columns {
 		if c.last != text && (c.last != whole || !c.ids) {
@@ -119,6 +134,10 @@ func (c *watched) mayName() bool {
 }
 
 func (w *nameWatch) check() error {
+	if w.amid.line > 0 && len(w.table.tags) == 0 {
+		return fmt.Errorf("%s %d has only %.60q, between rows of data, so the file may hold several devices: give each a file of its own or "+
+			"name them in a column, or pass --skip-tag-check if they are one", w.times.place, w.amid.line, w.amid.text)
+	}
 	var found []string
 	for _, c := range w.columns {
 		if c.mayName() {

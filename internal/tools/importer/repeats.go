@@ -112,9 +112,9 @@ func (p *repeats) check(columns []*column, times *timeline) error {
 		}
 		return fmt.Errorf("%[2]ss %d and %d have the same time, as others do, and %[1]q tells such rows apart, so the file seems to hold "+
 			"several devices: "+tagAdvice+"%[5]s", best.name, times.place, first.line, first.againLine, clock)
-	case common && differing >= 3 && days:
+	case common && days:
 		return fmt.Errorf("%ss %d and %d have the same date and no time of day, as others do: name the date and the time of day "+
-			"with a --time-column each, or a device with --tag-column", times.place, first.line, first.againLine)
+			"with a --time-column each, or a device with --tag-column, or pass --skip-tag-check to keep each date's first row", times.place, first.line, first.againLine)
 	}
 	return nil
 }

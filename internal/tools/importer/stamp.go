@@ -107,7 +107,7 @@ func parseStamp(s string) (st stamp, ok bool) {
 		return st, true
 	}
 	clock, rest, zoned := s[start:c.i], s[c.i:], st
-	if slot := !iso && len(clock) <= len("08:00") && slotLike.MatchString(s[start:]); !slot && c.zone(&zoned) {
+	if slot := !iso && strings.Count(clock, ":") < 2 && slotLike.MatchString(s[start:]); !slot && c.zone(&zoned) {
 		if c.done() || zoned.spansTo(s[c.i:], clock) {
 			return zoned, true
 		}
@@ -117,7 +117,7 @@ func parseStamp(s string) (st stamp, ok bool) {
 
 var (
 	// slotLike matches two times of day, of which the second also reads as an offset.
-	slotLike = regexp.MustCompile(`^(\d\d?[:.h]\d\d-\d\d?[:.h]\d\d|\d{4}-\d{4})`)
+	slotLike = regexp.MustCompile(`^(\d\d?[:.h]\d\d ?(?i:[ap]\.? ?m\.? ?)?-\d\d?[:.h]\d\d|\d{4}-\d{4})`)
 	spanEnd  = regexp.MustCompile(`^ *(?:[-–—/~]|(?i:to|until|bis|tot|à) ) *(\d.{3,40})$`)
 )
 

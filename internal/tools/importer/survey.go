@@ -76,6 +76,7 @@ func (j *job) survey(t *table, times *timeline) ([]*column, error) {
 			return nil
 		}
 		if !times.observe(when, r.line) {
+			names.observeUntimed(r)
 			return nil
 		}
 		j.report.Rows++

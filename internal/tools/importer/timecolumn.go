@@ -45,7 +45,7 @@ func (j *job) findTime(t *table, times *timeline) error {
 }
 
 var (
-	clockInHeading = regexp.MustCompile(`(^|\D)\d\d?([:h]\d\d|\.[0-5][05]$|(?i: ?[ap]m)\b)`)
+	clockInHeading = regexp.MustCompile(`(?i)(^|\D)\d\d?([:h]\d\d| ?[ap]m\b)|^[0-2]?\d(\.[0-5][05]|-[0-2]?\dh?|h)$|^[0-2]\d[0134][05]$`)
 	slotHeading    = regexp.MustCompile(`(?i)^(h|he|hh|hr|hour|hour ending|period|sp|p|interval|slot|day|d)?[ _]?\d{1,4}(-\d{1,4})?h?$`)
 )
 

@@ -156,8 +156,8 @@ func (tl *timeline) observeLayout(s string, line int) bool {
 func (tl *timeline) settle(columns []string, report *Report) error {
 	if tl.span.line > 0 && !tl.starts {
 		offset := ""
-		if slotLike.MatchString(tl.span.text[strings.LastIndexByte(tl.span.text, ' ')+1:]) {
-			offset = ", or if the second is an offset from UTC, a --time-format such as '2006-01-02 15:04-07:00'"
+		if at := strings.LastIndexByte(tl.span.text, '-'); at > 0 && len(tl.span.text)-at <= len("-07:00") {
+			offset = "; if the second is an offset from UTC, pass a --time-format such as '2006-01-02 15:04-07:00', and a --time-column for each column"
 		}
 		return fmt.Errorf("%s %d: %q in %s holds two times, a start and an end: pass --span-start to store each row at its start%s",
 			tl.place, tl.span.line, tl.span.text, quoteAll(columns), offset)

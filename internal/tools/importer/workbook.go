@@ -13,7 +13,10 @@ import (
 	"time"
 )
 
-const zipMagic = "PK\x03\x04"
+const (
+	zipMagic      = "PK\x03\x04"
+	maxSheetCells = 1 << 28 // the empty ones within its width included
+)
 
 // openWorkbook turns a sheet into CSV, line for row, so that both obey the same rules.
 func (j *job) openWorkbook(times *timeline) (*table, error) {
@@ -98,7 +101,7 @@ func (s *sheetText) choose(name string) (string, error) {
 // write gives a cell that is merged over several rows to each of them.
 func (s *sheetText) write(w io.Writer) error {
 	s.uncalculated, s.mergedNumbers, s.clocks, s.commas = map[int]int{}, map[int]int{}, map[int]int{}, map[int]int{}
-	out, written := csv.NewWriter(w), 0
+	out, written, size := csv.NewWriter(w), 0, 0
 	var texts []string
 	var until []int // the last row that each text stands in
 	var failure error
@@ -124,6 +127,10 @@ func (s *sheetText) write(w io.Writer) error {
 			_ = out.Write(nil) // a failure recurs below
 		}
 		failure = cmp.Or(s.source.ctx.Err(), out.Write(texts))
+		size += len(texts)
+		if size > maxSheetCells {
+			failure = fmt.Errorf("by row %d the sheet spans over %d cells, in %d columns: remove any stray cells on its right", line, maxSheetCells, len(texts))
+		}
 		return failure
 	})
 	if err != nil {

@@ -112,6 +112,9 @@ func TestMergedCells(t *testing.T) {
 	dates := merging(workbook(t, false, nil, [][]any{{"Date", "Time", "v", "sum"}, {"2024-01-01", "00:00", 1, 3}, {nil, "00:10", 2}}), "A3:A4", "D3:D4")
 	expect(t, dates, Options{}, `!--skip-column "sum"`)
 	expect(t, dates, Options{SkipColumns: []string{"sum"}}, "v"+day1+"1 2024-01-01T00:10:00=2")
+	blocks := merging(workbook(t, false, nil, [][]any{{"time", "v"}, {"North"}, {"2024-01-01", 1}, {"South"}, {"2024-01-02", 2}}), "A3:B3", "A5:B5")
+	expect(t, blocks, Options{}, `!row 5 has only "South"`)
+	expect(t, blocks, Options{SkipTagCheck: true}, "v"+day1+"1"+day2+"2")
 	grouped := workbook(t, false, nil, [][]any{{"time", "T1", nil, "T2"}, {nil, "a", "b", "a", "b"}, {"2024-01-01", 1, 2, 3, 4}})
 	expect(t, merging(grouped, "A2:A3", "B2:C2", "D2:E2"), Options{}, `{"T1 a"}`+day1+`1; {"T1 b"}`+day1+`2; {"T2 a"}`+day1+`3; {"T2 b"}`+day1+"4")
 }
