@@ -104,3 +104,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [influxql-faults](influxql-faults.md) | InfluxQL's wrong answers, and a request that waited for itself |
 | [same-bits-on-arm64](same-bits-on-arm64.md) | The same bits on ARM64 |
 | [background-budget](background-budget.md) | One budget for background work |
+| [import-refuses](import-refuses.md) | Import: a reader of our own for workbooks, and refusals in place of guesses |
