@@ -15,6 +15,18 @@ const stepwise = 0x80 // in the byte that has the fields' width
 // are so short that a width and a unit would take more than they save.
 const shortColumn = 5
 
+// AppendColumn encodes from one to 256 integers.
+func AppendColumn(dst []byte, x []int64) []byte { return appendColumn(dst, x, 0) }
+
+// CutColumn fills x from the column of as many integers that data begins with.
+func CutColumn(x []int64, data []byte) (rest []byte, err error) {
+	r := reader{rest: data, block: blocks.Get().(*block)}
+	defer blocks.Put(r.block)
+	r.column(r.block.integers[:], len(x), 0)
+	copy(x, r.block.integers[:])
+	return r.rest, r.err()
+}
+
 func appendColumn(dst []byte, x []int64, from int64) []byte {
 	if len(x) <= shortColumn {
 		for _, next := range x {

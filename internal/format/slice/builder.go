@@ -25,7 +25,7 @@ type Builder struct {
 	levels [maxLevels + 1]level // from 1
 
 	encoder encoder
-	huller  huller
+	huller  Huller
 }
 
 // level is one level of the pyramid being built. Its units wait here until the run's leaves are written.

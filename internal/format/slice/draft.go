@@ -29,7 +29,7 @@ type draft struct {
 func (d *draft) clear() { d.nodes, d.t, d.v, d.indexes = d.nodes[:0], d.t[:0], d.v[:0], d.indexes[:0] }
 
 // add makes the node that s describes, from its points or from its children's candidates and slack.
-func (d *draft) add(h *huller, s *summary, t []int64, v []float64, indexOf func(int) int) {
+func (d *draft) add(h *Huller, s *summary, t []int64, v []float64, indexOf func(int) int) {
 	kept, slack, spread := h.candidates(t, v)
 	s.slack, s.spread, s.start = fromBound(toBound(s.slack+slack)), spread, len(d.t)
 	for _, i := range kept {

@@ -51,8 +51,8 @@ func sign(x float64) int {
 // exactDifference reports whether d, the rounded x-y, is exact. One of the two checks is itself exact.
 func exactDifference(x, y, d float64) bool { return x-d == y && d+y == x }
 
-// huller picks a node's candidates. It holds only scratch space.
-type huller struct {
+// Huller finds convex hulls, and picks a node's candidates. It holds only scratch space.
+type Huller struct {
 	offsets      []float64 // of each point above the chord from the first to the last, scaled
 	above, below []int32
 	kept         []int32
@@ -62,29 +62,42 @@ type huller struct {
 // it, measured vertically and scaled, than the farthest candidate is plus the slack. With no slack, the
 // earliest farthest point is a candidate. The first, last, first lowest and first highest always are.
 // The spread is as for Node.Spread.
-func (h *huller) candidates(t []int64, v []float64) (kept []int32, slack, spread float64) {
+func (h *Huller) candidates(t []int64, v []float64) (kept []int32, slack, spread float64) {
+	kept, doubt, spread := h.corners(t, v)
+	if len(kept) <= MaxCandidates {
+		return kept, 0, spread
+	}
 	last := int32(len(t) - 1)
 	low, high := vector.Extremes(v)
-	if low == high {
-		return slices.Compact(append(h.kept[:0], 0, last)), 0, 0
-	}
-	doubt := h.measure(t, v, v[low], v[high])
-	bottom, top := vector.Extremes(h.offsets)
-	spread = h.offsets[top] - h.offsets[bottom] + 2*doubt
-	h.above = chain(t, v, records(h.above, h.offsets, top, 1, 2*doubt), 1)
-	h.below = chain(t, v, records(h.below, h.offsets, bottom, -1, 2*doubt), -1)
-	h.kept = union(h.kept[:0], h.above, h.below)
-	if len(h.kept) <= MaxCandidates {
-		return h.kept, 0, spread
-	}
-	kept = append(h.kept[:0], 0, last/4, last/2, last-last/4, last, int32(low), int32(high))
+	kept = append(kept[:0], 0, last/4, last/2, last-last/4, last, int32(low), int32(high))
 	slices.Sort(kept)
 	kept = slices.Compact(kept)
 	return kept, h.stray(t, kept) + 4*doubt, spread
 }
 
+// Corners returns the rising indexes of at least the corners of the convex hull of one or more points. They are
+// valid until the next call.
+func (h *Huller) Corners(t []int64, v []float64) []int32 {
+	kept, _, _ := h.corners(t, v)
+	return kept
+}
+
+func (h *Huller) corners(t []int64, v []float64) (kept []int32, doubt, spread float64) {
+	low, high := vector.Extremes(v)
+	if low == high {
+		h.kept = slices.Compact(append(h.kept[:0], 0, int32(len(t)-1)))
+		return h.kept, 0, 0
+	}
+	doubt = h.measure(t, v, v[low], v[high])
+	bottom, top := vector.Extremes(h.offsets)
+	h.above = chain(t, v, records(h.above, h.offsets, top, 1, 2*doubt), 1)
+	h.below = chain(t, v, records(h.below, h.offsets, bottom, -1, 2*doubt), -1)
+	h.kept = union(h.kept[:0], h.above, h.below)
+	return h.kept, doubt, h.offsets[top] - h.offsets[bottom] + 2*doubt
+}
+
 // stray returns about how far the points lie from the path through the kept ones.
-func (h *huller) stray(t []int64, kept []int32) float64 {
+func (h *Huller) stray(t []int64, kept []int32) float64 {
 	var most uint64
 	for k, b := range kept[1:] {
 		a := kept[k]
@@ -98,7 +111,7 @@ func (h *huller) stray(t []int64, kept []int32) float64 {
 }
 
 // measure sets h.offsets, and returns a bound on their errors.
-func (h *huller) measure(t []int64, v []float64, low, high float64) (doubt float64) {
+func (h *Huller) measure(t []int64, v []float64, low, high float64) (doubt float64) {
 	first, base := t[0], float64(v[0]*vector.Scale)
 	slope := (float64(v[len(t)-1]*vector.Scale) - base) / float64(uint64(t[len(t)-1]-first))
 	offsets := slices.Grow(h.offsets[:0], len(t))[:len(t)]

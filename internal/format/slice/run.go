@@ -69,6 +69,9 @@ type Run struct {
 	tier        tier
 }
 
+// ID returns the series.
+func (r *Run) ID() uint32 { return r.id }
+
 // Len returns the number of points.
 func (r *Run) Len() int { return r.n }
 

@@ -13,9 +13,9 @@ import (
 
 func TestUsualRangesFillTheChart(t *testing.T) {
 	const day, now = 24 * time.Hour, 1_799_243_412_345_678_901
-	for days, want := range map[time.Duration]time.Duration{1: time.Minute, 7: 7 * time.Minute, 30: 30 * time.Minute, 90: 90 * time.Minute} {
+	for days, want := range map[int64]time.Duration{1: time.Minute, 7: 7 * time.Minute, 30: 30 * time.Minute, 90: 90 * time.Minute} {
 		for _, method := range []chart.Method{chart.LTTBTime, chart.M4} {
-			if g, _ := chart.GridOf(method, now-int64(days*day), now, 1500); g.Step != uint64(want) {
+			if g, _ := chart.GridOf(method, now-days*int64(day), now, 1500); g.Step != uint64(want) {
 				t.Errorf("%d days by %s: got a step of %v, want %v", days, method, time.Duration(g.Step), want)
 			}
 		}

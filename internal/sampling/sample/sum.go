@@ -26,6 +26,24 @@ func (s *Sum) Add(p Point) {
 	s.v.Add(p.V)
 }
 
+// Remove takes out a point that was added.
+func (s *Sum) Remove(p Point) {
+	s.n--
+	s.t = s.t.Sub(exact.From64(p.T))
+	s.v.Add(-p.V)
+}
+
+// Values returns the sum of the values.
+func (s *Sum) Values() *exact.Total { return &s.v }
+
+// AddPoints adds any number of points in time order.
+func (s *Sum) AddPoints(t []int64, v []float64) {
+	for i := 0; i < len(t); i += vector.MaxLen {
+		j := min(i+vector.MaxLen, len(t))
+		s.addAll(t[i:j], v[i:j])
+	}
+}
+
 // addAll adds one or more points in time order.
 func (s *Sum) addAll(t []int64, v []float64) {
 	wrapped, _, _ := vector.Moments(t, v)

@@ -41,6 +41,12 @@ func (tr *triangle) reset(anchor Point, next *Sum) {
 // best returns the earliest of the points with the largest area. They may be in any order, and none is
 // farther than reach from the anchor.
 func (tr *triangle) best(f *vector.Farthest, t []int64, v []float64, reach float64) Point {
+	i := tr.bestOf(f, t, v, reach)
+	return Point{t[i], v[i]}
+}
+
+// bestOf is best, and returns an index.
+func (tr *triangle) bestOf(f *vector.Farthest, t []int64, v []float64, reach float64) int {
 	slop := tr.line.slop(reach)
 	f.Find(t, v, &tr.line.Line, reach, 2*slop)
 	i := f.First
@@ -50,7 +56,7 @@ func (tr *triangle) best(f *vector.Farthest, t []int64, v []float64, reach float
 			i, _ = tr.bestBig(t, v, f.Near)
 		}
 	}
-	return Point{t[i], v[i]}
+	return i
 }
 
 // bestWrapped decides among the points near the top in arithmetic modulo 2^64, or returns -1. Their areas are
