@@ -118,13 +118,14 @@ type query struct {
 	used, diskUsed time.Duration
 	movedBytes     int64
 
-	nextDoubt time.Duration // see askHolders
-	resolved  []*groupPlan  // those with series, in the latest resolve
-	report    *holderReport // of their files; nil until the query is in trouble
-	replies   [][]byte      // which its jobs refer to
-	room      *room         // nil unless it is a chart
-	pieces    []piece       // scratch
-	mentions  int           // counts the work requests that it has encoded
+	nextDoubt time.Duration    // see askHolders
+	resolved  []*groupPlan     // those with series, in the latest resolve
+	report    *holderReport    // of their files; nil until the query is in trouble
+	replies   [][]byte         // which its jobs refer to
+	room      *room            // nil unless it is a chart
+	pieces    []piece          // scratch
+	segments  []stitch.Segment // likewise
+	mentions  int              // counts the work requests that it has encoded
 
 	neighbours bool
 	sides      []side // where those lie

@@ -68,9 +68,10 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 				if len(s.round.Steps) > len(tasks) {
 					still = append(still, job)
 				}
-				for _, step := range s.round.Steps[len(tasks):] {
+				for k := len(tasks); k < len(s.round.Steps); k++ {
+					step := &s.round.Steps[k]
 					s.owners = append(s.owners, owner{p, job})
-					tasks = append(tasks, scatter.Task{Sites: &p.pieces[step.Piece].Sites, Work: wire.WorkTime(int64(step.Work))})
+					tasks = append(tasks, scatter.Task{Sites: &p.pieceOf(step).Sites, Work: wire.WorkTime(int64(step.Work))})
 				}
 			}
 			p.active = still
@@ -98,7 +99,11 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 	}
 	for _, i := range tasks {
 		step, p := &s.round.Steps[i], s.owners[i].plan
-		g, pc := p.group, &p.pieces[step.Piece]
+		g, pc := p.group, p.pieceOf(step)
+		if step.Span != nil {
+			part := pc.within(step.Span)
+			pc = &part
+		}
 		if g.request != s.q.mentions {
 			g.mention = mention{s.q.mentions, len(req.Groups)}
 			req.Groups = append(req.Groups, g.at)
@@ -112,16 +117,13 @@ func (s *steps) request(tasks []int32) (string, []byte) {
 		}
 		t := wire.WorkTask{
 			Group: g.index, ID: p.ID, First: pc.first, Last: pc.last, Runs: len(pc.runs), AtHome: pc.atHome,
-			Work: step.Work, Bytes: step.Bytes, Question: step.Question, Holes: pc.holes,
+			Work: step.Work, Bytes: step.Bytes, Question: step.Question, Holes: pc.holes, Stored: step.Stored,
 		}
 		if !pc.atHome {
 			t.Loose = pc.loose
-			if pc.segments[0].Exact && pc.segments[len(pc.segments)-1].Exact {
+			if pc.whole() {
 				t.First, t.Last = 1, 0
 			}
-		}
-		if step.Span != nil && !step.Span.Exact {
-			t.First, t.Last = step.Span.First, step.Span.Last
 		}
 		req.Tasks = append(req.Tasks, t)
 	}
@@ -133,8 +135,9 @@ func (s *steps) accept(task int32, data []byte) error {
 }
 
 func (s *steps) withdraw(task int32) bool {
-	p := s.owners[task].plan
-	p.resplit = p.resplit || p.aged || len(p.pieces[s.round.Steps[task].Piece].segments) > 1
+	p, step := s.owners[task].plan, &s.round.Steps[task]
+	p.plain = p.plain || step.Stored
+	p.resplit = p.resplit || p.aged || step.Stored || len(p.pieces[step.Piece].segments) > 1
 	if !p.resplit {
 		s.q.askHolders(s.ctx)
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"sort"
 	"time"
 
@@ -79,7 +80,7 @@ func (q *query) collectPatches(out *lineBuffers, plans []plan) (failed []*plan) 
 // collect adds the results of finished charts, and frees the replies that they lay in.
 func (q *query) collect(out *lineBuffers, plans []plan) error {
 	// A line that one worker has encoded whole is passed on as it is.
-	packedOf := func(job *stitch.Chart) []byte {
+	packedOf := func(job stitch.Liner) []byte {
 		if !q.packed {
 			return nil
 		}
@@ -90,7 +91,11 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 		if plans[i].held != nil {
 			continue
 		}
-		job := plans[i].jobs[0].(*stitch.Chart)
+		job := plans[i].jobs[0].(stitch.Liner)
+		if err := job.Err(); err != nil {
+			return fmt.Errorf("%v: %w", plans[i].Series, err)
+		}
+		q.countSource(&plans[i])
 		if packed := packedOf(job); packed != nil {
 			packedBytes += len(packed)
 		} else {
@@ -104,7 +109,7 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 		if p.held != nil {
 			continue
 		}
-		job := p.jobs[0].(*stitch.Chart)
+		job := p.jobs[0].(stitch.Liner)
 		if job.RawPoints() == 0 {
 			continue
 		}
@@ -117,9 +122,9 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 			line.T, line.V = job.Result(t[:0:n], v[:0:n])
 			t, v = t[n:n], v[n:n]
 		}
-		if len(p.jobs) > 1 {
+		if q.spec.GapNanos > 0 {
 			var ok bool
-			line.Gaps, ok = p.jobs[1].(*stitch.Gaps).Result()
+			line.Gaps, ok = p.jobs[len(p.jobs)-1].(stitch.GapFinder).Gaps()
 			if !ok {
 				return wire.OverBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
 					p.Series, q.spec.MaxGaps, time.Duration(q.spec.GapNanos))

@@ -13,6 +13,8 @@ type metrics struct {
 	waits            *prometheus.HistogramVec
 	failures, hedges *prometheus.CounterVec
 	requests, moved  prometheus.Counter
+
+	fromLevels, fromBoth, fromSlices prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
@@ -38,6 +40,8 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 		requests: with.NewCounter(counter("node_requests", "Requests to nodes, for the queries that were answered.")),
 		moved:    with.NewCounter(counter("moved_bytes", "Bytes moved between nodes, for the queries that were answered.")),
 	}
+	sources := with.NewCounterVec(counter("series", "Series of grid charts and of aggregates, by what answered for their sealed history."), []string{"source"})
+	m.fromLevels, m.fromBoth, m.fromSlices = sources.WithLabelValues("levels"), sources.WithLabelValues("both"), sources.WithLabelValues("slices")
 	for _, code := range []cluster.Code{cluster.OverBudget, cluster.Overloaded, cluster.Unavailable} {
 		m.failures.WithLabelValues(string(code))
 	}

@@ -30,9 +30,11 @@ type plan struct {
 	group   *groupPlan
 	held    *heldPlan // if it is being refreshed
 	pieces  []piece
-	splits  int  // how often it has been split into pieces
-	resplit bool // a piece has no node left, but its segments may
-	aged    bool // its data may have moved since, so a piece with no node left is given up at once
+	splits  int   // how often it has been split into pieces
+	resplit bool  // a piece has no node left, but its segments may
+	aged    bool  // its data may have moved since, so a piece with no node left is given up at once
+	plain   bool  // no replica could be asked for its levels
+	stored  piece // the runs whose levels a Leveled reads
 	jobs    []stitch.Job
 	active  []stitch.Job     // those that may have more to ask
 	lists   [2][2]stitch.Job // hold those two
@@ -205,4 +207,27 @@ func (p *plan) shapes(dst []stitch.Piece) []stitch.Piece {
 		dst = append(dst, shape)
 	}
 	return dst
+}
+
+// within returns what a piece has of a span, which takes fewer files to read.
+func (pc *piece) within(span *stitch.Piece) piece {
+	part := *pc
+	for len(part.segments) > 0 && part.segments[0].Last < span.First {
+		s := &part.segments[0]
+		part.segments, part.runs, part.loose = part.segments[1:], part.runs[s.Runs:], part.loose[int(s.Loose)*stitch.PointBytes:]
+	}
+	n, runs, loose := 0, 0, 0
+	for part.atHome = false; n < len(part.segments) && part.segments[n].First <= span.Last; n++ {
+		s := &part.segments[n]
+		runs, loose, part.atHome = runs+int(s.Runs), loose+int(s.Loose)*stitch.PointBytes, part.atHome || s.AtHome
+	}
+	part.segments, part.runs, part.loose = part.segments[:n], part.runs[:runs], part.loose[:loose]
+	part.first, part.last = span.First, span.Last
+	return part
+}
+
+// whole reports whether a piece is all points of its segments.
+func (pc *piece) whole() bool {
+	n := len(pc.segments)
+	return n > 0 && pc.segments[0].Exact && pc.segments[n-1].Exact && pc.first <= pc.segments[0].First && pc.last >= pc.segments[n-1].Last
 }

@@ -58,7 +58,7 @@ type sampler struct {
 func (s *sampler) start(p *plan) {
 	q := s.q
 	s.here = s.here[:0]
-	if p.splits == 0 && p.held == nil {
+	if p.splits == 0 && p.held == nil && !p.hasLevels() {
 		s.here = q.visit(s.here, p)
 	}
 	q.splitPieces(p, p.splits < mergedSplits, s.here)
@@ -66,6 +66,10 @@ func (s *sampler) start(p *plan) {
 	if p.held != nil {
 		p.held.job.Start(&q.spec, s.shapes, p.held.Change)
 		p.jobs, p.active = nil, append(p.lists[1][:0], &p.held.job)
+		return
+	}
+	if p.hasLevels() {
+		q.startLeveled(p, s.shapes)
 		return
 	}
 	job := stitch.NewChart(&q.spec, s.shapes, stitch.Strategy{

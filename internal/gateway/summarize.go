@@ -107,6 +107,10 @@ func (s *summarizer) run(ctx context.Context, wave []plan) error {
 	q := s.q
 	start := func(p *plan) {
 		q.splitPieces(p, p.splits < mergedSplits, nil)
+		if p.hasLevels() {
+			q.startLeveled(p, p.shapes(nil))
+			return
+		}
 		job := stitch.NewAggregate(&q.spec, p.shapes(nil))
 		p.jobs, p.active = []stitch.Job{job}, []stitch.Job{job}
 	}
@@ -119,7 +123,8 @@ func (s *summarizer) run(ctx context.Context, wave []plan) error {
 	}
 	for i := range wave {
 		from := len(s.out.T)
-		if err := wave[i].jobs[0].(*stitch.Aggregate).Result(&s.out.Table); err != nil {
+		q.countSource(&wave[i])
+		if err := wave[i].jobs[0].(stitch.Windower).Windows(&s.out.Table); err != nil {
 			return err
 		}
 		s.addRow(wave[i].Series, from)

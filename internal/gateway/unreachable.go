@@ -31,7 +31,7 @@ func (q *query) wholeScope() []cluster.Gap { return q.scope.Whole() }
 func (s *steps) unanswered(tasks []scatter.Task) (gaps []cluster.Gap) {
 	for i := range tasks {
 		if p := s.owners[i].plan; !tasks[i].Done() {
-			pc := &p.pieces[s.round.Steps[i].Piece]
+			pc := p.pieceOf(&s.round.Steps[i])
 			gaps = append(gaps, cluster.Gap{Series: p.Series.String(), Start: pc.first, End: pc.last + 1})
 		}
 	}

@@ -36,9 +36,11 @@ import (
 	"github.com/shardline/shardline/internal/query/worker"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/repair"
+	"github.com/shardline/shardline/internal/storage/sides"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -46,6 +48,7 @@ import (
 const (
 	LogDir   = "log"
 	SliceDir = "slices"
+	SideDir  = "sides"
 	spoolDir = "restoring"
 )
 
@@ -81,6 +84,7 @@ type Config struct {
 	DeadAfter    time.Duration // zero is control.DefaultDeadAfter
 	LogTuning    consensus.Tuning
 	HomeTuning   home.Tuning
+	Levels       levels.Rule
 	SurplusDelay time.Duration // see repair.Config
 }
 
@@ -93,6 +97,7 @@ type Node struct {
 	Store      *holder.Store
 	Space      *space.Watch
 	Home       *home.Service
+	Sides      *sides.Store
 	Writer     *write.Client
 	Door       *write.Door // Writer, for clients
 	Repair     *repair.Auditor
@@ -189,9 +194,16 @@ func Open(cfg Config) (*Node, error) {
 	n.Door.Cores = n.Turns
 	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(n.troubles)
+	n.Sides, err = sides.Open(sides.Config{
+		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SideDir), Log: cfg.Log, Metrics: cfg.Metrics, Topology: n.Control.Topology,
+		Home: n.Home, Slices: n.Store, Pager: n.Store.Pager(), Disk: disk, Peers: peers, Pace: n.Turns.Pace, Rule: cfg.Levels,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("open the side files: %w", err)
+	}
 	caches := cache.New(cfg.Runtime, cfg.Net, n.Background, cfg.Memory.Copies)
 	worker.New(worker.Config{
-		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store,
+		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store, Sides: n.Sides,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
 		Turns: n.Turns, Bug: cfg.Bug,
 	})
@@ -265,7 +277,7 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
-		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run),
+		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

@@ -27,15 +27,15 @@ func (k *PlanPacker) Append(dst []byte, p *SeriesPlan, of *chart.Aggregation) ([
 	}
 	k.device = p.Series.Device
 	out, _ := short.MarshalMsg(dst) // cannot fail
-	var windows, raw int64
+	var windows int64
 	for _, s := range p.Segments {
-		windows, raw = windows+of.Touched(s.First, s.Last, s.Count), raw+s.Count
+		windows += of.Touched(s.First, s.Last, s.Count)
 	}
 	// A window that several slices share is sent by each, but kept once.
 	kept := of.Touched(p.Segments[0].First, p.Segments[len(p.Segments)-1].Last, windows)
 	held := int64(RowBytes+len(p.Series.Name)+len(short.Series.Device)) + kept*of.WindowBytes()
 	moved := int64(sliceBytes*len(p.Runs)+2*len(p.Loose)) + windows*of.WindowBytes()
-	return out, Bill{Series: 1, RawPoints: raw, Windows: kept, Bytes: max(leastAggregated, int64(len(out)-len(dst))+max(held, moved))}
+	return out, Bill{Series: 1, RawPoints: p.unstored(), Windows: kept, Bytes: max(leastAggregated, int64(len(out)-len(dst))+max(held, moved))}
 }
 
 // Next decodes the first plan of src into p, whose memory it reuses, and returns the rest.

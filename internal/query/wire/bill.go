@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -25,6 +27,16 @@ func (p *SeriesPlan) Size() (rawPoints int64, slices int) {
 	return rawPoints, slices
 }
 
+// unstored counts the points for which no level stands in.
+func (p *SeriesPlan) unstored() (rawPoints int64) {
+	for _, s := range p.Segments {
+		if !s.Stored {
+			rawPoints += s.Count
+		}
+	}
+	return rawPoints
+}
+
 // BillFor charges a series by its slices, so that a refusal does not depend on which nodes are up.
 func BillFor(spec *stitch.Spec, p *SeriesPlan) Bill {
 	raw, slices := p.Size()
@@ -34,7 +46,7 @@ func BillFor(spec *stitch.Spec, p *SeriesPlan) Bill {
 	fixed := int64(SeriesBytes + 2*(len(p.Series.Name)+len(p.Series.Device)+len(p.Loose)) + holeBytes*len(p.Holes))
 	least := *spec
 	least.Points = 0
-	return Bill{Series: 1, RawPoints: raw, Bytes: fixed + spec.Bytes(raw, slices), FixedBytes: fixed + least.Bytes(raw, slices)}
+	return Bill{Series: 1, RawPoints: min(raw, p.unstored()+int64(min(spec.Points, math.MaxInt32))), Bytes: fixed + spec.Bytes(raw, slices), FixedBytes: fixed + least.Bytes(raw, slices)}
 }
 
 // OverBudget refuses a request that needs too much memory.

@@ -116,7 +116,7 @@ type GroupPlan struct {
 // Bill is what some series are charged.
 type Bill struct {
 	Series     int64
-	RawPoints  int64 // at most
+	RawPoints  int64 // at most; where levels stand in for them, about as many as are shown
 	Bytes      int64
 	FixedBytes int64 // the part of Bytes that fewer points would not save
 	Windows    int64 // of an aggregate, at most
@@ -146,6 +146,9 @@ type Segment struct {
 	Loose       int32 // unsealed points that travel with the plan
 	Exact       bool  // if not, the range or a hole cuts a run and Count is an upper bound
 	AtHome      bool  // it has unsealed points that do not travel
+	// Stored says that it is one run and nothing else, and that the replica has the request's level of it. Expired then
+	// says that the run has lost its start.
+	Stored, Expired bool
 }
 
 type WorkRequest struct {
@@ -173,6 +176,7 @@ type WorkTask struct {
 	Loose       []byte `msg:",zerocopy"`
 	Question    []byte `msg:",zerocopy"`
 	Holes       manifest.Holes
+	Stored      bool // it reads the runs' side files, at a home replica
 }
 
 var CopyMethod = rpc.NewMethod[CopyRequest, CopyReply]("query.Copy")

@@ -1382,8 +1382,8 @@ func (z *ScoutRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 8
-	o = append(o, 0x98)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendInt64(o, z.First)
 	o = msgp.AppendInt64(o, z.Last)
 	o = msgp.AppendInt64(o, z.Count)
@@ -1392,6 +1392,8 @@ func (z *Segment) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt32(o, z.Loose)
 	o = msgp.AppendBool(o, z.Exact)
 	o = msgp.AppendBool(o, z.AtHome)
+	o = msgp.AppendBool(o, z.Stored)
+	o = msgp.AppendBool(o, z.Expired)
 	return
 }
 
@@ -1468,6 +1470,22 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Expired, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Expired")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1482,7 +1500,7 @@ func (z *Segment) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Segment) Msgsize() (s int) {
-	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int32Size + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize
+	s = 1 + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int64Size + msgp.Int32Size + msgp.Int32Size + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize + msgp.BoolSize
 	return
 }
 
@@ -2074,8 +2092,8 @@ func (z *WorkRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *WorkTask) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendInt(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
 	o = msgp.AppendInt64(o, z.First)
@@ -2091,6 +2109,7 @@ func (z *WorkTask) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Holes")
 		return
 	}
+	o = msgp.AppendBool(o, z.Stored)
 	return
 }
 
@@ -2191,6 +2210,14 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Stored, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Stored")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2205,7 +2232,7 @@ func (z *WorkTask) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WorkTask) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question) + z.Holes.Msgsize()
+	s = 1 + msgp.IntSize + msgp.Uint32Size + msgp.Int64Size + msgp.Int64Size + msgp.IntSize + msgp.BoolSize + msgp.IntSize + msgp.IntSize + msgp.BytesPrefixSize + len(z.Loose) + msgp.BytesPrefixSize + len(z.Question) + z.Holes.Msgsize() + msgp.BoolSize
 	return
 }
 

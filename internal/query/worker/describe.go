@@ -33,6 +33,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	d := describers.Get().(*describer)
 	defer d.release()
 	d.spec, d.req, d.bytes = req.Spec.Stitch(), &req, 0
+	d.stored.begin(d.spec, w.cfg.Sides)
 	sel := home.Selection{First: d.spec.Start, Last: d.spec.Last(), NamesOnly: req.Names > 0}
 	if d.spec.Method != "" {
 		sel.MaxSeries = wire.MaxSeries
@@ -123,6 +124,7 @@ type describer struct {
 	travel   int
 	wanted   wantedHeads
 	room     home.Room
+	stored   storedRuns
 }
 
 var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}
@@ -195,14 +197,14 @@ func (d *describer) add(view *home.View) {
 
 	take(first, false)
 	for runs := view.Runs; len(runs) > 0; {
-		s := wire.Segment{Exact: true}
+		s, only := wire.Segment{Exact: true}, &runs[0]
 		for ; len(runs) > 0 && (s.Runs == 0 || runs[0].First <= s.Last); runs = runs[1:] {
 			run := &runs[0]
 			if run.Last < first || run.First > last {
 				continue
 			}
 			if s.Runs == 0 {
-				s.First, s.Last = max(run.First, first), first
+				s.First, s.Last, only = max(run.First, first), first, run
 			}
 			s.Last = max(s.Last, min(run.Last, last))
 			s.Count, s.Runs, s.Exact = s.Count+run.Count, s.Runs+1, s.Exact && run.First >= first && run.Last <= last
@@ -215,6 +217,9 @@ func (d *describer) add(view *home.View) {
 			times, values := take(s.First, false)
 			finish(wire.Segment{}, times, values)
 			times, values = take(s.Last, true)
+			if s.Runs == 1 && len(times) == 0 && view.Hidden.In(only.File.ID) == nil && d.stored.has(only) {
+				s.Stored, s.Expired = true, only.First < first && first > d.spec.Start
+			}
 			finish(s, times, values)
 		}
 	}

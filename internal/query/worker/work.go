@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/sides"
 )
 
 const (
@@ -64,6 +65,8 @@ type scratch struct {
 	ids    []uint32
 	times  []int64
 	values []float64
+	refs   []*cluster.FileRef
+	sides  sides.Reader
 }
 
 var (
@@ -153,7 +156,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	// Files are opened before a core is taken, as they may have to be fetched.
 	err := call.worker.cfg.Store.ReadFor(ctx, sh, src.refs, func(files []*slice.File) error {
 		src.files = files
-		return sh.run(len(files) > 0, func() error { return call.answerTasks(ctx, sh, src) })
+		return sh.run(len(files) > 0 || slices.ContainsFunc(call.Tasks[c.from:c.to], isStored), func() error { return call.answerTasks(ctx, sh, src) })
 	})
 	if errors.Is(err, slice.ErrDamaged) {
 		call.worker.cfg.Caches.Runs.Drop(src.kept)
@@ -167,6 +170,10 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 	src.index, src.kept, src.refs = src.index[:0], src.kept[:0], src.refs[:0]
 	for i := c.from; i < c.to; i++ {
 		for _, file := range call.Runs[call.runsAt[i]:call.runsAt[i+1]] {
+			if call.Tasks[i].Stored {
+				src.kept = append(src.kept, nil)
+				continue
+			}
 			kept := call.worker.cfg.Caches.Runs.Find(&call.Files[file], call.Tasks[i].ID)
 			src.kept = append(src.kept, kept)
 			if kept == nil {
@@ -187,13 +194,15 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 	defer call.worker.contain(&err)
 	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
 		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
-		err = call.load(sh.task, s, src, kept, heads)
+		if !call.Tasks[sh.task].Stored {
+			err = call.load(sh.task, s, src, kept, heads)
+		}
 		if err == nil {
-			err = call.answerTask(sh.task, s, c)
+			err = call.answerTask(sh, s)
 			sched.Spend(call.worker.rt, wire.WorkTime(int64(call.Tasks[sh.task].Work)))
 		}
 	}
-	if err == nil && s.ScratchBytes()+s.room.Bytes() <= keptScratchBytes {
+	if err == nil && s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
 		s.Part.Reset(nil, nil, nil, 0, 0)
 		scratchPool.Put(s)
 	}
@@ -201,7 +210,8 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 }
 
 // answerTask writes a task's result at the end of the chunk's buffers.
-func (call *workCall) answerTask(i int, s *scratch, c *chunk) error {
+func (call *workCall) answerTask(sh *shift, s *scratch) (err error) {
+	i, c := sh.task, sh.chunk
 	t := &call.Tasks[i]
 	if n := len(c.out); n == 0 || cap(c.out[n-1])-len(c.out[n-1]) < t.Bytes+8 {
 		size := 0
@@ -212,7 +222,12 @@ func (call *workCall) answerTask(i int, s *scratch, c *chunk) error {
 	}
 	out := &c.out[len(c.out)-1]
 	from := wire.Aligned(len(*out), t.Bytes)
-	data, err := s.Answer((*out)[from:from], call.spec, t.Question)
+	data := (*out)[from:from]
+	if t.Stored {
+		data, err = call.answerStored(data, sh, s)
+	} else {
+		data, err = s.Answer(data, call.spec, t.Question)
+	}
 	call.results[i].Data = data
 	if from+len(data) <= cap(*out) { // else the answer has moved to new memory
 		*out = (*out)[:from+len(data)]

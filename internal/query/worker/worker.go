@@ -46,6 +46,7 @@ type Config struct {
 	Topology func() *cluster.Topology
 	Home     Home
 	Store    Store
+	Sides    Sides // may be nil
 	Caches   cache.Caches
 	Metrics  prometheus.Registerer
 	Cores    int

@@ -32,10 +32,15 @@ func (a *Aggregate) Ask(r *Round) {
 		return
 	}
 	a.answers = make([][]byte, len(a.pieces))
-	for i, p := range a.pieces {
-		windows := a.spec.Aggregation.Touched(p.First, p.Last, p.Count)
-		r.add(i, int(AggregateWork(windows, p.Count)), int(windows*(a.spec.Aggregation.WindowBytes()+4)/PointBytes), r.begin(opAggregate))
+	for i := range a.pieces {
+		addAggregate(r, a.spec, i, &a.pieces[i])
 	}
+}
+
+func addAggregate(r *Round, spec *Spec, piece int, p *Piece) {
+	of, points := spec.Aggregation, p.Count-p.Excess
+	windows := of.Touched(p.First, p.Last, p.Count)
+	r.add(piece, int(AggregateWork(windows, points)), int(windows*(of.WindowBytes()+4)/PointBytes), r.begin(opAggregate))
 }
 
 // Accept implements Job.
@@ -44,8 +49,8 @@ func (a *Aggregate) Accept(piece int, answer []byte) error {
 	return nil
 }
 
-// Result appends the series' windows to a table, once the Job is done.
-func (a *Aggregate) Result(table *chart.Table) error {
+// Windows implements Windower.
+func (a *Aggregate) Windows(table *chart.Table) error {
 	return AppendWindows(table, a.spec.Aggregation, a.answers...)
 }
 
@@ -154,13 +159,18 @@ func (w *Worker) aggregate(dst []byte) []byte {
 		}
 		window := chart.Window{T: max(start, w.spec.Start)}
 		total := w.Part.Summarize(&window, of.Functions, w.edges[k:])
-		if shared := of.Unrounded || i == 0 || j == n; !shared || !of.Functions.Adds() {
-			round(&window, of.Functions, total)
-			total = nil
-		}
-		dst = appendWindow(dst, &window, total, of.Functions)
+		dst = appendSummary(dst, &window, total, of, i == 0 || j == n)
 	}
 	return dst
+}
+
+// appendSummary writes a window, with its total only if that may yet be added to.
+func appendSummary(dst []byte, w *chart.Window, total *exact.Total, of *chart.Aggregation, shared bool) []byte {
+	if !shared && !of.Unrounded || !of.Functions.Adds() {
+		round(w, of.Functions, total)
+		total = nil
+	}
+	return appendWindow(dst, w, total, of.Functions)
 }
 
 // findWindows sets times to the starts of some windows that hold all points, and edges to the ranks between them.

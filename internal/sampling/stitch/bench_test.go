@@ -36,7 +36,7 @@ func benchmarkWeeks(b *testing.B, shape string) {
 	for i := 0; b.Loop(); i++ {
 		start, from := time.Now(), r.Int64N(8*day)
 		spec := &Spec{Method: chart.LTTB, Start: from, End: from + 90*day, Points: points}
-		shards, pieces := clip(all[i%len(all)], spec)
+		shards, pieces := clipShards(all[i%len(all)], spec)
 		drive(b, &w, NewChart(spec, pieces, Strategy{Way: Probe, SpareBytes: 1 << 14}), spec, shards)
 		took = append(took, time.Since(start))
 	}

@@ -67,6 +67,9 @@ func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
 	}
 }
 
+// Err returns why a Job that is done has no result. A Chart always has one.
+func (*Chart) Err() error { return nil }
+
 // RawPoints returns the number of points in the series. Until the Job is done it is an upper bound.
 func (c *Chart) RawPoints() (n int64) {
 	for i := range c.pieces {

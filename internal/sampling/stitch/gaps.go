@@ -59,8 +59,8 @@ func (g *Gaps) inner() (n int) {
 	return n
 }
 
-// Result returns the gaps once the Job is done. It returns false if there are more than Spec.MaxGaps.
-func (g *Gaps) Result() ([]chart.Gap, bool) {
+// Gaps implements GapFinder.
+func (g *Gaps) Gaps() ([]chart.Gap, bool) {
 	if g.inner() > g.spec.MaxGaps {
 		return nil, false
 	}

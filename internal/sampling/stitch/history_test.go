@@ -292,7 +292,7 @@ func (h *history) plan(spec *Spec, try int) ([]shard, []Piece) {
 		f.Prompt = h.rng.IntN(2) == 0
 		f.SetCached(try%3 == 0 || try%3 == 2 && h.rng.IntN(2) != 0)
 	}
-	shards, pieces := clip(all, spec)
+	shards, pieces := clipShards(all, spec)
 	for i := range pieces {
 		if !pieces[i].Exact && try > 0 {
 			pieces[i].Excess = pieces[i].Count - int64(upTo(h.rng, int(pieces[i].Count)))
@@ -320,7 +320,7 @@ func (h *history) check(t *testing.T, name string, spec *Spec) {
 		if spec.GapNanos > 0 && try < 3 {
 			gaps := NewGaps(spec, pieces)
 			drive(t, &h.worker, gaps, spec, shards)
-			if got, ok := gaps.Result(); ok != (len(want.Gaps) <= spec.MaxGaps) || ok && !slices.Equal(got, want.Gaps) {
+			if got, ok := gaps.Gaps(); ok != (len(want.Gaps) <= spec.MaxGaps) || ok && !slices.Equal(got, want.Gaps) {
 				t.Fatalf("%s, try %d, %+v: got %d gaps, %v, want %d", name, try, spec, len(got), ok, len(want.Gaps))
 			}
 		}
@@ -341,7 +341,7 @@ func (h *history) checkAggregates(t *testing.T, name string, of *Spec) {
 		shards, pieces := h.plan(spec, try)
 		job, got := NewAggregate(spec, pieces), chart.Aggregates{Functions: aggregation.Functions}
 		drive(t, &h.worker, job, spec, shards)
-		err := job.Result(&got.Table)
+		err := job.Windows(&got.Table)
 		if err != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, want) {
 			t.Fatalf("%s, try %d: %+v of %+v differs: %v", name, try, aggregation, spec, err)
 		}

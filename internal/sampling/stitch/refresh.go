@@ -123,20 +123,13 @@ type Refresh struct {
 	asked, failed bool
 }
 
-// stretch is a Job on a span of the series, which lies in the pieces from first on.
-type stretch struct {
-	job    Job
-	first  int
-	pieces []Piece
-}
-
 // Start begins the Job, or begins it again.
 func (f *Refresh) Start(spec *Spec, pieces []Piece, c Change) {
 	*f = Refresh{spec: spec, change: c}
 	f.pieces, f.tail.pieces = append(f.room.pieces[:0], pieces...), f.room.tail[:0]
 	f.front = front{Refresh: f}
 	f.running = append(f.room.running[:0], stretch{job: &f.front, pieces: f.pieces})
-	tail := f.clip(f.pieces[len(pieces):], c.TailFrom, spec.Last())
+	tail := clip(f.pieces[len(pieces):], f.pieces, c.TailFrom, spec.Last())
 	f.failed = len(tail.pieces) == 0
 	if f.failed {
 		return
@@ -156,50 +149,6 @@ func (f *Refresh) Start(spec *Spec, pieces []Piece, c Change) {
 	f.running = append(f.running, tail)
 }
 
-func strategyFor(s stretch) Strategy { return Strategy{Way: WayFor(len(s.pieces), 1, 1)} }
-
-// clip returns the pieces' share of [first, last], which it appends to an empty list.
-func (f *Refresh) clip(into []Piece, first, last int64) (s stretch) {
-	s.pieces = into
-	for i, p := range f.pieces {
-		if p.Last < first {
-			s.first = i + 1
-		} else if p.First <= last {
-			s.pieces = append(s.pieces, p.clip(first, last))
-		}
-	}
-	return s
-}
-
-func (p Piece) clip(first, last int64) Piece {
-	if first > p.First || last < p.Last {
-		share := (float64(uint64(min(p.Last, last)-max(p.First, first))) + 1) / (float64(uint64(p.Last-p.First)) + 1)
-		p.Excess = p.Count - int64(share*float64(p.Count-p.Excess))
-		// A piece ends in a point unless it is cut there, so one that is cut at both ends may be empty.
-		p.Holes = p.Holes || first > p.First && (!p.Exact || last < p.Last) || last < p.Last && !p.Exact
-		p.First, p.Last, p.Exact = max(p.First, first), min(p.Last, last), false
-	}
-	return p
-}
-
-// skipAnchorCell leaves the points in the anchor's cell to the first piece, which passes over them.
-func (s *Spec) skipAnchorCell(pieces []Piece, anchor int64) []Piece {
-	if len(pieces) == 1 {
-		return pieces
-	}
-	g := timeGrid(s)
-	next := s.cellStart(g, g.cell(anchor)+1)
-	pieces = slices.Clone(pieces)
-	for i := 1; i < len(pieces) && pieces[i].First < next; i++ {
-		if pieces[i].Last >= next {
-			pieces[i] = pieces[i].clip(next, pieces[i].Last)
-		} else {
-			pieces[i].Count = 0
-		}
-	}
-	return pieces
-}
-
 // Ask implements Job.
 func (f *Refresh) Ask(r *Round) {
 	for asked := len(r.Steps); len(f.running) > 0 && !f.failed; {
@@ -215,18 +164,6 @@ func (f *Refresh) Ask(r *Round) {
 		}
 		f.goFurther()
 	}
-}
-
-// ask adds the Job's steps, and reports whether there are any.
-func (s *stretch) ask(r *Round) bool {
-	from := len(r.Steps)
-	s.job.Ask(r)
-	for i := from; i < len(r.Steps); i++ {
-		step := &r.Steps[i]
-		step.For, step.Span = s.job, &s.pieces[step.Piece]
-		step.Number, step.Piece = step.Piece, step.Piece+s.first
-	}
-	return len(r.Steps) > from
 }
 
 // Accept implements Job. All its steps are for other Jobs.
@@ -256,7 +193,7 @@ func (f *Refresh) goFurther() {
 		}
 		limit = s.cellStart(g, g.cell(marks[min(next+1, len(marks)-1)])+sureCells)
 	}
-	more := f.clip(nil, s.Start, limit-1)
+	more := clip(nil, f.pieces, s.Start, limit-1)
 	f.further, f.tries = new(Chart), f.tries+1
 	f.further.init(s, more.pieces, strategyFor(more), sampled)
 	more.job = f.further
@@ -300,7 +237,7 @@ func (f *Refresh) Result(line *chart.Line, patch *chart.Patch, t []int64, v []fl
 	var gaps []chart.Gap
 	if f.gaps != nil {
 		var ok bool
-		gaps, ok = f.gaps.Result()
+		gaps, ok = f.gaps.Gaps()
 		if !ok {
 			return false
 		}
@@ -375,8 +312,8 @@ func (f *front) trim() {
 	if f.ended {
 		return
 	}
-	g, marks, n := timeGrid(f.spec), f.frontMarks(), 1
-	for last := g.cell(f.t[len(f.t)-1]); !f.ended && n+1 < len(f.t) && g.cell(f.t[n+1]) < last; n++ {
+	marks, n := f.frontMarks(), 1
+	for sure := f.spec.surePicks(f.t); !f.ended && n < sure; n++ {
 		_, f.ended = slices.BinarySearch(marks, f.t[n])
 	}
 	f.columns = f.slice(0, n)

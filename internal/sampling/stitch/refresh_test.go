@@ -112,7 +112,7 @@ func TestRefreshEqualsAFreshChart(t *testing.T) {
 			line.Marks, line.RawPoints = slices.Compact(slices.Sorted(slices.Values(line.Marks))), rng.IntN(2) == 0
 			line.Marks = slices.DeleteFunc(line.Marks, func(t int64) bool { return t < old.Start })
 		}
-		shards, pieces := clip(stored, spec)
+		shards, pieces := clipShards(stored, spec)
 		change, ok := spec.ChangeOf(&line, unchangedBefore)
 		if !ok || len(pieces) == 0 {
 			continue

@@ -58,7 +58,7 @@ func TestSievesBesideAPyramid(t *testing.T) {
 		all[0].runs = []slice.Run{withSieve(0, split, n), withSieve(split, n, 4000)}
 		for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime} {
 			spec := &Spec{Method: method, Start: -rng.Int64N(n * second / 4), End: n * second, Points: 15 + rng.IntN(20)}
-			shards, pieces := clip(all, spec)
+			shards, pieces := clipShards(all, spec)
 			job := NewChart(spec, pieces, Strategy{})
 			drive(t, &w, job, spec, shards)
 			gotT, gotV := job.Result(nil, nil)
@@ -91,7 +91,7 @@ func TestSievesBesideASmallFile(t *testing.T) {
 	all := []shard{{Piece: Piece{Last: times[n-1], Count: n}, runs: []slice.Run{runOf(0, before), runOf(before, before+small), last}}}
 	for points := 200; points < 400; points += 25 {
 		spec := &Spec{Method: chart.LTTBTime, End: n * second, Points: points}
-		shards, pieces := clip(all, spec)
+		shards, pieces := clipShards(all, spec)
 		job := NewChart(spec, pieces, Strategy{})
 		drive(t, new(Worker), job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
@@ -201,7 +201,7 @@ func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []i
 		share := float64(uint64(spec.End-spec.Start)) / float64(uint64(last-first))
 		spec.Points = max(4, int(share*float64(n/points)/(0.95+2*rng.Float64()*rng.Float64())))
 		spec.GapNanos = int64(min(uint64(last-first)/uint64(n), 1<<50))<<rng.IntN(8) + 1
-		shards, pieces := clip(all, spec)
+		shards, pieces := clipShards(all, spec)
 		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(Probe) + 1)), SpareBytes: 1 << 16})
 		drive(t, w, job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
@@ -211,7 +211,7 @@ func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []i
 		gaps := NewGaps(spec, pieces)
 		drive(t, w, gaps, spec, shards)
 		want := reference.Gaps(times, values, spec.Start, spec.End, spec.GapNanos)
-		if got, ok := gaps.Result(); ok != (len(want) <= spec.MaxGaps) || ok && !slices.Equal(got, want) {
+		if got, ok := gaps.Gaps(); ok != (len(want) <= spec.MaxGaps) || ok && !slices.Equal(got, want) {
 			t.Fatalf("%s, %+v: got gaps %v, %v, want %v", name, spec, got, ok, want)
 		}
 	}

@@ -10,6 +10,7 @@ package stitch
 import (
 	"math"
 
+	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
 
@@ -53,14 +54,36 @@ type Job interface {
 	Accept(piece int, answer []byte) error
 }
 
+// Liner is a Job that makes a line of a chart. Its methods are those of a Chart.
+type Liner interface {
+	Err() error
+	RawPoints() int64
+	Len() int
+	Packed() compact.Points
+	Result(t []int64, v []float64) ([]int64, []float64)
+}
+
+// GapFinder is a Job that finds a line's gaps.
+type GapFinder interface {
+	// Gaps returns them once the Job is done. It returns false if there are more than Spec.MaxGaps.
+	Gaps() ([]chart.Gap, bool)
+}
+
+// Windower is a Job that works out a series' aggregates.
+type Windower interface {
+	// Windows appends them to a table, once the Job is done.
+	Windows(table *chart.Table) error
+}
+
 // Step is a question for whoever holds a piece.
 type Step struct {
 	Piece    int
-	Work     int // in units of roughly 50 ns
-	Bytes    int // about the most that the answer will take; only a hint
+	Work     int  // in units of roughly 50 ns
+	Stored   bool // it is about the Stored segments, in place of a piece, and goes to Worker.AnswerStored
+	Bytes    int  // about the most that the answer will take; only a hint
 	Question []byte
 
-	// A step of a Refresh is about a span of its piece, and is for a Job that knows that span by a number of its own.
+	// A step may be about only a span of its piece, and for a Job that knows that span by a number of its own.
 	Span   *Piece
 	For    Job
 	Number int

@@ -87,8 +87,8 @@ func punch(tb testing.TB, rng *rand.Rand, shards []shard, times []int64, values 
 	return t, v
 }
 
-// clip drops the shards outside the range and trims the others, as a plan does.
-func clip(shards []shard, spec *Spec) (kept []shard, pieces []Piece) {
+// clipShards drops the shards outside the range and trims the others, as a plan does.
+func clipShards(shards []shard, spec *Spec) (kept []shard, pieces []Piece) {
 	for _, s := range shards {
 		if s.Last >= spec.Start && s.First < spec.End {
 			s.Exact = !s.Holes && s.First >= spec.Start && s.Last < spec.End
@@ -102,7 +102,11 @@ func clip(shards []shard, spec *Spec) (kept []shard, pieces []Piece) {
 type tally struct{ rounds, steps, bytes int }
 
 // drive runs a job to its end, answering each round's steps in reverse.
-func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost tally) {
+func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) tally {
+	return driveWith(tb, w, job, spec, shards, nil)
+}
+
+func driveWith(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard, source PageSource) (cost tally) {
 	for {
 		var r Round
 		job.Ask(&r)
@@ -111,10 +115,15 @@ func drive(tb testing.TB, w *Worker, job Job, spec *Spec, shards []shard) (cost 
 		}
 		cost.rounds++
 		for _, step := range slices.Backward(r.Steps) {
-			s := &shards[step.Piece]
-			span := cmp.Or(step.Span, &s.Piece)
-			w.Part.ResetCut(s.runs, s.holes, s.t, s.v, span.First, span.Last)
-			answer, err := w.Answer(nil, spec, step.Question)
+			var answer []byte
+			var err error
+			if s := &shards[step.Piece]; step.Stored {
+				answer, err = w.AnswerStored(nil, spec, step.Question, source)
+			} else {
+				span := cmp.Or(step.Span, &s.Piece)
+				w.Part.ResetCut(s.runs, s.holes, s.t, s.v, span.First, span.Last)
+				answer, err = w.Answer(nil, spec, step.Question)
+			}
 			if err == nil {
 				err = step.Accept(job, answer)
 			}
@@ -150,7 +159,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		if holed {
 			times, values = punch(t, rng, all, times, values)
 		}
-		shards, pieces := clip(all, spec)
+		shards, pieces := clipShards(all, spec)
 		wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
 
@@ -178,7 +187,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 			job := NewGaps(spec, pieces)
 			drive(t, &w, job, spec, shards)
 			want := reference.Gaps(times, values, spec.Start, spec.End, spec.GapNanos)
-			if got, ok := job.Result(); ok != (len(want) <= spec.MaxGaps) || ok && !slices.Equal(got, want) {
+			if got, ok := job.Gaps(); ok != (len(want) <= spec.MaxGaps) || ok && !slices.Equal(got, want) {
 				t.Fatalf("seed %d, %+v: got gaps %v, %v, want %v", seed, spec, got, ok, want)
 			}
 		}
@@ -206,7 +215,7 @@ func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
 			all, i = append(all, newShard(t, times[i:j], values[i:j], 1, nil)), j
 		}
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 4 + rng.IntN(20)}
-		shards, pieces := clip(all, spec)
+		shards, pieces := clipShards(all, spec)
 		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(Probe) + 1))})
 		drive(t, &w, job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
@@ -255,7 +264,7 @@ func FuzzMessages(f *testing.F) {
 	}
 	f.Fuzz(func(_ *testing.T, badRound uint8, inAnswer bool, at uint8, change byte) {
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[badRound/4%2], End: 90, Points: 20}
-		shards, pieces := clip(shards, spec)
+		shards, pieces := clipShards(shards, spec)
 		job := NewChart(spec, pieces, Strategy{Way: TwoGuesses})
 		var w Worker
 		for round := range uint8(20) {

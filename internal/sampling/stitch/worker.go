@@ -21,6 +21,7 @@ type Worker struct {
 	marks   []int64
 	fetched columns // see sampleFetched
 	walk    walkScratch
+	stored  storedScratch
 }
 
 // Answer appends the answer to a Step's question.
@@ -57,7 +58,7 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 
 // ScratchBytes returns about how much memory the Worker keeps between answers.
 func (w *Worker) ScratchBytes() int {
-	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)) + PointBytes*cap(w.picks)
+	return 8*(cap(w.edges)+cap(w.times)+cap(w.values)) + PointBytes*cap(w.picks) + cap(w.stored.data)
 }
 
 // raw and chart give a final answer.

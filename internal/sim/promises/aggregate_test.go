@@ -20,6 +20,11 @@ func (r *rig) checkAggregates(m *sim.Machine, token string, raw []chart.Line) {
 	if w.Chance(0.4) {
 		req.Every = int64(w.Between(time.Second, history))
 	}
+	r.checkAggregate(m, req, raw)
+}
+
+func (r *rig) checkAggregate(m *sim.Machine, req chart.AggregateRequest, raw []chart.Line) {
+	w := r.World
 	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
 		got, err := n.Query.Aggregate(ctx, &req)
 		if err != nil {

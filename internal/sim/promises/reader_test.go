@@ -112,6 +112,8 @@ func (r *rig) read(first, second *sim.Machine, pause time.Duration) error {
 }
 
 func (r *rig) expected(req chart.Request, raw []chart.Line) (lines []chart.Line) {
+	g := req.Drawn()
+	req.Start, req.End = g.Start, g.End
 	for _, s := range r.ledger.series {
 		var all chart.Line
 		if i := slices.IndexFunc(raw, func(l chart.Line) bool { return l.Series == s }); i >= 0 {
@@ -125,7 +127,7 @@ func (r *rig) expected(req chart.Request, raw []chart.Line) (lines []chart.Line)
 		if !slices.Contains(req.Exact, s) && (req.Selectors == nil || len(inRange) == 0 && line.Before == nil) {
 			continue
 		}
-		line.T, line.V = reference.Chart(req.Method, all.T, all.V, req.Start, req.End, req.Points)
+		line.T, line.V = reference.OnGrid(req.Method, all.T, all.V, g, req.Points)
 		if req.GapNanos > 0 {
 			line.Gaps = reference.Gaps(all.T, all.V, req.Start, req.End, req.GapNanos)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
+	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sim"
 	"github.com/shardline/shardline/internal/storage/home"
 )
@@ -31,7 +32,8 @@ type rig struct {
 	logTuning  consensus.Tuning
 	homeTuning home.Tuning
 	deadAfter  time.Duration
-	backups    *sim.Disk // all machines share it
+	backups    *sim.Disk              // all machines share it
+	registries []*prometheus.Registry // of every process so far
 	stopping   bool
 	clients    int
 	releases   map[cluster.NodeID]cluster.Version // that each machine runs; zero is this one
@@ -83,14 +85,15 @@ func member(id cluster.NodeID) cluster.Node {
 
 // Run implements sim.Program.
 func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
-	topology := r.topologies[m.ID-1]
+	topology, registry := r.topologies[m.ID-1], prometheus.NewRegistry()
+	r.registries = append(r.registries, registry)
 	logTuning := r.logTuning
 	logTuning.Hinder = m.Hinder
 	n, err := node.Open(node.Config{
-		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", BackupFS: r.backups.Mount(m.Process), Log: m.Log, Metrics: prometheus.NewRegistry(),
+		Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/data", BackupFS: r.backups.Mount(m.Process), Log: m.Log, Metrics: registry,
 		Topology: topology, Create: topology == r.topologies[0] && !r.created[m.ID], Self: cluster.Node{Newest: r.releases[m.ID]},
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, Cores: 2, DeadAfter: r.deadAfter,
-		LogTuning: logTuning, HomeTuning: r.homeTuning, SurplusDelay: requestLimit,
+		LogTuning: logTuning, HomeTuning: r.homeTuning, Levels: levels.Rule{RunPoints: 48, CellPoints: 1}, SurplusDelay: requestLimit,
 	})
 	if err != nil {
 		return err

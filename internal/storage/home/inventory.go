@@ -5,8 +5,18 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/repair"
+	"github.com/shardline/shardline/internal/storage/state"
 )
+
+// LocalFiles returns the manifest of this node's replica, however far behind that is, unless it still has a version.
+func (s *Service) LocalFiles(group cluster.GroupID, unless uint64) (list state.FileList, changed bool) {
+	if r := s.replica(group); r != nil {
+		return r.state.FilesUnless(unless)
+	}
+	return list, false
+}
 
 // serveInventory compares a node's files with the manifest.
 func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryRequest) (*repair.Inventory, error) {

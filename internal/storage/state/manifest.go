@@ -16,13 +16,16 @@ type file struct {
 	runs            runTable
 	last            int64 // the time of its latest point
 	points          int64
+	longest         int64 // the points of its longest run
 	series, devices int64 // that have a run in it
 	Lifetime
 }
 
 func (f *file) live() bool { return f.Until == 0 }
 
-func (f *file) info() FileInfo { return FileInfo{f.ref, f.window, f.points, f.live()} }
+func (f *file) info() FileInfo {
+	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, f.longest}
+}
 
 // fileList is the group's files.
 type fileList struct {
@@ -94,6 +97,7 @@ func (s *State) addFile(ref cluster.FileRef, window int64, runs runTable, life L
 	f := &file{ref: &ref, window: window, runs: runs, last: math.MinInt64, Lifetime: life}
 	for _, run := range f.eachRun {
 		f.last, f.points, f.series = max(f.last, run.Last), f.points+int64(run.Count), f.series+1
+		f.longest = max(f.longest, int64(run.Count))
 	}
 	for d := range s.index.devicesOf(f) {
 		if d.list(f) {
@@ -213,18 +217,41 @@ func (s *State) LastingJobs() []LastingJob {
 
 // FileInfo describes a file of the manifest.
 type FileInfo struct {
-	Ref    *cluster.FileRef
-	Window int64
-	Points int64
-	Live   bool // else only old snapshots need it
+	Ref        *cluster.FileRef
+	Window     int64
+	Points     int64
+	Live       bool  // else only old snapshots need it
+	Last       int64 // the time of its latest point
+	LongestRun int64
+}
+
+// FileList is a replica's manifest at one moment.
+type FileList struct {
+	Files   []FileInfo
+	Applied uint64
+	Version uint64 // changes with the files
+}
+
+// FilesUnless returns the manifest, unless it still has a version.
+func (s *State) FilesUnless(version uint64) (list FileList, changed bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.manifest.version == version {
+		return FileList{}, false
+	}
+	return FileList{s.manifest.infos(), s.Applied, s.manifest.version}, true
 }
 
 // Files returns the manifest.
 func (s *State) Files() []FileInfo {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	infos := make([]FileInfo, len(s.manifest.files))
-	for i, f := range s.manifest.files {
+	return s.manifest.infos()
+}
+
+func (m *fileList) infos() []FileInfo {
+	infos := make([]FileInfo, len(m.files))
+	for i, f := range m.files {
 		infos[i] = f.info()
 	}
 	return infos

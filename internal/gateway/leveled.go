@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// hasLevels reports whether the series is to be read from stored levels, as far as it has them.
+func (p *plan) hasLevels() bool {
+	return !p.plain && p.held == nil && slices.ContainsFunc(p.Segments, func(s wire.Segment) bool { return s.Stored })
+}
+
+// startLeveled gives a plan that hasLevels, and has been split into pieces, its job.
+func (q *query) startLeveled(p *plan, shapes []stitch.Piece) {
+	segments := q.segments[:0]
+	for i := range p.pieces {
+		for _, s := range p.pieces[i].segments {
+			shape := stitch.Piece{First: s.First, Last: s.Last, Count: s.Count, Excess: s.Excess, Exact: s.Exact}
+			segments = append(segments, stitch.Segment{Piece: shape, In: i, Stored: s.Stored, Expired: s.Expired})
+		}
+	}
+	q.segments = segments
+	job := stitch.NewLeveled(&q.spec, shapes, segments)
+	// Neighbouring series share blocks of a side file, and so an owner.
+	key := uint64(p.group.at.Group)<<32 | uint64(p.ID/8) + 1
+	p.stored = piece{Sites: scatter.Sites{Nodes: p.group.replicas.Nodes, Near: p.group.replicas.Near, Key: key}}
+	p.stored.first, p.stored.last = p.Segments[0].First, p.Segments[len(p.Segments)-1].Last
+	p.stored.runs = make([]uint32, 0, len(p.Runs))
+	rest, runs := p.Segments, p.Runs
+	for first := range job.StoredSpans {
+		for rest[0].Last < first {
+			rest, runs = rest[1:], runs[rest[0].Runs:]
+		}
+		p.stored.runs = append(p.stored.runs, runs[0])
+	}
+	p.jobs, p.active = append(p.lists[0][:0], job), append(p.lists[1][:0], job)
+}
+
+// pieceOf returns the piece that a step is about.
+func (p *plan) pieceOf(step *stitch.Step) *piece {
+	if step.Stored {
+		return &p.stored
+	}
+	return &p.pieces[step.Piece]
+}
+
+// countSource notes what has answered for a series, if stored levels could have.
+func (q *query) countSource(p *plan) {
+	m := q.gw.metrics
+	switch job, leveled := p.jobs[0].(*stitch.Leveled); {
+	case leveled && !job.Detoured():
+		m.fromLevels.Inc()
+	case leveled:
+		m.fromBoth.Inc()
+	case q.spec.Step != 0 || q.spec.Aggregation != nil:
+		m.fromSlices.Inc()
+	}
+}

@@ -1,0 +1,129 @@
+package stitch
+
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/format/compact"
+	"github.com/shardline/shardline/internal/sampling/levels"
+)
+
+// An lttb-time chart follows the stored links for as long as they hold. Where they do not, as at late points, deletes
+// or an expired start, it takes a detour: the pieces sample a stretch from the latest pick on, as for the tail of a
+// Refresh, and the links are taken up again from the last pick that the stretch's end cannot have changed.
+
+const (
+	// detourCells is how far the first detour goes past its obstacle. Each further one goes four times as far.
+	detourCells = 12
+	mostDetours = 4 // the last goes to the end of the range
+)
+
+// detours is the part of a Leveled that walks.
+type detours struct {
+	picks  columns // that are sure
+	detour *Chart  // which goes on from them
+	final  bool    // and to the end of the range
+	taken  int
+}
+
+// guessDetour saves a round where a chart is sure to begin with a detour.
+func (c *Leveled) guessDetour() {
+	if s := &c.spans[0]; c.level.Kind() == levels.Picks && s.Stored && s.Expired {
+		c.takeDetour(c.level.Edge(s.First) + detourCells*c.level.Step() - 1)
+	}
+}
+
+func (c *Leveled) takeDetour(last int64) {
+	c.taken++
+	if c.taken == mostDetours {
+		last = math.MaxInt64
+	}
+	c.detour, c.final = new(Chart), last >= c.spec.Last()
+	s, shape := clip(nil, c.all, c.spec.Start, last), sampled
+	if n := c.picks.len(); n > 0 {
+		s, shape = clip(s.pieces[:0], c.all, c.picks.t[n-1], last), resumed
+		s.pieces = c.spec.skipAnchorCell(s.pieces, c.picks.t[n-1])
+	}
+	c.detour.init(c.spec, s.pieces, strategyFor(s), shape)
+	s.job = c.detour
+	c.aside = append(c.aside, s)
+}
+
+// endDetour adds the picks of the detour that has ended, and reports whether they end the chart.
+func (c *Leveled) endDetour() bool {
+	t, v := c.detour.Result(nil, nil)
+	from, to := min(c.picks.len(), 1), len(t) // a resumed walk begins with its anchor
+	if !c.final {
+		to = c.spec.surePicks(t)
+	}
+	if to > 1 {
+		c.picks = columns{append(c.picks.t, t[from:to]...), append(c.picks.v, v[from:to]...)}
+	}
+	c.detour = nil
+	return c.final
+}
+
+func (c *Leveled) walk(s *leveledScratch) {
+	raw, whole := c.readLine(s)
+	if c.err != nil {
+		return
+	}
+	if raw <= int64(c.spec.Points) {
+		c.sampleWhole()
+		return
+	}
+	done := c.detour != nil && c.endDetour()
+	s.points = columns{append(s.points.t[:0], c.picks.t...), append(s.points.v[:0], c.picks.v...)}
+	if !done {
+		s.points.t, s.points.v, done = s.line.Walk(s.points.t, s.points.v)
+	}
+	if done {
+		for _, gap := range s.line.Gaps() {
+			if c.findsGaps() && uint64(gap.AfterT-gap.BeforeT) > uint64(c.spec.GapNanos) {
+				c.gaps = append(c.gaps, gap)
+			}
+		}
+		c.finish(s, raw, whole && c.findsGaps())
+		return
+	}
+	c.picks = columns{append(c.picks.t[:0], s.points.t...), append(c.picks.v[:0], s.points.v...)}
+	stuck := c.spans[0].First
+	if n := c.picks.len(); n > 0 {
+		stuck = c.picks.t[n-1]
+	}
+	c.takeDetour(s.line.Detour(stuck, detourCells<<(2*c.taken)))
+	if !whole {
+		c.askGaps()
+	}
+}
+
+// readLine fills s.line. It returns the number of raw points, and whether none is left to a detour.
+func (c *Leveled) readLine(s *leveledScratch) (raw int64, whole bool) {
+	s.line.Reset(c.level)
+	whole = true
+	for i := 0; i < len(c.spans) && c.err == nil; i++ {
+		span, n := &c.spans[i], int64(0)
+		switch {
+		case span.Stored:
+			n, c.err = s.line.AddPages(span.answer, levels.Span{First: span.First, Last: span.Last, Expired: span.Expired})
+		case span.known:
+			s.points.t, s.points.v = compact.Points(span.answer).AppendTo(s.points.t[:0], s.points.v[:0], c.spec.origin())
+			s.line.AddPoints(s.points.t, s.points.v)
+		case span.Count > 0:
+			s.line.AddUnknown(span.First, span.Last)
+			whole = false
+		}
+		if span.counted {
+			n = span.Count
+		}
+		raw += n
+	}
+	return raw, whole
+}
+
+// sampleWhole leaves the chart to the pieces.
+func (c *Leveled) sampleWhole() {
+	s := stretch{job: &c.Chart, pieces: c.all}
+	c.init(c.spec, c.all, strategyFor(s), whole)
+	c.aside, c.done, c.taken = append(c.aside, s), true, c.taken+1
+	c.askGaps()
+}

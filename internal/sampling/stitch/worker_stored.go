@@ -1,0 +1,91 @@
+package stitch
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/levels"
+)
+
+// PageSource gives visit the pages from first to last of a level, for each of a Stored step's runs that it has them of.
+// One run's pages come in order. Their bytes are valid only during the visit.
+type PageSource func(level levels.Level, first, last int64, visit func(run int, page int64, data []byte))
+
+// storedRun is a run of a Stored step.
+type storedRun struct {
+	first, last int64
+	next        int64 // the page that must come next
+	pages       [2]levels.Pages
+}
+
+type storedScratch struct {
+	runs    []storedRun
+	data    []byte
+	windows levels.Windows
+}
+
+// AnswerStored appends the answer to a Stored step. For each run that says whether its level was found whole, and then
+// has the level's pages, or an aggregate's windows. Runs that would take more than the question allows count as not found.
+func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source PageSource) ([]byte, error) {
+	s, r := &w.stored, &reader{rest: question}
+	level, limit := levels.Level(min(r.int(), int(levels.NumLevels))), r.int()+len(dst)
+	s.runs = s.runs[:0]
+	for len(r.rest) > 0 {
+		n := len(s.runs)
+		s.runs = slices.Grow(s.runs, 1)[:n+1] // which keeps their pages' memory
+		s.runs[n].first, s.runs[n].last = r.time(), r.time()
+	}
+	if r.bad || len(s.runs) == 0 || level == levels.NumLevels {
+		return dst, errMalformed
+	}
+	of := spec.Aggregation
+	s.collect(level, 0, source)
+	if of != nil && levels.NeedExtremes(of.Functions) {
+		s.collect(level.As(levels.Extremes), 1, source)
+	}
+	for i := range s.runs {
+		run := &s.runs[i]
+		data, found := []byte(run.pages[0]), run.first <= run.last
+		if of != nil && found {
+			found = s.aggregate(spec, level, run) == nil
+			data = s.data
+		}
+		if !found || of == nil && len(dst)+len(data) > limit {
+			found, data = false, nil
+		}
+		dst = append(appendInts(appendFlag(dst, found), len(data)), data...)
+	}
+	return dst, nil
+}
+
+// collect fills in one of the runs' lists of pages. A run that lacks any of them is left with no span.
+func (s *storedScratch) collect(level levels.Level, list int, source PageSource) {
+	for i := range s.runs {
+		run := &s.runs[i]
+		run.next, run.pages[list] = level.Page(run.first), run.pages[list][:0]
+	}
+	source(level, level.Page(s.runs[0].first), level.Page(s.runs[len(s.runs)-1].last), func(i int, page int64, data []byte) {
+		if run := &s.runs[i]; page == run.next && page <= level.Page(run.last) {
+			run.next, run.pages[list] = page+1, levels.AppendPage(run.pages[list], data)
+		}
+	})
+	for i := range s.runs {
+		if run := &s.runs[i]; run.next <= level.Page(run.last) {
+			run.first = run.last + 1
+		}
+	}
+}
+
+// aggregate sets s.data to what a piece would answer for a run.
+func (s *storedScratch) aggregate(spec *Spec, level levels.Level, run *storedRun) error {
+	of := spec.Aggregation
+	_, firstEnd := of.Of(run.first)
+	lastStart, _ := of.Of(run.last)
+	s.data = s.data[:0]
+	return s.windows.Each(level, run.pages[0], run.pages[1], run.first, run.last, of, func(w *chart.Window, total *exact.Total) {
+		shared := w.T <= firstEnd || w.T >= lastStart
+		w.T = max(w.T, spec.Start)
+		s.data = appendSummary(s.data, w, total, of, shared)
+	})
+}

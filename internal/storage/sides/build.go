@@ -1,0 +1,133 @@
+package sides
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/side"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/sampling/levels"
+)
+
+const (
+	// stepPoints take under a millisecond.
+	stepPoints = 8 << 10
+	// offerLife is how long a file that was built waits for its last bytes to be fetched.
+	offerLife = 30 * time.Second
+)
+
+// serveBuild builds the side file of a slice, and offers it for a while.
+func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empty, error) {
+	rt := s.cfg.Runtime
+	if err := s.building.Acquire(ctx, rt); err != nil {
+		return nil, err
+	}
+	defer s.building.Release()
+	var data []byte
+	err := s.cfg.Slices.Read(ctx, []cluster.FileRef{*ref}, func(files []*slice.File) (err error) {
+		data, err = Build(files[0], ref, s.cfg.Rule, s.cfg.Pace(ctx))
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.metrics.built.Inc()
+	n := nameOf(ref)
+	s.mu.Lock()
+	s.offers[n] = data
+	s.mu.Unlock()
+	rt.Go(func() {
+		_ = sched.Sleep(context.Background(), rt, offerLife) // that context never ends
+		s.withdraw(n)
+	})
+	return &rpc.Empty{}, nil
+}
+
+func nameOf(ref *cluster.FileRef) name { return name{group: ref.ID.Group, source: sourceOf(ref)} }
+
+func (s *Store) withdraw(n name) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.offers, n)
+}
+
+// page is a page that waits for its turn in a file. Its bytes lie in a pile.
+type page struct {
+	side.Key
+	source   int
+	from, to int
+}
+
+// pile is pages in the making.
+type pile struct {
+	pages []page
+	data  []byte
+}
+
+func (p *pile) add(key side.Key, source int, data []byte) {
+	p.pages, p.data = append(p.pages, page{key, source, len(p.data), len(p.data) + len(data)}), append(p.data, data...)
+}
+
+// moveTo writes the pages, which must be in order, and empties the pile.
+func (p *pile) moveTo(w *side.Writer) {
+	for _, page := range p.pages {
+		w.Add(page.Key, page.source, p.data[page.from:page.to])
+	}
+	p.pages, p.data = p.pages[:0], p.data[:0]
+}
+
+// Build returns the side file of a slice. It calls step between short stretches of work, and stops at its error.
+func Build(f *slice.File, ref *cluster.FileRef, rule levels.Rule, step func() error) ([]byte, error) {
+	var (
+		builder = &levels.Builder{Rule: rule}
+		reader  slice.Reader
+		piles   [levels.NumLevels]pile
+		series  uint32
+		t       []int64
+		v       []float64
+	)
+	emit := func(l levels.Level, page int64, data []byte) {
+		piles[l].add(side.Key{Section: uint8(l), Series: series, Page: page}, 0, data)
+	}
+	for k := range f.Len() {
+		run, err := f.RunAt(k)
+		if err != nil {
+			return nil, err
+		}
+		series = run.ID()
+		if first, last := run.Span(); !builder.Start(int64(run.Len()), first, last, emit) {
+			continue
+		}
+		reader.Reset(&run)
+		for i := 0; i < run.Len(); i += stepPoints {
+			if i%(32*stepPoints) == 0 {
+				reader.ReadAhead(0, i, min(i+32*stepPoints, run.Len()))
+			}
+			t, v, err = reader.AppendPoints(t[:0], v[:0], i, min(i+stepPoints, run.Len()))
+			if err == nil {
+				builder.Add(t, v)
+				err = step()
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
+		builder.Finish()
+	}
+	size := 1 << 10
+	for l := range piles {
+		size += len(piles[l].data) + len(piles[l].data)/64 + 8*len(piles[l].pages)
+	}
+	out := bytes.NewBuffer(make([]byte, 0, size))
+	w := side.NewWriter(out, []side.Source{sourceOf(ref)})
+	for l := range piles {
+		piles[l].moveTo(w)
+		piles[l] = pile{}
+	}
+	_, err := w.Close()
+	return out.Bytes(), err
+}

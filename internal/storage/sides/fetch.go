@@ -1,0 +1,126 @@
+package sides
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+)
+
+const (
+	callTimeout  = 5 * time.Second
+	buildTimeout = 2 * time.Minute
+)
+
+func (s *Store) serveHave(_ context.Context, req *haveRequest) (*haveReply, error) {
+	reply := new(haveReply)
+	for i := range req.Slices {
+		if s.Has(&req.Slices[i]) {
+			reply.Indexes = append(reply.Indexes, i)
+		}
+	}
+	return reply, nil
+}
+
+// serveFetch returns some bytes of a side file that this node offers or keeps. It does not check them: a node that gets
+// damaged ones finds out when it reads them, as this one would.
+func (s *Store) serveFetch(ctx context.Context, req *fetchRequest) (*fetchReply, error) {
+	n := nameOf(&req.Slice)
+	s.mu.RLock()
+	offer, f := s.offers[n], s.groups[n.group].find(n.source, false)
+	s.mu.RUnlock()
+	size := int64(len(offer))
+	if offer == nil && f != nil {
+		size = int64(f.pages.Size())
+	}
+	if req.Offset < 0 || req.Offset >= size {
+		return nil, cluster.Errorf(cluster.Unavailable, "the node has no side file of slice %v", req.Slice.ID)
+	}
+	end := min(req.Offset+tuning.StreamBytes, size)
+	if offer != nil {
+		if end == size {
+			s.withdraw(n)
+		}
+		return &fetchReply{size, offer[req.Offset:end]}, nil
+	}
+	disk, err := s.cfg.FS.Open(s.path(n))
+	if err != nil {
+		return nil, err
+	}
+	defer disk.Close()
+	reply := &fetchReply{size, make([]byte, end-req.Offset)}
+	_, err = s.cfg.Pager.ReadOnce(ctx, disk, reply.Data, req.Offset)
+	return reply, err
+}
+
+// fetch copies the side file of a slice from a node.
+func (s *Store) fetch(ctx context.Context, from cluster.NodeID, ref *cluster.FileRef) error {
+	req := &fetchRequest{Slice: *ref}
+	next := func() (*fetchReply, error) {
+		limited, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		return fetchMethod.Call(limited, s.cfg.Net, from, req)
+	}
+	reply, err := next()
+	if err != nil {
+		return err
+	}
+	size := reply.Size
+	_, err = s.write(nameOf(ref), size, func(w io.Writer) error {
+		for {
+			if reply.Size != size || len(reply.Data) == 0 {
+				return fmt.Errorf("the side file of slice %v changed while it was fetched", ref.ID)
+			}
+			req.Offset += int64(len(reply.Data))
+			if _, err := w.Write(reply.Data); err != nil || req.Offset >= size {
+				return err
+			}
+			reply, err = next()
+			if err != nil {
+				return err
+			}
+		}
+	})
+	return err
+}
+
+// build has a holder of a slice build its side file, and fetches that.
+func (s *Store) build(ctx context.Context, ref *cluster.FileRef) (err error) {
+	// Start from a different holder for each file, so that the work spreads over them.
+	turn := int(ref.Checksum % uint64(len(ref.Holders)))
+	for _, holder := range s.cfg.Peers.Rank(append(ref.Holders[turn:len(ref.Holders):len(ref.Holders)], ref.Holders[:turn]...)) {
+		limited, cancel := s.cfg.Runtime.WithTimeout(ctx, buildTimeout)
+		_, failure := buildMethod.Call(limited, s.cfg.Net, holder, ref)
+		cancel()
+		if failure == nil {
+			return s.fetch(ctx, holder, ref)
+		}
+		err = errors.Join(err, failure)
+	}
+	return cmp.Or(ctx.Err(), err)
+}
+
+// sourcesFor returns, for each of some slices, another replica of their group that has its side file, or zero.
+func (s *Store) sourcesFor(ctx context.Context, members []cluster.NodeID, refs []cluster.FileRef) []cluster.NodeID {
+	found := make([]cluster.NodeID, len(refs))
+	for _, member := range members {
+		if member == s.cfg.Net.Self() || s.cfg.Peers.Status(member).Health != liveness.Healthy {
+			continue
+		}
+		limited, cancel := s.cfg.Runtime.WithTimeout(ctx, callTimeout)
+		reply, err := haveMethod.Call(limited, s.cfg.Net, member, &haveRequest{refs})
+		cancel()
+		for k := 0; err == nil && k < len(reply.Indexes); k++ {
+			if i := reply.Indexes[k]; i >= 0 && i < len(found) {
+				found[i] = member
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,30 @@
+package sides
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
+//msgp:vartuple haveRequest haveReply fetchRequest fetchReply
+
+var (
+	haveMethod  = rpc.NewMethod[haveRequest, haveReply]("sides.Have")
+	buildMethod = rpc.NewMethod[cluster.FileRef, rpc.Empty]("sides.Build")
+	fetchMethod = rpc.NewMethod[fetchRequest, fetchReply]("sides.Fetch")
+)
+
+type haveRequest struct{ Slices []cluster.FileRef }
+
+// haveReply has the indexes of the slices whose side files the node has.
+type haveReply struct{ Indexes []int }
+
+type fetchRequest struct {
+	Slice  cluster.FileRef
+	Offset int64
+}
+
+type fetchReply struct {
+	Size int64 // of the whole file
+	Data []byte
+}

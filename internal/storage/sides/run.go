@@ -1,0 +1,176 @@
+package sides
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/side"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+const (
+	lookEvery = time.Second
+	// turnFiles is how many of its files a group gets before the next group's turn, and askedFiles how many it asks the
+	// other replicas about.
+	turnFiles, askedFiles = 8, 64
+	// retryAfter is how long a file is left alone after a failure, so that it holds up no other.
+	retryAfter = 10 * time.Second
+)
+
+type metrics struct {
+	bytes, lacking           prometheus.Gauge
+	built, gathered, damaged prometheus.Counter
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	gauge := func(name, help string) prometheus.Gauge {
+		return promauto.With(registry).NewGauge(prometheus.GaugeOpts{Name: "shardline_side_" + name, Help: help})
+	}
+	counter := func(name, help string) prometheus.Counter {
+		return promauto.With(registry).NewCounter(prometheus.CounterOpts{Name: "shardline_side_" + name, Help: help})
+	}
+	return &metrics{
+		bytes:    gauge("bytes", "The size of this node's side files and overviews."),
+		lacking:  gauge("files_lacking", "Slice files of this node's groups whose side files it has yet to get."),
+		built:    counter("files_built_total", "Side files that this node has built from its slices."),
+		gathered: counter("overviews_written_total", "Overviews that this node has written."),
+		damaged:  counter("files_damaged_total", "Side files and overviews that were found damaged."),
+	}
+}
+
+// keeper is what Run knows of one group.
+type keeper struct {
+	*Store
+	group      cluster.GroupID
+	manifest   state.FileList
+	wanted     []state.FileInfo // the live slices that get a side file, latest first
+	failed     map[side.Source]time.Duration
+	lacking    int
+	staleSince map[int64]time.Duration // by era
+}
+
+// Run keeps the files up to date with the local replicas' manifests, until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	keepers := map[cluster.GroupID]*keeper{}
+	for busy := false; ctx.Err() == nil; {
+		if !busy {
+			_ = sched.Sleep(ctx, s.cfg.Runtime, lookEvery) // the loop ends with ctx
+		}
+		t, damage, lacking := s.cfg.Topology(), s.damage.Swap(false), 0
+		busy = false
+		for g := 0; g < len(t.Groups) && t.Has(cluster.Release4); g++ {
+			group := cluster.GroupID(g)
+			if !slices.Contains(t.Groups[g].Members(), s.cfg.Net.Self()) {
+				delete(keepers, group)
+				s.dropIf(group, func(*file) bool { return true })
+				continue
+			}
+			if keepers[group] == nil {
+				keepers[group] = &keeper{Store: s, group: group, failed: map[side.Source]time.Duration{}, staleSince: map[int64]time.Duration{}}
+			}
+			k := keepers[group]
+			if changed := k.follow(); !changed && !damage && k.lacking == 0 && len(k.staleSince) == 0 {
+				continue
+			}
+			busy = k.getSome(ctx, t.Groups[g].Members()) || busy
+			k.gatherOne(ctx)
+			lacking += k.lacking
+		}
+		s.sweep()
+		s.lacking.Store(int64(lacking))
+		s.metrics.lacking.Set(float64(lacking))
+	}
+}
+
+// Lacking returns how many side files the node has yet to get.
+func (s *Store) Lacking() int64 { return s.lacking.Load() }
+
+// dropIf stops using those of a group's files that dead accepts.
+func (s *Store) dropIf(group cluster.GroupID, dead func(*file) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if g := s.groups[group]; g != nil {
+		all := slices.AppendSeq(slices.Collect(maps.Values(g.sides)), maps.Values(g.overviews))
+		all = slices.DeleteFunc(all, func(f *file) bool { return !dead(f) })
+		slices.SortFunc(all, func(a, b *file) int {
+			return cmp.Or(side.CompareSources(a.source, b.source), cmp.Compare(a.era, b.era))
+		})
+		for _, f := range all {
+			s.drop(f)
+		}
+	}
+}
+
+// follow reads the manifest if it has changed, and drops the side files of slices that no snapshot has.
+func (k *keeper) follow() (changed bool) {
+	manifest, changed := k.cfg.Home.LocalFiles(k.group, k.manifest.Version)
+	if !changed {
+		return false
+	}
+	k.manifest, k.wanted = manifest, k.wanted[:0]
+	listed := make(map[side.Source]bool, len(manifest.Files))
+	for _, f := range manifest.Files {
+		if !listed[sourceOf(f.Ref)] && f.Live && f.LongestRun >= k.cfg.Rule.LeastPoints() {
+			k.wanted = append(k.wanted, f)
+		}
+		listed[sourceOf(f.Ref)] = true
+	}
+	slices.SortStableFunc(k.wanted, func(a, b state.FileInfo) int { return cmp.Compare(b.Last, a.Last) })
+	// A replica that is catching up knows nothing yet of later jobs.
+	k.dropIf(k.group, func(f *file) bool { return !f.overview && !listed[f.source] && f.source.Job <= manifest.Applied })
+	k.manifest.Files = nil
+	return true
+}
+
+// getSome gets a few of the side files that are lacking, and reports whether it got any. Another replica's copy is
+// cheapest. Otherwise the leader has them built, so that is done once.
+func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bool) {
+	now := k.cfg.Runtime.Now()
+	maps.DeleteFunc(k.failed, func(_ side.Source, at time.Duration) bool { return now-at > retryAfter })
+	var refs []cluster.FileRef
+	k.lacking = 0
+	for _, f := range k.wanted {
+		if k.Has(f.Ref) {
+			continue
+		}
+		k.lacking++
+		if _, failed := k.failed[sourceOf(f.Ref)]; !failed && len(refs) < askedFiles {
+			refs = append(refs, *f.Ref)
+		}
+	}
+	if len(refs) == 0 {
+		return false
+	}
+	leads, left := k.cfg.Home.Leads(k.group) == nil, turnFiles
+	for i, from := range k.sourcesFor(ctx, members, refs) {
+		var err error
+		ref := &refs[i]
+		damaged := k.wasDamaged(nameOf(ref)) // then the others' copies may be too
+		switch {
+		case left == 0:
+			return some
+		case from != 0 && !damaged:
+			err = k.fetch(ctx, from, ref)
+		case leads || damaged:
+			err = k.build(ctx, ref)
+		default:
+			continue
+		}
+		left--
+		if err != nil {
+			k.cfg.Log.Debug("cannot get a side file yet", "slice", ref.ID, "error", err)
+			k.failed[sourceOf(ref)] = k.cfg.Runtime.Now()
+			continue
+		}
+		some, k.lacking = true, k.lacking-1
+	}
+	return some
+}

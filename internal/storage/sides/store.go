@@ -1,0 +1,249 @@
+// Package sides keeps the side files of a node's home replicas, which hold the levels of the grid.
+//
+// Each slice file with long runs gets one, which a holder of the slice builds and every replica of its group keeps. An
+// overview gathers the coarse levels of many. So a chart finds all of a series' levels, and its head, on one node.
+//
+// None of this is replicated state. A slice never changes, so what was built from it cannot be stale; a file that is
+// lost or damaged is made again, and charts meanwhile go to the slices.
+package sides
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/side"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/sampling/levels"
+	"github.com/shardline/shardline/internal/storage/paged"
+	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// Home is what a Store needs of a home.Service.
+type Home interface {
+	LocalFiles(group cluster.GroupID, unless uint64) (state.FileList, bool)
+	Leads(group cluster.GroupID) error
+}
+
+// Slices is what a Store needs of a holder.Store.
+type Slices interface {
+	Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error
+}
+
+// Config is what a Store runs on.
+type Config struct {
+	Runtime  sched.Runtime
+	Net      rpc.Network
+	FS       vfs.FS
+	Dir      string
+	Log      *slog.Logger
+	Metrics  prometheus.Registerer
+	Topology func() *cluster.Topology
+	Home     Home
+	Slices   Slices
+	Pager    *paged.Pager
+	Disk     *space.Disk
+	Peers    *liveness.Table
+	// Pace returns what background work calls between its short steps.
+	Pace func(context.Context) func() error
+	Rule levels.Rule
+}
+
+// Store is one node's side files.
+type Store struct {
+	cfg      Config
+	metrics  *metrics
+	building sched.Semaphore
+	damage   atomic.Bool // since Run last looked
+	lacking  atomic.Int64
+	// Only the goroutine of Run uses this.
+	nextGather time.Duration
+
+	mu      locks.RWMutex[Store]
+	groups  map[cluster.GroupID]*shelf
+	offers  map[name][]byte // built here for another node to fetch
+	damaged map[name]bool   // side files, until they are made again
+	dropped []*file         // no longer used, and still on disk
+}
+
+// shelf is the files of one group.
+type shelf struct {
+	sides     map[side.Source]*file
+	overviews map[int64]*file       // by era
+	gathered  map[side.Source]*file // the overview that has a source
+}
+
+// file is a side file or an overview on disk.
+type file struct {
+	name
+	pages *paged.File
+	table atomic.Pointer[side.Table] // nil until it is read
+	used  bool                       // an overview is in its shelf's gathered
+}
+
+// Open lists the directory, and answers other nodes from then on.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{
+		cfg: cfg, building: sched.NewSemaphore(1),
+		groups: map[cluster.GroupID]*shelf{}, offers: map[name][]byte{}, damaged: map[name]bool{}, metrics: newMetrics(cfg.Metrics),
+	}
+	if err := s.list(); err != nil {
+		return nil, fmt.Errorf("list %s: %w", cfg.Dir, err)
+	}
+	haveMethod.Handle(cfg.Net, s.serveHave)
+	buildMethod.Handle(cfg.Net, s.serveBuild)
+	fetchMethod.Handle(cfg.Net, s.serveFetch)
+	return s, nil
+}
+
+func sourceOf(ref *cluster.FileRef) side.Source {
+	return side.Source{Job: ref.ID.Job, Checksum: ref.Checksum}
+}
+
+// Has reports whether this node has the side file of a slice.
+func (s *Store) Has(ref *cluster.FileRef) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.groups[ref.ID.Group].find(sourceOf(ref), false) != nil
+}
+
+// Rule says which runs have which levels.
+func (s *Store) Rule() levels.Rule { return s.cfg.Rule }
+
+// find returns the best file for a source's coarse levels, or for its others.
+func (g *shelf) find(source side.Source, coarse bool) *file {
+	switch {
+	case g == nil:
+		return nil
+	case coarse && g.gathered[source] != nil:
+		return g.gathered[source]
+	}
+	return g.sides[source]
+}
+
+// Reader reads levels for one task. Its zero value is ready, and reuse avoids allocation.
+type Reader struct {
+	scanner side.Scanner
+	sources []side.Source
+	files   []*file
+}
+
+// Bytes returns the memory that the Reader keeps.
+func (r *Reader) Bytes() int { return r.scanner.Bytes() }
+
+// Read visits a series' pages from first to last, of one level, in each of some slices of one group. It leaves out what
+// it cannot read. The task is parked while it waits for the disk.
+func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cluster.FileRef, series uint32, level levels.Level, first, last int64,
+	visit func(ref int, page int64, data []byte),
+) {
+	r.sources, r.files = r.sources[:0], r.files[:0]
+	s.mu.RLock()
+	for _, ref := range refs {
+		r.sources = append(r.sources, sourceOf(ref))
+		r.files = append(r.files, s.groups[ref.ID.Group].find(sourceOf(ref), level.Coarse()))
+	}
+	for _, f := range r.files {
+		f.retain()
+	}
+	s.mu.RUnlock()
+	session := s.cfg.Pager.Begin(ctx, task)
+	defer func() {
+		session.End()
+		for _, f := range r.files {
+			f.release()
+		}
+		clear(r.files)
+	}()
+	from, to := side.Key{Section: uint8(level), Series: series, Page: first}, side.Key{Section: uint8(level), Series: series, Page: last}
+	at := 0
+	for i, f := range r.files {
+		if f == nil || slices.Contains(r.files[:i], f) {
+			continue
+		}
+		_ = s.scan(session, &r.scanner, f, from, to, func(key side.Key, source side.Source, data []byte) {
+			for range r.sources { // pages mostly come in the order of the slices
+				if r.sources[at] == source && r.files[at] == f {
+					visit(at, key.Page, data)
+					return
+				}
+				at = (at + 1) % len(r.sources)
+			}
+		})
+	}
+}
+
+func (f *file) retain() {
+	if f != nil {
+		f.pages.Retain()
+	}
+}
+
+func (f *file) release() {
+	if f != nil {
+		f.pages.Release()
+	}
+}
+
+// scan reads a file that the caller has retained, and gives it up if it is damaged.
+func (s *Store) scan(session *paged.Session, scanner *side.Scanner, f *file, first, last side.Key, visit func(side.Key, side.Source, []byte)) error {
+	table, err := s.tableOf(session, f)
+	if err != nil || last.Series < table.Least || first.Series > table.Most {
+		return err
+	}
+	return s.doubt(f, scanner.Scan(table, f.reader(session), first, last, func(key side.Key, source int, data []byte) {
+		visit(key, table.Sources[source], data)
+	}))
+}
+
+func (f *file) reader(session *paged.Session) side.ReadAt {
+	return func(dst []byte, offset int64) error { return session.ReadSummary(f.pages, dst, offset) }
+}
+
+func (s *Store) tableOf(session *paged.Session, f *file) (*side.Table, error) {
+	if table := f.table.Load(); table != nil {
+		return table, nil
+	}
+	table, err := side.Open(f.reader(session), int64(f.pages.Size()))
+	if err != nil {
+		return nil, s.doubt(f, err)
+	}
+	f.table.Store(table)
+	return table, nil
+}
+
+// doubt returns the error of a read. If that blames the file, it is no longer used, and will be made again.
+func (s *Store) doubt(f *file, err error) error {
+	if !errors.Is(err, side.ErrDamaged) && !errors.Is(err, paged.ErrUnreadable) {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.drop(f) {
+		if !f.overview {
+			s.damaged[f.name] = true
+		}
+		s.cfg.Log.Warn("replacing a damaged side file", "file", f.name, "error", err)
+		s.metrics.damaged.Inc()
+		s.damage.Store(true)
+	}
+	return err
+}
+
+func (s *Store) wasDamaged(n name) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.damaged[n]
+}
