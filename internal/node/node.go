@@ -196,7 +196,7 @@ func Open(cfg Config) (*Node, error) {
 	router.ReportTroubles(n.troubles)
 	n.Sides, err = sides.Open(sides.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SideDir), Log: cfg.Log, Metrics: cfg.Metrics, Topology: n.Control.Topology,
-		Home: n.Home, Slices: n.Store, Pager: n.Store.Pager(), Disk: disk, Peers: peers, Pace: n.Turns.Pace, Rule: cfg.Levels,
+		Home: n.Home, Slices: n.Store, Pager: n.Store.Pager(), Disk: disk, Peers: peers, Background: n.Background, Rule: cfg.Levels,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the side files: %w", err)

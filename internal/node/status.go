@@ -30,6 +30,7 @@ type groupSurvey struct {
 	views   []route.Replica
 	leader  int           // an index into members, or -1
 	summary *home.Summary // nil if unknown
+	lacking int           // side files, at the leader
 }
 
 func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) []groupSurvey {
@@ -53,6 +54,9 @@ func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) 
 			defer cancel()
 			if summary, err := n.Home.Summary(ctx, g.id); err == nil {
 				g.summary = summary
+			}
+			if t.Has(cluster.Release4) {
+				g.lacking = n.Sides.Lacking(ctx, g.members[g.leader], g.id)
 			}
 		}
 		groups[i] = g
@@ -157,6 +161,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 	gs.Files, gs.FileBytes, gs.ShortFiles, gs.MisplacedFiles = sum.Files, sum.FileBytes, sum.ShortFiles, sum.MisplacedFiles
 	s.Moving += sum.MisplacedFiles
 	s.UnfinishedBytes += sum.UnfinishedBytes
+	s.UnsummedFiles += int64(g.lacking)
 	if sum.ShortFiles > 0 {
 		problem("has %d files short of copies", sum.ShortFiles)
 	}

@@ -6,6 +6,7 @@
 package pace
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -33,10 +34,11 @@ const (
 	Repair
 	Rewrite // of files that no chart or write needs rewritten soon
 	Scrub
+	Summary // building side files; like Backup, it is free while the node serves no queries
 	kinds
 )
 
-var names = [kinds]string{"backup", "copying", "repair", "rewrite", "scrub"}
+var names = [kinds]string{"backup", "copying", "repair", "rewrite", "scrub", "summary"}
 
 // Step is what a step of work has used. The dearest of its parts is its price.
 type Step struct {
@@ -87,7 +89,7 @@ func New(rt sched.Runtime, busy func() bool, metrics prometheus.Registerer) *Bud
 
 // Spend waits until a step has been paid for, with the earlier ones of its kind. It fails only when ctx ends.
 func (b *Budget) Spend(ctx context.Context, kind Kind, step Step) error {
-	if kind == Backup && !b.servesQueries() {
+	if (kind == Backup || kind == Summary) && !b.servesQueries() {
 		return nil
 	}
 	owed, notBefore := b.charge(kind, step)
@@ -97,6 +99,16 @@ func (b *Budget) Spend(ctx context.Context, kind Kind, step Step) error {
 		}
 	}
 	return nil
+}
+
+// Stepper returns the function that a goroutine calls between its short steps, to Spend their time as a core's.
+func (b *Budget) Stepper(ctx context.Context, kind Kind) func() error {
+	began := b.rt.Now()
+	return func() error {
+		err := b.Spend(ctx, kind, Step{Core: b.rt.Now() - began})
+		began = b.rt.Now()
+		return cmp.Or(err, ctx.Err())
+	}
 }
 
 // waitFor returns how long a step must wait if no other kind is charged meanwhile.

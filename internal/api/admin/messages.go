@@ -29,6 +29,8 @@ type Status struct {
 	Problems []string `json:"problems"`
 	// UnfinishedBytes is the size of the files that have yet to be rewritten in the newest format, with tiers.
 	UnfinishedBytes int64 `json:"unfinished_bytes"`
+	// UnsummedFiles counts the slice files whose levels for the grid have yet to be built.
+	UnsummedFiles int64 `json:"unsummed_files"`
 	// Moving counts the replicas and files that are on their way to other nodes.
 	Moving int64 `json:"moving"`
 	// CertificateExpires is of the node that answers, if it serves HTTPS.

@@ -1,7 +1,9 @@
 package promises
 
 import (
+	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -9,6 +11,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -59,45 +63,66 @@ func (r *rig) checkGrid(m *sim.Machine) error {
 	}
 	req.Start = req.End - 150*int64(time.Minute)*[]int64{1, 1, 2, 7, 30, 30}[w.Rand.IntN(6)]
 	req.GapNanos = int64(req.Drawn().Step) * w.Rand.Int64N(2)
+	raw, err := r.checkChart(m, req)
+	if err != nil {
+		return err
+	}
+	of := chart.AggregateRequest{Scope: req.Scope}
+	of.Snapshot, of.Selectors, of.Exact, of.Functions = raw.token, nil, r.ledger.series, chart.AllFunctions
+	of.Every = int64(time.Minute) * []int64{0, 5, 10, 60}[w.Rand.IntN(4)]
+	r.checkAggregate(m, of, raw.lines)
+	return nil
+}
+
+// rawPoints is all of a snapshot.
+type rawPoints struct {
+	token string
+	lines []chart.Line
+}
+
+func (r *rig) checkChart(m *sim.Machine, req chart.Request) (rawPoints, error) {
 	lines, token, err := r.chart(m, req)
 	r.tally("grid charts", err)
 	if err != nil {
-		return err
+		return rawPoints{}, err
 	}
 	scope := chart.Scope{Selectors: []string{allSeries}, Start: math.MinInt64, End: math.MaxInt64, Snapshot: token, Timeout: requestLimit}
 	raw, _, err := r.chart(m, chart.Request{Scope: scope, Method: chart.LTTB, Points: 1 << 16})
 	if err != nil {
-		return err
+		return rawPoints{}, err
 	}
 	if want := r.expected(req, raw); !slices.EqualFunc(lines, want, sameLine) {
-		w.Failf("the chart %+v is\n%v, but the reference gives\n%v", req, lines, want)
+		r.World.Failf("the chart %+v is\n%v, but the reference gives\n%v", req, lines, want)
 	}
-	of := chart.AggregateRequest{Scope: req.Scope}
-	of.Snapshot, of.Selectors, of.Exact, of.Functions = token, nil, r.ledger.series, chart.AllFunctions
-	of.Every = int64(time.Minute) * []int64{0, 5, 10, 60}[w.Rand.IntN(4)]
-	r.checkAggregate(m, of, raw)
-	return nil
+	return rawPoints{token, raw}, nil
 }
 
 func (r *rig) hasSideFiles() error {
 	r.Sleep(2 * time.Second) // so that each node has looked
-	for _, m := range r.InService() {
-		if n := r.nodes[m.Process].Sides.Lacking(); n > 0 {
-			return fmt.Errorf("node %d lacks %d side files", m.ID, n)
+	return r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		for g, group := range n.Control.Topology().Groups {
+			for _, id := range group.Replicas {
+				if lacking := n.Sides.Lacking(ctx, id, cluster.GroupID(g)); lacking > 0 {
+					return fmt.Errorf("node %d lacks %d side files", id, lacking)
+				}
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }
 
+// countSources brings the counts of what has answered, and of side files, up to date.
 func (r *rig) countSources() {
+	counts := map[string]int{}
+	defer func() { maps.Copy(r.Counts, counts) }()
 	for _, registry := range r.registries {
 		families, _ := registry.Gather()
 		for _, family := range families {
 			for _, m := range family.GetMetric() {
 				if family.GetName() == "shardline_query_series_total" {
-					r.Counts["series from "+m.GetLabel()[0].GetValue()] += int(m.GetCounter().GetValue())
+					counts["series from "+m.GetLabel()[0].GetValue()] += int(m.GetCounter().GetValue())
 				} else if name, ok := strings.CutPrefix(family.GetName(), "shardline_side_"); ok && m.GetCounter() != nil {
-					r.Counts[strings.TrimSuffix(name, "_total")] += int(m.GetCounter().GetValue())
+					counts[strings.TrimSuffix(name, "_total")] += int(m.GetCounter().GetValue())
 				}
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/side"
 	"github.com/shardline/shardline/internal/format/slice"
@@ -29,7 +30,7 @@ func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empt
 	defer s.building.Release()
 	var data []byte
 	err := s.cfg.Slices.Read(ctx, []cluster.FileRef{*ref}, func(files []*slice.File) (err error) {
-		data, err = Build(files[0], ref, s.cfg.Rule, s.cfg.Pace(ctx))
+		data, err = Build(files[0], ref, s.cfg.Rule, s.cfg.Background.Stepper(ctx, pace.Summary))
 		return err
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/format/side"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/paged"
@@ -102,7 +103,7 @@ func (k *keeper) rewrite(ctx context.Context, era int64, old *file, sources []si
 		k.forget(old)
 		return
 	}
-	g := gathering{Store: k.Store, sources: sources, step: k.cfg.Pace(ctx)}
+	g := gathering{Store: k.Store, sources: sources, step: k.cfg.Background.Stepper(ctx, pace.Summary)}
 	size := int64(0)
 	k.mu.RLock()
 	for _, source := range sources {

@@ -6,12 +6,14 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple haveRequest haveReply fetchRequest fetchReply
+//msgp:vartuple haveRequest haveReply fetchRequest fetchReply lackingRequest lackingReply
+//msgp:replace cluster.GroupID with:uint32
 
 var (
-	haveMethod  = rpc.NewMethod[haveRequest, haveReply]("sides.Have")
-	buildMethod = rpc.NewMethod[cluster.FileRef, rpc.Empty]("sides.Build")
-	fetchMethod = rpc.NewMethod[fetchRequest, fetchReply]("sides.Fetch")
+	lackingMethod = rpc.NewMethod[lackingRequest, lackingReply]("sides.Lacking")
+	haveMethod    = rpc.NewMethod[haveRequest, haveReply]("sides.Have")
+	buildMethod   = rpc.NewMethod[cluster.FileRef, rpc.Empty]("sides.Build")
+	fetchMethod   = rpc.NewMethod[fetchRequest, fetchReply]("sides.Fetch")
 )
 
 type haveRequest struct{ Slices []cluster.FileRef }
@@ -28,3 +30,7 @@ type fetchReply struct {
 	Size int64 // of the whole file
 	Data []byte
 }
+
+type lackingRequest struct{ Group cluster.GroupID }
+
+type lackingReply struct{ Files int }

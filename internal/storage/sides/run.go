@@ -64,7 +64,7 @@ func (s *Store) Run(ctx context.Context) {
 		if !busy {
 			_ = sched.Sleep(ctx, s.cfg.Runtime, lookEvery) // the loop ends with ctx
 		}
-		t, damage, lacking := s.cfg.Topology(), s.damage.Swap(false), 0
+		t, damage, lacking, total := s.cfg.Topology(), s.damage.Swap(false), map[cluster.GroupID]int{}, 0
 		busy = false
 		for g := 0; g < len(t.Groups) && t.Has(cluster.Release4); g++ {
 			group := cluster.GroupID(g)
@@ -82,16 +82,30 @@ func (s *Store) Run(ctx context.Context) {
 			}
 			busy = k.getSome(ctx, t.Groups[g].Members()) || busy
 			k.gatherOne(ctx)
-			lacking += k.lacking
+			lacking[group], total = k.lacking, total+k.lacking
 		}
 		s.sweep()
-		s.lacking.Store(int64(lacking))
-		s.metrics.lacking.Set(float64(lacking))
+		s.mu.Lock()
+		s.lacking = lacking
+		s.mu.Unlock()
+		s.metrics.lacking.Set(float64(total))
 	}
 }
 
-// Lacking returns how many side files the node has yet to get.
-func (s *Store) Lacking() int64 { return s.lacking.Load() }
+// Lacking asks a replica of a group how many side files it has yet to get. One that does not answer counts none.
+func (s *Store) Lacking(ctx context.Context, node cluster.NodeID, group cluster.GroupID) int {
+	reply, err := lackingMethod.Call(ctx, s.cfg.Net, node, &lackingRequest{group})
+	if err != nil {
+		return 0
+	}
+	return reply.Files
+}
+
+func (s *Store) serveLacking(_ context.Context, req *lackingRequest) (*lackingReply, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return &lackingReply{s.lacking[req.Group]}, nil
+}
 
 // dropIf stops using those of a group's files that dead accepts.
 func (s *Store) dropIf(group cluster.GroupID, dead func(*file) bool) {

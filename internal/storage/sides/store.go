@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/side"
@@ -45,21 +46,20 @@ type Slices interface {
 
 // Config is what a Store runs on.
 type Config struct {
-	Runtime  sched.Runtime
-	Net      rpc.Network
-	FS       vfs.FS
-	Dir      string
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
-	Topology func() *cluster.Topology
-	Home     Home
-	Slices   Slices
-	Pager    *paged.Pager
-	Disk     *space.Disk
-	Peers    *liveness.Table
-	// Pace returns what background work calls between its short steps.
-	Pace func(context.Context) func() error
-	Rule levels.Rule
+	Runtime    sched.Runtime
+	Net        rpc.Network
+	FS         vfs.FS
+	Dir        string
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
+	Topology   func() *cluster.Topology
+	Home       Home
+	Slices     Slices
+	Pager      *paged.Pager
+	Disk       *space.Disk
+	Peers      *liveness.Table
+	Background *pace.Budget
+	Rule       levels.Rule
 }
 
 // Store is one node's side files.
@@ -68,15 +68,15 @@ type Store struct {
 	metrics  *metrics
 	building sched.Semaphore
 	damage   atomic.Bool // since Run last looked
-	lacking  atomic.Int64
 	// Only the goroutine of Run uses this.
 	nextGather time.Duration
 
 	mu      locks.RWMutex[Store]
 	groups  map[cluster.GroupID]*shelf
-	offers  map[name][]byte // built here for another node to fetch
-	damaged map[name]bool   // side files, until they are made again
-	dropped []*file         // no longer used, and still on disk
+	lacking map[cluster.GroupID]int // side files, as Run last counted them
+	offers  map[name][]byte         // built here for another node to fetch
+	damaged map[name]bool           // side files, until they are made again
+	dropped []*file                 // no longer used, and still on disk
 }
 
 // shelf is the files of one group.
@@ -98,12 +98,13 @@ type file struct {
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
 		cfg: cfg, building: sched.NewSemaphore(1),
-		groups: map[cluster.GroupID]*shelf{}, offers: map[name][]byte{}, damaged: map[name]bool{}, metrics: newMetrics(cfg.Metrics),
+		groups: map[cluster.GroupID]*shelf{}, lacking: map[cluster.GroupID]int{}, offers: map[name][]byte{}, damaged: map[name]bool{}, metrics: newMetrics(cfg.Metrics),
 	}
 	if err := s.list(); err != nil {
 		return nil, fmt.Errorf("list %s: %w", cfg.Dir, err)
 	}
 	haveMethod.Handle(cfg.Net, s.serveHave)
+	lackingMethod.Handle(cfg.Net, s.serveLacking)
 	buildMethod.Handle(cfg.Net, s.serveBuild)
 	fetchMethod.Handle(cfg.Net, s.serveFetch)
 	return s, nil
