@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,6 +44,40 @@ func TestTheGridIsTheSameInEveryFormatAndFromTheCommand(t *testing.T) {
 			if len(got.Lines) != 1 || !reflect.DeepEqual(got.Lines[0].T, wantT) || !reflect.DeepEqual(got.Lines[0].V, wantV) {
 				t.Errorf("%s, %s: the line is not the reference's", method, from)
 			}
+		}
+	}
+}
+
+func TestInfluxQLClipsTheGridToWhere(t *testing.T) {
+	const second, start, end = int64(time.Second), 1_700_002_807, 1_700_002_807 + 86_400
+	s := newSite(t, 1)
+	var times []int64
+	var values []float64
+	var lines strings.Builder
+	for at := int64(start - 4000); at < end+4000; at += 5 {
+		// One outage lies across the start, and one inside.
+		if (at < start-100 || at > start+900) && (at < start+40_000 || at > start+43_000) {
+			times, values = append(times, at*second), append(values, float64(at%1009*(at%13)))
+			fmt.Fprintf(&lines, "m,site=in a=%v %d\n", values[len(values)-1], at*second)
+		}
+	}
+	fmt.Fprintf(&lines, "m,site=margin a=1 %d\n", (start-1)*second) // it would be a second series in the group
+	s.postInflux(s.URLs()[0]+"/write?db=farm", lines.String())
+	for function, method := range map[string]chart.Method{"lttb_grid": chart.LTTBTime, "m4_grid": chart.M4} {
+		grid, _ := chart.GridOf(method, start*second, end*second, 1500)
+		picksT, picksV := reference.OnGrid(method, times, values, grid, 1500)
+		picksT, picksV = reference.Clip(picksT, picksV, start*second, end*second)
+		var want [][]any
+		row := func(at int64, v any) { want = append(want, []any{time.Unix(0, at).UTC().Format(time.RFC3339Nano), v}) }
+		for i, at := range picksT {
+			if middle := (start + 41_500) * second; at > middle && picksT[i-1] < middle {
+				row(middle, nil)
+			}
+			row(at, picksV[i])
+		}
+		tables, refusal := s.askInflux(s.URLs()[0], fmt.Sprintf("SELECT %s(a) FROM m WHERE time >= %ds AND time < %ds", function, start, end))
+		if len(tables) != 1 || fmt.Sprint(tables[0].Values) != fmt.Sprint(want) {
+			t.Errorf("%s gave %.500v %s\nwant %.500v", function, fmt.Sprint(tables), refusal, fmt.Sprint(want))
 		}
 	}
 }

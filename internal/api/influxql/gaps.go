@@ -9,14 +9,24 @@ import (
 )
 
 // visibleGap returns the shortest silence that would show on a chart, or 0 if the range has no start.
-func visibleGap(sel selection, now time.Time, points int) int64 {
-	if sel.end == math.MaxInt64 {
-		sel.end = now.UnixNano()
+func visibleGap(req chart.Request, now time.Time) int64 {
+	if req.End == math.MaxInt64 {
+		req.End = now.UnixNano()
 	}
-	if sel.start == math.MinInt64 || sel.end <= sel.start {
+	if req.Start == math.MinInt64 || req.End <= req.Start {
 		return 0
 	}
-	return chart.VisibleGap(sel.start, sel.end, points)
+	return req.VisibleGap()
+}
+
+// clip keeps a line's picks in [start, end), and the gaps between those.
+func clip(line *chart.Line, start, end int64) {
+	from, _ := slices.BinarySearch(line.T, start)
+	to, _ := slices.BinarySearch(line.T, end)
+	line.T, line.V = line.T[from:to], line.V[from:to]
+	line.Gaps = slices.DeleteFunc(line.Gaps, func(g chart.Gap) bool {
+		return from == to || g.BeforeT < line.T[0] || g.AfterT > line.T[len(line.T)-1]
+	})
 }
 
 // withNulls returns a line's picks with a NaN in the middle of each gap.

@@ -255,7 +255,7 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SHOW SERIES WHERE ` + strings.Repeat(`a='1' AND `, 5000) + `true`:               "conditions by AND",
 		`SHOW SERIES WHERE a =~ /` + strings.Repeat(`x{1000}`, 3000) + `/`:               "too costly",
 		`SELECT wind FROM scada GROUP BY ` + strings.Repeat(`/\/x{1000}/, `, 2000) + `a`: "once compiled",
-		`SELECT m4(wind) FROM scada`:                                                     "need its start",
+		`SELECT m4(wind) FROM scada`:                                                     "needs its start",
 		`SELECT wind, max(power) FROM scada`:                                             "has no function",
 		`SELECT * FROM scada GROUP BY time(1m)`:                                          "needs an aggregate",
 		`CREATE DATABASE x WITH DURATION 1d`:                                             "is not supported",

@@ -16,17 +16,26 @@ import (
 const (
 	// fieldTag tells apart the tables of a statement that selects several fields.
 	fieldTag = "_field"
-	usage    = `write SELECT lttb("field", 1500), or likewise lttb_time or m4`
+	usage    = `write SELECT lttb_grid("field", 1500), or likewise m4_grid, lttb, lttb_time or m4`
 )
 
-var methods = map[string]chart.Method{"lttb": chart.LTTB, "lttb_time": chart.LTTBTime, "m4": chart.M4}
+// sampler is what a sample's function asks of a chart.
+type sampler struct {
+	method chart.Method
+	grid   bool
+}
+
+var samplers = map[string]sampler{
+	"lttb": {chart.LTTB, false}, "lttb_time": {chart.LTTBTime, false}, "m4": {chart.M4, false},
+	"lttb_grid": {chart.LTTBTime, true}, "m4_grid": {chart.M4, true},
+}
 
 // field is one item of a SELECT list of samples.
 type field struct {
-	names   filter
-	many    bool // names is a pattern
-	column  string
-	method  chart.Method
+	names  filter
+	many   bool // names is a pattern
+	column string
+	sampler
 	points  int
 	longGap time.Duration // 0 to judge from the range and the data
 }
@@ -36,7 +45,7 @@ func parseField(f *ql.Field) (field, error) {
 	if !ok {
 		return field{}, refuse("SELECT %.200s is not supported: %s", f.Expr.String(), usage)
 	}
-	out := field{column: f.Name(), method: methods[call.Name], points: chart.DefaultPoints}
+	out := field{column: f.Name(), sampler: samplers[call.Name], points: chart.DefaultPoints}
 	if out.method == "" {
 		return out, refuse("%s() is not supported beside a sample: %s", call.Name, usage)
 	}
@@ -113,7 +122,7 @@ func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]t
 
 func isSample(f *ql.Field) bool {
 	call, ok := f.Expr.(*ql.Call)
-	return ok && methods[call.Name] != ""
+	return ok && samplers[call.Name].method != ""
 }
 
 func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel selection) ([]table, error) {
@@ -170,7 +179,7 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool) ([]chart.Line, error) {
 	if f.method != chart.LTTB {
 		if sel.start == math.MinInt64 {
-			return nil, refuse("lttb_time and m4 divide a time range, so they need its start: add WHERE time >= now() - 1h, or $timeFilter")
+			return nil, refuse("every sample but lttb divides a time range, and so needs its start: add WHERE time >= now() - 1h, or $timeFilter")
 		}
 		if sel.end == math.MaxInt64 {
 			sel.end = s.now.UnixNano() + 1
@@ -181,9 +190,9 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 	if scope == nil {
 		return nil, err
 	}
-	req := &chart.Request{Scope: *scope, Method: f.method, Points: f.points}
+	req := &chart.Request{Scope: *scope, Method: f.method, Points: f.points, Grid: f.grid}
 	if nulls {
-		req.GapNanos = cmp.Or(int64(f.longGap), visibleGap(sel, s.now, f.points))
+		req.GapNanos = cmp.Or(int64(f.longGap), visibleGap(*req, s.now))
 	}
 	lines, err := s.store.lines(ctx, req)
 	if err != nil {
@@ -193,6 +202,8 @@ func (s *session) chart(ctx context.Context, sel selection, f field, nulls bool)
 		if f.longGap == 0 {
 			lines[i].KeepOutages()
 		}
+		clip(&lines[i], scope.Start, scope.End) // the grid widens the range
 	}
+	lines = slices.DeleteFunc(lines, func(l chart.Line) bool { return len(l.T) == 0 })
 	return lines, s.spendPicks(lines)
 }

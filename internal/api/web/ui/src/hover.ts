@@ -57,7 +57,7 @@ export function spotNear(
 export function briefValue(value: number, scale: ValueScale, mostDigits = Infinity): string {
   const rounded = Number(value.toPrecision(Math.min(scale.digits, mostDigits)));
   const plain = formatValue(rounded === value ? value : rounded);
-  const text = plain.length > mostDigits + 5 ? rounded.toExponential().replace("+", "") : plain;
+  const text = plain.length > mostDigits + 3 ? rounded.toExponential().replace("+", "") : plain;
   return rounded === value ? text : `≈${text}`;
 }
 

@@ -200,10 +200,7 @@ export class Panel {
     if (keys.length > 0) this.adjust({ colors: pins });
     for (const [i, trace] of this.traces.entries()) trace.color = colors[i];
     const traces = this.traces.map((trace, i): Trace => ({ ...trace, ...(only >= 0 && i !== only && NOTHING) }));
-    const scales = assignScales(
-      traces,
-      this.lines.map((line) => line.name),
-    );
+    const scales = assignScales(traces, this.lines);
     const axes = traces.map((trace) => scales.indexOf(trace.scale!));
     this.legend.show(this.lines, traces, axes, keys[only]);
     this.plot.show(this.range, traces, scales, this.zone);

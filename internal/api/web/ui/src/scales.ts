@@ -1,5 +1,6 @@
 // Gives series of unlike sizes scales of their own, so that each is readable.
 import { isBlank, type Trace } from "./gaps";
+import { type Series, selectorOf } from "./series";
 import { ValueScale } from "./ticks";
 
 /** Names share a scale while each fills at least this share of its height. */
@@ -35,6 +36,13 @@ function union(a: Extent, b: Extent): Extent {
   return { low: Math.min(a.low, b.low), high: Math.max(a.high, b.high), least: Math.min(a.least, b.least) };
 }
 
+/** Whether series are one sensor of like devices, such as T1 and T2. The name "value" says nothing of the sensor. */
+function areNumbered(all: Series[]): boolean {
+  return (
+    !/^val(ue)?$/i.test(all[0]!.name) && new Set(all.map((one) => selectorOf(one).replace(/\d+/g, "0"))).size === 1
+  );
+}
+
 /** Splits the traces of one name where they cannot be of one quantity. Peers stay together, to be compared. */
 function quantitiesOf(traces: Trace[]): Trace[][] {
   const sizeOf = ({ low, high }: Extent) => Math.max(0, high, -low);
@@ -58,13 +66,17 @@ function quantitiesOf(traces: Trace[]): Trace[][] {
 }
 
 /** Sets each trace's scale, and returns them all: the left axis', the right axis', and any more. */
-export function assignScales(traces: Trace[], names: string[]): ValueScale[] {
+export function assignScales(traces: Trace[], series: Series[]): ValueScale[] {
+  const names = series.map(({ name }) => name);
   const extents: Extent[] = [];
   const places = new Map<Trace, number>();
   for (const name of new Set(names)) {
     const drawn = traces.filter((trace, i) => names[i] === name && !isBlank(trace));
+    if (drawn.length === 0) continue;
     // The largest comes first, and has the left axis.
-    for (const peers of drawn.length > 0 ? quantitiesOf(drawn).reverse() : []) {
+    for (const peers of areNumbered(series.filter((one) => one.name === name))
+      ? [drawn]
+      : quantitiesOf(drawn).reverse()) {
       const own = extentOf(peers);
       const fits = ({ low, high, least }: Extent) => least >= LEAST_SHARE * (high / 2 - low / 2);
       const found = extents.findIndex((other) => fits(union(other, own)));

@@ -46,6 +46,8 @@ pageTest("unlike series of one name get a second scale, and a fleet keeps one", 
     `/#${panel('value{_measurement="home"}')}&${panel('value{_measurement="mains"}')}&panel=power&${HOUR_2010}`,
   );
   await settled(page, 3);
+  await page.goto(`${page.url()}&${panel('power{turbine=~"T0|T1"}')}`);
+  await settled(page, 4);
   assert.deepEqual(await page.locator('[data-axis]:not([data-axis=""])').allTextContents(), ["degrees", "hertz"]);
 });
 
