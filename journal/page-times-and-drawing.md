@@ -1,4 +1,5 @@
 # How the page reads and draws 200 series
+Status: current. [page-on-the-grid](page-on-the-grid.md) replaces the gap length and the look around a sparse series.
 
 Measured in headless Chromium with no GPU, on a shared 32-core machine, against a mock node that served the fleet
 generator through the real Arrow writer. The data is the worst shape we have: 200 vibration series of 1,500 points, in

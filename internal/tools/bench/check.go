@@ -34,12 +34,23 @@ type claim struct {
 	method          chart.Method
 	start, end      int64
 	step            uint64 // of the grid, or zero
+	origin          int64  // the history begins here, which the grid can reach past
 	ackedUntil      int64  // earlier points were acknowledged before the question was sent
 	holed           bool   // later points may have come out of order, so nothing says which the answer should have
 	asked, answered time.Time
 	rawPoints       int64
 	t               []int64
 	v               []float64
+}
+
+// storedFrom returns the start of the points that the snapshot must have held, but for retention. An earlier run may
+// have loaded more, and every method returns the first point.
+func (c *claim) storedFrom() int64 {
+	from := c.origin
+	if len(c.t) > 0 {
+		from = min(from, c.t[0])
+	}
+	return max(from, c.start)
 }
 
 // storedUntil returns the end of the points that the snapshot must have held. Writes in flight may or
@@ -153,7 +164,7 @@ func (c *checker) finish(ctx context.Context) Checks {
 				err = fmt.Errorf("%s in [%d, %d): %w", c.fleet.Series(a.series), a.start, a.end, err)
 			}
 			c.record(err)
-			if err == nil && c.keptFrom(a) > a.start {
+			if err == nil && c.keptFrom(a) > a.storedFrom() {
 				expired.Add(1)
 			}
 		}

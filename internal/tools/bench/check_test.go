@@ -72,6 +72,20 @@ func TestCheckerTellsRightFromWrong(t *testing.T) {
 	}
 }
 
+func TestCheckerKnowsWhereTheHistoryBegins(t *testing.T) {
+	const minute = int64(time.Minute)
+	for loadedFrom, wrong := range map[int64]bool{someTime: false, someTime - minute: false, someTime + minute: true} {
+		c := &checker{fleet: mustFleet(t, "jitter", 2), points: 100}
+		a := claim{method: chart.M4, start: loadedFrom, end: someTime + 60*minute, step: uint64(minute), origin: someTime, ackedUntil: math.MaxInt64}
+		line := honestLine(c, a, a.end)
+		a.start = someTime - 5*minute
+		c.keep([]claim{a}, []client.Line{line}, 1)
+		if got := c.finish(t.Context()); (got.Wrong == 1) != wrong || got.Wrong+got.Exact != 1 {
+			t.Errorf("loaded from %d: got %+v, want wrong = %v", loadedFrom, got, wrong)
+		}
+	}
+}
+
 func TestCheckByBucketAgreesWithTheWholeReference(t *testing.T) {
 	for _, name := range []string{"scada", "sparse", "flat"} {
 		for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime, chart.M4} {

@@ -41,13 +41,13 @@ func (rules retention) keepOf(s series.Series) time.Duration {
 func (c *checker) keptFrom(a claim) int64 {
 	keep := c.retention.keepOf(c.fleet.Series(a.series))
 	if keep == 0 {
-		return a.start
+		return a.storedFrom()
 	}
 	cutoff := a.answered.Add(clockSlack - keep).UnixNano()
 	if len(a.t) > 0 {
 		cutoff = min(cutoff, max(a.t[0], a.asked.Add(-expiryLag-keep).UnixNano()))
 	}
-	return max(a.start, min(cutoff, a.storedUntil()))
+	return max(a.storedFrom(), min(cutoff, a.storedUntil()))
 }
 
 // retention asks the first node that answers. If the token may not read the rules, or the target is another system

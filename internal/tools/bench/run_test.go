@@ -89,7 +89,7 @@ func TestOnARealCluster(t *testing.T) {
 
 	t.Run("charts on the grid are exact", func(t *testing.T) {
 		grid := o
-		grid.Grid, grid.Gaps = true, true
+		grid.Grid, grid.Gaps, grid.Classes = true, true, []Class{{o.History, 4, 1}} // so it reaches past the history
 		report, err := Run(t.Context(), target, grid)
 		if err != nil || report.Err() != nil || report.Checks.Exact == 0 {
 			t.Fatalf("error %v, report %+v", err, report)

@@ -133,7 +133,7 @@ func (r *run) claimsOf(d dashboard, panel board, method chart.Method) (claims []
 	g := r.question(d, method).Drawn()
 	for _, i := range panel.series(r.Fleet) {
 		device := i / r.Fleet.Fields()
-		c := claim{series: i, method: method, start: g.Start, end: g.End, step: g.Step, ackedUntil: r.ackedUntil(device), asked: time.Now()}
+		c := claim{series: i, method: method, start: g.Start, end: g.End, step: g.Step, origin: r.origin, ackedUntil: r.ackedUntil(device), asked: time.Now()}
 		c.holed = r.Traffic == Posts && flaky(device) && c.ackedUntil < c.end
 		claims = append(claims, c)
 	}

@@ -1,0 +1,58 @@
+# The page on the grid, and the roots of its faults
+Status: current.
+
+## Holding still
+
+Live charts shimmered. We asked the demo for `vibration_1` of four turbines every 5 s, 13 times, and counted the picks between 19 hours
+and 5 minutes ago that the answer before did not have. No tile was crossed in that minute.
+
+| Share of past picks that changed at a refresh | Start `now-1d` | A typed start |
+|---|---|---|
+| `lttb-time` | 0 to 33%, and some in 10 of 12 | 28 to 92% |
+| `m4`, without `align` | 56% | 54% |
+| Either, on the grid | 0 | 0 |
+
+Off the grid a sliding `lttb-time` has fixed buckets, but its first point moves, and on a periodic signal the new walk need not meet the old one.
+A typed start changes the step at every refresh. On the grid the first point moves once in 32 steps, and a periodic line can still change whole then.
+
+## The range on screen is the one asked for
+
+The answer is up to 63 steps wider than the question. Showing all of it would be simplest, but the axis would then jump by a tile
+and end in the future, and each press of `‹` would widen the view. So the page clips the lines and the CSV. It learns what `now`
+meant from `X-Shardline-Time`, and gives the other panels that range. The count under a panel comes from the legend's aggregate, since `raw_points` includes the margins.
+
+Stored summaries keep only the gaps that are longer than a step, and the page asked for those over a thousandth of the range, which can be less.
+
+| Option | Why not, or why |
+|---|---|
+| A copy of the ladder in TypeScript | One more twin to hold equal |
+| `"gaps": "auto"` | It judges a whole line, so no refresh is a patch |
+| **`"gaps": "step"`** | One word in the API. The compact answer already says what length it became |
+
+The price is budget. 240 series by `m4` over a day reserve 66.5 of 67.1 MB, and over two days they are refused. 200 series fit over 1, 2 and 7 days; we did not try longer ranges.
+
+The compact format has a second kind of basis, with the step. Only a request for the grid gets it, so older clients never see one.
+
+`bench --grid` passed its tests and then reported 8 wrong series on its first real run. The answers were right: a chart of the whole history
+reaches past its start, where the generator has points and the cluster has none. The checker now knows where the history begins.
+
+## Faults in 0.3.0
+
+| Fault | Root | Now |
+|---|---|---|
+| A 2-hour outage was joined if another line had one of 12 hours | All sparse lines shared one look around the range, sized by the worst, and it asked for one column. Four picks cannot show that a sensor is steady, so it was allowed 17 intervals | Each line's own span sizes its look, which takes 256 picks. Sizes are powers of two, so like lines share a request |
+| A sensor that sped up kept its old pace | The pace was cached until the view changed | No cache. A live view of sparse lines pays for up to three small charts at each refresh, for each size of look |
+| Figures under the wrong heading | Each row was laid out alone | One table. It first scrolled sideways, where a cut `719000` read as `71`, so figures now lose digits until they fit |
+| Search missed a value among 12,000 | The page filtered lists that the node had cut at 10,000 | The node matches: a look-up of two values for each word and label. Browsers resolve `..` in a path even when it is escaped, so the label can be a parameter |
+| "node 3" for node-2 | About 20 messages printed IDs | They use names, and a test scans the source. Rewriting the finished message was rejected, as it may quote a user's selector |
+
+## Scales for one name
+
+Times and values alone cannot tell `value` in watts and degrees from a busy and an idle turbine. The first rule split a name wherever sizes differed tenfold, or two narrow bands lay far
+apart, unless under an eighth of its series would split off. That would draw one idle turbine of four at full height. Series whose labels differ only in digits now stay together,
+unless the name is `value`. Four turbines with names in words can still be split, and the legend then says so.
+
+## Colours in links
+
+A colour depends on what the page showed before, so that it stays when other series leave. Hashing the name would need no state, but gives two of four lines
+the same one of eight colours 59% of the time. A link instead lists the colours that a fresh page might not give, which is usually none.
