@@ -105,3 +105,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [same-bits-on-arm64](same-bits-on-arm64.md) | The same bits on ARM64 |
 | [background-budget](background-budget.md) | One budget for background work |
 | [import-refuses](import-refuses.md) | Import: a reader of our own for workbooks, and refusals in place of guesses |
+| [page-on-the-grid](page-on-the-grid.md) | The page on the grid, and the roots of its faults |
