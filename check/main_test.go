@@ -27,11 +27,11 @@ func must(t *testing.T, err error) {
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	run := localCmd{Options: rig.Options{Nodes: 4, Slice: time.Minute}, Calm: 500 * time.Millisecond, Rate: 40}
 	run.Fault = []string{
-		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "join",
+		"kill", "pause", "cut-off", "old-disk", "damaged-slices", "kill-all", "retention", "empty-disk", "old-majority", "torn-log", "import", "refusals", "join",
 		"deadlock-and-stop", "raft-deadlock",
 	}
 	wantKept(t, run,
-		"deletes", "snapshots put in order with deletes",
+		"deletes", "refused deletes", "snapshots put in order with deletes",
 		"points acknowledged", "conflicts", "replays", "seals", "fresh snapshots put in order", "exports compared",
 		"charts compared, lttb", "charts compared, lttb-time", "charts compared, m4", "bodies compared after 15 s or more",
 		"remote writes", "reads in InfluxQL", "look-ups compared", "gaps compared", "aggregates compared", "neighbours compared",

@@ -13,6 +13,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
   least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
+  claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
@@ -282,6 +283,27 @@ choose() {
     sieve-leads) set -- sampling/sample/line.go 'Line: l.Line, Doubt: l.doubt}' 'Line: l.Line}' ;;
     sieve-rival) set -- sampling/sample/walk.go 'own[0], p.search.line.beats(own[0], rival)' 'own[0], true' ;;
     sieve-level) set -- format/slice/sieve_page.go 'p.V[k] == v' 'true' ;;
+    esac
+    ;;
+  claim-* | restore-write | restore-close | restore-count)
+    tests=(./internal/sim/promises -run '^TestDeletes$|^TestARestore')
+    case $1 in
+    claim-digest) set -- storage/home/delete.go 'case id.Digest != d.Digest:' 'case false:' ;;
+    claim-finish) set -- storage/home/delete.go 'case id.Finished != 0:' 'case false:' ;;
+    claim-restore) set -- backup/step.go 'st.req.By.Epoch == 0 ||' 'true ||' ;;
+    restore-write) set -- storage/state/write.go 's.fencedOff(w.By) ||' '' ;;
+    restore-close) set -- backup/epoch.go 'restored, err = a.Home.Fence(ctx, f)' 'f.Open = true; restored, err = a.Home.Fence(ctx, f)' ;;
+    restore-count) set -- backup/epoch.go 'err == nil && f.Epoch != 0 {' 'false {' ;;
+    esac
+    ;;
+  restore-bulk | restore-adopt | restore-lapse | lost-delete | purge-share)
+    tests=(./internal/storage/state ./internal/storage/home -run 'Restore|Delete')
+    case $1 in
+    restore-bulk) set -- storage/state/bulk.go 's.fencedOff(b.By) ||' '' ;;
+    restore-adopt) set -- storage/state/adopt.go 's.fencedOff(e.By) ||' '' ;;
+    restore-lapse) set -- storage/state/fence.go ' || r.Renewed < min(s.Floor, s.LastErasure)' '' ;;
+    lost-delete) set -- storage/state/delete.go 'if s.mayHaveLost(e.Began) {' 'if false {' ;;
+    purge-share) set -- storage/home/purge.go 'return kept < max(p.limit, purgeAnyway)' 'return true' ;;
     esac
     ;;
   delete-cursor | delete-new-series | relaxed-rule | late-copy | early-receipt)

@@ -73,6 +73,7 @@ const (
 	SheetWrite Kind = "sheet-write"
 	SheetRead  Kind = "sheet-read"
 	Delete     Kind = "delete"
+	BadDelete  Kind = "bad-delete" // it must be refused
 
 	// These are about the long device. Method says what they do.
 	LongChange Kind = "long-change"

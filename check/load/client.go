@@ -36,6 +36,8 @@ type Client struct {
 	Earlier atomic.Bool
 	// Grid is set once the cluster's version has the grid.
 	Grid atomic.Bool
+	// Upgraded is set if the run begins on another release, which need not refuse what this one does.
+	Upgraded bool
 	// Command runs the shardline program, and Backups is a store for it. With both, the load has long series.
 	Command func(ctx context.Context, args ...string) error
 	Backups string

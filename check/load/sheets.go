@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -24,6 +25,8 @@ import (
 
 // bulkWidth lets a write of half a device's cells skip the log.
 const bulkWidth = 4200
+
+const deletePath = "/api/v1/admin/delete"
 
 // edited is a sheet, and the requests that it has had.
 type edited struct {
@@ -126,7 +129,7 @@ func (l *Load) askSheet(s *edited, op *history.Op, path string, body any, accept
 	op.Sheet = &s.Sheet
 	l.client.send(l.client.pick(), accept, op, path, header, data)
 	answered := (op.Status == http.StatusOK || op.Acknowledged()) && op.Malformed == ""
-	if !answered && op.Kind != history.SheetRead {
+	if !answered && op.Kind != history.SheetRead && op.Kind != history.BadDelete {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.unanswered++
@@ -151,16 +154,39 @@ func (l *Load) writeSheet(s *edited, write sheet.Write) {
 	})
 }
 
-func (l *Load) deleteFromSheet(s *edited, d sheet.Delete) {
+func deleteBody(s *edited, d sheet.Delete) map[string]any {
 	req := s.Request(d)
-	body := map[string]any{"series": req.Selectors, "start": req.Start, "end": req.End, "id": req.ID}
+	var items []any
+	for _, selector := range req.Selectors {
+		items = append(items, selector)
+	}
+	for _, name := range req.Exact {
+		items = append(items, map[string]any{"name": name.Name, "labels": maps.Collect(series.Labels(name.Device))})
+	}
+	return map[string]any{"series": items, "start": req.Start, "end": req.End, "id": req.ID}
+}
+
+func (l *Load) deleteFromSheet(s *edited, d sheet.Delete) {
 	op := &history.Op{Question: history.Question{Kind: history.Delete}, Edit: &sheet.Op{Delete: &d}}
-	l.askSheet(s, op, "/api/v1/admin/delete", body, func(op *history.Op, _ reply, body []byte) error {
+	answered := l.askSheet(s, op, deletePath, deleteBody(s, d), func(op *history.Op, _ reply, body []byte) error {
 		var done struct{ Series, Points int }
 		err := json.Unmarshal(body, &done)
 		op.Edit.Answered, op.Edit.Deleted = true, [2]int{done.Series, done.Points}
 		return err
 	})
+	if answered && !l.client.Upgraded && rand.IntN(2) == 0 {
+		l.deleteInVain(s, d)
+	}
+}
+
+// deleteInVain asks for the whole sheet, under the ID of a delete that has been answered or with a slip for a start.
+func (l *Load) deleteInVain(s *edited, answered sheet.Delete) {
+	body := deleteBody(s, answered.Reuse())
+	if rand.IntN(3) == 0 {
+		body["id"], body["start"] = "", []any{nil, "", s.Base / 1e9, 20260301}[rand.IntN(4)]
+	}
+	op := &history.Op{Question: history.Question{Kind: history.BadDelete}}
+	l.askSheet(s, op, deletePath, body, func(*history.Op, reply, []byte) error { return nil })
 }
 
 // sheetAnswer is a chart or a look-up.

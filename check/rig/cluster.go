@@ -72,6 +72,7 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record}, map[int]attachment{}
 	c.Client.Earlier.Store(opts.From != "")
 	c.Client.Grid.Store(opts.From == "" && opts.Previous == "")
+	c.Client.Upgraded = opts.From != "" || opts.Previous != ""
 	c.binary = cmp.Or(opts.From, opts.Previous, opts.Binary)
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
 	if opts.Long {

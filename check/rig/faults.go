@@ -85,6 +85,7 @@ var faults = []fault{
 	{"truncated-slices", 1, (*strike).truncateSlices, always},
 	{"lost-disk", 1, (*strike).loseDisk, withDisks},
 	{"backup", 1, (*strike).backUpAndRestore, always},
+	{"refusals", 0, (*strike).askInVain, func(o Options) bool { return o.From == "" && o.Previous == "" }},
 	{"tokens", 0, (*strike).rotateTokens, func(o Options) bool { return o.TLS && o.From == "" }},
 	{"kill-three", 3, (*strike).crashMany, always},
 	{"full-disks", everyNode, (*strike).fullDisk, withDisks},

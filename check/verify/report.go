@@ -35,6 +35,7 @@ const (
 	Memory      Rule = "a node passes its memory limit"
 	Expiry      Rule = "retention is not as set"
 	Deletes     Rule = "no serial order explains the deletes"
+	Unrefused   Rule = "a delete that must be refused was not"
 	Erased      Rule = "answers about deleted points disagree"
 	Long        Rule = "an answer about long series follows from no state that they had"
 	Form        Rule = "an answer is malformed"

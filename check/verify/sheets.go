@@ -15,6 +15,11 @@ func checkSheets(r *Report, ops []*history.Op) {
 		if op.Sheet != nil && op.Disagrees != "" {
 			r.fail(Erased, "%s: %s", describe(op), op.Disagrees)
 		}
+		if op.Kind == history.BadDelete && op.Status == 200 {
+			r.fail(Unrefused, "%s", describe(op))
+		} else if op.Kind == history.BadDelete && op.Status == 400 {
+			r.Checked["refused deletes"]++ // the judge does not hear of it, and so finds any point that it took
+		}
 		if op.Edit == nil {
 			continue
 		}

@@ -20,7 +20,7 @@ import (
 func TestDeletes(t *testing.T) {
 	const quick = 30
 	totals := sim.Seeds(t, quick, tormentDeletes)
-	for _, name := range []string{"deletes", "deletes that failed", "repeated deletes", "sheets read", "fault at home.Delete", "fault at holder.Merge"} {
+	for _, name := range []string{"deletes", "deletes that failed", "repeated deletes", "refused deletes", "sheets read", "fault at home.Delete", "fault at holder.Merge"} {
 		if totals["seeds"] >= quick && totals[name] == 0 {
 			t.Errorf("the simulation no longer reaches any %s", name)
 		}
@@ -139,6 +139,22 @@ func (e *editors) delete(s *edited, d sheet.Delete) {
 		op.Deleted = [2]int{int(done.Series), int(done.Points)}
 		return err
 	})
+	if s.ops[len(s.ops)-1].Answered && e.World.Chance(0.3) {
+		e.reuseID(s, d)
+	}
+}
+
+func (e *editors) reuseID(s *edited, d sheet.Delete) {
+	err := e.on(e.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Home.Delete(ctx, s.Request(d.Reuse()), nil)
+		return err
+	})
+	if err == nil {
+		e.World.Failf("the ID of %+v was used again", d)
+	}
+	if cluster.Is(err, cluster.BadRequest) {
+		e.Counts["refused deletes"]++
+	}
 }
 
 // look draws a chart of a fresh snapshot. After a pause it reads that snapshot's raw points, and lists its series.

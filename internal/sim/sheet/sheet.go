@@ -10,6 +10,8 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -107,8 +109,9 @@ func (w Write) Tags() (tags Tags) {
 // Delete is one request, which is always sent with the same ID.
 type Delete struct {
 	ID            string
-	Device, Field int // or All
-	From, To      int // blocks
+	Device, Field int  // or All
+	From, To      int  // blocks
+	Exact         bool `json:",omitempty"` // it names its series one by one, and so reaches only their groups
 }
 
 // All stands for every device, or every field.
@@ -133,7 +136,25 @@ func (s *Sheet) Request(d Delete) *chart.Deletion {
 	if d.Device != All {
 		selector += fmt.Sprintf(`,device="%d"`, d.Device)
 	}
-	return &chart.Deletion{Selectors: []string{selector + "}"}, Start: s.Time(d.From * s.Width), End: s.Time(d.To * s.Width), ID: d.ID}
+	req := &chart.Deletion{Start: s.Time(d.From * s.Width), End: s.Time(d.To * s.Width), ID: d.ID, Digest: xxhash.Sum64String(fmt.Sprint(d))}
+	if !d.Exact {
+		req.Selectors = []string{selector + "}"}
+		return req
+	}
+	for device := range Devices {
+		for field := range Fields {
+			if d.Cells(device).Has(field*Blocks + d.From) {
+				req.Exact = append(req.Exact, s.Series(device, field))
+			}
+		}
+	}
+	return req
+}
+
+// Reuse returns another request with the same ID, which asks for the whole sheet. Once d has been answered it must be
+// refused, so it is left out of the history, where any point that it took then shows.
+func (d Delete) Reuse() Delete {
+	return Delete{ID: d.ID, Device: All, Field: All, To: Blocks, Exact: !d.Exact}
 }
 
 // NewWrite makes up a write: of a few cells, or of most.
@@ -149,7 +170,7 @@ func NewWrite(rng *rand.Rand, tag uint8) Write {
 
 // NewDelete makes up a delete.
 func NewDelete(rng *rand.Rand, id string) Delete {
-	d := Delete{ID: id, Device: max(All, rng.IntN(Devices+2)-2), Field: max(All, rng.IntN(Fields+2)-2), To: Blocks}
+	d := Delete{ID: id, Device: max(All, rng.IntN(Devices+2)-2), Field: max(All, rng.IntN(Fields+2)-2), To: Blocks, Exact: rng.IntN(3) == 0}
 	if rng.IntN(5) > 0 {
 		d.From = rng.IntN(Blocks)
 		d.To = d.From + 1 + rng.IntN(Blocks-d.From)
