@@ -292,7 +292,7 @@ choose() {
     claim-finish) set -- storage/home/delete.go 'case id.Finished != 0:' 'case false:' ;;
     claim-restore) set -- backup/step.go 'st.req.By.Epoch == 0 ||' 'true ||' ;;
     restore-write) set -- storage/state/write.go 's.fencedOff(w.By) ||' '' ;;
-    restore-close) set -- backup/epoch.go 'restored, err = a.Home.Fence(ctx, f)' 'f.Open = true; restored, err = a.Home.Fence(ctx, f)' ;;
+    restore-close) set -- backup/epoch.go 'restored, err := a.closeAll(ctx, f)' 'restored, err := a.fence(ctx, opened)' ;;
     restore-count) set -- backup/epoch.go 'err == nil && f.Epoch != 0 {' 'false {' ;;
     esac
     ;;

@@ -150,10 +150,15 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 	return c.reply, c.err
 }
 
+// hangUp tells the handler that its caller has left. One that is cut off goes on, and learns of it a while after the cut has healed.
 func (c *call) hangUp() {
 	n := c.from.net
 	c.over = true
-	if c.cancel != nil {
+	switch {
+	case c.cancel == nil:
+	case n.cuts[link{c.from.self, c.to}]:
+		n.world.after(maxBreakDelay, c.hangUp)
+	default:
 		n.world.after(n.MaxDelay, c.cancel)
 	}
 }
