@@ -333,14 +333,16 @@ components:
           type: array
           minItems: 1
           items: {oneOf: [{type: string, description: A Prometheus selector.}, {$ref: "#/components/schemas/Series"}]}
-        start: {$ref: "#/components/schemas/Time"}
-        end: {$ref: "#/components/schemas/Time"}
+        start: {allOf: [{$ref: "#/components/schemas/Time"}], description: "Null, a blank, and an integer other than 0 within 10^17 of 0 are refused."}
+        end: {allOf: [{$ref: "#/components/schemas/Time"}], description: As start.}
         dry_run: {type: boolean, default: false}
         id: {type: string, maxLength: 256, description: One ID deletes from each device at most once.}
     Deleted:
       type: object
-      required: [series, points]
+      required: [series, points, start, end]
       properties:
+        start: {type: integer, format: int64}
+        end: {type: integer, format: int64}
         series: {type: integer, format: int64}
         points: {type: integer, format: int64}
         progress: {type: number, minimum: 0, maximum: 1}

@@ -40,7 +40,7 @@ Points are counted before the entry is logged, and the totals are part of the gr
 repeat that came after the floor had passed could only have answered zero.
 
 An ID on every device would make a delete of the fleet cost memory for good. Devices are taken in key order instead, and the group keeps one
-cursor for each ID: 144 bytes, for the last 65,536.
+cursor for each ID. [delete-ids.md](delete-ids.md) says how those are bounded.
 
 A write's outcome is remembered only until the floor passes it, which was harmless while a second copy could only be a replay.
 With deletes, a copy that a connection held for minutes would bring points back. So a part carries an index from before it was sent, and
