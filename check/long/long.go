@@ -68,7 +68,7 @@ func (s State) With(write State) (next State, conflicts int) {
 
 // Without returns the state after [start, end) is deleted from the named series, and what that takes.
 func (s State) Without(names []string, start, end int64) (next State, deleted client.Deleted) {
-	next = slices.Clone(s)
+	next, deleted = slices.Clone(s), client.Deleted{Start: start, End: end}
 	for field, p := range s {
 		i, _ := slices.BinarySearch(p.T, start)
 		j, _ := slices.BinarySearch(p.T, end)

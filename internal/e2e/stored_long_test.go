@@ -75,7 +75,7 @@ func (s *site) deleteLong(n int) {
 	got, err := s.client.Delete(s.t.Context(), client.Deletion{
 		Selectors: []string{longSelector}, Start: client.Nanos(storedStart + from*1e9), End: client.Nanos(storedStart + to*1e9), ID: fmt.Sprint("long-", n),
 	})
-	if want := (client.Deleted{Series: 2, Points: 2 * (to - from)}); err != nil || got != want {
+	if want := (client.Deleted{Series: 2, Points: 2 * (to - from), Start: storedStart + from*1e9, End: storedStart + to*1e9}); err != nil || got != want {
 		s.t.Fatalf("delete %d took %+v, want %+v: %v", n, got, want, err)
 	}
 }
