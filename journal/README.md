@@ -106,3 +106,5 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [background-budget](background-budget.md) | One budget for background work |
 | [import-refuses](import-refuses.md) | Import: a reader of our own for workbooks, and refusals in place of guesses |
 | [page-on-the-grid](page-on-the-grid.md) | The page on the grid, and the roots of its faults |
+| [delete-ids](delete-ids.md) | The IDs of deletes |
+| [restore-epochs](restore-epochs.md) | Fencing a restore |
