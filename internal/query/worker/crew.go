@@ -3,6 +3,7 @@ package worker
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -14,8 +15,9 @@ import (
 // that has to wait for the disk gives its later tasks back, and adds a goroutine. So a call in memory pays for no
 // concurrency, and one on disk soon has many reads in flight.
 type crew struct {
-	call *workCall
-	done chan struct{}
+	call   *workCall
+	done   chan struct{}
+	shifts atomic.Int64 // that have begun
 
 	mu      sync.Mutex
 	chunks  []*chunk // in the order in which they are taken
@@ -83,7 +85,11 @@ type shift struct {
 	parked bool // ever
 }
 
-func (s *shift) Place() (admission.Flow, time.Duration) { return s.call.turn.flow, s.call.turn.born }
+// Place puts a task that has begun before those of its call that began later. Taking turns, each would wait for the disk
+// until the others' reads had pushed its own out of the cache.
+func (s *shift) Place() (admission.Flow, time.Duration) {
+	return s.call.turn.flow, s.call.turn.born + s.core.late
+}
 
 func (s *shift) Bill(disk time.Duration) { s.call.turn.disk.Add(int64(disk)) }
 

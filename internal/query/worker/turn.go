@@ -30,13 +30,14 @@ func (w *Worker) turnOf(t wire.Ticket) *turn {
 // core is one goroutine's hold on a core.
 type core struct {
 	turn *turn
+	late time.Duration // added to when its query began, to order the query's tasks
 	held bool
 	on   admission.Turn
 }
 
 func (c *core) take(ctx context.Context) error {
 	t, asked := c.turn, c.turn.rt.Now()
-	on, err := t.cores.Take(ctx, t.flow, t.born, t.excess)
+	on, err := t.cores.Take(ctx, t.flow, t.born+c.late, t.excess)
 	c.held, c.on = err == nil, on
 	t.waited.Add(int64(on.Began - asked))
 	return err

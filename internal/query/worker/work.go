@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -152,7 +153,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	src := sourcesPool.Get().(*sources)
 	defer sourcesPool.Put(src)
 	call.findSources(c, src)
-	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from, core: core{turn: call.turn}}
+	sh := &shift{call: call, ctx: ctx, chunk: c, task: c.from, core: core{turn: call.turn, late: time.Duration(call.crew.shifts.Add(1))}}
 	// Files are opened before a core is taken, as they may have to be fetched.
 	err := call.worker.cfg.Store.ReadFor(ctx, sh, src.refs, func(files []*slice.File) error {
 		src.files = files
