@@ -143,7 +143,7 @@ func (d *describer) add(view *home.View) {
 	}
 	if n := len(view.T); n > 0 {
 		if d.loose == nil {
-			d.loose = &slice.Builder{Version: d.Control.Topology().SliceFormat()}
+			d.loose = new(slice.Builder)
 		}
 		d.loose.Add(view.ID, view.T, view.V)
 		d.looseRuns = append(d.looseRuns, manifest.RunInfo{Series: view.ID, Count: uint32(n), First: view.T[0], Last: view.T[n-1]})

@@ -93,7 +93,7 @@ type Merge struct {
 	MaxPoints int
 	Inputs    []cluster.FileRef
 	Series    []MergeSeries // by Series
-	Format    int           // of the new files
+	Format    int           // unused; release 0.3.0 takes zero for its newest
 	Sift      bool          // whether their long runs get tiers
 	Long      bool          // it may take hours
 	Cores     int           // that may build tiers at once, if more than one

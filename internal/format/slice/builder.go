@@ -1,8 +1,6 @@
 package slice
 
 import (
-	"cmp"
-
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/vector"
@@ -11,9 +9,6 @@ import (
 // Builder writes a file. Its zero value is ready, and the same points always give the same bytes. It
 // encodes as it goes, so it holds little more than the file.
 type Builder struct {
-	// Version is the format to write, if not the newest.
-	Version int
-
 	data                []byte
 	ids, entries, tiers []byte
 
@@ -50,7 +45,7 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 	}
 	if b.run.n == 0 || id != b.run.id {
 		b.endRun()
-		b.run, b.encoder.version1 = Run{id: id, first: t[0], even: true}, b.version() == 1
+		b.run = Run{id: id, first: t[0], even: true}
 	}
 	for len(t) > 0 {
 		n := min(len(t), LeafLen-len(b.t))
@@ -65,24 +60,17 @@ func (b *Builder) Add(id uint32, t []int64, v []float64) {
 // Finish returns the file, which the caller then owns, and empties the Builder.
 func (b *Builder) Finish() []byte {
 	b.endRun()
-	label := le.AppendUint16([]byte(magic), uint16(b.version()))
+	label := le.AppendUint16([]byte(magic), Version)
 	label = appendUint40(appendUint40(label, len(b.ids)/idSize), len(b.data))
 	data := buffers.Grow(b.data, len(b.ids)+len(b.entries)+len(b.tiers)+vector.Overread)
 	data = append(append(append(append(data, b.ids...), b.entries...), b.tiers...), make([]byte, vector.Overread)...)
-	if b.version() == 1 {
-		copy(data, appendChecksum(label, 0, 0))
-	} else {
-		copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
-	}
+	copy(data[len(data)-footerSize:], appendChecksum(le.AppendUint32(label, uint32(len(b.tiers)/tierSize)), 0, 0))
 	b.data, b.ids, b.entries, b.tiers, b.run = nil, b.ids[:0], b.entries[:0], b.tiers[:0], Run{}
 	return data
 }
 
-func (b *Builder) version() int { return cmp.Or(b.Version, newestVersion()) }
-
 // Grow makes room for a file of so many bytes.
 func (b *Builder) Grow(bytes int) {
-	b.begin()
 	b.data = buffers.Append(make([]byte, 0, bytes), b.data)
 }
 
@@ -90,12 +78,6 @@ func (b *Builder) Grow(bytes int) {
 func (b *Builder) reserve(bytes int) {
 	if len(b.data)+bytes > cap(b.data) {
 		b.Grow(len(b.data) + max(bytes, len(b.data)))
-	}
-}
-
-func (b *Builder) begin() {
-	if b.data == nil && b.version() == 1 {
-		b.data = make([]byte, headerSize)
 	}
 }
 
@@ -159,7 +141,6 @@ func (s *shelf) add(data []byte, seed uint32) {
 }
 
 func (b *Builder) endRun() {
-	b.begin()
 	if b.run.n == 0 {
 		return
 	}

@@ -88,7 +88,7 @@ func (d *draft) appendPage(b []byte, e *encoder, level int) []byte {
 		b = le.AppendUint16(le.AppendUint16(b, toBound(s.spread)), toBound(gap))
 		b = le.AppendUint16(b, uint16(s.end))
 	}
-	if !e.version1 && d.isEven() {
+	if d.isEven() {
 		b[len(b)-1] |= flagEvenPage >> 8
 	} else {
 		for _, index := range d.indexes {

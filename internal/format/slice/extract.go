@@ -19,10 +19,8 @@ func (r *Run) Extract(maxBytes int) ([]byte, error) {
 	size := r.table - from + (r.units()+1)*offsetSize + idSize + entrySize + vector.Overread
 	if r.HasTier() {
 		size += tierSize
-	} else if r.file.version == 1 {
-		size += headerSize
 	}
-	b := Builder{Version: r.file.version}
+	var b Builder
 	b.Grow(size)
 	if err := b.Copy(r, nil); err != nil {
 		return nil, err

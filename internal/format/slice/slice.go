@@ -12,7 +12,6 @@ import (
 	"sort"
 
 	"github.com/shardline/shardline/internal/base/vector"
-	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // ErrDamaged is wrapped by every error that comes from bad bytes in a file.
@@ -20,7 +19,7 @@ var ErrDamaged = errors.New("damaged slice file")
 
 const (
 	magic = "SHSL"
-	// Version is the newest format. Version 1 has no tiers, and a header in place of the footer.
+	// Version is the format that is written. Version 1 is only read. It has no tiers, and a header in place of the footer.
 	Version = 2
 
 	headerSize = 20 // magic, version, run count, directory offset, checksum
@@ -81,8 +80,8 @@ func open(f *File) (*File, error) {
 		return nil, err
 	}
 	f.version, f.runs, f.directory = int(le.Uint16(label[4:])), uint40(label[6:]), uint40(label[11:])
-	if f.version > newestVersion() || (f.version > 1) != (len(label) == footerSize) {
-		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, newestVersion())
+	if f.version > Version || (f.version > 1) != (len(label) == footerSize) {
+		return nil, fmt.Errorf("slice file has format version %d, and this program reads up to version %d", f.version, Version)
 	}
 	if f.version > 1 {
 		f.tiers = int(le.Uint32(label[16:]))
@@ -113,13 +112,6 @@ func (f *File) label() ([]byte, error) {
 		return nil, damaged("header or footer", at)
 	}
 	return b[:size], nil
-}
-
-func newestVersion() int {
-	if cluster.NewestVersion < cluster.SliceFormat2 {
-		return 1
-	}
-	return Version
 }
 
 // Version returns the file's format.

@@ -3,6 +3,7 @@ package slice
 import (
 	"bytes"
 	"crypto/sha256"
+	_ "embed"
 	"errors"
 	"fmt"
 	"math"
@@ -184,8 +185,8 @@ func TestSizes(t *testing.T) {
 }
 
 // sampleFile has every kind of unit and column, and needs no function whose rounding varies by processor.
-func sampleFile(version, longest int) []byte {
-	b := Builder{Version: version}
+func sampleFile(longest int) []byte {
+	var b Builder
 	r := rand.New(rand.NewPCG(5, 6))
 	for id, c := range []struct {
 		times, values string
@@ -203,13 +204,26 @@ func sampleFile(version, longest int) []byte {
 	return b.Finish()
 }
 
+// sampleInFormat1 is sampleFile(16400) in that format.
+//
+//go:embed testdata/format1.slice
+var sampleInFormat1 []byte
+
 func TestFormatIsFrozen(t *testing.T) {
-	for k, want := range []string{
-		"28809054cf52486f0ded964409cb4a4a31f9cf5e5c3030af6faea1671c41330c",
-		"0c8f32fe431415b72a0d2222496eca3014ccf2f19b08f2895d524a13939c972a",
-	} {
-		if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(k+1, 17000))); got != want {
-			t.Errorf("the hash of version %d is %s, want %s; a new format needs a new version", k+1, got, want)
+	const want = "0c8f32fe431415b72a0d2222496eca3014ccf2f19b08f2895d524a13939c972a"
+	if got := fmt.Sprintf("%x", sha256.Sum256(sampleFile(17000))); got != want {
+		t.Errorf("the hash is %s, want %s; a new format needs a new version", got, want)
+	}
+}
+
+func TestFormat1AndItsExtractsHaveTheSamePoints(t *testing.T) {
+	r := rand.New(rand.NewPCG(1, 2))
+	for id := range uint32(5) {
+		want, old := openRun(t, sampleFile(16400), id), openRun(t, sampleInFormat1, id)
+		ts, vs, err := want.AppendPoints(nil, nil, 0, want.Len())
+		extract, failure := old.Extract(math.MaxInt)
+		if err := errors.Join(err, failure, checkRun(r, old, ts, vs), checkRun(r, openRun(t, extract, id), ts, vs)); err != nil || old.file.version != 1 {
+			t.Errorf("series %d, of version %d: %v", id, old.file.version, err)
 		}
 	}
 }
@@ -261,8 +275,8 @@ func readAll(data []byte) (digest string, failed error) {
 }
 
 func TestEveryByteIsChecked(t *testing.T) {
-	checkEveryByte(t, sampleFile(1, 16400), 0)
-	checkEveryByte(t, sampleFile(2, 16400), footerSize)
+	checkEveryByte(t, slices.Clone(sampleInFormat1), 0)
+	checkEveryByte(t, sampleFile(16400), footerSize)
 }
 
 func checkEveryByte(t *testing.T, data []byte, footer int) {
@@ -286,7 +300,7 @@ func checkEveryByte(t *testing.T, data []byte, footer int) {
 }
 
 func TestAWholeUnitInTheWrongPlaceIsDamage(t *testing.T) {
-	data := sampleFile(Version, 2000)
+	data := sampleFile(2000)
 	run := openRun(t, data, 0)
 	table := data[run.table:]
 	copy(table, table[offsetSize:3*offsetSize]) // leaf 0 now leads to leaf 1
@@ -297,8 +311,8 @@ func TestAWholeUnitInTheWrongPlaceIsDamage(t *testing.T) {
 
 // FuzzRead reaches the decoders with any bytes, as they run before a unit's checksum is verified.
 func FuzzRead(f *testing.F) {
-	f.Add(sampleFile(1, 600))
-	f.Add(sampleFile(2, 600))
+	f.Add(sampleInFormat1)
+	f.Add(sampleFile(600))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		defer vector.Limit(vector.AVX512)
 		fast, fastErr := readAll(slices.Clip(data))

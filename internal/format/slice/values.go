@@ -102,22 +102,13 @@ func guessMode(v []float64) mode {
 
 // encoder writes columns of points.
 type encoder struct {
-	version1 bool
-
 	column, other     column
 	integers, singles []int64
 	patches           []byte
 }
 
-func (e *encoder) forms() fitting {
-	if e.version1 {
-		return plain
-	}
-	return anyForm
-}
-
 func (e *encoder) appendIntegers(b []byte, x []int64) []byte {
-	e.column.fit(x, e.forms())
+	e.column.fit(x, anyForm)
 	return e.column.append(b)
 }
 
@@ -126,7 +117,7 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 	m := guessMode(v)
 	if m != 0 {
 		m = e.toIntegers(v, m)
-		e.column.fit(e.integers, e.forms())
+		e.column.fit(e.integers, anyForm)
 		if len(e.patches) == 0 {
 			return e.column.append(append(b, byte(m)))
 		}
@@ -142,11 +133,11 @@ func (e *encoder) appendPoints(b []byte, t []int64, v []float64) []byte {
 // fitBinary fits e.other to the values' bits, and returns the mode.
 func (e *encoder) fitBinary(v []float64) mode {
 	e.singles = resize(e.singles, len(v))
-	if !e.version1 && vector.Singles(e.singles, v) == len(v) {
+	if vector.Singles(e.singles, v) == len(v) {
 		e.other.fit(e.singles, low32Bit)
 		return modeNarrow
 	}
-	e.other.fit(vector.Bits(v), e.forms())
+	e.other.fit(vector.Bits(v), anyForm)
 	return 0
 }
 

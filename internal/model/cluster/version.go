@@ -8,10 +8,11 @@ type Version uint16
 // Until then, a field that was added to a log entry or a checkpoint must stay zero.
 const (
 	FirstVersion Version = iota + 1
-	SliceFormat2
-	Release4 // the calls, log entries and files that came with 0.4.0
+	SliceFormat2         // every release that has versions reads that format, so nothing waits for this one
+	Release4             // the calls, log entries and files that came with 0.4.0
 
-	latestVersion = iota
+	// NewestVersion is the newest cluster version that this build knows.
+	NewestVersion Version = iota
 )
 
 // OldestVersion is the oldest cluster version that this build can run in.
@@ -32,12 +33,4 @@ func (t *Topology) Common() Version {
 		}
 	}
 	return max(common, t.InUse())
-}
-
-// SliceFormat returns the newest format of slice files that every member can read.
-func (t *Topology) SliceFormat() int {
-	if t.Has(SliceFormat2) {
-		return 2
-	}
-	return 1
 }

@@ -28,8 +28,8 @@ func must[T any](x T, err error) T {
 }
 
 // sensors returns a file with two days of some of the mixed fleet's sensors.
-func sensors(version int, names ...string) []byte {
-	f, b := must(fleet.New("mixed", 1, 1)), slice.Builder{Version: version}
+func sensors(names ...string) []byte {
+	f, b := must(fleet.New("mixed", 1, 1)), slice.Builder{}
 	for id, name := range names {
 		i, _ := f.Find(name)
 		t, v := f.Append(nil, nil, i, 20000*day, 20002*day)
@@ -59,34 +59,32 @@ func chart(part *sample.Part, run slice.Run, aim sample.Aim) ([]sample.Point, er
 func TestSiftingChangesNoPointAndNoChart(t *testing.T) {
 	names := []string{"current_1", "cabinet_temp_1", "energy", "tower_strain_1", "brake_pressure", "vane_sector", "tower_tilt"}
 	var part sample.Part
-	for version := 1; version <= slice.Version; version++ {
-		plain := sensors(version, names...)
-		data := must(File(t.Context(), plain))
-		if again := must(File(t.Context(), data)); !bytes.Equal(again, data) {
-			t.Fatal("sifting a second time changed the file")
+	plain := sensors(names...)
+	data := must(File(t.Context(), plain))
+	if again := must(File(t.Context(), data)); !bytes.Equal(again, data) {
+		t.Fatal("sifting a second time changed the file")
+	}
+	for id, name := range names {
+		before, after := must(must(slice.Open(plain)).Run(uint32(id))), must(must(slice.Open(data)).Run(uint32(id)))
+		copied := must(must(slice.Open(must(after.Extract(len(data))))).Run(uint32(id)))
+		if !after.HasTier() || len(copied.Sieves()) != len(after.Sieves()) {
+			t.Fatalf("%s has %d sieves, and its copy %d", name, len(after.Sieves()), len(copied.Sieves()))
 		}
-		for id, name := range names {
-			before, after := must(must(slice.Open(plain)).Run(uint32(id))), must(must(slice.Open(data)).Run(uint32(id)))
-			copied := must(must(slice.Open(must(after.Extract(len(data))))).Run(uint32(id)))
-			if !after.HasTier() || len(copied.Sieves()) != len(after.Sieves()) {
-				t.Fatalf("%s has %d sieves, and its copy %d", name, len(after.Sieves()), len(copied.Sieves()))
-			}
-			wantT, wantV, _ := before.AppendPoints(nil, nil, 0, before.Len())
-			gotT, gotV, err := copied.AppendPoints(nil, nil, 0, copied.Len())
-			if err != nil || !slices.Equal(gotT, wantT) || !slices.Equal(vector.Bits(gotV), vector.Bits(wantV)) {
-				t.Fatalf("%s has other points: %v", name, err)
-			}
-			for _, aim := range []sample.Aim{{Points: 1728}, {Points: 5184}, {Nanos: 1731e9}, {Nanos: 5194e9}} {
-				if got, want := must(chart(&part, copied, aim)), must(chart(&part, before, aim)); !slices.Equal(got, want) {
-					t.Fatalf("%s, %+v: got %v, want %v", name, aim, got, want)
-				}
+		wantT, wantV, _ := before.AppendPoints(nil, nil, 0, before.Len())
+		gotT, gotV, err := copied.AppendPoints(nil, nil, 0, copied.Len())
+		if err != nil || !slices.Equal(gotT, wantT) || !slices.Equal(vector.Bits(gotV), vector.Bits(wantV)) {
+			t.Fatalf("%s has other points: %v", name, err)
+		}
+		for _, aim := range []sample.Aim{{Points: 1728}, {Points: 5184}, {Nanos: 1731e9}, {Nanos: 5194e9}} {
+			if got, want := must(chart(&part, copied, aim)), must(chart(&part, before, aim)); !slices.Equal(got, want) {
+				t.Fatalf("%s, %+v: got %v, want %v", name, aim, got, want)
 			}
 		}
 	}
 }
 
 func TestALongChartReadsLittle(t *testing.T) {
-	data := must(File(t.Context(), sensors(slice.Version, "current_1")))
+	data := must(File(t.Context(), sensors("current_1")))
 	for _, aim := range []sample.Aim{{Points: 1728}, {Points: 5184}, {Nanos: 1731e9}, {Nanos: 5194e9}} {
 		c := colddisk.New(data, 4096)
 		c.Prompt = true
@@ -164,7 +162,7 @@ func TestTiersAreFrozen(t *testing.T) {
 	const want = "7aad4989a7b601958a3e55923aa32d4d87e5c6f1a1bc2eb0c688eb36801e9251"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
-		data := slices.Concat(smallFile(), must(File(t.Context(), sensors(slice.Version, "power", "status"))))
+		data := slices.Concat(smallFile(), must(File(t.Context(), sensors("power", "status"))))
 		if got := fmt.Sprintf("%x", sha256.Sum256(data)); got != want {
 			t.Fatalf("the files' hash is %s, want %s; if what a reader expects has changed, that needs a new version", got, want)
 		}
@@ -172,7 +170,7 @@ func TestTiersAreFrozen(t *testing.T) {
 }
 
 func BenchmarkFile(b *testing.B) {
-	data := sensors(slice.Version, "power", "current_1", "cabinet_temp_1", "energy", "vibration_1", "status")
+	data := sensors("power", "current_1", "cabinet_temp_1", "energy", "vibration_1", "status")
 	points := 0
 	for k := range 6 {
 		run := must(must(slice.Open(data)).RunAt(k))

@@ -48,7 +48,7 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	}
 	defer s.merging.Release()
 	w := s.NewWriter(Job{
-		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints, Format: m.Format, Sift: m.Sift,
+		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
 		Cores: m.Cores, Unhurried: true,
 		Holders: func(int64) []cluster.NodeID { return m.Holders },
 	})
@@ -114,7 +114,7 @@ func (m *merger) filesToCopyFrom() []bool {
 	}
 	marks := make([]bool, len(m.files))
 	for i, f := range m.files {
-		marks[i] = 2*alone[i] >= f.Len() && f.Version() == cmp.Or(m.Format, slice.Version)
+		marks[i] = 2*alone[i] >= f.Len() && f.Version() == slice.Version
 	}
 	return marks
 }

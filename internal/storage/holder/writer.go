@@ -36,7 +36,6 @@ type Job struct {
 	Holders   func(window int64) []cluster.NodeID
 	Copies    int  // durable before a file counts as built
 	MaxPoints int  // in a file
-	Format    int  // of slice file; zero for the newest
 	Sift      bool // whether long runs get tiers, which takes several times as long
 	Cores     int  // that may build tiers at once, if more than one
 	Unhurried bool // whether it gives way to other work on the cores
@@ -61,7 +60,6 @@ type shelf struct {
 // draft is a file in the making. A job may have thousands of a few points each, and a slice.Builder takes
 // kilobytes, so the first points wait in t and v.
 type draft struct {
-	format  int
 	builder *slice.Builder
 	t       []int64
 	v       []float64
@@ -93,7 +91,7 @@ func (d *draft) add(series uint32, t []int64, v []float64) {
 // build returns the builder, with all points so far.
 func (d *draft) build() *slice.Builder {
 	if d.builder == nil {
-		d.builder = &slice.Builder{Version: d.format}
+		d.builder = new(slice.Builder)
 		for _, run := range d.Runs {
 			d.builder.Add(run.Series, d.t[:run.Count], d.v[:run.Count])
 			d.t, d.v = d.t[run.Count:], d.v[run.Count:]
@@ -112,8 +110,6 @@ func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) 
 		}
 	}
 	switch {
-	case d.format == 1:
-		d.Ref.Stage = cluster.OldFormat
 	case long == d.tiers:
 		d.Ref.Stage = cluster.Finished
 	case w.job.Sift:
@@ -198,7 +194,7 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 	if d == nil {
 		id := cluster.FileID{Group: w.job.Group, Job: w.job.Index, Seq: w.seq}
 		w.seq++
-		d = &draft{format: w.job.Format, Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
+		d = &draft{Built: manifest.Built{Ref: cluster.FileRef{ID: id, Holders: w.job.Holders(window)}, Window: window}}
 		w.open[to] = d
 	}
 	return d, nil

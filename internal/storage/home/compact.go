@@ -140,7 +140,6 @@ func (r *replica) compact(ctx context.Context) error {
 func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64) error {
 	l := r.svc.currentLayout()
 	merge.Holders, merge.Copies, merge.MaxPoints = l.Holders.Of(r.group, merge.Window), l.DurableCopies(), r.svc.Tuning.FilePoints
-	merge.Format = l.SliceFormat()
 	if len(merge.Holders) < merge.Copies {
 		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
 	}

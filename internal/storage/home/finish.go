@@ -24,7 +24,7 @@ func (r *replica) finishingDue() bool {
 		f.lookAt, f.aged, f.seen = now+2*r.svc.Tuning.QuietAfter, f.seen, r.state.Stats().Applied
 		f.more = r.unfinishedBytes() > 0
 	}
-	return f.more && r.placeForTiers() != nil && (r.svc.isIdle() || r.svc.Background.Ready(pace.Rewrite)) && r.svc.currentLayout().SliceFormat() > 1
+	return f.more && r.placeForTiers() != nil && (r.svc.isIdle() || r.svc.Background.Ready(pace.Rewrite))
 }
 
 func (r *replica) unfinishedBytes() int64 { return r.state.UnfinishedBytes(r.compactor.written.Load()) }

@@ -58,7 +58,7 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 ) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
-		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints, Format: l.SliceFormat(),
+		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
 		Unhurried: unhurried,
 		Holders:   func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
 	})
