@@ -58,6 +58,10 @@ groups:
           or increase(shardline_raft_damage_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found damaged files. Its disk may be going bad."}
+      - alert: ShardlineReplicasDiffer
+        expr: shardline_replicas_differing > 0
+        labels: {severity: critical}
+        annotations: {summary: "A replica on {{ $labels.instance }} does not have its leader's state, so answers may depend on the node. shardline status names it."}
       - alert: ShardlineFilesShortOfCopies
         expr: sum by (job) (shardline_files_short_of_copies + shardline_files_missing) > 0
         for: 15m

@@ -10,6 +10,7 @@ tests:
       - {series: 'shardline_node_open{job="shardline",instance="a"}', values: 1x120}
       - {series: 'shardline_node_ready{job="shardline",instance="a"}', values: 1x120}
       - {series: 'shardline_node_stuck{job="shardline",instance="a"}', values: 0x120}
+      - {series: 'shardline_replicas_differing{job="shardline",instance="a"}', values: 0x120}
       - {series: 'shardline_peer_detours{job="shardline",instance="a"}', values: 0x120}
       - {series: 'shardline_raft_leaders{job="shardline",instance="a"}', values: 17x120}
       - {series: 'shardline_groups{job="shardline",instance="a"}', values: 17x120}
@@ -60,6 +61,14 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 10m
         exp_samples: []
+  - name: a replica differs from its leader
+    interval: 1m
+    input_series:
+      - {series: 'shardline_replicas_differing{job="shardline",instance="a"}', values: 0 1x5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{alertname="ShardlineReplicasDiffer"}', value: 1}]
   - name: a link is cut
     interval: 1m
     input_series:

@@ -127,3 +127,19 @@ func TestRetentionAsksAndCanBeUndone(t *testing.T) {
 	s.wantRawPoints("", 70)
 	s.wantText(string(must(os.ReadFile(filepath.Join(dir, "node-0.log")))), `msg="administrative change" what=retention`, `keep_ns\":777600000000000`)
 }
+
+// Such a rule is from 0.2.0, which made the whole bucket the label _db.
+func TestARuleForABucketKeepsItsSendersPoints(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, 1)
+	s.shardline("admin", "retention", "--keep", "9d", "--match", `{_db="plant"}`)
+	s.shardline("admin", "retention", "--keep", "forever", "--match", `{_db="plant/long"}`)
+	old := fmt.Appendf(nil, "m power=2 %d", time.Now().Add(-30*24*time.Hour).UnixNano())
+	must(s.client.Write(t.Context(), old, client.WriteOptions{Database: "plant/long"}))
+	if _, err := s.client.Write(t.Context(), old, client.WriteOptions{Database: "plant"}); !errors.Is(err, client.RefusedPoints) {
+		t.Errorf("an expired time got %v", err)
+	}
+	s.shardline("admin", "retention", "--keep", "1d", "--match", `{_db="plant"}`)
+	s.wantText(s.refused("admin", "retention", "--keep", "20d", "--match", `{_db="plant/long"}`), "would delete 1 point")
+	s.wantText(s.refused("admin", "retention", "--delete", "--match", `{_db="plant/long"}`), "would delete 1 point")
+}

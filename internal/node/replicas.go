@@ -86,9 +86,12 @@ func (n *Node) Stuck() error {
 }
 
 // troubles is what the cluster's status says of this node, and of its replica of a group.
-func (n *Node) troubles(cluster.GroupID) (troubles []string) {
+func (n *Node) troubles(group cluster.GroupID) (troubles []string) {
 	if stall := n.Host.Stall(); stall != nil {
 		troubles = append(troubles, "is stuck: "+stall.Reason)
+	}
+	if index := n.Home.DiffersAt(group); index > 0 {
+		troubles = append(troubles, fmt.Sprintf("has a replica of %s that differed from its leader at entry %d", route.Name(group), index))
 	}
 	return troubles
 }

@@ -69,13 +69,17 @@ func (n *Node) PreviewRetention(ctx context.Context, change admin.RetentionChang
 		return loss, err
 	}
 	now := n.Home.Runtime.Wall().UnixNano()
-	losses := ruleList(n.Control.Topology().ResumedRules()).expired(now)
+	changed := ruleList(n.Control.Topology().ResumedRules())
+	losses := changed.expired(now)
 	if !change.Resume {
-		changed, err := rules.with(change)
+		changed, err = rules.with(change)
 		if err != nil {
 			return loss, err
 		}
 		losses = rules.losses(changed, strings.TrimSpace(change.Selector), now)
+	}
+	if n.Control.Topology().Has(cluster.Release4) {
+		losses = spellOut(losses, rules.selectors(), changed.selectors())
 	}
 	for _, d := range losses {
 		counted, err := n.Home.Delete(ctx, &d, nil)
@@ -209,8 +213,10 @@ func (l ruleList) losses(changed ruleList, selector string, now int64) (losses [
 		from, to = l.find(selector), len(changed)
 	}
 	var earlier []string
+	before, after := l.selectors(), changed.selectors()
 	for i, r := range changed[:to] {
-		if i >= from && r.KeepNanos > 0 && (kept == 0 || r.KeepNanos < kept) {
+		widens := changed.find(selector) < 0 && !slices.Equal(before[r.Selector], after[r.Selector]) // it takes a bucket back
+		if (i >= from || widens) && r.KeepNanos > 0 && (kept == 0 || r.KeepNanos < kept) {
 			losses = append(losses, chart.Deletion{
 				Selectors: []string{selector}, Only: r.Selector, Except: slices.Clone(earlier),
 				Start: math.MinInt64, End: now - r.KeepNanos, DryRun: true,
@@ -219,4 +225,42 @@ func (l ruleList) losses(changed ruleList, selector string, now int64) (losses [
 		earlier = append(earlier, r.Selector)
 	}
 	return losses
+}
+
+// selectors maps each rule to the selectors that pick its series: see series.RuleSelectors.
+func (l ruleList) selectors() map[string][]string {
+	var texts []string
+	for _, r := range l {
+		texts = append(texts, r.Selector)
+	}
+	selectors := map[string][]string{}
+	for i, parts := range series.RuleSelectors(texts) {
+		selectors[texts[i]] = parts
+	}
+	return selectors
+}
+
+// spellOut replaces the rules that dry runs name with their selectors, as they are after a change. A rule that the
+// change deletes has those from before it.
+func spellOut(losses []chart.Deletion, before, after map[string][]string) (spelt []chart.Deletion) {
+	all := func(rules ...string) (selectors []string) {
+		for _, rule := range rules {
+			switch {
+			case after[rule] != nil:
+				selectors = append(selectors, after[rule]...)
+			case before[rule] != nil:
+				selectors = append(selectors, before[rule]...)
+			default:
+				selectors = append(selectors, rule)
+			}
+		}
+		return selectors
+	}
+	for _, d := range losses {
+		d.Selectors, d.Except = all(d.Selectors...), all(d.Except...)
+		for _, d.Only = range all(d.Only) {
+			spelt = append(spelt, d)
+		}
+	}
+	return spelt
 }

@@ -24,9 +24,9 @@ func nest[Outer, Inner any]() {
 		inner RWMutex[Inner]
 	)
 	outer.Lock()
+	defer outer.Unlock()
 	inner.RLock()
-	inner.RUnlock()
-	outer.Unlock()
+	defer inner.RUnlock()
 }
 
 func TestWhatCouldDeadlockPanics(t *testing.T) {

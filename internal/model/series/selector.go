@@ -114,7 +114,7 @@ func newMatcher(m *labels.Matcher) Matcher {
 		values = measurePattern(m.Value).values()
 	}
 	switch {
-	case values == nil:
+	case values == nil || m.Name == BucketLabel: // no index has its values
 		return Matcher{Label: m.Name, compiled: m}
 	case m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp:
 		return Matcher{Label: m.Name, OneOf: values}
@@ -126,11 +126,7 @@ func newMatcher(m *labels.Matcher) Matcher {
 // Matches reports whether the selector picks s.
 func (sel Selector) Matches(s Series) bool {
 	for i := range sel {
-		value := s.Name
-		if sel[i].Label != NameLabel {
-			value = Value(s.Device, sel[i].Label)
-		}
-		if !sel[i].Matches(value) {
+		if !sel[i].Matches(s.valueOf(sel[i].Label)) {
 			return false
 		}
 	}

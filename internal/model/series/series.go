@@ -68,7 +68,18 @@ func Value(d Device, name string) string {
 			return v
 		}
 	}
+	if name == BucketLabel {
+		return bucketOf(d)
+	}
 	return ""
+}
+
+// valueOf is Value, but also knows NameLabel.
+func (s Series) valueOf(label string) string {
+	if label == NameLabel {
+		return s.Name
+	}
+	return Value(s.Device, label)
 }
 
 // String returns the selector that spells out the series, such as power{turbine="T7"}.

@@ -103,11 +103,23 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		r.created[m.ID] = true
 		m.Backup()
 	}
+	m.Process.Go(func() { r.watchAudits(ctx, m, n) })
 	err = n.Run(ctx)
 	if errors.Is(err, node.ErrRemoved) {
 		r.World.Main().Go(m.Retire)
 	}
 	return err
+}
+
+// watchAudits fails the run if replicas ever differ.
+func (r *rig) watchAudits(ctx context.Context, m *sim.Machine, n *node.Node) {
+	for p := m.Process; ctx.Err() == nil; p.Sleep(time.Second) {
+		for _, group := range n.Control.Topology().GroupIDs() {
+			if index := n.Home.DiffersAt(group); index > 0 {
+				r.World.Failf("the replica of group %d on node %d differs from its leader at entry %d", group, m.ID, index)
+			}
+		}
+	}
 }
 
 // Repaired implements sim.Program. A node is ready before its scrub has found a damaged slice.

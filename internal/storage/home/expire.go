@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -17,6 +18,7 @@ import (
 type expirer struct {
 	chore
 	logged  []cluster.RetentionRule
+	parsed  bool // were they
 	at      time.Duration
 	term    uint64
 	inForce atomic.Uint64 // a version of the topology whose rules are in the log
@@ -24,14 +26,14 @@ type expirer struct {
 
 func (r *replica) expiryDue() bool {
 	topology := r.svc.Control.Topology()
-	due := r.rulesDue(topology.Retention)
+	due := r.rulesDue(topology.Retention, topology.Has(cluster.Release4))
 	if !due {
 		r.expirer.inForce.Store(topology.Version)
 	}
 	return due
 }
 
-func (r *replica) rulesDue(rules []cluster.RetentionRule) bool {
+func (r *replica) rulesDue(rules []cluster.RetentionRule, parsed bool) bool {
 	e := &r.expirer
 	if len(rules) == 0 {
 		return len(r.state.Rules()) > 0
@@ -42,7 +44,7 @@ func (r *replica) rulesDue(rules []cluster.RetentionRule) bool {
 			every = min(every, max(time.Duration(rule.KeepNanos/20), time.Second))
 		}
 	}
-	return !slices.Equal(rules, e.logged) || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
+	return !slices.Equal(rules, e.logged) || parsed != e.parsed || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
 }
 
 func (r *replica) expire(ctx context.Context) error {
@@ -57,17 +59,48 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	topology := r.svc.Control.Topology()
-	entry := state.Retain{Rules: now.cutoffs(topology.Retention, r.state.Rules())}
+	entry, parsed := state.Retain{Rules: now.cutoffs(topology.Retention, r.state.Rules())}, topology.Has(cluster.Release4)
+	if spelt := parseRules(entry.Rules); parsed {
+		entry.Rules = spelt
+	} else if slices.ContainsFunc(spelt, namesBucket) { // older replicas cannot tell which series that protects
+		entry.Rules = slices.Insert(entry.Rules, 0, state.Rule{Selector: "{" + series.PolicyLabel + `!=""}`, KeepFrom: math.MinInt64})
+	}
 	index, _, err := r.propose(ctx, &entry, nil)
 	if err != nil {
 		return err
 	}
+	r.expirer.parsed = parsed
 	r.expirer.logged, r.expirer.at, r.expirer.term = topology.Retention, r.svc.Runtime.Now(), r.state.Stats().Term
 	if err := r.cover(ctx, index); err != nil {
 		return err
 	}
 	r.expirer.inForce.Store(topology.Version)
 	return nil
+}
+
+// parseRules does for all replicas what each release might do a little otherwise. A rule may become two of one name.
+func parseRules(rules []state.Rule) (parsed []state.Rule) {
+	texts := make([]string, len(rules))
+	for i, rule := range rules {
+		texts[i] = rule.Selector
+	}
+	for i, parts := range series.RuleSelectors(texts) {
+		for _, text := range parts {
+			rule := rules[i]
+			rule.Parsed = true
+			if selector, err := series.ParseSelector(text); err == nil {
+				rule.Conditions = selector.Conditions()
+			} else if text != "" { // it might have protected anything
+				rule.KeepFrom = math.MinInt64
+			}
+			parsed = append(parsed, rule)
+		}
+	}
+	return parsed
+}
+
+func namesBucket(rule state.Rule) bool {
+	return slices.ContainsFunc(rule.Conditions, func(c series.Condition) bool { return c.Label == series.BucketLabel })
 }
 
 // AwaitRetention returns once every group applies the rules that this node knows, or later ones.

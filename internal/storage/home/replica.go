@@ -24,6 +24,7 @@ type replica struct {
 	leases    leases
 	expirer   expirer
 	sweeper   sweeper
+	auditor   auditor
 	queue     roomQueue
 	scatter   scatter
 	repairs
@@ -53,6 +54,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
+	r.start(ctx, &r.auditor.chore, "audit", r.auditDue, r.audit)
 	r.start(ctx, &r.moving, "move files", r.mover.Due, r.mover.Move)
 	r.start(ctx, &r.notifying, "notify holders", r.notifier.Due, r.notify)
 }

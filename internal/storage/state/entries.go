@@ -14,6 +14,7 @@ import (
 //msgp:vartuple Receipt Write Tidy
 //msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Retain Delete Move
 //msgp:vartuple Adopt Numbered Claim Fence Writer
+//msgp:vartuple Audit Compare
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -107,6 +108,9 @@ type Rule struct {
 	Selector  string
 	KeepFrom  int64
 	KeepNanos int64 // what KeepFrom was worked out from; only leaders read it
+	// If the rule is Parsed, Conditions say which series it matches, and Selector is only its name.
+	Parsed     bool
+	Conditions []series.Condition
 }
 
 // Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once
@@ -143,6 +147,12 @@ type Fence struct {
 	Key, Attempt, Epoch uint64
 	Open                bool
 }
+
+// Audit has each replica hash its state.
+type Audit struct{}
+
+// Compare brings the leader's hash from the Audit at Index.
+type Compare struct{ Index, Hash uint64 }
 
 // Move records new holders of files. They all have their copies already.
 type Move struct{ Files []cluster.FileRef }
@@ -184,9 +194,11 @@ const (
 	kindMove
 	kindForget
 
-	kindAdopt  byte = 11
-	kindRetain byte = 12
-	kindDelete byte = 13
+	kindAdopt   byte = 11
+	kindRetain  byte = 12
+	kindDelete  byte = 13
+	kindAudit   byte = 14
+	kindCompare byte = 15
 
 	kindClaim byte = 17
 	kindFence byte = 18
@@ -204,6 +216,8 @@ func (*Delete) kind() byte  { return kindDelete }
 func (*Adopt) kind() byte   { return kindAdopt }
 func (*Claim) kind() byte   { return kindClaim }
 func (*Fence) kind() byte   { return kindFence }
+func (*Audit) kind() byte   { return kindAudit }
+func (*Compare) kind() byte { return kindCompare }
 func (*Move) kind() byte    { return kindMove }
 func (*Forget) kind() byte  { return kindForget }
 
@@ -240,6 +254,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Claim)
 	case kindFence:
 		e = new(Fence)
+	case kindAudit:
+		e = new(Audit)
+	case kindCompare:
+		e = new(Compare)
 	case kindMove:
 		e = new(Move)
 	case kindForget:

@@ -214,6 +214,41 @@ func (z *Adopt) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Audit) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 0
+	o = append(o, 0x90)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Audit) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Audit) Msgsize() (s int) {
+	s = 1
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 4
@@ -645,6 +680,59 @@ func (z *Compact) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Compare) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 2
+	o = append(o, 0x92)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendUint64(o, z.Hash)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Compare) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Compare) Msgsize() (s int) {
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *Delete) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 13
@@ -864,11 +952,11 @@ func (z *Expire) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Rules[za0001].Selector)
-		o = msgp.AppendInt64(o, z.Rules[za0001].KeepFrom)
-		o = msgp.AppendInt64(o, z.Rules[za0001].KeepNanos)
+		o, err = z.Rules[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0001)
+			return
+		}
 	}
 	return
 }
@@ -894,44 +982,10 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Rules = make([]Rule, zb0002)
 		}
 		for za0001 := range z.Rules {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Rules[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Rules", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Rules[za0001].Selector, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0001, "Selector")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rules[za0001].KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0001, "KeepFrom")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rules[za0001].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0001, "KeepNanos")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -953,7 +1007,7 @@ func (z *Expire) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Expire) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rules {
-		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size + msgp.Int64Size
+		s += z.Rules[za0001].Msgsize()
 	}
 	return
 }
@@ -1386,11 +1440,11 @@ func (z *Retain) MarshalMsg(b []byte) (o []byte, err error) {
 	o = append(o, 0x91)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Rules)))
 	for za0001 := range z.Rules {
-		// array header, size 3
-		o = append(o, 0x93)
-		o = msgp.AppendString(o, z.Rules[za0001].Selector)
-		o = msgp.AppendInt64(o, z.Rules[za0001].KeepFrom)
-		o = msgp.AppendInt64(o, z.Rules[za0001].KeepNanos)
+		o, err = z.Rules[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Rules", za0001)
+			return
+		}
 	}
 	return
 }
@@ -1416,44 +1470,10 @@ func (z *Retain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Rules = make([]Rule, zb0002)
 		}
 		for za0001 := range z.Rules {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			bts, err = z.Rules[za0001].UnmarshalMsg(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Rules", za0001)
 				return
-			}
-			for zb0003 > 0 {
-				z.Rules[za0001].Selector, bts, err = msgp.ReadStringBytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0001, "Selector")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rules[za0001].KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0001, "KeepFrom")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				z.Rules[za0001].KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Rules", za0001, "KeepNanos")
-					return
-				}
-				if zb0003--; zb0003 == 0 {
-					break
-				}
-				for ; zb0003 > 0; zb0003-- {
-					bts, err = msgp.Skip(bts)
-					if err != nil {
-						err = msgp.WrapError(err)
-						return
-					}
-				}
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1475,19 +1495,28 @@ func (z *Retain) UnmarshalMsg(bts []byte) (o []byte, err error) {
 func (z *Retain) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rules {
-		s += 1 + msgp.StringPrefixSize + len(z.Rules[za0001].Selector) + msgp.Int64Size + msgp.Int64Size
+		s += z.Rules[za0001].Msgsize()
 	}
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Rule) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendString(o, z.Selector)
 	o = msgp.AppendInt64(o, z.KeepFrom)
 	o = msgp.AppendInt64(o, z.KeepNanos)
+	o = msgp.AppendBool(o, z.Parsed)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Conditions)))
+	for za0001 := range z.Conditions {
+		o, err = z.Conditions[za0001].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Conditions", za0001)
+			return
+		}
+	}
 	return
 }
 
@@ -1524,6 +1553,35 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Parsed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Parsed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Conditions")
+			return
+		}
+		if cap(z.Conditions) >= int(zb0002) {
+			z.Conditions = (z.Conditions)[:zb0002]
+		} else {
+			z.Conditions = make([]series.Condition, zb0002)
+		}
+		for za0001 := range z.Conditions {
+			bts, err = z.Conditions[za0001].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Conditions", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1537,8 +1595,11 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Rule) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Selector) + msgp.Int64Size + msgp.Int64Size
+func (z *Rule) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Selector) + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
+	for za0001 := range z.Conditions {
+		s += z.Conditions[za0001].Msgsize()
+	}
 	return
 }
 

@@ -7,10 +7,10 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-// rule is a Rule with its selector parsed.
+// rule is a Rule that is ready to match.
 type rule struct {
 	Rule
-	selector series.Selector
+	selector interface{ Matches(series.Series) bool }
 }
 
 // rules are tried in order. A series that none matches has the place len(rules), and is kept for ever.
@@ -20,22 +20,30 @@ type rules []rule
 func parseRules(plain []Rule, known rules) rules {
 	parsed := make(rules, len(plain))
 	for i, r := range plain {
-		parsed[i].Rule = r
-		if i < len(known) && known[i].Selector == r.Selector && known[i].selector != nil {
-			parsed[i].selector = known[i].selector
-			continue
-		}
-		if r.Selector == "" {
-			continue
-		}
+		p := &parsed[i]
+		p.Rule = r
 		var err error
-		parsed[i].selector, err = series.ParseSelector(r.Selector)
+		switch {
+		case i < len(known) && known[i].matchesAs(r) && known[i].KeepFrom != math.MinInt64:
+			p.selector = known[i].selector
+		case r.Parsed || r.Selector == "":
+			p.selector, err = series.NewFilter(r.Conditions)
+		default: // it was logged before cluster.Release4
+			p.selector, err = series.ParseSelector(r.Selector)
+		}
 		if err != nil {
 			// A rule that cannot be read might have protected anything: keep all that no earlier rule matches.
-			parsed[i].KeepFrom = math.MinInt64
+			p.KeepFrom = math.MinInt64
 		}
 	}
 	return parsed
+}
+
+func (r Rule) matchesAs(other Rule) bool {
+	return r.Selector == other.Selector && r.Parsed == other.Parsed &&
+		slices.EqualFunc(r.Conditions, other.Conditions, func(a, b series.Condition) bool {
+			return a.Label == b.Label && a.Negated == b.Negated && a.Pattern == b.Pattern && slices.Equal(a.Values, b.Values)
+		})
 }
 
 func (rs rules) plain() (plain []Rule) {
@@ -47,7 +55,7 @@ func (rs rules) plain() (plain []Rule) {
 
 // common returns how many rules at the start have the same selectors in both lists.
 func (rs rules) common(other rules) (n int) {
-	for n < min(len(rs), len(other)) && rs[n].Selector == other[n].Selector {
+	for n < min(len(rs), len(other)) && rs[n].matchesAs(other[n].Rule) {
 		n++
 	}
 	return n

@@ -21,6 +21,11 @@ const (
 func (s *State) Snapshot() []byte {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	return s.encode(append([]byte(snapshotMagic), snapshotVersion), nil)
+}
+
+// encode appends the header and then each series. For a hash, take is given each, and returns the buffer for the next.
+func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	header := storedState{
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
@@ -30,8 +35,14 @@ func (s *State) Snapshot() []byte {
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
 	}
-	data := make([]byte, 0, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
-	data, _ = header.MarshalMsg(append(append(data, snapshotMagic...), snapshotVersion))
+	if take == nil {
+		take = func(data []byte) []byte { return data }
+		data = slices.Grow(data, header.Msgsize()+int(s.HeadBytes)+header.Series*48)
+	} else {
+		header.Counters.LatePoints = 0 // it only hastens seals, and a restored replica counts fewer
+	}
+	data, _ = header.MarshalMsg(data)
+	data = take(data)
 	var lastDevice *device
 	for r := range s.eachSeries {
 		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.data}
@@ -39,6 +50,7 @@ func (s *State) Snapshot() []byte {
 			lastDevice, stored.Device = r.device, r.device.key
 		}
 		data, _ = stored.MarshalMsg(data)
+		data = take(data)
 	}
 	return data
 }

@@ -52,6 +52,9 @@ type State struct {
 
 	progress atomic.Uint64 // counts the series and files that steps which visit them all have come to
 
+	audited   audited
+	differsAt atomic.Uint64
+
 	heads headWriter
 	scratch
 }
@@ -72,6 +75,7 @@ func (s *State) reset() {
 	s.deleteIDs, s.restoring = deleteIDs{}, nil
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
+	s.differsAt.Store(0)
 	s.restores++
 }
 
@@ -121,7 +125,9 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	if entry == nil {
 		return &Result{}
 	}
-	if _, tidy := entry.(*Tidy); !tidy {
+	switch entry.(type) {
+	case *Tidy, *Audit, *Compare:
+	default:
 		s.LastChange = index
 	}
 	labels := len(s.index.byLabel)
@@ -142,8 +148,11 @@ func (s *State) decodeAndPrepare(index uint64, data []byte) (Entry, []byte) {
 		// The log's checksums held, so going on would make this replica differ from the others.
 		panic(fmt.Sprintf("group %d cannot read entry %d: %v", s.group, index, err))
 	}
-	if seal, ok := entry.(*Seal); ok {
-		seal.prepare(s)
+	switch e := entry.(type) {
+	case *Seal:
+		e.prepare(s)
+	case *Audit:
+		e.prepare(s, index)
 	}
 	return entry, rest
 }
@@ -156,6 +165,8 @@ type Result struct {
 	Clash bool
 	// Receipt is the outcome of a write.
 	Receipt *Receipt
+	// Hash is of the state at an Audit.
+	Hash uint64
 	// Series are the IDs of the series that a Begin defined.
 	Series []uint32
 	// Held is what the group has for the last ID of a Claim.

@@ -1,0 +1,70 @@
+package series
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/prometheus/prometheus/model/labels"
+)
+
+//go:generate go tool msgp -file condition.go -o condition_gen.go -io=false -tests=false
+//msgp:vartuple Condition
+//msgp:ignore Filter
+
+// Condition is a Matcher as plain data, to be stored. Its meaning rests on no parser of selectors, so every release
+// makes the same of it.
+type Condition struct {
+	Label   string
+	Negated bool
+	Values  []string // sorted
+	Pattern string   // if not empty, an anchored expression of package regexp, which stands for Values
+}
+
+// Conditions returns the selector's matchers.
+func (sel Selector) Conditions() []Condition {
+	conditions := make([]Condition, len(sel))
+	for i, m := range sel {
+		c := Condition{Label: m.Label, Negated: m.noneOf != nil, Values: slices.Concat(m.OneOf, m.noneOf)}
+		if m.compiled != nil {
+			kind, pattern := m.compiled.Type, m.compiled.Value
+			if kind == labels.MatchEqual || kind == labels.MatchNotEqual {
+				pattern = regexp.QuoteMeta(pattern)
+			}
+			c.Negated, c.Pattern = kind == labels.MatchNotEqual || kind == labels.MatchNotRegexp, "^(?s:"+pattern+")$"
+		}
+		conditions[i] = c
+	}
+	return conditions
+}
+
+// Filter picks the series that meet all of some conditions.
+type Filter struct {
+	conditions []Condition
+	patterns   []*regexp.Regexp // nil where a condition has none
+}
+
+// NewFilter fails if a pattern is malformed.
+func NewFilter(conditions []Condition) (f Filter, err error) {
+	f = Filter{conditions, make([]*regexp.Regexp, len(conditions))}
+	for i, c := range conditions {
+		if c.Pattern != "" {
+			f.patterns[i], err = regexp.Compile(c.Pattern)
+		}
+		if err != nil {
+			return Filter{}, err
+		}
+	}
+	return f, nil
+}
+
+// Matches reports whether the filter picks s.
+func (f Filter) Matches(s Series) bool {
+	for i := range f.conditions {
+		c := &f.conditions[i]
+		value := s.valueOf(c.Label)
+		if named := listed(c.Values, value) || f.patterns[i] != nil && f.patterns[i].MatchString(value); named == c.Negated {
+			return false
+		}
+	}
+	return true
+}

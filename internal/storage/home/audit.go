@@ -1,0 +1,42 @@
+package home
+
+import (
+	"context"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// auditor has the replicas compare their states, once in a SealAge if the group has changed.
+type auditor struct {
+	chore
+	index uint64 // of the last audit that this node began
+	at    time.Duration
+}
+
+// auditDue prefers the time after a seal, when there is least to hash.
+func (r *replica) auditDue() bool {
+	a, stats := &r.auditor, r.state.Stats()
+	age := r.svc.Runtime.Now() - a.at
+	return stats.LastChange > a.index && r.svc.Control.Topology().Has(cluster.Release4) &&
+		(age >= 2*r.svc.Tuning.SealAge || age >= r.svc.Tuning.SealAge && stats.HeadPoints < r.svc.Tuning.SealPoints)
+}
+
+func (r *replica) audit(ctx context.Context) error {
+	index, result, err := r.propose(ctx, &state.Audit{}, nil)
+	if err != nil {
+		return err
+	}
+	r.auditor.index, r.auditor.at = index, r.svc.Runtime.Now()
+	_, _, err = r.propose(ctx, &state.Compare{Index: index, Hash: result.Hash}, nil)
+	return err
+}
+
+// DiffersAt returns the log index at which this node's replica last differed from its leader, or zero if it agreed.
+func (s *Service) DiffersAt(group cluster.GroupID) uint64 {
+	if r := s.replica(group); r != nil {
+		return r.state.DiffersAt()
+	}
+	return 0
+}
