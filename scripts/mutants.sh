@@ -10,6 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
+  stuck-lead stuck-pulse slow-step jam-at-work audit-compare bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
   least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
@@ -40,6 +41,29 @@ choose() {
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
+  stuck-lead | stuck-pulse)
+    tests=(./internal/sim/promises -run 'Wedged')
+    case $1 in
+    stuck-lead) set -- replication/consensus/steer.go 'heir = s.fittest(r.stuck())' 'heir = 0' ;;
+    stuck-pulse) set -- replication/consensus/run.go 'max(disk, now-stall.since)' 'disk' ;;
+    esac
+    ;;
+  slow-step)
+    tests=("${consensus[@]}" -run 'SlowIsNotStuck')
+    set -- replication/consensus/watchdog.go 'a.moves.Load() + progress' 'a.moves.Load()'
+    ;;
+  jam-at-work)
+    tests=(./internal/node/machine)
+    set -- node/machine/jam.go 'working >= jamSamples-1' 'working > jamSamples'
+    ;;
+  audit-compare)
+    tests=(./internal/storage/state -run 'Audit')
+    set -- storage/state/audit.go 'own.hash == e.Hash' 'true'
+    ;;
+  bucket-rule)
+    tests=(./internal/model/series -run 'SendersRule')
+    set -- model/series/bucket.go '!strings.Contains(m.Value, "/")' '!strings.Contains(m.Value, "//")'
+    ;;
   sweep-lease | condemn* | unsettled | draft-* | backup-holes | adopt-*)
     tests=(./internal/sim/promises -run '^TestBackups$|Prune|Frozen')
     case $1 in
