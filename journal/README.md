@@ -108,3 +108,5 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [page-on-the-grid](page-on-the-grid.md) | The page on the grid, and the roots of its faults |
 | [delete-ids](delete-ids.md) | The IDs of deletes |
 | [restore-epochs](restore-epochs.md) | Fencing a restore |
+| [replicas-agree](replicas-agree.md) | Keeping replicas alike, and rules that name a bucket |
+| [stuck-replicas](stuck-replicas.md) | A replica that makes no progress |
