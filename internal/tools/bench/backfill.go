@@ -16,11 +16,13 @@ import (
 type Order string
 
 // The orders. Threaded first stores and seals every other step of time, and then measures the rest.
+// Jumbled is like Shuffled, but each request is of one device.
 const (
 	Oldest   Order = "oldest"
 	Newest   Order = "newest"
 	Shuffled Order = "shuffled"
 	Threaded Order = "threaded"
+	Jumbled  Order = "jumbled"
 )
 
 // lineRequest is the points of some devices in [start, end).
@@ -40,6 +42,9 @@ func planLines(o *Options, start, end int64) (before, measured []lineRequest) {
 	if o.Traffic == Posts {
 		groups, step = devices.len(), int64(o.WriteEvery)
 	}
+	if o.Lines == Jumbled {
+		groups, step = devices.len(), int64(max(tick, float64(o.BatchPoints)/o.Fleet.DeviceRate()*1e9))
+	}
 	for at := start; at < end; at += step {
 		list := &measured
 		if o.Lines == Threaded && (at-start)/step%2 == 0 {
@@ -52,7 +57,7 @@ func planLines(o *Options, start, end int64) (before, measured []lineRequest) {
 	switch o.Lines {
 	case Newest:
 		slices.Reverse(measured)
-	case Shuffled:
+	case Shuffled, Jumbled:
 		rand.New(rand.NewPCG(o.Seed, 0)).Shuffle(len(measured), func(i, j int) {
 			measured[i], measured[j] = measured[j], measured[i]
 		})

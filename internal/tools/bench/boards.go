@@ -65,8 +65,9 @@ func (r *run) refresh(ctx context.Context, b *liveBoard) {
 		req.Method, req.Align = client.M4, !r.Grid
 	}
 	b.start, b.end = b.due.UnixNano()-b.length, b.due.UnixNano()
-	req.Selectors, req.Start, req.End = []string{b.board.selector(r.Fleet)}, client.Nanos(b.start), client.Nanos(b.end)
-	result := opened{class: b.class, refresh: b.held.Snapshot != "", series: len(b.board.devices) * len(b.board.fields)}
+	b.board.name(r.Fleet, req)
+	req.Start, req.End = client.Nanos(b.start), client.Nanos(b.end)
+	result := opened{class: b.class, refresh: b.held.Snapshot != "", series: b.board.width()}
 	var claims []claim
 	if b.whole && r.checker.wants(len(r.Classes)+b.class) {
 		claims = r.claimsOf(b.dashboard, b.board, chart.Method(req.Method))

@@ -40,25 +40,30 @@ type Class struct {
 	Range  Length
 	Series int // 0 for mixed widths
 	Weight int
+	// Unrelated has each dashboard draw its series one by one, in place of a board.
+	Unrelated bool
 }
 
-var classForm = regexp.MustCompile(`^([^x:]+)(?:x([1-9]\d{0,5}))?(?::([1-9]\d{0,5}))?$`)
+var classForm = regexp.MustCompile(`^([^x:]+)(?:x([1-9]\d{0,5})(u)?)?(?::([1-9]\d{0,5}))?$`)
 
-// UnmarshalText reads RANGE[xSERIES][:WEIGHT].
+// UnmarshalText reads RANGE[xSERIES[u]][:WEIGHT].
 func (c *Class) UnmarshalText(text []byte) error {
 	parts := classForm.FindStringSubmatch(string(text))
 	if parts == nil || c.Range.UnmarshalText([]byte(parts[1])) != nil || c.Range == 0 {
-		return fmt.Errorf("class %q is not RANGE[xSERIES][:WEIGHT], such as 1h, 1d:40 or 90dx200:3", text)
+		return fmt.Errorf("class %q is not RANGE[xSERIES[u]][:WEIGHT], such as 1h, 1d:40 or 90dx200:3", text)
 	}
 	c.Series, _ = strconv.Atoi(parts[2]) // 0 if absent
-	weight, _ := strconv.Atoi(parts[3])
-	c.Weight = max(weight, 1)
+	weight, _ := strconv.Atoi(parts[4])
+	c.Weight, c.Unrelated = max(weight, 1), parts[3] != ""
 	return nil
 }
 
 func (c Class) String() string {
 	if c.Series == 0 {
 		return c.Range.String()
+	}
+	if c.Unrelated {
+		return fmt.Sprintf("%sx%du", c.Range, c.Series)
 	}
 	return fmt.Sprintf("%sx%d", c.Range, c.Series)
 }
@@ -74,14 +79,14 @@ func (c Class) DrawRange(first, last int64) (start, end int64) {
 // now and then the widest dashboard over all of it.
 func usualClasses(history Length, width int) []Class {
 	if history == 0 {
-		return []Class{{Length(time.Hour), 0, 97}, {Length(time.Hour), width, 3}}
+		return []Class{{Range: Length(time.Hour), Weight: 97}, {Range: Length(time.Hour), Series: width, Weight: 3}}
 	}
 	longest := min(history, Length(90*day))
 	classes := slices.DeleteFunc([]Class{
-		{Length(time.Hour), 0, 35}, {Length(day), 0, 45}, {Length(7 * day), 0, 10}, {Length(30 * day), 0, 4}, {Length(90 * day), 0, 3},
+		{Range: Length(time.Hour), Weight: 35}, {Range: Length(day), Weight: 45}, {Range: Length(7 * day), Weight: 10}, {Range: Length(30 * day), Weight: 4}, {Range: Length(90 * day), Weight: 3},
 	}, func(c Class) bool { return c.Range > history })
 	if len(classes) == 0 {
-		classes = []Class{{longest, 0, 97}}
+		classes = []Class{{Range: longest, Weight: 97}}
 	}
-	return append(classes, Class{longest, width, 3})
+	return append(classes, Class{Range: longest, Series: width, Weight: 3})
 }

@@ -26,7 +26,7 @@ type Options struct {
 	Slice    time.Duration `group:"Data" default:"168h" help:"The cluster's slice length."`
 	Part     Part          `group:"Data" placeholder:"I/N" help:"Write only the Ith of N shares of the devices, counting from 0."`
 	Workers  int           `group:"Data" help:"Requests in flight while loading (default: half the cores)."`
-	Lines    Order         `group:"Data" enum:",oldest,newest,shuffled,threaded" default:"" placeholder:"ORDER" help:"Load by line protocol instead of in bulk: oldest, newest, shuffled or threaded."`
+	Lines    Order         `group:"Data" enum:",oldest,newest,shuffled,threaded,jumbled" default:"" placeholder:"ORDER" help:"Load by line protocol instead of in bulk: oldest, newest, shuffled or threaded, all thin in time; or jumbled, which shuffles stretches of one device each."`
 	LoadOnly bool          `group:"Data" help:"Stop after loading."`
 	NoLoad   bool          `group:"Data" help:"Trust that the history is loaded. Needs --end."`
 	NoSeal   bool          `group:"Data" help:"Do not seal after loading."`
@@ -37,7 +37,7 @@ type Options struct {
 	BatchPoints int           `group:"Live writes" default:"12000" help:"Points in a line protocol request, if the fleet has that many."`
 
 	Rate        float64       `group:"Dashboards" default:"70" help:"Dashboards a second, opened at random moments. 0 measures only writes."`
-	Classes     []Class       `group:"Dashboards" name:"class" placeholder:"RANGE[xSERIES][:WEIGHT]" help:"The mix (default: 1h:35,1d:45,7d:10,30d:4,90d:3,90dx200:3, cut to the history)."`
+	Classes     []Class       `group:"Dashboards" name:"class" placeholder:"RANGE[xSERIES[u]][:WEIGHT]" help:"The mix (default: 1h:35,1d:45,7d:10,30d:4,90d:3,90dx200:3, cut to the history). With u the series are unrelated, and go in one request."`
 	Method      chart.Method  `group:"Dashboards" default:"lttb" enum:"lttb,lttb-time,m4" help:"lttb, lttb-time or m4."`
 	Grid        bool          `group:"Dashboards" help:"Ask for charts on the grid, as the page does: by m4 if that is the method, or else by lttb-time."`
 	Gaps        bool          `group:"Dashboards" help:"Also ask for the gaps that are wider than one point, as the page does."`
@@ -46,6 +46,7 @@ type Options struct {
 	JSON        bool          `group:"Dashboards" name:"json-answers" help:"Ask for JSON instead of the compact encoding."`
 	Arrow       bool          `group:"Dashboards" name:"arrow-answers" help:"Ask for Arrow instead."`
 	Panels      int           `group:"Dashboards" default:"1" help:"Send each dashboard as this many requests at once."`
+	PanelSeries int           `group:"Dashboards" help:"Send it as requests of at most this many series instead."`
 	Burst       int           `group:"Dashboards" help:"Open this many more dashboards at the start of each healthy or faulty window."`
 	BurstWithin time.Duration `group:"Dashboards" default:"5s" help:"How long a burst lasts."`
 	Clients     int           `group:"Dashboards" help:"Send each dashboard in the name of one of this many clients (default: one, known by its address)."`
@@ -102,7 +103,7 @@ func (o *Options) Complete() error {
 		if o.History > 0 && c.Range > o.History {
 			return fmt.Errorf("class %s is longer than --history %s", c, o.History)
 		}
-		if c.Series > 0 && widest(o.Fleet, c.Series) < c.Series {
+		if c.Series > o.Fleet.Len() || c.Series > 0 && !c.Unrelated && widest(o.Fleet, c.Series) < c.Series {
 			return fmt.Errorf("class %s does not fit %d devices of %d fields", c, o.Fleet.Devices(), o.Fleet.Fields())
 		}
 	}
@@ -110,6 +111,8 @@ func (o *Options) Complete() error {
 	switch {
 	case min(o.Slice, o.WriteEvery, o.Duration, o.FaultFor) <= 0 || min(o.BatchPoints, o.Points, o.Panels) <= 0:
 		return errors.New("--slice, --write-every, --duration, --fault-for, --batch-points, --points and --panels must be positive")
+	case o.PanelSeries < 0 || o.PanelSeries > 0 && o.Panels > 1:
+		return errors.New("--panel-series must be positive, and does not go with --panels")
 	case o.Points < o.Method.MinPoints():
 		return fmt.Errorf("%s needs --points of at least %d", o.Method, o.Method.MinPoints())
 	case o.Rate < 0 || o.Burst > 0 && o.BurstWithin < 0:

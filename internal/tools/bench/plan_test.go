@@ -11,9 +11,11 @@ import (
 
 func TestClassForms(t *testing.T) {
 	for text, want := range map[string]Class{
-		"1h":        {Length(time.Hour), 0, 1},
-		"1.5d:40":   {Length(36 * time.Hour), 0, 40},
-		"90dx200:3": {Length(90 * day), 200, 3},
+		"1h":        {Range: Length(time.Hour), Weight: 1},
+		"1.5d:40":   {Range: Length(36 * time.Hour), Weight: 40},
+		"90dx200:3": {Range: Length(90 * day), Series: 200, Weight: 3},
+		"1dx7u":     {Range: Length(day), Series: 7, Weight: 1, Unrelated: true},
+		"1du":       {},
 		"":          {}, "0s": {}, "-1d": {}, "1hx0": {}, "1h:": {}, "soon": {},
 	} {
 		var got Class
@@ -28,7 +30,14 @@ func TestPanelsSelectTheBoardOnce(t *testing.T) {
 	for rank := range uint64(20) {
 		b := newBoard(f, rank, maxWidth)
 		var selected []int
-		for _, panel := range b.panels(20) {
+		panels := b.panels(20)
+		if rank%2 == 0 {
+			panels = b.panelsOf(10)
+		}
+		for _, panel := range panels {
+			if rank%2 == 0 && panel.width() > 10 {
+				t.Fatalf("board %d has a panel of %d series", rank, panel.width())
+			}
 			selector, err := series.ParseSelector(panel.selector(f))
 			if err != nil {
 				t.Fatal(err)
@@ -68,6 +77,23 @@ func TestLinePlansCoverEveryPointOnce(t *testing.T) {
 				t.Errorf("%s, %s: a request has %d points, want %d", name, order, sender.points, o.BatchPoints)
 			}
 		}
+	}
+}
+
+func TestJumbledRequestsAreStretchesOfOneDevice(t *testing.T) {
+	o := DefaultOptions()
+	o.Fleet, o.Lines, o.BatchPoints = mustFleet(t, "uneven", 3), Jumbled, 5000
+	const end = someTime + int64(3*day)
+	_, requests := planLines(&o, someTime, end)
+	covered, most, sender := make([]int64, 3), 0, newLineSender(nil, o.Fleet, false)
+	for _, r := range requests {
+		covered[r.devices.from] += int64(r.devices.len()) * (r.end - r.start)
+		sender.render(r)
+		most = max(most, sender.points)
+	}
+	inOrder := slices.IsSortedFunc(requests, func(a, b lineRequest) int { return int(a.start - b.start) })
+	if slices.Min(covered) != end-someTime || slices.Max(covered) != end-someTime || most < 4750 || most > 5250 || inOrder {
+		t.Errorf("devices are covered for %v ns, by requests of up to %d points; in order: %v", covered, most, inOrder)
 	}
 }
 

@@ -87,9 +87,18 @@ func TestOnARealCluster(t *testing.T) {
 		}
 	})
 
+	t.Run("unrelated series and small panels are exact", func(t *testing.T) {
+		mixed := o
+		mixed.PanelSeries, mixed.Classes = 2, []Class{{Range: o.History, Series: 3, Weight: 1, Unrelated: true}, {Range: o.History, Series: 4, Weight: 1}}
+		report, err := Run(t.Context(), target, mixed)
+		if err != nil || report.Err() != nil || report.Checks.Exact == 0 {
+			t.Fatalf("error %v, report %+v", err, report)
+		}
+	})
+
 	t.Run("charts on the grid are exact", func(t *testing.T) {
 		grid := o
-		grid.Grid, grid.Gaps, grid.Classes = true, true, []Class{{o.History, 4, 1}} // so it reaches past the history
+		grid.Grid, grid.Gaps, grid.Classes = true, true, []Class{{Range: o.History, Series: 4, Weight: 1}} // so it reaches past the history
 		report, err := Run(t.Context(), target, grid)
 		if err != nil || report.Err() != nil || report.Checks.Exact == 0 {
 			t.Fatalf("error %v, report %+v", err, report)
@@ -114,7 +123,7 @@ func TestOnARealCluster(t *testing.T) {
 	t.Run("other data is found wrong", func(t *testing.T) {
 		other := o
 		other.End, other.NoLoad, other.History = time.Unix(0, someTime).Add(4*time.Hour), true, Length(4*time.Hour)
-		other.Fleet, other.Classes = mustFleet(t, "ramp", 4), []Class{{other.History, 4, 1}}
+		other.Fleet, other.Classes = mustFleet(t, "ramp", 4), []Class{{Range: other.History, Series: 4, Weight: 1}}
 		if report, err := Run(t.Context(), target, other); err != nil || report.Checks.Wrong == 0 {
 			t.Fatalf("the last hour was never loaded, yet: error %v, report %+v", err, report)
 		}

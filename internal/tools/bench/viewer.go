@@ -66,7 +66,7 @@ func (r *run) burst(ctx context.Context) {
 
 // open asks for a dashboard, all panels at once, and logs its wait from when it was due.
 func (r *run) open(ctx context.Context, d dashboard) opened {
-	result := opened{class: d.class, burst: d.burst, series: len(d.board.devices) * len(d.board.fields)}
+	result := opened{class: d.class, burst: d.burst, series: d.board.width()}
 	result.due = d.due
 	defer r.openNow.Add(-1)
 	if r.openNow.Add(1) > mostOpen {
@@ -82,6 +82,9 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 	}
 	checked := r.checker.wants(d.class)
 	panels := d.board.panels(r.Panels)
+	if r.PanelSeries > 0 {
+		panels = d.board.panelsOf(r.PanelSeries)
+	}
 	costs := make([]client.Cost, len(panels))
 	var group errgroup.Group
 	for i, panel := range panels {
@@ -104,7 +107,8 @@ func (r *run) open(ctx context.Context, d dashboard) opened {
 
 func (r *run) openPanel(ctx context.Context, d dashboard, panel board, checked bool, panels int) (client.Cost, error) {
 	req := &client.ChartRequest{Method: client.Method(r.Method), Points: r.Points, Grid: r.Grid, JSON: r.JSON, Arrow: r.Arrow, Discard: !checked}
-	req.Selectors, req.Start, req.End = []string{panel.selector(r.Fleet)}, client.Nanos(d.start), client.Nanos(d.end)
+	panel.name(r.Fleet, req)
+	req.Start, req.End = client.Nanos(d.start), client.Nanos(d.end)
 	if r.Gaps {
 		req.Gaps = time.Duration(r.question(d, r.Method).VisibleGap())
 	}

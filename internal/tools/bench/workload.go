@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
@@ -24,8 +25,10 @@ const (
 // widths gives the boards their numbers of series, in order of popularity, over and over.
 var widths = []int{60, 12, maxWidth, 30, 120, 4, 100, 1}
 
-// board is some fields of some devices.
-type board struct{ devices, fields []int }
+// board is some fields of some devices, or else a list of unrelated series.
+type board struct{ devices, fields, unrelated []int }
+
+func (b board) width() int { return len(b.devices)*len(b.fields) + len(b.unrelated) }
 
 // fieldCounts returns the numbers of fields with which a board can have width series.
 func fieldCounts(f *fleet.Fleet, width int) []int {
@@ -60,7 +63,7 @@ func newBoard(f *fleet.Fleet, rank uint64, width int) board {
 }
 
 func (b board) series(f *fleet.Fleet) []int {
-	var all []int
+	all := slices.Clone(b.unrelated)
 	for _, device := range b.devices {
 		for _, field := range b.fields {
 			all = append(all, device*f.Fields()+field)
@@ -76,6 +79,9 @@ func DrawSeries(f *fleet.Fleet, width int) []int {
 
 // panels cuts the board along its longer side, into at most n pieces.
 func (b board) panels(n int) []board {
+	if b.unrelated != nil {
+		return []board{b}
+	}
 	side := max(len(b.devices), len(b.fields))
 	panels := slices.Repeat([]board{b}, min(n, side))
 	for i := range panels {
@@ -87,6 +93,34 @@ func (b board) panels(n int) []board {
 		}
 	}
 	return panels
+}
+
+// panelsOf cuts the board into pieces of at most so many series, each of as few devices as it can.
+func (b board) panelsOf(width int) (panels []board) {
+	if b.unrelated != nil {
+		return []board{b}
+	}
+	for fields := range slices.Chunk(b.fields, width) {
+		for devices := range slices.Chunk(b.devices, width/len(fields)) {
+			panels = append(panels, board{devices: devices, fields: fields})
+		}
+	}
+	return panels
+}
+
+// name puts the board's series in a request. Half the boards of unrelated series have a selector for each, and the
+// others name them exactly.
+func (b board) name(f *fleet.Fleet, req *client.ChartRequest) {
+	if b.unrelated == nil {
+		req.Selectors = []string{b.selector(f)}
+	}
+	for _, i := range b.unrelated {
+		if b.unrelated[0]%2 == 0 {
+			req.Series = append(req.Series, publicSeries(f, i))
+		} else {
+			req.Selectors = append(req.Selectors, fmt.Sprintf(`%s{_measurement=%q,turbine=%q}`, f.Series(i).Name, f.Name(), fleet.Turbine(i/f.Fields())))
+		}
+	}
 }
 
 func (b board) selector(f *fleet.Fleet) string {
@@ -141,6 +175,15 @@ func (w *workload) drawClass() int {
 
 // board returns the board of a rank, at its class's width.
 func (w *workload) board(class int, rank uint64) board {
+	if c := w.classes[class]; c.Unrelated {
+		var b board
+		for len(b.unrelated) < c.Series {
+			if i := w.IntN(w.fleet.Len()); !slices.Contains(b.unrelated, i) {
+				b.unrelated = append(b.unrelated, i)
+			}
+		}
+		return b
+	}
 	return newBoard(w.fleet, rank, cmp.Or(w.classes[class].Series, widths[rank%uint64(len(widths))]))
 }
 
