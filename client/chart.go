@@ -97,7 +97,7 @@ func (r *ChartRequest) body() *requestBody {
 
 func (b *requestBody) call(path, accept string) (*call, error) {
 	body, err := json.Marshal(b)
-	return &call{method: http.MethodPost, path: path, contentType: "application/json", accept: accept, body: body}, err
+	return &call{method: http.MethodPost, path: path, contentType: "application/json", accept: accept, body: body, awaited: true}, err
 }
 
 // Gap is the two raw points on either side of a long silence.

@@ -46,6 +46,9 @@ type Config struct {
 	// RetryFor is how long a request is tried again after its first failure.
 	// If it is negative, each node is tried at most once. At most 1,024 reads at a time try an
 	// overloaded cluster again, and the others spend this time waiting for their turn.
+	//
+	// If it is zero it is DefaultRetryFor, but a chart or an aggregate returns Overloaded within
+	// about 3 s, and at once when the Client has lately repeated over a tenth of them.
 	RetryFor time.Duration
 	// Transport, if set, replaces the client's own, and CAFile is not used.
 	Transport http.RoundTripper
@@ -57,6 +60,7 @@ type Client struct {
 	token    string
 	silence  silence
 	retryFor time.Duration
+	budget   *retryBudget // nil if RetryFor was given
 	nodes    []*node
 	turn     atomic.Uint64
 	flights  atomic.Int64  // calls in progress
@@ -86,6 +90,9 @@ func New(cfg Config) (*Client, error) {
 		silence:  silence{most: cmp.Or(max(cfg.Silence, 0), DefaultSilence), fixed: cfg.Silence > 0},
 		retryFor: cmp.Or(cfg.RetryFor, DefaultRetryFor),
 		retrying: make(chan struct{}, mostRetrying),
+	}
+	if cfg.RetryFor == 0 {
+		c.budget = new(retryBudget)
 	}
 	for _, address := range cfg.URLs {
 		if !strings.Contains(address, "://") {

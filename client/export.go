@@ -50,7 +50,7 @@ func (e *Export) open() error {
 	if err != nil {
 		return err
 	}
-	call.streams = true
+	call.streams, call.awaited = true, false
 	for {
 		r, err := e.client.do(e.ctx, call)
 		if err != nil {

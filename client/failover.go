@@ -39,6 +39,7 @@ type call struct {
 	contentType, accept string
 	body                []byte
 	writes              bool // keep trying while the cluster is unavailable; a read reports it
+	awaited             bool // a person is likely to be waiting, so retries come out of Client.budget
 	streams             bool // return at the headers, and leave the body in reply.stream
 	discards            bool // read the body, but keep only its size
 }
@@ -137,6 +138,8 @@ type flight struct {
 	unavailable        int
 	overloaded         int  // in this round
 	wantsTurn, hasTurn bool // in Client.retrying
+	refused, spent     bool // a call on a budget has met an overload; and may not be sent again
+	began              time.Time
 	backoff            time.Duration
 	nextRound          time.Time
 	startedAt          time.Time // of the latest attempt
@@ -145,8 +148,11 @@ type flight struct {
 // do returns the first final answer to a call. If that is a refusal, it returns the reply and the error.
 func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 	f := &flight{
-		Client: c, call: call, backoff: firstBackoff,
+		Client: c, call: call, backoff: firstBackoff, began: time.Now(),
 		replies: make(chan *reply, len(c.nodes)), running: map[*node]context.CancelCauseFunc{},
+	}
+	if f.onBudget() {
+		c.budget.earn()
 	}
 	c.flights.Add(1)
 	defer f.end()
@@ -182,6 +188,8 @@ func (c *Client) do(ctx context.Context, call *call) (*reply, error) {
 	}
 	return f.last, f.last.err
 }
+
+func (f *flight) onBudget() bool { return f.call.awaited && f.budget != nil }
 
 func (f *flight) end() {
 	for _, cancel := range f.running {
@@ -231,7 +239,8 @@ func (f *flight) retries(r *reply) bool {
 	}
 	if refusal.Code == Overloaded {
 		f.overloaded++
-		if !f.call.writes && !f.hasTurn {
+		f.refused = f.onBudget()
+		if !f.refused && !f.call.writes && !f.hasTurn {
 			f.askForTurn()
 		}
 		return true
@@ -264,6 +273,9 @@ func (f *flight) advance(ctx context.Context) bool {
 			f.fail(&reply{err: fmt.Errorf("%s: %w", n.url, ErrSilent)})
 		}
 	}
+	if f.spent {
+		return !f.allLost()
+	}
 	if f.wantsTurn {
 		return time.Since(f.failingFrom) < f.retryFor || !f.allLost()
 	}
@@ -273,8 +285,11 @@ func (f *flight) advance(ctx context.Context) bool {
 	// One node may be busy. When a second is too, asking all the others would only add to their load.
 	if f.overloaded < 2 && len(f.tried) < roundNodes && (len(f.running) < quickAttempts || f.allLost()) {
 		if n := f.pick(f.busy); n != nil {
-			f.start(ctx, n)
-			return true
+			f.spent = f.refused && (time.Since(f.began) > lastRetry || !f.budget.spend())
+			if !f.spent {
+				f.start(ctx, n)
+			}
+			return !f.spent || !f.allLost()
 		}
 	}
 	if time.Since(f.failingFrom) >= f.retryFor {
@@ -287,7 +302,8 @@ func (f *flight) advance(ctx context.Context) bool {
 	f.nextRound = time.Now().Add(wait + rand.N(wait/2))
 	f.backoff = min(2*f.backoff, maxBackoff)
 	f.tried, f.overloaded = f.tried[:0], 0
-	return true
+	f.spent = f.refused && f.nextRound.Sub(f.began) > lastRetry
+	return !f.spent || !f.allLost()
 }
 
 func (f *flight) allLost() bool {

@@ -236,6 +236,13 @@ paths:
             application/json: {schema: {$ref: "#/components/schemas/Deleted"}}
             application/x-ndjson: {schema: {$ref: "#/components/schemas/Deleted"}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/admin/top:
+    get:
+      operationId: top
+      summary: The running queries, and the last minutes' clients, of all nodes that answer
+      responses:
+        "200": {description: The cluster's activity., content: {application/json: {schema: {$ref: "#/components/schemas/Top"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /health:
     get:
       operationId: health
@@ -298,6 +305,35 @@ components:
       description: The code says what failed.
       content: *error
   schemas:
+    Top:
+      type: object
+      required: [running, running_count, clients, others, window_ns, nodes, missing]
+      properties:
+        running:
+          description: The oldest 100 queries, oldest first.
+          type: array
+          items:
+            type: object
+            properties: {node: {type: string}, client: {type: string}, route: {type: string}, asks: {type: string}, age_ns: {type: integer, format: int64}}
+        running_count: {type: integer}
+        clients:
+          description: The 128 that lead by each of cost, refusals, written bytes and requests, the costliest first.
+          type: array
+          items: {type: object, properties: {name: {type: string}, usage: {$ref: "#/components/schemas/Usage"}}}
+        others: {$ref: "#/components/schemas/Usage"}
+        window_ns: {type: integer, format: int64, description: The most that the clients' figures look back.}
+        nodes: {type: integer, description: How many nodes the answer covers.}
+        missing: {type: array, items: {type: object, properties: {node: {type: string}, why: {type: string}}}}
+    Usage:
+      type: object
+      properties:
+        requests: {type: integer, format: int64}
+        refused: {type: integer, format: int64, description: Answers with status 503.}
+        errors: {type: integer, format: int64, description: Answers with any other status from 400 up.}
+        waited_ns: {type: integer, format: int64, description: The sum of the requests' waits.}
+        cores_ns: {type: integer, format: int64, description: Time that queries took on the cores of all nodes.}
+        disk_ns: {type: integer, format: int64, description: Time that they took on the disks.}
+        written_bytes: {type: integer, format: int64}
     Nanos: {type: integer, format: int64, description: Unix time in nanoseconds.}
     Time:
       oneOf:

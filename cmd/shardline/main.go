@@ -18,6 +18,7 @@ type commands struct {
 	Create  createCommand  `cmd:"" help:"Make a new cluster of nodes that are waiting."`
 	Secure  secureCommand  `cmd:"" help:"Make the secret, tokens and certificate for a cluster of real machines."`
 	Status  statusCommand  `cmd:"" help:"Show the nodes, their balance and lag, and anything short of copies."`
+	Top     topCommand     `cmd:"" help:"Show the running queries, and which clients have lately cost most or been refused."`
 	Admin   adminCommand   `cmd:"" help:"Drain and remove nodes, set retention, delete points, or override a lost majority."`
 	Version versionCommand `cmd:"" help:"Print the version. --version does too."`
 

@@ -30,7 +30,7 @@ type nodeCommand struct {
 	DiskReserve byteSize      `group:"Tuning" placeholder:"SIZE" help:"Free space at which writes are refused (default: a twentieth of the disk, up to 1GiB)."`
 	Cores       uint16        `group:"Tuning" placeholder:"N" help:"Cores to use (default: all)."`
 	DeadAfter   time.Duration `group:"Tuning" default:"30s" help:"Rebuild a node's copies elsewhere after this much silence."`
-	SlowQuery   time.Duration `group:"Tuning" default:"1s" help:"Log queries that take longer."`
+	SlowQuery   time.Duration `group:"Tuning" default:"1s" help:"Log requests that take longer."`
 	LogLevel    slog.Level    `group:"Tuning" default:"info" help:"One of debug, info, warn and error."`
 	LogFormat   string        `group:"Tuning" default:"text" enum:"text,json" help:"Either text or json."`
 }

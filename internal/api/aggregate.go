@@ -76,7 +76,8 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	req.Client = clientOf(r)
+	req.Client = w.client
+	s.showQuery(w, describe(&req.Scope))
 	answer, err := querier.Aggregate(r.Context(), req)
 	if err != nil {
 		return withUnreachable(err, &req.Scope)

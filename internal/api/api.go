@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -67,8 +68,12 @@ type Config struct {
 	Runtime sched.Runtime
 	// Turns, if set, shares the cores between parsing large writes and the node's other work.
 	Turns *admission.Cores
-	// SlowQuery is the wait above which a query is logged. The default is one second.
+	// SlowQuery is the wait above which a request is logged. The default is one second.
 	SlowQuery time.Duration
+	// RefusalsEvery is the time that one line of the log sums refusals for. The default is ten seconds.
+	RefusalsEvery time.Duration
+	// Activity is told of every request that needs a token.
+	Activity *activity.Tracker
 	// Strings is what becomes of string fields in a write that does not say: "skip", or by default "refuse".
 	Strings string
 	// SpoolDir takes the answers of slow readers, in files that have no name. The default is os.TempDir.
@@ -94,7 +99,8 @@ func New(cfg Config) http.Handler {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Metrics = cmp.Or(cfg.Metrics, prometheus.NewRegistry())
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
-	s := &server{Config: cfg, mux: http.NewServeMux()}
+	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
+	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
 	s.memory = admission.NewAllowance(cfg.Runtime, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare})
 	s.metrics = newMetrics(s)
 	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
@@ -135,6 +141,7 @@ type server struct {
 	metrics    *metrics
 	workspaces workspaces
 	exports    exports
+	refusals   refusalLog
 
 	charts, compressing atomic.Int64 // in progress
 	spooledBytes        atomic.Int64
@@ -147,8 +154,13 @@ type handler func(w *response, r *http.Request) error
 func (s *server) route(path, method string, needs role, serve handler) {
 	observe := s.metrics.forRoute(path)
 	s.mux.HandleFunc(path, func(out http.ResponseWriter, r *http.Request) {
-		start, w := time.Now(), newResponse(out, r)
-		defer func() { observe(w.status, time.Since(start)) }()
+		w := newResponse(out, r)
+		w.visit = visit{route: path, client: clientOf(r), began: time.Now()}
+		defer func() {
+			took := time.Since(w.began)
+			observe(w.status, took)
+			s.account(w, needs, took)
+		}()
 		err := s.Guard.check(r, needs)
 		if err == nil && method != "" && r.Method != method && (method != "GET" || r.Method != "HEAD") {
 			w.Header().Set("Allow", method)
@@ -197,7 +209,7 @@ func (s *server) mount(h http.Handler) handler {
 		if h == nil {
 			return failf(http.StatusNotFound, "there is nothing at %.100s", r.URL.Path)
 		}
-		h.ServeHTTP(mounted{w, s, r}, r)
+		h.ServeHTTP(mounted{w, s}, r)
 		return nil
 	}
 }

@@ -46,6 +46,7 @@ func (b *body) Read(p []byte) (int, error) {
 	b.mu.Unlock()
 
 	n, err := b.r.Read(p)
+	b.w.received += int64(n)
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -115,7 +116,7 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 		return nil, tooLarge(limit)
 	}
 	b := &body{w: w, r: r.Body}
-	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{s.memory.Lease(clientOf(r), b.evictIfSlow), s.memory}}, nil
+	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{s.memory.Lease(w.client, b.evictIfSlow), s.memory}}, nil
 }
 
 // open is openRaw for a body that may be gzipped. The limit applies before and after.

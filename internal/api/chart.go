@@ -3,7 +3,6 @@ package api
 import (
 	"cmp"
 	"fmt"
-	"net"
 	"net/http"
 	"runtime"
 	"strconv"
@@ -38,11 +37,12 @@ func (s *server) chart(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	req.Client = clientOf(r)
+	req.Client = w.client
+	s.showQuery(w, describe(&req.Scope))
 	others := s.charts.Add(1) - 1
 	answer, err := querier.Chart(r.Context(), req)
 	s.charts.Add(-1)
-	s.observeChart(req, answer, err, time.Since(start))
+	s.observeChart(w, req, answer, err, time.Since(start))
 	if err != nil {
 		return withUnreachable(err, &req.Scope)
 	}
@@ -78,15 +78,6 @@ func (s *server) chart(w *response, r *http.Request) error {
 // shortens the wait, but not under load, since it costs CPU.
 func encoders(otherCharts int) int {
 	return min(max(runtime.GOMAXPROCS(0)/(2*otherCharts+1), 1), 4)
-}
-
-// clientOf names the sender for fair queueing. Users behind one proxy can be told apart by a header.
-func clientOf(r *http.Request) string {
-	host, _, _ := net.SplitHostPort(r.RemoteAddr)
-	if name := r.Header.Get("X-Shardline-Client"); name != "" {
-		return host + "/" + name[:min(len(name), 64)]
-	}
-	return host
 }
 
 // withUnreachable makes sure that an unavailable answer names ranges: if nothing narrower is known, all of them.
@@ -129,29 +120,16 @@ func setSpentHeaders(h http.Header, snapshot string, cost chart.Cost, took time.
 	h.Set("Server-Timing", fmt.Sprintf("query;dur=%.3f", took.Seconds()*1000))
 }
 
-// observeChart counts a chart's wait, and logs it if it was long.
-func (s *server) observeChart(req *chart.Request, answer *chart.Answer, err error, took time.Duration) {
+// observeChart counts a chart's wait, and keeps what the log will say of it if it proves slow.
+func (s *server) observeChart(w *response, req *chart.Request, answer *chart.Answer, err error, took time.Duration) {
 	class, outcome := rangeClass(req.Start, req.End), "ok"
 	if err != nil {
 		outcome = asFailure(err).Code
 	}
 	s.metrics.chartWait.WithLabelValues(class, outcome).Observe(took.Seconds())
-	if took < s.SlowQuery {
-		return
-	}
-	var first string
-	if len(req.Selectors) > 0 {
-		first = req.Selectors[0]
-	} else {
-		first = req.Exact[0].String()
-	}
-	attrs := []any{
-		"took", took, "outcome", outcome, "client", req.Client, "method", req.Method, "points", req.Points, "grid", req.Grid,
-		"start", req.Start, "end", req.End, "items", len(req.Selectors) + len(req.Exact), "first", fmt.Sprintf("%.200s", first),
-	}
+	w.details = []any{"outcome", outcome, "computed_in", took, "method", req.Method, "points", req.Points, "grid", req.Grid}
 	if err == nil {
-		attrs = append(attrs, "series", len(answer.Lines), "rounds", answer.Cost.Rounds, "nodes", answer.Cost.Nodes,
+		w.details = append(w.details, "series", len(answer.Lines), "rounds", answer.Cost.Rounds, "nodes", answer.Cost.Nodes,
 			"hedges", answer.Cost.Hedges, "moved_bytes", answer.Cost.MovedBytes)
 	}
-	s.Log.Warn("slow query", attrs...)
 }

@@ -80,7 +80,8 @@ func (s *server) export(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	scope.Client = clientOf(r)
+	scope.Client = w.client
+	s.showQuery(w, describe(scope))
 	if err := s.exports.enter(r.Context(), s.Runtime, scope.Client); err != nil {
 		return err
 	}

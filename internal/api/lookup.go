@@ -51,12 +51,13 @@ func parseLookup(r *http.Request) (scope *chart.Scope, limit int, err error) {
 }
 
 // find returns the first limit series of a scope, and whether there are more.
-func (s *server) find(r *http.Request, scope *chart.Scope, limit int) (found *chart.Listing, more bool, err error) {
+func (s *server) find(w *response, r *http.Request, scope *chart.Scope, limit int) (found *chart.Listing, more bool, err error) {
 	querier, err := s.querier(scope)
 	if err != nil {
 		return nil, false, err
 	}
-	scope.Client = clientOf(r)
+	scope.Client = w.client
+	s.showQuery(w, describe(scope))
 	found, err = querier.List(r.Context(), scope, limit+1)
 	if err != nil {
 		return nil, false, withUnreachable(err, scope)
@@ -71,7 +72,7 @@ func (s *server) listSeries(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	found, more, err := s.find(r, scope, limit)
+	found, more, err := s.find(w, r, scope, limit)
 	if err != nil {
 		return err
 	}
@@ -139,7 +140,7 @@ func (s *server) listDistinct(w *response, r *http.Request, key string, reduce c
 		return err
 	}
 	scope.Reduce = reduce
-	found, more, err := s.find(r, scope, maxListed)
+	found, more, err := s.find(w, r, scope, maxListed)
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ const statusAbandoned = 499
 // response is a ResponseWriter that gives up on a client that has gone silent.
 type response struct {
 	http.ResponseWriter
+	visit
 
 	control *http.ResponseController
 	status  int
@@ -161,7 +162,7 @@ func asFailure(err error) *failure {
 // fail answers with an error.
 func (w *response) fail(err error) {
 	f := *asFailure(err)
-	f.Echo = f.Message
+	f.Echo, w.refusal = f.Message, f.Code+": "+f.Message
 	switch f.status {
 	case http.StatusServiceUnavailable:
 		w.Header().Set("Retry-After", "1")

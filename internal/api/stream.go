@@ -4,19 +4,20 @@ import (
 	"bytes"
 	"io"
 	"iter"
-	"net/http"
 	"runtime"
 )
 
 // mounted is the ResponseWriter of a handler from another package, which finds these methods by their names.
 type mounted struct {
 	*response
-	server  *server
-	request *http.Request
+	server *server
 }
 
 // Client names the sender for fair queueing.
-func (m mounted) Client() string { return clientOf(m.request) }
+func (m mounted) Client() string { return m.client }
+
+// Show lists the request among the running queries.
+func (m mounted) Show(asks string) { m.server.showQuery(m.response, asks) }
 
 // Stream sends what encode writes as the body of a 200. However slow the reader is, encode soon runs to its end,
 // and release is then called. A failed write means that the reader has left.

@@ -237,6 +237,7 @@ func (x *exporter) flush(ctx context.Context) error {
 			err = x.emit(x.lastSeries, page.T, page.V)
 		}
 	}
+	x.q.tellUsed()
 	wire.Recycle(x.q.replies)
 	x.q.replies = nil
 	clear(x.pages)

@@ -46,6 +46,9 @@ type Home interface {
 
 // Config is what a Gateway runs on.
 type Config struct {
+	// Used, if set, is told the time that a client's queries have taken on the workers' cores and disks.
+	Used func(client string, cores, disk time.Duration)
+
 	Runtime     sched.Runtime
 	Net         rpc.Network
 	Control     Control
@@ -117,6 +120,7 @@ type query struct {
 	// What it has taken so far.
 	used, diskUsed time.Duration
 	movedBytes     int64
+	told           struct{ cores, disk time.Duration } // to Config.Used
 
 	nextDoubt time.Duration    // see askHolders
 	resolved  []*groupPlan     // those with series, in the latest resolve
@@ -159,7 +163,16 @@ func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 	return q, nil
 }
 
+// tellUsed passes on what the query has taken since the last call.
+func (q *query) tellUsed() {
+	if tell := q.gw.cfg.Used; tell != nil {
+		tell(q.scope.Client, q.used-q.told.cores, q.diskUsed-q.told.disk)
+	}
+	q.told.cores, q.told.disk = q.used, q.diskUsed
+}
+
 func (q *query) end() {
+	q.tellUsed()
 	q.permit.Release()
 	wire.Recycle(q.replies)
 	q.gw.queries.Add(-1)

@@ -20,6 +20,7 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/pace"
+	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/backup"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/locks"
@@ -102,6 +103,7 @@ type Node struct {
 	Door       *write.Door // Writer, for clients
 	Repair     *repair.Auditor
 	Query      *gateway.Gateway
+	Activity   *activity.Tracker
 	Backups    *backup.Service
 
 	cfg      Config
@@ -207,12 +209,17 @@ func Open(cfg Config) (*Node, error) {
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
 		Turns: n.Turns, Bug: cfg.Bug,
 	})
+	n.Activity = activity.NewTracker(cfg.Runtime)
 	n.Query = gateway.New(gateway.Config{
+		Used: func(client string, cores, disk time.Duration) {
+			n.Activity.Count(client, activity.Usage{Cores: cores, Disk: disk})
+		},
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
 		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})
 	n.Backups = n.newBackups(peers, disk)
+	methodActivity.Handle(cfg.Net, n.serveActivity)
 	methodLogEnd.Handle(cfg.Net, n.logEnd)
 	methodRevive.Handle(cfg.Net, n.revive)
 	return n, nil

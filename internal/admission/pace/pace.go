@@ -184,7 +184,7 @@ func (b *Budget) settle() {
 	now := b.rt.Now()
 	earned := now - b.settled
 	for b.settled = now; ; {
-		least, sharers := earned, time.Duration(0)
+		least, sharers := earned, int64(0)
 		for _, a := range &b.accounts {
 			if debt := a.charged - a.paid; debt > 0 {
 				least, sharers = min(least, debt), sharers+1
@@ -193,11 +193,11 @@ func (b *Budget) settle() {
 		if sharers == 0 || earned == 0 {
 			return
 		}
-		each := min(least, (earned+sharers-1)/sharers) // rounding up lets the last nanosecond be paid
+		each := min(least, time.Duration((int64(earned)+sharers-1)/sharers)) // rounding up lets the last nanosecond be paid
 		for i := range b.accounts {
 			a := &b.accounts[i]
 			a.paid = min(a.paid+each, a.charged)
 		}
-		earned = max(0, earned-each*sharers)
+		earned = max(0, earned-each*time.Duration(sharers))
 	}
 }

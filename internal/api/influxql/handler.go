@@ -26,6 +26,8 @@ const (
 type Front interface {
 	// Client names the sender for fair queueing.
 	Client() string
+	// Show tells operators what the request asks for.
+	Show(asks string)
 	// Stream sends what encode writes, and calls release as soon as that is done, however slow the reader is.
 	Stream(encode func(io.Writer), release func())
 }
@@ -34,6 +36,7 @@ type Front interface {
 type plainFront struct{ w io.Writer }
 
 func (plainFront) Client() string { return "" }
+func (plainFront) Show(string)    {}
 
 func (p plainFront) Stream(encode func(io.Writer), release func()) {
 	encode(p.w)
@@ -69,6 +72,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		front = plainFront{w}
 	}
+	front.Show(query.Statements[0].String()) // unlike its text, that has no password
 	s := &session{store: reader{store: h.store}, client: front.Client(), database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
 	defer s.store.giveBack()
 

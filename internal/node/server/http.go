@@ -61,6 +61,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 		s.credentials.report(status)
 		return status, nil
 	}))
+	mux.Handle("GET "+admin.TopPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Top(ctx), nil }))
 	mux.Handle("GET "+admin.WritablePath, answer(func(ctx context.Context, _ struct{}) (admin.Layout, error) { return n.Writable(ctx) }))
 	mux.Handle("GET "+admin.CaughtUpPath, answer(func(_ context.Context, none struct{}) (any, error) { return none, n.CaughtUp() }))
 	mux.Handle("GET "+admin.RetentionPath, answer(func(ctx context.Context, _ struct{}) (any, error) { return n.Retention(ctx) }))
@@ -81,7 +82,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 			Ready:  func(context.Context) error { return n.Ready() },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },
 		},
-		Turns: n.Turns, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
+		Turns: n.Turns, Activity: n.Activity, Metrics: metrics, Admin: mux, InfluxQL: influxql.NewHandler(n.Query),
 	})
 }
 
