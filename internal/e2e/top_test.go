@@ -20,7 +20,7 @@ func TestTopShowsWhoAsksAnyNodeWhileOneIsPaused(t *testing.T) {
 		req := must(http.NewRequestWithContext(t.Context(), http.MethodPost, s.URLs()[node]+path, strings.NewReader(body)))
 		req.Header.Set("X-Grafana-User", user)
 		req.Header.Set("Accept-Encoding", "identity")
-		return must(http.DefaultClient.Do(req)).Body
+		return must(http.DefaultClient.Do(req)).Body //nolint:bodyclose // the caller does
 	}
 	for node := range 2 {
 		answer := ask(node, "ann", "/api/v1/chart", `{"series":["noise"],"start":0,"end":"now"}`)

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
 
@@ -21,6 +22,9 @@ const (
 	maxQueryBytes = 64 << 10
 	maxStatements = 64
 )
+
+// password matches the end of a query that may hold one, as CREATE USER does.
+var password = regexp.MustCompile(`(?is)(password).*`)
 
 // Front is what package api adds to a ResponseWriter.
 type Front interface {
@@ -72,7 +76,7 @@ func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		front = plainFront{w}
 	}
-	front.Show(query.Statements[0].String()) // unlike its text, that has no password
+	front.Show(password.ReplaceAllString(r.FormValue("q"), "$1"))
 	s := &session{store: reader{store: h.store}, client: front.Client(), database: r.FormValue("db"), policy: r.FormValue("rp"), now: time.Now()}
 	defer s.store.giveBack()
 
