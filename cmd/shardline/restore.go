@@ -14,7 +14,7 @@ import (
 
 type restoreCommand struct {
 	From   string   `env:"-" placeholder:"DEST" help:"The store: file:///DIR, which all nodes must share, or s3://BUCKET/PREFIX."`
-	Backup string   `env:"-" placeholder:"ID" help:"Which backup (default: the newest)."`
+	Backup string   `env:"-" placeholder:"ID" help:"Which backup (default: the newest, unless it is in doubt which cluster's is meant)."`
 	Match  []string `env:"-" sep:"none" placeholder:"SELECTOR" help:"Bring back only these series, into a live cluster, overwriting nothing."`
 	rangeFlags
 	Abandon bool `env:"-" help:"Give up a restore that is unfinished. The cluster keeps the points that it has."`
