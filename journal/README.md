@@ -110,3 +110,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [restore-epochs](restore-epochs.md) | Fencing a restore |
 | [replicas-agree](replicas-agree.md) | Keeping replicas alike, and rules that name a bucket |
 | [stuck-replicas](stuck-replicas.md) | A replica that makes no progress |
+| [who-is-asking](who-is-asking.md) | Show who is asking, and retry refusals on a budget |
