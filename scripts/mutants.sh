@@ -21,6 +21,8 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
+  level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
+  level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   waits-for-itself
@@ -119,6 +121,36 @@ choose() {
     refresh-delete) set -- $changes '(t.First > first ||' '(false ||' ;;
     refresh-old-delete) set -- $changes 'rd.s.LastDelete > since' 'false' ;;
     refresh-buried) set -- $changes '|| t.Index > rd.index' '' ;;
+    esac
+    ;;
+  level-late | level-holes | level-damage | level-dead)
+    tests=(./internal/sim/promises -run '^TestGrid$|^TestSideFiles')
+    case $1 in
+    level-late) set -- query/worker/describe.go 's.Runs == 1 && len(times) == 0' 's.Runs == 1' ;;
+    level-holes) set -- query/worker/describe.go 'view.Hidden.In(only.File.ID) == nil && ' '' ;;
+    level-damage) set -- storage/sides/store.go 'if s.drop(f) {' 'if false {' ;;
+    level-dead) set -- storage/sides/run.go 'f.source.Job <= manifest.Applied' 'false' ;;
+    esac
+    ;;
+  level-*)
+    tests=(./internal/sampling/stitch -run '^TestLevels' -level-seeds 600)
+    local levels=sampling/levels
+    case $1 in
+    level-outline) set -- $levels/build.go 'c.keep(h.Corners(c.t[1:last], c.v[1:last]), 1)' 'c.keep(h.Corners(c.t, c.v), 0)' ;;
+    level-shared-sum) set -- $levels/line.go 'l.sums[into.sum].Merge(&l.sums[s.sum])' '' ;;
+    level-end-links) set -- $levels/line.go 'clear(run.links[starts[0]:])' '' ;;
+    level-exit-mean) set -- $levels/picks_write.go 'rest.Remove(last)' '' ;;
+    level-last-mean) set -- $levels/walk.go 'rest.Remove(last)' '' ;;
+    level-entry) set -- $levels/walk.go 'second < len(t) && l.cellEnd(t, second) < len(t)' 'second <= len(t)' ;;
+    level-expired) set -- $levels/line.go 'run.from = l.level.Edge(s.First)' '' ;;
+    level-unknown) set -- $levels/line.go 'into.whole && s.whole' 'into.whole || s.whole' ;;
+    level-vague) set -- $levels/picks_write.go 'w.stopped || c.vague' 'false' ;;
+    level-seam-gap) set -- $levels/line.go 'l.join(run.start, len(l.links))' '' ;;
+    level-detour-end) set -- sampling/stitch/leveled_walk.go 'to = c.spec.surePicks(t)' 'to = len(t) - 1' ;;
+    level-lost-page) set -- sampling/stitch/worker_stored.go 'page == run.next &&' 'page >= run.next &&' ;;
+    level-few-points) set -- sampling/stitch/leveled_walk.go 'raw <= int64(c.spec.Points)' 'raw <= 2' ;;
+    level-cut-cell) set -- sampling/stitch/leveled.go 'if last == c.spec.Last() {' 'if false {' ;;
+    level-seam-column) set -- sampling/stitch/leveled.go 'if seam > 0 && seam < len(t) {' 'if seam < 0 {' ;;
     esac
     ;;
   refresh-*)

@@ -348,3 +348,33 @@ func TestLevelsOfAConvexCurve(t *testing.T) {
 		}
 	}
 }
+
+// A few crowded cells lie far apart, so that charts have only one, two or three of them, and expiry cuts each in turn.
+func TestLevelsOfChartsWithFewCells(t *testing.T) {
+	const minute = int64(time.Minute)
+	seeds := uint64(24)
+	if testing.Short() {
+		seeds = 1
+	}
+	for seed := range seeds {
+		rng, s := rand.New(rand.NewPCG(seed, 29)), &shelf{rule: levels.Rule{RunPoints: 1, CellPoints: 1}}
+		var all columns
+		var starts []int64
+		for key := int64(0); len(starts) < 9; key += 1 + rng.Int64N(130) {
+			starts = append(starts, key*minute)
+			for i := range int64(210) {
+				all.t, all.v = append(all.t, key*minute+i*minute/210), append(all.v, float64(rng.IntN(1000)))
+			}
+		}
+		s.addRun(t, all)
+		for _, start := range starts {
+			spec := gridSpec(chart.LTTBTime, start, start+150*minute, chart.TiledPoints)
+			for _, expiry := range []int64{math.MinInt64, start + minute*207/210} {
+				job, _ := s.run(t, spec, expiry, never, never)
+				if err := s.check(t, job, spec, expiry); err != nil {
+					t.Fatalf("seed %d, %+v, expiry %d: %v", seed, spec, expiry, err)
+				}
+			}
+		}
+	}
+}
