@@ -140,8 +140,8 @@ choose() {
     level-shared-sum) set -- $levels/line.go 'l.sums[into.sum].Merge(&l.sums[s.sum])' '' ;;
     level-end-links) set -- $levels/line.go 'clear(run.links[starts[0]:])' '' ;;
     level-exit-mean) set -- $levels/picks_write.go 'rest.Remove(last)' '' ;;
-    level-last-mean) set -- $levels/walk.go 'rest.Remove(last)' '' ;;
-    level-entry) set -- $levels/walk.go 'second < len(t) && l.cellEnd(t, second) < len(t)' 'second <= len(t)' ;;
+    level-last-mean) set -- $levels/walk.go 'w.rest.Remove(last)' '' ;;
+    level-entry) set -- $levels/walk.go 'second < len(t) && w.cellEnd(t, second) < len(t)' 'second <= len(t)' ;;
     level-expired) set -- $levels/line.go 'run.from = l.level.Edge(s.First)' '' ;;
     level-unknown) set -- $levels/line.go 'into.whole && s.whole' 'into.whole || s.whole' ;;
     level-vague) set -- $levels/picks_write.go 'w.stopped || c.vague' 'false' ;;

@@ -2,6 +2,7 @@ package levels
 
 import (
 	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/slice"
@@ -35,6 +36,7 @@ type Line struct {
 
 	picker  sample.Picker
 	scratch columns
+	rest    sample.Sum
 }
 
 // spot is a cell that no link leads into.
@@ -232,12 +234,10 @@ func (run *runReader) readLinks(r *reader, n int) {
 	run.links = slices.Grow(run.links, n+3)[:from+n]
 	codes, links := r.take((n+3)/4), run.links[from:from+n+3]
 	for i, code := range codes {
-		four := links[4*i:][:4]
-		four[0], four[1], four[2], four[3] = int32(code&3)+1, int32(code>>2&3)+1, int32(code>>4&3)+1, int32(code>>6)+1
-		for k := 0; code&(code>>1)&0x55 != 0 && k < 4; k++ {
-			if four[k] == longLink+1 {
-				four[k] = int32(r.int())
-			}
+		four := (*[4]int32)(links[4*i:])
+		*four = [4]int32{int32(code&3) + 1, int32(code>>2&3) + 1, int32(code>>4&3) + 1, int32(code>>6) + 1}
+		for long := code & (code >> 1) & 0x55; long != 0; long &= long - 1 {
+			four[bits.TrailingZeros8(long)/2%4] = int32(r.int())
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package levels
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -11,112 +10,140 @@ import (
 // Walk goes on with a chart of the Line as far as it can, and reports whether the chart is then whole. The chart so far
 // is empty, or has the first point and at least one pick, and so is what Walk returns. The series must have over two points.
 func (l *Line) Walk(t []int64, v []float64) (_ []int64, _ []float64, done bool) {
-	out := columns{t, v}
-	done = len(t) == 0 && l.begin(&out)
-	for moved := len(out.t) > 0; moved && !done; {
-		if l.follow(&out) {
-			return out.t, out.v, true
+	w := walk{Line: l, out: columns{slices.Grow(t, len(l.links)+2), slices.Grow(v, len(l.links)+2)}}
+	if len(t) == 0 {
+		done = w.begin()
+	} else {
+		w.at, w.held = slices.BinarySearch(l.points.t, t[len(t)-1])
+	}
+	for moved := len(w.out.t) > 0; moved && !done; {
+		if w.held && w.follow() {
+			return w.out.t, w.out.v, true
 		}
-		moved = false
-		if s := l.spotAt(l.after(out.t[len(out.t)-1])); s >= 0 {
-			moved, done = l.pick(&out, s, l.spots[s].from)
+		next := w.at + before(l.points.t[w.at:], l.nextEdge(w.out.t[len(w.out.t)-1]))
+		for w.spot < len(l.spots) && l.spots[w.spot].from < next {
+			w.spot++
+		}
+		moved = w.spot < len(l.spots) && l.spots[w.spot].from == next
+		if moved {
+			moved, done = w.pick(next)
 		}
 	}
-	if len(out.t) == 1 {
-		out.truncate(0)
+	if len(w.out.t) == 1 {
+		w.out.truncate(0)
 	}
-	return out.t, out.v, done
+	return w.out.t, w.out.v, done
+}
+
+// walk is a Walk under way.
+type walk struct {
+	*Line
+	out  columns
+	at   int  // the first of the Line's points that is not before the latest pick
+	held bool // it is that pick
+	spot int  // none before it has yet to be picked from
+}
+
+func (w *walk) add(i int) {
+	w.out.add(w.points.at(i))
+	w.at, w.held = i, true
 }
 
 // begin adds the first point, and the pick from the rest of its cell, or neither.
-func (l *Line) begin(out *columns) (done bool) {
-	if e, t := &l.entry, l.points.t; e.known {
+func (w *walk) begin() (done bool) {
+	if e, t := &w.entry, w.points.t; e.known {
 		// The entry's pick looked ahead to all of the second cell, so the chart must go on after that.
-		if second := l.cellEnd(t, 0); second < len(t) && l.cellEnd(t, second) < len(t) {
-			out.add(e.first)
+		if second := w.cellEnd(t, 0); second < len(t) && w.cellEnd(t, second) < len(t) {
 			if t[e.anchor] != e.first.T {
-				out.add(l.points.at(e.anchor))
+				w.out.add(e.first)
 			}
+			w.add(e.anchor)
 		}
 		return false
 	}
-	if l.spotAt(0) < 0 || !l.spots[0].whole {
+	if len(w.spots) == 0 || w.spots[0].from != 0 || !w.spots[0].whole {
 		return false
 	}
-	out.add(l.points.at(0))
-	moved := l.spots[0].to == 1
+	w.add(0)
+	moved := w.spots[0].to == 1
 	if !moved {
-		moved, done = l.pick(out, 0, 1)
+		moved, done = w.pick(1)
 	}
 	if !moved {
-		out.truncate(0)
+		w.out.truncate(0)
 	}
 	return done
 }
 
 // follow follows the links from the latest pick, and reports whether they led to an exit.
-func (l *Line) follow(out *columns) bool {
-	t, v, links := l.points.t, l.points.v[:len(l.points.t)], l.links[:len(l.points.t)]
-	i, found := slices.BinarySearch(t, out.t[len(out.t)-1])
-	if !found {
-		return false
-	}
-	for links[i] > 0 && int(links[i]) < len(t)-i {
+func (w *walk) follow() bool {
+	t, v, links := w.points.t, w.points.v[:len(w.points.t)], w.links[:len(w.points.t)]
+	i, outT, outV := w.at, w.out.t, w.out.v
+	for i < len(t)-1 {
+		// Nearly every link is to the next point, and a stretch of those is copied at once.
+		from := i + 1
+		for i < len(t)-1 && links[i] == 1 {
+			i++
+		}
+		if i-from >= 4 {
+			outT, outV = append(outT, t[from:i+1]...), append(outV, v[from:i+1]...)
+			from = i + 1
+		}
+		for ; from <= i; from++ {
+			outT, outV = append(outT, t[from]), append(outV, v[from])
+		}
+		if links[i] <= 0 || int(links[i]) >= len(t)-i {
+			break
+		}
 		i += int(links[i])
-		out.t, out.v = append(out.t, t[i]), append(out.v, v[i])
+		outT, outV = append(outT, t[i]), append(outV, v[i])
 	}
-	ends, k := &l.exit.ends, i-l.exit.from
+	w.at, w.out = i, columns{outT, outV}
+	ends, k := &w.exit.ends, i-w.exit.from
 	if k < 0 || k >= len(ends.t)/2 {
 		return false
 	}
 	last := ends.at(len(ends.t) - 1)
-	out.add(ends.at(2 * k))
+	w.out.add(ends.at(2 * k))
 	if pick := ends.at(2*k + 1); pick.T != last.T {
-		out.add(pick)
+		w.out.add(pick)
 	}
-	out.add(last)
+	w.out.add(last)
 	return true
 }
 
-// spotAt returns the spot that begins with point i, or -1.
-func (l *Line) spotAt(i int) int {
-	s, found := slices.BinarySearchFunc(l.spots, i, func(s spot, i int) int { return cmp.Compare(s.from, i) })
-	if !found {
-		return -1
-	}
-	return s
-}
-
-// pick adds the pick of a spot, from its point from on, if its outline and the next bucket's sum are known.
-func (l *Line) pick(out *columns, spot, from int) (moved, done bool) {
-	s, n := &l.spots[spot], len(l.points.t)
+// pick adds the pick of the spot at hand, from its point from on, if its outline and the next bucket's sum are known.
+func (w *walk) pick(from int) (moved, done bool) {
+	s, t, n := &w.spots[w.spot], w.points.t, len(w.points.t)
 	if !s.whole {
 		return false, false
 	}
-	last, to := l.points.at(n-1), min(s.to, n-1)
-	beforeLast := s.to < n && l.cellEnd(l.points.t, s.to) == n
-	var rest sample.Sum
-	next := &rest
-	switch after := l.spotAt(s.to); {
+	last, to := w.points.at(n-1), min(s.to, n-1)
+	beforeLast := s.to < n && last.T < w.nextEdge(t[s.to])
+	sum := s.next
+	if k := w.spot + 1; k < len(w.spots) && w.spots[k].from == s.to {
+		sum = w.spots[k].sum
+	} else if beforeLast { // of which only the sum is known, and not the last point
+		sum = -1
+	}
+	next := &w.rest
+	switch {
 	case s.to == n:
-		rest.Add(last)
-	case after >= 0 && l.spots[after].sum >= 0 && beforeLast:
-		rest = l.sums[l.spots[after].sum]
-		if rest.Count() > 1 {
-			rest.Remove(last)
-		}
-	case after >= 0 && l.spots[after].sum >= 0:
-		next = &l.sums[l.spots[after].sum]
-	case after < 0 && s.next >= 0 && !beforeLast:
-		next = &l.sums[s.next]
-	default:
+		w.rest = sample.Sum{}
+		w.rest.Add(last)
+	case sum < 0:
 		return false, false
+	case beforeLast && w.sums[sum].Count() > 1:
+		w.rest = w.sums[sum]
+		w.rest.Remove(last)
+	default:
+		next = &w.sums[sum]
 	}
 	if from < to {
-		out.add(l.points.at(from + l.picker.Pick(l.points.t[from:to], l.points.v[from:to], out.at(len(out.t)-1), next)))
+		w.add(from + w.picker.Pick(t[from:to], w.points.v[from:to], w.out.at(len(w.out.t)-1), next))
 	}
 	if s.to == n {
-		out.add(last)
+		w.out.add(last)
 	}
 	return true, s.to == n
 }

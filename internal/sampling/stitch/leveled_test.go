@@ -352,7 +352,7 @@ func TestLevelsOfAConvexCurve(t *testing.T) {
 // A few crowded cells lie far apart, so that charts have only one, two or three of them, and expiry cuts each in turn.
 func TestLevelsOfChartsWithFewCells(t *testing.T) {
 	const minute = int64(time.Minute)
-	seeds := uint64(24)
+	seeds := uint64(60)
 	if testing.Short() {
 		seeds = 1
 	}
@@ -360,7 +360,7 @@ func TestLevelsOfChartsWithFewCells(t *testing.T) {
 		rng, s := rand.New(rand.NewPCG(seed, 29)), &shelf{rule: levels.Rule{RunPoints: 1, CellPoints: 1}}
 		var all columns
 		var starts []int64
-		for key := int64(0); len(starts) < 9; key += 1 + rng.Int64N(130) {
+		for key := int64(0); len(starts) < 9; key += []int64{1, 1 + rng.Int64N(130), 200}[rng.IntN(3)] {
 			starts = append(starts, key*minute)
 			for i := range int64(210) {
 				all.t, all.v = append(all.t, key*minute+i*minute/210), append(all.v, float64(rng.IntN(1000)))
