@@ -25,3 +25,10 @@ A limit on time alone lets each refused call be sent four times: to two nodes, a
 later than 2 s after the call, and a client earns one retry for ten calls, with a reserve of 100 for a short burst. In the test, 900 calls to two nodes that refuse everything make at most 1,090 requests.
 
 When the budget is spent while an earlier attempt is still running on a node that seemed silent, the call waits for that attempt. Under overload a slow health check is common, and the answer is often on its way.
+
+One node on one core, of a machine with a load near 80, was offered 1,500 dashboards of 200 series in about 10 s. Each row is one run, at `8bbbf08`.
+
+| `RetryFor` | Answered | Slowest answer | Refused | Slowest refusal |
+|---|---|---|---|---|
+| Not set | 485 | 2.4 s | 1,015 | 2.0 s |
+| 30 s, as the default was | 1,500 | 28.8 s | 0 | |
