@@ -111,3 +111,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [replicas-agree](replicas-agree.md) | Keeping replicas alike, and rules that name a bucket |
 | [stuck-replicas](stuck-replicas.md) | A replica that makes no progress |
 | [who-is-asking](who-is-asking.md) | Show who is asking, and retry refusals on a budget |
+| [export-replan](export-replan.md) | An export plans anew when its data has moved |
