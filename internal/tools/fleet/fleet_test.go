@@ -50,9 +50,10 @@ func TestPiecesEqualTheWhole(t *testing.T) {
 // Stored data is checked against the generator, possibly on another machine, so its bits must not drift.
 func TestBitsAreFixed(t *testing.T) {
 	for want, names := range map[uint64][]string{
-		0x58d52f08d803f7d2: slices.DeleteFunc(Kinds(), func(name string) bool { return name == "mixed" || name == "uneven" }),
+		0x58d52f08d803f7d2: slices.DeleteFunc(Kinds(), func(name string) bool { return name == "mixed" || name == "uneven" || name == "plant" }),
 		0xb1a90b23696adf08: {"mixed"},
 		0xdb3535c3a6ce3092: {"uneven"},
+		0x0fe9822ca5a6203b: {"plant"},
 	} {
 		var sum uint64
 		for _, name := range names {

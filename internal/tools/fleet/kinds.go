@@ -18,6 +18,7 @@ type kind struct {
 //	scada     40 turbines of 60 mixed sensors, 1.25 Hz on average, with outages
 //	mixed     40 turbines like those, but each sensor has its own clock, and most give float32
 //	uneven    600 devices of 20 sensors that report from every 10 s to once an hour
+//	plant     40 units of a process plant, whose sensors are mostly smooth, periodic or ramp-like
 //	wide      40,000 devices of 60 fields, all at 1.25 Hz
 //	thin      2.4 million devices of one field, at 1.25 Hz
 //	fast      one series at 100 Hz
@@ -39,6 +40,7 @@ var kinds = slices.Concat([]kind{
 	{name: "scada", usualDevices: 40, sensors: turbineSensors(), outages: true},
 	{name: "mixed", usualDevices: 40, sensors: mixedSensors(), outages: true},
 	{name: "uneven", usualDevices: 600, sensors: unevenSensors(), outages: true},
+	{name: "plant", usualDevices: 40, sensors: plantSensors(), outages: true},
 	{name: "wide", usualDevices: 40_000, sensors: numbered(60, plainSensor)},
 	{name: "thin", usualDevices: 2_400_000, sensors: []sensor{plainSensor}},
 	{name: "fast", usualDevices: 1, sensors: []sensor{
