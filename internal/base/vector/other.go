@@ -55,3 +55,9 @@ func sumFieldsAsm(*int32, int) (int32, int32)                              { pan
 func sumSinglesAsm(*int32, int) (float64, float32)                         { panic("unreachable") }
 func largestAsm(*float64, int) uint64                                      { panic("unreachable") }
 func splitSumAsm(*float64, int, float64, float64) (float64, float64, bool) { panic("unreachable") }
+
+func elapsedAsm(*float64, *int64, int, int64)                            { panic("unreachable") }
+func heightsAsm(_, _ *float64, _ int, _, _ float64) (_, _, _, _ float64) { panic("unreachable") }
+func tallyAsm(_, _ *float64, _ int, _ float64) (_, _, _, _ float64)      { panic("unreachable") }
+func shiftAsm(_, _ *float64, _ int, _, _ float64) (_, _, _ float64)      { panic("unreachable") }
+func missAsm(*Parabola, *float64, int, float64) float64                  { panic("unreachable") }

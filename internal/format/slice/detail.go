@@ -69,26 +69,36 @@ func (d *detailCode) decode(b []byte, step int64) {
 	*d = detailCode{mode(b[0]), b[1] % 64, [streams]uint8(b[18:]), int64(le.Uint64(b[2:])), int64(le.Uint64(b[10:])), step != 0, mode(b[0]).power()}
 }
 
-func (d *detailCode) fit(t []int64, v []float64, blockLen int, step int64) {
+// fit suits the code to a page's points t, v, of which the details need codedT, codedV.
+func (d *detailCode) fit(t []int64, v []float64, codedT []int64, codedV []float64, blockLen int, step int64) {
 	*d = detailCode{mode: guessMode(v), unit: step, pace: 256, even: step != 0}
 	for i := 0; i < len(v) && d.mode != 0; i += len(v)/64 + 1 {
 		d.mode, _ = d.mode.widen(v[i])
 	}
 	d.power = d.mode.power()
 	used := uint64(1) << 63
-	for _, x := range v {
+	for _, x := range codedV {
 		used |= math.Float64bits(x)
 	}
 	d.shift = uint8(bits.TrailingZeros64(used))
 	if d.even {
 		return
 	}
-	d.unit = commonUnit(t)
+	d.unit = max(commonUnit(codedT), 1)
 	var paces []float64
-	for i := blockLen; i < len(t); i += blockLen {
+	for i := blockLen; i < len(t); i += blockLen * (len(t)/blockLen/32 + 1) {
 		paces = append(paces, float64((t[i]-t[i-blockLen])/d.unit)*256/float64(blockLen))
 	}
 	d.pace = int64(min(median(paces), 1<<60))
+}
+
+// likelySize returns about the fewest bytes that a detail takes, which spares coding those that are not worth as many.
+func (d *detailCode) likelySize(v []float64, indexes []int32) int {
+	each := d.orders[2]
+	if v[indexes[0]] != v[indexes[len(indexes)-1]] {
+		each += d.orders[1]
+	}
+	return 1 + len(indexes)*int(each)*3/32
 }
 
 // key returns the integer that stands for v, if there is one.
@@ -146,6 +156,10 @@ func (d *detailCode) stepsOf(s *detailSteps, from blockStart, t []int64, v []flo
 func (d *detailCode) valueSteps(s *detailSteps, from float64, v []float64, indexes []int32) bool {
 	last, _ := d.key(from, s.raw)
 	for k, i := range indexes {
+		if k > 0 && math.Float64bits(v[i]) == math.Float64bits(v[indexes[k-1]]) {
+			s.steps[1][k] = 0
+			continue
+		}
 		key, ok := d.key(v[i], s.raw)
 		if !ok {
 			return false

@@ -3,6 +3,7 @@ package slice
 import (
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // bitWriter writes numbers in the exponential Golomb code, in which an outlier costs only its own bits.
@@ -74,7 +75,9 @@ func (w *bitWriter) numbers(x []uint64, usual uint) {
 	k := int(usual)
 	if len(x) > shortDetail {
 		var l lengths
-		l.add(x)
+		if slices.Max(x) > 0 { // counting zeros would wait for each count
+			l.add(x)
+		}
 		k = l.best()
 		w.number(uint64(k+1), 2)
 	}

@@ -91,85 +91,99 @@ func (r *running) wildBetween(from, to int) (sum, err float64) {
 	return sum, err
 }
 
-// fit sets r to the running sum of x, which it overwrites. No quantum is finer than least.
-func (r *running) fit(x []float64, blockLen int, least float64) {
-	blocks := (len(x)-1)/blockLen + 1
-	r.tame(x, blockLen)
-	sums, size := make([]float64, 0, blocks), 0.0
-	for block := range slices.Chunk(x, blockLen) {
-		sum := 0.0
-		for _, y := range block {
-			sum, size = sum+y, size+math.Abs(y)
+// offsets is the numbers of which a running sum is made, in blocks.
+type offsets struct {
+	x           []float64
+	blockLen    int
+	sums, reach []float64 // of each block; reach is its greatest magnitude
+}
+
+func (o *offsets) reset(n, blockLen int) {
+	o.x, o.blockLen, o.sums, o.reach = slices.Grow(o.x[:0], n)[:n], blockLen, o.sums[:0], o.reach[:0]
+}
+
+func (o *offsets) block(b int) []float64 { return o.x[b*o.blockLen : min(len(o.x), (b+1)*o.blockLen)] }
+
+// add makes the next block of v*scale - base, and reports whether those are all the same.
+func (o *offsets) add(v []float64, scale, base float64) (same bool) {
+	sum, r := vector.Shift(o.block(len(o.sums)), v, scale, base)
+	o.sums, o.reach = append(o.sums, sum), append(o.reach, max(-r.Low, r.High))
+	return r.Low == r.High
+}
+
+// fit sets r to the running sum of o, which it overwrites. No quantum is finer than least.
+func (r *running) fit(o *offsets, least float64) {
+	r.tame(o)
+	var starts [PageBlocks + 1]float64
+	var bends magnitudes
+	size := 0.0
+	for b, sum := range o.sums {
+		starts[b+1], size = starts[b]+sum, size+float64(o.reach[b]*float64(o.blockLen))
+		if b < 2 {
+			continue
 		}
-		sums = append(sums, sum)
+		// That is how far the sum of a block lies from the mean of its neighbours' sums.
+		if bend := sum - o.sums[b-1] - o.sums[b-1] + o.sums[b-2]; bend != 0 {
+			bends.add(bend)
+		}
 	}
-	// All roundings here and in at, and those that made x, come to under 2^-40 of size: a sixteenth of a quantum.
-	_, exponent := math.Frexp(max(least, usualBend(sums)/32, size*0x1p-36, 0x1p-1000))
+	// All roundings here and in at, and those that made o, come to under 2^-40 of size: a sixteenth of a quantum.
+	_, exponent := math.Frexp(max(least, bends.usual()/32, size*0x1p-36, 0x1p-1000))
 	r.quantum = math.Ldexp(1, exponent)
-	starts := make([]float64, blocks+1)
-	for b, sum := range sums {
-		starts[b+1] = starts[b] + sum
-		r.ends[b+1] = int64(math.Round(starts[b+1] / r.quantum))
+	curve := vector.Parabola{Scale: 1 / r.quantum}
+	for b := range o.sums {
+		r.ends[b+1] = int64(math.RoundToEven(starts[b+1] * curve.Scale))
 	}
-	for b := range blocks {
-		block := x[b*blockLen : min(len(x), (b+1)*blockLen)]
-		start, own, bend := r.curve(b, len(x)/blockLen)
-		base, each, scale := starts[b]/r.quantum-start, 1/float64(len(block)), 1/r.quantum
-		sum, miss := 0.0, math.Float64bits(math.Abs(base))
-		for c, y := range block {
-			f := float64(float64(c+1) * each)
-			sum += y
-			miss = max(miss, math.Float64bits(math.Abs(base+float64(sum*scale)-float64(f*(own+float64((f-1)*bend))))))
-		}
-		r.misses[b] = missCode(math.Float64frombits(miss) + 0.125)
+	for b := range o.sums {
+		start, own, bend := r.curve(b, len(o.x)/o.blockLen)
+		curve.Base, curve.Size, curve.Bend = float64(starts[b]*curve.Scale)-start, own, bend
+		r.misses[b] = missCode(max(math.Abs(curve.Base), curve.Miss(o.block(b))) + 0.125)
 	}
 }
 
-// usualBend returns how far the sum of a block usually lies from the mean of its neighbours' sums.
-func usualBend(sums []float64) float64 {
-	var bends []float64
-	for b := 2; b < len(sums); b++ {
-		if bend := math.Abs(sums[b] - sums[b-1] - sums[b-1] + sums[b-2]); bend > 0 {
-			bends = append(bends, bend)
-		}
-	}
-	return median(bends)
+// magnitudes counts numbers by their exponents.
+type magnitudes struct {
+	counts [2048]uint16
+	n      int
 }
 
-// median sorts x. It is zero for no numbers.
-func median(x []float64) float64 {
-	slices.Sort(x)
-	if len(x) == 0 {
-		return 0
+func (m *magnitudes) add(x float64) {
+	m.counts[math.Float64bits(x)<<1>>53]++
+	m.n++
+}
+
+// usual returns the median magnitude, rounded down to a power of two. It is zero for no numbers.
+func (m *magnitudes) usual() float64 {
+	for exponent, left := 0, m.n/2; m.n > 0; exponent++ {
+		left -= int(m.counts[exponent])
+		if left < 0 {
+			return math.Float64frombits(uint64(exponent) << 52)
+		}
 	}
-	return x[len(x)/2]
+	return 0
 }
 
 // tame sets the wild blocks aside, and gives their points the value of an earlier one.
-func (r *running) tame(x []float64, blockLen int) {
-	var reaches []float64
-	for block := range slices.Chunk(x, blockLen) {
-		var reach uint64
-		for _, y := range block {
-			reach = max(reach, math.Float64bits(math.Abs(y)))
-		}
-		reaches = append(reaches, math.Float64frombits(reach))
+func (r *running) tame(o *offsets) {
+	var reaches magnitudes
+	for _, reach := range o.reach {
+		reaches.add(reach)
 	}
-	limit := wildFactor * median(slices.Clone(reaches))
+	limit := wildFactor * reaches.usual()
 	r.wild = r.wild[:0]
-	for b, reach := range reaches {
+	for b, reach := range o.reach {
 		if reach <= limit || limit == 0 || len(r.wild) == math.MaxUint8 {
 			continue
 		}
-		w, usual := wildBlock{block: b}, 0.0
+		w, usual, x := wildBlock{block: b}, 0.0, o.block(b)
 		if b > 0 {
-			usual = x[b*blockLen-1]
+			usual = o.x[b*o.blockLen-1]
 		}
-		for i := b * blockLen; i < min(len(x), (b+1)*blockLen); i++ {
+		for i := range x {
 			w.sum, w.size, x[i] = w.sum+(x[i]-usual), w.size+math.Abs(x[i]-usual)+math.Abs(usual), usual
 		}
 		w.size *= 1.001
-		r.wild = append(r.wild, w)
+		r.wild, o.sums[b], o.reach[b] = append(r.wild, w), usual*float64(len(x)), math.Abs(usual)
 	}
 }
 

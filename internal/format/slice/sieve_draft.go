@@ -33,12 +33,16 @@ func SlopesAround(low, high float64) Slopes {
 	return Slopes{-up(-low), up(high)}
 }
 
+// ListedBytes is about what a detail takes in its page's list.
+const ListedBytes = 2
+
 // DetailDraft is a detail of a block that has a candidate. Drafts are in order of block and kind.
 type DetailDraft struct {
-	Block  int
-	Kind   DetailKind
-	Points []int32 // ascending, and at most MaxDetail
-	Worth  int     // it is left out if it would take more bytes
+	Block     int
+	Kind      DetailKind
+	Candidate int32   // the block's first
+	Points    []int32 // ascending, and at most MaxDetail
+	Worth     int     // it is left out if it would take more bytes
 }
 
 // SieveWriter encodes one sieve of a run, page by page.
@@ -54,8 +58,13 @@ type SieveWriter struct {
 
 	encoder encoder
 	sums    running
-	x       []float64
+	offsets offsets
+	t       []int64 // with v, some of a page's points
+	v       []float64
 	steps   detailSteps
+
+	keys, ends []int64
+	details    []byte
 }
 
 // NewSieveWriter starts a sieve of the run.
@@ -68,11 +77,15 @@ func (w *SieveWriter) Size() int { return len(w.data) + len(w.table) }
 func (w *SieveWriter) AddPage(d *SieveDraft) {
 	start, blockLen := len(w.data), 1<<w.BlockBits
 	blocks := (len(d.T)-1)/blockLen + 1
-	step, even := evenStep(d.T)
-	step = max(step, 1)
-	if !even {
-		step = 0
+	step := int64(1)
+	if len(d.T) > 1 {
+		_, steps := vector.Spreads(d.T)
+		step = steps.Low
+		if steps.High > step {
+			step = 0
+		}
 	}
+	even := step != 0
 	// The sums count from a value that is not a sentinel.
 	base := median([]float64{d.V[0], d.V[len(d.V)/4], d.V[len(d.V)/2], d.V[len(d.V)*3/4], d.V[len(d.V)-1]})
 	b := le.AppendUint64(le.AppendUint64(le.AppendUint64(w.data, uint64(d.T[0])), uint64(d.Next)), uint64(step))
@@ -80,12 +93,17 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	for _, s := range d.Slopes {
 		b = le.AppendUint32(b, math.Float32bits(s.Low)>>16|math.Float32bits(s.High)&^math.MaxUint16)
 	}
-	b = append(b, levelBlocks(d.V, blockLen)...)
-	w.x = slices.Grow(w.x[:0], len(d.V))[:len(d.V)]
-	for i, v := range d.V {
-		w.x[i] = float64(v*vector.Scale) - float64(base*vector.Scale)
+	var level [PageBlocks / 8]byte // a bit for each block whose values all equal the one before the block
+	levelBytes := 0
+	w.offsets.reset(len(d.V), blockLen)
+	for k := range blocks {
+		i, j := k*blockLen, min(len(d.V), (k+1)*blockLen)
+		if w.offsets.add(d.V[i:j], vector.Scale, base*vector.Scale) && isLevel(d.V[max(0, i-1):j]) {
+			levelBytes, level[k/8] = 1+k/8, level[k/8]|1<<(k%8)
+		}
 	}
-	w.sums.fit(w.x, blockLen, 0)
+	b = append(append(b, byte(levelBytes)), level[:levelBytes]...)
+	w.sums.fit(&w.offsets, 0)
 	b = w.sums.append(b, &w.encoder, blocks)
 	if !even {
 		b = w.appendUnevenTimes(b, d, blocks)
@@ -96,33 +114,41 @@ func (w *SieveWriter) AddPage(d *SieveDraft) {
 	w.pages++
 }
 
-// levelBlocks returns its own length, and a bit for each block whose values all equal the one before the block.
-func levelBlocks(v []float64, blockLen int) []byte {
-	var level [1 + PageBlocks/8]byte
-	for b := 0; b*blockLen < len(v); b++ {
-		if low, high := vector.Extremes(v[max(0, b*blockLen-1):min(len(v), (b+1)*blockLen)]); low == high {
-			level[0], level[1+b/8] = byte(1+b/8), level[1+b/8]|1<<(b%8)
-		}
-	}
-	return level[:1+level[0]]
+func isLevel(v []float64) bool {
+	low, high := vector.Extremes(v)
+	return low == high
 }
 
+// median sorts x. It is zero for no numbers.
+func median(x []float64) float64 {
+	slices.Sort(x)
+	if len(x) == 0 {
+		return 0
+	}
+	return x[len(x)/2]
+}
+
+// places is 0, 1, 2 and so on, for each point of a block.
+var places = func() (all [1 << MaxBlockBits]float64) {
+	for i := range all {
+		all[i] = float64(i)
+	}
+	return all
+}()
+
 func (w *SieveWriter) appendUnevenTimes(b []byte, d *SieveDraft, blocks int) []byte {
-	blockLen := 1 << w.BlockBits
+	blockLen, o := 1<<w.BlockBits, &w.offsets
 	var firsts, warps [PageBlocks]int64
+	o.reset(len(d.T), blockLen)
 	for k := range blocks {
 		count, next := d.block(k*blockLen, blockLen)
-		t := d.T[k*blockLen:][:count]
-		pace, warp := paceOf(len(t), t[0], next), uint64(0)
-		for i, at := range t {
-			warp = max(warp, math.Float64bits(math.Abs(float64(float64(at-t[0])*pace)-float64(i))))
-		}
-		firsts[k], warps[k] = t[0], int64(math.Float64frombits(warp)+0.001)
+		t, x := d.T[k*blockLen:][:count], o.block(k)
+		vector.Elapsed(x, t, t[0])
+		warp, _ := vector.Heights(x, places[:], paceOf(count, t[0], next), 0)
+		firsts[k], warps[k] = t[0], int64(max(-warp.Low, warp.High)+0.001)
+		o.add(x, 1, float64(d.T[0]-t[0]))
 	}
-	for i, t := range d.T {
-		w.x[i] = float64(t - d.T[0])
-	}
-	w.sums.fit(w.x, blockLen, w.x[len(w.x)-1]/float64(4*blocks))
+	w.sums.fit(o, o.x[len(o.x)-1]/float64(4*blocks))
 	b = w.sums.append(b, &w.encoder, blocks)
 	return w.encoder.appendIntegers(w.encoder.appendIntegers(b, firsts[:blocks]), warps[:blocks])
 }
@@ -143,19 +169,29 @@ func paceOf(count int, first, next int64) float64 {
 	return float64(count) / float64(max(next-first, 1))
 }
 
-func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft, step int64) []byte {
-	const listed = 2 // about the bytes of a detail's key and end
-	startOf := func(detail *DetailDraft) blockStart {
-		first := int32(detail.Block << w.BlockBits)
-		k, _ := slices.BinarySearch(d.Candidates, first)
-		return blockStart{first, d.T[first], d.V[d.Candidates[k]]}
-	}
-	var code detailCode
-	var usual [streams]lengths
-	code.fit(d.T, d.V, 1<<w.BlockBits, step)
+// detailCode chooses the code of a page's details.
+func (w *SieveWriter) detailCode(d *SieveDraft, step int64) (code detailCode) {
+	const tried = 64 // details are enough to choose the orders
+	t, v := w.t[:0], w.v[:0]
 	for k := range d.Details {
+		detail := &d.Details[k]
+		start := d.startOf(detail, w.BlockBits)
+		t, v = append(t, start.t), append(v, start.v)
+		for _, i := range detail.Points {
+			if step == 0 {
+				t = append(t, d.T[i])
+			}
+			if d.V[i] != v[len(v)-1] { // the sign is always kept
+				v = append(v, d.V[i])
+			}
+		}
+	}
+	code.fit(d.T, d.V, t, v, 1<<w.BlockBits, step)
+	w.t, w.v = t, v
+	var usual [streams]lengths
+	for k := 0; k < len(d.Details); k += len(d.Details)/tried | 1 {
 		if detail := &d.Details[k]; len(detail.Points) > 0 && len(detail.Points) <= 2*shortDetail {
-			for s, steps := range code.stepsOf(&w.steps, startOf(detail), d.T, d.V, detail.Points).streams() {
+			for s, steps := range code.stepsOf(&w.steps, d.startOf(detail, w.BlockBits), d.T, d.V, detail.Points).streams() {
 				usual[s].add(steps)
 			}
 		}
@@ -163,14 +199,27 @@ func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft, step int64) []byte 
 	for s := range usual {
 		code.orders[s] = uint8(max(usual[s].best(), 0))
 	}
-	var keys, ends []int64
-	var data []byte
+	return code
+}
+
+func (d *SieveDraft) startOf(detail *DetailDraft, blockBits uint8) blockStart {
+	first := int32(detail.Block << blockBits)
+	return blockStart{first, d.T[first], d.V[detail.Candidate]}
+}
+
+func (w *SieveWriter) appendDetails(b []byte, d *SieveDraft, step int64) []byte {
+	code := w.detailCode(d, step)
+	keys, ends, data := w.keys[:0], w.ends[:0], w.details[:0]
+	defer func() { w.keys, w.ends, w.details = keys, ends, data }()
 	for k := range d.Details {
 		detail, more := &d.Details[k], data
 		if len(detail.Points) > 0 {
-			more = code.appendDetail(data, code.stepsOf(&w.steps, startOf(detail), d.T, d.V, detail.Points))
+			if code.likelySize(d.V, detail.Points)+ListedBytes > detail.Worth {
+				continue
+			}
+			more = code.appendDetail(data, code.stepsOf(&w.steps, d.startOf(detail, w.BlockBits), d.T, d.V, detail.Points))
 		}
-		if len(more)-len(data)+listed <= detail.Worth {
+		if len(more)-len(data)+ListedBytes <= detail.Worth {
 			data = more
 			keys, ends = append(keys, int64(detail.Block*detailKinds+int(detail.Kind))), append(ends, int64(len(data)))
 		}

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+
+	"github.com/shardline/shardline/internal/base/vector"
 )
 
 const (
@@ -26,6 +28,9 @@ func (r *Run) NewTier() (*Tier, error) {
 	reader := r.reader()
 	defer readers.Put(reader)
 	t := &Tier{n: r.n}
+	if err := t.addEnds(reader); err != nil {
+		return nil, err
+	}
 	if err := t.addGaps(reader); err != nil {
 		return nil, err
 	}
@@ -62,7 +67,7 @@ func (t *Tier) With(sieves ...*SieveWriter) *Tier {
 	return with
 }
 
-// addGaps reads all the points. It lists the longest gaps that are well beyond the run's pace.
+// addGaps reads all the times. It lists the longest gaps that are well beyond the run's pace.
 func (t *Tier) addGaps(r *Reader) error {
 	var list GapList
 	least := uint64(r.run.last-r.run.first) / uint64(r.run.n) * 8
@@ -72,18 +77,28 @@ func (t *Tier) addGaps(r *Reader) error {
 			list.Others, list.Gaps = max(list.Others, list.Gaps[maxListedGaps].Nanos()), list.Gaps[:maxListedGaps]
 		}
 	}
-	g := Gap{AfterT: r.run.first}
+	last := r.run.first
 	for index := range unitsAt(0, r.run.n) {
-		times, values, err := r.Leaf(index)
+		times, err := r.leafTimes(index)
 		if err != nil {
 			return err
 		}
-		if index == 0 {
-			t.firstV = values[0]
+		longest := uint64(times[0] - last)
+		if len(times) > 1 {
+			_, steps := vector.Spreads(times)
+			longest = max(longest, uint64(steps.Low), uint64(steps.High)) // a step of 2^63 or more is negative
 		}
-		for i, at := range times {
-			g.BeforeT, g.BeforeV, g.AfterT, g.AfterV = g.AfterT, g.AfterV, at, values[i]
-			t.longestGap = max(t.longestGap, g.Nanos())
+		t.longestGap, last = max(t.longestGap, longest), times[len(times)-1]
+		if longest <= max(least, list.Others) {
+			list.Others = max(list.Others, longest)
+			continue
+		}
+		near, values, err := r.AppendPoints(nil, nil, max(0, index*LeafLen-1), index*LeafLen+len(times))
+		if err != nil {
+			return err
+		}
+		for i := 1; i < len(near); i++ {
+			g := Gap{BeforeT: near[i-1], BeforeV: values[i-1], AfterT: near[i], AfterV: values[i]}
 			if g.Nanos() > max(least, list.Others) {
 				list.Gaps = append(list.Gaps, g)
 			} else {
@@ -96,8 +111,15 @@ func (t *Tier) addGaps(r *Reader) error {
 	}
 	trim()
 	slices.SortFunc(list.Gaps, func(a, b Gap) int { return cmp.Compare(a.BeforeT, b.BeforeT) })
-	t.lastV, t.data = g.AfterV, appendChecksum(list.append(nil), 0, unitID{level: gapsKind}.seed(r.run.id))
+	t.data = appendChecksum(list.append(nil), 0, unitID{level: gapsKind}.seed(r.run.id))
 	return nil
+}
+
+func (t *Tier) addEnds(r *Reader) error {
+	var ends [2]float64
+	err := cmp.Or(r.Read(nil, ends[:1], 0), r.Read(nil, ends[1:], r.run.n-1))
+	t.firstV, t.lastV = ends[0], ends[1]
+	return err
 }
 
 // addHead copies the first units of exact sums, and then says where each is.

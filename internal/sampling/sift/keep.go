@@ -24,36 +24,36 @@ const (
 type keeper struct {
 	*sketch
 	draft slice.SieveDraft
-	first int // the page's first point in the run
+	first int     // the page's first point in the run
+	blur  float64 // covers the rounding of any time of the page or its neighbours, times a slope of the group
 
 	// These are of one block, and one side.
 	side           int
+	own            int   // in the run
 	start          int32 // in the page
 	x, y           []float64
+	margin         float64 // covers the rounding of two heights
 	unbeatenAfter  []int32 // by a later point of the block, at the greatest slope; descending
 	unbeatenBefore []int32 // by an earlier one, at the least slope
 	hull, kept     []int32
 	details        [4][]int32
+	negated        []float64
 	arena          []int32 // holds the drafts' points
 }
 
-// height returns bounds on how high a point is above the line of a slope through the origin.
-func height(x, y, slope float64) (low, high float64) {
-	drop := float64(slope * x)
-	doubt := float64((math.Abs(y)+math.Abs(drop))*epsilon) + tiny
-	return y - drop - doubt, y - drop + doubt
-}
-
-// page drafts the page that has the points t, v.
-func (k *keeper) page(first int, t []int64, v []float64, next int64) *slice.SieveDraft {
+// page drafts the page that has some points, the first of which has an index in the run.
+func (k *keeper) page(first int, c *points, next int64) *slice.SieveDraft {
 	d := &k.draft
-	*d = slice.SieveDraft{T: t, V: v, Next: next, Slopes: d.Slopes[:0], Candidates: d.Candidates[:0], Details: d.Details[:0]}
+	*d = slice.SieveDraft{T: c.t, V: c.v, Next: next, Slopes: d.Slopes[:0], Candidates: d.Candidates[:0], Details: d.Details[:0]}
 	k.first, k.arena = first, k.arena[:0]
-	groupLen := slice.GroupBlocks << k.BlockBits
-	for from := 0; from < len(t); from += groupLen {
+	groupLen, latest := slice.GroupBlocks<<k.BlockBits, max(c.x[len(c.x)-1], k.peaks[above][len(k.blocks)-1].x, k.peaks[below][len(k.blocks)-1].x)
+	for from := 0; from < len(c.t); from += groupLen {
 		r, candidates, details := k.groups[(first+from)/groupLen], len(d.Candidates), len(d.Details)
-		for i := from; i < min(len(t), from+groupLen) && r.low <= r.high && len(d.Candidates)-candidates <= slice.MaxGroupCandidates; i += k.blockLen() {
-			k.block(i, min(len(t), i+k.blockLen()), r)
+		k.blur = float64(max(math.Abs(r.low), math.Abs(r.high))*latest*(2*epsilon)) + tiny
+		for i := from; i < min(len(c.t), from+groupLen) && r.low <= r.high && len(d.Candidates)-candidates <= slice.MaxGroupCandidates; i += k.blockLen() {
+			j := min(len(c.t), i+k.blockLen())
+			k.own, k.start, k.x = (first+i)>>k.BlockBits, int32(i), c.x[i:j]
+			k.block(c.v[i:j], r)
 		}
 		if len(d.Candidates)-candidates > slice.MaxGroupCandidates { // on a smooth curve most points can win
 			r, d.Candidates, d.Details = noSlopes, d.Candidates[:candidates], d.Details[:details]
@@ -63,49 +63,65 @@ func (k *keeper) page(first int, t []int64, v []float64, next int64) *slice.Siev
 	return d
 }
 
-// block adds the candidates and details of the page's points [i, j).
-func (k *keeper) block(i, j int, r slopes) {
-	d := &k.draft
-	k.start, k.kept = int32(i), k.kept[:0]
-	k.x, k.y = slices.Grow(k.x[:0], j-i)[:j-i], append(k.y[:0], d.V[i:j]...)
-	size := uint64(0)
-	for at, t := range d.T[i:j] {
-		k.x[at], size = float64(t-k.origin), max(size, math.Float64bits(math.Abs(k.y[at])))
-	}
-	steepest := max(math.Abs(r.low), math.Abs(r.high))
-	margin := float64((math.Float64frombits(size)+float64(steepest*k.x[j-i-1]))*(2*epsilon)) + 2*tiny
-	var shares [4]float64
+// height returns about how high a point is above the line of a slope through the origin.
+func height(x, y, slope float64) float64 { return y - float64(slope*x) }
+
+// doubt returns how far off a height can be. It grows more slowly than the height does.
+func (k *keeper) doubt(height float64) float64 { return float64(math.Abs(height)*epsilon) + k.blur }
+
+// block adds the candidates and details of the block that has the values v.
+func (k *keeper) block(v []float64, r slopes) {
+	least, most := vector.Heights(k.x, v, r.low, r.high)
+	tops := [2][2]float64{above: {least.High, most.High}, below: {-most.Low, -least.Low}}
+	k.kept = k.kept[:0]
+	var worths [4]int
 	for k.side = above; k.side <= below; k.side++ {
 		seen, before := r.seenFrom(k.side), len(k.kept)
-		k.findUnbeaten(seen, margin)
-		k.keepTops(seen)
 		starting, ending := slice.DetailKind(k.side), slice.DetailKind(k.side)|slice.Ending
 		k.details[starting], k.details[ending] = k.details[starting][:0], k.details[ending][:0]
-		if tops := k.kept[before:]; len(tops) > 0 {
-			k.findDetails(&k.details[starting], &k.details[ending], seen)
+		if k.hemmedIn(tops[k.side][0], tops[k.side][1], seen) { // as most blocks are
+			continue
+		}
+		k.y, k.margin = v, 2*k.doubt(max(-least.Low, least.High, -most.Low, most.High))
+		if k.side == below {
+			k.negated = slices.Grow(k.negated[:0], len(v))[:len(v)]
+			vector.Shift(k.negated, v, -1, 0)
+			k.y = k.negated
+		}
+		k.findUnbeaten(seen)
+		k.keepTops(seen)
+		if kept := k.kept[before:]; len(kept) > 0 {
 			// A detail is needed only if the edge falls beyond the block's top.
-			shares[starting], shares[ending] = 1-float64(tops[0]+1)/float64(j-i), float64(tops[len(tops)-1])/float64(j-i)
+			worths[starting] = k.worth(starting, 1-float64(kept[0]+1)/float64(len(v)))
+			worths[ending] = k.worth(ending, float64(kept[len(kept)-1])/float64(len(v)))
+			if worths[starting] >= slice.ListedBytes {
+				k.details[starting] = append(k.details[starting], k.reaching(k.unbeatenAfter, seen.high, k.barAfter(seen.high))...)
+				slices.Reverse(k.details[starting])
+			}
+			if worths[ending] >= slice.ListedBytes {
+				k.details[ending] = append(k.details[ending], k.reaching(k.unbeatenBefore, seen.low, k.barBefore(seen.low))...)
+			}
 		}
-		for at, y := range k.y {
-			k.y[at] = -y
-		}
+	}
+	if len(k.kept) == 0 {
+		return
 	}
 	slices.Sort(k.kept)
 	k.kept = slices.Compact(k.kept)
 	for _, at := range k.kept {
-		d.Candidates = append(d.Candidates, k.start+at)
+		k.draft.Candidates = append(k.draft.Candidates, k.start+at)
 	}
 	for kind, points := range k.details {
 		if len(points) > 0 {
-			k.offer(slice.DetailKind(kind), points, shares[kind])
+			k.offer(slice.DetailKind(kind), points, worths[kind])
 		}
 	}
 }
 
 // findUnbeaten lists the points that no other of the block is sure to beat from one direction.
-func (k *keeper) findUnbeaten(r slopes, margin float64) {
-	k.unbeatenAfter = vector.Records(slices.Grow(k.unbeatenAfter[:0], len(k.x)), k.x, k.y, r.high, margin, true)
-	k.unbeatenBefore = vector.Records(slices.Grow(k.unbeatenBefore[:0], len(k.x)), k.x, k.y, r.low, margin, false)
+func (k *keeper) findUnbeaten(r slopes) {
+	k.unbeatenAfter = vector.Records(slices.Grow(k.unbeatenAfter[:0], len(k.x)), k.x, k.y, r.high, k.margin, true)
+	k.unbeatenBefore = vector.Records(slices.Grow(k.unbeatenBefore[:0], len(k.x)), k.x, k.y, r.low, k.margin, false)
 }
 
 // keepTops keeps the points that can be the top of the block, and then also of a bucket.
@@ -116,6 +132,10 @@ func (k *keeper) keepTops(r slopes) {
 			after--
 		}
 		if k.unbeatenAfter[after] != i {
+			continue
+		}
+		if n := len(hull); n >= 2 && k.y[i] == k.y[hull[n-1]] && k.y[i] == k.y[hull[n-2]] { // only the ends of a level stretch count
+			hull[n-1] = i
 			continue
 		}
 		for len(hull) >= 2 && k.under(hull[len(hull)-2], hull[len(hull)-1], i) {
@@ -132,8 +152,12 @@ func (k *keeper) keepTops(r slopes) {
 		if at+1 < len(hull) {
 			own.low = max(own.low, k.slopeBetween(i, hull[at+1]).low)
 		}
-		middle := min(max((own.low+own.high)/2, own.low), own.high)
-		if own.low <= own.high && !(k.hemmedIn(i, slopes{own.low, middle}) && k.hemmedIn(i, slopes{middle, own.high})) {
+		if own.low > own.high {
+			continue
+		}
+		x, y, middle := k.x[i], k.y[i], min(max((own.low+own.high)/2, own.low), own.high)
+		if !k.hemmedIn(height(x, y, own.low), height(x, y, middle), slopes{own.low, middle}) ||
+			!k.hemmedIn(height(x, y, middle), height(x, y, own.high), slopes{middle, own.high}) {
 			k.kept = append(k.kept, i)
 		}
 	}
@@ -156,70 +180,79 @@ func (k *keeper) slopeBetween(a, b int32) slopes {
 	return slopes{slope - doubt, slope + doubt}
 }
 
-func (k *keeper) blockIndex() int { return (k.first + int(k.start)) >> k.BlockBits }
-
-// hemmedIn reports whether, at all the slopes, point i is beaten on both sides by points so close together that
-// every bucket with i has one of them.
-func (k *keeper) hemmedIn(i int32, r slopes) bool {
-	own := k.blockIndex()
-	beater := func(slope float64, step int) *point {
-		_, top := height(k.x[i], k.y[i], slope)
-		for b, left := own+step, k.width(); b >= 0 && b < len(k.blocks) && left > 0; b, left = b+step, left-1 {
-			p := &k.blocks[b].peaks[k.side]
-			if low, _ := height(p.x, p.y, slope); low > top {
-				return p
-			}
-		}
-		return nil
+// hemmedIn reports whether, at all the slopes, the block's points up to some heights at the least and the greatest
+// are beaten on both sides, by points so close together that every bucket with one of them has one of those.
+func (k *keeper) hemmedIn(atLeast, atGreatest float64, r slopes) bool {
+	peaks := k.peaks[k.side]
+	bar, b, stop := atLeast+float64(3*k.doubt(atLeast)), k.own-1, max(0, k.own-k.width())
+	for b >= stop && height(peaks[b].x, peaks[b].y, r.low) <= bar {
+		b--
 	}
-	before := beater(r.low, -1)
-	if before == nil {
+	if b < stop {
 		return false
 	}
-	after := beater(r.high, 1)
-	return after != nil && after.index-before.index <= k.Points && after.t-before.t <= k.Nanos
+	before := &peaks[b]
+	bar, stop = atGreatest+float64(3*k.doubt(atGreatest)), min(len(peaks), b+k.width()+3)
+	for b = k.own + 1; b < stop; b++ {
+		if after := &peaks[b]; height(after.x, after.y, r.high) > bar {
+			return after.index-before.index <= k.Points && after.t-before.t <= k.Nanos
+		}
+	}
+	return false
 }
 
-// findDetails lists the points that can be the top of a bucket that starts in the block, and of one that ends in it.
-func (k *keeper) findDetails(starting, ending *[]int32, r slopes) {
-	own, n := k.blockIndex(), len(k.x)
-	first, firstT, lastT := own<<k.BlockBits, k.draft.T[k.start], k.draft.T[int(k.start)+n-1]
-	bar := math.Inf(-1)
-	for b := own + 1; b < len(k.blocks); b++ {
-		p := &k.blocks[b].peaks[k.side]
+// barAfter returns the greatest height among some later points that every bucket has which starts in the block.
+func (k *keeper) barAfter(slope float64) float64 {
+	bar, peaks, first, firstT := -math.MaxFloat64, k.peaks[k.side], k.own<<k.BlockBits, k.draft.T[k.start]
+	for b := k.own + 1; b < len(peaks); b++ {
+		p := &peaks[b]
 		if p.index >= first+k.Points || p.t-firstT > k.Nanos {
 			break
 		}
-		if low, _ := height(p.x, p.y, r.high); low > bar {
-			bar = low
-		}
+		bar = max(bar, height(p.x, p.y, slope))
 	}
-	*starting = k.appendReaching(*starting, k.unbeatenAfter, r.high, bar)
-	slices.Reverse(*starting)
-	bar = math.Inf(-1)
-	for b := own - 1; b >= 0; b-- {
-		p := &k.blocks[b].peaks[k.side]
-		if p.index < first+n-k.Points || lastT-p.t > k.Nanos {
+	return bar
+}
+
+// barBefore is the same for earlier points, and buckets that end in the block.
+func (k *keeper) barBefore(slope float64) float64 {
+	bar, peaks, end, lastT := -math.MaxFloat64, k.peaks[k.side], k.own<<k.BlockBits+len(k.x), k.draft.T[int(k.start)+len(k.x)-1]
+	for b := k.own - 1; b >= 0; b-- {
+		p := &peaks[b]
+		if p.index < end-k.Points || lastT-p.t > k.Nanos {
 			break
 		}
-		if low, _ := height(p.x, p.y, r.low); low > bar {
-			bar = low
-		}
+		bar = max(bar, height(p.x, p.y, slope))
 	}
-	*ending = k.appendReaching(*ending, k.unbeatenBefore, r.low, bar)
+	return bar
 }
 
-func (k *keeper) appendReaching(dst, points []int32, slope, bar float64) []int32 {
-	for _, i := range points {
-		if _, high := height(k.x[i], k.y[i], slope); high >= bar {
-			dst = append(dst, i)
-		}
+// reaching leaves out the first of some ever higher points, while those are surely under a bar.
+func (k *keeper) reaching(points []int32, slope, bar float64) []int32 {
+	bar -= k.doubt(bar) + k.margin
+	for len(points) > 0 && height(k.x[points[0]], k.y[points[0]], slope) < bar {
+		points = points[1:]
 	}
-	return dst
+	return points
 }
 
-// offer drafts a detail, less the block's candidates, with the bytes that the reads it saves are worth.
-func (k *keeper) offer(kind slice.DetailKind, points []int32, share float64) {
+// worth returns the bytes that a detail's saved reads are worth, if it serves a share of the edges that cut its block.
+func (k *keeper) worth(kind slice.DetailKind, share float64) int {
+	b := &k.blocks[k.own]
+	chance := (float64(b.wins[kind]) + priorWins) / float64(b.trials[kind/slice.Ending]+1)
+	edges := float64(k.blockLen()) / (1.5 * float64(k.Points)) // that a chart has in the block
+	return int(chance * share * edges * readBytes / bytePrice)
+}
+
+// offer drafts a detail, less the block's candidates, unless it is plainly too long.
+func (k *keeper) offer(kind slice.DetailKind, points []int32, worth int) {
+	perByte, v := 4, k.draft.V[k.start:]
+	if v[points[0]] == v[points[len(points)-1]] {
+		perByte = 64
+	}
+	if len(points) > min(slice.MaxDetail, len(k.kept)+perByte*max(0, worth-slice.ListedBytes-2)) {
+		return
+	}
 	from, kept := len(k.arena), k.kept
 	for _, i := range points {
 		for len(kept) > 0 && kept[0] < i {
@@ -229,14 +262,7 @@ func (k *keeper) offer(kind slice.DetailKind, points []int32, share float64) {
 			k.arena = append(k.arena, k.start+i)
 		}
 	}
-	b := &k.blocks[k.blockIndex()]
-	chance := (float64(b.wins[kind]) + priorWins) / float64(b.trials[kind/slice.Ending]+1)
-	edges := float64(k.blockLen()) / (1.5 * float64(k.Points)) // that a chart has in the block
-	worth := int(chance * share * edges * readBytes / bytePrice)
-	points = k.arena[from:]
-	if len(points) > min(slice.MaxDetail, 64*worth) {
-		k.arena = k.arena[:from] // on a flat signal every point is offered four times
-		return
-	}
-	k.draft.Details = append(k.draft.Details, slice.DetailDraft{Block: int(k.start) >> k.BlockBits, Kind: kind, Points: points, Worth: worth})
+	k.draft.Details = append(k.draft.Details, slice.DetailDraft{
+		Block: int(k.start) >> k.BlockBits, Kind: kind, Candidate: k.start + k.kept[0], Points: k.arena[from:], Worth: worth,
+	})
 }

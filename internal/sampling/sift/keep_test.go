@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -19,10 +20,11 @@ func TestTheTopOfEveryBucketIsKept(t *testing.T) {
 			values = append(values, values[i-1]+float64(r.IntN(5)-2)*float64(r.IntN(2)))
 		}
 		shape := slice.Sieve{Points: 8 + r.IntN(30), Nanos: 8 + r.Int64N(80), BlockBits: uint8(r.IntN(4))}
-		s := sketch{Sieve: shape}
-		for i := 0; i < len(times); i += s.blockLen() {
-			s.add(times[i:min(len(times), i+s.blockLen())], values[i:min(len(times), i+s.blockLen())])
-		}
+		all := &points{times, make([]float64, len(times)), values}
+		vector.Elapsed(all.x, times, 0)
+		var s sketch
+		s.reset(shape, len(times))
+		s.add(all)
 		steepest := 2 << r.IntN(6)
 		low := float64(r.IntN(steepest)-steepest*3/4) / 64
 		served := slopes{low, low + float64(r.IntN(steepest))/64}
@@ -31,7 +33,7 @@ func TestTheTopOfEveryBucketIsKept(t *testing.T) {
 			s.blocks[b].wins = [4]uint16{100, 100, 100, 100}
 		}
 		k := keeper{sketch: &s}
-		c := certificate{t, shape, k.page(0, times, values, times[len(times)-1])}
+		c := certificate{t, shape, k.page(0, all, times[len(times)-1])}
 		for range 2000 {
 			i := r.IntN(len(times))
 			j := min(len(times), i+1+r.IntN(2*shape.Points))

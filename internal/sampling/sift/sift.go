@@ -3,7 +3,6 @@
 package sift
 
 import (
-	"cmp"
 	"context"
 	"math"
 	"math/bits"
@@ -45,8 +44,6 @@ func FileOn(rt sched.Runtime, cores int, pace func() func() error, data []byte) 
 		return nil, err
 	}
 	tiers, size := make([]*slice.Tier, f.Len()), len(data)
-	var sifters sync.Pool
-	sifters.New = func() any { return new(sifter) }
 	err = sched.Each(rt, f.Len(), cores, func(k int) error {
 		run, err := f.RunAt(k)
 		if err != nil || run.Len() < MinPoints || run.HasTier() {
@@ -85,17 +82,15 @@ func FileOn(rt sched.Runtime, cores int, pace func() func() error, data []byte) 
 func Run(run *slice.Run, shapes ...slice.Sieve) (slice.Run, error) {
 	var s sifter
 	tier, err := run.NewTier()
-	var sieves []*slice.SieveWriter
-	for k := 0; k < len(shapes) && err == nil; k++ {
-		var w *slice.SieveWriter
-		w, err = s.sieve(run, shapes[k], math.MaxInt, context.Background().Err)
-		if w != nil {
-			w.Lead = w.Points
-			sieves = append(sieves, w)
-		}
-	}
 	if err != nil {
 		return slice.Run{}, err
+	}
+	sieves, err := s.sieves(run, shapes, math.MaxInt, context.Background().Err)
+	if err != nil {
+		return slice.Run{}, err
+	}
+	for _, w := range sieves {
+		w.Lead = w.Points
 	}
 	return runWith(run, tier.With(sieves...))
 }
@@ -115,12 +110,13 @@ func runWith(run *slice.Run, tier *slice.Tier) (slice.Run, error) {
 
 // sifter holds only scratch space.
 type sifter struct {
-	t      []int64
-	v      []float64
-	sketch sketch
-	keeper keeper
-	trial  trial
+	points   points
+	sketches [slice.MaxSieves]sketch
+	keeper   keeper
+	trial    trial
 }
+
+var sifters = sync.Pool{New: func() any { return new(sifter) }}
 
 // shapes returns the sieves that may suit a run, finest first.
 func shapes(run *slice.Run) (all []slice.Sieve) {
@@ -144,13 +140,13 @@ func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
 	if err != nil {
 		return nil, err
 	}
+	built, err := s.sieves(run, shapes(run), int(run.BytesPerPoint()*float64(run.Len()))/2, step)
+	if err != nil {
+		return nil, err
+	}
 	var sieves []*slice.SieveWriter
-	for _, shape := range shapes(run) {
-		w, err := s.sieve(run, shape, int(run.BytesPerPoint()*float64(run.Len()))/2, step)
-		pays := false
-		if w != nil {
-			pays, err = s.trial.pays(run, tier, w)
-		}
+	for _, w := range built {
+		pays, err := s.trial.pays(run, tier, w)
 		if err != nil {
 			return nil, err
 		}
@@ -169,41 +165,93 @@ func (s *sifter) tier(run *slice.Run, step func() error) (*slice.Tier, error) {
 	return tier.With(sieves...), nil
 }
 
-// sieve returns nil if the sieve would take over limit bytes, or the run's numbers could overflow.
-func (s *sifter) sieve(run *slice.Run, shape slice.Sieve, limit int, step func() error) (_ *slice.SieveWriter, err error) {
-	const largest = 0x1p500
-	first, last := run.Span()
-	if first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
-		return nil, nil
+// sieves builds a sieve of each shape in two passes over the run. It leaves out those that would take over limit bytes,
+// and all if the run's numbers could overflow.
+func (s *sifter) sieves(run *slice.Run, shapes []slice.Sieve, limit int, step func() error) ([]*slice.SieveWriter, error) {
+	ok, err := s.sketch(run, shapes, step)
+	if !ok {
+		return nil, err
 	}
-	s.sketch.Sieve, s.sketch.origin, s.sketch.n, s.sketch.blocks = shape, first, 0, s.sketch.blocks[:0]
-	for i := 0; i < run.Len(); i += shape.PageLen() {
-		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+shape.PageLen()))
-		err = cmp.Or(err, step())
+	writers, shortest, longest := make([]*slice.SieveWriter, len(shapes)), math.MaxInt, 0
+	for k, shape := range shapes {
+		writers[k], shortest, longest = run.NewSieveWriter(shape), min(shortest, shape.PageLen()), max(longest, shape.PageLen())
+	}
+	s.points.reserve(min(run.Len(), longest) + 1)
+	// Each page is drafted as soon as its points are there, while they are in the processor's cache.
+	for i := 0; i < run.Len(); i += shortest {
+		end, held := min(run.Len(), i+shortest), i-i%longest
+		next, err := s.points.read(run, i-held, i, end)
 		if err != nil {
 			return nil, err
 		}
-		if low, high := vector.Extremes(s.v); max(-s.v[low], s.v[high]) > largest {
-			return nil, nil
-		}
-		for at, n := 0, s.sketch.blockLen(); at < len(s.t); at += n {
-			s.sketch.add(s.t[at:min(len(s.t), at+n)], s.v[at:min(len(s.t), at+n)])
-		}
-	}
-	s.sketch.guess()
-	s.keeper.sketch = &s.sketch
-	w := run.NewSieveWriter(shape)
-	for i := 0; i < run.Len(); i += shape.PageLen() {
-		n := min(run.Len()-i, shape.PageLen())
-		s.t, s.v, err = run.AppendPoints(s.t[:0], s.v[:0], i, min(run.Len(), i+n+1))
-		err = cmp.Or(err, step())
-		if err != nil {
-			return nil, err
-		}
-		w.AddPage(s.keeper.page(i, s.t[:n], s.v[:n], s.t[len(s.t)-1]))
-		if w.Size() > limit {
-			return nil, nil
+		for k, w := range writers {
+			if w.Size() > limit || end%w.PageLen() != 0 && end < run.Len() {
+				continue
+			}
+			if err := step(); err != nil {
+				return nil, err
+			}
+			first := i - i%w.PageLen()
+			s.keeper.sketch = &s.sketches[k]
+			w.AddPage(s.keeper.page(first, s.points.from(first-held), next))
 		}
 	}
-	return w, nil
+	return slices.DeleteFunc(writers, func(w *slice.SieveWriter) bool { return w.Size() > limit }), nil
 }
+
+// sketch makes a sketch of each shape, and reports whether there are any and the run's numbers allow sieves.
+func (s *sifter) sketch(run *slice.Run, shapes []slice.Sieve, step func() error) (bool, error) {
+	const largest, chunk = 0x1p500, 4 << slice.MaxBlockBits
+	first, last := run.Span()
+	if len(shapes) == 0 || first <= -slice.MaxSievedTime || last >= slice.MaxSievedTime {
+		return false, nil
+	}
+	sketches := s.sketches[:len(shapes)]
+	for k, shape := range shapes {
+		sketches[k].reset(shape, run.Len())
+	}
+	for i := 0; i < run.Len(); i += chunk {
+		_, err := s.points.read(run, 0, i, min(run.Len(), i+chunk))
+		if err == nil && i%(8*chunk) == 0 {
+			err = step()
+		}
+		if err != nil {
+			return false, err
+		}
+		if low, high := vector.Extremes(s.points.v); max(-s.points.v[low], s.points.v[high]) > largest {
+			return false, nil
+		}
+		for k := range sketches {
+			sketches[k].add(&s.points)
+		}
+	}
+	for k := range sketches {
+		sketches[k].guess()
+	}
+	return true, nil
+}
+
+// points is some neighbouring points of a run.
+type points struct {
+	t    []int64
+	x, v []float64 // x is the times from the run's start
+}
+
+// read keeps the first so many points, and appends the run's [i, j). It returns the next time, or else the last.
+func (c *points) read(run *slice.Run, keep, i, j int) (next int64, err error) {
+	c.t, c.v, err = run.AppendPoints(c.t[:keep], c.v[:keep], i, min(j+1, run.Len()))
+	if err != nil {
+		return 0, err
+	}
+	next, n := c.t[len(c.t)-1], keep+j-i
+	c.t, c.v, c.x = c.t[:n], c.v[:n], slices.Grow(c.x[:keep], j-i)[:n]
+	first, _ := run.Span()
+	vector.Elapsed(c.x[keep:], c.t[keep:], first)
+	return next, nil
+}
+
+func (c *points) reserve(n int) {
+	c.t, c.x, c.v = slices.Grow(c.t[:0], n), slices.Grow(c.x[:0], n), slices.Grow(c.v[:0], n)
+}
+
+func (c *points) from(i int) *points { return &points{c.t[i:], c.x[i:], c.v[i:]} }

@@ -159,7 +159,7 @@ func FuzzTier(f *testing.F) {
 }
 
 func TestTiersAreFrozen(t *testing.T) {
-	const want = "7aad4989a7b601958a3e55923aa32d4d87e5c6f1a1bc2eb0c688eb36801e9251"
+	const want = "b6b0d90ea1ec8779725d24e2dc9b59909055edef540c73f3b2f8cc3ec5114e2e"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors("power", "status"))))

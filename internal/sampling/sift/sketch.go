@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
@@ -26,15 +25,28 @@ type point struct {
 
 // block sums up a block of the run.
 type block struct {
-	first int64    // its first time
-	peaks [2]point // for each side, a point that stands far out
-	sum
+	first int64 // its first time
 	// Of the trial buckets that start and that end in the block, how many there were, and how many had their pick in it.
 	trials [2]uint16
 	wins   [4]uint16 // by slice.DetailKind
 }
 
-type sum struct{ sumX, sumY float64 }
+// total is a running sum. It keeps what rounding drops, so that a sentinel drowns no later difference.
+type total struct{ high, low float64 }
+
+func (t total) plus(x float64) total {
+	high := t.high + x
+	added := high - t.high
+	return total{high, t.low + ((t.high - (high - added)) + (x - added))}
+}
+
+func (t total) since(o total) float64 { return (t.high - o.high) + (t.low - o.low) }
+
+// sums are those of all the points before a block.
+type sums struct {
+	x float64
+	y total
+}
 
 // slopes is a range of slopes, in value per nanosecond.
 type slopes struct{ low, high float64 }
@@ -55,14 +67,24 @@ func (s slopes) seenFrom(side int) slopes {
 // A wrong guess costs reads, and never exactness.
 type sketch struct {
 	slice.Sieve
-	origin  int64
-	n       int
-	blocks  []block
-	groups  []slopes
-	heights []float64 // scratch
-	// The blocks' peaks and sums again, close together.
-	x, y []float64
-	sums []sum
+	n      int
+	blocks []block
+	sums   []sums     // has one more than there are blocks
+	peaks  [2][]point // for each side, a point of each block that stands far out
+	x, y   []float64  // both peaks of each block again, as they are
+	groups []slopes
+	// For the trial bucket that starts with each block: where it ends, and its anchor's place in x and y.
+	ends, anchors []int32
+}
+
+// reset empties the sketch, and makes room for a run of n points.
+func (s *sketch) reset(shape slice.Sieve, n int) {
+	blocks := n>>shape.BlockBits + 1
+	s.Sieve, s.n, s.blocks, s.sums = shape, 0, slices.Grow(s.blocks[:0], blocks), append(slices.Grow(s.sums[:0], blocks+1), sums{})
+	s.x, s.y = slices.Grow(s.x[:0], 2*blocks), slices.Grow(s.y[:0], 2*blocks)
+	for side := range s.peaks {
+		s.peaks[side] = slices.Grow(s.peaks[side][:0], blocks)
+	}
 }
 
 func (s *sketch) blockLen() int { return 1 << s.BlockBits }
@@ -70,30 +92,29 @@ func (s *sketch) blockLen() int { return 1 << s.BlockBits }
 // width returns how many blocks the smallest bucket has.
 func (s *sketch) width() int { return max(s.Points>>s.BlockBits, 1) }
 
-// add adds the next block.
-func (s *sketch) add(t []int64, v []float64) {
-	b := block{first: t[0]}
-	wrapped, sums := int64(0), [4]float64{}
-	for i, y := range v {
-		wrapped, sums[i%4] = wrapped+t[i], sums[i%4]+y
+// add adds the next blocks. Only the run's last may be short.
+func (s *sketch) add(c *points) {
+	for at := 0; at < len(c.t); at += s.blockLen() {
+		end := min(len(c.t), at+s.blockLen())
+		t, x, v := c.t[at:end], c.x[at:end], c.v[at:end]
+		sumX, sumY, low, high := vector.Tally(x, v, s.trend())
+		before := s.sums[len(s.blocks)]
+		s.blocks, s.sums = append(s.blocks, block{first: t[0]}), append(s.sums, sums{before.x + sumX, before.y.plus(sumY)})
+		s.peaks[above] = append(s.peaks[above], point{s.n + high, t[high], x[high], v[high]})
+		s.peaks[below] = append(s.peaks[below], point{s.n + low, t[low], x[low], -v[low]})
+		s.x, s.y, s.n = append(s.x, x[high], x[low]), append(s.y, v[high], v[low]), s.n+len(v)
 	}
-	b.sumX = exact.SumRising(t, wrapped).Sub(exact.Mul64(s.origin, int64(len(t)))).Float()
-	b.sumY = sums[0] + sums[1] + sums[2] + sums[3]
-	// A counter's picks stand out from its trend, not from the level.
-	n, trend := len(s.blocks), 0.0
-	meanX, meanY := b.sumX/float64(len(v)), b.sumY/float64(len(v))
-	if n > 0 {
-		earlier := &s.blocks[max(0, n-s.width())]
-		trend = (meanY - earlier.sumY/float64(s.blockLen())) / max(1, meanX-earlier.sumX/float64(s.blockLen()))
+}
+
+// trend returns the slope of the latest blocks. A counter's picks stand out from that, not from the level.
+// It leaves out the very last, so that no block waits for the sums of the one before.
+func (s *sketch) trend() float64 {
+	b := len(s.blocks) - 2
+	if b < 1 {
+		return 0
 	}
-	s.heights = slices.Grow(s.heights[:0], len(v))[:len(v)]
-	for i, y := range v {
-		s.heights[i] = y - float64(trend*float64(t[i]-t[0]))
-	}
-	low, high := vector.Extremes(s.heights)
-	b.peaks[above] = point{s.n + high, t[high], float64(t[high] - s.origin), v[high]}
-	b.peaks[below] = point{s.n + low, t[low], float64(t[low] - s.origin), -v[low]}
-	s.blocks, s.n = append(s.blocks, b), s.n+len(v)
+	late, early := s.sums[b:b+2], s.sums[max(0, b-s.width()):]
+	return (late[1].y.since(late[0].y) - early[1].y.since(early[0].y)) / max(1, (late[1].x-late[0].x)-(early[1].x-early[0].x))
 }
 
 // trialWidths are the sizes of the trial buckets, in hundredths of the smallest. The next sieve takes over at 300.
@@ -105,28 +126,18 @@ func (s *sketch) guess() {
 	for k := range s.groups {
 		s.groups[k] = noSlopes
 	}
-	s.x, s.y, s.sums = s.x[:0], s.y[:0], s.sums[:0]
-	for k := range s.blocks {
-		b := &s.blocks[k]
-		s.x, s.y = append(s.x, b.peaks[above].x, b.peaks[below].x), append(s.y, b.peaks[above].y, -b.peaks[below].y)
-		s.sums = append(s.sums, b.sum)
-	}
-	ends := make([]int, len(s.blocks)) // of the bucket that starts with each block
-	walkAll := func(starts int) {
-		for start := 1; start <= starts && start < len(ends); start++ {
-			s.walk(ends, start)
-		}
-	}
+	n := len(s.blocks)
+	s.ends, s.anchors = slices.Grow(s.ends[:0], n)[:n], slices.Grow(s.anchors[:0], n)[:n]
 	byTime := s.isIrregular()
 	for k, hundredths := range trialWidths {
-		width := (s.Points*hundredths/100 + s.blockLen()/2) >> s.BlockBits
-		for b := range ends {
-			ends[b] = b + width
+		width := max(1, (s.Points*hundredths/100+s.blockLen()/2)>>s.BlockBits)
+		for b := range s.ends {
+			s.ends[b] = int32(b + width)
 		}
-		walkAll(width)
+		s.walk()
 		if byTime && k%2 == 0 {
-			s.endsByTime(ends, s.Nanos/100*int64(hundredths))
-			walkAll(width)
+			s.endByTime(s.Nanos / 100 * int64(hundredths))
+			s.walk()
 		}
 	}
 	s.widen()
@@ -143,46 +154,48 @@ func (s *sketch) isIrregular() bool {
 	return unusual > len(s.blocks)/16
 }
 
-func (s *sketch) endsByTime(ends []int, nanos int64) {
+func (s *sketch) endByTime(nanos int64) {
 	end := 0
-	for b := range ends {
-		for end = max(end, b+1); end < len(ends) && s.blocks[end].first-s.blocks[b].first < nanos; {
+	for b := range s.ends {
+		for end = max(end, b+1); end < len(s.ends) && s.blocks[end].first-s.blocks[b].first < nanos; {
 			end++
 		}
-		ends[b] = end
+		s.ends[b] = int32(end)
 	}
 }
 
-// walk draws one chart.
-func (s *sketch) walk(ends []int, start int) {
-	anchor := 2*(start-1) + start%2
-	for b := start; b < ends[b] && ends[b] < len(ends) && ends[ends[b]] < len(ends); b = ends[b] {
-		width, following := ends[b]-b, s.sums[ends[b]:ends[ends[b]]]
-		count := float64(len(following) << s.BlockBits)
-		var sumX, sumY float64
-		for _, f := range following {
-			sumX, sumY = sumX+f.sumX, sumY+f.sumY
-		}
-		slope := (sumY/count - s.y[anchor]) / max(1, sumX/count-s.x[anchor])
-		for g := b / slice.GroupBlocks; g <= (b+width-1)/slice.GroupBlocks; g++ {
-			if r := &s.groups[g]; slope < r.low || slope > r.high {
+// walk draws a chart from every start. It takes the buckets in the order of their first blocks, so that each belongs
+// to another chart than the one before, and need not wait for it.
+func (s *sketch) walk() {
+	ends, n := s.ends, int32(len(s.ends))
+	for b := range s.anchors {
+		s.anchors[b] = int32(2*(b-1) + b%2)
+	}
+	for b := int32(1); b < n && ends[b] < n && ends[ends[b]] < n; b++ {
+		end, anchor := ends[b], s.anchors[b]
+		from, to, count := &s.sums[end], &s.sums[ends[end]], float64(int(ends[end]-end)<<s.BlockBits)
+		x, y := s.x[anchor], s.y[anchor]
+		slope := (to.y.since(from.y) - float64(count*y)) / max(count, to.x-from.x-float64(count*x))
+		touched := s.groups[b/slice.GroupBlocks : (end-1)/slice.GroupBlocks+1]
+		for g := range touched {
+			if r := &touched[g]; slope < r.low || slope > r.high {
 				*r = r.union(slopes{slope, slope})
 			}
 		}
-		level := s.y[anchor] - float64(slope*s.x[anchor])
-		pick := vector.AboutFarthest(s.x[2*b:2*(b+width)], s.y[2*b:], slope, level)
-		anchor = 2*b + pick
-		first, last := &s.blocks[b], &s.blocks[b+width-1]
+		level := y - float64(slope*x)
+		pick := 2*b + int32(vector.AboutFarthest(s.x[2*b:2*end], s.y[2*b:], slope, level))
+		s.anchors[end] = pick
+		first, last := &s.blocks[b], &s.blocks[end-1]
 		first.trials[0]++
 		last.trials[1]++
-		if pick/2 != 0 && pick/2 != width-1 {
+		if pick/2 != b && pick/2 != end-1 {
 			continue
 		}
 		var side slice.DetailKind
-		if s.y[anchor]-float64(slope*s.x[anchor]) < level {
+		if s.y[pick]-float64(slope*s.x[pick]) < level {
 			side = slice.Below
 		}
-		if pick/2 == 0 {
+		if pick/2 == b {
 			first.wins[side]++
 		} else {
 			last.wins[side|slice.Ending]++
