@@ -177,6 +177,9 @@ func (p *Part) Len() int { return p.n }
 // Start returns a time that is not after the first point, and for a whole run is that point's.
 func (p *Part) Start() int64 { return p.groups[0].first }
 
+// End is like Start, for the last point.
+func (p *Part) End() int64 { return p.groups[len(p.groups)-1].last }
+
 // groupOf returns the group that holds point i.
 func (p *Part) groupOf(i int) *group {
 	if g := &p.groups[p.lastGroup]; g.start <= i && i < g.end {

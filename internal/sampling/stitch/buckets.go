@@ -14,6 +14,9 @@ const (
 	lastKey  = math.MaxInt64
 )
 
+// fewestAimed is how many cells of a stretch are worth reading a sieve for. The tail of a refresh has fewer.
+const fewestAimed = 10
+
 // place is where a piece lies in its series.
 type place struct {
 	first, last   bool
@@ -63,7 +66,7 @@ func (w *Worker) buckets(at place) (buckets, error) {
 	}
 	if b.byTime {
 		b.time = timeGrid(w.spec)
-		if at.shape == whole { // the few buckets of a refresh are not worth reading a sieve for
+		if at.shape == whole || uint64(w.Part.End()-w.Part.Start())/fewestAimed >= b.time.length {
 			w.aim(&b, at)
 		}
 		if at.first && at.shape == resumed {

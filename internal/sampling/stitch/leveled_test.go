@@ -378,3 +378,30 @@ func TestLevelsOfChartsWithFewCells(t *testing.T) {
 		}
 	}
 }
+
+// Detours are drawn from sieves where a run has them.
+func TestDetoursThroughRunsWithTiers(t *testing.T) {
+	if testing.Short() {
+		t.Skip()
+	}
+	const hour = int64(time.Hour)
+	f := noError(fleet.New("mixed", 1, 3))
+	for _, name := range []string{"reactive_power", "gearbox_temp", "energy"} {
+		i, _ := f.Find(name)
+		rng, s, h := rand.New(rand.NewPCG(uint64(i), 31)), new(shelf), &history{rng: rand.New(rand.NewPCG(1, 1))}
+		for day := range int64(4) {
+			var c columns
+			c.t, c.v = f.Append(nil, nil, i, 2860*week+day*22*hour, 2860*week+(day+1)*22*hour)
+			s.addRun(t, c)
+			s.runs[day].runs[0] = h.addFile(t, c)
+		}
+		spec := gridSpec(chart.LTTBTime, 2860*week, 2860*week+79*hour, chart.TiledPoints)
+		for range 3 {
+			expiry := spec.Start + rng.Int64N(30*hour)
+			job, _ := s.run(t, spec, expiry, func() bool { return rng.IntN(2) == 0 }, func() bool { return rng.IntN(3) == 0 })
+			if err := s.check(t, job, spec, expiry); err != nil {
+				t.Errorf("%s, expiry %d: %v", name, expiry, err)
+			}
+		}
+	}
+}

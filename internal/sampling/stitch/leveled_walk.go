@@ -12,7 +12,7 @@ import (
 // Refresh, and the links are taken up again from the last pick that the stretch's end cannot have changed.
 
 const (
-	// detourCells is how far the first detour goes past its obstacle. Each further one goes four times as far.
+	// detourCells is how far the first detour goes past its obstacle. Each further one goes twice as far.
 	detourCells = 12
 	mostDetours = 4 // the last goes to the end of the range
 )
@@ -90,7 +90,7 @@ func (c *Leveled) walk(s *leveledScratch) {
 	if n := c.picks.len(); n > 0 {
 		stuck = c.picks.t[n-1]
 	}
-	c.takeDetour(s.line.Detour(stuck, detourCells<<(2*c.taken)))
+	c.takeDetour(s.line.Detour(stuck, detourCells<<c.taken))
 	if !whole {
 		c.askGaps()
 	}
