@@ -285,7 +285,7 @@ places:
 	VCMPPD    $0x1a, Farthest_Dist(R8)(AX*8), Y0, Y1 \
 	VMOVMSKPD Y1, DX
 
-TEXT ·listNear256(SB), NOSPLIT, $0-24
+TEXT ·listNearAsm(SB), NOSPLIT, $0-24
 	MOVQ         f+0(FP), R8
 	MOVQ         n+8(FP), CX
 	LEAQ         ·setLanes(SB), R10

@@ -129,71 +129,6 @@ moreSums:                            \
 	FOLD(VADDPD, Z3)                 \
 	FOLD(VADDPD, Z4)
 
-TEXT ·moments512(SB), NOSPLIT, $0-48
-	MOVQ         t+0(FP), SI
-	MOVQ         v+8(FP), DI
-	MOVQ         n+16(FP), CX
-	VBROADCASTSD ·consts+0(SB), Z5
-	VBROADCASTSD ·consts+8(SB), Z6
-	XORQ         AX, AX
-	SUMS
-	VMOVQ        X2, sumT+24(FP)
-	VMOVSD       X3, sumV+32(FP)
-	VMOVSD       X4, sumAbs+40(FP)
-	VZEROUPPER
-	RET
-
-// BETTER keeps, in each lane, the best value of those in Z0 so far, and the first index that had it.
-#define BETTER(compare, op, best, index) \
-	VCMPPD    compare, best, Z0, K2 \
-	op        Z0, best, best        \
-	VMOVDQA64 Z6, K2, index
-
-// FIRST leaves in index the least index of the lanes that have the best value.
-#define FIRST(op, best, index) \
-	VMOVAPD   best, Z0          \
-	FOLD(op, Z0)                \
-	VCMPPD    $12, best, Z0, K2 \
-	VMOVDQA64 Z8, K2, index     \
-	FOLD(VPMINUQ, index)
-
-// Lanes past the end take the first value, and so never beat it.
-TEXT ·extremes512(SB), NOSPLIT, $0-32
-	MOVQ         v+0(FP), DI
-	MOVQ         n+8(FP), CX
-	TAIL
-	VBROADCASTSD (DI), Z1
-	VMOVAPD      Z1, Z2
-	VMOVAPD      Z1, Z3
-	VPXORQ       Z4, Z4, Z4
-	VPXORQ       Z5, Z5, Z5
-	VMOVDQU64    ·counting(SB), Z6
-	MOVQ         $8, DX
-	VPBROADCASTQ DX, Z7
-	VPTERNLOGQ   $0xff, Z7, Z7, Z8
-	XORQ         AX, AX
-	JMP          more
-
-eight:
-	VMOVUPD (DI)(AX*8), Z0
-	BETTER($0x11, VMINPD, Z2, Z4)
-	BETTER($0x1e, VMAXPD, Z3, Z5)
-	VPADDQ  Z7, Z6, Z6
-	ADDQ    $8, AX
-
-more:
-	CMPQ      AX, BX
-	JL        eight
-	VBLENDMPD (DI)(AX*8), Z1, K1, Z0
-	BETTER($0x11, VMINPD, Z2, Z4)
-	BETTER($0x1e, VMAXPD, Z3, Z5)
-	FIRST(VMINPD, Z2, Z4)
-	FIRST(VMAXPD, Z3, Z5)
-	VMOVQ     X4, low+16(FP)
-	VMOVQ     X5, high+24(FP)
-	VZEROUPPER
-	RET
-
 // DISTANCE turns the times in Z0 and the values in Z1 into signed distances in Z1.
 #define DISTANCE \
 	VPSUBQ       Z7, Z0, Z0 \
@@ -268,42 +203,6 @@ more:
 	KORTESTB     K3, K3
 	CMOVQNE      BX, AX
 	MOVQ         AX, near+48(FP)
-	VZEROUPPER
-	RET
-
-// LIST appends to the list the indexes in Y2 that K2 selects.
-#define LIST \
-	VPCOMPRESSD.Z Y2, K2, Y1                  \
-	VMOVDQU       Y1, Farthest_near(R8)(DI*4) \
-	KMOVB         K2, DX                      \
-	POPCNTL       DX, DX                      \
-	ADDQ          DX, DI
-
-TEXT ·listNear512(SB), NOSPLIT, $0-24
-	MOVQ         f+0(FP), R8
-	MOVQ         n+8(FP), CX
-	TAIL
-	VBROADCASTSD Farthest_Limit(R8), Z0
-	VMOVDQU64    ·counting(SB), Z2
-	VPMOVQD      Z2, Y2
-	MOVL         $8, AX
-	VPBROADCASTD AX, Y3
-	XORQ         AX, AX
-	XORQ         DI, DI
-	JMP          more
-
-eight:
-	VCMPPD $0x1a, Farthest_Dist(R8)(AX*8), Z0, K2
-	LIST
-	VPADDD Y3, Y2, Y2
-	ADDQ   $8, AX
-
-more:
-	CMPQ   AX, BX
-	JL     eight
-	VCMPPD $0x1a, Farthest_Dist(R8)(AX*8), Z0, K1, K2
-	LIST
-	MOVQ   DI, count+16(FP)
 	VZEROUPPER
 	RET
 
@@ -540,29 +439,5 @@ stop:
 	TZCNTL DX, DX
 	LEAQ   -8(AX)(DX*1), AX
 	MOVQ   AX, count+40(FP)
-	VZEROUPPER
-	RET
-
-TEXT ·binade512(SB), NOSPLIT, $0-40
-	MOVQ         v+0(FP), SI
-	MOVQ         n+8(FP), CX
-	TAIL
-	VPBROADCASTQ top+16(FP), Z0
-	VPXORQ.Z     (SI)(BX*8), Z0, K1, Z2
-	VMOVDQA64    Z2, Z3
-	JMP          more
-
-eight:
-	VPXORQ (SI)(BX*8), Z0, Z1
-	VPADDQ Z1, Z2, Z2
-	VPORQ  Z1, Z3, Z3
-
-more:
-	SUBQ  $8, BX
-	JGE   eight
-	FOLD(VPADDQ, Z2)
-	FOLD(VPORQ, Z3)
-	VMOVQ X2, sum+24(FP)
-	VMOVQ X3, union+32(FP)
 	VZEROUPPER
 	RET

@@ -13,7 +13,7 @@ type Lead struct {
 // point is its own rival. The times rise, and none may differ from the line's by 2^63 or more.
 func (l *Lead) Rivals(t []int64, v []float64) (rivals int) {
 	v = v[:len(t)]
-	if tier == AVX512 && len(t) > 0 || tier == AVX2 && len(t) >= 4 && max(l.T-t[0], t[len(t)-1]-l.T) < longestAVX2 {
+	if tier != Portable && len(t) >= 4 && max(l.T-t[0], t[len(t)-1]-l.T) < longestAVX2 {
 		return rivalsAsm(l, &t[0], &v[0], len(t))
 	}
 	side := math.Copysign(1, l.Offset)

@@ -30,45 +30,21 @@ var scatters = func() (all [65]scatter) {
 }()
 
 func packAsm(dst []byte, x []int64, f *Fields) uint64 {
-	if tier == AVX512 {
-		return pack512(&dst[0], &x[0], len(x)-1, f, &scatters[f.Width])
-	}
 	return packBMI(&dst[0], &x[0], len(x)-1, f)
 }
 
 // decimalsAsm and singlesAsm take four values or more, and may stop early.
 func decimalsAsm(dst []int64, v []float64, power float64, limit int64, narrow bool) int {
-	if tier == AVX512 {
-		return decimals512(&dst[0], &v[0], len(v), power, limit, narrow)
-	}
 	return decimals256(&dst[0], &v[0], len(v)&^3, power, float64(limit), narrow)
 }
 
 func singlesAsm(dst []int64, v []float64) int {
-	if tier == AVX512 {
-		return singles512(&dst[0], &v[0], len(v))
-	}
 	return singles256(&dst[0], &v[0], len(v)&^3)
 }
 
 func spreadsAsm(x []int64) (low, high, lowStep, highStep int64) {
-	if tier == AVX512 {
-		return spreads512(&x[0], len(x)-1)
-	}
 	return spreads256(&x[0], len(x)-1)
 }
-
-//go:noescape
-func pack512(dst *byte, x *int64, n int, f *Fields, s *scatter) (greatest uint64)
-
-//go:noescape
-func decimals512(dst *int64, v *float64, n int, power float64, limit int64, narrow bool) (done int)
-
-//go:noescape
-func singles512(dst *int64, v *float64, n int) (done int)
-
-//go:noescape
-func spreads512(x *int64, n int) (low, high, lowStep, highStep int64)
 
 //go:noescape
 func packBMI(dst *byte, x *int64, n int, f *Fields) (greatest uint64)

@@ -144,7 +144,7 @@ done:
 	VANDPD    Y3, Y4, Y3 \
 	VMOVMSKPD Y3, AX
 
-TEXT ·rivals256(SB), NOSPLIT, $0-40
+TEXT ·rivalsAsm(SB), NOSPLIT, $0-40
 	MOVQ         l+0(FP), R8
 	MOVQ         t+8(FP), SI
 	MOVQ         v+16(FP), DI
@@ -211,7 +211,7 @@ more:
 	VINSERTI128 $1, (at+240)(SI), Y2, Y2  \
 	VPUNPCKHQDQ Y2, y, y
 
-TEXT ·ranks256(SB), NOSPLIT, $0-56
+TEXT ·ranksAsm(SB), NOSPLIT, $0-56
 	MOVQ x+0(FP), SI
 	LASTS(0, X0, Y0)
 	LASTS(256, X1, Y1)
@@ -228,7 +228,7 @@ TEXT ·ranks256(SB), NOSPLIT, $0-56
 	RET
 
 // Y5 is the sum so far. As for stepwise groups, it sums pairs and takes the odd numbers off again.
-TEXT ·accumulate256(SB), NOSPLIT, $0-16
+TEXT ·accumulateAsm(SB), NOSPLIT, $0-16
 	MOVQ  x+0(FP), SI
 	MOVQ  n+8(FP), CX
 	VPXOR X5, X5, X5

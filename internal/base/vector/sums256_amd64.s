@@ -4,7 +4,7 @@
 #include "textflag.h"
 #include "doubles256_amd64.h"
 
-TEXT ·binade256(SB), NOSPLIT, $0-40
+TEXT ·binadeAsm(SB), NOSPLIT, $0-40
 	MOVQ         v+0(FP), SI
 	MOVQ         n+8(FP), CX
 	LEAQ         -1(CX), AX

@@ -136,18 +136,6 @@ var keyMasks = func() (all [2 * GuessStep]uint64) {
 // inversion, loaded from the right offset, inverts a message's first four bytes as CRC-32C asks.
 var inversion = [192]byte{64: 0xff, 0xff, 0xff, 0xff}
 
-// nodeWords says which 32-bit words of eight nodes hold their sums of values; their sums of times and then
-// their ends; and their slacks.
-//
-//nolint:unused // by assembly
-var nodeWords = func() (all [3][16]uint32) {
-	for k := range uint32(8) {
-		at := k * NodeSize / 4
-		all[0][2*k], all[0][2*k+1], all[1][k], all[1][8+k], all[2][k] = at, at+1, at+2, at+4, at+3
-	}
-	return all
-}()
-
 func unpackAsm(dst []int64, src []byte, p *Packing) {
 	if l, r := &layouts[p.Width], &reciprocals[p.Digits]; tier == AVX512 {
 		ahead, stride := spreadAhead(p.Ahead, len(dst))
@@ -182,16 +170,10 @@ func (w *Walk) runWide(picks []int32) int {
 }
 
 func momentsAsm(t []int64, v []float64) (sumT int64, sumV, sumAbs float64) {
-	if tier == AVX512 {
-		return moments512(&t[0], &v[0], len(t))
-	}
 	return moments256(&t[0], &v[0], len(t))
 }
 
 func extremesAsm(v []float64) (low, high int) {
-	if tier == AVX512 {
-		return extremes512(&v[0], len(v))
-	}
 	return extremes256(&v[0], len(v))
 }
 
@@ -210,54 +192,11 @@ func checksumAsm(b []byte) uint32 {
 	return checksum256(b)
 }
 
-func listNearAsm(f *Farthest, n int) int {
-	if tier == AVX512 {
-		return listNear512(f, n)
-	}
-	return listNear256(f, n)
-}
-
-func binadeAsm(v *float64, n int, top uint64) (sum, union uint64) {
-	if tier == AVX512 {
-		return binade512(v, n, top)
-	}
-	return binade256(v, n, top)
-}
-
 func guessAsm(chain *Guesses, buckets *Guess, n int) int {
 	if tier == AVX512 {
 		return guess512(chain, buckets, n)
 	}
 	return guess256(chain, buckets, n)
-}
-
-func rivalsAsm(l *Lead, t *int64, v *float64, n int) int {
-	if tier == AVX512 {
-		return rivals512(l, t, v, n)
-	}
-	return rivals256(l, t, v, n)
-}
-
-func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int) {
-	if tier == AVX512 {
-		return ranks512(x, a, b, c)
-	}
-	return ranks256(x, a, b, c)
-}
-
-func accumulateAsm(x *int64, n int) {
-	if tier == AVX512 {
-		accumulate512(x, n)
-		return
-	}
-	accumulate256(x, n)
-}
-
-func indexAsm(x *NodeIndex, nodes *byte) bool {
-	if tier == AVX512 {
-		return index512(x, nodes)
-	}
-	return index256(x, nodes)
 }
 
 // Prefetch starts loading b into the processor's cache. It never faults.
@@ -287,12 +226,6 @@ func unpack512(dst *int64, n int, src *byte, p *Packing, l *layout, r *[2]float6
 func walk512(w *Walk, picks *int32, n int) (done int)
 
 //go:noescape
-func moments512(t *int64, v *float64, n int) (sumT int64, sumV, sumAbs float64)
-
-//go:noescape
-func extremes512(v *float64, n int) (low, high int)
-
-//go:noescape
 func find512(f *Farthest, t *int64, v *float64, n int, l *Line, margin float64) (near int)
 
 //go:noescape
@@ -305,34 +238,19 @@ func checksum256(b []byte) uint32
 func residualsAsm(r *Ramp, dst *float64, t *int64, v *float64, n int) (count int)
 
 //go:noescape
-func listNear512(f *Farthest, n int) (count int)
+func listNearAsm(f *Farthest, n int) (count int)
 
 //go:noescape
-func listNear256(f *Farthest, n int) (count int)
+func indexAsm(x *NodeIndex, nodes *byte) bool
 
 //go:noescape
-func index512(x *NodeIndex, nodes *byte) bool
+func binadeAsm(v *float64, n int, top uint64) (sum, union uint64)
 
 //go:noescape
-func index256(x *NodeIndex, nodes *byte) bool
+func ranksAsm(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
 
 //go:noescape
-func binade512(v *float64, n int, top uint64) (sum, union uint64)
-
-//go:noescape
-func binade256(v *float64, n int, top uint64) (sum, union uint64)
-
-//go:noescape
-func ranks512(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
-
-//go:noescape
-func ranks256(x *[RankWindow]int64, a, b, c int64) (belowA, belowB, belowC int)
-
-//go:noescape
-func rivals512(l *Lead, t *int64, v *float64, n int) (rivals int)
-
-//go:noescape
-func rivals256(l *Lead, t *int64, v *float64, n int) (rivals int)
+func rivalsAsm(l *Lead, t *int64, v *float64, n int) (rivals int)
 
 //go:noescape
 func guess512(chain *Guesses, buckets *Guess, n int) (made int)
@@ -341,10 +259,7 @@ func guess512(chain *Guesses, buckets *Guess, n int) (made int)
 func guess256(chain *Guesses, buckets *Guess, n int) (made int)
 
 //go:noescape
-func accumulate512(x *int64, n int)
-
-//go:noescape
-func accumulate256(x *int64, n int)
+func accumulateAsm(x *int64, n int)
 
 // largestAsm returns bits that begin as those of the greatest magnitude do.
 //
