@@ -179,7 +179,7 @@ choose() {
     ;;
   late-refusal)
     tests=(./internal/sim/overload -run Floods/writes)
-    set -- admission/aging.go 'r.Timeout/tuning.WaitShare,' '3*r.Timeout/tuning.WaitShare,'
+    set -- admission/limiter.go 'p.req.Timeout/tuning.WaitShare' '3*p.req.Timeout/tuning.WaitShare'
     ;;
   outage-backlog)
     tests=(./internal/admission -run OutageHeldUp)
@@ -195,11 +195,11 @@ choose() {
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)
-    set -- admission/limiter.go 'if waited+predicted <= patience {' 'if waited+predicted <= 100*patience {'
+    set -- admission/limiter.go 'now >= deadline &&' 'now >= 100*deadline &&'
     ;;
   never-refuse-writes)
     tests=(./internal/gateway/write -run ShedEarly)
-    set -- admission/limiter.go 'if l.admitsAging(r, f, inClass, inLine, pace) {' 'if true {'
+    set -- admission/queue.go '2*c.waiters > c.running' 'c.waiters > 100*c.running'
     ;;
   least-share)
     tests=(./internal/admission -run RoomInTheHeap)
@@ -219,11 +219,23 @@ choose() {
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)
-    set -- admission/permit.go 'if !p.req.Cost.Stream && !c.floods' 'if !c.floods'
+    set -- admission/permit.go '!p.req.Patient && !c.overloaded' '!c.overloaded'
+    ;;
+  fickle-reader)
+    tests=(./internal/gateway -run NoWorkDearer)
+    set -- net/scatter/choose.go '4*s.backlog +' '0*s.backlog +'
+    ;;
+  busy-unreachable)
+    tests=(./internal/gateway -run BusyNode)
+    set -- gateway/round.go 'late.Queued > q.timeout()/4' 'late.Queued > q.timeout()*400'
+    ;;
+  no-modesty)
+    tests=(./internal/admission -run FullFlow)
+    set -- admission/demand.go '< most/2*' '< 0*most*'
     ;;
   still-queue)
-    tests=(./internal/admission -run DoesNotMove)
-    set -- admission/limiter.go 'time.Duration(inLine)*pace' '0*pace'
+    tests=(./internal/gateway/write -run Burst)
+    set -- admission/limiter.go 'c.waiters < before ||' 'c.waiters < 0*before ||'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)

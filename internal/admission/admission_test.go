@@ -21,7 +21,7 @@ func simulate(t *testing.T, main func(p *sim.Process)) {
 func enter(p *sim.Process, l *admission.Limiter, client string, cost admission.Cost) (*admission.Permit, error) {
 	ctx, cancel := p.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	return l.Enter(ctx, admission.Request{Client: client, Cost: cost, Began: p.Now(), Timeout: 5 * time.Second}, nil)
+	return l.Enter(ctx, admission.Request{Client: client, Cost: cost, Began: p.Now(), Timeout: 5 * time.Second})
 }
 
 func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
@@ -29,7 +29,7 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 		simulate(t, func(p *sim.Process) {
 			l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
 			var held []*admission.Permit
-			for long.Bytes == 0 && len(held) < 2 || len(held) == 0 {
+			for long.Bytes == 0 && len(held) < 3 || len(held) == 0 {
 				permit, _ := enter(p, l, "flood", long)
 				held = append(held, permit)
 			}
@@ -115,16 +115,16 @@ func TestStreamsTakeWhatOthersLeave(t *testing.T) {
 				p.Go(func() {
 					for p.Now() < lasting {
 						req := admission.Request{Client: "a", Cost: admission.Cost{Cores: time.Millisecond, Stream: true}, Began: p.Now(), Patient: true}
-						permit, _ := l.Enter(context.Background(), req, nil)
+						permit, _ := l.Enter(context.Background(), req)
 						p.Sleep(step)
 						mean += step.Seconds() / lasting.Seconds()
-						permit.Queued(queued, 0)
+						permit.Queued(queued)
 						permit.Release()
 					}
 				})
 			}
 			p.Sleep(2 * lasting)
-			if s := l.State(); !s.Idle || s.Limit.Cores != opening {
+			if s := l.State(); !s.Idle || s.Limit != opening {
 				t.Errorf("at the end: %+v", s)
 			}
 		})
@@ -190,16 +190,16 @@ func TestNoStreamBeginsBehindItsClientsOthersInAnOverload(t *testing.T) {
 		ctx, cancel := p.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
 		for range 4 {
-			p.Go(func() { _, _ = l.Enter(ctx, step, nil) })
+			p.Go(func() { _, _ = l.Enter(ctx, step) })
 		}
 		p.Sleep(time.Millisecond)
-		if err := l.CheckStream("a", "a"); err != nil {
+		if err := l.CheckStream("a"); err != nil {
 			t.Errorf("with nothing refused: %v", err)
 		}
 		for err := error(nil); err == nil; {
 			_, err = enter(p, l, "a", admission.Cost{Cores: time.Second})
 		}
-		if own, other := l.CheckStream("a", "a"), l.CheckStream("b", "a"); own == nil || other != nil {
+		if own, other := l.CheckStream("a"), l.CheckStream("b"); own == nil || other != nil {
 			t.Errorf("its client got %v, and another %v", own, other)
 		}
 	})

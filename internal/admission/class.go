@@ -5,6 +5,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -15,53 +16,41 @@ type Cost struct {
 	Cores time.Duration // of one core
 	Disk  time.Duration // of one disk
 	Bytes int64         // of the gateway's memory
+	// Size, if not zero, decides the class in place of those times, which grow with the load.
+	Size time.Duration
 	// Stream marks one step of a request that goes on and on. However small its steps, such a request is no small one:
 	// they have a class of their own, and each fills the least limit.
 	Stream bool
 }
 
-// The resources whose capacity a gateway cannot know, and has to find out.
-const (
-	cores = iota
-	disk
-	resources
-)
-
-// work is an amount of each of those.
-type work [resources]time.Duration
-
-func (c Cost) work() work {
+// work returns the time of whichever it needs more of, cores or disks.
+func (c Cost) work() time.Duration {
 	if c.Stream {
-		c.Cores = max(c.Cores, tuning.LeastLimit)
+		return max(c.Cores, c.Disk, tuning.LeastLimit)
 	}
-	return work{cores: c.Cores, disk: c.Disk}
+	return max(c.Cores, c.Disk, 1)
 }
 
-func (w *work) add(other work, times int) {
-	for r := range w {
-		w[r] += time.Duration(times) * other[r]
-	}
-}
-
-func (w work) most() time.Duration { return max(w[cores], w[disk]) }
-
-// Class is a size of request. Each is four times the one before, and waits in queues of its own.
+// Class is a size of request. Each is twice the one before, and waits in queues of its own.
 type Class uint8
 
 const (
-	sizes   = 6
+	sizes   = 10
 	streams = sizes // the class of those
 	// On the cores, the large steps of writes have two more: before they are let in, and after.
 	parses, applies = sizes + 1, sizes + 2
 	classes         = sizes + 3
 )
 
-// Class returns the cost's class. The smallest ends at 4 ms, and the largest begins at about a second.
+// Smallest is the work at which the smallest class ends.
+const Smallest = 4 * time.Millisecond
+
+// Class returns the cost's class. The largest begins at about a second.
 func (c Cost) Class() (class Class) {
 	if c.Stream {
 		return streams
 	}
-	for size := c.work().most(); size >= 4*time.Millisecond && class < sizes-1; size /= 4 {
+	for size := cmp.Or(c.Size, c.work()); size >= Smallest && class < sizes-1; size /= 2 {
 		class++
 	}
 	return class

@@ -110,7 +110,7 @@ func (c *Cores) WritesJam() bool {
 		return false
 	}
 	waiters, longest := c.turns.queue(parses)
-	return waiters >= 4*few && longest > tuning.LongestRetry*3/4
+	return waiters >= 64 && longest > tuning.LongestRetry*3/4
 }
 
 // Wait returns how long the latest waiters have waited, or zero if a core is free. It takes no lock.

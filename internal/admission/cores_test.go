@@ -85,12 +85,10 @@ func TestOnlyOtherProcessesStarveANode(t *testing.T) {
 			for range 20 {
 				busy.Go(func() { busy.Spend(time.Second) })
 			}
-			var starved bool
 			var rested time.Duration
 			node.Go(func() {
 				c := admission.NewCores(node, 2)
 				node.Sleep(time.Second)
-				starved = c.Starved()
 				pace := c.Pace(context.Background())
 				node.Sleep(10 * time.Millisecond)
 				began := node.Now()
@@ -98,8 +96,8 @@ func TestOnlyOtherProcessesStarveANode(t *testing.T) {
 				rested = node.Now() - began
 			})
 			main.Sleep(20 * time.Second)
-			if starved == own || rested > 25*time.Millisecond == own || rested > 50*time.Millisecond {
-				t.Errorf("its own threads are the busy ones: %v. It is starved: %v, and gives way for %v", own, starved, rested)
+			if rested > 25*time.Millisecond == own || rested > 50*time.Millisecond {
+				t.Errorf("its own threads are the busy ones: %v. It gives way for %v", own, rested)
 			}
 		})
 	}
@@ -116,39 +114,13 @@ func TestExcessIsWhatOneClientAsksBeyondAModestNumber(t *testing.T) {
 		if first.Excess() {
 			t.Error("two large requests and a small one are an excess")
 		}
-		third, _ := enter(p, l, "a", admission.Cost{Cores: 100 * time.Millisecond})
+		third, _ := enter(p, l, "a", large)
 		if !first.Excess() || !third.Excess() || slight.Excess() || other.Excess() {
 			t.Errorf("with three: the first %v, the third %v, a small one %v, another client's %v", first.Excess(), third.Excess(), slight.Excess(), other.Excess())
 		}
 		third.Release()
 		if first.Excess() {
 			t.Error("the excess has outlasted the third")
-		}
-	})
-}
-
-// On a starved node a write takes many times its cost, so a queue that seems light may take seconds.
-func TestWritesThatRunAloneDoNotQueueForLong(t *testing.T) {
-	simulateWorld(t, func(_ *sim.World, main *sim.Process) {
-		l := admission.NewLimiter(main, 100*time.Millisecond, admission.Memory{})
-		l.Aging = true
-		answered, slowest := 0, time.Duration(0)
-		for range 15 {
-			main.Go(func() {
-				r := admission.Request{Cost: admission.Cost{Cores: 6 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond, Alone: true}
-				if p, err := l.Enter(context.Background(), r, nil); err == nil {
-					main.Sleep(150 * time.Millisecond)
-					p.Finish()
-					p.Release()
-					answered++
-				}
-				slowest = max(slowest, main.Now()-r.Began)
-			})
-			main.Sleep(10 * time.Millisecond)
-		}
-		main.Sleep(5 * time.Second)
-		if answered < 3 || slowest > 1200*time.Millisecond {
-			t.Errorf("%d were answered, and the slowest took %v", answered, slowest)
 		}
 	})
 }
@@ -165,17 +137,19 @@ func TestRequestsThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 		for _, kind := range []string{"write", "query", "query that awaited its snapshot"} {
 			simulateWorld(t, func(w *sim.World, main *sim.Process) {
 				l := admission.NewLimiter(main, 100*time.Millisecond, admission.Memory{})
-				l.Aging = kind == "write"
+				if kind == "write" {
+					l.RunTime = 150 * time.Millisecond
+				}
 				request := func() admission.Request {
-					return admission.Request{Cost: admission.Cost{Cores: 20 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond, Alone: true}
+					return admission.Request{Cost: admission.Cost{Cores: 200 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond}
 				}
 				r := request()
 				if kind == "query that awaited its snapshot" {
 					main.Sleep(tc.outage)
-					r.Patient, r.Backlog = true, true
+					l.HeldUp(r.Began)
 				}
-				held, _ := l.Enter(context.Background(), r, nil)
-				if !r.Backlog {
+				held, _ := l.Enter(context.Background(), r)
+				if r.Began == main.Now() {
 					held.Stall()
 					main.Sleep(tc.outage)
 				}
@@ -184,13 +158,12 @@ func TestRequestsThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 				refused := 0
 				for range 12 {
 					main.Go(func() {
-						p, err := l.Enter(context.Background(), request(), nil)
+						p, err := l.Enter(context.Background(), request())
 						if err != nil {
 							refused++
 							return
 						}
 						main.Sleep(150 * time.Millisecond)
-						p.Finish()
 						p.Release()
 					})
 				}

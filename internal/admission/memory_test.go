@@ -44,7 +44,7 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 			defer lease.TryResize(0)
 			ctx, cancel := p.WithTimeout(context.Background(), time.Second)
 			defer cancel()
-			permit, err := l.Enter(ctx, admission.Request{Cost: admission.Cost{Bytes: bytes}, Began: p.Now(), Timeout: time.Second}, nil)
+			permit, err := l.Enter(ctx, admission.Request{Cost: admission.Cost{Bytes: bytes}, Began: p.Now(), Timeout: time.Second})
 			permit.Release()
 			return lease.TryResize(min(bytes, a.Largest(bytes))), err == nil
 		}

@@ -1,14 +1,18 @@
 package admission
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
 // State is a Limiter's figures.
 type State struct {
-	Limit, InFlight Cost
+	Limit, InFlight time.Duration // of the class that has most work in flight
+	Bytes           int64
 	Waiting         int
+	Overloaded      bool // some class is
 	Idle            bool // no request holds or waits for anything
 }
 
@@ -16,31 +20,25 @@ type State struct {
 func (l *Limiter) State() State {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	var all work
+	s := State{Limit: l.classes[0].limit, Bytes: l.bytes}
 	for i := range l.classes {
-		all.add(l.classes[i].work, 1)
+		c := &l.classes[i]
+		if c.work > s.InFlight {
+			s.Limit, s.InFlight = c.limit, c.work
+		}
+		s.Waiting, s.Overloaded = s.Waiting+c.waiters, s.Overloaded || c.overloaded(l.rt.Now())
 	}
-	return State{
-		Limit:    Cost{Cores: l.limits[cores].size, Disk: l.limits[disk].size, Bytes: l.memory.capacity(l.bytes.held)},
-		InFlight: Cost{Cores: all[cores], Disk: all[disk], Bytes: l.bytes.held},
-		Waiting:  l.waiters, Idle: len(l.flows)+len(l.clients)+l.stalls == 0 && all == work{} && l.bytes == holding{},
-	}
+	s.Idle = len(l.flows)+len(l.holders)+l.stalls+l.running == 0 && s.InFlight == 0 && s.Bytes == 0
+	return s
 }
 
 // Register publishes the State, with a label that says what the Limiter admits.
 func (l *Limiter) Register(reg prometheus.Registerer, requests string) {
-	gauge := func(name, help, resource string, value func(State) float64) {
-		labels := prometheus.Labels{"requests": requests}
-		if resource != "" {
-			labels["resource"] = resource
-		}
-		promauto.With(reg).NewGaugeFunc(prometheus.GaugeOpts{Name: "shardline_admission_" + name, Help: help, ConstLabels: labels},
-			func() float64 { return value(l.State()) })
+	gauge := func(name, help string, value func(State) float64) {
+		opts := prometheus.GaugeOpts{Name: "shardline_admission_" + name, Help: help, ConstLabels: prometheus.Labels{"requests": requests}}
+		promauto.With(reg).NewGaugeFunc(opts, func() float64 { return value(l.State()) })
 	}
-	const limit, inFlight = "The work that one client's requests of one size may have in flight.", "The estimated work of the running requests."
-	gauge("waiting", "Requests that wait for their turn at this gateway.", "", func(s State) float64 { return float64(s.Waiting) })
-	gauge("limit_seconds", limit, "cores", func(s State) float64 { return s.Limit.Cores.Seconds() })
-	gauge("limit_seconds", limit, "disk", func(s State) float64 { return s.Limit.Disk.Seconds() })
-	gauge("in_flight_seconds", inFlight, "cores", func(s State) float64 { return s.InFlight.Cores.Seconds() })
-	gauge("in_flight_seconds", inFlight, "disk", func(s State) float64 { return s.InFlight.Disk.Seconds() })
+	gauge("waiting", "Requests that wait for their turn at this gateway.", func(s State) float64 { return float64(s.Waiting) })
+	gauge("in_flight_seconds", "The estimated work of the running requests of the busiest class.", func(s State) float64 { return s.InFlight.Seconds() })
+	gauge("limit_seconds", "The work that this class may have in flight.", func(s State) float64 { return s.Limit.Seconds() })
 }

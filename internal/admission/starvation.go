@@ -44,9 +44,6 @@ func (s *starvation) restFor(times int, work time.Duration) time.Duration {
 	return time.Duration(times) * min(s.measure(), work)
 }
 
-// Starved reports whether other processes have much of the cores that this node counts on. It may block for a moment.
-func (c *Cores) Starved() bool { return c != nil && c.starvation.measure() > 0 }
-
 func (c *Cores) rest(ctx context.Context, d time.Duration) {
 	if d > 0 {
 		_ = sched.Sleep(ctx, c.rt, d) // the work will see that ctx has ended

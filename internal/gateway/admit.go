@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,7 +21,7 @@ func (q *query) asking() admission.Request {
 //
 // A flood would spend the cluster on planning queries only to refuse them. So a query queues before it is planned,
 // at the cost that requests like it have had. It holds nothing while it reads its cut, and if a fail-over holds it
-// up there, the backlog that it is part of is no overload.
+// up there, its wait for a turn begins afterwards.
 func (q *query) admit(ctx context.Context) error {
 	q.kind = kindOf(q)
 	q.cost = q.gw.costs.recall(q.kind)
@@ -33,22 +32,27 @@ func (q *query) admit(ctx context.Context) error {
 	if err := q.openSnapshot(ctx); err != nil {
 		return err
 	}
-	if q.gw.rt.Now()-q.began > q.timeout()/tuning.WaitShare/2 {
-		q.client += " held up" // so that new queries need not wait for the backlog, here or at the workers
-		req.Patient, req.Backlog, req.Client = true, true, q.client
+	if now := q.gw.rt.Now(); now-q.began > q.timeout()/tuning.WaitShare/2 {
+		q.gw.limiter.HeldUp(q.began)
+		req.Began = now
 	}
 	return q.enter(ctx, req)
 }
 
 func (q *query) enter(ctx context.Context, req admission.Request) (err error) {
-	q.permit, err = q.gw.limiter.Enter(ctx, req, nil)
+	q.permit, err = q.gw.limiter.Enter(ctx, req)
 	return q.refusal(err)
 }
 
-// reserve is for an admitted query that has found out what it costs. If it has to wait, it calls beforeWait first.
+// reserve is for an admitted query that has found out what it costs. If it has to wait long, it calls beforeWait first.
 func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait func()) error {
-	reads := slices.ContainsFunc(q.resolved, func(g *groupPlan) bool { return len(g.Files) > 0 })
-	q.cost = q.gw.costs.correct(q.kind, cost, reads)
+	runs := 0
+	for _, g := range q.resolved {
+		for i := range g.Series {
+			runs += len(g.Series[i].Runs)
+		}
+	}
+	q.cost = q.gw.costs.correct(q.kind, cost, runs)
 	q.nodes.Hardness = float64(q.cost.Cores) / float64(max(cost.Cores, 1))
 	return q.refusal(q.permit.Change(ctx, q.cost, beforeWait))
 }
@@ -96,7 +100,7 @@ func (q *query) encoderTurns() func(step func()) {
 		defer turn.Leave()
 		now := turn.Began
 		if waited := now - max(asked, time.Duration(lastTurn.Swap(int64(now)))); waited > tuning.CallCost {
-			permit.Queued(waited, 0)
+			permit.Queued(waited)
 		}
 		step()
 	}
@@ -120,7 +124,7 @@ func (q *query) learnOverBudget() {
 		cost.Bytes = min(cost.Bytes+g.Bill.Series*seriesBytes, chart.BudgetBytes)
 	}
 	if q.kind != 0 {
-		q.gw.costs.correct(q.kind, cost, false)
+		q.gw.costs.correct(q.kind, cost, 0)
 	}
 	q.learn()
 }

@@ -84,13 +84,13 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	spare := spareBytes(bill, q.spec.Method)
-	cost := chartCost(bill, q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes))
+	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes))
 	if q.holding != nil {
 		cost = q.refreshCost(cost, bill)
 	} else {
 		q.class = classOf(bill, q.spec.Points)
 	}
-	// A query that must wait drops its plan and asks again later, so that a long queue takes no memory.
+	// A query that must wait long drops its plan and asks again later, so that a long queue takes no memory.
 	waited := false
 	dropPlan := func() { groups, waited, q.resolved, q.replies, q.sides, q.room = nil, true, nil, nil, nil, nil }
 	if err := q.reserve(ctx, cost, dropPlan); err != nil {

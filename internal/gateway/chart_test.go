@@ -391,7 +391,7 @@ func TestListingOfLongNamesIsPricedByTheirBytes(t *testing.T) {
 					w.Failf("limit %d: %v", limit, err)
 					return
 				}
-				if held := gw.limiter.State().InFlight.Bytes; held < int64(limit)*length {
+				if held := gw.limiter.State().Bytes; held < int64(limit)*length {
 					w.Failf("%d names of %d bytes hold %d bytes of the share", limit, length, held)
 				}
 				got.Release()

@@ -18,11 +18,25 @@ import (
 const (
 	requestTime = time.Millisecond
 	seriesTime  = 10 * time.Microsecond
-	pointTime   = 40 * time.Nanosecond // to move a point of an answer, and encode it
+	runTime     = 200 * time.Microsecond // of a disk, to read a run that is not cached
+	pointTime   = 40 * time.Nanosecond   // to move a point of an answer, and encode it
 )
 
 func shownPoints(b wire.Bill, points int) int64 {
 	return int64(min(float64(b.Series)*float64(points), float64(b.RawPoints)))
+}
+
+// likely takes off a bill the points of its runs that probably lie outside the range.
+func likely(b wire.Bill, groups []*groupPlan) wire.Bill {
+	for _, g := range groups {
+		for i := range g.Series {
+			for k := range g.Series[i].Segments {
+				b.RawPoints -= g.Series[i].Segments[k].Excess
+			}
+		}
+	}
+	b.RawPoints = max(0, b.RawPoints)
+	return b
 }
 
 // chartCost returns what a planned chart will take if all of it is cached.
@@ -66,7 +80,7 @@ type costs struct {
 
 type kindCost struct {
 	planned    admission.Cost
-	reads      bool // its plan has files
+	runs       int // in its plan's files
 	measured   bool
 	used, disk time.Duration // of the workers' cores and disks
 }
@@ -80,10 +94,14 @@ func newCosts() *costs {
 func (c *costs) expected(k kindCost) admission.Cost {
 	cost := k.planned
 	cost.Cores, cost.Disk = max(cost.Cores, k.used, requestTime), k.disk
-	if k.reads && !k.measured && c.planned > 0 {
+	if k.runs > 0 && !k.measured && c.planned > 0 {
 		scale := float64(k.planned.Cores) / c.planned
 		cost.Cores = max(cost.Cores, time.Duration(scale*c.used))
 		cost.Disk = time.Duration(scale * c.disk)
+	}
+	if k.runs > 0 { // never in the smallest class, so that plans and unsealed points do not queue behind the disks
+		// What is measured grows with the load, so it sets the class only where the plan is far off.
+		cost.Size = max(k.planned.Cores+time.Duration(k.runs)*runTime, k.used/4, admission.Smallest)
 	}
 	return cost
 }
@@ -97,11 +115,11 @@ func (c *costs) recall(kind uint64) admission.Cost {
 }
 
 // correct notes what a request's plan says, and returns what it will probably cost.
-func (c *costs) correct(kind uint64, planned admission.Cost, reads bool) admission.Cost {
+func (c *costs) correct(kind uint64, planned admission.Cost, runs int) admission.Cost {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	k, _ := c.kinds.Get(kind)
-	k.planned, k.reads = planned, reads
+	k.planned, k.runs = planned, runs
 	c.kinds.Add(kind, k)
 	return c.expected(k)
 }
@@ -114,7 +132,7 @@ func (c *costs) learn(kind uint64, used, disk time.Duration) {
 	k, _ := c.kinds.Get(kind)
 	k.used, k.disk, k.measured = used, disk, true
 	c.kinds.Add(kind, k)
-	if k.reads {
+	if k.runs > 0 {
 		c.planned, c.used, c.disk = memory*c.planned+float64(k.planned.Cores), memory*c.used+float64(used), memory*c.disk+float64(disk)
 	}
 }

@@ -67,6 +67,7 @@ type testNode struct {
 	behind   bool          // its replicas never reach the cut
 	damaged  bool          // all its files are
 	diskWait time.Duration // for each read of files
+	disk     *testDisk     // may be nil
 	headCost time.Duration // CPU time for each series whose head is sampled
 }
 
@@ -258,10 +259,10 @@ type testStore struct{ *testNode }
 
 func (n testStore) Has(id cluster.FileID) bool { return !n.damaged && !n.w.lost[id] }
 
-func (testStore) Backlog() time.Duration { return 0 }
-func (testStore) Cold() bool             { return false }
+func (n testStore) Backlog() time.Duration { return n.disk.backlog() }
+func (n testStore) Cold() bool             { return n.disk != nil }
 
-func (n testStore) ReadFor(_ context.Context, _ paged.Task, refs []cluster.FileRef, f func([]*slice.File) error) error {
+func (n testStore) ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func([]*slice.File) error) error {
 	files := make([]*slice.File, len(refs))
 	for i, ref := range refs {
 		if n.damaged || n.w.lost[ref.ID] {
@@ -274,6 +275,9 @@ func (n testStore) ReadFor(_ context.Context, _ paged.Task, refs []cluster.FileR
 		if !n.buggy {
 			files[i] = n.w.files[ref.ID]
 		}
+	}
+	if err := n.disk.read(ctx, task, refs); err != nil {
+		return err
 	}
 	if n.diskWait > 0 && len(refs) > 0 {
 		n.process.Sleep(n.diskWait)

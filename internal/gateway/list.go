@@ -31,7 +31,7 @@ func (gw *Gateway) List(ctx context.Context, scope *chart.Scope, limit int) (*ch
 	if err := l.run(limited); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
-	gw.costs.correct(q.kind, listCost(l.peak+l.peak/8+1), false)
+	gw.costs.correct(q.kind, listCost(l.peak+l.peak/8+1), 0)
 	gw.metrics.answered(q)
 	q.permit.Finish()
 	return &chart.Listing{Snapshot: q.token(), Series: l.names(), Release: q.handOver(l.kept, 0)}, nil

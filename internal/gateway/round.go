@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/query/wire"
 )
 
 // exchange is what the tasks of a round mean. Only the query's goroutine calls it.
@@ -23,7 +24,12 @@ type exchange interface {
 
 // runRound has workers do the tasks. After an error that isTimeout, those that are not done were out of reach.
 func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) error {
-	return q.nodes.Run(ctx, workerCalls{q, e}, tasks)
+	err := q.nodes.Run(ctx, workerCalls{q, e}, tasks)
+	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && late.Queued > q.timeout()/4 &&
+		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 {
+		return cluster.Errorf(cluster.Overloaded, "the nodes that have the data were too busy to finish within the timeout; try again shortly")
+	}
+	return err
 }
 
 func isTimeout(err error) bool {
@@ -60,7 +66,7 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 			return nil, fmt.Errorf("got %d results, want %d", len(reply.Results), len(tasks))
 		}
 		return &scatter.Reply{
-			Report: &scatter.Report{Took: reply.Took, Waited: reply.Waited, Load: reply.Load},
+			Report: &scatter.Report{Took: reply.Took, Waited: q.gw.waitOf(reply), Load: reply.Load},
 			Arrived: func() {
 				q.replies, q.movedBytes = append(q.replies, reply.Buffers...), q.movedBytes+int64(moved)
 				q.used, q.diskUsed = q.used+reply.Used, q.diskUsed+reply.DiskUsed
@@ -81,14 +87,22 @@ func (w workerCalls) Request(node cluster.NodeID, tasks []int32) func(context.Co
 	}
 }
 
+// waitOf returns how long a call waited behind others. For one that read from disk, that is all but its own work.
+func (gw *Gateway) waitOf(r *wire.Reply) time.Duration {
+	if r.DiskUsed == 0 {
+		return r.Waited
+	}
+	return max(r.Waited, r.Took-r.DiskUsed-gw.peers.PerCore(r.Used))
+}
+
 // observer passes what a query's rounds meet on to its permit.
 type observer struct{ q *query }
 
-func (o observer) Queued(cores, disk time.Duration) { o.q.permit.Queued(cores, disk) }
-func (o observer) Meets(wait time.Duration)         { o.q.permit.Meets(wait) }
-func (o observer) Stalled()                         { o.q.permit.Stall() }
-func (o observer) Crowded() bool                    { return o.q.permit.Crowded() }
-func (o observer) Moved(cause string)               { o.q.gw.metrics.hedges.WithLabelValues(cause).Inc() }
+func (o observer) Queued(wait time.Duration) { o.q.permit.Queued(wait) }
+func (o observer) Meets(wait time.Duration)  { o.q.permit.Meets(wait) }
+func (o observer) Stalled()                  { o.q.permit.Stall() }
+func (o observer) Crowded() bool             { return o.q.permit.Crowded() }
+func (o observer) Moved(cause string)        { o.q.gw.metrics.hedges.WithLabelValues(cause).Inc() }
 
 // idlest returns the healthy node with least work, or zero.
 func (gw *Gateway) idlest(holders []cluster.NodeID) cluster.NodeID {

@@ -193,7 +193,6 @@ func Open(cfg Config) (*Node, error) {
 		Log: cfg.Log, Metrics: cfg.Metrics, SurplusDelay: cfg.SurplusDelay,
 	})
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
-	n.Door.Cores = n.Turns
 	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(n.troubles)
 	n.Sides, err = sides.Open(sides.Config{

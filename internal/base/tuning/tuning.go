@@ -46,7 +46,7 @@ const (
 	DialCost = 10 * time.Millisecond
 	// MoveCost is how much idler than the gateway it must be, as moving a result costs a good part of making it.
 	MoveCost = 12 * time.Millisecond
-	// CacheCost is how much busier a series' own holder may be before another reads the series from disk.
+	// CacheCost is what it is worth to read a series where it is cached, and not from another node's disk.
 	CacheCost = 200 * time.Millisecond
 )
 
@@ -71,9 +71,10 @@ const (
 	// RestFactor is how many times its excess wait a request that ran alone leaves its place empty. Where gateways
 	// outnumber cores, one request each is too many.
 	RestFactor = 3
-	// WaitShare divides a request's timeout into the longest that it may expect to queue: by default a second. Once
-	// some have been refused that is halved, since a standing queue delays every answer and adds none.
-	WaitShare = 5
+	// WaitShare divides a request's timeout into the longest that it may queue: by default five sixths of a second, which
+	// leaves time to send the refusal within one. In an overload OverloadShare divides that again, since a standing queue
+	// delays every answer and adds none.
+	WaitShare, OverloadShare = 6, 3
 	// Calm is how long a gateway remembers congestion and refusals.
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.

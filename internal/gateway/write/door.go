@@ -44,9 +44,6 @@ type Sender struct {
 //
 // It decides for a whole request. If each group refused its own excess, nearly every request would lose some part.
 type Door struct {
-	// Cores, if set before the first write, says whether the node is starved.
-	Cores *admission.Cores
-
 	rt      sched.Runtime
 	limiter *admission.Limiter
 	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
@@ -75,7 +72,7 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 	// It also learns of a queue only when it ends, too late to stop a flood's first wave. So the door opens no wider
 	// than makes a queue that writes may meet anyway.
 	limiter := admission.NewLimiter(rt, time.Duration(cores)*tuning.QueueTarget, admission.Memory{})
-	limiter.Aging = true
+	limiter.RunTime = tuning.WriteTime // whatever is slow, cores, disks or a full head, shows in a write's time
 	limiter.Register(metrics, "writes")
 	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero
 	return &Door{rt: rt, limiter: limiter, sizes: sizes, write: write}
@@ -83,12 +80,7 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 
 func (d *Door) request(from Sender, points int) admission.Request {
 	cost := admission.Cost{Cores: requestTime + time.Duration(points)*home.PointTime}
-	req := admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
-	if cost.Class() > 0 && d.Cores.Starved() {
-		req.Alone = true // one write keeps many nodes' threads busy, and all else waits behind them
-		req.Timeout /= 2 // its queue is no stall, and each write that joins it takes cores to be parsed
-	}
-	return req
+	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
 }
 
 // Check refuses a write that would have to wait too long, before it is parsed.
@@ -114,7 +106,10 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 		points += parts[i].Points
 	}
 	req := d.request(from, points)
-	permit, err := d.limiter.Enter(ctx, req, func() { d.sizes.Add(from.Client, size{from.Bytes, int64(points)}) })
+	permit, err := d.limiter.Enter(ctx, req)
+	if err != nil || d.rt.Now()-req.Began > time.Millisecond {
+		d.sizes.Add(from.Client, size{from.Bytes, int64(points)})
+	}
 	if errors.Is(err, admission.ErrOverloaded) {
 		return nil, ErrOverloaded
 	}
@@ -129,11 +124,8 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	if permit.Excess() {
 		ctx = context.WithValue(ctx, excessKey{}, true)
 	}
-	began := d.rt.Now()
-	defer d.track(entry{permit, began})()
+	defer d.track(entry{permit, d.rt.Now()})()
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
-	// Whatever is slow, cores, disks or a full head, shows in this one time.
-	permit.Queued(max(0, d.rt.Now()-began-req.Cost.Cores-tuning.WriteTime), 0)
 	if err == nil {
 		permit.Finish()
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 )
@@ -139,31 +138,5 @@ func TestSmallWritesAreNotTakenForTheirClientsBulkParts(t *testing.T) {
 			t.Error(err)
 		}
 		all.Wait()
-	})
-}
-
-// starved is a runtime whose cores other processes want.
-type starved struct{ sched.Runtime }
-
-func (starved) Yield() time.Duration {
-	time.Sleep(10 * time.Millisecond)
-	return 0
-}
-
-func TestLargeWritesBackOffOnStarvedMachines(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const each = 100 * time.Millisecond
-		r := newDoorRun(each)
-		r.door.Cores = admission.NewCores(starved{r.door.rt}, 2)
-		go func() {
-			time.Sleep(10 * time.Second)
-			r.mu.Lock()
-			defer r.mu.Unlock()
-			r.longestQueue = 0
-		}()
-		r.offer(t, 600, each/3)
-		if r.stored < 200*85/100 || r.longestQueue > 4*each {
-			t.Errorf("%d were stored, and the cluster kept a queue of %v", r.stored, r.longestQueue)
-		}
 	})
 }

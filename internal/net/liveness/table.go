@@ -57,9 +57,10 @@ type Table struct {
 	mu       locks.Mutex[Table]
 	peers    map[cluster.NodeID]*peer
 	farthest horizon
-	transit  spread // of the time that messages spend on their way
-	delay    spread // of the part of transit that is not distance
-	usual    holdUp // of all nodes' answers
+	transit  spread        // of the time that messages spend on their way
+	delay    spread        // of the part of transit that is not distance
+	usual    holdUp        // of all nodes' answers
+	backlog  time.Duration // a moving mean of what calls' replies report
 }
 
 const longAgo = time.Duration(math.MinInt64 / 2)
@@ -116,6 +117,7 @@ type Status struct {
 	Health   Health
 	Wait     time.Duration // about how long new work would wait there, for cores and disk
 	CoreWait time.Duration // the part of that which it has reported for its cores
+	DiskWait time.Duration // and for its disk
 	Delay    time.Duration // how long its latest answer was held up on its way
 	Cold     bool
 	Stranger bool // a call would have to connect first
@@ -132,7 +134,7 @@ func (t *Table) Status(id cluster.NodeID) Status {
 	}
 	s := Status{Health: p.verdict, Wait: t.wait(p, now), Cold: p.load.Cold || own.Cold, Stranger: id != t.Self() && p.stranger(now)}
 	if now-p.reported <= tuning.ReportLife {
-		s.CoreWait, s.Delay = t.PerCore(p.load.Work), p.delay
+		s.CoreWait, s.DiskWait, s.Delay = t.PerCore(p.load.Work), p.load.Disk, p.delay
 	}
 	if p.verdict != Healthy {
 		t.ping(id, p, now)
@@ -147,19 +149,6 @@ func (t *Table) wait(p *peer, now time.Duration) time.Duration {
 		return t.PerCore(p.sent)
 	}
 	return t.PerCore(p.sent+p.load.Work) + p.load.Disk
-}
-
-// LeastWait returns the wait at the idlest node that answers.
-func (t *Table) LeastWait() time.Duration {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	least, now := time.Duration(math.MaxInt64), t.rt.Now()
-	for _, p := range t.peers {
-		if p.verdict == Healthy {
-			least = min(least, t.wait(p, now))
-		}
-	}
-	return least
 }
 
 // Rank returns the nodes with the healthiest first, and otherwise in their order.
@@ -260,6 +249,9 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	now := t.rt.Now()
 	p.hear(now)
 	p.load, p.reported = load, now
+	if took > 0 { // pings go mostly to the busiest
+		t.backlog += (t.PerCore(load.Work) + load.Disk - t.backlog) / 64
+	}
 	if p.back >= sent { // an outage is no queue
 		return 0
 	}
@@ -279,6 +271,13 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 		p.strike(now)
 	}
 	return p.delay
+}
+
+// Backlog returns the usual wait at the nodes that have lately answered calls.
+func (t *Table) Backlog() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.backlog
 }
 
 // Lag returns about the longest that a call to a healthy node now spends on its way. It grows on busy machines.

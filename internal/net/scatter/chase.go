@@ -15,12 +15,17 @@ func (r *round) chase(now time.Duration) {
 	d := r.s.d
 	r.open = slices.DeleteFunc(r.open, func(c *call) bool { return c.over || c.givenUp })
 	if now-r.began > tuning.QueueTarget {
-		r.s.observer.Meets(r.queues())
+		soFar := r.s.waits
+		r.s.observer.Meets(soFar.add(r.met()))
 	}
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
 	for _, c := range r.open { // hedges are appended, and wait for the next look
 		age, late := now-c.sent, c.late+2*lag
-		stuck := max(tuning.StuckAfter, 4*late)
+		status := d.Peers.Status(c.node)
+		if c.reads && status.Cold { // another copy would come from disk
+			late += tuning.CacheCost
+		}
+		stuck := max(tuning.StuckAfter, 4*(c.late+2*lag))
 		if crowded {
 			stuck = max(stuck, tuning.LongestRetry)
 		}
@@ -31,7 +36,7 @@ func (r *round) chase(now time.Duration) {
 		case health == liveness.Down || health == liveness.Quiet && d.takeHedge(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
-		case age > stuck && d.Peers.LeastWait() <= idle && d.takeHedge(forSilence/2):
+		case age > stuck && status.Wait <= idle && d.takeHedge(forSilence/2): // a busy node is not stuck
 			d.Peers.Shun(c.node)
 			r.giveUp(c, liveness.Healthy, "stuck")
 		case age > late && !c.hedged && !crowded:
@@ -40,14 +45,18 @@ func (r *round) chase(now time.Duration) {
 	}
 }
 
-// queues returns what a round that is not over has met. It counts the calls that have been answered too, as the round will at its end.
-func (r *round) queues() time.Duration {
+// met returns the wait of each call of a round that is not over. For those that are open it is their nodes' backlog.
+func (r *round) met() []time.Duration {
 	waits := slices.Clone(r.queued)
 	for _, c := range r.open {
 		status := r.s.d.Peers.Status(c.node)
-		waits = append(waits, status.CoreWait+tuning.TransitWeight*status.Delay)
+		wait := status.CoreWait
+		if c.reads {
+			wait += status.DiskWait
+		}
+		waits = append(waits, wait+tuning.TransitWeight*status.Delay)
 	}
-	return congestion(waits)
+	return waits
 }
 
 // hedge sends a late call's tasks to other copies as well. The first answer wins.
@@ -57,7 +66,7 @@ func (r *round) hedge(c *call, within reach) {
 	if !slices.ContainsFunc(tasks, func(i int32) bool { return r.s.choose(&r.tasks[i], within) >= 0 }) || !r.s.d.takeHedge(forSilence) {
 		return
 	}
-	c.hedged = true
+	c.hedged, c.idle = true, r.s.view(c.node).Wait <= within.wait
 	r.countMove("late")
 	r.send(tasks, within, c)
 }

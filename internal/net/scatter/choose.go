@@ -27,8 +27,8 @@ func (s *Sites) NearNodes() []cluster.NodeID { return s.Nodes[:s.Near] }
 
 // Observer hears how a Session's rounds fare.
 type Observer interface {
-	// Queued says how long a round waited behind others' work, and how long the disks' queues were.
-	Queued(cores, disk time.Duration)
+	// Queued says how long a round waited behind others' work.
+	Queued(wait time.Duration)
 	// Meets says how long the queues are at the nodes that a round is still waiting for.
 	Meets(wait time.Duration)
 	// Stalled says that no live node is working for the round: it waits for a node or a file that is lost.
@@ -49,6 +49,8 @@ type Session struct {
 	d        *Dispatcher
 	observer Observer
 	refuser  cluster.NodeID // see round.refusedBy
+	waits    waits          // of its rounds that have ended
+	backlog  time.Duration  // of the cluster, as of the latest Refresh
 	salt     uint64
 	views    []view // by NodeID
 }
@@ -63,11 +65,11 @@ func (d *Dispatcher) NewSession(observer Observer) *Session {
 
 type unobserved struct{}
 
-func (unobserved) Queued(_, _ time.Duration) {}
-func (unobserved) Meets(time.Duration)       {}
-func (unobserved) Stalled()                  {}
-func (unobserved) Moved(string)              {}
-func (unobserved) Crowded() bool             { return false }
+func (unobserved) Queued(time.Duration) {}
+func (unobserved) Meets(time.Duration)  {}
+func (unobserved) Stalled()             {}
+func (unobserved) Moved(string)         {}
+func (unobserved) Crowded() bool        { return false }
 
 // view is a node as one Session sees it.
 type view struct {
@@ -97,6 +99,7 @@ func (s *Session) view(id cluster.NodeID) *view {
 
 // Refresh makes the Session look at each node afresh. Until the next call, its choices rest on what it then sees.
 func (s *Session) Refresh() {
+	s.backlog = s.d.Peers.Backlog()
 	for i, v := range s.views {
 		s.views[i] = view{used: v.used, failed: v.failed}
 	}
@@ -136,18 +139,30 @@ func (s *Session) expected(work time.Duration) time.Duration {
 
 // Owner returns the healthy node that should read some data, if its files exceed its cache, or else zero. All gateways
 // choose alike, by rendezvous hashing, so the data is cached once in the cluster and not on each of its holders.
-func (s *Session) Owner(at *Sites) cluster.NodeID {
+func (s *Session) Owner(at *Sites) cluster.NodeID { return s.ownerBut(at, 0) }
+
+// ownerBut returns who the owner would be without some node.
+func (s *Session) ownerBut(at *Sites, without cluster.NodeID) cluster.NodeID {
 	if at.Key == 0 {
 		return 0
 	}
 	var owner cluster.NodeID
 	var highest uint64
 	for _, id := range at.NearNodes() {
-		if v := s.view(id); v.Cold && v.Health == liveness.Healthy && mix(at.Key, id) >= highest {
+		if v := s.view(id); id != without && v.Cold && v.Health == liveness.Healthy && mix(at.Key, id) >= highest {
 			owner, highest = id, mix(at.Key, id)
 		}
 	}
 	return owner
+}
+
+// loyalty returns how much busier than its deputy an owner may be before the deputy reads some data.
+//
+// The deputy has to read from disk what the owner may have cached. If work followed each passing queue, load would make
+// work dearer, and so the queues longer. So loyalty grows with the queues of the whole cluster. It also differs from key
+// to key, so that a busy owner always sheds the same few, and those get cached at their deputies.
+func (s *Session) loyalty(key uint64) time.Duration {
+	return 4*s.backlog + tuning.CacheCost/2 + time.Duration(mix(key, 0)%uint64(2*tuning.CacheCost))
 }
 
 // mix is the finalizer of SplitMix64.
@@ -205,6 +220,10 @@ func upTo(worst liveness.Health) reach { return reach{worst: worst, far: true, w
 func (s *Session) choose(t *Task, r reach) int {
 	const tier = 1 << 50
 	self, owner := s.d.Peers.Self(), s.Owner(t.Sites)
+	var deputy cluster.NodeID
+	if owner != 0 {
+		deputy = s.ownerBut(t.Sites, owner)
+	}
 	best, least := -1, time.Duration(math.MaxInt64)
 	for i, id := range t.Nodes {
 		price, v := s.Price(id), s.view(id)
@@ -215,7 +234,10 @@ func (s *Session) choose(t *Task, r reach) int {
 			return i
 		}
 		price += time.Duration(mix(s.salt, id) >> 53) // a microsecond or two, to break ties
-		if id == owner {
+		switch id {
+		case owner:
+			price -= tuning.CacheCost + s.loyalty(t.Key)
+		case deputy:
 			price -= tuning.CacheCost
 		}
 		if id != self && v.call == nil {

@@ -55,7 +55,7 @@ type Reply struct {
 // Report is what a node says of a call, and of itself.
 type Report struct {
 	Took   time.Duration // from the call's arrival
-	Waited time.Duration // the part of that spent waiting for a core
+	Waited time.Duration // the part of that spent behind other work
 	Load   liveness.Load
 }
 
@@ -71,6 +71,7 @@ func (r *Refusal) Unwrap() error { return r.error }
 type TimeoutError struct {
 	LastFailure error
 	Needed      []cluster.NodeID // those that could have done them, with repeats
+	Queued      time.Duration    // how long the Session has spent behind others' work
 }
 
 func (e *TimeoutError) Error() string {
@@ -90,6 +91,8 @@ type call struct {
 	sent     time.Duration
 	late     time.Duration // after sent
 
+	reads                 bool // files
+	idle                  bool // when it was hedged, its node had no backlog that explained that
 	hedged, givenUp, over bool
 
 	// The call's goroutine sets these, before it hands the call back.
@@ -107,9 +110,9 @@ type round struct {
 	began    time.Duration
 	open     []*call
 
-	queued, disks []time.Duration // of each useful call
-	stranded      []int32
-	retryAt       time.Duration
+	queued   []time.Duration // of each useful call
+	stranded []int32
+	retryAt  time.Duration
 
 	wake     sched.Signal
 	mu       sync.Mutex
@@ -147,30 +150,24 @@ func (s *Session) Run(ctx context.Context, e Exchange, tasks []Task) error {
 			r.retry(now)
 		}
 	}
-	s.observer.Queued(congestion(r.queued), congestion(r.disks))
+	s.observer.Queued(s.waits.add(r.queued))
 	return nil
 }
 
 func (r *round) timeOut() error {
-	r.s.observer.Queued(r.queues(), 0)
-	err := &TimeoutError{LastFailure: r.s.LastFailure}
+	s := r.s
+	met := r.met()
+	s.observer.Queued(s.waits.add(met))
+	err := &TimeoutError{LastFailure: s.LastFailure, Queued: s.waits.longest}
+	if len(met) > 0 && slices.Max(met) > tuning.QueueTarget {
+		err.Queued += s.d.rt.Now() - r.began
+	}
 	for i := range r.tasks {
 		if !r.tasks[i].done {
 			err.Needed = append(err.Needed, r.tasks[i].Nodes...)
 		}
 	}
 	return err
-}
-
-// congestion returns the wait that tells whether a round met a busy cluster. With few calls that is the
-// longest. Among many, some always land behind another request's, however idle the other nodes are.
-func congestion(waits []time.Duration) time.Duration {
-	const few = 7
-	if len(waits) == 0 {
-		return 0
-	}
-	slices.Sort(waits)
-	return waits[len(waits)-1-max(0, len(waits)-few)/3]
 }
 
 // move sends tasks to nodes no worse than worst. Those that have no such node are withdrawn or left for later.
@@ -211,7 +208,7 @@ func (r *round) send(tasks []int32, within reach, hedgeFor *call) (unsent []int3
 			s.view(t.Last).call = c
 			calls, uncovered = append(calls, c), s.cover(uncovered, t.Last)
 		}
-		c.tasks, c.work = append(c.tasks, i), c.work+s.expected(t.Work)
+		c.tasks, c.work, c.reads = append(c.tasks, i), c.work+s.expected(t.Work), c.reads || t.Key != 0
 	}
 	for _, c := range calls {
 		slices.Sort(c.tasks)
@@ -315,7 +312,7 @@ func (r *round) receive(c *call) error {
 		r.left--
 	}
 	if r.left < left && c.reply.Report != nil {
-		r.queued, r.disks = append(r.queued, c.reply.Report.Waited+tuning.TransitWeight*c.delay), append(r.disks, c.reply.Report.Load.Disk)
+		r.queued = append(r.queued, c.reply.Report.Waited+tuning.TransitWeight*c.delay)
 	}
 	if failure != nil {
 		r.s.LastFailure = fmt.Errorf("%s: %w", r.s.d.Peers.Name(c.node), failure)
@@ -324,7 +321,7 @@ func (r *round) receive(c *call) error {
 			r.refusedBy(c.node)
 		}
 		r.giveUp(c, liveness.Down, "failed")
-	} else if first := c.hedgeFor; first != nil && !first.over && 2*(r.s.d.rt.Now()-c.sent) < c.sent-first.sent {
+	} else if first := c.hedgeFor; first != nil && first.idle && !first.over && 2*(r.s.d.rt.Now()-c.sent) < c.sent-first.sent {
 		r.s.d.Peers.Shun(first.node)
 	}
 	return nil

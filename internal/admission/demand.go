@@ -1,0 +1,42 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+// demand is the work that clients have asked for in this period and the one before, whether they got it or not.
+type demand struct {
+	ends    time.Duration
+	periods [2]struct {
+		asked       map[string]time.Duration
+		most, total time.Duration
+	}
+}
+
+func (d *demand) roll(now time.Duration) {
+	for i := 0; i < len(d.periods) && now >= d.ends; i++ {
+		d.periods[1], d.ends = d.periods[0], d.ends+tuning.Calm
+		d.periods[0].asked, d.periods[0].most, d.periods[0].total = map[string]time.Duration{}, 0, 0
+	}
+	if now >= d.ends {
+		d.ends = now + tuning.Calm
+	}
+}
+
+func (d *demand) add(client string, work, now time.Duration) {
+	d.roll(now)
+	d.periods[0].asked[client] += work
+	d.periods[0].total += work
+	d.periods[0].most = max(d.periods[0].most, d.periods[0].asked[client])
+}
+
+// modest reports whether a client has asked for far less than the most demanding one: under half as much if that one
+// makes up all demand, and less the more it is one among many, where such differences arise by chance.
+func (d *demand) modest(client string, now time.Duration) bool {
+	d.roll(now)
+	a, b := &d.periods[0], &d.periods[1]
+	most := float64(a.most + b.most)
+	return float64(a.asked[client]+b.asked[client]) < most/2*(most/float64(a.total+b.total+1))
+}

@@ -1,0 +1,122 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
+)
+
+// few requests of any size may run side by side, as the panels of one dashboard do.
+const few = 3
+
+// class is the requests of one size at a gateway.
+type class struct {
+	lines   []*line // those with waiters
+	waiters int
+
+	running int
+	work    time.Duration // in flight
+	resting time.Duration // the part of that whose requests have ended
+	bytes   int64
+	starts  time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
+
+	limit, opening time.Duration // of work
+	met            time.Duration // the queue that a request has last met
+	lateAt         time.Duration // when one was last over its target
+
+	overloadEnds     time.Duration // zero if there is none
+	started, refused int           // since that was set
+}
+
+// line is a flow's requests.
+type line struct {
+	key     Flow
+	permits int
+	work    time.Duration // in flight
+	waiters []*Permit     // oldest first
+}
+
+func (f *line) waits() bool { return f != nil && len(f.waiters) > 0 }
+
+// overloaded holds from a refusal on, for a while at a time, as long as over a tenth are refused or the cluster is jammed.
+// A short queue refuses some requests by chance, and that must not keep it short.
+func (c *class) overloaded(now time.Duration) bool {
+	for c.overloadEnds != 0 && now >= c.overloadEnds {
+		if 10*c.refused > c.started || c.started > 0 && c.met > tuning.Jam {
+			c.overloadEnds += tuning.Calm
+		} else {
+			c.overloadEnds = 0
+		}
+		c.started, c.refused = 0, 0
+	}
+	return c.overloadEnds != 0
+}
+
+func (c *class) refuse(now time.Duration) {
+	if !c.overloaded(now) {
+		c.overloadEnds, c.started = now+tuning.Calm, 0
+	}
+	c.refused++
+}
+
+// full reports whether an overloaded class has as many waiters as it needs to keep its places taken.
+func (c *class) full(now time.Duration) bool { return c.overloaded(now) && 2*c.waiters > c.running }
+
+// hasRoom reports whether the work in flight lets a request start.
+func (c *class) hasRoom(p *Permit, now time.Duration) bool {
+	if p.modest {
+		return c.work < 2*c.limit || c.running <= few
+	}
+	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
+	byChance := c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam && c.met < 2*tuning.Jam && !c.overloaded(now)
+	return c.work < c.limit || byChance
+}
+
+func (c *class) enqueue(p *Permit, now time.Duration) {
+	if c.waiters == 0 && now-c.lateAt > tuning.Calm && !c.overloaded(now) {
+		c.limit, c.met = max(c.limit, c.opening), 0
+	}
+	f := p.line
+	if !f.waits() {
+		c.lines = append(c.lines, f)
+	}
+	at := len(f.waiters)
+	for at > 0 && f.waiters[at-1].req.Began > p.req.Began {
+		at--
+	}
+	f.waiters = slices.Insert(f.waiters, at, p)
+	c.waiters++
+}
+
+func (c *class) dequeue(p *Permit) {
+	f := p.line
+	i := slices.Index(f.waiters, p)
+	f.waiters = slices.Delete(f.waiters, i, i+1)
+	if !f.waits() {
+		i = slices.Index(c.lines, f)
+		c.lines = slices.Delete(c.lines, i, i+1)
+	}
+	c.waiters--
+}
+
+// next returns the waiter that may start first, if any: a modest client's, then that of the flow with least in flight,
+// then the oldest.
+func (c *class) next(now time.Duration, fits func(*Request) bool) (next *Permit) {
+	for _, f := range c.lines {
+		if p := f.waiters[0]; (next == nil || p.precedes(next)) && c.hasRoom(p, now) && fits(&p.req) {
+			next = p
+		}
+	}
+	return next
+}
+
+func (p *Permit) precedes(other *Permit) bool {
+	switch {
+	case p.modest != other.modest:
+		return p.modest
+	case p.line.work != other.line.work:
+		return p.line.work < other.line.work
+	}
+	return p.req.Began < other.req.Began
+}
