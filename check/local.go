@@ -40,13 +40,19 @@ func (c *localCmd) Run(ctx context.Context) error {
 	}
 	overloads, others := *c, *c
 	others.Dir, others.Fault = filepath.Join(c.Dir, "faults"), c.Faults()
+	others.CoreEach = false
 	overloads.Dir, overloads.From, overloads.Direct = filepath.Join(c.Dir, "overloads"), "", true
 	overloads.Long, overloads.Cold = false, false
 	overloads.Fault = slices.DeleteFunc(overloads.Faults(), func(name string) bool { return !rig.IsOverload(name) })
 	if len(overloads.Fault) == 0 {
 		return others.Run(ctx)
 	}
-	return errors.Join(overloads.Run(ctx), others.Run(ctx))
+	err := overloads.Run(ctx)
+	if !c.CoreEach && c.CoreEachFits() {
+		overloads.Dir, overloads.CoreEach = filepath.Join(c.Dir, "overloads-core-each"), true
+		err = errors.Join(err, overloads.Run(ctx))
+	}
+	return errors.Join(err, others.Run(ctx))
 }
 
 // record runs a cluster under load and faults.

@@ -12,7 +12,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse slow-step jam-at-work audit-compare bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
-  least-share endless-brake outage-backlog starved-peer fair-allowance
+  fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
@@ -219,7 +219,7 @@ choose() {
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)
-    set -- admission/permit.go '!p.req.Patient && !c.overloaded' '!c.overloaded'
+    set -- admission/permit.go '|| p.req.Cost.Stream ||' '||'
     ;;
   fickle-reader)
     tests=(./internal/gateway -run NoWorkDearer)
@@ -227,7 +227,7 @@ choose() {
     ;;
   busy-unreachable)
     tests=(./internal/gateway -run BusyNode)
-    set -- gateway/round.go 'late.Queued > q.timeout()/4' 'late.Queued > q.timeout()*400'
+    set -- gateway/round.go 'late.LastFailure == nil' 'late.LastFailure != nil'
     ;;
   no-modesty)
     tests=(./internal/admission -run FullFlow)

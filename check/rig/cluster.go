@@ -27,16 +27,17 @@ const recovery = 90 * time.Second
 
 // Options says what to run.
 type Options struct {
-	Binary string        `required:"" type:"existingfile" help:"The shardline program."`
-	Dir    string        `required:"" type:"path" help:"A new directory for the nodes, their logs and the record."`
-	Nodes  int           `default:"5" help:"Number of nodes."`
-	Port   int           `help:"The first of 3 ports a node, counting those that join (default: free ones)."`
-	Slice  time.Duration `default:"1m" help:"The cluster's slice length."`
-	TLS    bool          `help:"Use a cluster secret, tokens and HTTPS."`
-	Memory int64         `default:"512" help:"Each node's --memory, in MiB."`
-	Tmpfs  bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
-	Long   bool          `help:"Add series that are long enough for tiers, with deletes, expiry and restores. They need a --slice of 24h or more."`
-	Cold   bool          `help:"Give the nodes next to no cache for their slice files."`
+	Binary   string        `required:"" type:"existingfile" help:"The shardline program."`
+	Dir      string        `required:"" type:"path" help:"A new directory for the nodes, their logs and the record."`
+	Nodes    int           `default:"5" help:"Number of nodes."`
+	Port     int           `help:"The first of 3 ports a node, counting those that join (default: free ones)."`
+	Slice    time.Duration `default:"1m" help:"The cluster's slice length."`
+	TLS      bool          `help:"Use a cluster secret, tokens and HTTPS."`
+	Memory   int64         `default:"512" help:"Each node's --memory, in MiB."`
+	Tmpfs    bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
+	Long     bool          `help:"Add series that are long enough for tiers, with deletes, expiry and restores. They need a --slice of 24h or more."`
+	Cold     bool          `help:"Give the nodes next to no cache for their slice files."`
+	CoreEach bool          `help:"In overloads, give each node a core of its own, in place of two for all."`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
 	From   string `type:"existingfile" xor:"start" help:"An earlier release, which the nodes run until the fault upgrade."`
@@ -75,6 +76,9 @@ func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recor
 	c.Client.Upgraded = opts.From != "" || opts.Previous != ""
 	c.binary = cmp.Or(opts.From, opts.Previous, opts.Binary)
 	c.env = slices.DeleteFunc(os.Environ(), func(v string) bool { return strings.HasPrefix(v, "SHARDLINE_") })
+	if opts.CoreEach && !opts.CoreEachFits() {
+		return errors.New("--core-each needs a core for each node, and two more")
+	}
 	if opts.Long {
 		c.Client.Command, c.Client.Backups = c.loadCommand, "file://"+filepath.Join(opts.Dir, "backups")
 	}
@@ -179,7 +183,7 @@ func (c *Cluster) add(port int) error {
 	n.disk = filepath.Join(c.opts.Dir, n.name)
 	n.dir = filepath.Join(n.disk, "data")
 	n.argv = []string{
-		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", fmt.Sprintf("%dMiB", c.opts.Memory), "--cores", "2",
+		"node", "--dir", n.dir, "--name", n.name, "--failure-domain", n.name, "--memory", fmt.Sprintf("%dMiB", c.opts.Memory), "--cores", c.opts.nodeCores(),
 		"--http", loopback(port), "--listen", loopback(port + 1), "--advertise", c.advertised(port),
 	}
 	if c.opts.Cold {

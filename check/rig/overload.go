@@ -11,7 +11,7 @@ import (
 )
 
 // overload makes a fault of a flood. It confines all the nodes to half of this program's cores, and at most
-// two, and watches their memory and elections.
+// two, or with Options.CoreEach each to a core of its own. It watches their memory and elections.
 func overload(flood func(*load.Flood)) func(*strike) error {
 	return func(s *strike) (err error) {
 		if s.plant == nil {
@@ -22,8 +22,13 @@ func overload(flood func(*load.Flood)) func(*strike) error {
 		}
 		all := cores()
 		few := min(2, max(1, len(all)/2))
-		defer func() { err = errors.Join(err, s.confine(all, all)) }()
-		if err := s.confine(all[:few], all[min(few, len(all)-1):]); err != nil {
+		coresOf := func(int) []int { return all[:few] }
+		if s.opts.CoreEach {
+			few = len(s.members)
+			coresOf = func(k int) []int { return all[k : k+1] }
+		}
+		defer func() { err = errors.Join(err, s.confine(func(int) []int { return all }, all)) }()
+		if err := s.confine(coresOf, all[min(few, len(all)-1):]); err != nil {
 			return err
 		}
 		before, err := s.elections()
@@ -63,12 +68,22 @@ func overloadWithout(flood func(*load.Flood), signal syscall.Signal) func(*strik
 	}
 }
 
-// confine gives the nodes some cores, and this program others.
-func (c *Cluster) confine(nodes, own []int) error {
+// CoreEachFits reports whether this program has a core for each node, and two for itself.
+func (o *Options) CoreEachFits() bool { return len(cores()) >= o.Nodes+2 }
+
+func (o *Options) nodeCores() string {
+	if o.CoreEach {
+		return "1"
+	}
+	return "2"
+}
+
+// confine gives the kth member some cores, and this program others.
+func (c *Cluster) confine(coresOf func(k int) []int, own []int) error {
 	err := pin(os.Getpid(), own)
-	for _, i := range c.members {
+	for k, i := range c.members {
 		if c.nodes[i].process.Running() {
-			err = errors.Join(err, pin(c.nodes[i].process.Pid, nodes))
+			err = errors.Join(err, pin(c.nodes[i].process.Pid, coresOf(k)))
 		}
 	}
 	return err

@@ -226,7 +226,7 @@ func (p *Permit) settle(finished bool) {
 	} else if late := queued > c.target(p.req.Cost); late && p.yields() || !late && finished {
 		c.met, rest = queued, c.adapt(p.req.Cost, queued, rt.Now())
 	}
-	if rest <= 0 || !p.req.Patient && !c.overloaded(rt.Now()) {
+	if pressed := c.overloaded(rt.Now()) || p.req.Cost.Stream || p.req.Patient && c.waiters > 0; rest <= 0 || !pressed {
 		p.setRunning(false)
 		return
 	}

@@ -21,8 +21,7 @@ func (r *round) chase(now time.Duration) {
 	lag, crowded := d.Peers.Lag(), r.s.observer.Crowded()
 	for _, c := range r.open { // hedges are appended, and wait for the next look
 		age, late := now-c.sent, c.late+2*lag
-		status := d.Peers.Status(c.node)
-		if c.reads && status.Cold { // another copy would come from disk
+		if c.reads && r.s.view(c.node).Cold { // another copy would come from disk
 			late += tuning.CacheCost
 		}
 		stuck := max(tuning.StuckAfter, 4*(c.late+2*lag))
@@ -36,7 +35,7 @@ func (r *round) chase(now time.Duration) {
 		case health == liveness.Down || health == liveness.Quiet && d.takeHedge(0):
 			r.s.LastFailure = fmt.Errorf("%s: %w", d.Peers.Name(c.node), errSilent)
 			r.giveUp(c, liveness.Shunned, "silent")
-		case age > stuck && status.Wait <= idle && d.takeHedge(forSilence/2): // a busy node is not stuck
+		case age > stuck && r.s.standsOut(age) && d.takeHedge(forSilence/2):
 			d.Peers.Shun(c.node)
 			r.giveUp(c, liveness.Healthy, "stuck")
 		case age > late && !c.hedged && !crowded:
@@ -44,6 +43,10 @@ func (r *round) chase(now time.Duration) {
 		}
 	}
 }
+
+// standsOut reports whether a call's age is its node's fault. In a busy cluster every node has some such calls, and
+// leaving each in turn would make all work dearer.
+func (s *Session) standsOut(age time.Duration) bool { return age > 16*s.d.Peers.Backlog() }
 
 // met returns the wait of each call of a round that is not over. For those that are open it is their nodes' backlog.
 func (r *round) met() []time.Duration {
@@ -66,7 +69,7 @@ func (r *round) hedge(c *call, within reach) {
 	if !slices.ContainsFunc(tasks, func(i int32) bool { return r.s.choose(&r.tasks[i], within) >= 0 }) || !r.s.d.takeHedge(forSilence) {
 		return
 	}
-	c.hedged, c.idle = true, r.s.view(c.node).Wait <= within.wait
+	c.hedged = true
 	r.countMove("late")
 	r.send(tasks, within, c)
 }

@@ -92,7 +92,6 @@ type call struct {
 	late     time.Duration // after sent
 
 	reads                 bool // files
-	idle                  bool // when it was hedged, its node had no backlog that explained that
 	hedged, givenUp, over bool
 
 	// The call's goroutine sets these, before it hands the call back.
@@ -321,7 +320,7 @@ func (r *round) receive(c *call) error {
 			r.refusedBy(c.node)
 		}
 		r.giveUp(c, liveness.Down, "failed")
-	} else if first := c.hedgeFor; first != nil && first.idle && !first.over && 2*(r.s.d.rt.Now()-c.sent) < c.sent-first.sent {
+	} else if first := c.hedgeFor; first != nil && !first.over && r.s.standsOut(c.sent-first.sent) && 2*(r.s.d.rt.Now()-c.sent) < c.sent-first.sent {
 		r.s.d.Peers.Shun(first.node)
 	}
 	return nil
