@@ -167,7 +167,7 @@ choose() {
     ;;
   stall)
     tests=(./internal/admission -run Outage)
-    set -- admission/permit.go 'if p.running && !p.resting {' 'if false {'
+    set -- admission/limiter/permit.go 'if p.running && !p.resting {' 'if false {'
     ;;
   waits-for-itself)
     tests=(./internal/api/influxql -run OneAnswerAtATime)
@@ -179,11 +179,11 @@ choose() {
     ;;
   late-refusal)
     tests=(./internal/sim/overload -run Floods/writes)
-    set -- admission/limiter.go 'p.req.Timeout/tuning.WaitShare' '3*p.req.Timeout/tuning.WaitShare'
+    set -- admission/limiter/limiter.go 'p.req.Timeout/tuning.WaitShare' '3*p.req.Timeout/tuning.WaitShare'
     ;;
   outage-backlog)
     tests=(./internal/admission -run OutageHeldUp)
-    set -- admission/limiter.go 'now-l.outageAt < tuning.Calm' 'now-l.outageAt < 0'
+    set -- admission/limiter/limiter.go 'now-l.outageAt < tuning.Calm' 'now-l.outageAt < 0'
     ;;
   starved-peer)
     tests=(./internal/net/scatter -run KeptFromItsCores)
@@ -191,35 +191,35 @@ choose() {
     ;;
   fair-allowance)
     tests=(./internal/admission -run HoldsLittle)
-    set -- admission/allowance.go 'a.owed > 0 &&' 'a.owed < 0 &&'
+    set -- admission/memory/allowance.go 'a.owed > 0 &&' 'a.owed < 0 &&'
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)
-    set -- admission/limiter.go 'now >= deadline &&' 'now >= 100*deadline &&'
+    set -- admission/limiter/limiter.go 'now >= deadline &&' 'now >= 100*deadline &&'
     ;;
   never-refuse-writes)
     tests=(./internal/gateway/write -run ShedEarly)
-    set -- admission/queue.go '2*c.waiters > c.running' 'c.waiters > 100*c.running'
+    set -- admission/limiter/queue.go '2*c.waiters > c.running' 'c.waiters > 100*c.running'
     ;;
   least-share)
     tests=(./internal/admission -run RoomInTheHeap)
-    set -- admission/memory.go ' && held+more > m.Most/tuning.LeastShare' ''
+    set -- admission/memory/share.go ' && held+more > m.Most/tuning.LeastShare' ''
     ;;
   endless-brake)
     tests=(./internal/admission -run Outwait)
-    set -- admission/allowance.go 'if halted && !released {' 'if halted {'
+    set -- admission/memory/allowance.go 'if halted && !released {' 'if halted {'
     ;;
   excess-rest)
     tests=(./internal/admission -run Excess)
-    set -- admission/cores.go '		c.pace(ctx)' ''
+    set -- admission/gate/cores.go '		c.pace(ctx)' ''
     ;;
   own-threads)
     tests=(./internal/admission -run Starve)
-    set -- admission/starvation.go '-used/' '-0*used/'
+    set -- admission/gate/starvation.go '-used/' '-0*used/'
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)
-    set -- admission/permit.go '|| p.req.Cost.Stream ||' '||'
+    set -- admission/limiter/permit.go '|| p.req.Cost.Stream ||' '||'
     ;;
   fickle-reader)
     tests=(./internal/gateway -run NoWorkDearer)
@@ -231,11 +231,11 @@ choose() {
     ;;
   no-modesty)
     tests=(./internal/admission -run FullFlow)
-    set -- admission/demand.go '< most/2*' '< 0*most*'
+    set -- admission/limiter/demand.go '< most/2*' '< 0*most*'
     ;;
   still-queue)
     tests=(./internal/gateway/write -run Burst)
-    set -- admission/limiter.go 'c.waiters < before ||' 'c.waiters < 0*before ||'
+    set -- admission/limiter/limiter.go 'c.waiters < before ||' 'c.waiters < 0*before ||'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)
@@ -251,7 +251,7 @@ choose() {
     ;;
   fair-gate)
     tests=(./internal/admission -run Gate)
-    set -- admission/gate.go 'cmp.Compare(a.held, b.held), ' ''
+    set -- admission/gate/gate.go 'cmp.Compare(a.held, b.held), ' ''
     ;;
   paged-*)
     tests=(./internal/storage/paged)

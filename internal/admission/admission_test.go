@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -18,22 +21,22 @@ func simulate(t *testing.T, main func(p *sim.Process)) {
 	simulateWorld(t, func(_ *sim.World, p *sim.Process) { main(p) })
 }
 
-func enter(p *sim.Process, l *admission.Limiter, client string, cost admission.Cost) (*admission.Permit, error) {
+func enter(p *sim.Process, l *limiter.Limiter, client string, cost admission.Cost) (*limiter.Permit, error) {
 	ctx, cancel := p.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	return l.Enter(ctx, admission.Request{Client: client, Cost: cost, Began: p.Now(), Timeout: 5 * time.Second})
+	return l.Enter(ctx, limiter.Request{Client: client, Cost: cost, Began: p.Now(), Timeout: 5 * time.Second})
 }
 
 func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 	for _, long := range []admission.Cost{{Cores: time.Second}, {Cores: time.Millisecond, Disk: time.Second}, {Bytes: 40 << 20}} {
 		simulate(t, func(p *sim.Process) {
-			l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
-			var held []*admission.Permit
+			l := limiter.New(p, opening, memory.Share{Most: 128 << 20})
+			var held []*limiter.Permit
 			for long.Bytes == 0 && len(held) < 3 || len(held) == 0 {
 				permit, _ := enter(p, l, "flood", long)
 				held = append(held, permit)
 			}
-			if _, err := enter(p, l, "flood", long); !errors.Is(err, admission.ErrOverloaded) {
+			if _, err := enter(p, l, "flood", long); !errors.Is(err, limiter.ErrOverloaded) {
 				t.Errorf("%+v: one more got %v", long, err)
 			}
 			began := p.Now()
@@ -54,7 +57,7 @@ func TestFullFlowHoldsUpOnlyItself(t *testing.T) {
 
 func TestOutageIsNoOverload(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		l, cost := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 10 << 20}
+		l, cost := limiter.New(p, opening, memory.Share{Most: 128 << 20}), admission.Cost{Cores: time.Second, Bytes: 10 << 20}
 		for range 6 {
 			permit, err := enter(p, l, "a", cost)
 			if err != nil {
@@ -62,7 +65,7 @@ func TestOutageIsNoOverload(t *testing.T) {
 			}
 			permit.Stall()
 		}
-		if _, err := enter(p, l, "a", cost); !errors.Is(err, admission.ErrStalled) {
+		if _, err := enter(p, l, "a", cost); !errors.Is(err, limiter.ErrStalled) {
 			t.Errorf("once they hold its memory: %v", err)
 		}
 	})
@@ -71,7 +74,7 @@ func TestOutageIsNoOverload(t *testing.T) {
 func TestMemoryFollowsTheHeap(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		spare, behind := int64(-1), false
-		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) { return spare, behind }})
+		a := memory.NewAllowance(p, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) { return spare, behind }})
 		large, second, small := a.Lease("", func() {}), a.Lease("", func() {}), a.Lease("", func() {})
 		if !large.TryResize(60<<20) || second.TryResize(20<<20) || !small.TryResize(1<<20) {
 			t.Error("a full heap should take one large request, and small ones beside it")
@@ -89,7 +92,7 @@ func TestMemoryFollowsTheHeap(t *testing.T) {
 
 func TestGateServesWhoHoldsLeast(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		g, flood := admission.NewGate(p, 2), admission.Flow{Client: "flood"}
+		g, flood := gate.New(p, 2), admission.Flow{Client: "flood"}
 		var order []string
 		for age, client := range []string{"flood", "flood", "flood", "other"} {
 			p.Go(func() {
@@ -110,11 +113,11 @@ func TestStreamsTakeWhatOthersLeave(t *testing.T) {
 	const streams, step, lasting = 16, 20 * time.Millisecond, 10 * time.Second
 	running := func(queued time.Duration) (mean float64) {
 		simulate(t, func(p *sim.Process) {
-			l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
+			l := limiter.New(p, opening, memory.Share{Most: 128 << 20})
 			for range streams {
 				p.Go(func() {
 					for p.Now() < lasting {
-						req := admission.Request{Client: "a", Cost: admission.Cost{Cores: time.Millisecond, Stream: true}, Began: p.Now(), Patient: true}
+						req := limiter.Request{Client: "a", Cost: admission.Cost{Cores: time.Millisecond, Stream: true}, Began: p.Now(), Patient: true}
 						permit, _ := l.Enter(context.Background(), req)
 						p.Sleep(step)
 						mean += step.Seconds() / lasting.Seconds()
@@ -137,13 +140,13 @@ func TestStreamsTakeWhatOthersLeave(t *testing.T) {
 
 func TestQueueForMemoryThatDoesNotMoveIsRefusedPromptly(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		l, cost := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20}), admission.Cost{Cores: time.Millisecond, Bytes: 50 << 20}
+		l, cost := limiter.New(p, opening, memory.Share{Most: 128 << 20}), admission.Cost{Cores: time.Millisecond, Bytes: 50 << 20}
 		sending, _ := enter(p, l, "a", cost)
 		sending.Finish()
 		refused := 0
 		for range 10 {
 			p.Go(func() {
-				if _, err := enter(p, l, "a", cost); errors.Is(err, admission.ErrOverloaded) {
+				if _, err := enter(p, l, "a", cost); errors.Is(err, limiter.ErrOverloaded) {
 					refused++
 				}
 			})
@@ -158,7 +161,7 @@ func TestQueueForMemoryThatDoesNotMoveIsRefusedPromptly(t *testing.T) {
 func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		const step = time.Millisecond
-		g, running, most := admission.NewCores(p, 2), 0, 0
+		g, running, most := gate.NewCores(p, 2), 0, 0
 		for range 50 {
 			p.Go(func() {
 				g.Apply(true, func() {
@@ -185,8 +188,8 @@ func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 
 func TestNoStreamBeginsBehindItsClientsOthersInAnOverload(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
-		step := admission.Request{Client: "a", Cost: admission.Cost{Cores: time.Second, Stream: true}, Patient: true}
+		l := limiter.New(p, opening, memory.Share{Most: 128 << 20})
+		step := limiter.Request{Client: "a", Cost: admission.Cost{Cores: time.Second, Stream: true}, Patient: true}
 		ctx, cancel := p.WithTimeout(context.Background(), 10*time.Second)
 		defer cancel()
 		for range 4 {

@@ -1,7 +1,8 @@
-// Package admission decides which requests run, which wait and which are refused.
+// Package admission has the terms in which its subpackages decide what runs, what waits and what is refused.
 //
-// A Limiter stands at a gateway, where refusing a request wastes nothing. A Gate shares out a resource among the
-// requests that have been let in. docs/load.md has the design.
+// A limiter stands at a gateway, where refusing a request wastes nothing. Gates share out a node's cores and disk among
+// the requests that have been let in. Package memory bounds what they hold, and package pace slows the work that no
+// request waits for. docs/load.md has the design.
 package admission
 
 import (
@@ -23,8 +24,8 @@ type Cost struct {
 	Stream bool
 }
 
-// work returns the time of whichever it needs more of, cores or disks.
-func (c Cost) work() time.Duration {
+// Work returns the time of whichever it needs more of, cores or disks.
+func (c Cost) Work() time.Duration {
 	if c.Stream {
 		return max(c.Cores, c.Disk, tuning.LeastLimit)
 	}
@@ -34,12 +35,13 @@ func (c Cost) work() time.Duration {
 // Class is a size of request. Each is twice the one before, and waits in queues of its own.
 type Class uint8
 
+// The classes.
 const (
-	sizes   = 10
-	streams = sizes // the class of those
+	Sizes   = 10
+	Streams = Sizes // the class of those
 	// On the cores, the large steps of writes have two more: before they are let in, and after.
-	parses, applies = sizes + 1, sizes + 2
-	classes         = sizes + 3
+	Parses, Applies = Sizes + 1, Sizes + 2
+	Classes         = Sizes + 3
 )
 
 // Smallest is the work at which the smallest class ends.
@@ -48,10 +50,16 @@ const Smallest = 4 * time.Millisecond
 // Class returns the cost's class. The largest begins at about a second.
 func (c Cost) Class() (class Class) {
 	if c.Stream {
-		return streams
+		return Streams
 	}
-	for size := cmp.Or(c.Size, c.work()); size >= Smallest && class < sizes-1; size /= 2 {
+	for size := cmp.Or(c.Size, c.Work()); size >= Smallest && class < Sizes-1; size /= 2 {
 		class++
 	}
 	return class
+}
+
+// Flow names the requests that share one place in line.
+type Flow struct {
+	Client string
+	Class  Class
 }

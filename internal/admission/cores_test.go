@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -20,7 +23,7 @@ func simulateWorld(t *testing.T, main func(*sim.World, *sim.Process)) {
 }
 
 // compute takes so many short turns.
-func compute(p *sim.Process, c *admission.Cores, flow admission.Flow, excess bool, turns int) {
+func compute(p *sim.Process, c *gate.Cores, flow admission.Flow, excess bool, turns int) {
 	for born := p.Now(); turns > 0; turns-- {
 		turn, _ := c.Take(context.Background(), flow, born, excess)
 		p.Spend(shortTurn)
@@ -34,11 +37,11 @@ func besideFlood(t *testing.T, nodes int) (took time.Duration, used float64) {
 	simulateWorld(t, func(w *sim.World, main *sim.Process) {
 		machine, over := sim.NewCores(2), false
 		var p *sim.Process
-		var c *admission.Cores
+		var c *gate.Cores
 		for range nodes {
 			node := w.NewProcess()
 			node.Cores = machine
-			cores := admission.NewCores(node, 2)
+			cores := gate.NewCores(node, 2)
 			for i := range 20 {
 				node.Go(func() {
 					for !over {
@@ -87,7 +90,7 @@ func TestOnlyOtherProcessesStarveANode(t *testing.T) {
 			}
 			var rested time.Duration
 			node.Go(func() {
-				c := admission.NewCores(node, 2)
+				c := gate.NewCores(node, 2)
 				node.Sleep(time.Second)
 				pace := c.Pace(context.Background())
 				node.Sleep(10 * time.Millisecond)
@@ -105,7 +108,7 @@ func TestOnlyOtherProcessesStarveANode(t *testing.T) {
 
 func TestExcessIsWhatOneClientAsksBeyondAModestNumber(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		l := admission.NewLimiter(p, opening, admission.Memory{Most: 128 << 20})
+		l := limiter.New(p, opening, memory.Share{Most: 128 << 20})
 		large, small := admission.Cost{Cores: 10 * time.Millisecond}, admission.Cost{Cores: time.Millisecond}
 		first, _ := enter(p, l, "a", large)
 		_, _ = enter(p, l, "a", large)
@@ -136,12 +139,12 @@ func TestRequestsThatAnOutageHeldUpAreNoFlood(t *testing.T) {
 	} {
 		for _, kind := range []string{"write", "query", "query that awaited its snapshot"} {
 			simulateWorld(t, func(w *sim.World, main *sim.Process) {
-				l := admission.NewLimiter(main, 100*time.Millisecond, admission.Memory{})
+				l := limiter.New(main, 100*time.Millisecond, memory.Share{})
 				if kind == "write" {
 					l.RunTime = 150 * time.Millisecond
 				}
-				request := func() admission.Request {
-					return admission.Request{Cost: admission.Cost{Cores: 200 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond}
+				request := func() limiter.Request {
+					return limiter.Request{Cost: admission.Cost{Cores: 200 * time.Millisecond}, Began: main.Now(), Timeout: 2500 * time.Millisecond}
 				}
 				r := request()
 				if kind == "query that awaited its snapshot" {

@@ -4,14 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/sim"
 )
 
 func TestOnlyALongAndLastingQueueOfWritesIsAJam(t *testing.T) {
 	for steps, want := range map[int]bool{100: false, 200: true} {
 		simulate(t, func(p *sim.Process) {
-			g := admission.NewCores(p, 2)
+			g := gate.NewCores(p, 2)
 			for range steps {
 				p.Go(func() { g.Parse("agent", true, func() { p.Sleep(20 * time.Millisecond) }) })
 			}

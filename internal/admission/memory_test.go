@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -13,7 +16,7 @@ import (
 func TestALeaseOutwaitsACollection(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		ends := p.Now() + time.Second
-		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) { return 1 << 30, p.Now() < ends }})
+		a := memory.NewAllowance(p, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) { return 1 << 30, p.Now() < ends }})
 		if err := a.Lease("", func() {}).Resize(context.Background(), 1<<20, 100*time.Millisecond); err != nil || p.Now() < ends {
 			t.Errorf("%v before the collection's end: %v", ends-p.Now(), err)
 		}
@@ -23,7 +26,7 @@ func TestALeaseOutwaitsACollection(t *testing.T) {
 func TestALeaseDoesNotOutwaitOneCollectionAfterAnother(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		began := p.Now()
-		a := admission.NewAllowance(p, admission.Memory{Most: 128 << 20, Spare: func() (int64, bool) {
+		a := memory.NewAllowance(p, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) {
 			return -1 << 30, (p.Now()-began)%(400*time.Millisecond) < 300*time.Millisecond
 		}})
 		ctx, cancel := p.WithTimeout(context.Background(), time.Minute)
@@ -37,14 +40,14 @@ func TestALeaseDoesNotOutwaitOneCollectionAfterAnother(t *testing.T) {
 func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		spare := int64(-20 << 20)
-		memory := admission.Memory{Most: 64 << 20, Spare: func() (int64, bool) { return spare, false }}
-		a, l := admission.NewAllowance(p, memory), admission.NewLimiter(p, time.Second, memory)
+		share := memory.Share{Most: 64 << 20, Spare: func() (int64, bool) { return spare, false }}
+		a, l := memory.NewAllowance(p, share), limiter.New(p, time.Second, share)
 		fit := func(bytes int64) (write, query bool) {
 			lease := a.Lease("", func() {})
 			defer lease.TryResize(0)
 			ctx, cancel := p.WithTimeout(context.Background(), time.Second)
 			defer cancel()
-			permit, err := l.Enter(ctx, admission.Request{Cost: admission.Cost{Bytes: bytes}, Began: p.Now(), Timeout: time.Second})
+			permit, err := l.Enter(ctx, limiter.Request{Cost: admission.Cost{Bytes: bytes}, Began: p.Now(), Timeout: time.Second})
 			permit.Release()
 			return lease.TryResize(min(bytes, a.Largest(bytes))), err == nil
 		}
@@ -55,7 +58,7 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 			t.Errorf("it took a smaller write: %t; a smaller query: %t", write, query)
 		}
 		spare = -1 << 30 // a node that was reopened with less memory than its index takes
-		if write, query := fit(memory.Most / tuning.LeastShare); !write || !query {
+		if write, query := fit(share.Most / tuning.LeastShare); !write || !query {
 			t.Errorf("a heap that stays full took an ordinary write: %t; an ordinary query: %t", write, query)
 		}
 		_, live := tuning.Heap(256 << 20)
@@ -68,7 +71,7 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 
 func TestNoTurnBeginsWhileTheBrakeIsOn(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		cores, ends := admission.NewCores(p, 2), p.Now()+time.Second
+		cores, ends := gate.NewCores(p, 2), p.Now()+time.Second
 		cores.Brake = func() { p.Sleep(max(0, ends-p.Now())) }
 		cores.Apply(false, func() {})
 		if p.Now() >= ends {
@@ -84,7 +87,7 @@ func TestNoTurnBeginsWhileTheBrakeIsOn(t *testing.T) {
 
 func TestAClientThatHoldsLittleGetsMemoryInAnothersFlood(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		a := admission.NewAllowance(p, admission.Memory{Most: 64 << 20})
+		a := memory.NewAllowance(p, memory.Share{Most: 64 << 20})
 		ctx, ends := context.Background(), p.Now()+5*time.Second
 		for range 80 {
 			p.Go(func() {

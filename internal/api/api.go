@@ -12,7 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -62,12 +63,12 @@ type Config struct {
 	Guard *Guard
 	// MemoryBytes is what the write requests in progress may hold together. The default is 512 MiB.
 	MemoryBytes int64
-	// Spare lowers that while the heap is short: see admission.Memory.
+	// Spare lowers that while the heap is short: see memory.Share.
 	Spare tuning.Spare
 	// Runtime is the clock on which requests wait for memory. The default is sched.Real.
 	Runtime sched.Runtime
 	// Turns, if set, shares the cores between parsing large writes and the node's other work.
-	Turns *admission.Cores
+	Turns *gate.Cores
 	// SlowQuery is the wait above which a request is logged. The default is one second.
 	SlowQuery time.Duration
 	// RefusalsEvery is the time that one line of the log sums refusals for. The default is ten seconds.
@@ -101,7 +102,7 @@ func New(cfg Config) http.Handler {
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
-	s.memory = admission.NewAllowance(cfg.Runtime, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare})
+	s.memory = memory.NewAllowance(cfg.Runtime, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare})
 	s.metrics = newMetrics(s)
 	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
 
@@ -137,7 +138,7 @@ type server struct {
 	Config
 
 	mux        *http.ServeMux
-	memory     *admission.Allowance
+	memory     *memory.Allowance
 	metrics    *metrics
 	workspaces workspaces
 	exports    exports

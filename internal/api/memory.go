@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -16,13 +16,13 @@ const memoryWait = 100 * time.Millisecond
 
 // lease is the memory that one request holds, with HTTP's errors.
 type lease struct {
-	*admission.Lease
-	from *admission.Allowance
+	*memory.Lease
+	from *memory.Allowance
 }
 
 func (l lease) resize(ctx context.Context, bytes int64, limit time.Duration) error {
 	switch err := l.Resize(ctx, bytes, limit); {
-	case errors.Is(err, admission.ErrTooLarge):
+	case errors.Is(err, memory.ErrTooLarge):
 		return failf(http.StatusRequestEntityTooLarge,
 			"the request needs more than the %d bytes of memory that this node allows one: send it in smaller pieces", l.from.Largest(bytes))
 	case err != nil:

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
@@ -54,7 +54,7 @@ const largeText, manyPoints = 32 << 10, 8 << 10
 
 // parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
 // stored, and on a tick hundreds are.
-func (ws *workspace) parseLines(ctx context.Context, turns *admission.Cores, in *input, from write.Sender) error {
+func (ws *workspace) parseLines(ctx context.Context, turns *gate.Cores, in *input, from write.Sender) error {
 	chunkBytes := 128 << 10
 	if from.Bytes >= 0 && in.gzip == nil {
 		chunkBytes = int(min(int64(chunkBytes), from.Bytes+1))

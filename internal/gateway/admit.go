@@ -7,14 +7,15 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-func (q *query) asking() admission.Request {
-	return admission.Request{Client: q.client, Cost: q.cost, Began: q.began, Timeout: q.timeout()}
+func (q *query) asking() limiter.Request {
+	return limiter.Request{Client: q.client, Cost: q.cost, Began: q.began, Timeout: q.timeout()}
 }
 
 // admit opens the snapshot and waits for the query's turn, or refuses it.
@@ -39,7 +40,7 @@ func (q *query) admit(ctx context.Context) error {
 	return q.enter(ctx, req)
 }
 
-func (q *query) enter(ctx context.Context, req admission.Request) (err error) {
+func (q *query) enter(ctx context.Context, req limiter.Request) (err error) {
 	q.permit, err = q.gw.limiter.Enter(ctx, req)
 	return q.refusal(err)
 }
@@ -61,7 +62,7 @@ func (q *query) refusal(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, admission.ErrOverloaded):
+	case errors.Is(err, limiter.ErrOverloaded):
 		return cluster.Errorf(cluster.Overloaded, "the cluster has too many queries of this size waiting; try again shortly")
 	}
 	return unavailable(err.Error(), q.wholeScope())

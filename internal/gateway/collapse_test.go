@@ -10,7 +10,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/percentile"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -21,7 +21,7 @@ import (
 // testDisk reads whole files, one at a time and in turns, into a cache that holds so many.
 type testDisk struct {
 	p      *sim.Process
-	gate   *admission.Gate
+	gate   *gate.Gate
 	cache  *simplelru.LRU[cluster.FileID, bool]
 	each   time.Duration
 	misses *int
@@ -112,7 +112,7 @@ func coldWorld(seed uint64, misses *int) *world {
 	}
 	for _, n := range w.nodes {
 		cache, _ := simplelru.NewLRU[cluster.FileID, bool](files/nodes*85/100, nil)
-		n.disk = &testDisk{p: n.process, gate: admission.NewGate(n.process, 1), cache: cache, each: 40 * time.Millisecond, misses: misses}
+		n.disk = &testDisk{p: n.process, gate: gate.New(n.process, 1), cache: cache, each: 40 * time.Millisecond, misses: misses}
 		n.gateway.cfg.Caches.Runs.Limit = 0
 	}
 	return w

@@ -16,6 +16,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -58,9 +61,9 @@ type Config struct {
 	Log         *slog.Logger
 	Metrics     prometheus.Registerer
 	MemoryBytes int64        // what all queries together may hold on this node
-	Spare       tuning.Spare // see admission.Memory
+	Spare       tuning.Spare // see memory.Share
 	Cores       int
-	Turns       *admission.Cores // on this node's cores, which its worker takes too; may be nil
+	Turns       *gate.Cores // on this node's cores, which its worker takes too; may be nil
 	Scatter     *scatter.Dispatcher
 }
 
@@ -72,7 +75,7 @@ type Gateway struct {
 	peers   *liveness.Table
 	labels  *labels.Directory
 	costs   *costs
-	limiter *admission.Limiter
+	limiter *limiter.Limiter
 	queries atomic.Int64 // open at this gateway
 }
 
@@ -89,7 +92,7 @@ func New(cfg Config) *Gateway {
 		rt:      cfg.Runtime,
 		peers:   cfg.Scatter.Peers,
 		costs:   newCosts(),
-		limiter: admission.NewLimiter(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, admission.Memory{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
+		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
@@ -116,7 +119,7 @@ type query struct {
 
 	kind   uint64
 	cost   admission.Cost // as far as it is known
-	permit *admission.Permit
+	permit *limiter.Permit
 	// What it has taken so far.
 	used, diskUsed time.Duration
 	movedBytes     int64

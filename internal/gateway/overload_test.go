@@ -6,7 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -116,7 +117,7 @@ func TestDistanceIsNotOverload(t *testing.T) {
 	w := newWorld(4, 6, 4)
 	w.net.MinDelay, w.net.MaxDelay = 70*time.Millisecond, 72*time.Millisecond
 	w.addWalks("b", 60, 2, 500, 0)
-	w.nodes[0].gateway.limiter = admission.NewLimiter(w.nodes[0].process, 2*tuning.OpeningLimit, admission.Memory{Most: 1 << 30}) // so that memory does not limit it
+	w.nodes[0].gateway.limiter = limiter.New(w.nodes[0].process, 2*tuning.OpeningLimit, memory.Share{Most: 1 << 30}) // so that memory does not limit it
 	users := &crowd{req: request("b", 900), count: 300, every: 25 * time.Millisecond, gateways: w.nodes[:1]}
 	w.run(t, func() { w.release(users) })
 	if users.answered != users.count {

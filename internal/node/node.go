@@ -18,7 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/backup"
@@ -91,7 +91,7 @@ type Config struct {
 
 // Node is the parts of one node, which work while Run runs.
 type Node struct {
-	Turns      *admission.Cores // on the cores
+	Turns      *gate.Cores // on the cores
 	Background *pace.Budget
 	Host       *consensus.Host
 	Control    *control.Client
@@ -125,7 +125,7 @@ func Open(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
-	n.Turns = admission.NewCores(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
+	n.Turns = gate.NewCores(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	n.Turns.Brake = cfg.Memory.Brake
 	disk := space.NewDisk(cfg.FS, cfg.Dir, cfg.Topology.Node(cfg.Net.Self()).Name, cfg.DiskReserve, cfg.Metrics)
 	n.Space = space.NewWatch(space.Config{

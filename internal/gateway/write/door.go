@@ -12,6 +12,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -45,7 +47,7 @@ type Sender struct {
 // It decides for a whole request. If each group refused its own excess, nearly every request would lose some part.
 type Door struct {
 	rt      sched.Runtime
-	limiter *admission.Limiter
+	limiter *limiter.Limiter
 	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
 	write   func(context.Context, []batch.Part) ([]batch.Outcome, error)
 
@@ -55,11 +57,11 @@ type Door struct {
 
 // entry is a write that has been let in.
 type entry struct {
-	permit *admission.Permit
+	permit *limiter.Permit
 	began  time.Duration
 }
 
-// excessKey marks the context of a write that is its client's excess: see admission.Permit.Excess.
+// excessKey marks the context of a write that is its client's excess: see limiter.Permit.Excess.
 type excessKey struct{}
 
 type size struct{ bytes, points int64 }
@@ -71,16 +73,16 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 	// A write has its memory before it is parsed, and so before its cost is known.
 	// It also learns of a queue only when it ends, too late to stop a flood's first wave. So the door opens no wider
 	// than makes a queue that writes may meet anyway.
-	limiter := admission.NewLimiter(rt, time.Duration(cores)*tuning.QueueTarget, admission.Memory{})
+	limiter := limiter.New(rt, time.Duration(cores)*tuning.QueueTarget, memory.Share{})
 	limiter.RunTime = tuning.WriteTime // whatever is slow, cores, disks or a full head, shows in a write's time
 	limiter.Register(metrics, "writes")
 	sizes, _ := lru.New[string, size](4096) // fails only for a size of zero
 	return &Door{rt: rt, limiter: limiter, sizes: sizes, write: write}
 }
 
-func (d *Door) request(from Sender, points int) admission.Request {
+func (d *Door) request(from Sender, points int) limiter.Request {
 	cost := admission.Cost{Cores: requestTime + time.Duration(points)*home.PointTime}
-	return admission.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
+	return limiter.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
 }
 
 // Check refuses a write that would have to wait too long, before it is parsed.
@@ -110,7 +112,7 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	if err != nil || d.rt.Now()-req.Began > time.Millisecond {
 		d.sizes.Add(from.Client, size{from.Bytes, int64(points)})
 	}
-	if errors.Is(err, admission.ErrOverloaded) {
+	if errors.Is(err, limiter.ErrOverloaded) {
 		return nil, ErrOverloaded
 	}
 	if err != nil {

@@ -36,7 +36,7 @@ type Ticket struct {
 	Client string
 	Class  uint8
 	Age    time.Duration
-	Excess bool // see admission.Permit.Excess
+	Excess bool // see limiter.Permit.Excess
 }
 
 // Spec is a stitch.Spec.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/query/wire"
 )
@@ -13,7 +14,7 @@ import (
 // turn is one request's claim on this node's cores.
 type turn struct {
 	rt     sched.Runtime
-	cores  *admission.Cores
+	cores  *gate.Cores
 	flow   admission.Flow
 	excess bool
 	born   time.Duration // when its query began
@@ -32,7 +33,7 @@ type core struct {
 	turn *turn
 	late time.Duration // added to when its query began, to order the query's tasks
 	held bool
-	on   admission.Turn
+	on   gate.Turn
 }
 
 func (c *core) take(ctx context.Context) error {

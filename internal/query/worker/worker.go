@@ -10,7 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -50,7 +50,7 @@ type Config struct {
 	Caches   cache.Caches
 	Metrics  prometheus.Registerer
 	Cores    int
-	Turns    *admission.Cores // on those, if the worker shares them
+	Turns    *gate.Cores // on those, if the worker shares them
 	// Tasks is how many may be open at once: on a core, or parked with their scratch memory until the disk answers.
 	Tasks int
 	// Bug, if set, is told of a panic in a task, which then fails only that task.
@@ -62,17 +62,17 @@ type Config struct {
 type Worker struct {
 	cfg   Config
 	rt    sched.Runtime
-	cores *admission.Cores
-	open  *admission.Gate // of tasks
-	scans *admission.Gate
+	cores *gate.Cores
+	open  *gate.Gate // of tasks
+	scans *gate.Gate
 }
 
 // New returns a Worker that answers all nodes.
 func New(cfg Config) *Worker {
 	cfg.Cores = cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0))
 	cfg.Tasks = min(max(cfg.Tasks, 4*cfg.Cores), 32*cfg.Cores)
-	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: cmp.Or(cfg.Turns, admission.NewCores(cfg.Runtime, cfg.Cores)), open: admission.NewGate(cfg.Runtime, int64(cfg.Tasks))}
-	w.scans = admission.NewGate(cfg.Runtime, int64(cmp.Or(cfg.Scans, cfg.Cores)))
+	w := &Worker{cfg: cfg, rt: cfg.Runtime, cores: cmp.Or(cfg.Turns, gate.NewCores(cfg.Runtime, cfg.Cores)), open: gate.New(cfg.Runtime, int64(cfg.Tasks))}
+	w.scans = gate.New(cfg.Runtime, int64(cmp.Or(cfg.Scans, cfg.Cores)))
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_query_waiting_for_cores", Help: "Parts of queries that wait for a core on this node.",
 	}, func() float64 {

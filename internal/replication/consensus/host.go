@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -52,7 +52,7 @@ type Config struct {
 	// DiskShort, if set, says when the log should give back room as soon as it can.
 	DiskShort func() bool
 	// Turns, if set, shares the cores between applying large entries and the node's other work.
-	Turns *admission.Cores
+	Turns *gate.Cores
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -68,7 +68,7 @@ type Tuning struct {
 // Host is the replicas of one node.
 type Host struct {
 	rt      sched.Runtime
-	turns   *admission.Cores
+	turns   *gate.Cores
 	net     rpc.Network
 	self    cluster.NodeID
 	log     *slog.Logger

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -38,8 +38,8 @@ type Config struct {
 	Space      *space.Disk
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
-	Turns      *admission.Cores // may be nil
-	Background *pace.Budget     // nil gives it one of its own
+	Turns      *gate.Cores  // may be nil
+	Background *pace.Budget // nil gives it one of its own
 }
 
 // Store is the slice files of one node.

@@ -16,7 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 )
@@ -41,7 +41,7 @@ const (
 // Pager is one node's queue for its disk.
 type Pager struct {
 	rt      sched.Runtime
-	gate    *admission.Gate
+	gate    *gate.Gate
 	disk    *disk
 	cache   cache
 	evicter evicter // usually nil
@@ -62,7 +62,7 @@ type evicter interface{ Evicting() bool }
 
 // New returns a Pager for the files of fs.
 func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
-	p := &Pager{rt: rt, gate: admission.NewGate(rt, inFlight), disk: newDisk(fs)}
+	p := &Pager{rt: rt, gate: gate.New(rt, inFlight), disk: newDisk(fs)}
 	p.evicter, _ = fs.(evicter)
 	p.cache.limit.Store(usualCache)
 	with := promauto.With(metrics)

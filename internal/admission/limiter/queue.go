@@ -1,9 +1,10 @@
-package admission
+package limiter
 
 import (
 	"slices"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
@@ -31,7 +32,7 @@ type class struct {
 
 // line is a flow's requests.
 type line struct {
-	key     Flow
+	key     admission.Flow
 	permits int
 	work    time.Duration // in flight
 	waiters []*Permit     // oldest first

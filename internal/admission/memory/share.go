@@ -1,21 +1,22 @@
-package admission
+// Package memory bounds what requests hold, by shares that follow the heap.
+package memory
 
 import "github.com/shardline/shardline/internal/base/tuning"
 
-// Memory is a share of a node's memory.
+// Share is a part of a node's memory.
 //
 // The shares' ceilings add up to more than a node has, since all are rarely full, and no estimate of a request is exact.
 // So a share also follows what the heap really holds.
-type Memory struct {
+type Share struct {
 	Most  int64
 	Spare tuning.Spare // may be nil
 
-	halted      bool  // the brake was on at the latest call of capacity
+	halted      bool  // the brake was on at the latest call of Capacity
 	spare, size int64 // as of the latest collection
 }
 
-// capacity returns what may be held now, given what is. The caller holds the lock that guards held.
-func (m *Memory) capacity(held int64) int64 {
+// Capacity returns what may be held now, given what is. The caller holds the lock that guards held.
+func (m *Share) Capacity(held int64) int64 {
 	if m.Spare == nil {
 		return m.Most
 	}
@@ -27,9 +28,9 @@ func (m *Memory) capacity(held int64) int64 {
 	return m.size
 }
 
-// bars reports whether the heap cannot take more than is held, as of the latest call of capacity. A large request may pass
+// Bars reports whether the heap cannot take more than is held, as of the latest call of Capacity. A large request may pass
 // its share while it is nearly alone there, and this keeps one of each share from doing so at once. The least of a share
 // waits only for the brake, since what fills the heap may never go.
-func (m *Memory) bars(held, more int64) bool {
+func (m *Share) Bars(held, more int64) bool {
 	return m.halted || m.Spare != nil && held+more > m.Most/tuning.LeastShare && more > m.spare+tuning.Overdraft(m.Most)
 }

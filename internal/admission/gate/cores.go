@@ -1,10 +1,11 @@
-package admission
+package gate
 
 import (
 	"context"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -28,7 +29,7 @@ type Cores struct {
 // NewCores returns so many free ones.
 func NewCores(rt sched.Runtime, cores int) *Cores {
 	places := int64(max(2, cores))
-	return &Cores{rt: rt, places: places, turns: NewGate(rt, places), excess: NewGate(rt, places), starvation: starvation{rt: rt, cores: max(1, cores)}}
+	return &Cores{rt: rt, places: places, turns: New(rt, places), excess: New(rt, places), starvation: starvation{rt: rt, cores: max(1, cores)}}
 }
 
 // Turn is a hold on a core.
@@ -36,12 +37,12 @@ type Turn struct {
 	Began time.Duration
 
 	cores  *Cores
-	flow   Flow
+	flow   admission.Flow
 	excess bool
 }
 
 // Take waits for a turn, for a request that began at born and may be excess: see Permit.Excess. It fails only when ctx ends.
-func (c *Cores) Take(ctx context.Context, flow Flow, born time.Duration, excess bool) (Turn, error) {
+func (c *Cores) Take(ctx context.Context, flow admission.Flow, born time.Duration, excess bool) (Turn, error) {
 	if excess {
 		if err := c.excess.Acquire(ctx, flow, born, 1); err != nil {
 			return Turn{Began: c.rt.Now()}, err
@@ -89,13 +90,15 @@ func (t Turn) Leave() time.Duration {
 // Parse runs a step that prepares a client's write. A large one takes a turn, as the steps of queries do.
 // With nil Cores all run at once.
 func (c *Cores) Parse(client string, large bool, step func()) {
-	c.run(Flow{client, parses}, large, step)
+	c.run(admission.Flow{Client: client, Class: admission.Parses}, large, step)
 }
 
 // Apply is Parse for a write that is in the log. Others wait behind it there, so it does not wait behind those being parsed.
-func (c *Cores) Apply(large bool, step func()) { c.run(Flow{Class: applies}, large, step) }
+func (c *Cores) Apply(large bool, step func()) {
+	c.run(admission.Flow{Class: admission.Applies}, large, step)
+}
 
-func (c *Cores) run(flow Flow, large bool, step func()) {
+func (c *Cores) run(flow admission.Flow, large bool, step func()) {
 	if c != nil && large {
 		turn, _ := c.Take(context.Background(), flow, c.rt.Now(), false) // that context never ends
 		defer turn.Leave()
@@ -109,7 +112,7 @@ func (c *Cores) WritesJam() bool {
 	if c == nil {
 		return false
 	}
-	waiters, longest := c.turns.queue(parses)
+	waiters, longest := c.turns.queue(admission.Parses)
 	return waiters >= 64 && longest > tuning.LongestRetry*3/4
 }
 

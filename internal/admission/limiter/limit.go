@@ -1,9 +1,10 @@
-package admission
+package limiter
 
 import (
 	"math"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
@@ -12,8 +13,8 @@ import (
 // nodes and fail-overs make a request long without making it queue.
 
 // target returns how long a request may wait behind others.
-func (c *class) target(cost Cost) time.Duration {
-	together := max(1, float64(c.limit)/float64(cost.work()))
+func (c *class) target(cost admission.Cost) time.Duration {
+	together := max(1, float64(c.limit)/float64(cost.Work()))
 	return tuning.QueueTarget + time.Duration(float64(tuning.LoneTarget)/math.Sqrt(together))
 }
 
@@ -27,8 +28,8 @@ func (c *class) trim(now time.Duration) {
 //
 // Where gateways outnumber what the cluster can run at once, one request each is too many. So adapt returns how long
 // the place of a request that ran alone should stay empty.
-func (c *class) adapt(cost Cost, queued, now time.Duration) (rest time.Duration) {
-	work, target := cost.work(), c.target(cost)
+func (c *class) adapt(cost admission.Cost, queued, now time.Duration) (rest time.Duration) {
+	work, target := cost.Work(), c.target(cost)
 	if queued <= target {
 		if room := 1 - float64(queued)/float64(target); 2*c.work >= c.limit { // a limit that is not used has proved nothing
 			c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))

@@ -1,4 +1,4 @@
-package admission
+package memory
 
 import (
 	"context"
@@ -25,7 +25,7 @@ type Allowance struct {
 	rt sched.Runtime
 
 	mu     sync.Mutex
-	memory Memory
+	memory Share
 	used   int64
 	leases []*Lease      // those that hold any
 	freed  chan struct{} // closed when memory is returned; nil if nobody waits
@@ -33,7 +33,7 @@ type Allowance struct {
 }
 
 // NewAllowance returns an Allowance of which nothing is used.
-func NewAllowance(rt sched.Runtime, memory Memory) *Allowance {
+func NewAllowance(rt sched.Runtime, memory Share) *Allowance {
 	return &Allowance{rt: rt, memory: memory}
 }
 
@@ -176,8 +176,8 @@ func (l *Lease) tryResize(bytes int64) <-chan struct{} {
 // fits reports whether a lease may grow to so many bytes. While the heap is short, the largest lease is left out of the
 // count. Otherwise it would never be served, or would keep all others out.
 func (a *Allowance) fits(l *Lease, bytes int64) bool {
-	used, room := a.used-l.held+bytes, ceiling(a.memory.capacity(a.used), bytes)
-	if a.memory.bars(a.used, bytes-l.held) && bytes > smallLease {
+	used, room := a.used-l.held+bytes, ceiling(a.memory.Capacity(a.used), bytes)
+	if a.memory.Bars(a.used, bytes-l.held) && bytes > smallLease {
 		return false
 	}
 	if a.owed > 0 && bytes > smallLease && 2*a.heldBy(l.client) > a.used {

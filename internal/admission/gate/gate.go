@@ -1,4 +1,5 @@
-package admission
+// Package gate shares out a node's cores and disk in short turns, fairly between classes and flows.
+package gate
 
 import (
 	"cmp"
@@ -9,15 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
-
-// Flow names the requests that share one place in line.
-type Flow struct {
-	Client string
-	Class  Class
-}
 
 // Gate shares out a resource in short turns. Of the classes that wait, the one that holds least goes next, and equals
 // take turns. Within a class it is the flow that holds least, and then the oldest query. So a flood delays only its own
@@ -31,10 +27,10 @@ type Gate struct {
 	mu       sync.Mutex
 	capacity int64
 	free     int64
-	flows    map[Flow]*flow
+	flows    map[admission.Flow]*flow
 	waiting  []*flow // those with waiters
 	waiters  int
-	classes  [classes]share
+	classes  [admission.Classes]share
 	turns    int           // ever
 	filledAt time.Duration // when the latest turn within the capacity began
 }
@@ -45,7 +41,7 @@ type share struct {
 }
 
 type flow struct {
-	key     Flow
+	key     admission.Flow
 	held    int64
 	waiters []*waiter // oldest first
 }
@@ -56,14 +52,14 @@ type waiter struct {
 	granted    chan struct{}
 }
 
-// NewGate returns a Gate with all of its capacity free.
-func NewGate(rt sched.Runtime, capacity int64) *Gate {
-	return &Gate{rt: rt, capacity: capacity, free: capacity, flows: map[Flow]*flow{}}
+// New returns a Gate with all of its capacity free.
+func New(rt sched.Runtime, capacity int64) *Gate {
+	return &Gate{rt: rt, capacity: capacity, free: capacity, flows: map[admission.Flow]*flow{}}
 }
 
 // Acquire waits for size, for a query that began at born. It fails only when ctx ends. A query that
 // gives its share back and asks again keeps its age, and so its place.
-func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size int64) error {
+func (g *Gate) Acquire(ctx context.Context, key admission.Flow, born time.Duration, size int64) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -83,7 +79,7 @@ func (g *Gate) Acquire(ctx context.Context, key Flow, born time.Duration, size i
 }
 
 // queue returns how many of a class wait, and for how long the first has.
-func (g *Gate) queue(class Class) (waiters int, longest time.Duration) {
+func (g *Gate) queue(class admission.Class) (waiters int, longest time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.rt.Now()
@@ -96,7 +92,7 @@ func (g *Gate) queue(class Class) (waiters int, longest time.Duration) {
 }
 
 // join returns no waiter if it could take size at once.
-func (g *Gate) join(key Flow, born time.Duration, size int64) (*flow, *waiter) {
+func (g *Gate) join(key admission.Flow, born time.Duration, size int64) (*flow, *waiter) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	f, now := g.flows[key], g.rt.Now()
@@ -138,7 +134,7 @@ func (g *Gate) leave(f *flow, w *waiter) {
 }
 
 // Release gives size back.
-func (g *Gate) Release(key Flow, size int64) {
+func (g *Gate) Release(key admission.Flow, size int64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.giveBack(g.flows[key], size)
@@ -198,7 +194,7 @@ func (g *Gate) compare(a, b *flow) int {
 }
 
 // shareOf takes any class, as it is another node that names it.
-func (g *Gate) shareOf(f *flow) *share { return &g.classes[min(f.key.Class, classes-1)] }
+func (g *Gate) shareOf(f *flow) *share { return &g.classes[min(f.key.Class, admission.Classes-1)] }
 
 // Wait returns how long the latest waiters have waited, or zero if some is free. It takes no lock.
 func (g *Gate) Wait() time.Duration { return time.Duration(g.wait.Load()) }

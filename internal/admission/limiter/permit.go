@@ -1,9 +1,10 @@
-package admission
+package limiter
 
 import (
 	"context"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -27,7 +28,7 @@ type Permit struct {
 }
 
 // Class returns the class that the request runs in.
-func (p *Permit) Class() Class { return p.req.Cost.Class() }
+func (p *Permit) Class() admission.Class { return p.req.Cost.Class() }
 
 func (p *Permit) class() *class { return &p.l.classes[p.Class()] }
 
@@ -46,7 +47,7 @@ func (p *Permit) setRunning(running bool) {
 	if !running {
 		n = -1
 	}
-	work := time.Duration(n) * p.req.Cost.work()
+	work := time.Duration(n) * p.req.Cost.Work()
 	p.running, p.l.running, p.line.work = running, p.l.running+n, p.line.work+work
 	c.running, c.work, c.starts = c.running+n, c.work+work, c.starts+time.Duration(n)*p.since
 }
@@ -86,7 +87,7 @@ func (p *Permit) update(f func()) {
 
 // Change is for a request that has found out what it costs. If it has become of another class or its memory does not
 // fit, it queues again, keeping its age, and calls beforeLongWait if many are before it. After an error it holds nothing.
-func (p *Permit) Change(ctx context.Context, cost Cost, beforeLongWait func()) error {
+func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait func()) error {
 	kept := false
 	p.update(func() {
 		next := p.req
@@ -121,7 +122,7 @@ func (p *Permit) Queued(wait time.Duration) {
 
 // Meets says that the nodes which the request is waiting for have so long a queue. A small request passes most of that.
 func (p *Permit) Meets(wait time.Duration) {
-	p.update(func() { p.heed(p.waited + min(wait, p.req.Cost.work()+p.l.rt.Now()-p.since)) })
+	p.update(func() { p.heed(p.waited + min(wait, p.req.Cost.Work()+p.l.rt.Now()-p.since)) })
 }
 
 // queued returns how long the request has waited behind others. With a RunTime that is the mean of its class if that
@@ -137,7 +138,7 @@ func (p *Permit) queued() time.Duration {
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.
 func (p *Permit) yields() bool {
-	for larger := p.Class() + 1; larger < sizes; larger++ {
+	for larger := p.Class() + 1; larger < admission.Sizes; larger++ {
 		if c := &p.l.classes[larger]; c.work-c.resting >= p.class().work {
 			return false
 		}
@@ -230,12 +231,12 @@ func (p *Permit) settle(finished bool) {
 		p.setRunning(false)
 		return
 	}
-	p.resting, c.resting = true, c.resting+p.req.Cost.work()
+	p.resting, c.resting = true, c.resting+p.req.Cost.Work()
 	rest = time.Duration(rt.Rand() % uint64(2*rest)) // or the gateways would come back in waves
 	rt.Go(func() {
 		_ = sched.Sleep(context.Background(), rt, rest)
 		p.update(func() {
-			c.resting -= p.req.Cost.work()
+			c.resting -= p.req.Cost.Work()
 			p.setRunning(false)
 		})
 	})

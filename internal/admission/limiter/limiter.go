@@ -1,4 +1,5 @@
-package admission
+// Package limiter decides at a gateway which requests start, which wait and which are refused.
+package limiter
 
 import (
 	"context"
@@ -7,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -23,7 +26,7 @@ const longAgo = time.Duration(math.MinInt64 / 2)
 // Request asks a Limiter for a turn.
 type Request struct {
 	Client  string
-	Cost    Cost
+	Cost    admission.Cost
 	Began   time.Duration // on the Limiter's clock
 	Timeout time.Duration
 	// Patient requests are never refused, as they have begun to answer.
@@ -47,10 +50,10 @@ type Limiter struct {
 	rt sched.Runtime
 
 	mu       sync.Mutex
-	memory   Memory
+	memory   memory.Share
 	demand   demand
-	classes  [sizes + 1]class
-	flows    map[Flow]*line
+	classes  [admission.Sizes + 1]class
+	flows    map[admission.Flow]*line
 	bytes    int64
 	holders  map[string]int64 // of those bytes
 	top      string           // a client that holds most, or did
@@ -59,9 +62,9 @@ type Limiter struct {
 	outageAt time.Duration // see HeldUp
 }
 
-// NewLimiter returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
-func NewLimiter(rt sched.Runtime, opening time.Duration, memory Memory) *Limiter {
-	l := &Limiter{rt: rt, memory: memory, flows: map[Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo}
+// New returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
+func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
+	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo}
 	for c := range l.classes {
 		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
 	}
@@ -76,7 +79,7 @@ func (l *Limiter) Check(r Request) error {
 	if r.Patient || !c.full(now) || l.demand.modest(r.Client, now) {
 		return nil
 	}
-	l.demand.add(r.Client, r.Cost.work(), now)
+	l.demand.add(r.Client, r.Cost.Work(), now)
 	c.refuse(now)
 	return ErrOverloaded
 }
@@ -87,7 +90,7 @@ func (l *Limiter) CheckStream(client string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for c := range l.classes {
-		if l.flows[Flow{Client: client, Class: streams}].waits() && l.classes[c].overloaded(l.rt.Now()) {
+		if l.flows[admission.Flow{Client: client, Class: admission.Streams}].waits() && l.classes[c].overloaded(l.rt.Now()) {
 			return ErrOverloaded
 		}
 	}
@@ -142,7 +145,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Now()
-	l.demand.add(p.req.Client, p.req.Cost.work(), now)
+	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
 	p.modest = l.demand.modest(p.req.Client, now)
 	deadline, before := p.deadline(now), c.waiters
 	l.join(p)
@@ -187,7 +190,7 @@ func (l *Limiter) unlocked(f func()) {
 
 // join puts a Permit in line.
 func (l *Limiter) join(p *Permit) {
-	key := Flow{Client: p.req.Client, Class: p.Class()}
+	key := admission.Flow{Client: p.req.Client, Class: p.Class()}
 	if l.flows[key] == nil {
 		l.flows[key] = &line{key: key}
 	}
@@ -237,8 +240,8 @@ func (l *Limiter) next() (next *Permit) {
 
 // fits leaves out what one client holds beyond its half, as it may after the capacity has shrunk.
 func (l *Limiter) fits(bytes int64) bool {
-	capacity := l.memory.capacity(l.bytes)
-	if l.memory.bars(l.bytes, bytes) && !l.slight(bytes) {
+	capacity := l.memory.Capacity(l.bytes)
+	if l.memory.Bars(l.bytes, bytes) && !l.slight(bytes) {
 		return false
 	}
 	return fitsIn(capacity, l.bytes-max(0, l.holders[l.top]-capacity/2), bytes) && fitsIn(l.memory.Most, l.bytes, bytes)
@@ -249,7 +252,7 @@ func (l *Limiter) slight(bytes int64) bool { return bytes <= l.memory.Most/256 }
 
 // fitsClient keeps half of the memory from any one client.
 func (l *Limiter) fitsClient(r *Request) bool {
-	return r.Cost.Bytes == 0 || fitsIn(l.memory.capacity(l.bytes)/2, l.holders[r.Client], r.Cost.Bytes)
+	return r.Cost.Bytes == 0 || fitsIn(l.memory.Capacity(l.bytes)/2, l.holders[r.Client], r.Cost.Bytes)
 }
 
 // fitsIn lets a request of any size run when it is nearly alone.
