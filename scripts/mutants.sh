@@ -13,7 +13,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   stuck-lead stuck-pulse slow-step jam-at-work audit-compare bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
   fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
-  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of lasting-job lasting-disks lasting-holders copied-damage buried-seal buried-reads lookup-doubt
+  delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
   sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
@@ -287,7 +287,7 @@ choose() {
     tests=(./internal/sim/promises -run '^TestNodeThatGoesBack')
     set -- node/version.go '.Newest > cfg.Self.Newest' '.Newest > cfg.Self.Newest && false'
     ;;
-  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | lasting-* | copied-damage | buried-* | lookup-doubt)
+  delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | merge-cut | merge-holders | lasting-disks | copied-damage | buried-* | lookup-doubt)
     tests=("${deletes[@]}")
     case $1 in
     delete-id) set -- storage/home/delete.go 'if d.ID != "" {' 'if false {' ;;
@@ -296,17 +296,17 @@ choose() {
     erased-replay) set -- storage/state/write.go 's.LastErasure > w.Checked' 'false' ;;
     erased-bulk) set -- storage/state/bulk.go 's.LastErasure > b.Checked' 'false' ;;
     merge-as-of) set -- storage/state/tombstone.go 'if f.Added == f.From {' 'if true {' ;;
-    lasting-job)
+    merge-cut)
       tests=(./internal/storage/home)
-      set -- storage/home/compact.go 'begin.Runner = r.svc.Net.Self()' 'begin.Runner = 0'
+      set -- storage/upkeep/pieces.go '}); across >= 0 {' '}); across < -1 {'
       ;;
     lasting-disks)
       tests=(./internal/storage/home)
       set -- storage/home/job.go 'append(others, r.running...)' 'append(others[:0], r.running...)'
       ;;
-    lasting-holders)
+    merge-holders)
       tests=(./internal/storage/home)
-      set -- storage/home/lasting.go 'begin.Runner != 0 && r.lostCopies(entry)' 'false && r.lostCopies(entry)'
+      set -- storage/home/merge.go '|| r.lostCopies(entry.Files)' ''
       ;;
     copied-damage)
       tests=(./internal/storage/holder)
@@ -371,7 +371,7 @@ choose() {
     restore-adopt) set -- storage/state/adopt.go 's.fencedOff(e.By) ||' '' ;;
     restore-lapse) set -- storage/state/fence.go ' || r.Renewed < min(s.Floor, s.LastErasure)' '' ;;
     lost-delete) set -- storage/state/delete.go 'if s.mayHaveLost(e.Began) {' 'if false {' ;;
-    purge-share) set -- storage/home/purge.go 'return kept < max(p.limit, purgeAnyway)' 'return true' ;;
+    purge-share) set -- storage/upkeep/purges.go 'kept < max(p.limit, purgeAnyway)' 'kept >= 0' ;;
     esac
     ;;
   delete-cursor | delete-new-series | relaxed-rule | late-copy | early-receipt)

@@ -95,8 +95,9 @@ type Merge struct {
 	Series    []MergeSeries // by Series
 	Format    int           // unused; release 0.3.0 takes zero for its newest
 	Sift      bool          // whether their long runs get tiers
-	Long      bool          // it may take hours
+	Long      bool          // it is in no hurry, and leaves room at its holder for those that are
 	Cores     int           // that may build tiers at once, if more than one
+	Cut       uint32        // if not zero, the series from here on get files of their own; it needs cluster.Release4
 }
 
 // Listing is the files of one group on one node, in ID order.

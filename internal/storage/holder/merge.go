@@ -80,6 +80,11 @@ func (m *merger) run(ctx context.Context) error {
 	copied := m.filesToCopyFrom()
 	for i := range m.Series {
 		series := &m.Series[i]
+		if i > 0 && m.Series[i-1].Series < m.Cut && m.Cut <= series.Series {
+			if err := m.out.endFiles(ctx); err != nil {
+				return err
+			}
+		}
 		if err := m.findRuns(series); err != nil {
 			return err
 		}

@@ -203,10 +203,15 @@ func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft,
 // Close returns all the job's files, once each is durable. After an error, what was stored is garbage
 // that the end of the job declares dead.
 func (w *Writer) Close(ctx context.Context) ([]manifest.Built, error) {
-	err := w.flush(ctx, slices.SortedFunc(maps.Keys(w.open), func(a, b shelf) int {
+	err := w.endFiles(ctx)
+	return w.built, err
+}
+
+// endFiles stores the files that are open, so that later points go into new ones.
+func (w *Writer) endFiles(ctx context.Context) error {
+	return w.flush(ctx, slices.SortedFunc(maps.Keys(w.open), func(a, b shelf) int {
 		return cmp.Or(cmp.Compare(a.window, b.window), cmp.Compare(w.open[a].Ref.ID.Seq, w.open[b].Ref.ID.Seq))
 	}))
-	return w.built, err
 }
 
 func (w *Writer) flush(ctx context.Context, shelves []shelf) error {

@@ -126,7 +126,7 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 			entry.Began, entry.Keep = e.req.Began, e.deletionLimit()
 		}
 		if !entry.Done { // the next batch may be in the same files
-			e.compactor.holdRewrites(e.svc.Runtime.Now() + deleteCallTime)
+			e.upkeep.HoldPurges(e.svc.Runtime.Now() + deleteCallTime)
 		}
 		_, _, err = e.propose(ctx, entry, nil)
 		return err

@@ -15,9 +15,8 @@ const marksPerDelay = 16
 // A clock that runs fast makes a snapshot expire early, with an error; it never changes an answer.
 type keeper struct {
 	chore
-	term     uint64
-	ledSince time.Duration // in this term
-	marks    []mark        // oldest first
+	term  uint64
+	marks []mark // oldest first
 }
 
 type mark struct {
@@ -29,7 +28,7 @@ func (r *replica) tidyDue() bool {
 	k, stats := &r.keeper, r.state.Stats()
 	if k.term != stats.Term {
 		// Readers told the leaders in between what they hold, so this one waits anew.
-		k.term, k.ledSince, k.marks = stats.Term, r.svc.Runtime.Now(), nil
+		k.term, k.marks = stats.Term, nil
 		r.inheritPins()
 	}
 	r.judgePins()

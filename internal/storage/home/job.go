@@ -18,7 +18,7 @@ import (
 func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 	work func(job uint64, series []uint32) (state.Entry, error),
 ) (*state.Result, error) {
-	begin.Present = r.present()
+	begin.Present = r.svc.present()
 	job, begun, err := r.propose(ctx, begin, nil)
 	if err != nil {
 		return nil, err
@@ -40,7 +40,7 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 		return &state.Result{Stale: true}, nil
 	}
 	r.lacking.Built(job, r.svc.Runtime.Now())
-	result, err := r.commit(ctx, begin, job, entry)
+	_, result, err := r.propose(ctx, entry, nil)
 	if err == nil && !result.Stale {
 		r.svc.metrics.jobSeconds.WithLabelValues(kind).Observe((r.svc.Runtime.Now() - began).Seconds())
 	}
@@ -51,7 +51,7 @@ func (r *replica) runJob(ctx context.Context, kind string, begin *state.Begin,
 const clockSlack = time.Minute
 
 // present returns a state.Begin's Present.
-func (r *replica) present() int64 { return r.svc.Runtime.Wall().Add(clockSlack).UnixNano() }
+func (s *Service) present() int64 { return s.Runtime.Wall().Add(clockSlack).UnixNano() }
 
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
 func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use space.Use, unhurried bool,
@@ -83,7 +83,10 @@ func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use s
 
 // liveJobs returns the jobs whose files may yet be logged.
 func (r *replica) liveJobs() []uint64 {
-	others := r.othersJobs()
+	var others []uint64
+	for _, l := range r.state.LastingJobs() { // a node of 0.3.0 may log such a job's files when it leads again
+		others = append(others, l.Job)
+	}
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
 	return append(others, r.running...)
@@ -91,10 +94,10 @@ func (r *replica) liveJobs() []uint64 {
 
 // abandonedJobs returns the open jobs, up to an index, that no goroutine is working on.
 func (r *replica) abandonedJobs(upTo uint64) []uint64 {
-	jobs, spared := r.state.OpenJobs(), r.sparedJobs()
+	jobs := r.state.OpenJobs()
 	r.jobsMu.Lock()
 	defer r.jobsMu.Unlock()
 	return slices.DeleteFunc(jobs, func(job uint64) bool {
-		return job > upTo || slices.Contains(r.running, job) || slices.Contains(spared, job)
+		return job > upTo || slices.Contains(r.running, job)
 	})
 }

@@ -33,7 +33,7 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 	if err != nil {
 		return nil, err
 	}
-	s.noteRead()
+	s.upkeep.NoteRead()
 	if need := max(index+1, sel.Layout) - 1; r.state.Stats().Applied < need {
 		if err := offCore(ctx, func() error { return s.Host.WaitApplied(ctx, group, need) }); err != nil {
 			return nil, err

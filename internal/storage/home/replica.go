@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
+	"github.com/shardline/shardline/internal/storage/upkeep"
 )
 
 // replica is one group on this node. While it leads, it does the group's upkeep as chores that run side by side.
@@ -19,7 +20,8 @@ type replica struct {
 
 	sealer    sealer
 	planner   chore
-	compactor compactor
+	compactor chore
+	upkeep    *upkeep.Scheduler
 	keeper    keeper
 	leases    leases
 	expirer   expirer
@@ -36,7 +38,7 @@ type replica struct {
 func newReplica(s *Service, group cluster.GroupID) *replica {
 	r := &replica{svc: s, group: group, state: state.New(group)}
 	r.sealer.turn = sched.NewSemaphore(1)
-	r.compactor.written.Store(state.NoWindow)
+	r.upkeep = s.upkeep.Schedule(group, r.state, r.merge)
 	r.state.SealBegun = s.wake
 	r.initRepairs()
 	return r
@@ -50,7 +52,7 @@ func (r *replica) patrol(ctx context.Context) {
 		return
 	}
 	r.start(ctx, &r.sealer.chore, "seal", r.sealDue, r.sealAll)
-	r.start(ctx, &r.compactor.chore, "compact", r.compactionDue, r.compact)
+	r.start(ctx, &r.compactor, "compact", r.upkeep.Due, func(ctx context.Context) error { r.upkeep.Dispatch(ctx); return nil })
 	r.start(ctx, &r.keeper.chore, "tidy", r.tidyDue, r.tidy)
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)

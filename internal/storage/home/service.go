@@ -26,6 +26,7 @@ import (
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/upkeep"
 )
 
 // Config is what a Service runs on.
@@ -75,15 +76,14 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 // Service is a node's replicas of home groups.
 type Service struct {
 	Config
-	metrics      metrics
-	building     sched.Semaphore
-	sealing      sched.Semaphore
-	deleting     sched.Semaphore
-	times        fileTimes
-	wake         sched.Signal // some replica's head wants sealing
-	busyUntil    atomic.Int64 // a time.Duration: until when there are dashboards to spare
-	loadingUntil atomic.Int64 // a time.Duration: until when a bulk load counts as running
-	layout       atomic.Pointer[placement.Layout]
+	metrics  metrics
+	building sched.Semaphore
+	sealing  sched.Semaphore
+	deleting sched.Semaphore
+	times    fileTimes
+	wake     sched.Signal // some replica's head wants sealing
+	upkeep   *upkeep.Node
+	layout   atomic.Pointer[placement.Layout]
 
 	mu       locks.RWMutex[Service]
 	replicas map[cluster.GroupID]*replica
@@ -100,6 +100,10 @@ func New(cfg Config) *Service {
 		times:    newFileTimes(),
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},
+	}
+	s.upkeep = &upkeep.Node{
+		Runtime: s.Runtime, Log: s.Log, Background: s.Background, Space: s.Space, Layout: s.currentLayout, Present: s.present, Wake: s.wake,
+		Cores: s.Cores, FilePoints: s.Tuning.FilePoints, QuietAfter: s.Tuning.QuietAfter, SealAge: s.Tuning.SealAge,
 	}
 	s.metrics.init(s)
 	cfg.Net.Handle(WriteMethod, s.serveWrite)

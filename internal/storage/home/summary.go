@@ -22,7 +22,7 @@ func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, erro
 func (r *replica) summary() *Summary {
 	l, lacking := r.svc.currentLayout(), r.lacking.Files(r.svc.Runtime.Now())
 	sum := &Summary{
-		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.unfinishedBytes(),
+		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.upkeep.UnfinishedBytes(),
 		BytesByNode: make([]int64, len(l.Nodes)+1),
 	}
 	for _, disk := range r.svc.Space.Short() {
@@ -96,7 +96,7 @@ func (m *metrics) init(s *Service) {
 	gauge("shardline_files_short_of_copies", "Files with a dead holder or a missing or damaged copy, in the groups that this node leads.",
 		func(r *replica) int64 { return r.summary().ShortFiles })
 	gauge("shardline_slice_unfinished_bytes", "Bytes of files that have yet to be rewritten in the newest format, with tiers, in the groups that this node leads.",
-		(*replica).unfinishedBytes)
+		func(r *replica) int64 { return r.upkeep.UnfinishedBytes() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit.",
 	}, func() (count float64) {

@@ -172,7 +172,7 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 		return nil, err
 	}
 	defer r.svc.building.Release()
-	defer r.svc.noteLoad()
+	defer r.svc.upkeep.NoteLoad()
 	return r.runJob(ctx, "bulk", begin, func(job uint64, ids []uint32) (state.Entry, error) {
 		columns, commit := r.state.Sift(entry, part, ids)
 		if commit == nil {

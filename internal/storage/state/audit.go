@@ -54,7 +54,8 @@ func hashValue(data []byte) (sum uint64, rest []byte) {
 			count, rest, _ = msgp.ReadArrayHeaderBytes(data)
 		}
 		for i := range uint64(count) {
-			key, value := i, uint64(0)
+			key := i
+			var value uint64
 			if kind == msgp.MapType {
 				key, rest = hashValue(rest)
 			}

@@ -69,6 +69,7 @@ type Begin struct {
 	// Seal says that the job is a seal, which lets the replicas get ready. It has no other effect.
 	Seal bool
 	// Runner, if not zero, is the node that works on the job, which then stays open when the leader changes.
+	// Only release 0.3.0 sets it.
 	Runner cluster.NodeID
 }
 
@@ -93,6 +94,8 @@ type Compact struct {
 	Job    uint64
 	Inputs []cluster.FileID
 	Files  []manifest.Built
+	// PieceOf, if the files are a piece of a longer merge, names its layers. The files keep it, and only leaders read it.
+	PieceOf []uint64
 }
 
 // Tidy forgets the states before Floor that are not pinned, and closes jobs that were given up.

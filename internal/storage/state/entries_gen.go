@@ -573,8 +573,8 @@ func (z *Claim) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Compact) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint64(o, z.Job)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Inputs)))
 	for za0001 := range z.Inputs {
@@ -591,6 +591,10 @@ func (z *Compact) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Files", za0002)
 			return
 		}
+	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PieceOf)))
+	for za0003 := range z.PieceOf {
+		o = msgp.AppendUint64(o, z.PieceOf[za0003])
 	}
 	return
 }
@@ -654,6 +658,27 @@ func (z *Compact) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PieceOf")
+			return
+		}
+		if cap(z.PieceOf) >= int(zb0004) {
+			z.PieceOf = (z.PieceOf)[:zb0004]
+		} else {
+			z.PieceOf = make([]uint64, zb0004)
+		}
+		for za0003 := range z.PieceOf {
+			z.PieceOf[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PieceOf", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -676,6 +701,7 @@ func (z *Compact) Msgsize() (s int) {
 	for za0002 := range z.Files {
 		s += z.Files[za0002].Msgsize()
 	}
+	s += msgp.ArrayHeaderSize + (len(z.PieceOf) * (msgp.Uint64Size))
 	return
 }
 

@@ -24,7 +24,7 @@ type file struct {
 func (f *file) live() bool { return f.Until == 0 }
 
 func (f *file) info() FileInfo {
-	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, f.longest}
+	return FileInfo{f.ref, f.window, f.points, f.live(), f.last, f.longest, f.From, f.Added}
 }
 
 // fileList is the group's files.
@@ -139,7 +139,7 @@ func (c *Compact) apply(s *State, _ []byte) *Result {
 	if !s.closeJob(c.Job) {
 		return &Result{Stale: true}
 	}
-	life := Lifetime{From: s.Applied, Adopted: true}
+	life := Lifetime{From: s.Applied, Adopted: true, PieceOf: c.PieceOf}
 	for _, id := range c.Inputs {
 		f := s.manifest.find(id)
 		if f == nil || !f.live() {
@@ -208,7 +208,7 @@ func (s *State) OpenJobs() []uint64 {
 	return slices.Clone(s.jobs)
 }
 
-// LastingJobs returns the open jobs that a change of leader does not close.
+// LastingJobs returns the open jobs that a change of leader does not close. Only release 0.3.0 begins such jobs.
 func (s *State) LastingJobs() []LastingJob {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -217,12 +217,13 @@ func (s *State) LastingJobs() []LastingJob {
 
 // FileInfo describes a file of the manifest.
 type FileInfo struct {
-	Ref        *cluster.FileRef
-	Window     int64
-	Points     int64
-	Live       bool  // else only old snapshots need it
-	Last       int64 // the time of its latest point
-	LongestRun int64
+	Ref         *cluster.FileRef
+	Window      int64
+	Points      int64
+	Live        bool  // else only old snapshots need it
+	Last        int64 // the time of its latest point
+	LongestRun  int64
+	From, Added uint64 // as in Lifetime
 }
 
 // FileList is a replica's manifest at one moment.

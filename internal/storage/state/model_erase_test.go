@@ -136,14 +136,17 @@ func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series
 	})
 }
 
-// purge ends all jobs, and compacts until no window needs it.
+// purge ends all jobs, and rewrites the files that have erased points.
 func (w *world) purge() {
 	w.steps, w.term = nil, w.term+1
 	w.apply(&Retain{}, nil)
 	windows, _ := w.s.Unsettled()
 	for _, window := range windows {
-		for merge, _ := w.s.PlanCompaction(window, false, 40, 0); merge != nil; merge, _ = w.s.PlanCompaction(window, false, 40, 0) {
-			w.merge(merge)
+		for _, f := range w.s.LiveFiles(window) {
+			if !f.Holed && f.DeadSeries == 0 {
+				continue
+			}
+			w.merge(w.s.MergeOf([]*LiveFile{f}))
 			w.step()
 			w.step()
 		}

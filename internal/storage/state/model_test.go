@@ -255,10 +255,11 @@ func (w *world) seal() {
 	})
 }
 
+// compact merges any of a window's files, as a release may choose them as it likes.
 func (w *world) compact() {
-	merge, _ := w.s.PlanCompaction(w.rng.Int64N(2*testSpan/testWindow)-1, w.rng.IntN(2) == 0, 40, 0)
-	if merge != nil {
-		w.merge(merge)
+	files := slices.DeleteFunc(w.s.LiveFiles(w.rng.Int64N(2*testSpan/testWindow)-1), func(*LiveFile) bool { return w.rng.IntN(4) == 0 })
+	if len(files) > 0 {
+		w.merge(w.s.MergeOf(files))
 	}
 }
 

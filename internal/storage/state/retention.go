@@ -134,7 +134,7 @@ func (s *State) retain(plain []Rule, mayRelax bool) *Result {
 			continue
 		}
 		s.progress.Add(1)
-		if s.wasteOf(f).expired == f.points {
+		if s.wasteOf(f).Expired == f.points {
 			s.manifest.retire(f, s.Applied)
 		}
 		s.manifest.unsettle(f.window)

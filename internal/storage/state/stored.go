@@ -37,10 +37,11 @@ type Adoption struct {
 
 // Lifetime says at which log indexes a file counts.
 type Lifetime struct {
-	From, Until uint64 // Until is zero while the file is live
-	Added       uint64 // the last entry that put any of its points in files
-	Sealed      uint64 // the Seal that added it, if one did
-	Adopted     bool   // all its points came in files of a backup
+	From, Until uint64   // Until is zero while the file is live
+	Added       uint64   // the last entry that put any of its points in files
+	Sealed      uint64   // the Seal that added it, if one did
+	Adopted     bool     // all its points came in files of a backup
+	PieceOf     []uint64 // from the Compact that added it
 }
 
 // Cutoff is a series' earlier cut-off time, in snapshots before version 3. It is no longer used.

@@ -1022,13 +1022,17 @@ func (z LastingJob) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Lifetime) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint64(o, z.From)
 	o = msgp.AppendUint64(o, z.Until)
 	o = msgp.AppendUint64(o, z.Added)
 	o = msgp.AppendUint64(o, z.Sealed)
 	o = msgp.AppendBool(o, z.Adopted)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.PieceOf)))
+	for za0001 := range z.PieceOf {
+		o = msgp.AppendUint64(o, z.PieceOf[za0001])
+	}
 	return
 }
 
@@ -1081,6 +1085,27 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "PieceOf")
+			return
+		}
+		if cap(z.PieceOf) >= int(zb0002) {
+			z.PieceOf = (z.PieceOf)[:zb0002]
+		} else {
+			z.PieceOf = make([]uint64, zb0002)
+		}
+		for za0001 := range z.PieceOf {
+			z.PieceOf[za0001], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "PieceOf", za0001)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1095,7 +1120,7 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lifetime) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PieceOf) * (msgp.Uint64Size))
 	return
 }
 

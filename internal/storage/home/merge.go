@@ -1,0 +1,91 @@
+package home
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/state"
+	"github.com/shardline/shardline/internal/storage/upkeep"
+)
+
+const (
+	// A merge is given up, and tried on another holder, when it is slower than this.
+	mergeTimeout      = 30 * time.Second
+	mergeTimePerPoint = time.Microsecond
+	siftTimePerPoint  = 3 * time.Microsecond
+	// queueTime is for an unhurried merge, which may wait at its holder for those of other groups.
+	queueTime = 5 * time.Minute
+	// jobPoll is how often a merge looks whether its job is still open.
+	jobPoll = 500 * time.Millisecond
+)
+
+// merge is the group's upkeep.Merger.
+func (r *replica) merge(ctx context.Context, merge *manifest.Merge, points int64, pieceOf []uint64) error {
+	l := r.svc.currentLayout()
+	merge.Holders, merge.Copies, merge.MaxPoints = l.Holders.Of(r.group, merge.Window), l.DurableCopies(), r.svc.Tuning.FilePoints
+	if len(merge.Holders) < merge.Copies {
+		return cluster.Errorf(cluster.Unavailable, "too few nodes are active to hold new files")
+	}
+	result, err := r.runJob(ctx, "compact", new(state.Begin), func(job uint64, _ []uint32) (state.Entry, error) {
+		merge.Job = job
+		return r.buildMerge(ctx, merge, points, &state.Compact{Job: job, PieceOf: pieceOf})
+	})
+	if err != nil || result.Stale {
+		return cmp.Or(err, upkeep.ErrStale)
+	}
+	r.svc.metrics.mergedPoints.Add(float64(points))
+	index := r.state.Stats().Applied
+	r.svc.Runtime.Go(func() { _ = r.cover(ctx, index) }) // so that charts meet the new files soon; the keeper covers them too
+	return nil
+}
+
+// buildMerge completes the entry, or returns nil if the merge is stale.
+func (r *replica) buildMerge(ctx context.Context, merge *manifest.Merge, points int64, entry *state.Compact) (state.Entry, error) {
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, timeLimit(merge, points))
+	defer cancel()
+	r.svc.Runtime.Go(func() {
+		for r.isOpen(merge.Job) && sched.Sleep(ctx, r.svc.Runtime, jobPoll) == nil {
+		}
+		cancel()
+	})
+	for _, input := range merge.Inputs {
+		entry.Inputs = append(entry.Inputs, input.ID)
+	}
+	if !r.state.Trim(merge) {
+		return nil, nil
+	}
+	var err error
+	if len(merge.Series) > 0 {
+		entry.Files, err = r.svc.Store.Merge(ctx, merge)
+	}
+	if !r.isOpen(merge.Job) || r.lostCopies(entry.Files) {
+		return nil, nil
+	}
+	return entry, err
+}
+
+func timeLimit(merge *manifest.Merge, points int64) time.Duration {
+	limit := mergeTimeout + time.Duration(points)*mergeTimePerPoint
+	if merge.Sift {
+		limit += time.Duration(points) * siftTimePerPoint
+	}
+	if merge.Long {
+		limit += queueTime
+	}
+	return limit
+}
+
+func (r *replica) isOpen(job uint64) bool {
+	return r.svc.replica(r.group) == r && slices.Contains(r.state.OpenJobs(), job)
+}
+
+// lostCopies reports whether a merge has outlasted too many of its holders. A drain waits only for the files that are logged.
+func (r *replica) lostCopies(files []manifest.Built) bool {
+	l := r.svc.currentLayout()
+	return slices.ContainsFunc(files, func(f manifest.Built) bool { return l.ActiveCopies(&f.Ref) < l.DurableCopies() })
+}

@@ -1,0 +1,213 @@
+package upkeep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission/pace"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/space"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// noWindow stands for the window that is being written, if none is.
+const noWindow = math.MaxInt64
+
+// ErrStale is the end of a merge whose inputs or job have gone meanwhile.
+var ErrStale = errors.New("the merge is stale")
+
+// Merger does a merge of so many points as one job. pieceOf goes into its state.Compact.
+type Merger func(ctx context.Context, m *manifest.Merge, points int64, pieceOf []uint64) error
+
+// Scheduler keeps one group's files in shape while this node leads it. Due and Dispatch are called one at a time.
+type Scheduler struct {
+	*Node
+	group cluster.GroupID
+	state *state.State
+	merge Merger
+
+	term    uint64
+	windows []*window // by ID
+	newest  int64
+	written atomic.Int64 // the newest window until it is quiet, and then noWindow
+	started int          // counts tasks
+
+	// The first lane is for tasks that others should not wait for. The rest are for those in no hurry, of which
+	// a node with dashboards to spare runs one. Windows have different holders, each of which runs one at a time.
+	lanes  [4]lane
+	purges purges
+
+	lookAt     time.Duration // when to look again for files that lack something
+	seen, aged uint64        // the log index at the last look, and at the one before
+}
+
+// lane runs one task at a time.
+type lane struct {
+	window *window
+	task   *task
+	ended  atomic.Bool
+	err    error
+
+	retryAt, backoff time.Duration
+}
+
+// Schedule returns the scheduler of a group.
+func (n *Node) Schedule(group cluster.GroupID, st *state.State, merge Merger) *Scheduler {
+	s := &Scheduler{Node: n, group: group, state: st, merge: merge}
+	s.written.Store(noWindow)
+	return s
+}
+
+// Due reports whether Dispatch has work. It is quick.
+func (s *Scheduler) Due() bool {
+	for i := range s.lanes {
+		s.collect(&s.lanes[i])
+	}
+	s.observe()
+	return slices.ContainsFunc(s.windows, func(w *window) bool {
+		return w.stale || slices.ContainsFunc(w.waiting, func(t *task) bool { return s.laneFor(w, t) != nil })
+	})
+}
+
+// Dispatch plans the windows that have changed, and starts what may run. It does not wait for that.
+func (s *Scheduler) Dispatch(ctx context.Context) {
+	type offer struct {
+		*window
+		*task
+	}
+	var offers []offer
+	for _, w := range slices.Backward(s.windows) { // the latest is charted most
+		if w.stale {
+			s.plan(w)
+		}
+		for _, t := range w.waiting {
+			offers = append(offers, offer{w, t})
+		}
+	}
+	slices.SortStableFunc(offers, func(a, b offer) int {
+		if a.kind == finish || a.kind != b.kind {
+			return cmp.Compare(a.kind, b.kind)
+		}
+		return cmp.Compare(a.served, b.served)
+	})
+	for _, o := range offers {
+		if l := s.laneFor(o.window, o.task); l != nil {
+			s.start(ctx, l, o.window, o.task)
+		}
+	}
+}
+
+// laneFor returns nil if a task must wait.
+func (s *Scheduler) laneFor(w *window, t *task) *lane {
+	prompt, unhurried := s.lanes[:1], s.lanes[1:]
+	if s.paced(t) && !s.Background.Ready(pace.Rewrite) {
+		return nil
+	}
+	switch t.kind {
+	case merge:
+		if t.tiers && pointsOf(t.files) >= int64(s.FilePoints) && s.idle() { // so that a load's windows get their tiers side by side
+			return cmp.Or(s.free(unhurried), s.free(prompt))
+		}
+		return s.free(prompt)
+	case purge:
+		if !s.purges.allowed(s.Runtime.Now(), s.state.Stats().Floor) {
+			return nil
+		}
+		return s.free(prompt)
+	case finish:
+		if s.Space.Check(s.Layout().Holders.Of(s.group, w.id), space.Tight) != nil {
+			return nil
+		}
+	}
+	return s.free(unhurried)
+}
+
+// paced reports whether a task takes the node's turns to rewrite. One delete can touch every file, and so can an upgrade.
+func (s *Scheduler) paced(t *task) bool { return t.kind == purge || t.kind == finish && !s.idle() }
+
+// free returns one of some lanes that can be used now. A node that is not idle uses no second.
+func (s *Scheduler) free(lanes []lane) (free *lane) {
+	for i := range lanes {
+		if l := &lanes[i]; l.task == nil && s.Runtime.Now() >= l.retryAt {
+			free = l
+		} else if !s.idle() {
+			return nil
+		}
+	}
+	return free
+}
+
+func (s *Scheduler) start(ctx context.Context, l *lane, w *window, t *task) {
+	var endTurn func()
+	if s.paced(t) {
+		endTurn = s.Background.Turn(pace.Rewrite)
+		if endTurn == nil {
+			return
+		}
+	}
+	s.started++
+	w.served, w.running = s.started, append(w.running, t)
+	w.waiting = slices.DeleteFunc(w.waiting, func(other *task) bool { return other == t })
+	l.window, l.task = w, t
+	s.Runtime.Go(func() {
+		l.err = s.merge(ctx, s.mergeOf(t, l != &s.lanes[0]), pointsOf(t.files), t.names)
+		l.ended.Store(true)
+		if endTurn != nil {
+			endTurn()
+			_ = s.Background.Spend(ctx, pace.Rewrite, pace.Step{}) // until the next turn can begin
+		}
+		s.Wake.Notify()
+	})
+}
+
+func (s *Scheduler) mergeOf(t *task, unhurried bool) *manifest.Merge {
+	m := s.state.MergeOf(t.files)
+	m.Sift, m.Long = t.tiers, unhurried
+	if t.kind == split {
+		m.Cut = t.cut
+	}
+	if unhurried && s.idle() && !s.loading() {
+		m.Cores = s.Cores / 2 // the others are for live writes
+	}
+	return m
+}
+
+// collect frees a lane whose task has ended.
+func (s *Scheduler) collect(l *lane) {
+	if !l.ended.Swap(false) {
+		return
+	}
+	w, t, err := l.window, l.task, l.err
+	l.window, l.task = nil, nil
+	w.stale, w.running = true, slices.DeleteFunc(w.running, func(other *task) bool { return other == t })
+	switch {
+	case err == nil && t.kind == purge:
+		s.purges.note(s.state, pointsOf(t.files))
+	case err == nil:
+		w.done(t)
+	default:
+		l.backoff = min(max(2*l.backoff, 250*time.Millisecond), 5*time.Second)
+		l.retryAt = s.Runtime.Now() + l.backoff
+		if !errors.Is(err, ErrStale) && !cluster.Is(err, cluster.NotLeader) {
+			s.Log.Warn("upkeep failed and will be tried again", "group", s.group, "step", "compact", "error", err)
+		}
+		return
+	}
+	l.backoff = 0
+}
+
+// UnfinishedBytes returns the size of the files that are due to be rewritten for their own sake.
+func (s *Scheduler) UnfinishedBytes() (bytes int64) {
+	for _, f := range s.state.Files() {
+		if lacks(&f, f.Window == s.written.Load()) {
+			bytes += f.Ref.Size
+		}
+	}
+	return bytes
+}

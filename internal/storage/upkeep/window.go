@@ -1,0 +1,129 @@
+package upkeep
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// window is one that may need work.
+type window struct {
+	id      int64
+	version uint64        // of the state's list
+	added   uint64        // the last entry that brought it points
+	addedAt time.Duration // when that was seen
+	quiet   bool
+	served  int // when it last had a task, by Scheduler.started
+
+	stale   bool    // it must be planned again
+	lacking bool    // it has files that are not yet due to be finished
+	waiting []*task // at most a step of long, and one other
+	running []*task
+	long    *longMerge
+	resumed bool // this leader has looked for a long merge of an earlier one
+}
+
+// observe follows the state's list of windows, and marks those whose plans may no longer hold.
+func (s *Scheduler) observe() {
+	now, stats := s.Runtime.Now(), s.state.Stats()
+	look := now >= s.lookAt
+	if look {
+		s.lookAt, s.aged, s.seen = now+2*s.QuietAfter, s.seen, stats.Applied
+	}
+	ids, versions := s.state.Unsettled()
+	if len(ids) > 0 {
+		s.newest = s.state.NewestWindow(cluster.WindowOf(s.Present(), s.Layout().SliceNanos))
+	}
+	windows, written := make([]*window, len(ids)), int64(noWindow)
+	for i, id := range ids {
+		w := &window{id: id, addedAt: now}
+		if at, known := slices.BinarySearchFunc(s.windows, id, (*window).compare); known {
+			w = s.windows[at]
+		}
+		if stats.Term != s.term { // another leader may have merged its layers
+			w.resumed, w.stale = false, true
+		}
+		quiet := now-w.addedAt >= s.quietAfter(id == s.newest)
+		w.stale = w.stale || w.version != versions[id] || w.quiet != quiet || look && (w.lacking || w.quiet)
+		w.version, w.quiet, windows[i] = versions[id], quiet, w
+		if id == s.newest && !quiet {
+			written = id
+		}
+	}
+	s.windows, s.term = windows, stats.Term
+	s.written.Store(written)
+}
+
+func (w *window) compare(id int64) int { return cmp.Compare(w.id, id) }
+
+// plan finds a window's next tasks, and takes it off the state's list if it will need none.
+func (s *Scheduler) plan(w *window) {
+	files, layout := s.state.LiveFiles(w.id), s.Layout()
+	for _, f := range files {
+		if f.Added > w.added {
+			w.added, w.addedAt, w.quiet = f.Added, s.Runtime.Now(), false
+		}
+	}
+	p := policy{
+		filePoints: int64(s.FilePoints), quiet: w.quiet, written: w.id == s.newest && !w.quiet, mayFinish: w.quiet || w.id == s.newest,
+		tierSpan: uint64(layout.SliceNanos / 4), aged: s.aged, mayCut: layout.Has(cluster.Release4),
+	}
+	w.plan(files, p)
+	// Until merges can be cut, the long ones are left out.
+	if w.quiet && !w.lacking && len(w.waiting)+len(w.running) == 0 && (p.mayCut || pointsOf(files) <= p.piecePoints()) {
+		s.state.Settle(w.id, w.version)
+	}
+}
+
+func (w *window) plan(files []*file, p policy) {
+	w.stale, w.waiting = false, nil
+	w.lacking = slices.ContainsFunc(files, func(f *file) bool { return lacks(&f.FileInfo, p.written) })
+	if !w.resumed {
+		w.long, w.resumed = resumeLongMerge(files), true
+	}
+	w.stepLong(files, p)
+	p.mayCut = p.mayCut && w.long == nil
+	t, long := p.plan(w.free(files))
+	if t != nil {
+		w.waiting = append(w.waiting, t)
+	} else if long != nil {
+		w.long = long
+		w.stepLong(files, p)
+	}
+}
+
+// done notes that a task has been committed.
+func (w *window) done(t *task) {
+	if t.kind == piece && w.long != nil && w.long.cut == t.cut {
+		w.long.next = t.cut
+	}
+}
+
+func (w *window) stepLong(files []*file, p policy) {
+	if w.long == nil || slices.ContainsFunc(w.running, (*task).ofLongMerge) {
+		return
+	}
+	if t := w.long.step(files, p.piecePoints()); t != nil {
+		w.waiting = append(w.waiting, t)
+	} else {
+		w.long = nil
+	}
+}
+
+func (t *task) ofLongMerge() bool { return t.kind == split || t.kind == piece }
+
+// free returns the files of the layers that came after all that are being worked on.
+func (w *window) free(files []*file) []*file {
+	var taken uint64
+	if w.long != nil {
+		taken = slices.Max(w.long.names)
+	}
+	for _, t := range w.running {
+		for _, f := range t.files {
+			taken = max(taken, f.Added)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(f *file) bool { return f.Added <= taken })
+}
