@@ -50,7 +50,7 @@ we saw leaders replaced twice in 20 minutes.
 | Commit the merge in pieces, by series | It would also outlast restarts. But files of different layers end at different series, and a layer is known by its job. It needs remainders, a label for each layer, and a planner that copes with half-merged ones. Not built |
 | **The job stays open when the leader changes** | The lead returns to the same node within seconds, and that node then logs the files. Any other leader waits 65 s and closes the job |
 
-So a restart of the leader or of the merging holder still starts that merge again.
+So a restart of the leader or of the merging holder still started that merge again. [Merges in pieces](merges-in-pieces.md) have since replaced such jobs.
 
 **That opened two ways to lose files,** which a review found and no seed had. Both came from code that took "the jobs that the leader runs" for all jobs whose files may be logged.
 

@@ -166,7 +166,7 @@ func TestRestartsNeitherWaitForALongMergeNorUndoIt(t *testing.T) {
 			c.rigs[0].require(c.points < devices*layers*pointsPerRun, "the merge has ended too soon to tell")
 		}
 	})
-	if merged > 1.4 { // the lead leaves and returns once, which may cost a piece each time
+	if merged > 1.4 { // each restart may cost a piece
 		t.Errorf("each point was merged %v times", merged)
 	}
 }
