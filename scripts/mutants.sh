@@ -99,7 +99,7 @@ choose() {
   shared-window | hidden-end | hidden-latest)
     tests=(./internal/gateway ./internal/storage/state -run 'Aggregates|PlainModel')
     case $1 in
-    shared-window) set -- sampling/stitch/aggregate.go 'i == 0 || j == n;' 'i == 0;' ;;
+    shared-window) set -- sampling/stitch/aggregate.go 'i == 0 || j == n)' 'i == 0)' ;;
     hidden-end) set -- query/worker/aggregate.go ' && !view.Hidden.In(run.File.ID).Cover(t, t)' '' ;;
     hidden-latest) set -- storage/state/latest.go ' && r.shows(run, run.Last, run.Last, rd.index)' '' ;;
     esac
@@ -160,7 +160,7 @@ choose() {
     refresh-grid) set -- $refresh 'bits.Rem64(hi, lo, span) == 0' 'bits.Rem64(hi, lo, span) < span' ;;
     refresh-look-ahead) set -- $refresh 'min(f.change.doubt, t[len(t)-1])' 't[len(t)-1]' ;;
     refresh-last) set -- $refresh 'min(f.change.doubt, t[len(t)-1])' 'f.change.doubt' ;;
-    refresh-whole-bucket) set -- $refresh 'g.cell(f.t[n+1]) < last' 'g.cell(f.t[n+1]) <= last' ;;
+    refresh-whole-bucket) set -- sampling/stitch/stretch.go 'g.cell(t[n+1]) < g' 'g.cell(t[n+1]) <= g' ;;
     refresh-count) set -- $refresh 'f.change.RawPoints != (raw <= int64(s.Points))' 'false' ;;
     refresh-override) set -- gateway/refresh.go '|| now-then >= cluster.OverrideLeap/2' '' ;;
     esac

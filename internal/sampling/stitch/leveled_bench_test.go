@@ -34,7 +34,7 @@ func benchSeries(b *testing.B, name string, weeks int64, stride int) (all []colu
 
 // BenchmarkBuildLevels gives the price of the levels of a week: time, and bytes beside those of the points.
 func BenchmarkBuildLevels(b *testing.B) {
-	for _, name := range []string{"scada", "mixed"} {
+	for _, name := range []string{"scada", "mixed", "plant"} {
 		b.Run(name, func(b *testing.B) {
 			all, builder := benchSeries(b, name, 1, 1), new(levels.Builder)
 			var points, sliceBytes float64
@@ -64,7 +64,7 @@ func BenchmarkBuildLevels(b *testing.B) {
 
 // BenchmarkLeveled gives what one series of a grid chart takes at its gateway and its home replica together, with no I/O.
 func BenchmarkLeveled(b *testing.B) {
-	for _, name := range []string{"scada", "mixed", "real"} {
+	for _, name := range []string{"scada", "mixed", "plant", "real"} {
 		var shelves []*shelf
 		for _, c := range []struct {
 			method  chart.Method
@@ -73,7 +73,7 @@ func BenchmarkLeveled(b *testing.B) {
 		}{{chart.LTTBTime, 1, false}, {chart.LTTBTime, 7, false}, {chart.LTTBTime, 90, false}, {chart.LTTBTime, 90, true}, {chart.M4, 1, false}, {chart.M4, 90, false}} {
 			b.Run(fmt.Sprintf("%s/%s/%dd/expired=%v", name, c.method, c.days, c.expired), func(b *testing.B) {
 				if shelves == nil {
-					for _, all := range benchSeries(b, name, 15, 3) {
+					for _, all := range benchSeries(b, name, 15, 4) {
 						shelves = append(shelves, weeklyShelf(b, all))
 					}
 				}
