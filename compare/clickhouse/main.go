@@ -19,6 +19,7 @@ type command struct {
 	Fleet      string `default:"walk" help:"The kind of fleet, such as walk or mixed."`
 	Cold       bool   `help:"Open each dashboard after a restart, with the files out of the page cache."`
 	Scan       bool   `help:"Also time a plain floating-point scan of points in memory, which takes 16 bytes for each."`
+	Grid       bool   `help:"Time charts on the grid instead, also beside rollups of extremes."`
 	Aggregates bool   `help:"Time aggregates of the whole history instead, also on VictoriaMetrics."`
 	Victoria   string `default:"victoria-metrics" help:"The VictoriaMetrics program."`
 }
@@ -57,6 +58,9 @@ func (c *command) Run(ctx context.Context) error {
 	if c.Aggregates {
 		return c.compareAggregates(ctx, ours, theirs)
 	}
+	if c.Grid {
+		return c.compareGrid(ctx, ours, theirs)
+	}
 	var all []*results
 	for _, class := range c.Classes() {
 		plans := plansFor(class)
@@ -86,16 +90,24 @@ func (c *command) Run(ctx context.Context) error {
 
 func (c *command) first() int64 { return rig.End.UnixNano() - int64(c.History) }
 
-func (c *command) measure(ctx context.Context, r *results, ours *rig.Cluster, theirs *engine) error {
-	for i, p := range r.plans {
-		if _, _, err := c.timePlan(theirs, ours.Options.Fleet, p, r.class, ours.Options.WarmUp); err != nil {
+// measurePlans adds a round to the timing of each plan.
+func (c *command) measurePlans(times []rig.Timing, plans []plan, class bench.Class, ours *rig.Cluster, theirs *engine) error {
+	for i, p := range plans {
+		if _, _, err := c.timePlan(theirs, ours.Options.Fleet, p, class, ours.Options.WarmUp); err != nil {
 			return err
 		}
-		wall, cpu, err := c.timePlan(theirs, ours.Options.Fleet, p, r.class, c.Duration)
+		wall, cpu, err := c.timePlan(theirs, ours.Options.Fleet, p, class, c.Duration)
 		if err != nil {
 			return err
 		}
-		r.theirs[i].Wall, r.theirs[i].CPU = append(r.theirs[i].Wall, wall), append(r.theirs[i].CPU, cpu)
+		times[i].Wall, times[i].CPU = append(times[i].Wall, wall), append(times[i].CPU, cpu)
+	}
+	return nil
+}
+
+func (c *command) measure(ctx context.Context, r *results, ours *rig.Cluster, theirs *engine) error {
+	if err := c.measurePlans(r.theirs, r.plans, r.class, ours, theirs); err != nil {
+		return err
 	}
 	for _, timing := range []*rig.Timing{&r.compact, &r.arrow, &r.json} {
 		windows, err := ours.Measure(ctx, r.class, func(o *bench.Options) { o.JSON, o.Arrow = timing == &r.json, timing == &r.arrow })

@@ -21,20 +21,23 @@ type plan struct {
 	name     string
 	pieces   int // queries that share the series
 	settings string
+	// read, if set, returns the columns, table and range of a query that needs no sampling.
+	read func(start, end int64) string
 }
 
 // plansFor returns the plan with the shortest wait, and then any that may use less CPU.
 func plansFor(class bench.Class) []plan {
-	grouped := plan{"16 GROUP BYs", parallel, oneThread}
+	grouped := plan{name: "16 GROUP BYs", pieces: parallel, settings: oneThread}
+	single := plan{name: "a query a series", pieces: rig.Series, settings: oneThread}
 	switch length := time.Duration(class.Range); {
 	case length <= time.Hour:
-		return []plan{grouped, {"one GROUP BY", 1, ""}}
+		return []plan{grouped, {name: "one GROUP BY", pieces: 1}}
 	case length <= 24*time.Hour:
 		return []plan{grouped}
 	case length <= 14*24*time.Hour:
-		return []plan{{"a query a series", rig.Series, oneThread}, grouped}
+		return []plan{single, grouped}
 	}
-	return []plan{{"a query a series", rig.Series, oneThread}}
+	return []plan{single}
 }
 
 func (p plan) queries(board []int, start, end int64) []string {
@@ -46,9 +49,12 @@ func (p plan) queries(board []int, start, end int64) []string {
 		for _, s := range board[len(board)*i/p.pieces : len(board)*(i+1)/p.pieces] {
 			series = append(series, strconv.Itoa(s))
 		}
-		if len(series) == 1 {
+		switch {
+		case p.read != nil:
+			queries[i] = fmt.Sprintf("SELECT series, %s AND series IN (%s) %s", p.read(start, end), strings.Join(series, ","), p.settings)
+		case len(series) == 1:
 			queries[i] = fmt.Sprintf("SELECT %s AND series = %s %s", sample, series[0], p.settings)
-		} else {
+		default:
 			queries[i] = fmt.Sprintf("SELECT series, %s AND series IN (%s) GROUP BY series %s", sample, strings.Join(series, ","), p.settings)
 		}
 	}

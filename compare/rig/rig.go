@@ -132,14 +132,14 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	return c, nil
 }
 
-// waitFinished waits until the files have their tiers, and the nodes are idle.
+// waitFinished waits until the files have their tiers and side files, and the nodes are idle.
 func (c *Cluster) waitFinished(ctx context.Context) error {
 	node := admin.Client{URL: c.Local.URLs()[0]}
 	for {
 		if _, err := c.WaitIdle(ctx); err != nil {
 			return err
 		}
-		if status, err := node.Status(ctx); err != nil || status.UnfinishedBytes == 0 {
+		if status, err := node.Status(ctx); err != nil || status.UnfinishedBytes+status.UnsummedFiles == 0 {
 			return err
 		}
 	}
