@@ -22,11 +22,11 @@ const (
 	readBytes = slice.ReadBytes
 	// month is a little less than a bucket of 30 days on a wide screen. Other sieves' buckets differ by powers of three.
 	month = int64(20 * time.Minute)
-	// A sieve's smallest bucket has at least fewestPoints. If it lasts less than month, it has at least manyPoints,
-	// as its bytes then come on top of those of all the usual sieves.
-	fewestPoints, manyPoints = 100, 1200
-	fewestBuckets            = 12 // in a run
-	fewestBlocks             = 14 // in a bucket
+	// A sieve's smallest bucket has at least fewestPoints. If it lasts less than month, its leaves also take manyBytes,
+	// which is several times what a sieve needs. That is because its bytes come on top of those of all the usual sieves.
+	fewestPoints, manyBytes = 100, 800
+	fewestBuckets           = 12 // in a run
+	fewestBlocks            = 14 // in a bucket
 	// A run that has two sieves gets none for buckets longer than this. The last one serves those.
 	longest = 9 * month
 )
@@ -124,7 +124,7 @@ func shapes(run *slice.Run) (all []slice.Sieve) {
 	pace := float64(run.Len()-1) / float64(uint64(last-first))
 	for nanos := month / 3; nanos < math.MaxInt64/3 && (len(all) < 2 || nanos <= longest); nanos *= 3 {
 		points := int(min(0.97*pace*float64(nanos), math.MaxInt32))
-		if points >= fewestPoints && (nanos >= month || points >= manyPoints) && points <= run.Len()/fewestBuckets {
+		if points >= fewestPoints && (nanos >= month || float64(points)*run.BytesPerPoint() >= manyBytes) && points <= run.Len()/fewestBuckets {
 			all = append(all, slice.Sieve{Points: points, Nanos: nanos, BlockBits: uint8(min(bits.Len(uint(points/fewestBlocks))-1, slice.MaxBlockBits))})
 		}
 	}

@@ -159,7 +159,7 @@ func FuzzTier(f *testing.F) {
 }
 
 func TestTiersAreFrozen(t *testing.T) {
-	const want = "b6b0d90ea1ec8779725d24e2dc9b59909055edef540c73f3b2f8cc3ec5114e2e"
+	const want = "5d12edb9f86a3ab5d9a3478b8d5ca97abaadf268dd0bf7cb82b887d50536509a"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors("power", "status"))))
