@@ -125,7 +125,7 @@ func (f *File) RunAt(k int) (Run, error) { return f.entry(k) }
 
 // Run returns the points of a series. A series that the file lacks is an error.
 func (f *File) Run(id uint32) (Run, error) {
-	if end := f.size - vector.Overread; end-f.directory <= ReadBytes {
+	if end := f.size - vector.Overread; end-f.directory <= ReadBytes && len(f.peek(f.directory, end)) < end-f.directory {
 		f.ahead(f.directory, end, Summary)
 	}
 	k, err := f.search(f.directory, f.runs, idSize, id)

@@ -115,7 +115,9 @@ func (p *Part) ResetCut(runs []slice.Run, holes []manifest.Holes, t []int64, v [
 	if len(t) > 0 {
 		p.addSource(source{loose: columns{t, v}, size: len(t), first: t[0], last: t[len(t)-1]}, first, last)
 	}
-	slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.first, b.first) })
+	if len(p.sources) > 1 { // the call alone has a large frame
+		slices.SortFunc(p.sources, func(a, b source) int { return cmp.Compare(a.first, b.first) })
+	}
 	p.findGroups()
 }
 

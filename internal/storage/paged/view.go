@@ -66,9 +66,14 @@ func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
 	if len(b) > 0 {
 		return b, nil
 	}
+	return v.park(from, kind)
+}
+
+// park is apart from Read because its results go to the heap.
+func (v *View) park(from int, kind slice.Kind) (b []byte, err error) {
 	v.session.unpin()
 	// The bytes are pinned before the task waits for a core, in which time they could be evicted.
-	err := v.session.task.Park(func() (err error) {
+	err = v.session.task.Park(func() (err error) {
 		b, err = v.await(from, kind)
 		return err
 	})
