@@ -87,6 +87,7 @@ func (q *query) runJobs(ctx context.Context, plans []plan, restart func(*plan)) 
 		if err != nil {
 			return err
 		}
+		q.prepareLeveled(plans)
 	}
 }
 

@@ -2,7 +2,10 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -37,6 +40,40 @@ func (q *query) startLeveled(p *plan, shapes []stitch.Piece) {
 		p.stored.runs = append(p.stored.runs, runs[0])
 	}
 	p.jobs, p.active = append(p.lists[0][:0], job), append(p.lists[1][:0], job)
+}
+
+// prepareLeveled makes the charts whose levels have come, in turns on the cores. Unlike the joining of other charts'
+// pieces, that is half of all the work.
+func (q *query) prepareLeveled(plans []plan) {
+	const turnPoints = 16 << 10 // about half a millisecond
+	var jobs []*stitch.Leveled
+	for i := 0; i < len(plans) && q.spec.Step != 0; i++ {
+		if p := &plans[i]; len(p.active) > 0 && !p.resplit {
+			if job, ok := p.active[0].(*stitch.Leveled); ok {
+				jobs = append(jobs, job)
+			}
+		}
+	}
+	if len(jobs) == 0 {
+		return
+	}
+	onCore, rt, each := q.encoderTurns(), q.gw.rt, turnPoints/q.spec.Points+1
+	if onCore == nil {
+		return
+	}
+	turns := (len(jobs)-1)/each + 1
+	var used atomic.Int64
+	_ = sched.Each(rt, turns, min(q.gw.cfg.Cores, turns/4+1), func(i int) error {
+		onCore(func() {
+			began := rt.Now()
+			for _, job := range jobs[i*each : min((i+1)*each, len(jobs))] {
+				job.Prepare()
+			}
+			used.Add(int64(rt.Now() - began))
+		})
+		return nil
+	})
+	q.used += time.Duration(used.Load())
 }
 
 // pieceOf returns the piece that a step is about.

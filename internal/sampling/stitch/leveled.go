@@ -53,6 +53,9 @@ type Leveled struct {
 	gaps   []chart.Gap
 	err    error
 	detours
+
+	prepared bool
+	ahead    Round // the steps that Prepare has found
 }
 
 // rawAllowance is how many raw points of a series may travel for each of its chart's. Runs that are too short for levels
@@ -125,8 +128,18 @@ func (c *Leveled) StoredSpans(yield func(first int64) bool) {
 	}
 }
 
+// Prepare does the work of the next Ask, which after the first round is most of a chart's. Several Jobs may do so at once.
+func (c *Leveled) Prepare() {
+	c.Ask(&c.ahead)
+	c.prepared = true
+}
+
 // Ask implements Job.
 func (c *Leveled) Ask(r *Round) {
+	if c.prepared {
+		r.Steps, c.ahead.Steps, c.prepared = append(r.Steps, c.ahead.Steps...), nil, false
+		return
+	}
 	for asked := len(r.Steps); len(r.Steps) == asked; {
 		if !c.done {
 			c.askSpans(r)
