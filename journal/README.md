@@ -113,3 +113,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [who-is-asking](who-is-asking.md) | Show who is asking, and retry refusals on a budget |
 | [export-replan](export-replan.md) | An export plans anew when its data has moved |
 | [merges-in-pieces](merges-in-pieces.md) | Merges in pieces, under one scheduler |
+| [grid-levels](grid-levels.md) | Stored levels for the grid |
