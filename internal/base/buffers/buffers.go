@@ -1,5 +1,5 @@
 // Package buffers recycles the byte slices in which answers travel. Fresh memory has to be
-// zeroed and often faulted in, which costs more than filling it.
+// zeroed and often faulted in, which costs more than filling it. With the build tag checked, bytes that are given back are spoilt.
 package buffers
 
 import (
@@ -62,6 +62,8 @@ func Put(b []byte) {
 	class, size, ok := classOf(cap(b))
 	if ok && size == cap(b) {
 		pool.Keep(class, b, size)
+	} else {
+		poison(b)
 	}
 }
 

@@ -47,6 +47,7 @@ func (p *Pool[T]) Take(class int) (value T) {
 
 // Keep stores a value of so many bytes, if there is room.
 func (p *Pool[T]) Keep(class int, value T, bytes int) {
+	poison(value)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.kept+bytes > p.most {

@@ -82,7 +82,7 @@ type rawPoints struct {
 
 func (r *rig) checkChart(m *sim.Machine, req chart.Request) (rawPoints, error) {
 	lines, token, err := r.chart(m, req)
-	r.tally("grid charts", err)
+	r.tally("long charts", err)
 	if err != nil {
 		return rawPoints{}, err
 	}

@@ -39,8 +39,8 @@ type rig struct {
 	releases   map[cluster.NodeID]cluster.Version // that each machine runs; zero is this one
 }
 
-// shape is a cluster's size. The history takes so many windows.
-type shape struct{ nodes, groups, windows int }
+// shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
+type shape struct{ nodes, groups, windows, filePoints int }
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
 func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
@@ -62,6 +62,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			FloorDelay: w.Between(requestLimit+time.Second, 20*time.Second), BulkJobs: 2, DeleteSeries: 1 + int(seed%4),
 		}
 		size := draw(w)
+		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
 		r.backups = w.NewDisk()
 		members := make([]cluster.Node, size.nodes)
 		r.ledger.oneClock = len(members) == 1

@@ -1,0 +1,5 @@
+//go:build !checked
+
+package buffers
+
+func poison[T any](T) {}
