@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/base/child"
 )
 
 // cluster is a run of `shardline up`, known only through cluster.json and HTTP.
@@ -31,7 +31,7 @@ type cluster struct {
 func up(t *testing.T, nodes int, slice string) *cluster {
 	t.Helper()
 	dir := t.TempDir()
-	port, err := local.FreePorts(4 * nodes)
+	port, err := child.FreePorts(4 * nodes)
 	must(t, err)
 	cmd := exec.Command(binary, "up", "--nodes", fmt.Sprint(nodes), "--dir", dir, "--port", fmt.Sprint(port), "--slice", slice)
 	out, err := cmd.StdoutPipe()

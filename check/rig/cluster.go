@@ -19,6 +19,7 @@ import (
 
 	"github.com/shardline/shardline/check/history"
 	"github.com/shardline/shardline/check/load"
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -120,7 +121,7 @@ func (c *Cluster) advertised(port int) string {
 // ports returns the first of a node's three ports: HTTP, its own for nodes, and the one that others dial.
 func (c *Cluster) ports(i int) (int, error) {
 	if c.opts.Port == 0 {
-		return local.FreePorts(3)
+		return child.FreePorts(3)
 	}
 	return c.opts.Port + 3*i, nil
 }
@@ -206,7 +207,7 @@ func (c *Cluster) start(nodes ...int) error {
 	for _, i := range nodes {
 		n := c.nodes[i]
 		cmd := exec.Command(c.binary, n.argv...)
-		cmd.Env, cmd.SysProcAttr = c.env, cmp.Or(local.DieWithParent(), new(syscall.SysProcAttr))
+		cmd.Env, cmd.SysProcAttr = c.env, cmp.Or(child.DieWithParent(), new(syscall.SysProcAttr))
 		cmd.SysProcAttr.Setpgid = true
 		var err error
 		n.process, err = local.StartChild(cmd, n.disk+".log")

@@ -7,7 +7,7 @@ import (
 	"strconv"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/tools/bench"
 )
 
@@ -21,7 +21,7 @@ type Victoria struct {
 // StartVictoria runs the program on loopback with its data in dir. A port of zero is any that is free.
 func StartVictoria(ctx context.Context, program, dir string, port int, flags ...string) (_ *Victoria, err error) {
 	if port == 0 {
-		port, err = local.FreePorts(1)
+		port, err = child.FreePorts(1)
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/node/local"
 )
 
@@ -46,7 +47,7 @@ func TestANodesSettingsAndARefusedCorrection(t *testing.T) {
 
 func TestExamplesOnASecuredCluster(t *testing.T) {
 	python := pythonWithArrow(t)
-	s, port := &site{Cluster: &local.Cluster{}, t: t, dir: t.TempDir()}, must(local.FreePorts(2))
+	s, port := &site{Cluster: &local.Cluster{}, t: t, dir: t.TempDir()}, must(child.FreePorts(2))
 	s.shardline("secure", "--out", s.dir, "--host", "localhost")
 	for line := range strings.Lines(string(must(os.ReadFile(filepath.Join(s.dir, "shardline.env"))))) {
 		name, value, _ := strings.Cut(strings.TrimSpace(line), "=")

@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/node/machine"
 )
@@ -114,7 +115,7 @@ func (o *Options) complete() (err error) {
 		o.Memory = machine.MemoryShare(o.Nodes)
 	}
 	if o.Port == 0 {
-		o.Port, err = FreePorts(2 * o.Nodes)
+		o.Port, err = child.FreePorts(2 * o.Nodes)
 	}
 	if o.Port < 0 || o.Port+2*o.Nodes > 1<<16 {
 		return fmt.Errorf("%d nodes need the ports %d to %d, and the last port is 65535", o.Nodes, o.Port, o.Port+2*o.Nodes-1)

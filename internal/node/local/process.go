@@ -3,8 +3,6 @@ package local
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/node/machine"
 )
 
@@ -39,7 +38,7 @@ func (c *Cluster) StartNode(i int) error {
 		return ours && (strings.HasPrefix(name, "TLS_") || name == "ADVERTISE" || c.opts.Token == "" && strings.Contains(name, "TOKEN"))
 	})
 	if !c.opts.Outlive {
-		cmd.SysProcAttr = DieWithParent()
+		cmd.SysProcAttr = child.DieWithParent()
 	}
 	p, err := StartChild(cmd, n.LogFile())
 	if err != nil {
@@ -110,24 +109,4 @@ func lastLine(path string) string {
 	}
 	text := strings.TrimSpace(string(data))
 	return text[strings.LastIndexByte(text, '\n')+1:]
-}
-
-// FreePorts returns the first of n free ports on loopback. They lie below those that Linux and macOS
-// give to outgoing connections, which could take one while its node is down.
-func FreePorts(n int) (int, error) {
-	const first, end = 10000, 32768
-	for try := 0; try < 100 && n < end-first; try++ {
-		base := first + rand.IntN(end-first-n)
-		free := 0
-		for ; free < n; free++ {
-			l, err := net.Listen("tcp", loopback(base+free))
-			if err != nil || l.Close() != nil {
-				break
-			}
-		}
-		if free == n {
-			return base, nil
-		}
-	}
-	return 0, fmt.Errorf("found no %d free ports in a row", n)
 }

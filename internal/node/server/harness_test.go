@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/node/local/localtest"
 )
@@ -68,7 +69,7 @@ func start(t *testing.T, nodes int, args ...string) *local.Cluster {
 
 func freePorts(t *testing.T, n int) int {
 	t.Helper()
-	port, err := local.FreePorts(n)
+	port, err := child.FreePorts(n)
 	check(t, err)
 	return port
 }

@@ -15,8 +15,8 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"github.com/shardline/shardline/internal/base/child"
 	"github.com/shardline/shardline/internal/model/backups"
-	"github.com/shardline/shardline/internal/node/local"
 )
 
 const identities = `{"identities": [{"name": "test", "credentials": [{"accessKey": %q, "secretKey": %q}], "actions": ["Admin"]}]}`
@@ -42,7 +42,7 @@ func start(t *testing.T, opts minio.MakeBucketOptions) backups.Location {
 		}
 	}
 	ports := []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"}
-	first, err := local.FreePorts(len(ports))
+	first, err := child.FreePorts(len(ports))
 	check(err)
 	address, dir := fmt.Sprint("127.0.0.1:", first), t.TempDir()
 	at := backups.Location{URL: "s3://bucket/some/prefix", Endpoint: "http://" + address, KeyID: "test-key", Secret: "a-secret-for-this-test-only"}
@@ -57,7 +57,7 @@ func start(t *testing.T, opts minio.MakeBucketOptions) backups.Location {
 	defer log.Close()
 	server := exec.CommandContext(t.Context(), weed, args...)
 	server.Dir, server.Env, server.Stderr = dir, []string{"HOME=" + dir}, log
-	server.SysProcAttr = local.DieWithParent()
+	server.SysProcAttr = child.DieWithParent()
 	check(server.Start())
 	t.Cleanup(func() { _ = server.Wait() }) // the end of the test kills it
 
