@@ -78,6 +78,46 @@ func TestNoGatewayOfALargeClusterAsksEveryGroup(t *testing.T) {
 	})
 }
 
+func TestABusyGatewayNeedsNoScout(t *testing.T) {
+	w := labeledWorld(100)
+	w.run(t, func() {
+		var requests int
+		for range 20 {
+			requests, _ = w.nodes[0].finds(`power{id="3"}`, 1)
+			w.Main().Sleep(100 * time.Millisecond)
+		}
+		if requests > 2 {
+			w.Failf("its last query took %d requests, want one for the plan and one to itself", requests)
+		}
+	})
+}
+
+func TestAGroupGetsOnlyTheSelectorsThatMayMatchThere(t *testing.T) {
+	for _, nodes := range []int{mostNodesUnscouted, 200} {
+		w := labeledWorld(nodes)
+		req := &chart.Request{Scope: chart.Scope{End: 10}, Method: chart.LTTB, Points: 5}
+		for id := range 200 {
+			req.Selectors = append(req.Selectors, fmt.Sprintf(`power{id="%d"}`, id))
+		}
+		w.run(t, func() {
+			w.nodes[0].finds(`power{id="3"}`, 1)
+			w.Main().Sleep(labels.RefreshSpacing)
+			w.nodes[0].do(func() {
+				answer, err := w.nodes[0].gateway.Chart(context.Background(), req)
+				if err != nil || len(answer.Lines) != 20 {
+					w.Failf("got %+v and %v, want 20 series", answer, err)
+					return
+				}
+				defer answer.Release()
+				// All selectors take 3 KB, and would go to a dozen nodes.
+				if answer.Cost.MovedBytes > 16<<10 {
+					w.Failf("on %d nodes the chart cost %+v", nodes, answer.Cost)
+				}
+			})
+		})
+	}
+}
+
 func TestQueryOutlivesItsScouts(t *testing.T) {
 	w := labeledWorld(100)
 	scouts := w.topo.Groups[0].Replicas

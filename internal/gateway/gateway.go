@@ -77,6 +77,8 @@ type Gateway struct {
 	costs   *costs
 	limiter *limiter.Limiter
 	queries atomic.Int64 // open at this gateway
+
+	scoutings atomic.Int64 // since it last fetched lists of its own
 }
 
 const (

@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/query/labels"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -21,10 +22,11 @@ const (
 
 // resolution is the round that asks each home group about its series.
 type resolution struct {
-	q      *query
-	ctx    context.Context
-	req    wire.ResolveRequest // without a ticket, and with all groups
-	groups []*groupPlan        // nil until answered
+	q       *query
+	ctx     context.Context
+	req     wire.ResolveRequest // without a ticket, and with all groups
+	groups  []*groupPlan        // nil until answered
+	choices []labels.Choice     // by group
 }
 
 // resolve asks the groups that may have the selected series, and returns the plans of those that have some.
@@ -51,9 +53,9 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 	if req.Names > 0 {
 		work = listWork
 	}
-	selected, stale := q.selectGroups(ctx, req.Selectors)
+	choices, stale := q.selectGroups(ctx, req.Selectors)
 	for g, ask := range asks {
-		if req.All || selected[g] || len(ask.Exact) > 0 {
+		if req.All || choices[g] != nil || len(ask.Exact) > 0 {
 			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
 			ask.Since = q.since(ask.Group)
 			members := q.topo.Groups[g].Members()
@@ -66,7 +68,7 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 	}
 	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
 	q.resolved, q.report = nil, nil
-	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks))}
+	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks)), choices: choices}
 	err := q.runRound(ctx, r, tasks)
 	if err == nil && stale {
 		q.refreshFrom(req.Groups, tasks)
@@ -89,6 +91,12 @@ func (r *resolution) request(tasks []int32) (string, []byte) {
 	req.Ticket, req.Groups = r.q.ticket(), make([]wire.GroupAsk, len(tasks))
 	for k, i := range tasks {
 		req.Groups[k] = r.req.Groups[i]
+	}
+	req.Selectors = nil // each would be parsed there, and held against the index
+	for i, text := range r.req.Selectors {
+		if slices.ContainsFunc(req.Groups, func(ask wire.GroupAsk) bool { return r.choices[ask.Group].Has(i) }) {
+			req.Selectors = append(req.Selectors, text)
+		}
 	}
 	body, _ := req.MarshalMsg(nil) // generated code fails only on types that these messages lack
 	return wire.ResolveMethod, body

@@ -2,6 +2,7 @@
 package labels
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync"
@@ -99,38 +100,62 @@ func (l *labelList) meets(n Need) bool {
 	return l.tooMany || !slices.ContainsFunc(n, func(oneOf []uint32) bool { return !slices.ContainsFunc(oneOf, l.has) })
 }
 
-// Needs returns what each selector needs, or nil if a selector may match any group.
-func (d *Directory) Needs(selectors []string) []Need {
+// Needs returns what each selector needs. That is nil for one that may match in any group.
+func Needs(selectors []string) []Need {
 	wanted := make([]Need, len(selectors))
 	for i, text := range selectors {
 		selector, _ := series.ParseSelector(text) // the gateway has checked it
 		wanted[i] = needsOf(selector)
-		if wanted[i] == nil {
-			return nil
-		}
 	}
 	return wanted
 }
 
-// Match says which groups may meet one of the needs, and how many do so for lack of a fresh list.
-func (d *Directory) Match(wanted []Need, labeled cluster.Cut) (selected []bool, stale int) {
+// Choice says which selectors may match in a group, with a bit for each. It is nil if none may.
+type Choice []byte
+
+// Every returns the Choice of all of so many selectors.
+func Every(selectors int) Choice { return bytes.Repeat([]byte{0xff}, (selectors+7)/8) }
+
+// Has reports whether selector i may match.
+func (c Choice) Has(i int) bool { return c != nil && c[i/8]>>(i%8)&1 != 0 }
+
+// Match returns each group's Choice among the needs, which may be shared, and how many groups lack a fresh list.
+func (d *Directory) Match(wanted []Need, labeled cluster.Cut) (choices []Choice, stale int) {
 	d.mu.Lock()
 	lists := d.lists
 	d.mu.Unlock()
-	selected = make([]bool, len(labeled))
-	for g := range selected {
+	choices, all := make([]Choice, len(labeled)), Every(len(wanted))
+	for g := range choices {
 		list := current(lists, labeled, g)
-		selected[g] = wanted == nil || list == nil || slices.ContainsFunc(wanted, list.meets)
 		if list == nil {
+			choices[g] = all
 			stale++
+			continue
+		}
+		for i, need := range wanted {
+			if list.meets(need) {
+				if choices[g] == nil {
+					choices[g] = make(Choice, len(all))
+				}
+				choices[g][i/8] |= 1 << (i % 8)
+			}
 		}
 	}
-	return selected, stale
+	return choices, stale
 }
 
 // Refresh fetches the lists that are out of date in the background, unless it is too soon for that.
 func (d *Directory) Refresh(labeled cluster.Cut, sources func(group int) []cluster.NodeID) {
 	d.refreshLabels(labeled, refreshWidth, sources)
+}
+
+// RefreshFromAny is Refresh from each group's healthiest replica.
+func (d *Directory) RefreshFromAny(labeled cluster.Cut) {
+	d.Refresh(labeled, d.replicas(d.cfg.Topology()))
+}
+
+func (d *Directory) replicas(t *cluster.Topology) func(group int) []cluster.NodeID {
+	return func(g int) []cluster.NodeID { return d.cfg.Rank(t.Groups[g].Replicas) }
 }
 
 // refreshLabels fetches, in the background, the lists that are out of date, each from the first of its sources

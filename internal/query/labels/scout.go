@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -29,22 +28,46 @@ func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, e
 	if len(req.Labeled) != len(topo.Groups) {
 		return nil, fmt.Errorf("decode %s: it has %d groups, want %d", wire.ScoutMethod, len(req.Labeled), len(topo.Groups))
 	}
-	wanted := d.Needs(req.Selectors)
-	selected, stale := d.Match(wanted, req.Labeled)
+	wanted := Needs(req.Selectors)
+	choices, stale := d.Match(wanted, req.Labeled)
 	if stale > 0 {
-		done, began := d.refreshLabels(req.Labeled, scoutWidth, func(g int) []cluster.NodeID { return d.cfg.Rank(topo.Groups[g].Replicas) })
+		done, began := d.refreshLabels(req.Labeled, scoutWidth, d.replicas(topo))
 		for done != nil && (stale > fewStale || d.cfg.Runtime.Now()-began < scoutPatience) {
 			if !errors.Is(d.cfg.Runtime.Wait(ctx, done, scoutPatience), sched.ErrTimeout) {
 				done = nil
 			}
-			selected, stale = d.Match(wanted, req.Labeled)
+			choices, stale = d.Match(wanted, req.Labeled)
 		}
 	}
-	answer := make([]byte, len(selected))
-	for g, may := range selected {
-		if may {
+	answer := make([]byte, len(choices))
+	for g, choice := range choices {
+		if choice != nil {
 			answer[g] = 1
+			if req.Choices {
+				answer = append(answer, choice...)
+			}
 		}
 	}
 	return &wire.Reply{Results: []wire.Result{{Data: answer}}}, nil
+}
+
+// DecodeChoices reads a scout's answer about so many groups and selectors: a byte for each group, 1 if it may match,
+// and then the Choice of each such group. A scout of release 0.3.0 sends no Choices.
+func DecodeChoices(data []byte, groups, selectors int) ([]Choice, error) {
+	if len(data) < groups {
+		return nil, fmt.Errorf("a scout spoke of %d groups, want %d", len(data), groups)
+	}
+	choices, all, rest := make([]Choice, groups), Every(selectors), data[groups:]
+	for g, may := range data[:groups] {
+		switch {
+		case may == 0:
+		case len(data) == groups:
+			choices[g] = all
+		case len(rest) < len(all):
+			return nil, errors.New("a scout's answer is cut short")
+		default:
+			choices[g], rest = rest[:len(all)], rest[len(all):]
+		}
+	}
+	return choices, nil
 }

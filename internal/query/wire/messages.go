@@ -18,7 +18,7 @@ import (
 const (
 	ResolveMethod = "query.Resolve" // ResolveRequest; each result is a GroupPlan
 	WorkMethod    = "query.Work"    // WorkRequest; each result is a stitch.Worker's answer
-	ScoutMethod   = "query.Scout"   // ScoutRequest; the one result has a byte for each group, 1 if it may match
+	ScoutMethod   = "query.Scout"   // ScoutRequest; the one result is for labels.DecodeChoices
 )
 
 var LabelsMethod = rpc.NewMethod[LabelsRequest, LabelsReply]("query.Labels")
@@ -200,6 +200,7 @@ type HasReply struct{ Files []cluster.FileID }
 type ScoutRequest struct {
 	Selectors []string
 	Labeled   cluster.Cut // the gateway's, as the scout may not have seen the query's cut
+	Choices   bool        // also say which selectors may match in each group
 }
 
 // ChunkWork is how much of WorkTask.Work a core does in one turn: about half a millisecond.

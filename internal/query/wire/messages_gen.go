@@ -1305,8 +1305,8 @@ func (z *ResolveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScoutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Selectors)))
 	for za0001 := range z.Selectors {
 		o = msgp.AppendString(o, z.Selectors[za0001])
@@ -1316,6 +1316,7 @@ func (z *ScoutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Labeled")
 		return
 	}
+	o = msgp.AppendBool(o, z.Choices)
 	return
 }
 
@@ -1357,6 +1358,14 @@ func (z *ScoutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Choices, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Choices")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1375,7 +1384,7 @@ func (z *ScoutRequest) Msgsize() (s int) {
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
-	s += z.Labeled.Msgsize()
+	s += z.Labeled.Msgsize() + msgp.BoolSize
 	return
 }
 
