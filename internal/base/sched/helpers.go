@@ -13,6 +13,10 @@ func Sleep(ctx context.Context, rt Runtime, d time.Duration) error {
 	return ctx.Err()
 }
 
+// Beat returns the time until the Runtime's clock next passes a multiple of period. Loops that wait for beats wake
+// together, and waking an idle process costs far more than what most of them then do.
+func Beat(rt Runtime, period time.Duration) time.Duration { return period - rt.Now()%period }
+
 // Signal wakes one waiter. Notifications that arrive before it waits count as one.
 type Signal chan struct{}
 

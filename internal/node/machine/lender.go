@@ -12,8 +12,10 @@ const (
 	othersReserve = 128 << 20
 	// leastRoom is what the reads of a few charts need at once.
 	leastRoom = 8 << 20
-	// askEvery is how long the system's word on its free memory counts.
-	askEvery = 100 * time.Millisecond
+	// The system's word on its free memory counts until other programs could have taken all of it at takeRate bytes a
+	// second, within these bounds. Asking reads several files, which was a twentieth of a small node's work.
+	askEvery, askAtLeast = 100 * time.Millisecond, 4 * time.Second
+	takeRate             = 2 << 30
 )
 
 // lender gives the cache of slices the memory that neither the heap nor any other program uses.
@@ -45,7 +47,9 @@ func (l *lender) look(heap int64) {
 		return
 	}
 	if now := l.now(); now >= l.due {
-		l.due, l.reached = now+askEvery, heap+l.cache.Size()+l.available()
+		available := l.available()
+		lasts := time.Duration(min(float64(available)/takeRate, askAtLeast.Seconds()) * float64(time.Second))
+		l.due, l.reached = now+max(askEvery, lasts), heap+l.cache.Size()+available
 	}
 	free := max(l.reached-heap, 0)
 	room := max(leastRoom, min(max(l.line-heap, l.least), free-min(othersReserve, free/4)))

@@ -70,7 +70,8 @@ func LimitMemory(limits Limits) (shares tuning.Shares, braked func() time.Durati
 		return bytes
 	}
 	go func() {
-		for range time.Tick(4 * askEvery) {
+		for {
+			time.Sleep(sched.Beat(sched.Real, 5*askEvery))
 			used()
 		}
 	}()

@@ -120,7 +120,7 @@ func (s *source) reload() error {
 
 func (c *credentials) follow(ctx context.Context) {
 	var warned time.Time
-	for len(c.sources) > 0 && sched.Sleep(ctx, sched.Real, reloadPeriod) == nil {
+	for len(c.sources) > 0 && sched.Sleep(ctx, sched.Real, sched.Beat(sched.Real, reloadPeriod)) == nil {
 		for _, s := range c.sources {
 			if err := s.reload(); err != nil {
 				c.log.Error("a change is unusable, so what was loaded before stays in use", "error", err)

@@ -48,7 +48,7 @@ func (s *server) supervise(ctx context.Context, run func() error) error {
 
 // awaitDeadlock logs each time that the node is stuck. It returns false when ctx ends.
 func (s *server) awaitDeadlock(ctx context.Context) bool {
-	for sched.Sleep(ctx, sched.Real, pollEvery) == nil {
+	for sched.Sleep(ctx, sched.Real, sched.Beat(sched.Real, pollEvery)) == nil {
 		reason := s.stuck()
 		if reason == nil {
 			continue

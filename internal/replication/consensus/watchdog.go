@@ -73,7 +73,7 @@ type Stall struct {
 func (h *Host) Stall() *Stall { return h.stall.Load() }
 
 func (h *Host) watch() {
-	for sched.Sleep(h.ctx, h.rt, lookInterval) == nil {
+	for sched.Sleep(h.ctx, h.rt, sched.Beat(h.rt, lookInterval)) == nil {
 		stall := h.look()
 		if (h.stall.Swap(stall) == nil) != (stall == nil) {
 			h.Rouse()

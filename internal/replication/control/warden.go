@@ -27,7 +27,7 @@ func (s *Service) Run(ctx context.Context) {
 	rt := s.cfg.Runtime
 	var balanced, term uint64 // the version that needed no move; the term that was last led
 	for last := rt.Now(); ctx.Err() == nil; {
-		_ = rt.Wait(ctx, s.wake, wardenPeriod)
+		_ = rt.Wait(ctx, s.wake, sched.Beat(rt, wardenPeriod))
 		t, err := s.leading()
 		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
 		if err != nil || current != term || now-last > s.deadAfter(t)/2 {

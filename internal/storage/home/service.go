@@ -133,7 +133,7 @@ func (s *Service) Run(ctx context.Context) {
 		for _, r := range replicas {
 			r.patrol(ctx)
 		}
-		_ = s.Runtime.Wait(ctx, s.wake, patrolEvery)
+		_ = s.Runtime.Wait(ctx, s.wake, sched.Beat(s.Runtime, patrolEvery))
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *Store) Run(ctx context.Context) {
 	keepers := map[cluster.GroupID]*keeper{}
 	for busy := false; ctx.Err() == nil; {
 		if !busy {
-			_ = sched.Sleep(ctx, s.cfg.Runtime, lookEvery) // the loop ends with ctx
+			_ = sched.Sleep(ctx, s.cfg.Runtime, sched.Beat(s.cfg.Runtime, lookEvery)) // the loop ends with ctx
 		}
 		t, damage, lacking, total := s.cfg.Topology(), s.damage.Swap(false), map[cluster.GroupID]int{}, 0
 		busy = false

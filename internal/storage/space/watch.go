@@ -82,7 +82,7 @@ func (w *Watch) Run(ctx context.Context) {
 				"free_bytes", u.Free, "reserve_bytes", u.fullLine())
 		}
 		seconds := float64(u.Spare()-u.Reserve) / fillRate
-		_ = sched.Sleep(ctx, rt, max(time.Duration(min(seconds, latest.Seconds())*float64(time.Second)), soonest))
+		_ = sched.Sleep(ctx, rt, min(max(time.Duration(min(seconds, latest.Seconds())*float64(time.Second)), soonest), sched.Beat(rt, latest)))
 	}
 }
 
