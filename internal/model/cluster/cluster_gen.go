@@ -1111,9 +1111,9 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 13
+	// map header, size 14
 	// string "ClusterID"
-	o = append(o, 0x8d, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0x8e, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1203,6 +1203,12 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LastBackup"
 	o = append(o, 0xaa, 0x4c, 0x61, 0x73, 0x74, 0x42, 0x61, 0x63, 0x6b, 0x75, 0x70)
 	o = msgp.AppendInt64(o, z.LastBackup)
+	// string "SharedBefore"
+	o = append(o, 0xac, 0x53, 0x68, 0x61, 0x72, 0x65, 0x64, 0x42, 0x65, 0x66, 0x6f, 0x72, 0x65)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.SharedBefore)))
+	for za0006 := range z.SharedBefore {
+		o = msgp.AppendInt64(o, z.SharedBefore[za0006])
+	}
 	return
 }
 
@@ -1464,6 +1470,25 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LastBackup")
 				return
 			}
+		case "SharedBefore":
+			var zb0011 uint32
+			zb0011, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "SharedBefore")
+				return
+			}
+			if cap(z.SharedBefore) >= int(zb0011) {
+				z.SharedBefore = (z.SharedBefore)[:zb0011]
+			} else {
+				z.SharedBefore = make([]int64, zb0011)
+			}
+			for za0006 := range z.SharedBefore {
+				z.SharedBefore[za0006], bts, err = msgp.ReadInt64Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "SharedBefore", za0006)
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1498,7 +1523,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size))
 	return
 }
 

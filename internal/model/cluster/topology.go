@@ -78,6 +78,10 @@ type Topology struct {
 	Restore    Restore
 	LastBackup int64 // the Unix time of the latest whole backup's snapshot
 
+	// SharedBefore has, for each group, the first window that was found large. Those from 1970 until then share their
+	// holders. Replace the list rather than change it.
+	SharedBefore []int64
+
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
 

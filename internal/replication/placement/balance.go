@@ -16,6 +16,8 @@ const (
 	sharesTried, takersTried = 64, 8
 	// windowWeight is how much an uneven window counts beside uneven disks. Short dashboards read only one or two.
 	windowWeight = 4
+	// largeShare is more than a disk reads in the time of a few calls. A stretch of smaller ones is repaired in seconds.
+	largeShare = 8 << 20
 )
 
 // Share is the files of one group and one window, which lie together.
@@ -23,6 +25,18 @@ type Share struct {
 	Group  cluster.GroupID
 	Window int64
 	Bytes  int64 // of one copy
+}
+
+// Spread returns the topology's SharedBefore, lowered to each group's first large window. It never rises, so a window's
+// files move for this once at most.
+func Spread(t *cluster.Topology, shares []Share) []int64 {
+	before := slices.Clone(t.SharedBefore)
+	for _, s := range shares {
+		if s.Bytes >= largeShare && int(s.Group) < len(before) {
+			before[s.Group] = min(before[s.Group], max(s.Window, 0))
+		}
+	}
+	return before
 }
 
 // Balance returns the exceptions that even out the active nodes' disks by moving few bytes, given all shares
@@ -116,7 +130,7 @@ func (b *balancer) bestMove(from cluster.NodeID, order []cluster.NodeID) (best s
 		if tried == sharesTried {
 			break
 		}
-		if b.load[order[0]]+s.bytes >= b.load[from] {
+		if b.load[order[0]]+s.bytes >= b.load[from] || b.shared(s.group, s.window) {
 			continue
 		}
 		tried++

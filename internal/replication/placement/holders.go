@@ -11,6 +11,11 @@ import (
 const (
 	// cycle is how many windows pass before the holders repeat. It is even, so that the sides keep alternating.
 	cycle = 256
+	// stretch is how many small windows in a row have two sets of holders between them, one for each side.
+	stretch = 32
+	// mostNodesUnshared is the largest cluster whose small windows lie like others. A long chart calls all its nodes anyway,
+	// and a side that is too small must borrow from another node for each window.
+	mostNodesUnshared = 16
 	// shortList is how many of a side's best nodes nearly always have a file's holders among them.
 	shortList = 12
 )
@@ -21,6 +26,9 @@ const (
 // the window ranks the nodes, and those that already have their share of that window are passed over. The hashes
 // depend on node IDs alone, so a change of members moves few files. They know nothing of sizes, so the topology
 // may list exceptions: see Balance.
+//
+// A chart of small windows is nearly all calls, and spreading them gains nothing. So until a group has a large window,
+// a stretch of its windows counts as one on each side: see Spread.
 //
 // Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {
@@ -35,8 +43,9 @@ type Holders struct {
 		once    sync.Once
 		holders []cluster.NodeID // copies of them for each group
 	}
-	active     []bool // by node
-	exceptions map[place][]cluster.NodeID
+	active       []bool // by node
+	exceptions   map[place][]cluster.NodeID
+	sharedBefore []int64
 }
 
 type place struct {
@@ -46,7 +55,7 @@ type place struct {
 
 // NewHolders prepares the answers for a topology.
 func NewHolders(t *cluster.Topology) *Holders {
-	h := &Holders{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t)}
+	h := &Holders{groups: len(t.Groups), nodes: activeNodes(t), domain: domainsOf(t), sharedBefore: t.SharedBefore}
 	h.copies = min(cluster.Copies, len(h.nodes))
 	h.spread = h.domain.span(h.nodes)
 	h.active, h.exceptions = make([]bool, len(h.domain)), make(map[place][]cluster.NodeID, len(t.Exceptions))
@@ -64,6 +73,9 @@ func NewHolders(t *cluster.Topology) *Holders {
 func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 	h.split.Do(h.drawSides)
 	phase := uint64(window) % cycle
+	if h.shared(group, window) {
+		phase = uint64(window/stretch*2+window%2) % cycle
+	}
 	w := &h.windows[phase]
 	w.once.Do(func() { w.holders = h.place(phase) })
 	usual := w.holders[int(group)*h.copies:][:h.copies]
@@ -77,6 +89,10 @@ func (h *Holders) Of(group cluster.GroupID, window int64) []cluster.NodeID {
 		chosen = append(chosen, wanted[slices.IndexFunc(wanted, func(n cluster.NodeID) bool { return h.active[n] && h.fits(chosen, n) })])
 	}
 	return chosen
+}
+
+func (h *Holders) shared(group cluster.GroupID, window int64) bool {
+	return len(h.nodes) > mostNodesUnshared && int(group) < len(h.sharedBefore) && window >= 0 && window < h.sharedBefore[group]
 }
 
 func (h *Holders) drawSides() {

@@ -12,7 +12,14 @@ import (
 )
 
 // layout makes a cluster whose nodes are dealt out to so many domains.
+// layout returns a cluster all of whose windows are large, or that an older release has made.
 func layout(nodes, domains int) *cluster.Topology {
+	t := newLayout(nodes, domains)
+	t.SharedBefore = nil
+	return t
+}
+
+func newLayout(nodes, domains int) *cluster.Topology {
 	list := make([]cluster.Node, nodes)
 	for i := range list {
 		list[i].Domain = fmt.Sprint(i % domains)
@@ -120,21 +127,57 @@ func TestNewNodeTakesOnlyItsShareOfReplicas(t *testing.T) {
 }
 
 func TestNoNodeHoldsEveryWindow(t *testing.T) {
-	for _, size := range [][2]int{{4, 4}, {5, 5}, {6, 6}, {6, 3}, {7, 7}, {9, 3}, {48, 48}, {1000, 50}} {
-		h, run := NewHolders(layout(size[0], size[1])), 2
+	for _, size := range [][2]int{{4, 4}, {5, 5}, {6, 6}, {6, 3}, {7, 7}, {9, 3}, {17, 3}, {17, 17}, {48, 48}, {1000, 50}} {
+		run, small, grown := 2, newLayout(size[0], size[1]), newLayout(size[0], size[1])
 		if size[0] < 6 {
 			run = 4
 		}
-		for g := range cluster.GroupID(16) {
-			for first := int64(-4); first < 20; first++ {
-				always := h.Of(g, first)
-				for w := range int64(run) {
-					always = slices.DeleteFunc(always, func(n cluster.NodeID) bool { return !slices.Contains(h.Of(g, first+w), n) })
-				}
-				if len(always) > 0 {
-					t.Fatalf("%v: %v hold %d windows of group %d from %d", size, always, run, g, first)
+		for g := range grown.SharedBefore {
+			grown.SharedBefore[g] = int64(3 * g)
+		}
+		for _, h := range []*Holders{NewHolders(layout(size[0], size[1])), NewHolders(small), NewHolders(grown)} {
+			for g := range cluster.GroupID(16) {
+				for first := int64(-4); first < 2*stretch+4; first++ {
+					always := h.Of(g, first)
+					for w := range int64(run) {
+						always = slices.DeleteFunc(always, func(n cluster.NodeID) bool { return !slices.Contains(h.Of(g, first+w), n) })
+					}
+					if len(always) > 0 {
+						t.Fatalf("%v: %v hold %d windows of group %d from %d", size, always, run, g, first)
+					}
 				}
 			}
+		}
+	}
+}
+
+func TestSmallWindowsShareHoldersUntilOneIsLarge(t *testing.T) {
+	const first = 100 * stretch
+	top := newLayout(1000, 50)
+	nodesOf := func(group cluster.GroupID, from, to int64) int {
+		h, seen := NewHolders(top), map[cluster.NodeID]bool{}
+		for w := from; w < to; w++ {
+			checkCopies(t, top, h.Of(group, w))
+			for _, n := range h.Of(group, w) {
+				seen[n] = true
+			}
+		}
+		return len(seen)
+	}
+	var shares []Share
+	for w := range int64(26) {
+		shares = append(shares, Share{Group: 1, Window: first + w, Bytes: largeShare - 1}, Share{Group: 2, Window: first + w, Bytes: largeShare * (w / 13)})
+	}
+	top.SharedBefore = Spread(top, shares)
+	if small, early, late := nodesOf(1, first, first+26), nodesOf(2, first, first+13), nodesOf(2, first+13, first+26); small != 6 || early != 6 || late < 35 {
+		t.Errorf("a small group is on %d nodes, and one that grew on %d and then %d; want 6, 6 and nearly 39", small, early, late)
+	}
+	if again := Spread(top, nil); !slices.Equal(again, top.SharedBefore) {
+		t.Error("windows share holders again once the large ones have expired")
+	}
+	for _, e := range Balance(top, shares) {
+		if e.Group == 1 {
+			t.Errorf("the small window %d is taken from its neighbours", e.Window)
 		}
 	}
 }

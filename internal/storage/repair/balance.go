@@ -2,10 +2,10 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"reflect"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -22,8 +22,6 @@ const (
 	// settledGrowth is the change between two weighings above which a backfill is under way. It evens out by itself in part.
 	settledGrowth = 0.01
 )
-
-var errUnsettled = errors.New("files are on the move")
 
 // Weigh describes the files of a group. Those that only old snapshots need are about to go, and count as empty.
 func Weigh(layout *placement.Layout, files []state.FileInfo) *Weights {
@@ -53,9 +51,17 @@ func (a *Auditor) Balance(ctx context.Context) {
 		if !cfg.Host.Status(cluster.ControlGroup).Leading || len(t.Nodes) <= cluster.Copies {
 			continue
 		}
-		shares, err := weighAll(ctx, cfg, len(t.Groups))
+		shares, moving, err := weighAll(ctx, cfg, len(t.Groups))
 		rest = max(weighEvery, weighRest*time.Duration(len(shares)+len(t.Groups)))
 		if err != nil {
+			continue
+		}
+		if spread := placement.Spread(t, shares); !slices.Equal(spread, t.SharedBefore) {
+			err := commit(ctx, cfg, t, func(next *cluster.Topology) { next.SharedBefore = spread })
+			cfg.Log.Info("spreading windows that have grown large", "error", err)
+			continue
+		}
+		if moving {
 			continue
 		}
 		var total float64
@@ -69,11 +75,12 @@ func (a *Auditor) Balance(ctx context.Context) {
 	}
 }
 
-func weighAll(ctx context.Context, cfg Config, groups int) ([]placement.Share, error) {
+func weighAll(ctx context.Context, cfg Config, groups int) (all []placement.Share, moving bool, err error) {
 	ctx, cancel := cfg.Runtime.WithTimeout(ctx, weighEvery)
 	defer cancel()
 	shares := make([][]placement.Share, groups)
-	err := sched.Each(cfg.Runtime, groups, weighWidth, func(g int) error {
+	var unsettled atomic.Bool
+	err = sched.Each(cfg.Runtime, groups, weighWidth, func(g int) error {
 		group := cluster.GroupID(g)
 		w, err := route.Call(ctx, cfg.Control.Router(), group, WeighMethod, &Group{group})
 		if err != nil {
@@ -83,25 +90,29 @@ func weighAll(ctx context.Context, cfg Config, groups int) ([]placement.Share, e
 			shares[g] = append(shares[g], placement.Share{Group: group, Window: w.Windows[i], Bytes: w.Bytes[i]})
 		}
 		if w.Moving {
-			return errUnsettled
+			unsettled.Store(true)
 		}
 		return nil
 	})
-	return slices.Concat(shares...), err
+	return slices.Concat(shares...), unsettled.Load(), err
 }
 
-// commitExceptions changes nothing if the topology is no longer t, which they were planned for.
 func commitExceptions(ctx context.Context, cfg Config, t *cluster.Topology, exceptions []cluster.Exception) {
 	if len(exceptions)+len(t.Exceptions) == 0 || reflect.DeepEqual(exceptions, t.Exceptions) {
 		return
 	}
+	err := commit(ctx, cfg, t, func(next *cluster.Topology) { next.Exceptions = exceptions })
+	cfg.Log.Info("evening out the disks", "exceptions", len(exceptions), "before", len(t.Exceptions), "error", err)
+}
+
+// commit changes nothing if the topology is no longer t, which the change was planned for.
+func commit(ctx context.Context, cfg Config, t *cluster.Topology, change func(next *cluster.Topology)) error {
 	ctx, cancel := cfg.Runtime.WithTimeout(ctx, weighEvery)
 	defer cancel()
-	err := cfg.Control.Edit(ctx, func(next *cluster.Topology) error {
+	return cfg.Control.Edit(ctx, func(next *cluster.Topology) error {
 		if next.Version == t.Version+1 {
-			next.Exceptions = exceptions
+			change(next)
 		}
 		return nil
 	})
-	cfg.Log.Info("evening out the disks", "exceptions", len(exceptions), "before", len(t.Exceptions), "error", err)
 }
