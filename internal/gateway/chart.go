@@ -84,7 +84,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	spare := spareBytes(bill, q.spec.Method)
-	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare, wire.SeriesBytes))
+	fetched := q.chooseShort(groups, min(mostFetchedBytes, chart.BudgetBytes-bill.Bytes-spare))
+	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare+fetched, wire.SeriesBytes))
 	if q.holding != nil {
 		cost = q.refreshCost(cost, bill)
 	} else {
@@ -101,6 +102,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		if err != nil {
 			return nil, err
 		}
+		q.chooseShort(groups, fetched)
 	}
 
 	held, err := q.sample(ctx, q.plansOf(groups), spare)

@@ -17,6 +17,7 @@ type groupPlan struct {
 	at          wire.GroupAt
 	replicas    *scatter.Sites
 	headsWanted bool
+	short       bool // see chooseShort
 	mention
 	sent []mention // for each file
 }

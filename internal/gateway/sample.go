@@ -73,7 +73,7 @@ func (s *sampler) start(p *plan) {
 		return
 	}
 	job := stitch.NewChart(&q.spec, s.shapes, stitch.Strategy{
-		Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series,
+		Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series, Fetch: p.group.short,
 	})
 	for i := range p.pieces {
 		pc := &p.pieces[i]

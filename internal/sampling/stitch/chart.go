@@ -39,6 +39,7 @@ type Chart struct {
 	way     Way
 	zigzag  bool  // so one guess is not enough
 	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
+	fetch   bool  // see Strategy
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -59,7 +60,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 }
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
-	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes}
+	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, fetch: how.Fetch}
 	for i, p := range pieces {
 		if p.Count > 0 {
 			c.pieces = append(c.pieces, piece{Piece: p, number: i})
@@ -165,7 +166,7 @@ func (c *Chart) gather(r *Round, op byte) {
 	c.phase = gathering
 	for i := range c.pieces {
 		if op == opRaw {
-			most := c.rawShare()
+			most := c.rawShare(&c.pieces[i].Piece)
 			likely := min(c.pieces[i].Count-c.pieces[i].Excess, most)
 			r.add(i, rawWork(likely), int(likely), appendInts(r.begin(op), 0, most))
 		} else {
