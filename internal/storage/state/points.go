@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 	"sort"
 
@@ -31,8 +30,28 @@ func within[V any](run []timed[V], first, last int64) []timed[V] {
 	return run
 }
 
+// sortByTime merges the stretches that ascend. Late points come as a few of those, one for each write.
 func sortByTime[V any](run []timed[V]) {
-	slices.SortFunc(run, func(a, b timed[V]) int { return cmp.Compare(a.t, b.t) })
+	var ends []int
+	for i := 1; i < len(run); i++ {
+		if run[i].t < run[i-1].t {
+			ends = append(ends, i)
+		}
+	}
+	var later []timed[V]
+	for len(ends) > 0 {
+		ends = append(ends, len(run))
+		from, merged := 0, ends[:0]
+		for i := 0; i+1 < len(ends); i += 2 {
+			later = append(later[:0], run[ends[i]:ends[i+1]]...)
+			mergeInto(run[from:ends[i]], later) // in place, as the rest of run is its capacity
+			from = ends[i+1]
+			if from < len(run) {
+				merged = append(merged, from)
+			}
+		}
+		ends = merged
+	}
 }
 
 // span returns the places of the ascending times that lie in [first, last]. If there are none, to may be below from.
