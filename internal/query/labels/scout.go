@@ -39,14 +39,12 @@ func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, e
 			choices, stale = d.Match(wanted, req.Labeled)
 		}
 	}
-	answer := make([]byte, len(choices))
-	for g, choice := range choices {
-		if choice != nil {
-			answer[g] = 1
-			if req.Choices {
-				answer = append(answer, choice...)
-			}
-		}
+	answer := make([]byte, 0, len(choices))
+	for _, choice := range choices {
+		answer = append(answer, byte(min(len(choice), 1)))
+	}
+	for i := 0; i < len(choices) && req.Choices; i++ {
+		answer = append(answer, choices[i]...)
 	}
 	return &wire.Reply{Results: []wire.Result{{Data: answer}}}, nil
 }
