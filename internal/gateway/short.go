@@ -52,10 +52,13 @@ func (q *query) chooseShort(groups []*groupPlan, room int64) (bytes int64) {
 	return bytes
 }
 
-// rawPoints returns how many points a series would probably send, and how many at most. One of a single segment sends
-// none, as it takes one round anyway.
+// rawPoints returns how many points a series would probably send, and how many at most. One that has a single segment or
+// stored levels sends none, as it takes few rounds anyway.
 func rawPoints(p *wire.SeriesPlan, chartPoints int) (likely, most int64) {
-	for i := 0; i < len(p.Segments) && len(p.Segments) > 1; i++ {
+	if len(p.Segments) == 1 || slices.ContainsFunc(p.Segments, func(s wire.Segment) bool { return s.Stored }) {
+		return 0, 0
+	}
+	for i := range p.Segments {
 		s := &p.Segments[i]
 		piece := stitch.Piece{Count: s.Count, Excess: s.Excess}
 		likely, most = likely+s.Count-s.Excess, most+piece.FetchPoints(chartPoints)

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -131,7 +130,7 @@ func Open(cfg Config) (*Node, error) {
 	n.Space = space.NewWatch(space.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Log: cfg.Log, Disk: disk,
 		Topology: func() *cluster.Topology { return n.Control.Topology() },
-		Groups:   func() []cluster.GroupID { return slices.Sorted(maps.Keys(n.Store.List())) },
+		Groups:   func() []cluster.GroupID { return n.Store.Groups() },
 	})
 	if usage := disk.Usage(); cfg.LogTuning.SegmentBytes == 0 && usage.Reserve < 256<<20 {
 		cfg.LogTuning.SegmentBytes = max(usage.Reserve/16, 64<<10) // the log gives back room a segment at a time

@@ -63,7 +63,7 @@ func (s *Store) deleteIf(ctx context.Context, id cluster.FileID, unwanted func(*
 		s.mu.Unlock()
 		return nil
 	}
-	delete(s.copies, id)
+	s.strike(id)
 	c.uncache()
 	s.mu.Unlock()
 	if err := s.cfg.FS.Remove(s.path(c)); !errors.Is(err, fs.ErrNotExist) {

@@ -65,7 +65,7 @@ func (s *Store) addCopy(c *localCopy) {
 	if old := s.copies[c.id]; old != nil {
 		old.uncache()
 	}
-	s.copies[c.id] = c
+	s.enter(c)
 }
 
 // steadyFile syncs each chunk, in its turn. If whole files were synced at once, the log would wait behind them:

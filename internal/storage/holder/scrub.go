@@ -48,9 +48,7 @@ func (s *Store) Run(ctx context.Context) {
 // scrub checks each file once, beginning after the cursor.
 func (s *Store) scrub(ctx context.Context) {
 	cursor, savedAt := s.readCursor(), s.cfg.Runtime.Now()
-	s.mu.Lock()
 	all := s.sortedCopies()
-	s.mu.Unlock()
 	next := sort.Search(len(all), func(i int) bool { return cluster.CompareFileIDs(all[i].id, cursor) > 0 })
 	for _, c := range slices.Concat(all[next:], all[:next]) {
 		s.verify(ctx, c, true)

@@ -7,6 +7,7 @@ package holder
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -59,9 +60,10 @@ type Store struct {
 
 	mu      sync.Mutex
 	copies  map[cluster.FileID]*localCopy
-	busy    map[cluster.FileID]chan struct{} // being fetched or deleted; closed when that ends
-	offers  map[cluster.FileID][]byte        // built here, and not yet pulled by their holders
-	syncing map[cluster.FileID]time.Duration // since when
+	byGroup map[cluster.GroupID]map[cluster.FileID]*localCopy // the same
+	busy    map[cluster.FileID]chan struct{}                  // being fetched or deleted; closed when that ends
+	offers  map[cluster.FileID][]byte                         // built here, and not yet pulled by their holders
+	syncing map[cluster.FileID]time.Duration                  // since when
 
 	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
 	unfetchedTil time.Duration
@@ -94,6 +96,7 @@ func Open(cfg Config) (*Store, error) {
 		steady:      sched.NewSemaphore(steadyWrites),
 		damage:      sched.NewSignal(),
 		copies:      map[cluster.FileID]*localCopy{},
+		byGroup:     map[cluster.GroupID]map[cluster.FileID]*localCopy{},
 		busy:        map[cluster.FileID]chan struct{}{},
 		offers:      map[cluster.FileID][]byte{},
 		syncing:     map[cluster.FileID]time.Duration{},
@@ -144,7 +147,7 @@ func (s *Store) list() error {
 			return err
 		}
 		c.size = info.Size()
-		s.copies[c.id] = c
+		s.enter(c)
 	}
 	return nil
 }
@@ -184,31 +187,52 @@ func (s *Store) Has(id cluster.FileID) bool {
 	return c != nil && !c.damaged
 }
 
-// List returns what is here, by group.
-func (s *Store) List() map[cluster.GroupID]manifest.Listing {
+// enter and strike need s.mu.
+func (s *Store) enter(c *localCopy) {
+	if s.byGroup[c.id.Group] == nil {
+		s.byGroup[c.id.Group] = map[cluster.FileID]*localCopy{}
+	}
+	s.copies[c.id], s.byGroup[c.id.Group][c.id] = c, c
+}
+
+func (s *Store) strike(id cluster.FileID) {
+	delete(s.copies, id)
+	delete(s.byGroup[id.Group], id)
+	if len(s.byGroup[id.Group]) == 0 {
+		delete(s.byGroup, id.Group)
+	}
+}
+
+// Groups returns those that have files here, in order.
+func (s *Store) Groups() []cluster.GroupID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	groups := map[cluster.GroupID]manifest.Listing{}
-	for _, c := range s.sortedCopies() {
-		l := groups[c.id.Group]
+	return slices.Sorted(maps.Keys(s.byGroup))
+}
+
+// List returns a group's files that are here.
+func (s *Store) List(group cluster.GroupID) (l manifest.Listing) {
+	s.mu.Lock()
+	for id, c := range s.byGroup[group] {
 		if c.damaged {
-			l.Damaged = append(l.Damaged, c.id)
+			l.Damaged = append(l.Damaged, id)
 		} else {
-			l.Sound = append(l.Sound, c.id)
+			l.Sound = append(l.Sound, id)
 		}
-		groups[c.id.Group] = l
 	}
-	return groups
+	s.mu.Unlock() // every read needs it
+	slices.SortFunc(l.Sound, cluster.CompareFileIDs)
+	slices.SortFunc(l.Damaged, cluster.CompareFileIDs)
+	return l
 }
 
 // Damage is notified when a copy is found damaged, so that the owner of the manifest can have it replaced.
 func (s *Store) Damage() <-chan struct{} { return s.damage }
 
 func (s *Store) sortedCopies() []*localCopy {
-	all := make([]*localCopy, 0, len(s.copies))
-	for _, c := range s.copies {
-		all = append(all, c)
-	}
+	s.mu.Lock()
+	all := slices.AppendSeq(make([]*localCopy, 0, len(s.copies)), maps.Values(s.copies))
+	s.mu.Unlock()
 	slices.SortFunc(all, func(a, b *localCopy) int { return cluster.CompareFileIDs(a.id, b.id) })
 	return all
 }

@@ -109,12 +109,12 @@ func (a *Auditor) stagger() time.Duration {
 
 // Run audits until ctx ends. The node must know its topology.
 func (a *Auditor) Run(ctx context.Context) {
-	listing := a.cfg.Store.List()
+	held := a.cfg.Store.Groups()
 	var unsure []cluster.GroupID
 	for g := range a.cfg.Control.Topology().Groups {
 		group := cluster.GroupID(g)
 		a.setRestored(group, false)
-		if _, ok := listing[group]; ok {
+		if slices.Contains(held, group) {
 			a.schedule(group, a.stagger())
 		} else {
 			unsure = append(unsure, group)
@@ -130,7 +130,7 @@ func (a *Auditor) Run(ctx context.Context) {
 		}
 		if sweep {
 			sweepAt = a.cfg.Runtime.Now() + AuditEvery
-			for group := range a.cfg.Store.List() {
+			for _, group := range a.cfg.Store.Groups() {
 				a.schedule(group, delay())
 			}
 		}
@@ -170,9 +170,8 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	}
 	a.mu.Unlock()
 	if len(groups) > 0 {
-		listing := a.cfg.Store.List()
 		_ = sched.Each(a.cfg.Runtime, len(groups), auditWidth, func(i int) error {
-			if err := a.audit(ctx, groups[i], listing[groups[i]]); err != nil && ctx.Err() == nil {
+			if err := a.audit(ctx, groups[i], a.cfg.Store.List(groups[i])); err != nil && ctx.Err() == nil {
 				a.cfg.Log.Debug("audit failed and will be tried again", "group", groups[i], "error", err)
 				a.schedule(groups[i], auditRetry+a.stagger())
 			}
