@@ -128,6 +128,20 @@ func (p *SievePage) estimate(m *Mark) {
 	}
 }
 
+// Sharpen sets the running sums of a mark whose rank is sure, given the sums of its block's points before it: of their
+// times since the page's first, and of their scaled values.
+func (p *SievePage) Sharpen(m *Mark, t, v Estimate) {
+	const rounding = 0x1p-49
+	first, _ := p.Covers(m.Block)
+	base := float64(float64(m.Rank-first) * p.base)
+	m.V = p.values.upTo(m.Block)
+	m.V.Sum, m.V.Err = m.V.Sum+(v.Sum-base), m.V.Err+v.Err+float64((math.Abs(v.Sum)+math.Abs(base))*rounding)
+	if p.step == 0 {
+		m.T = p.times.upTo(m.Block)
+		m.T.Sum, m.T.Err = m.T.Sum+t.Sum, m.T.Err+t.Err+float64(t.Sum*rounding)
+	}
+}
+
 // Offsets estimates the sums of some points' offsets from an origin. Values are scaled.
 type Offsets struct {
 	OriginT int64
@@ -141,9 +155,9 @@ type Offsets struct {
 // setEnds sets the marks that stand for the page's start and end.
 func (p *SievePage) setEnds() {
 	p.begin = Mark{Block: -1, Rank: p.first}
-	p.end = Mark{Block: p.blocks, Rank: p.first + p.n, T: p.evenSum(p.n), V: p.values.total(p.blocks)}
+	p.end = Mark{Block: p.blocks, Rank: p.first + p.n, T: p.evenSum(p.n), V: p.values.upTo(p.blocks)}
 	if p.step == 0 {
-		p.end.T = p.times.total(p.blocks)
+		p.end.T = p.times.upTo(p.blocks)
 	}
 }
 

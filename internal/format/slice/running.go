@@ -75,7 +75,8 @@ func (r *running) at(e *Estimate, b, whole int, f, each float64, doubt int) {
 	}
 }
 
-func (r *running) total(blocks int) Estimate {
+// upTo estimates the sum of the first so many blocks.
+func (r *running) upTo(blocks int) Estimate {
 	return Estimate{Sum: r.quantum * float64(r.ends[blocks]), Err: r.quantum}
 }
 

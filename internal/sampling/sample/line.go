@@ -101,11 +101,16 @@ type mean struct {
 	additions int
 }
 
+// sums returns the sums of the times and of the values, with all their errors.
+func (m *mean) sums() (t, v slice.Estimate) {
+	rounding := float64(m.additions+2) * epsilon
+	return slice.Estimate{Sum: m.t, Err: m.tErr + m.tSize*rounding}, slice.Estimate{Sum: m.v, Err: m.vErr + m.vSize*rounding}
+}
+
 func (m *mean) line(anchor Point) line {
 	l := line{Line: vector.Line{T: anchor.T, V: anchor.V * vector.Scale}}
-	rounding := float64(m.additions+2) * epsilon
-	l.Slope, l.doubt = slopeOf(m.n, m.t, m.tErr+m.tSize*rounding,
-		m.v-m.n*l.V, m.vErr+m.vSize*rounding+m.n*math.Abs(l.V)*epsilon)
+	t, v := m.sums()
+	l.Slope, l.doubt = slopeOf(m.n, t.Sum, t.Err, v.Sum-m.n*l.V, v.Err+m.n*math.Abs(l.V)*epsilon)
 	return l
 }
 

@@ -19,7 +19,7 @@ type sifting struct {
 	detail    *slice.Detail
 	cuts      []cut
 	plain     Sum
-	refined   bool // the line no longer comes from the sieves
+	refined   bool // the line no longer comes from the sieves alone
 }
 
 // cut is the part of a block that is inside a bucket, when a candidate outside it shows that the pick may be there.
@@ -102,7 +102,8 @@ func (p *Part) pickSifted(anchor Point, next ahead) Point {
 	return p.settle()
 }
 
-// refine learns the next bucket's mean from its points, or if those take many reads, from its exact sums.
+// refine learns the next bucket's mean better from the points of the blocks that its edges cut, which is where nearly all
+// the doubt lies. If that does not help, as beside a sentinel, it sums the bucket exactly.
 func (p *Part) refine() {
 	s := &p.search
 	if s.known == perfect || p.sifting.refined {
@@ -110,18 +111,43 @@ func (p *Part) refine() {
 	}
 	p.sifting.refined = true
 	p.sifting.misses.Mean++
-	m := mean{origin: s.anchor.T}
 	for k := range p.sifting.next {
-		rest := p.spanOf(&p.sifting.next[k])
-		if s.next.rest != nil || !rest.readLeaves(rest.i, rest.j) {
-			p.learn(perfect)
-			return
-		}
-		for m.n += float64(rest.j - rest.i); rest.i < rest.j; rest.i = rest.chunkEnd(rest.i, rest.j) {
-			m.addPoints(rest.head(0).span)
+		if c := &p.sifting.next[k]; c.sifted {
+			c.readCutBlocks()
+			p.sharpen(c, &c.from, c.start)
+			p.sharpen(c, &c.to, c.end)
 		}
 	}
-	s.line = m.line(s.anchor)
+	before := s.line.doubt
+	p.estimateSifted()
+	if s.known != perfect && !(s.line.doubt < before/2) {
+		p.learn(perfect)
+	}
+}
+
+// readCutBlocks starts to read what sharpen needs, in one read if little lies between the share's ends.
+func (s *share) readCutBlocks() {
+	first, _ := s.page(s.from.Page).Covers(s.from.Block)
+	last, _ := s.page(s.to.Page).Covers(s.to.Block)
+	if end := s.from.Rank + s.from.Doubt; float64(last-end)*s.run.LeafBytesPerPoint() > slice.ReadBytes {
+		s.readLeaves(first, end)
+		first = last
+	}
+	s.readLeaves(first, s.to.Rank+s.to.Doubt)
+}
+
+// sharpen replaces the guess at the running sums at one of a share's ends by a sum of its block's points.
+func (p *Part) sharpen(s *share, m *slice.Mark, end int) {
+	m.Rank, m.Doubt = p.indexOf(s, end), 0
+	page := s.page(m.Page)
+	first, _ := page.Covers(m.Block)
+	var before mean
+	before.origin, _ = page.Origin()
+	for rest := (span{s.source, first, m.Rank}); rest.i < rest.j; rest.i = rest.chunkEnd(rest.i, rest.j) {
+		before.addPoints(rest.head(0).span)
+	}
+	t, v := before.sums()
+	page.Sharpen(m, t, v)
 }
 
 // estimateSifted sets the search's line from the shares of the next bucket.
