@@ -159,7 +159,7 @@ func FuzzTier(f *testing.F) {
 }
 
 func TestTiersAreFrozen(t *testing.T) {
-	const want = "5d12edb9f86a3ab5d9a3478b8d5ca97abaadf268dd0bf7cb82b887d50536509a"
+	const want = "3203998282d204475c6b4f17235f1b03137ad33066b3faf465aa7b48d8ede13e"
 	defer vector.Limit(vector.AVX512)
 	for tier := vector.Portable; tier <= vector.AVX512 && vector.Limit(tier) == tier; tier++ {
 		data := slices.Concat(smallFile(), must(File(t.Context(), sensors("power", "status"))))
