@@ -16,7 +16,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
-  sieve-hemmed sieve-window sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
+  sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
   shared-window hidden-end hidden-latest
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
@@ -342,6 +342,8 @@ choose() {
     case $1 in
     sieve-hemmed) set -- sampling/sift/keep.go ' && after.t-before.t <= k.Nanos' '' ;;
     sieve-window) set -- sampling/sift/keep.go 'p.index >= first+k.Points ||' 'p.index >= first+k.Points*3/2 ||' ;;
+    sieve-blocks) set -- sampling/sift/keep.go 'above: {least.High, most.High}' 'above: {most.High, least.High}' ;;
+    sieve-sharpen) set -- format/slice/mark.go 'm.V.Err+v.Err+' 'v.Err+' ;;
     sieve-miss) set -- format/slice/running.go 'missOf(r.misses[b])' 'missOf(r.misses[b])/2' ;;
     sieve-warp) set -- format/slice/mark.go 'int(p.warps[b])+1' '0' ;;
     sieve-slopes) set -- sampling/sample/sieve.go '!page.Serves(a' 'false && !page.Serves(a' ;;
