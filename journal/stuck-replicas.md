@@ -27,7 +27,7 @@ The tag was first named `invariants`. Pebble has a tag of that name, with which 
 |---|---|
 | Applied lags Commit for some seconds | That is also what overload looks like |
 | One step takes some seconds by the clock | A pause of the process, or a snapshot of a million series, looks the same |
-| A counter stands still for 12 looks of a watchdog | Chosen. A paused process makes no looks, and steps that visit every series count each one |
+| A counter stands still for 8 looks of a watchdog | Chosen. A paused process makes no looks, and steps that visit every series count each one |
 
 A stuck node gives up all its leads, not only that group's. Its patrol blocks on the wedged state, and its workers keep their cores while they wait for the lock, so its other groups would stop sealing soon after.
 Treating it as a whole also needed no new message: pulses report the time as a slow fsync, which 0.3.0 already answers by sending no leads and no reads.
@@ -41,12 +41,13 @@ in all of them and none computes or is in a system call in four. With 2 s betwee
 
 ## Scrapes
 
-Any gauge that takes the state's lock hung the whole of `/metrics`. Skipping stuck replicas would have left the first 3 s, and every later gauge. So the node's registry gives each metric 2 s.
+Any gauge that takes the state's lock hung the whole of `/metrics`. Skipping stuck replicas would have left the first seconds, and every later gauge. So the node's registry gives each metric 2 s.
 The first version timed `Collect`, and still hung on a real node: a gauge's function runs in `Write`.
 
 ## Result
 
-The history check on 4 nodes, on a busy shared machine:
+The limit was first 3 s. A write is given up after 4 s, and in one run a write failed: Raft had deadlocked, one follower's pulses still got through, and it would not vote until the
+watchdog spoke, at 4.1 s. The limit is now 2 s. With the first limit, the history check on 4 nodes of a busy shared machine gave:
 
 | Fault | Requests through other nodes | Failed | Slowest chart | Slowest write | Node back after |
 |---|---|---|---|---|---|

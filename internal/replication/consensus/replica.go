@@ -141,7 +141,7 @@ func (r *replica) raiseTerm(term uint64) {
 
 // advance carries out all that Raft wants done.
 func (r *replica) advance() {
-	r.stepping.expect(stuckAfter + idleInterval)
+	r.stepping.expect(stuckAfter)
 	for r.hasReady() {
 		rd := r.raft.Ready()
 		if r.host.ctx.Err() != nil {

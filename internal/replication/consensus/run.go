@@ -18,7 +18,7 @@ func (h *Host) Run(ctx context.Context) error {
 	h.requestTrim()
 	h.spawn(h.watch)
 	for ctx.Err() == nil && h.ctx.Err() == nil {
-		h.ticking.expect(stuckAfter + idleInterval)
+		h.ticking.expect(stuckAfter)
 		now := h.rt.Now()
 		if h.regroup.Swap(false) {
 			h.watchPeers()

@@ -16,11 +16,12 @@ import (
 // they would of a stalled disk, and so the others hand it no lead and no reads.
 const (
 	lookInterval = 250 * time.Millisecond
-	stuckAfter   = 3 * time.Second
+	// stuckAfter leaves a write, which is given up after 4 s, the time to reach the next leader.
+	stuckAfter   = 2 * time.Second
 	// timePerByte is added for a large entry or write, at a small part of their usual speed.
 	timePerByte = 250 * time.Nanosecond
 	// Others are often ahead in the queue for a core, or for the disk.
-	turnPatience = 4 * stuckAfter
+	turnPatience = 12 * time.Second
 	diskPatience = 5 * time.Second
 )
 

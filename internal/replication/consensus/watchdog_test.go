@@ -50,7 +50,7 @@ func TestSlowIsNotStuck(t *testing.T) {
 		stuck          bool
 	}{
 		"a step that stands still":        {entries: 1, bytes: 1, steps: 10, stuck: true},
-		"a long queue of slow entries":    {entries: 20, bytes: 1, steps: 2},
+		"a long queue of slow entries":    {entries: 20, bytes: 1, steps: 1},
 		"a long step that shows progress": {entries: 1, bytes: 1, steps: 30, counted: true},
 		"a large entry":                   {entries: 1, bytes: 16 << 20, steps: 5},
 		"a step during a pause":           {entries: 1, bytes: 1, steps: 2, pause: true},

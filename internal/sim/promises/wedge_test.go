@@ -14,7 +14,7 @@ import (
 )
 
 // noticeLimit is how long a cluster may take to get round a wedged replica.
-const noticeLimit = 5 * time.Second
+const noticeLimit = 3 * time.Second
 
 func (r *rig) leads(m *sim.Machine) (groups []cluster.GroupID) {
 	n := r.nodes[m.Process]
