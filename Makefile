@@ -24,7 +24,7 @@ lint: lint-go lint-scripts lint-page
 lint-go:
 	golangci-lint run ./...
 	golangci-lint run --build-tags checked ./internal/base/... ./internal/node/...
-	cd experiments/rpc && golangci-lint run ./...
+	cd experiments && golangci-lint run ./...
 
 lint-scripts:
 	git ls-files -z '*.sh' | xargs -0 shellcheck .ci/run
@@ -48,10 +48,12 @@ race:
 generate:
 	go generate ./...
 	go mod tidy
+	go mod tidy -C experiments
 	npm --prefix $(page) run --silent build
 
 current:
 	go mod tidy -diff
+	go mod tidy -C experiments -diff
 	before=$$(git diff | cksum); go generate ./... >/dev/null; \
 	[[ $$(git diff | cksum) == "$$before" ]] || { git diff --stat; echo "generated code was out of date"; exit 1; }
 

@@ -2,7 +2,7 @@
 
 // Command coldreads compares ways to read small extents of a file that is far larger than the page cache.
 //
-//	go run ./experiments/coldreads FILE GIB
+//	go run -C experiments ./coldreads FILE GIB
 //
 // It writes FILE if need be. CPU is the whole machine's, since interrupts and page reclaim are a large part of it,
 // so run it on an idle one. With enough free memory for the file, pass -warm to time cached reads instead.

@@ -1,7 +1,7 @@
 // Command logstore compares two stores for the Raft log: a Pebble database, and segment files in
 // Pebble's record framing. It writes 4 entries per fsync over 16 groups, and truncates as a node would.
 //
-//	go run ./experiments/logstore pebble|segments DIR ENTRY_BYTES TOTAL_MB
+//	go run -C experiments ./logstore pebble|segments DIR ENTRY_BYTES TOTAL_MB
 package main
 
 import (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/client"
-	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/experiments/compare/rig"
 	"github.com/shardline/shardline/internal/tools/bench"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/experiments/compare/rig"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/bench"
 )

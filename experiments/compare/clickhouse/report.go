@@ -5,7 +5,7 @@ import (
 	"math"
 	"runtime"
 
-	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/experiments/compare/rig"
 )
 
 func (c *command) report(all []*results, ours *rig.Cluster, theirs *engine) error {

@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/experiments/compare/rig"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shardline/shardline/compare/rig"
+	"github.com/shardline/shardline/experiments/compare/rig"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
 
