@@ -72,7 +72,10 @@ type File struct {
 func Open(data []byte) (*File, error) { return open(&File{data: data, size: len(data)}) }
 
 // OpenFrom is Open for a file of some size that may not be in memory.
-func OpenFrom(src Source, size int) (*File, error) { return open(&File{src: src, size: size}) }
+func OpenFrom(src Source, size int) (*File, error) {
+	OpenAhead(src, size)
+	return open(&File{src: src, size: size})
+}
 
 func open(f *File) (*File, error) {
 	label, err := f.label()
@@ -92,13 +95,17 @@ func open(f *File) (*File, error) {
 	return f, nil
 }
 
-// label returns the footer or, if the file has none, the header. A usual directory comes in with the footer.
-func (f *File) label() ([]byte, error) {
+// OpenAhead starts the read that OpenFrom needs. A usual directory comes in with the footer.
+func OpenAhead(src Source, size int) {
 	const usualDirectory = 6 << 10
+	src.Ahead(max(0, size-usualDirectory), size, Summary)
+}
+
+// label returns the footer or, if the file has none, the header.
+func (f *File) label() ([]byte, error) {
 	if f.size < vector.Overread {
 		return nil, damaged("footer", 0)
 	}
-	f.ahead(max(0, f.size-usualDirectory), f.size, Summary)
 	at, size := f.size-footerSize, footerSize
 	b, err := f.bytes(at, f.size, 0, Summary)
 	if err == nil && string(b[:len(magic)]) != magic {

@@ -51,10 +51,18 @@ func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.Fil
 	}
 	s.mu.Unlock()
 	for i := range held {
+		if h := &held[i]; h.cached != nil {
+			h.view = session.View(h.pages)
+			if h.file.Load() == nil {
+				slice.OpenAhead(&h.view, h.pages.Size())
+			}
+		}
+	}
+	for i := range held {
 		h := &held[i]
 		files[i] = &h.slice
 		if h.cached != nil && h.file.Load() != nil {
-			_ = h.openSlice(session) // it reads nothing
+			_ = h.openSlice() // it reads nothing
 			continue
 		}
 		if _, chore := task.(paged.Chore); !chore && s.awaitsRepair(&refs[i]) {
@@ -104,14 +112,16 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		c := s.copies[ref.ID]
 		if c != nil && h.cached == nil {
 			// Where no better copy is to be had, a damaged one still serves the parts whose checksums hold.
-			h.cached, err = s.retain(c, ref)
+			if h.cached, err = s.retain(c, ref); err == nil {
+				h.view = session.View(h.pages)
+			}
 		}
 		s.mu.Unlock()
 		if c == nil {
 			return errors.Join(fetchErr, fmt.Errorf("slice %v is missing", ref.ID))
 		}
 		if h.cached != nil {
-			err = h.openSlice(session)
+			err = h.openSlice()
 		}
 		if !isDamage(err) {
 			break
@@ -144,8 +154,7 @@ func (s *Store) retain(c *localCopy, ref *cluster.FileRef) (*cached, error) {
 	return c.cached, nil
 }
 
-func (h *heldFile) openSlice(session *paged.Session) error {
-	h.view = session.View(h.pages)
+func (h *heldFile) openSlice() error {
 	known := h.file.Load()
 	if known == nil {
 		file, err := slice.OpenFrom(&h.view, h.pages.Size())

@@ -96,7 +96,7 @@ func (d *disk) read(f *File, pieces []*extent, direct bool) error {
 	}
 	size := min(pieces[len(pieces)-1].span().to, f.size) - from
 	read := func(file vfs.File) error {
-		n, err := readAt(file, rooms, from)
+		n, err := readAt(file, rooms, from, size)
 		if n >= size {
 			return nil
 		}

@@ -6,7 +6,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // Elsewhere all reads pass through the system's cache.
 
-func readAt(file vfs.File, buffers [][]byte, offset int) (int, error) {
+func readAt(file vfs.File, buffers [][]byte, offset, _ int) (int, error) {
 	return readAndCopy(file, buffers, offset)
 }
 
