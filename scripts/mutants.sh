@@ -255,16 +255,16 @@ choose() {
     ;;
   paged-*)
     tests=(./internal/storage/paged)
-    local session=storage/paged/session.go
+    local reads=storage/paged/read.go
     case $1 in
     paged-loading) set -- storage/paged/file.go 'if e.loading != nil {' 'if false {' ;;
     paged-short) set -- storage/paged/disk.go 'if n >= size {' 'if n > 0 || size == 0 {' ;;
     paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, nil' ;;
-    paged-failed) set -- $session 'f.forget(s)' '' ;;
-    paged-stall) set -- $session 's.pager.stalled() ||' '' ;;
+    paged-failed) set -- $reads 'f.forget(s)' '' ;;
+    paged-stall) set -- $reads 's.pager.stalled() ||' '' ;;
     paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
     paged-summary) set -- storage/paged/cache.go 'c.laps%summaryLaps != 0' 'false' ;;
-    paged-turns) set -- $session 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
+    paged-turns) set -- $reads 'flow, born := s.task.Place()' 'flow, born := Chore{Born: p.rt.Now()}.Place()' ;;
     esac
     ;;
   leaderless-reminder)

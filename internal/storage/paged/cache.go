@@ -50,6 +50,7 @@ type block struct {
 // between the extents that it spares. A long read may fill several, so nothing is ever moved.
 type cache struct {
 	size, limit atomic.Int64 // of the blocks
+	short       atomic.Bool  // it has been full, and may be so again whenever the heap grows
 	held        [2]atomic.Int64
 
 	mu     locks.Mutex[cache] // before any file's
@@ -100,6 +101,9 @@ func (c *cache) take(want int) *extent {
 // cache passes its limit, since no read may wait for another reader.
 func (c *cache) advance(laps int) {
 	size := c.size.Load()
+	if c.full() {
+		c.short.Store(true)
+	}
 	fewHoles := c.held[slice.Points].Load()+c.held[slice.Summary].Load() >= size-size/4
 	if c.at = min(c.at+1, len(c.blocks)); laps >= 4 || size == 0 || !c.full() && (fewHoles || laps >= 1) {
 		b := newBlock(int(c.nextBlockSize()))

@@ -35,6 +35,7 @@ type handleKey struct {
 type handle struct {
 	users  atomic.Int32
 	opened sync.Once
+	ready  atomic.Bool // file is set
 	file   vfs.File
 	err    error
 }
@@ -72,6 +73,7 @@ func (d *disk) use(key handleKey, f func(vfs.File) error) error {
 			h.file = file
 			readOnlyWhatIsAsked(file)
 			uncached.Bypass(file, key.direct)
+			h.ready.Store(true)
 		}
 	})
 	if h.err != nil {
@@ -88,13 +90,20 @@ func (d *disk) close(f *File) {
 	d.handles.Remove(handleKey{f, true})
 }
 
-// read fills extents that follow each other in a file, past the page cache if it may and can.
-func (d *disk) read(f *File, pieces []*extent, direct bool) error {
-	from, rooms := pieces[0].from, make([][]byte, len(pieces))
-	for k, e := range pieces {
-		rooms[k] = e.data
+// find returns a descriptor that is open already, which the caller must release, or nil.
+func (d *disk) find(key handleKey) *handle {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	h, ok := d.handles.Get(key)
+	if !ok || !h.ready.Load() {
+		return nil
 	}
-	size := min(pieces[len(pieces)-1].span().to, f.size) - from
+	h.users.Add(1)
+	return h
+}
+
+// read puts size bytes from an offset into rooms, past the page cache if it may and can.
+func (d *disk) read(f *File, rooms [][]byte, from, size int, direct bool) error {
 	read := func(file vfs.File) error {
 		n, err := readAt(file, rooms, from, size)
 		if n >= size {

@@ -97,7 +97,7 @@ func (p *Pager) Fit(most int64, machineIdle bool) {
 }
 
 // overflows reports whether reads should leave their bytes in the page cache too.
-func (p *Pager) overflows() bool { return p.machineIdle.Load() && p.cache.full() }
+func (p *Pager) overflows() bool { return p.machineIdle.Load() && p.cache.short.Load() }
 
 // Backlog returns how long the disk needs for the reads that it has been given.
 func (p *Pager) Backlog() time.Duration {

@@ -22,6 +22,15 @@ func readAt(file vfs.File, buffers [][]byte, offset, size int) (int, error) {
 	}
 }
 
+// readIfCached returns how many bytes it could read with no wait for the disk.
+func readIfCached(file vfs.File, buffers [][]byte, offset int) int {
+	if file.Fd() == vfs.InvalidFd {
+		return 0
+	}
+	n, _ := unix.Preadv2(int(file.Fd()), buffers, int64(offset), unix.RWF_NOWAIT)
+	return n
+}
+
 // useHugePages makes memory cheaper to touch first, to read into and to search.
 func useHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 

@@ -35,6 +35,33 @@ func TestThePageCacheIsUsedOnlyByAFullCacheOnAnIdleMachine(t *testing.T) {
 	}
 }
 
+func TestWhatOverflowedIntoThePageCacheParksNobody(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "f")
+	f, reader := open(t, sched.Real, vfs.Default, path), new(task)
+	defer f.Release()
+	file, err := vfs.Default.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	if readIfCached(file, [][]byte{make([]byte, 1)}, 0) < 1 {
+		t.Skip("this file system cannot say what it has cached")
+	}
+	f.pager.Fit(0, true)
+	v := f.viewFor(reader)
+	defer v.session.End()
+	forget(file, 0, 0)
+	for range 2 { // from the disk, and then from the page cache
+		reader.parks = 0
+		for at := 0; at < 8<<20; at += 100_000 {
+			need(t, v, at, at+100_000, 0)
+		}
+	}
+	if reader.parks > 8 { // the kernel may have evicted a little
+		t.Errorf("the reader was parked %d times", reader.parks)
+	}
+}
+
 // refusingFS has a first descriptor that takes no read, as a direct one does where blocks are larger than a page.
 type refusingFS struct {
 	vfs.FS

@@ -10,6 +10,7 @@ func readAt(file vfs.File, buffers [][]byte, offset, _ int) (int, error) {
 	return readAndCopy(file, buffers, offset)
 }
 
-func useHugePages([]byte)           {}
-func forget(vfs.File, int64, int64) {}
-func readOnlyWhatIsAsked(vfs.File)  {}
+func readIfCached(vfs.File, [][]byte, int) int { return 0 }
+func useHugePages([]byte)                      {}
+func forget(vfs.File, int64, int64)            {}
+func readOnlyWhatIsAsked(vfs.File)             {}

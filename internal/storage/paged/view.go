@@ -63,7 +63,7 @@ func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
 	if gap := v.missing(v.file.spanOf(from, to)); gap.len() > 0 {
 		v.start(v.widen(gap, v.file.spanOf(from, max(to, limit)).to), kind)
 	}
-	if len(b) > 0 {
+	if b = v.Peek(from); len(b) > 0 {
 		return b, nil
 	}
 	return v.park(from, kind)
@@ -146,6 +146,9 @@ func (v *View) widen(s span, limit int) span {
 func (v *View) start(s span, kind slice.Kind) {
 	for s = v.missing(s); s.len() > 0; s = v.missing(s) {
 		part := span{s.from, min(s.from+longestRead, s.to)}
-		v.pending, s.from = append(v.pending, v.session.queue(v.file, part, kind)), part.to
+		if !v.file.pager.overflows() || !v.file.loadAtOnce(part, kind) {
+			v.pending = append(v.pending, v.session.queue(v.file, part, kind))
+		}
+		s.from = part.to
 	}
 }
