@@ -26,7 +26,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   waits-for-itself
-  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
+  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder stale-relay write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -270,6 +270,10 @@ choose() {
   leaderless-reminder)
     tests=(./internal/sim/promises -run 'KnowsNoMember')
     set -- replication/control/warden.go 's.remindReplica(ctx)' ''
+    ;;
+  stale-relay)
+    tests=(./internal/replication/control -run 'RelayedReads')
+    set -- replication/control/relay.go '_, err := c.relays.do(ctx, struct{}{})' 'err := ctx.Err()'
     ;;
   write-outage)
     tests=(./internal/sim/overload -run 'AfterAnOutage')

@@ -22,6 +22,7 @@ type Service struct {
 	state  *state
 	reads  batcher[struct{}, struct{}]
 	covers batcher[[]cluster.Position, struct{}]
+	crowd  crowd
 	wake   sched.Signal // the warden has work
 
 	mu     locks.Mutex[Service]
@@ -66,7 +67,9 @@ func (s *Service) read(ctx context.Context, req *request) (*news, error) {
 	if _, err := s.reads.do(ctx, struct{}{}); err != nil {
 		return nil, err
 	}
-	return s.news(req.Version), nil
+	n := s.news(req.Version)
+	n.Crowded = s.crowd.add(s.cfg.Runtime.Now())
+	return n, nil
 }
 
 func (s *Service) barrier(ctx context.Context, _ []struct{}) (struct{}, error) {
