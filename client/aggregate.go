@@ -23,6 +23,8 @@ const (
 	Max   Function = "max"
 	First Function = "first"
 	Last  Function = "last"
+	// TimeWeightedMean is the mean of the straight lines between a series' points, so that a burst of them counts only for its time.
+	TimeWeightedMean Function = "time_weighted_mean"
 )
 
 // AggregateRequest asks for functions of each series in a Scope, whose range is all time by default.
@@ -30,6 +32,12 @@ type AggregateRequest struct {
 	Scope
 	Every     time.Duration // the length of the windows, which count from the epoch; 0 makes the range one window
 	Functions []Function
+	// Period, in place of Every, is a length such as 1d, 1w, 3mo or 1y.
+	Period string
+	// Timezone, such as Europe/Vienna or +01:00, makes the windows follow that zone's clocks and calendar.
+	Timezone string
+	// By, unless nil, merges the series that share their name and these labels. An empty list merges all of a name.
+	By []string
 }
 
 // Windows is the windows of one series that have points. A function that was not asked for is nil.
@@ -47,6 +55,8 @@ type Windows struct {
 	FirstT []int64   `json:"first_t,omitempty"`
 	Last   []float64 `json:"last,omitempty"`
 	LastT  []int64   `json:"last_t,omitempty"`
+
+	TimeWeightedMean []float64 `json:"time_weighted_mean,omitempty"`
 }
 
 // Sums has a NaN for each sum that lies beyond float64.
@@ -106,7 +116,12 @@ func (c *Client) CopyAggregates(ctx context.Context, w io.Writer, req *Aggregate
 
 func (c *Client) aggregate(ctx context.Context, req *AggregateRequest, accept string) (*reply, error) {
 	body := (&ChartRequest{Scope: req.Scope}).body()
-	body.Every, body.Functions = int64(req.Every), req.Functions
+	body.Functions, body.Timezone, body.By = req.Functions, req.Timezone, req.By
+	if req.Period != "" {
+		body.Every = req.Period
+	} else if req.Every != 0 {
+		body.Every = int64(req.Every)
+	}
 	call, err := body.call("/api/v1/aggregate", accept)
 	if err != nil {
 		return nil, err

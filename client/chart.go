@@ -66,7 +66,9 @@ type requestBody struct {
 	Held     []byte `json:"held,omitempty"`
 
 	Neighbours bool       `json:"neighbours,omitempty"`
-	Every      int64      `json:"every,omitempty"`
+	Every      any        `json:"every,omitempty"`
+	Timezone   string     `json:"timezone,omitempty"`
+	By         []string   `json:"by,omitzero"`
 	Functions  []Function `json:"functions,omitempty"`
 }
 

@@ -431,10 +431,12 @@ components:
         - type: object
           required: [functions]
           properties:
-            functions: {type: array, minItems: 1, items: {type: string, enum: [count, sum, mean, min, max, first, last]}}
+            functions: {type: array, minItems: 1, items: {type: string, enum: [count, sum, mean, min, max, first, last, time_weighted_mean]}}
             every:
-              description: The length of the windows, as a duration or in nanoseconds. Without it the range is one window.
+              description: The length of the windows, as a duration, in months such as 3mo, or in nanoseconds. Without it the range is one window.
               oneOf: [{type: string}, {type: integer, format: int64}]
+            timezone: {description: A zone such as Europe/Vienna or an offset such as +01:00. The windows follow its clocks and calendar., type: string}
+            by: {description: Merges the series that share their name and these labels. The list may be empty., type: array, items: {type: string}}
     Aggregates:
       type: object
       required: [snapshot, start, end, series]
@@ -454,6 +456,7 @@ components:
                   count: {type: array, items: {type: integer, format: int64}}
                   sum: {type: array, items: {type: number, nullable: true, format: double}}
                   mean: &values {type: array, items: {type: number, format: double}}
+                  time_weighted_mean: *values
                   min: *values
                   min_t: *times
                   max: *values

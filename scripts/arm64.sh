@@ -6,5 +6,5 @@ cd "$(dirname "$0")/.."
 # Emulated floats are slow, so the tests of damage, refreshes and limits are left to the native run.
 GOOS=linux GOARCH=arm64 CGO_ENABLED=0 go test -short -vet off -exec qemu-aarch64 \
   -skip 'Damage|EveryByte|Refresh|Beside|OutsideTheSubset|MuchMemory|^Fuzz' "$@" \
-  ./internal/sampling/... ./internal/format/... ./internal/base/{exact,vector} ./internal/model/chart \
+  ./internal/sampling/... ./internal/format/... ./internal/base/{exact,portable,vector} ./internal/model/chart \
   ./internal/api/{arrowio,chartjson,influxql,lineproto,remotewrite} ./internal/tools/fleet

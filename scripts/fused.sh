@@ -7,8 +7,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-folders=(client internal/{api,backup/archive,base/exact,model,replication/{control,placement},storage/state}
-  internal/format/{batch,compact,manifest,packed} internal/sampling/stitch internal/tools/{exporter,importer})
+folders=(client internal/{api,backup/archive,base/{exact,portable},model,replication/{control,placement},storage/state}
+  internal/format/{batch,compact,manifest,packed} internal/sampling/{fold,stitch} internal/tools/{exporter,importer})
 
 packages=() flags=()
 for folder in "${folders[@]}"; do

@@ -19,6 +19,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
   shared-window hidden-end hidden-latest
+  fold-lone fold-inner fold-overlap fold-holes fold-old-node fold-cut-cell fold-lost-level
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
@@ -95,6 +96,18 @@ choose() {
   export-moved)
     tests=(./internal/gateway -run Export)
     set -- gateway/jobs.go '|| p.aged ||' '||'
+    ;;
+  fold-*)
+    tests=(./internal/gateway ./internal/sim/promises -run 'Fold|^TestGrid$')
+    case $1 in
+    fold-lone) set -- gateway/fold.go 'groups[part.Hash].series == 1' 'part.Series == 1' ;;
+    fold-inner) set -- sampling/fold/folder.go ' && f.cells > 1' '' ;;
+    fold-overlap) set -- query/worker/fold_home.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
+    fold-holes) set -- query/worker/fold_home.go 'holes != nil {' 'holes != nil && false {' ;;
+    fold-old-node) set -- gateway/fold.go '!q.topo.Has(cluster.Release4)' 'false' ;;
+    fold-cut-cell) set -- query/worker/fold_home.go 'from = level.Edge(first)' 'from = first' ;;
+    fold-lost-level) set -- query/worker/fold_home.go 'h.spans[i]; whole {' 'h.spans[i]; whole || true {' ;;
+    esac
     ;;
   shared-window | hidden-end | hidden-latest)
     tests=(./internal/gateway ./internal/storage/state -run 'Aggregates|PlainModel')

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/tools/render"
 )
 
@@ -18,19 +19,22 @@ type aggregateCommand struct {
 	Selectors []string `arg:"" name:"selector" help:"Which series, such as 'power{turbine=\"T7\"}'."`
 	connectFlags
 	rangeFlags
-	Every     longDuration      `placeholder:"DURATION" help:"The length of the windows, which count from 1970 in UTC (default: one window)."`
-	Functions []client.Function `enum:"count,sum,mean,min,max,first,last" default:"count,mean,min,max,last" help:"Any of ${enum}."`
+	Every     string            `placeholder:"LENGTH" help:"The length of the windows, such as 10m, 1d, 1w, 3mo or 1y (default: one window)."`
+	By        []string          `placeholder:"LABEL" env:"-" help:"Merge the series that share their name and these labels."`
+	Merge     bool              `env:"-" help:"Merge all series that share their name."`
+	Functions []client.Function `enum:"count,sum,mean,min,max,first,last,time_weighted_mean" default:"count,mean,min,max,last" help:"Any of ${enum}."`
 	Format    string            `short:"f" enum:"table,csv,json,arrow" default:"table" env:"-" help:"table, csv, json or arrow."`
 	Snapshot  string            `placeholder:"TOKEN" help:"Read the snapshot of an answer from the last 30 seconds."`
 	Timeout   time.Duration     `placeholder:"5s" help:"How long the cluster may try to reach the data."`
-	Timezone  zoneFlag          `placeholder:"ZONE" help:"The zone in which to show times (default: UTC)."`
+	Timezone  zoneFlag          `placeholder:"ZONE" help:"The zone whose clocks and calendar the windows follow, and in which to show times (default: UTC)."`
 }
 
 func (*aggregateCommand) Help() string {
 	return `Examples:
 
   shardline aggregate '{site="north"}' --functions last
-  shardline aggregate power --start now-1d --every 10m --functions mean,max -f csv > day.csv`
+  shardline aggregate power --start now-1d --every 10m --functions mean,max -f csv > day.csv
+  shardline aggregate power --every 1mo --timezone Europe/Vienna --by site --functions time_weighted_mean`
 }
 
 func (c *aggregateCommand) Run(ctx context.Context) error {
@@ -47,8 +51,14 @@ func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client
 		return err
 	}
 	req := &client.AggregateRequest{
-		Scope: client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Timeout: c.Timeout},
-		Every: time.Duration(c.Every), Functions: c.Functions,
+		Scope:     client.Scope{Selectors: c.Selectors, Start: c.Start.Time, End: c.End.Time, Snapshot: c.Snapshot, Timeout: c.Timeout},
+		Functions: c.Functions,
+	}
+	if c.Merge || len(c.By) > 0 {
+		req.By = append([]string{}, c.By...)
+	}
+	if err := c.setWindows(req); err != nil {
+		return err
 	}
 	if c.Format == "json" || c.Format == "arrow" {
 		_, err := cluster.CopyAggregates(ctx, os.Stdout, req, c.Format == "arrow")
@@ -66,6 +76,27 @@ func (c *aggregateCommand) aggregate(ctx context.Context, cluster *client.Client
 		write = render.AggregateCSV
 	}
 	return write(os.Stdout, answer, c.Functions, cmp.Or(c.Timezone.zone, time.UTC))
+}
+
+func (c *aggregateCommand) setWindows(req *client.AggregateRequest) error {
+	if c.Every == "" {
+		return nil
+	}
+	calendar, err := chart.ParseCalendar(c.Every, nil)
+	switch zone := c.Timezone.zone; {
+	case err != nil:
+		return fmt.Errorf("--every: %w", err)
+	case zone != nil:
+		req.Period, req.Timezone = c.Every, zone.String()
+		if _, err := time.LoadLocation(req.Timezone); err != nil { // an offset, which the flag takes in more spellings than a node
+			req.Timezone = time.Now().In(zone).Format("-07:00")
+		}
+	case calendar.Months > 0:
+		req.Period, req.Timezone = c.Every, "UTC"
+	default:
+		req.Every = calendar.Every
+	}
+	return nil
 }
 
 const noMatches = "No series matches and has points in this range. `shardline series` lists them."

@@ -1,8 +1,10 @@
 package api
 
 import (
+	"context"
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"strconv"
 	"time"
@@ -12,6 +14,8 @@ import (
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/api/chartjson"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 // aggregateJSON is the body of a request for aggregates.
@@ -19,6 +23,8 @@ type aggregateJSON struct {
 	scopeJSON
 
 	Every     scalar   `json:"every"`
+	Timezone  string   `json:"timezone"`
+	By        []string `json:"by"`
 	Functions []string `json:"functions"`
 }
 
@@ -27,14 +33,11 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 	if err != nil {
 		return nil, err
 	}
-	req := &chart.AggregateRequest{Scope: *scope}
-	if in.Every != "" {
-		req.Every, err = parseNanos(in.Every)
-		if err != nil {
-			return nil, badField("every", "%.32q is not a positive duration such as \"10m\", or an integer of nanoseconds", in.Every)
-		}
+	req := &chart.AggregateRequest{Scope: *scope, Grouped: in.By != nil, By: in.By}
+	if len(in.By) > series.MaxLabels {
+		return nil, badField("by", "it has %d labels, and the limit is %d", len(in.By), series.MaxLabels)
 	}
-	const known = "count, sum, mean, min, max, first and last"
+	const known = "count, sum, mean, min, max, first, last and time_weighted_mean"
 	if len(in.Functions) == 0 {
 		return nil, badField("functions", "it must list at least one of %s", known)
 	}
@@ -46,6 +49,52 @@ func (in *aggregateJSON) parse(now time.Time) (*chart.AggregateRequest, error) {
 		req.Functions |= chart.SetOf(f)
 	}
 	return req, nil
+}
+
+// calendar reads every and timezone. Without a zone, only months go by the calendar, which is then that of UTC.
+func (in *aggregateJSON) calendar() (c chart.Calendar, err error) {
+	zone := time.UTC
+	if in.Timezone != "" {
+		if zone, err = chart.ParseZone(in.Timezone); err != nil {
+			return c, badField("timezone", "%v", err)
+		}
+	}
+	if in.Every == "" {
+		return c, nil
+	}
+	nanos, notFixed := parseNanos(in.Every)
+	c, err = chart.ParseCalendar(string(in.Every), zone)
+	switch {
+	case notFixed == nil && (err != nil || in.Timezone == ""):
+		return chart.Calendar{Every: time.Duration(nanos), Zone: zone}, nil
+	case err != nil:
+		return c, badField("every", "%v, or an integer of nanoseconds", err)
+	}
+	return c, nil
+}
+
+// divide gives a request its windows. A calendar's must be listed, so where the range is open it first finds the points' ends,
+// and pins the request to that snapshot.
+func divide(ctx context.Context, querier Querier, req *chart.AggregateRequest, c chart.Calendar) (err error) {
+	start, end := req.Start, req.End
+	if !c.Even() && (start == math.MinInt64 || end == math.MaxInt64) {
+		ends, err := querier.Fold(ctx, &fold.Request{Scope: req.Scope, Spec: fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First, chart.Last))}})
+		if err != nil {
+			return err
+		}
+		ends.Release()
+		if req.Snapshot = ends.Snapshot; len(ends.Rows) == 0 {
+			return nil
+		}
+		start, end = end, start
+		for _, row := range ends.Rows {
+			start, end = min(start, row.Columns[0][0].T), max(end, min(row.Columns[1][0].T, math.MaxInt64-1)+1)
+		}
+	}
+	if req.Windows, err = c.Windows(start, end); err != nil {
+		return badField("every", "%v", err)
+	}
+	return nil
 }
 
 // parseNanos reads a positive duration, or a positive integer of nanoseconds.
@@ -72,12 +121,19 @@ func (s *server) aggregate(w *response, r *http.Request) error {
 	if err != nil {
 		return err
 	}
+	calendar, err := body.calendar()
+	if err != nil {
+		return err
+	}
 	querier, err := s.querier(&req.Scope)
 	if err != nil {
 		return err
 	}
 	req.Client = w.client
 	s.showQuery(w, describe(&req.Scope))
+	if err := divide(r.Context(), querier, req, calendar); err != nil {
+		return withUnreachable(err, &req.Scope)
+	}
 	answer, err := querier.Aggregate(r.Context(), req)
 	if err != nil {
 		return withUnreachable(err, &req.Scope)

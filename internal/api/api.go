@@ -22,12 +22,14 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 // Querier reads points. *gateway.Gateway is one.
 type Querier interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
 	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
+	Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error)
 	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
 	Export(ctx context.Context, scope *chart.Scope, begin func(snapshot string) error,
 		emit func(s series.Series, t []int64, v []float64) error) error

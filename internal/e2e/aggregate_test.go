@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"math"
 	"reflect"
 	"strings"
@@ -52,6 +53,37 @@ func TestAggregatesAndNeighbours(t *testing.T) {
 		if len(lines) != 2 || *lines[0].Before != (client.Point{T: 3000, V: -1e16}) || *lines[0].After != (client.Point{T: 12000, V: 7}) ||
 			lines[1].Before.T != 1001 || lines[1].After != nil {
 			t.Errorf("%+v gave %+v", format, lines)
+		}
+	}
+}
+
+func TestAggregatesByLabelsAndCalendar(t *testing.T) {
+	s := newSite(t, 3)
+	var lines strings.Builder
+	for hour := range 24 * 59 { // February and March 2025 in Vienna, whose clocks change on the 30th
+		for turbine := range 6 {
+			fmt.Fprintf(&lines, "m,site=s%d,turbine=T%d p=%d %d\n", turbine%2, turbine, turbine, 1738364400+3600*hour)
+		}
+	}
+	s.shardline("import", s.save("a.lp", lines.String()+"m burst=0 0\nm burst=0 90\nm burst=10 99\nm burst=10 100\n"), "--epoch", "s")
+	s.check(s.client.Seal(t.Context()))
+
+	csv := func(args ...string) string { return s.shardline(append([]string{"aggregate", "-f", "csv"}, args...)...) }
+	s.wantText(csv("p", "--every", "1mo", "--timezone", "Europe/Vienna", "--by", "site", "--functions", "count,sum"),
+		`"p{site=""s0""}",2025-02-01T00:00:00+01:00,2016,4032`, `"p{site=""s1""}",2025-03-01T00:00:00+01:00,2229,6687`, `"p{site=""s1""}",2025-04-01T00:00:00+02:00,3,9`)
+	s.wantText(csv("p", "--every", "1d", "--timezone", "Europe/Vienna", "--merge", "--functions", "count"), "2025-03-30T00:00:00+01:00,138\n")
+	s.wantText(csv("p", "--every", "1w", "--timezone", "+0100", "--merge", "--functions", "count"), "2025-02-03T00:00:00+01:00,1008\n")
+	s.wantText(csv("p", "--every", "1y", "--merge", "--functions", "max"), "2025-01-01T00:00:00Z,5,2025-01-31T23:00:00Z\n")
+	s.wantText(csv("burst", "--functions", "mean,time_weighted_mean"), ",5,0.55\n")
+
+	scope, count := client.Scope{Selectors: []string{"p"}}, []client.Function{client.Count}
+	for field, wrong := range map[string]client.AggregateRequest{
+		"timezone": {Scope: scope, Functions: count, Period: "1d", Timezone: "Local"},
+		"every":    {Scope: scope, Functions: count, Period: "1.5mo"},
+		"100000":   {Scope: scope, Functions: count, Period: "1s", Timezone: "Asia/Tokyo"},
+	} {
+		if _, err := s.client.Aggregate(t.Context(), &wrong); err == nil || !strings.Contains(err.Error(), field) {
+			t.Errorf("%+v gave %v", wrong, err)
 		}
 	}
 }

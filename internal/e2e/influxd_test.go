@@ -77,7 +77,9 @@ func (s *site) askInflux(server, statement string) ([]influxTable, string) {
 			Error  string
 		}
 	}
-	s.check(json.Unmarshal(s.postInflux(server+"/query?db=farm", url.Values{"q": {statement}}.Encode()), &answer))
+	if text := s.postInflux(server+"/query?db=farm", url.Values{"q": {statement}}.Encode()); json.Unmarshal(text, &answer) != nil {
+		return nil, fmt.Sprintf("the text %.200q", text)
+	}
 	return answer.Results[0].Series, answer.Results[0].Error
 }
 
@@ -137,7 +139,7 @@ func differs(got, want []influxTable) string {
 
 var (
 	statementSeed  = flag.Uint64("statement-seed", 1, "of the data and statements that are compared with influxd")
-	statementCount = flag.Int("statements", 1500, "how many statements are compared with influxd")
+	statementCount = flag.Int("statements", 3000, "how many statements are compared with influxd")
 )
 
 func TestStatementsAgreeWithInfluxd(t *testing.T) {
@@ -156,10 +158,11 @@ func TestStatementsAgreeWithInfluxd(t *testing.T) {
 		}
 	}
 	statements, wrong, answered := *statementCount, 0, 0
+	odd := slices.Concat(oddStatements, oddFunctions)
 	for i := range statements {
 		statement := anyStatement(rng)
-		if i < len(oddStatements) {
-			statement = oddStatements[i]
+		if i < len(odd) {
+			statement = odd[i]
 		}
 		got, refusal := s.askInflux(ours, statement)
 		ask := s.askInflux
@@ -169,7 +172,7 @@ func TestStatementsAgreeWithInfluxd(t *testing.T) {
 		want, theirRefusal := ask(theirs, statement)
 		if difference := cmp.Or(refusal, theirRefusal, differs(got, want)); difference != "" {
 			wrong++
-			if wrong <= 25 {
+			if wrong <= 45 {
 				t.Errorf("%s\n\tgave %s", statement, difference)
 			}
 		}

@@ -28,7 +28,7 @@ func farmLines(rng *rand.Rand, from time.Time) string {
 			}
 			fields := fmt.Sprintf("power=%.2f", 100+50*rng.NormFloat64())
 			if i != 2 && i != 7 && rng.IntN(4) > 0 {
-				fields += fmt.Sprintf(",wind=%d", rng.IntN(8))
+				fields += fmt.Sprintf(",wind=%d", rng.IntN(9)%8)
 			}
 			fmt.Fprintf(&lines, "%s %s %d\n", device, fields, from.Add(time.Duration(minute)*time.Minute+time.Duration(i/3)*time.Second).UnixNano())
 		}
@@ -110,6 +110,9 @@ func pick[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(c
 func anyStatement(rng *rand.Rand) string {
 	if rng.IntN(8) == 0 {
 		return showStatement(rng)
+	}
+	if rng.IntN(2) == 0 {
+		return functionStatement(rng)
 	}
 	return selectStatement(rng)
 }

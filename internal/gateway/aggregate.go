@@ -19,6 +19,9 @@ const aggregateClass class = "aggregate"
 
 // Aggregate returns the whole answer or an error.
 func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
+	if req.Grouped || req.Functions.Has(chart.TimeWeightedMean) {
+		return gw.aggregateByFold(ctx, req)
+	}
 	if err := checkAggregate(req); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}

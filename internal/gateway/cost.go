@@ -54,7 +54,7 @@ func encodingTime(points int) time.Duration {
 // kindOf is the same for requests that probably cost the same.
 func kindOf(q *query) uint64 {
 	h := uint64(q.spec.Points)<<8 ^ uint64(bits.Len64(uint64(q.spec.End-q.spec.Start))) ^ uint64(len(q.scope.Exact))<<44
-	h = h*31 + xxhash.Sum64String(string(q.class)+string(q.spec.Method))
+	h = h*31 + xxhash.Sum64String(string(q.class)+string(q.spec.Method)+q.detail)
 	h = h*31 + q.spec.Step
 	h = h*31 + uint64(q.limit)<<8 + uint64(q.scope.Reduce.Others)
 	if of := q.spec.Aggregation; of != nil {

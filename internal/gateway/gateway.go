@@ -115,7 +115,8 @@ type query struct {
 	packed  bool     // lines may stay encoded
 	holding *holding // nil unless it is a refresh
 	class   class
-	limit   int // of a listing
+	limit   int    // of a listing
+	detail  string // of a fold: what else decides its cost
 	began   time.Duration
 	nodes   *scatter.Session
 

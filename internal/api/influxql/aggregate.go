@@ -3,72 +3,86 @@ package influxql
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
 
 	ql "github.com/influxdata/influxql"
 
-	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
-// summary is the windows of one series.
-type summary struct {
-	chart.Row
-	in *chart.Aggregates
-}
-
-// aggregation is a SELECT of aggregates in progress.
+// aggregation is a SELECT of functions in progress.
 type aggregation struct {
 	*tableSelect
 	windows chart.Windows
 	fill    filling
-	groups  groups[merged]
-	held    int             // points in those
+	groups  groups[reduced]
+	held    int             // values in those
 	fields  map[string]bool // that exist, which fill(number) must know
+	devices []series.Device // of the rows of top and bottom; a tag's input has their places for values
 }
 
-// merged is one input of one group, before it is filled.
-type merged struct {
-	input int
-	points
+// reduced is what the store gave for one input of a group, or of a part of it.
+type reduced struct {
+	input  int
+	device series.Device
+	values []fold.Value
 }
 
 func (s *session) selectAggregates(ctx context.Context, q *tableSelect) ([]table, error) {
-	a := &aggregation{tableSelect: q, fill: fillingOf(q.st), groups: groups[merged]{}, fields: map[string]bool{}}
+	a := &aggregation{tableSelect: q, fill: fillingOf(q.st), groups: groups[reduced]{}, fields: map[string]bool{}}
 	if q.interval.every > 0 && q.sel.end == math.MaxInt64 {
 		q.sel.end = s.now.UnixNano() + 1
 	}
-	needs := map[string]chart.Functions{}
-	for _, in := range q.list.inputs {
-		needs[in.name] |= in.needs()
+	if q.sel.start >= q.sel.end {
+		return nil, nil
 	}
-	start, err := a.zonedStart(ctx, slices.Sorted(maps.Keys(needs)))
-	if err != nil || start >= q.sel.end {
+	var names []string
+	widest := q.sel
+	for _, in := range q.list.inputs {
+		if start, end := a.rangeOf(&in); !in.tag {
+			names, widest.start, widest.end = append(names, in.name), min(widest.start, start), max(widest.end, end)
+		}
+	}
+	start, err := a.zonedStart(ctx, widest, names)
+	if err != nil || start >= widest.end {
 		return nil, err
 	}
-	a.windows, err = q.interval.windows(start, q.sel.end, q.st.Location)
+	a.windows, err = q.interval.windows(start, widest.end, q.st.Location)
 	if err != nil {
 		return nil, err
 	}
-	names := map[chart.Functions][]string{}
-	for _, name := range slices.Sorted(maps.Keys(needs)) {
-		names[needs[name]] = append(names[needs[name]], name)
-	}
-	for _, functions := range slices.Sorted(maps.Keys(names)) {
-		found, err := s.aggregate(ctx, q.sel, names[functions], chart.Aggregation{Windows: a.windows, Functions: functions, Unrounded: true})
-		if err == nil {
-			err = a.merge(found)
-		}
-		if err != nil {
+	for _, question := range a.questions() {
+		if err := a.ask(ctx, question); err != nil {
 			return nil, err
 		}
 	}
-	if err := a.findFields(ctx, slices.Sorted(maps.Keys(needs))); err != nil {
+	if err := a.findFields(ctx, names); err != nil {
 		return nil, err
 	}
 	return a.groups.tables(q, a.columns)
+}
+
+// rangeOf returns the statement's range, with a window more for each stage that looks back. A subquery stays within the outer range.
+func (a *aggregation) rangeOf(in *input) (start, end int64) {
+	start, end = a.sel.start, a.sel.end
+	for _, s := range in.stages {
+		switch every := int64(a.interval.every); {
+		case !s.looksBack || in.reducer == allPoints:
+		case a.descending:
+			end = min(end, math.MaxInt64-every) + every
+		default:
+			start = max(start, math.MinInt64+every) - every
+		}
+	}
+	if a.outer != nil {
+		return max(start, a.outer[0]), min(end, a.outer[1])
+	}
+	return start, end
 }
 
 // findFields completes a.fields. A field that the sources lack stays null under fill(number), so a wrong name does not read as 0.
@@ -85,187 +99,229 @@ func (a *aggregation) findFields(ctx context.Context, names []string) error {
 }
 
 // zonedStart returns where windows must be worked out from. A zone's cannot reach back to the start of time.
-func (a *aggregation) zonedStart(ctx context.Context, names []string) (int64, error) {
-	if a.sel.start > math.MinInt64 || a.interval.every == 0 || a.st.Location == nil {
-		return a.sel.start, nil
+func (a *aggregation) zonedStart(ctx context.Context, sel selection, names []string) (int64, error) {
+	if sel.start > math.MinInt64 || a.interval.every == 0 || a.st.Location == nil {
+		return sel.start, nil
 	}
-	found, err := a.session.aggregate(ctx, a.sel, names, chart.Aggregation{Functions: chart.SetOf(chart.First)})
-	start := a.sel.end
-	for _, m := range found {
-		start = min(start, m.in.Times[chart.First][m.From])
+	sel.where = condition{}
+	rows, err := a.session.fold(ctx, sel, names, fold.Spec{Reducers: fold.ReducersOf(chart.SetOf(chart.First))})
+	start := sel.end
+	for _, row := range rows {
+		start = min(start, row.Columns[0][0].T)
 	}
 	return start, err
 }
 
-// aggregate returns summaries that are good until the store is asked again.
-func (s *session) aggregate(ctx context.Context, sel selection, names []string, of chart.Aggregation) ([]summary, error) {
-	sel.labels = sel.labels.and(oneOf(names))
-	scope, err := s.scope(sel)
-	if scope == nil {
-		return nil, err
-	}
-	answer, err := s.store.aggregates(ctx, &chart.AggregateRequest{Scope: *scope, Aggregation: of})
-	if err != nil {
-		return nil, err
-	}
-	found := make([]summary, len(answer.Rows))
-	for i, row := range answer.Rows {
-		found[i] = summary{row, answer}
-	}
-	return found, nil
+// question is the inputs that one request to the store answers: the same reducers of each of some fields.
+type question struct {
+	start, end int64
+	spec       fold.Spec
+	inputs     map[string][][]int // for each field and reducer
 }
 
-// merge reduces one answer of the store, which has all the series of its fields, to the inputs of each group.
-func (a *aggregation) merge(found []summary) error {
-	type fieldOf struct {
-		group *group[merged]
-		name  string
+func (a *aggregation) questions() []*question {
+	type pass struct {
+		name       string
+		start, end int64
+		raw        bool
 	}
-	fields := map[fieldOf][]summary{}
-	for _, m := range found {
-		a.fields[m.Series.Name] = true
-		g, err := a.groups.of(a.tableSelect, m.Series)
+	var passes []pass
+	inputs := map[pass][]int{}
+	for i := range a.list.inputs {
+		if in := &a.list.inputs[i]; !in.tag {
+			p := pass{name: in.name, raw: in.reducer == allPoints}
+			if p.start, p.end = a.rangeOf(in); inputs[p] == nil {
+				passes = append(passes, p)
+			}
+			inputs[p] = append(inputs[p], i)
+		}
+	}
+	var all []*question
+	known := map[string]*question{}
+	for _, p := range passes {
+		spec := fold.Spec{By: append([]string{measurementLabel}, a.keys...)}
+		var columns [][]int
+		for _, i := range inputs[p] {
+			in := &a.list.inputs[i]
+			r := in.reducer
+			if len(in.per) > 0 {
+				r, spec.By = fold.Reducer{Op: map[fold.Op]fold.Op{fold.Top: "max", fold.Bottom: "min"}[r.Op]}, append(spec.By, in.per...)
+			}
+			at := slices.Index(spec.Reducers, r)
+			if at < 0 {
+				at, spec.Reducers, columns = len(columns), append(spec.Reducers, r), append(columns, nil)
+			}
+			columns[at] = append(columns[at], i)
+		}
+		id := fmt.Sprint(p.start, p.end, spec.Reducers)
+		if !p.raw {
+			spec.Windows = a.windows
+		}
+		if known[id] == nil {
+			known[id] = &question{p.start, p.end, spec, map[string][][]int{}}
+			all = append(all, known[id])
+		}
+		known[id].inputs[p.name] = columns
+	}
+	return all
+}
+
+func (a *aggregation) ask(ctx context.Context, q *question) error {
+	sel := a.sel
+	sel.start, sel.end = q.start, q.end
+	rows, err := a.session.fold(ctx, sel, slices.Sorted(maps.Keys(q.inputs)), q.spec)
+	if err != nil {
+		return err
+	}
+	for _, row := range rows {
+		a.fields[row.Series.Name] = true
+		g, err := a.groups.of(a.tableSelect, row.Series)
 		if err != nil {
 			return err
 		}
-		if g != nil {
-			field := fieldOf{g, m.Series.Name}
-			fields[field] = append(fields[field], m)
-		}
-	}
-	for field, all := range fields {
-		var wanted []merged
-		for i, in := range a.list.inputs {
-			if in.name == field.name {
-				wanted = append(wanted, merged{input: i})
+		for k := 0; g != nil && k < len(row.Columns); k++ {
+			for _, i := range q.inputs[row.Series.Name][k] {
+				g.members, a.held = append(g.members, reduced{i, row.Series.Device, row.Columns[k]}), a.held+len(row.Columns[k])
 			}
 		}
-		mergeWindows(all, func(w *chart.Window, total *exact.Total) {
-			for i := range wanted {
-				m := &wanted[i]
-				at, v := a.result(a.list.inputs[m.input], w, total)
-				m.t, m.v = append(m.t, at), append(m.v, v)
-			}
-			a.held += len(wanted)
-		})
 		if a.held > maxCells-a.session.cells {
 			return errTooManyCells
 		}
-		field.group.members = append(field.group.members, wanted...)
 	}
 	return nil
 }
 
 // columns returns the times and the inputs of one group.
-func (a *aggregation) columns(members []merged) (t []int64, inputs []cells, err error) {
+func (a *aggregation) columns(members []reduced) (t []int64, inputs []cells, err error) {
 	all := make([]points, len(a.list.inputs))
-	for _, m := range members {
-		all[m.input] = m.points
+	if op := a.list.inputs[0].reducer.Op; op == fold.Top || op == fold.Bottom {
+		a.best(all, members)
+	} else {
+		for _, m := range members {
+			all[m.input] = a.points(&a.list.inputs[m.input], m.values)
+		}
 	}
 	for i := range all {
-		all[i], err = a.rows(all[i], a.list.inputs[i])
-		if err != nil {
+		if all[i], err = a.rows(all[i], &a.list.inputs[i]); err != nil {
 			return nil, nil, err
 		}
-		t = append(t, all[i].t...)
 	}
-	slices.Sort(t)
-	t = slices.Compact(t)
-	if a.descending {
-		slices.Reverse(t)
-	}
+	t = unite(all, a.descending)
 	if err := a.session.spend(len(t), len(all)); err != nil {
 		return nil, nil, err
 	}
 	for i, p := range all {
-		in, absent := a.list.inputs[i], math.NaN()
-		if counts := in.function == chart.Count.String(); counts || a.fields[in.name] {
-			absent = whole(a.fill.number, counts)
+		in, absent := &a.list.inputs[i], math.NaN()
+		if in.whole || a.fields[in.name] {
+			absent = whole(a.fill.number, in.whole)
 		}
-		inputs = append(inputs, cells{v: p.at(t, a.descending, absent)})
+		c := cells{v: p.at(t, a.descending, absent)}
+		if a.fill.option == ql.PreviousFill && len(p.t) < len(t) { // the rows that only other inputs have
+			a.fill.apply(c.v, false)
+		}
+		if in.tag {
+			for _, place := range c.v {
+				c.text = append(c.text, series.Value(a.devices[int(place)], in.name))
+			}
+			c.v = nil
+		}
+		inputs = append(inputs, c)
 	}
 	return t, inputs, nil
 }
 
-// mergeWindows visits in time order the windows of some series of one answer, as if they were one series.
-func mergeWindows(all []summary, visit func(*chart.Window, *exact.Total)) {
-	in := all[0].in
-	var order []int32
-	for _, m := range all {
-		for i := m.From; i < m.To; i++ {
-			order = append(order, i)
+// points gives an input's values the times that InfluxDB shows for them.
+func (a *aggregation) points(in *input, values []fold.Value) (p points) {
+	op, single := in.reducer.Op, a.windows.Single()
+	if op == fold.Distinct {
+		values = slices.Clone(values)
+		slices.SortStableFunc(values, func(a, b fold.Value) int { return cmp.Compare(a.T, b.T) })
+	}
+	for i, v := range values {
+		t := v.Window
+		switch {
+		case in.reducer == allPoints, single && reducers[op].selects && a.list.functions == 1:
+			t = v.T
+		case single && (op == fold.Integral || a.sel.start == math.MinInt64):
+			t = 0
+		case single:
+			t = a.sel.start
+		case t == math.MinInt64 && len(a.windows.Edges) > 0: // a subquery's row from before all windows
+			continue
+		}
+		if op != fold.Integral || i+1 < len(values) || v.T != t { // no line reaches into a window that ends the points at its start
+			p.t, p.v = append(p.t, t), append(p.v, v.V)
 		}
 	}
-	slices.SortFunc(order, func(a, b int32) int { return cmp.Or(cmp.Compare(in.T[a], in.T[b]), cmp.Compare(a, b)) })
-	var merged chart.Window
-	var total, part exact.Total
-	for k, i := range order {
-		w := in.At(in.Functions, int(i))
-		merged.T = w.T
-		if in.Functions.Adds() {
-			_, _ = part.Decode(in.Totals[in.TotalAt[i]:]) // this process encoded it
-			total.Merge(&part)
+	return p
+}
+
+// best gives top or bottom, which is the first input, each window's best points in time order. The other inputs are their tags.
+func (a *aggregation) best(all []points, members []reduced) {
+	type candidate struct {
+		fold.Value
+		device int
+	}
+	var found []candidate
+	a.devices = a.devices[:0]
+	for i, m := range members {
+		a.devices = append(a.devices, m.device)
+		for _, v := range m.values {
+			found = append(found, candidate{v, i})
 		}
-		merged.Merge(&w)
-		if k+1 == len(order) || in.T[order[k+1]] != w.T {
-			visit(&merged, &total)
-			merged, total = chart.Window{}, exact.Total{}
+	}
+	r, sign := a.list.inputs[0].reducer, 1
+	if r.Op == fold.Top {
+		sign = -1
+	}
+	slices.SortStableFunc(found, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(a.Window, b.Window), sign*cmp.Compare(a.V, b.V), cmp.Compare(a.T, b.T))
+	})
+	var kept []candidate
+	for i, c := range found {
+		if n := int(r.Arg); i < n || found[i-n].Window != c.Window {
+			kept = append(kept, c)
+		}
+	}
+	slices.SortStableFunc(kept, func(a, b candidate) int { return cmp.Compare(a.T, b.T) })
+	for _, c := range kept {
+		for i, v := 0, c.V; i < len(all); i, v = i+1, float64(c.device) {
+			all[i].t, all[i].v = append(all[i].t, c.T), append(all[i].v, v)
 		}
 	}
 }
 
-// result returns an input's value in a window, and its time. A lone selector with no windows has its point's.
-func (a *aggregation) result(in input, w *chart.Window, total *exact.Total) (t int64, v float64) {
-	f, stored := chart.ParseFunction(in.function)
-	switch {
-	case !stored:
-		v = w.Results[chart.Max].V - w.Results[chart.Min].V
-	case f == chart.Count:
-		v = float64(w.Count)
-	case f == chart.Sum:
-		v = total.Quotient(1)
-	case f == chart.Mean:
-		v = total.Quotient(w.Count)
-	default:
-		v = w.Results[f].V
-	}
-	switch {
-	case !a.windows.Single():
-		t, _ = a.windows.Of(w.T)
-	case stored && f.Selects() && len(a.list.inputs) == 1:
-		t = w.Results[f].T
-	case a.sel.start > math.MinInt64:
-		t = a.sel.start
-	}
-	return t, v
-}
-
-// rows puts an input in the statement's order, fills it, and applies LIMIT and OFFSET, which count for each input.
-func (a *aggregation) rows(p points, in input) (points, error) {
+// rows puts an input in the statement's order, fills it, takes it through its stages, and applies LIMIT and OFFSET, which
+// count for each input.
+func (a *aggregation) rows(p points, in *input) (points, error) {
 	if len(p.t) == 0 {
 		return p, nil
 	}
-	first := a.sel.start
-	if first == math.MinInt64 {
+	first, end := a.rangeOf(in)
+	if first == math.MinInt64 || p.t[0] < first {
 		first = p.t[0]
 	}
 	if a.descending {
 		slices.Reverse(p.t)
 		slices.Reverse(p.v)
 	}
-	if !a.windows.Single() && a.fill.option != ql.NoFill {
-		if n := a.windows.Touched(first, a.sel.end-1, maxCells+1); n > int64(maxCells-a.session.cells) {
+	if how, known := reducers[in.reducer.Op]; known && !how.unfilled && !a.windows.Single() && a.fill.option != ql.NoFill {
+		if n := a.windows.Touched(first, end-1, maxCells+1); n > int64(maxCells-a.session.cells) {
 			return p, errTooManyCells
 		}
-		t := windowStarts(&a.windows, first, a.sel.end-1)
+		t := windowStarts(&a.windows, first, end-1)
 		if a.descending {
 			slices.Reverse(t)
 		}
 		p = points{t, p.at(t, a.descending, math.NaN())}
-		a.fill.apply(p.v, in.function == chart.Count.String())
+		a.fill.apply(p.v, in.counts())
+	}
+	made := len(p.t)
+	for _, s := range in.stages {
+		p = s.apply(p)
 	}
 	kept := points{page(p.t, a.st.Offset, a.st.Limit), page(p.v, a.st.Offset, a.st.Limit)}
-	if dropped := len(p.t) - len(kept.t); dropped > 0 { // they were work too
+	if dropped := made - len(kept.t); dropped > 0 { // they were work too
 		return points{slices.Clone(kept.t), slices.Clone(kept.v)}, a.session.spend(dropped, 1)
 	}
 	return kept, nil

@@ -27,7 +27,7 @@ func (s schema) FieldDimensions(*ql.Measurement) (map[string]ql.DataType, map[st
 }
 
 func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
-	if _, isTag := s.tags[name]; isTag && s.fields[name] == ql.Unknown {
+	if _, isTag := s.tags[name]; isTag && s.fields[name] == ql.Unknown || s.fields[name] == ql.Tag {
 		return ql.Tag
 	}
 	return ql.Float
@@ -35,11 +35,14 @@ func (s schema) MapType(_ *ql.Measurement, name string) ql.DataType {
 
 // expand returns the statement with its wildcards and patterns spelt out, and each name typed as a field or a tag.
 // As in InfluxDB, neither depends on WHERE, so a panel's columns stay the same.
-func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sources filter) (*ql.SelectStatement, error) {
+func (s *session) expand(ctx context.Context, st *ql.SelectStatement, sel selection) (*ql.SelectStatement, error) {
 	known := schema{fields: map[string]ql.DataType{}, tags: map[string]struct{}{}}
 	st.RewriteTimeFields()
-	if st.HasWildcard() || st.IsRawQuery && len(st.Fields) > 1 {
-		found, err := s.list(ctx, selection{labels: sources, start: math.MinInt64, end: math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
+	st.RewriteDistinct()
+	if sel.from != nil {
+		known = sel.from.schema()
+	} else if st.HasWildcard() || isRaw(st) && len(st.Fields) > 1 {
+		found, err := s.list(ctx, selection{labels: sel.sources, start: math.MinInt64, end: math.MaxInt64}, chart.Reduction{Others: chart.BlankOthers})
 		if err != nil {
 			return nil, err
 		}

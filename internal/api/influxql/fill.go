@@ -53,9 +53,32 @@ func (p points) at(times []int64, descending bool, absent float64) []float64 {
 		}
 		if k < len(p.t) && p.t[k] == t {
 			values[i] = p.v[k]
+			k++
 		}
 	}
 	return values
+}
+
+// unite returns the times of all inputs in their direction, each as often as any one input has it.
+func unite(all []points, descending bool) (times []int64) {
+	for _, p := range all {
+		if slices.Equal(times, p.t) {
+			continue
+		}
+		a, b := times, p.t
+		for times = make([]int64, 0, max(len(a), len(b))); len(a) > 0 && len(b) > 0; {
+			switch {
+			case a[0] == b[0]:
+				times, a, b = append(times, a[0]), a[1:], b[1:]
+			case a[0] < b[0] != descending:
+				times, a = append(times, a[0]), a[1:]
+			default:
+				times, b = append(times, b[0]), b[1:]
+			}
+		}
+		times = append(append(times, a...), b...)
+	}
+	return times
 }
 
 // apply fills the nulls of an input, which has a value for each window. Counts stay whole numbers.

@@ -111,6 +111,7 @@ type clauses struct {
 	database string       // from ON
 	policy   policyChoice // of sources that name none
 	from     ql.Sources
+	subquery *subquery // in place of those
 	where    ql.Expr
 	zone     *time.Location
 }
@@ -120,6 +121,8 @@ type selection struct {
 	labels     filter
 	start, end int64
 	sources    filter // labels, without WHERE
+	where      condition
+	from       *subquery // nil for the store
 }
 
 func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
@@ -139,12 +142,18 @@ func (s *session) choose(ctx context.Context, c clauses) (selection, error) {
 	if err != nil {
 		return selection{}, err
 	}
-	sel := selection{labels: sources.and(conditions), sources: sources, start: math.MinInt64, end: math.MaxInt64}
+	sel := selection{labels: sources.and(conditions), sources: sources, from: c.subquery, start: math.MinInt64, end: math.MaxInt64}
 	if !span.Min.IsZero() {
 		sel.start = nanos(span.Min)
 	}
 	if !span.Max.IsZero() {
 		sel.end = nanos(span.Max.Add(time.Nanosecond)) // InfluxQL's ranges include their end
+	}
+	if err := sel.where.require(rest); err != nil {
+		return selection{}, err
+	}
+	if err := s.refuseQuotedTags(ctx, sel, rest); err != nil {
+		return selection{}, err
 	}
 	return sel, s.refuseFields(ctx, sel, rest)
 }
@@ -171,7 +180,28 @@ func (s *session) refuseFields(ctx context.Context, sel selection, where ql.Expr
 	})
 	fields, err := s.fieldsAmong(ctx, sel, names)
 	if len(fields) > 0 {
-		return refuse("WHERE: %q is a field, and conditions on values are not supported; for a tag of that name write %[1]q::tag", fields[0])
+		return refuse("WHERE: %q is a field, which only a number can be compared with; for a tag of that name write %[1]q::tag", fields[0])
+	}
+	return err
+}
+
+// refuseQuotedTags fails for site = "north", which compares two names. If neither is a field, it cannot be what was meant.
+func (s *session) refuseQuotedTags(ctx context.Context, sel selection, where ql.Expr) error {
+	var pairs []string
+	ql.WalkFunc(where, func(n ql.Node) {
+		if e, ok := n.(*ql.BinaryExpr); ok && (e.Op == ql.EQ || e.Op == ql.NEQ) {
+			left, isName := e.LHS.(*ql.VarRef)
+			if right, alsoName := e.RHS.(*ql.VarRef); isName && alsoName {
+				pairs = append(pairs, left.Val, right.Val)
+			}
+		}
+	})
+	sel.start, sel.end = math.MinInt64, math.MaxInt64
+	fields, err := s.fieldsAmong(ctx, sel, pairs)
+	for pair := range slices.Chunk(pairs, 2) {
+		if err == nil && !slices.Contains(fields, pair[0]) && !slices.Contains(fields, pair[1]) {
+			err = needsText(pair[0])
+		}
 	}
 	return err
 }
@@ -180,6 +210,10 @@ func (s *session) refuseFields(ctx context.Context, sel selection, where ql.Expr
 func (s *session) fieldsAmong(ctx context.Context, sel selection, names []string) (fields []string, err error) {
 	if len(names) == 0 {
 		return nil, nil
+	}
+	if sel.from != nil {
+		known := sel.from.schema()
+		return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return known.fields[name] != ql.Float }), nil
 	}
 	sel.labels = sel.sources.and(oneOf(names))
 	found, err := s.list(ctx, sel, chart.Reduction{Others: chart.DropOthers})
@@ -233,6 +267,9 @@ func tagFilter(e ql.Expr) (filter, error) {
 		}
 		return nil, nil
 	case *ql.BinaryExpr:
+		if comparesValues(e) { // any series may have such a value
+			return everything, nil
+		}
 		if e.Op != ql.AND && e.Op != ql.OR {
 			return comparison(e)
 		}
@@ -242,7 +279,11 @@ func tagFilter(e ql.Expr) (filter, error) {
 		}
 		right, err := tagFilter(e.RHS)
 		if e.Op == ql.OR {
-			return append(slices.Clip(left), right...), err
+			either := append(slices.Clip(left), right...)
+			if slices.ContainsFunc(either, func(all []string) bool { return len(all) == 0 }) {
+				return everything, err
+			}
+			return either, err
 		}
 		both := left.and(right)
 		if slices.ContainsFunc(both, func(all []string) bool { return len(all) > maxConjuncts }) {
@@ -269,9 +310,13 @@ func comparison(e *ql.BinaryExpr) (filter, error) {
 			return matcher(tag.Val, op, unanchored(value.Val)), nil
 		}
 	}
-	return nil, refuse("WHERE: compare the tag %q with a 'string' in single quotes or a /pattern/; conditions on values are not supported", tag.Val)
+	return nil, needsText(tag.Val)
+}
+
+func needsText(tag string) error {
+	return refuse("WHERE: compare the tag %q with a 'string' in single quotes or a /pattern/", tag)
 }
 
 func unsupportedCondition(e ql.Expr) error {
-	return refuse("WHERE %.200s is not supported: a condition is on time, or compares a tag by =, !=, =~ or !~", e.String())
+	return refuse("WHERE %.200s is not supported: a condition is on time, compares fields and numbers, or compares a tag by =, !=, =~ or !~", e.String())
 }

@@ -12,10 +12,10 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
@@ -119,25 +119,23 @@ func (s *fakeStore) Chart(ctx context.Context, req *chart.Request) (*chart.Answe
 	return answer, nil
 }
 
-func (s *fakeStore) Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
+func (s *fakeStore) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error) {
 	token, found, err := s.Series(ctx, &req.Scope, len(s.series))
 	if err != nil {
 		return nil, err
 	}
-	s.borrowed++
-	answer := &chart.Aggregates{Snapshot: token, Functions: req.Functions}
-	answer.Release = func() { s.borrowed, answer.Table = s.borrowed-1, chart.Table{} }
-	for _, one := range found {
-		from := int32(len(answer.T))
-		for _, w := range reference.Aggregate(s.t, s.v, req.Start, req.End, req.Every) {
-			var total exact.Total
-			total.Add(w.Results[chart.Sum].V)
-			answer.Append(req.Functions, &w)
-			answer.TotalAt, answer.Totals = append(answer.TotalAt, int32(len(answer.Totals))), total.Append(answer.Totals)
-		}
-		answer.Rows = append(answer.Rows, chart.Row{Series: one, From: from, To: int32(len(answer.T))})
+	plan, err := fold.NewPlan(&req.Spec)
+	if err != nil {
+		panic(err)
 	}
-	return answer, nil
+	all := make([]fold.Series, len(found))
+	for i, one := range found {
+		all[i].Series = one
+		all[i].T, all[i].V = reference.Clip(s.t, s.v, req.Start, req.End)
+	}
+	s.borrowed++
+	rows, err := fold.Local(plan, all)
+	return &fold.Answer{Snapshot: token, Rows: rows, Release: func() { s.borrowed-- }}, err
 }
 
 // ask posts a query as Grafana does.
@@ -198,6 +196,14 @@ func TestAnswers(t *testing.T) {
 		`SELECT count(*), max(wind) * 2 FROM scada`:                                                `scada [[0 16 8 10]]`,
 		`SELECT * FROM scada WHERE site = 'south' ORDER BY time DESC LIMIT 1`:                      `scada [[104 4 south T10 <nil>]]`,
 
+		`SELECT abs(lttb(wind, 4)) / 2 FROM scada WHERE ` + timeFilter:                          `scada [[1 0] [3 2.5] [52 <nil>] [102 1.5] [104 2]]`,
+		`SELECT integral(power) FROM scada WHERE time < 5s`:                                     `scada [[0 14]]`,
+		`SELECT mode(wind), median(wind), count(distinct(wind)) FROM scada`:                     `scada [[0 1 1 7]]`,
+		`SELECT top(power, site, 2) FROM scada`:                                                 `scada [[3 5 north] [3 5 south]]`,
+		`SELECT count(power) FROM scada WHERE wind > 3 OR site = 'south'`:                       `scada [[0 10]]`,
+		`SELECT cumulative_sum(max(wind)) FROM scada WHERE time < 150s GROUP BY time(50s)`:      `scada [[0 5] [100 9]]`,
+		`SELECT sum(d) FROM (SELECT non_negative_difference(power) AS d FROM scada GROUP BY *)`: `scada [[0 24]]`,
+
 		`SELECT m4(wind, 1) FROM scada WHERE ` + timeFilter + ` fill(none)`:              `scada [[1 0] [3 5] [102 -3] [104 4]]`,
 		`SELECT lttb_time(wind, 4, 1h) FROM scada WHERE time > 1s AND time < 4s`:         `scada [[2 1] [3 5]]`,
 		`SELECT lttb(wind) FROM scada WHERE time >= 3s AND time <= 102s`:                 `scada [[3 5] [4 2] [52 <nil>] [101 0.5] [102 -3]]`,
@@ -231,21 +237,21 @@ func TestWireFormat(t *testing.T) {
 
 func TestOutsideTheSubset(t *testing.T) {
 	for q, want := range map[string]string{
-		`SELECT median(wind) FROM scada`:                                                 "median() is not supported",
+		`SELECT holt_winters(mean(wind), 1, 0) FROM scada`:                               "holt_winters() is not supported",
 		`SELECT mean(wind) FROM scada GROUP BY time(1ms)`:                                "fill(none)",
 		`SELECT mean(wind) FROM scada GROUP BY time(0s)`:                                 "positive duration",
 		`SELECT mean(wind) FROM scada WHERE time > 0 GROUP BY time(1s) tz('Asia/Tokyo')`: "choose longer ones",
-		`SELECT count(distinct(wind)) FROM scada`:                                        "one field",
+		`SELECT count(mean(wind)) FROM scada`:                                            "one field",
 		`SELECT lttb(power) FROM scada`:                                                  `add GROUP BY "site"`,
 		`SELECT lttb(wind) FROM scada GROUP BY time(1m)`:                                 "GROUP BY time(1m) is not supported",
-		`SELECT lttb(wind) * 2 FROM scada`:                                               "is not supported",
+		`SELECT lttb(wind) * lttb(power) FROM scada`:                                     "is not supported",
 		`SELECT lttb(wind * 2) FROM scada`:                                               "not the name of a field",
 		`SELECT lttb(wind, 1.5) FROM scada`:                                              "whole number",
 		`SELECT lttb(wind) FROM scada fill(0)`:                                           "fill(null)",
 		`SELECT lttb(wind) INTO x FROM scada`:                                            "INTO",
-		`SELECT lttb(wind) FROM (SELECT * FROM scada)`:                                   "subqueries",
-		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                                    "is not supported",
-		`SELECT lttb(wind) FROM scada WHERE wind = 5`:                                    "conditions on values",
+		`SELECT lttb(wind) FROM (SELECT * FROM scada)`:                                   "subquery",
+		`SELECT lttb(wind) FROM scada WHERE wind > 5`:                                    "conditions on values",
+		`SHOW SERIES WHERE wind = 5`:                                                     "conditions on values",
 		`SELECT lttb(wind) FROM scada WHERE site = "north"`:                              "single quotes",
 		`SELECT lttb(wind) FROM scada WHERE wind::field = '5'`:                           "is not supported",
 		`SELECT lttb(wind) FROM scada WHERE site = 'x' OR time > 5s`:                     "joined by AND",
@@ -259,8 +265,19 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SELECT wind, max(power) FROM scada`:                                             "has no function",
 		`SELECT * FROM scada GROUP BY time(1m)`:                                          "needs an aggregate",
 		`CREATE DATABASE x WITH DURATION 1d`:                                             "is not supported",
-		`SELEKT`:                                                                         "error parsing query",
-		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`:      "alternatives",
+		`SELECT top(wind, 2), max(power) FROM scada`:                                     "beside another function",
+		`SELECT top(wind, 0) FROM scada`:                                                 "a number of points",
+		`SELECT percentile(wind) FROM scada`:                                             "a percentage",
+		`SELECT integral(wind, 5) FROM scada`:                                            "a unit",
+		`SELECT derivative(wind) FROM scada GROUP BY time(1m)`:                           "an aggregate such as",
+		`SELECT derivative(mean(wind)) FROM scada`:                                       "with GROUP BY time()",
+		`SELECT moving_average(wind, 1) FROM scada`:                                      "at least 2",
+		`SELECT pow(wind) FROM scada`:                                                    "takes 2 arguments",
+		`SELECT wind FROM scada WHERE mean(wind) > 1`:                                    "is not supported",
+		`SELECT * FROM (SELECT * FROM (SELECT * FROM scada))`:                            "no subquery itself",
+		`SELECT * FROM scada, (SELECT * FROM scada)`:                                     "the only source",
+		`SELEKT`: "error parsing query",
+		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`: "alternatives",
 	} {
 		if _, body := ask(newFakeStore(), "db=farm", q); !strings.Contains(brief(t, body), want) || strings.Contains(body, "values\":") {
 			t.Errorf("%s gave %s", q, body)
@@ -302,7 +319,7 @@ func TestARequestHoldsOneAnswerAtATime(t *testing.T) {
 func TestAChunkedErrorIsNoSuccess(t *testing.T) {
 	for q, want := range map[string]int{
 		`SELECT wind FROM scada`:                        http.StatusOK,
-		`SELECT median(wind) FROM scada`:                http.StatusBadRequest,
+		`SELECT sample(wind, 1) FROM scada`:             http.StatusBadRequest,
 		`SHOW DATABASES; SELECT lttb(power) FROM scada`: http.StatusBadRequest,
 	} {
 		if status, body := ask(newFakeStore(), "db=farm&chunked=true", q); status != want || strings.HasPrefix(body, `{"error":`) != (want != http.StatusOK) {
@@ -374,6 +391,8 @@ func TestPatternsKeepTheirMeaning(t *testing.T) {
 func FuzzQuery(f *testing.F) {
 	f.Add(`SELECT m4(/p/, 2, 3s), lttb(wind) FROM /./ WHERE (site = 'north' OR turbine !~ /0/) AND time > 1s GROUP BY * ORDER BY time DESC LIMIT 3`)
 	f.Add(`SELECT mean(*), last(wind) / count(power) FROM scada WHERE time < 200s GROUP BY time(7s, -1s), * fill(linear) LIMIT 9 tz('Europe/Oslo')`)
+	f.Add(`SELECT top(x, site, 2) * 2 FROM (SELECT derivative(median(power), 1s) AS x FROM scada WHERE abs(wind) > 1 OR site = 'south' GROUP BY time(2s), *) WHERE time < 200s`)
+	f.Add(`SELECT integral(a), stddev(b), percentile(a, 50) FROM (SELECT wind * power AS a, wind AS b, site FROM scada) WHERE time < 200s GROUP BY time(9s) fill(previous)`)
 	f.Add(`SHOW TAG VALUES ON farm FROM scada WITH KEY IN (site, turbine) WHERE time < now() LIMIT 1 OFFSET 1`)
 	f.Fuzz(func(t *testing.T, q string) {
 		s := newFakeStore()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 )
 
 func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error) {
-	if q.interval.every > 0 {
+	if q.interval.every > 0 && !q.interval.inherited {
 		return nil, refuse(`GROUP BY time() needs an aggregate, such as mean("field")`)
 	}
 	if q.st.Fill != ql.NullFill && q.st.Fill != ql.NoFill {
@@ -35,8 +36,8 @@ func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error
 		return nil, nil
 	}
 	read := s.rawLines
-	if q.st.Limit == 1 && q.st.Offset == 0 {
-		read = s.endPoints
+	if q.st.Limit == 1 && q.st.Offset == 0 || q.outer != nil || q.sel.from != nil || len(q.sel.where.formula) > 0 {
+		read = s.foldedLines
 	}
 	lines, err := read(ctx, q, names)
 	if err != nil {
@@ -55,16 +56,26 @@ func (s *session) selectRaw(ctx context.Context, q *tableSelect) ([]table, error
 	return all.tables(q, q.join)
 }
 
-// endPoints returns the one point of each series that can be in the first row.
-func (s *session) endPoints(ctx context.Context, q *tableSelect, names []string) ([]chart.Line, error) {
-	end := chart.First
+// foldedLines returns the points of each series that meet the condition, as far as LIMIT can reach.
+func (s *session) foldedLines(ctx context.Context, q *tableSelect, names []string) ([]chart.Line, error) {
+	r, end := allPoints, chart.First
 	if q.descending {
-		end = chart.Last
+		r.Op, end = fold.Latest, chart.Last
 	}
-	found, err := s.aggregate(ctx, q.sel, names, chart.Aggregation{Functions: chart.SetOf(end)})
-	lines := make([]chart.Line, len(found))
-	for i, m := range found {
-		lines[i] = chart.Line{Series: m.Series, T: m.in.Times[end][m.From:m.To], V: m.in.Values[end][m.From:m.To]}
+	if q.st.Limit > 0 {
+		r.Arg = min(r.Arg, float64(q.st.Limit)+float64(q.st.Offset))
+	}
+	if r.Arg == 1 {
+		r = fold.ReducersOf(chart.SetOf(end))[0]
+	}
+	rows, err := s.fold(ctx, q.sel, names, fold.Spec{Reducers: []fold.Reducer{r}, Apart: true})
+	lines := make([]chart.Line, len(rows))
+	for i, row := range rows {
+		l := &lines[i]
+		l.Series = row.Series
+		for _, v := range row.Columns[0] {
+			l.T, l.V = append(l.T, v.T), append(l.V, v.V)
+		}
 	}
 	return lines, err
 }

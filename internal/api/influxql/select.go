@@ -10,6 +10,7 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/formula"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -32,20 +33,29 @@ var samplers = map[string]sampler{
 
 // field is one item of a SELECT list of samples.
 type field struct {
-	names  filter
-	many   bool // names is a pattern
-	column string
+	names   filter
+	many    bool // names is a pattern
+	column  string
+	formula formula.Formula // of the sample
 	sampler
 	points  int
 	longGap time.Duration // 0 to judge from the range and the data
 }
 
 func parseField(f *ql.Field) (field, error) {
-	call, ok := f.Expr.(*ql.Call)
-	if !ok {
-		return field{}, refuse("SELECT %.200s is not supported: %s", f.Expr.String(), usage)
+	var call *ql.Call
+	t, err := compile(f.Expr, func(e ql.Expr) (term, error) {
+		one, ok := e.(*ql.Call)
+		if !ok || call != nil && call.String() != one.String() {
+			return term{}, refuse("SELECT %.200s is not supported: arithmetic takes one sample and numbers, since samples differ in their times; %s", f.Expr.String(), usage)
+		}
+		call = one
+		return inputTerm(0, false), nil
+	})
+	if err != nil || call == nil {
+		return field{}, cmp.Or(err, refuse("SELECT %.200s names no field", f.Expr.String()))
 	}
-	out := field{column: f.Name(), sampler: samplers[call.Name], points: chart.DefaultPoints}
+	out := field{column: f.Name(), formula: t.Formula, sampler: samplers[call.Name], points: chart.DefaultPoints}
 	if out.method == "" {
 		return out, refuse("%s() is not supported beside a sample: %s", call.Name, usage)
 	}
@@ -66,7 +76,6 @@ func parseField(f *ql.Field) (field, error) {
 		}
 		out.longGap = gap.Val
 	}
-	var err error
 	out.names, out.many, err = fieldNames(call.Args[0])
 	return out, err
 }
@@ -104,28 +113,51 @@ func parseSelect(st *ql.SelectStatement) ([]field, grouping, error) {
 }
 
 func (s *session) selectPoints(ctx context.Context, st *ql.SelectStatement) ([]table, error) {
-	if st.Target != nil {
-		return nil, refuse("SELECT INTO is not supported")
+	var from *subquery
+	inner, err := takeSubquery(st)
+	if inner != nil {
+		from, err = s.planSubquery(ctx, inner, st)
 	}
-	if err := checkShape(st); err != nil {
+	if err != nil {
 		return nil, err
 	}
-	sel, err := s.choose(ctx, clauses{policy: policyChoice{name: s.policy}, from: st.Sources, where: st.Condition, zone: st.Location})
+	sel, err := s.chooseFor(ctx, st, from)
 	if err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(st.Fields, isSample) {
 		return s.selectSamples(ctx, st, sel)
 	}
-	return s.selectTables(ctx, st, sel)
+	q, err := s.planTables(ctx, st, sel, interval{})
+	if err != nil {
+		return nil, err
+	}
+	return q.run(ctx)
 }
 
-func isSample(f *ql.Field) bool {
-	call, ok := f.Expr.(*ql.Call)
-	return ok && samplers[call.Name].method != ""
+func (s *session) chooseFor(ctx context.Context, st *ql.SelectStatement, from *subquery) (selection, error) {
+	if st.Target != nil {
+		return selection{}, refuse("SELECT INTO is not supported")
+	}
+	if err := checkShape(st); err != nil {
+		return selection{}, err
+	}
+	return s.choose(ctx, clauses{policy: policyChoice{name: s.policy}, from: st.Sources, subquery: from, where: st.Condition, zone: st.Location})
+}
+
+func isSample(f *ql.Field) (found bool) {
+	ql.WalkFunc(f.Expr, func(n ql.Node) {
+		if call, ok := n.(*ql.Call); ok && samplers[call.Name].method != "" {
+			found = true
+		}
+	})
+	return found
 }
 
 func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel selection) ([]table, error) {
+	if len(sel.where.formula) > 0 {
+		return nil, refuse("conditions on values are not supported with a sample, which is of all points: use an aggregate such as max(), with GROUP BY time()")
+	}
 	fields, groups, err := parseSelect(st)
 	if err != nil {
 		return nil, err
@@ -168,6 +200,7 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 			}
 			t.t, t.cells = page(times, st.Offset, st.Limit), []cells{{v: page(values, st.Offset, st.Limit)}}
 			if len(t.t) > 0 {
+				t.cells[0] = evaluate(f.formula, t.cells, len(t.t))
 				tables = append(tables, t)
 			}
 		}

@@ -35,6 +35,9 @@ func (s *session) list(ctx context.Context, sel selection, reduce chart.Reductio
 	if scope == nil {
 		return nil, err
 	}
+	if sel.from != nil {
+		return sel.from.list(ctx, scope, reduce)
+	}
 	scope.Reduce = reduce
 	found, err := s.store.names(ctx, scope, maxListed+1)
 	if len(found) > maxListed {
@@ -50,6 +53,9 @@ func (s *session) show(ctx context.Context, c clauses, order ql.SortFields, redu
 	}
 	c.policy.all = true
 	sel, err := s.choose(ctx, c)
+	if err == nil && len(sel.where.formula) > 0 {
+		err = refuse("conditions on values are not supported in SHOW statements; compare a tag with a 'string' in single quotes")
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func rank(d series.Device, keys []string) string {
 // wholeWeeks widens the range to Mondays in UTC, where InfluxDB's shards begin by default.
 func (sel selection) wholeWeeks() selection {
 	const week = 7 * 24 * time.Hour
-	if sel.start < sel.end {
+	if sel.start < sel.end && sel.from == nil {
 		sel.start, sel.end = nanos(time.Unix(0, sel.start).Truncate(week)), nanos(time.Unix(0, sel.end-1).Truncate(week).Add(week))
 	}
 	return sel

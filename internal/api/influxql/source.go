@@ -10,6 +10,9 @@ import (
 
 // sourceFilter selects the series of ON and FROM.
 func (s *session) sourceFilter(c clauses) (filter, error) {
+	if c.subquery != nil {
+		return everything, nil
+	}
 	database := cmp.Or(c.database, s.database)
 	if len(c.from) == 0 {
 		return databaseFilter(database, c.policy)
@@ -18,7 +21,7 @@ func (s *session) sourceFilter(c clauses) (filter, error) {
 	for _, source := range c.from {
 		m, ok := source.(*ql.Measurement)
 		if !ok {
-			return nil, refuse("subqueries are not supported")
+			return nil, refuse("a subquery is supported only in a SELECT that is no subquery itself")
 		}
 		within, err := databaseFilter(cmp.Or(m.Database, database), cmp.Or(policyOf(m), c.policy))
 		if err != nil {

@@ -6,12 +6,13 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 // Store is what queries read. *gateway.Gateway is one.
 type Store interface {
 	Chart(ctx context.Context, req *chart.Request) (*chart.Answer, error)
-	Aggregate(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error)
+	Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error)
 	List(ctx context.Context, scope *chart.Scope, limit int) (*chart.Listing, error)
 }
 
@@ -54,15 +55,14 @@ func (r *reader) lines(ctx context.Context, req *chart.Request) ([]chart.Line, e
 	return lines, nil
 }
 
-// aggregates returns an answer that is good until the next call.
-func (r *reader) aggregates(ctx context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
+func (r *reader) fold(ctx context.Context, req *fold.Request) ([]fold.Row, error) {
 	r.prepare(&req.Scope)
-	answer, err := r.store.Aggregate(ctx, req)
+	answer, err := r.store.Fold(ctx, req)
 	if err != nil {
 		return nil, err
 	}
 	r.snapshot, r.release = answer.Snapshot, answer.Release
-	return answer, nil
+	return answer.Rows, nil
 }
 
 func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]series.Series, error) {
@@ -73,4 +73,29 @@ func (r *reader) names(ctx context.Context, scope *chart.Scope, limit int) ([]se
 	}
 	r.snapshot, r.release = listing.Snapshot, listing.Release
 	return listing.Series, nil
+}
+
+// fold reduces some fields of a selection, in the store or in its subquery's rows.
+func (s *session) fold(ctx context.Context, sel selection, names []string, spec fold.Spec) ([]fold.Row, error) {
+	spec.Where, spec.Operands = sel.where.formula, sel.where.operands
+	if len(spec.Operands) > 0 {
+		spec.Fields = names
+	}
+	sel.labels = sel.labels.and(oneOf(append(sel.where.fields(), names...)))
+	scope, err := s.scope(sel)
+	if scope == nil {
+		return nil, err
+	}
+	if sel.from == nil {
+		return s.store.fold(ctx, &fold.Request{Scope: *scope, Spec: spec})
+	}
+	found, err := sel.from.choose(ctx, scope.Selectors, sel.start, sel.end)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := fold.NewPlan(&spec)
+	if err != nil {
+		return nil, refuse("%v", err)
+	}
+	return fold.Local(plan, found)
 }

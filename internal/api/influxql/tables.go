@@ -63,39 +63,42 @@ type tableSelect struct {
 	leftOut    func(series.Series) bool // by SLIMIT
 	sel        selection
 	descending bool
+	outer      *[2]int64 // the range of the statement that it is a subquery of
 }
 
-func (s *session) selectTables(ctx context.Context, st *ql.SelectStatement, sel selection) ([]table, error) {
+// planTables takes the windows that the statement has unless it names its own.
+func (s *session) planTables(ctx context.Context, st *ql.SelectStatement, sel selection, windows interval) (*tableSelect, error) {
 	q := &tableSelect{session: s, sel: sel, descending: !st.TimeAscending()}
-	var err error
-	q.interval, err = takeInterval(st, s.now)
+	own, err := takeInterval(st, s.now)
 	if err != nil {
 		return nil, err
 	}
+	q.interval = cmp.Or(own, windows)
 	if _, err := parseGrouping(st.Dimensions); err != nil {
 		return nil, err
 	}
-	q.st, err = s.expand(ctx, st, sel.sources)
+	q.st, err = s.expand(ctx, st, sel)
 	if err != nil {
 		return nil, err
 	}
-	q.list, err = parseSelectList(q.st)
+	q.list, err = parseSelectList(q.st, q.interval)
 	if err != nil {
 		return nil, err
 	}
 	by, err := parseGrouping(q.st.Dimensions)
-	if err != nil {
-		return nil, err
-	}
 	q.keys = by.expand(nil)
-	q.leftOut, err = s.limitGroups(ctx, st, sel, q.keys)
-	if err != nil {
+	return q, err
+}
+
+func (q *tableSelect) run(ctx context.Context) (_ []table, err error) {
+	q.leftOut, err = q.session.limitGroups(ctx, q.st, q.sel, q.keys)
+	switch {
+	case err != nil:
 		return nil, err
+	case q.list.functions == 0:
+		return q.session.selectRaw(ctx, q)
 	}
-	if st.IsRawQuery {
-		return s.selectRaw(ctx, q)
-	}
-	return s.selectAggregates(ctx, q)
+	return q.session.selectAggregates(ctx, q)
 }
 
 // group is what falls in one table.

@@ -279,17 +279,38 @@ func (s *Total) Shorten(long, keep uint8) float64 {
 
 // Decode reads what Append wrote and returns the rest.
 func (s *Total) Decode(src []byte) ([]byte, error) {
+	*s = Total{}
+	return s.MergeEncoded(src)
+}
+
+// MergeEncoded adds what Append wrote and returns the rest. After an error, the total is arbitrary.
+func (s *Total) MergeEncoded(src []byte) ([]byte, error) {
 	if len(src) < 2 || src[0] > src[1] || src[1] > NumLimbs {
 		return nil, ErrEncoding
 	}
-	*s = Total{lo: src[0], hi: src[1], load: 1}
+	lo, hi := src[0], src[1]
 	src = src[2:]
-	for i := s.lo; i < s.hi; i++ {
+	if lo == hi {
+		return src, nil
+	}
+	for i := lo; i < hi; i++ {
 		limb, n := binary.Varint(src)
 		if n <= 0 || limb < -1<<(limbBits-1) || limb >= 1<<(limbBits-1) {
+			s.grow(lo, hi, 1)
 			return nil, ErrEncoding
 		}
-		s.limbs[i], src = limb, src[n:]
+		s.limbs[i], src = s.limbs[i]+limb, src[n:]
 	}
+	s.grow(lo, hi, 1)
 	return src, nil
+}
+
+// MergeTimes adds n times o.
+func (s *Total) MergeTimes(o *Total, n int64) {
+	first, limbs := o.Limbs()
+	for k, limb := range limbs {
+		x := Mul64(limb, n)
+		s.AddLimb(first+k, int64(x.Lo&limbMask))
+		s.AddLimb(first+k+1, x.Hi<<(64-limbBits)|int64(x.Lo>>limbBits))
+	}
 }

@@ -11,7 +11,7 @@ import (
 // Function is something to know about the points of a window.
 type Function uint8
 
-// The functions, in the order of an answer's columns. Those from Min on select a stored point.
+// The functions, in the order of an answer's columns. Those from Min to Last select a stored point.
 const (
 	Count Function = iota
 	Sum
@@ -20,15 +20,16 @@ const (
 	Max
 	First
 	Last
+	TimeWeightedMean
 	numFunctions
 )
 
-var functionNames = [numFunctions]string{"count", "sum", "mean", "min", "max", "first", "last"}
+var functionNames = [numFunctions]string{"count", "sum", "mean", "min", "max", "first", "last", "time_weighted_mean"}
 
 func (f Function) String() string { return functionNames[f] }
 
 // Selects reports whether the function's result is a stored point, and so has a time.
-func (f Function) Selects() bool { return f >= Min }
+func (f Function) Selects() bool { return f >= Min && f <= Last }
 
 // ParseFunction undoes String.
 func ParseFunction(name string) (Function, bool) {
@@ -39,8 +40,8 @@ func ParseFunction(name string) (Function, bool) {
 // Functions is a set.
 type Functions uint8
 
-// AllFunctions has every function.
-const AllFunctions Functions = 1<<numFunctions - 1
+// AllFunctions has every function that stored summaries answer.
+const AllFunctions Functions = 1<<TimeWeightedMean - 1
 
 // SetOf returns the set of some functions.
 func SetOf(some ...Function) (set Functions) {
@@ -152,6 +153,9 @@ func (a *Aggregation) WindowBytes() int64 {
 type AggregateRequest struct {
 	Scope
 	Aggregation
+	// Grouped merges the series that share their name and the labels By.
+	Grouped bool
+	By      []string
 }
 
 // Point is a stored point.
@@ -171,14 +175,18 @@ type Window struct {
 // series share the first or last time, the greater value wins.
 func (w *Window) Merge(o *Window) {
 	w.Count += o.Count
-	for f := Min; f < numFunctions; f++ {
-		if a, b := w.Results[f], o.Results[f]; w.Count == o.Count || f.prefers(b, a) {
+	for f := Min; f <= Last; f++ {
+		if a, b := w.Results[f], o.Results[f]; w.Count == o.Count || f.Prefers(b, a) {
 			w.Results[f] = b
 		}
 	}
 }
 
-func (f Function) prefers(a, to Point) bool {
+// Prefers reports whether a function that Selects takes one point rather than another. The order is total: 0 goes before -0.
+func (f Function) Prefers(a, to Point) bool {
+	if a == to {
+		return math.Signbit(to.V)
+	}
 	if f == Min || f == Max {
 		return a.V == to.V && a.T < to.T || a.V != to.V && a.V < to.V == (f == Min)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
 )
 
 // absent stands behind the API while no node runs. It fails every request with its text as the reason.
@@ -49,6 +50,10 @@ func (a absent) Delete(ctx context.Context, _ *chart.Deletion, _ func(chart.Dele
 func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) }
 
 func (a absent) Check(write.Sender) error { return nil }
+
+func (a absent) Fold(_ context.Context, req *fold.Request) (*fold.Answer, error) {
+	return nil, a.failure(&req.Scope)
+}
 
 func (a absent) Aggregate(_ context.Context, req *chart.AggregateRequest) (*chart.Aggregates, error) {
 	return nil, a.failure(&req.Scope)

@@ -83,6 +83,7 @@ func New(cfg Config) *Worker {
 	cfg.Caches.Runs.Cold = cfg.Store.Cold
 	cfg.Endpoint.Handle(wire.ResolveMethod, w.serveResolve)
 	cfg.Endpoint.Handle(wire.WorkMethod, w.serveWork)
+	cfg.Endpoint.Handle(wire.FoldMethod, w.serveFold)
 	wire.CopyMethod.Handle(cfg.Net, w.serveCopy)
 	wire.HasMethod.Handle(cfg.Net, w.serveHas)
 	return w

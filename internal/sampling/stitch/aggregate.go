@@ -146,10 +146,20 @@ func (w *Worker) Aggregate(dst []byte, spec *Spec) []byte {
 }
 
 func (w *Worker) aggregate(dst []byte) []byte {
-	of, n := w.spec.Aggregation, w.Part.Len()
+	w.EachWindow(w.spec, func(window *chart.Window, total *exact.Total, outer bool) {
+		window.T = max(window.T, w.spec.Start)
+		dst = appendSummary(dst, window, total, w.spec.Aggregation, outer)
+	})
+	return dst
+}
+
+// EachWindow yields the windows of Part that have points, and says which are the first and last. They last until the next.
+func (w *Worker) EachWindow(spec *Spec, yield func(w *chart.Window, total *exact.Total, outer bool)) {
+	of, n := spec.Aggregation, w.Part.Len()
 	if n == 0 || of == nil {
-		return dst
+		return
 	}
+	w.spec = spec
 	w.findWindows()
 	w.Part.PrepareSummaries(w.edges, of.Functions)
 	for k, start := range w.times {
@@ -157,11 +167,9 @@ func (w *Worker) aggregate(dst []byte) []byte {
 		if i >= j {
 			continue
 		}
-		window := chart.Window{T: max(start, w.spec.Start)}
-		total := w.Part.Summarize(&window, of.Functions, w.edges[k:])
-		dst = appendSummary(dst, &window, total, of, i == 0 || j == n)
+		w.window = chart.Window{T: start}
+		yield(&w.window, w.Part.Summarize(&w.window, of.Functions, w.edges[k:]), i == 0 || j == n)
 	}
-	return dst
 }
 
 // appendSummary writes a window, with its total only if that may yet be added to.
@@ -178,7 +186,7 @@ func (w *Worker) findWindows() {
 	windows, n := &w.spec.Aggregation.Windows, w.Part.Len()
 	w.times, w.edges = w.times[:0], append(w.edges[:0], 0)
 	if windows.Single() {
-		w.times, w.edges = append(w.times, w.spec.Start), append(w.edges, n)
+		w.times, w.edges = append(w.times, math.MinInt64), append(w.edges, n)
 		return
 	}
 	first, last := w.Part.At(0).T, w.Part.At(n-1).T

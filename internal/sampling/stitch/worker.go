@@ -22,6 +22,7 @@ type Worker struct {
 	fetched columns // see sampleFetched
 	walk    walkScratch
 	stored  storedScratch
+	window  chart.Window
 }
 
 // Answer appends the answer to a Step's question.

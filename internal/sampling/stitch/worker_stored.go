@@ -40,10 +40,7 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 		return dst, errMalformed
 	}
 	of := spec.Aggregation
-	s.collect(level, 0, source)
-	if of != nil && levels.NeedExtremes(of.Functions) {
-		s.collect(level.As(levels.Extremes), 1, source)
-	}
+	s.collectFor(of, level, source)
 	for i := range s.runs {
 		run := &s.runs[i]
 		data, found := []byte(run.pages[0]), run.first <= run.last
@@ -59,13 +56,39 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 	return dst, nil
 }
 
+// EachStored yields the windows of some runs from their level of sums. Each run is given by the span to take of it, which
+// cuts no cell. After a run's windows, end says whether they were all there.
+func (w *Worker) EachStored(of *chart.Aggregation, level levels.Level, spans []Piece, source PageSource,
+	yield func(*chart.Window, *exact.Total), end func(run int, whole bool),
+) {
+	s := &w.stored
+	s.runs = slices.Grow(s.runs[:0], len(spans))[:len(spans)]
+	for i, span := range spans {
+		s.runs[i].first, s.runs[i].last = span.First, span.Last
+	}
+	s.collectFor(of, level, source)
+	for i := range s.runs {
+		run := &s.runs[i]
+		end(i, run.first <= run.last && s.windows.Each(level, run.pages[0], run.pages[1], run.first, run.last, of, yield) == nil)
+	}
+}
+
+func (s *storedScratch) collectFor(of *chart.Aggregation, level levels.Level, source PageSource) {
+	s.collect(level, 0, source)
+	if of != nil && levels.NeedExtremes(of.Functions) {
+		s.collect(level.As(levels.Extremes), 1, source)
+	}
+}
+
 // collect fills in one of the runs' lists of pages. A run that lacks any of them is left with no span.
 func (s *storedScratch) collect(level levels.Level, list int, source PageSource) {
+	first, last := s.runs[0].first, s.runs[0].last
 	for i := range s.runs {
 		run := &s.runs[i]
 		run.next, run.pages[list] = level.Page(run.first), run.pages[list][:0]
+		first, last = min(first, run.first), max(last, run.last)
 	}
-	source(level, level.Page(s.runs[0].first), level.Page(s.runs[len(s.runs)-1].last), func(i int, page int64, data []byte) {
+	source(level, level.Page(first), level.Page(last), func(i int, page int64, data []byte) {
 		if run := &s.runs[i]; page == run.next && page <= level.Page(run.last) {
 			run.next, run.pages[list] = page+1, levels.AppendPage(run.pages[list], data)
 		}

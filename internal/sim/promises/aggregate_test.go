@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
 	"github.com/shardline/shardline/internal/sim"
@@ -21,6 +23,40 @@ func (r *rig) checkAggregates(m *sim.Machine, token string, raw []chart.Line) {
 		req.Every = int64(w.Between(time.Second, history))
 	}
 	r.checkAggregate(m, req, raw)
+}
+
+// checkFold holds a fold to that of the raw points in one place.
+func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.Line) {
+	var all []fold.Series
+	var fields, labels []string
+	value := 0.0
+	for _, line := range raw {
+		if t, v := reference.Clip(line.T, line.V, of.Start, of.End); len(t) > 0 && slices.Contains(of.Exact, line.Series) {
+			all, fields, value = append(all, fold.Series{Series: line.Series, T: t, V: v}), append(fields, line.Series.Name), v[len(v)/2]
+		}
+	}
+	if len(all) == 0 {
+		return
+	}
+	for label := range series.Labels(all[0].Device) {
+		labels = append(labels, label)
+	}
+	req := fold.Request{Scope: of.Scope, Spec: awkward.Fold(r.World.Rand, of.Windows, labels, fields, value)}
+	err := r.on(m, 2*requestLimit, func(ctx context.Context, n *node.Node) error {
+		got, err := n.Query.Fold(ctx, &req)
+		if err != nil {
+			return err
+		}
+		defer got.Release()
+		plan, _ := fold.NewPlan(&req.Spec)
+		if want, _ := fold.Local(plan, all); !awkward.SameRows(got.Rows, want) {
+			r.World.Failf("the fold %+v is\n%v, but in one place\n%v", req, got.Rows, want)
+		}
+		return nil
+	})
+	if err == nil {
+		r.Counts["folds checked"]++
+	}
 }
 
 func (r *rig) checkAggregate(m *sim.Machine, req chart.AggregateRequest, raw []chart.Line) {

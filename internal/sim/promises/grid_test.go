@@ -21,7 +21,7 @@ import (
 func TestGrid(t *testing.T) {
 	const quick = 12
 	totals := sim.Seeds(t, quick, gridUnderFaults)
-	for _, name := range []string{"series from levels", "series from both", "series from slices", "overviews_written", "aggregates checked", "deletes", "retention rules"} {
+	for _, name := range []string{"series from levels", "series from both", "series from slices", "overviews_written", "aggregates checked", "folds checked", "deletes", "retention rules"} {
 		if totals["seeds"] >= quick && totals[name] == 0 {
 			t.Errorf("the simulation no longer reaches any %s", name)
 		}
@@ -71,6 +71,7 @@ func (r *rig) checkGrid(m *sim.Machine) error {
 	of.Snapshot, of.Selectors, of.Exact, of.Functions = raw.token, nil, r.ledger.series, chart.AllFunctions
 	of.Every = int64(time.Minute) * []int64{0, 5, 10, 60}[w.Rand.IntN(4)]
 	r.checkAggregate(m, of, raw.lines)
+	r.checkFold(m, of, raw.lines)
 	return nil
 }
 

@@ -37,7 +37,7 @@ func eachAggregateRow(a *client.Aggregates, functions []client.Function, zone *t
 	cells := []string{"series", "time"}
 	for _, f := range functions {
 		cells = append(cells, string(f))
-		if f != client.Count && f != client.Sum && f != client.Mean {
+		if f != client.Count && f != client.Sum && f != client.Mean && f != client.TimeWeightedMean {
 			cells = append(cells, string(f)+"_time")
 		}
 	}
@@ -68,6 +68,8 @@ func appendCells(cells []string, s *client.Windows, f client.Function, k int, zo
 		values = s.Sum
 	case client.Mean:
 		values = s.Mean
+	case client.TimeWeightedMean:
+		values = s.TimeWeightedMean
 	case client.Min:
 		values, times = s.Min, s.MinT
 	case client.Max:

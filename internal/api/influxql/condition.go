@@ -1,0 +1,116 @@
+package influxql
+
+import (
+	"slices"
+
+	ql "github.com/influxdata/influxql"
+
+	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// condition is the part of WHERE that the choice of series does not settle, since it is about values.
+type condition struct {
+	formula  formula.Formula
+	operands []fold.Operand
+}
+
+// comparesValues reports whether an expression compares numbers, and not a tag with text.
+func comparesValues(e *ql.BinaryExpr) bool {
+	isText := func(e ql.Expr) bool {
+		ref, isRef := e.(*ql.VarRef)
+		_, isString := e.(*ql.StringLiteral)
+		return isString || isRef && ref.Type == ql.Tag
+	}
+	return slices.Contains([]ql.Token{ql.EQ, ql.NEQ, ql.LT, ql.LTE, ql.GT, ql.GTE}, e.Op) && !isText(e.LHS) && !isText(e.RHS)
+}
+
+func hasValues(e ql.Expr) (found bool) {
+	ql.WalkFunc(e, func(n ql.Node) {
+		if e, ok := n.(*ql.BinaryExpr); ok && comparesValues(e) {
+			found = true
+		}
+	})
+	return found
+}
+
+// require adds what an expression that tagFilter has taken says about values.
+func (c *condition) require(e ql.Expr) error {
+	if !hasValues(e) {
+		return nil
+	}
+	if inner, ok := e.(*ql.ParenExpr); ok {
+		return c.require(inner.Expr)
+	}
+	if both, ok := e.(*ql.BinaryExpr); ok && both.Op == ql.AND {
+		if err := c.require(both.LHS); err != nil {
+			return err
+		}
+		return c.require(both.RHS)
+	}
+	t, err := c.test(e)
+	if len(c.formula) > 0 {
+		t = apply("AND", term{Formula: c.formula}, t)
+	}
+	if c.formula = t.Formula; err == nil && (len(c.operands) > fold.MaxOperands || len(c.formula) > maxTerms) {
+		return refuse("the conditions on values have over %d terms and operators, or over %d fields and tag comparisons", maxTerms, fold.MaxOperands)
+	}
+	return err
+}
+
+func (c *condition) test(e ql.Expr) (term, error) {
+	switch e := e.(type) {
+	case *ql.ParenExpr:
+		return c.test(e.Expr)
+	case *ql.BinaryExpr:
+		side := c.test
+		if comparesValues(e) {
+			side = func(e ql.Expr) (term, error) { return compile(e, c.value) }
+		} else if e.Op != ql.AND && e.Op != ql.OR {
+			tag, err := comparison(e)
+			if err != nil {
+				return term{}, err
+			}
+			return c.operand(fold.Operand{Selector: "{" + tag[0][0] + "}"}), nil
+		}
+		left, err := side(e.LHS)
+		if err != nil {
+			return left, err
+		}
+		right, err := side(e.RHS)
+		return apply(e.Op.String(), left, right), err
+	}
+	return c.value(e)
+}
+
+func (c *condition) value(e ql.Expr) (term, error) {
+	switch e := e.(type) {
+	case *ql.BooleanLiteral: // as they are stored
+		if e.Val {
+			return numberTerm(1, true), nil
+		}
+		return numberTerm(0, true), nil
+	case *ql.VarRef:
+		if e.Type != ql.Tag && e.Val != "" {
+			return c.operand(fold.Operand{Field: e.Val}), nil
+		}
+	}
+	return term{}, unsupportedCondition(e)
+}
+
+func (c *condition) operand(o fold.Operand) term {
+	at := slices.Index(c.operands, o)
+	if at < 0 {
+		at, c.operands = len(c.operands), append(c.operands, o)
+	}
+	return inputTerm(at, false)
+}
+
+func (c *condition) fields() (names []string) {
+	for _, o := range c.operands {
+		if o.Field != "" {
+			names = append(names, o.Field)
+		}
+	}
+	return names
+}

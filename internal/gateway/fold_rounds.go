@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/scatter"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// quoteWork is for one home group, whose number of series is not known yet.
+const quoteWork = 50 * resolveWork
+
+// folding is the three rounds of a fold, which wire.FoldMethod describes.
+type folding struct {
+	q         *query
+	plan      *fold.Plan
+	homes     []*foldHome
+	collector *fold.Collector
+	allowance int64
+	received  int64 // bytes of sheets
+}
+
+// foldHome is a home group's part.
+type foldHome struct {
+	ask      wire.FoldAsk
+	replicas *scatter.Sites
+	quote    wire.Quote
+	groups   []series.Series
+	batches  []wire.Batch
+}
+
+// foldRound is the exchange of any of the rounds.
+type foldRound struct {
+	*folding
+	ctx  context.Context
+	ask  func(req *wire.FoldRequest, task int32)
+	take func(task int32, data []byte) error
+}
+
+func (r *foldRound) request(tasks []int32) (string, []byte) {
+	q := r.q
+	req := &wire.FoldRequest{Ticket: q.ticket(), Spec: wire.FoldSpecOf(r.plan.Spec), Start: q.spec.Start, End: q.spec.End, Allowance: r.allowance}
+	for _, task := range tasks {
+		r.ask(req, task)
+	}
+	return wire.FoldMethod, wire.Encode(req)
+}
+
+func (r *foldRound) accept(task int32, data []byte) error { return r.take(task, data) }
+
+func (r *foldRound) withdraw(int32) bool {
+	r.q.askHolders(r.ctx)
+	return false
+}
+
+// run names by the request's own selectors what it could not reach, as the gateway never learns their matches.
+func (r *foldRound) run(tasks []scatter.Task, span func(task int) (start, end int64)) error {
+	if len(tasks) == 0 {
+		return nil
+	}
+	err := r.q.runRound(r.ctx, r, tasks)
+	if !isTimeout(err) {
+		return err
+	}
+	var gaps []cluster.Gap
+	missing, named := *r.q.scope, map[[2]int64]bool{}
+	for i := range tasks {
+		missing.Start, missing.End = span(i)
+		if key := [2]int64{missing.Start, missing.End}; !tasks[i].Done() && !named[key] {
+			gaps, named[key] = append(gaps, missing.Whole()...), true
+		}
+	}
+	return unavailable(r.q.explain(err), gaps)
+}
+
+func (f *folding) homeRound(ctx context.Context, quote bool, take func(h *foldHome, data []byte) error) ([]scatter.Task, error) {
+	tasks := make([]scatter.Task, len(f.homes))
+	for i, h := range f.homes {
+		tasks[i] = scatter.Task{Sites: h.replicas, Work: quoteWork + wire.WorkTime(h.quote.Work)}
+	}
+	r := &foldRound{folding: f, ctx: ctx}
+	r.ask = func(req *wire.FoldRequest, task int32) {
+		req.Quote, req.Selectors, req.Homes = quote, f.q.scope.Selectors, append(req.Homes, f.homes[task].ask)
+	}
+	r.take = func(task int32, data []byte) error { return take(f.homes[task], data) }
+	return tasks, r.run(tasks, func(int) (int64, int64) { return f.q.scope.Start, f.q.scope.End })
+}
+
+// askQuotes leaves the homes that have something to fold.
+func (f *folding) askQuotes(ctx context.Context) error {
+	q := f.q
+	exact := make([][]series.Series, len(q.cut))
+	for _, s := range q.scope.Exact {
+		g := cluster.HomeOf(s.Device, len(exact))
+		exact[g] = append(exact[g], s)
+	}
+	choices, stale := q.selectGroups(ctx, q.scope.Selectors)
+	var asks []wire.GroupAsk
+	for g := range exact {
+		if choices[g] != nil || len(exact[g]) > 0 {
+			ask := wire.FoldAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: exact[g]}
+			replicas := scatter.AnyOf(q.topo.Groups[g].Members())
+			replicas.Key = uint64(g)<<32 | 1 // where levels exceed the caches, one replica keeps them
+			f.homes, asks = append(f.homes, &foldHome{ask: ask, replicas: replicas}), append(asks, wire.GroupAsk{Group: ask.Group})
+		}
+	}
+	tasks, err := f.homeRound(ctx, true, func(h *foldHome, data []byte) error {
+		_, err := h.quote.UnmarshalMsg(data)
+		h.ask.Layout = h.quote.Layout
+		return err
+	})
+	if err == nil && stale {
+		q.refreshFrom(asks, tasks)
+	}
+	all := f.homes
+	f.homes = nil
+	for _, h := range all {
+		if len(h.quote.Groups) > 0 {
+			f.homes = append(f.homes, h)
+		}
+	}
+	return err
+}
+
+func (f *folding) askHomes(ctx context.Context) error {
+	_, err := f.homeRound(ctx, false, func(h *foldHome, data []byte) error {
+		var folded wire.Folded
+		if _, err := folded.UnmarshalMsg(data); err != nil {
+			return err
+		}
+		h.groups, h.batches = folded.Groups, folded.Batches
+		return f.collect(h, &folded)
+	})
+	return err
+}
+
+func (f *folding) askHolders(ctx context.Context) error {
+	var tasks []scatter.Task
+	var batches []*wire.Batch
+	var homes []*foldHome
+	for _, h := range f.homes {
+		g := &groupPlan{at: wire.GroupAt{Group: h.ask.Group}}
+		for i := range h.batches {
+			b := &h.batches[i]
+			var runs []uint32
+			for _, file := range b.Files {
+				runs, g.Files = append(runs, uint32(len(g.Files))), append(g.Files, file)
+			}
+			sites := g.sitesOf(&wire.Segment{}, runs)
+			tasks, batches, homes = append(tasks, scatter.Task{Sites: &sites, Work: wire.WorkTime(b.Work)}), append(batches, b), append(homes, h)
+		}
+		f.q.resolved = append(f.q.resolved, g)
+	}
+	r := &foldRound{folding: f, ctx: ctx}
+	r.ask = func(req *wire.FoldRequest, task int32) { req.Batches = append(req.Batches, *batches[task]) }
+	r.take = func(task int32, data []byte) error {
+		var folded wire.Folded
+		if _, err := folded.UnmarshalMsg(data); err != nil {
+			return err
+		}
+		return f.collect(homes[task], &folded)
+	}
+	return r.run(tasks, func(i int) (int64, int64) { return batches[i].From, max(batches[i].To, batches[i].To+1) })
+}
+
+func (f *folding) collect(h *foldHome, folded *wire.Folded) error {
+	for _, sheet := range folded.Sheets {
+		f.collector.Add(h.groups[sheet.Group], sheet.Data)
+		f.received += int64(len(sheet.Data))
+	}
+	for _, e := range folded.Ends {
+		ends := fold.Ends{First: chart.Point{T: e.FirstT, V: e.FirstV}, Last: chart.Point{T: e.LastT, V: e.LastV}}
+		f.collector.AddEnds(h.groups[e.Group], uint64(h.ask.Group)<<32|uint64(e.ID), ends)
+	}
+	if f.received > f.allowance {
+		return wire.TooManyValues(f.allowance)
+	}
+	return nil
+}

@@ -1,0 +1,171 @@
+package wire
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+//go:generate go tool msgp -file fold.go -o fold_gen.go -io=false -tests=false -unexported
+//msgp:vartuple FoldRequest FoldSpec foldTerm foldOperand FoldAsk Quote QuotedGroup FoldSize Folded Sheet StretchEnds Batch Patch PatchPart
+//msgp:replace cluster.GroupID with:uint32
+
+// FoldMethod takes a FoldRequest, and needs cluster.Release4. A fold has three rounds. The home replicas each give a Quote.
+// They then fold their heads and levels, and answer with a Folded, which has the rest as batches. The holders fold those.
+const FoldMethod = "query.Fold"
+
+// FoldRequest has either Homes or Batches, and a result for each.
+type FoldRequest struct {
+	Ticket     Ticket
+	Spec       FoldSpec
+	Start, End int64
+	Quote      bool
+	Allowance  int64 // the most bytes of all the request's sheets
+	Selectors  []string
+	Homes      []FoldAsk
+	Batches    []Batch
+}
+
+// FoldSpec is a fold.Spec.
+type FoldSpec struct {
+	Every, Offset   int64
+	Edges           []int64
+	Reducers, Where []foldTerm
+	Operands        []foldOperand
+	By, Fields      []string
+	Apart           bool
+}
+
+type foldTerm struct {
+	Op     string
+	Number float64
+}
+
+type foldOperand struct{ Field, Selector string }
+
+// FoldAsk is the question to one home group.
+type FoldAsk struct {
+	Group         cluster.GroupID
+	Index, Layout uint64
+	Exact         []series.Series
+	Lone          []uint64 // the sorted hashes of its groups that have one series in the whole cluster
+}
+
+// Quote is what folding a home group's series will take.
+type Quote struct {
+	Layout     uint64
+	Groups     []QuotedGroup
+	Work, Away int64 // at home, and in batches
+	Bytes      int64 // of names and batches, on their ways
+}
+
+// QuotedGroup is a home group's part of a fold's group.
+type QuotedGroup struct {
+	Hash   uint64
+	Series int64
+	Size   FoldSize
+}
+
+// FoldSize is a fold.Size.
+type FoldSize struct {
+	First, Last         int64
+	Points              int64
+	Stretches           int64
+	Inner               int64
+	Sheets, Cells, Kept int64
+}
+
+// Folded is the result of a FoldAsk or of a Batch. All of a home group's refer to the Groups of its first.
+type Folded struct {
+	Sheets  []Sheet
+	Ends    []StretchEnds
+	Groups  []series.Series
+	Batches []Batch
+}
+
+// Sheet is one of package fold.
+type Sheet struct {
+	Group uint32
+	Data  []byte `msg:",zerocopy"`
+}
+
+// StretchEnds is a fold.Ends.
+type StretchEnds struct {
+	Group, ID     uint32
+	FirstT, LastT int64
+	FirstV, LastV float64
+}
+
+// Batch is stretches of series that lie in the same files, and differ in little else.
+type Batch struct {
+	Files       []cluster.FileRef
+	First, Last int64 // what to take of them
+	From, To    int64 // the times that they have, at most
+	Own         int   // the operand that is the series itself, or -1
+	Tests       uint32
+	Lone        bool
+	Work        int64
+	Patches     []byte `msg:",zerocopy"` // one after another, with each group's together
+}
+
+// Patch is a stretch of one series. Without Parts, it is the series' run in the only file.
+type Patch struct {
+	Group, ID uint32
+	Parts     []PatchPart // the series, and then the other fields that the condition needs
+}
+
+// PatchPart is the points of one series in a Patch.
+type PatchPart struct {
+	Operand int
+	ID      uint32
+	First   int64    // retention has cut what is earlier
+	Runs    []uint32 // as indexes in Batch.Files
+	Holes   manifest.Holes
+	T       []int64 // unsealed points
+	V       []float64
+}
+
+// GroupHash stands for a group's name in a Quote. Groups that share one are only priced as if they were one.
+func GroupHash(group series.Series) uint64 {
+	return xxhash.Sum64String(group.Name)*31 + xxhash.Sum64String(group.Device)
+}
+
+// FoldSpecOf is the form in which a fold.Spec travels.
+func FoldSpecOf(s *fold.Spec) FoldSpec {
+	out := FoldSpec{Every: s.Every, Offset: s.Offset, Edges: s.Edges, By: s.By, Fields: s.Fields, Apart: s.Apart}
+	for _, r := range s.Reducers {
+		out.Reducers = append(out.Reducers, foldTerm{string(r.Op), r.Arg})
+	}
+	for _, step := range s.Where {
+		out.Where = append(out.Where, foldTerm(step))
+	}
+	for _, o := range s.Operands {
+		out.Operands = append(out.Operands, foldOperand(o))
+	}
+	return out
+}
+
+// Plan undoes FoldSpecOf.
+func (s *FoldSpec) Plan() (*fold.Plan, error) {
+	out := &fold.Spec{Windows: chart.Windows{Every: s.Every, Offset: s.Offset, Edges: s.Edges}, By: s.By, Fields: s.Fields, Apart: s.Apart}
+	for _, r := range s.Reducers {
+		out.Reducers = append(out.Reducers, fold.Reducer{Op: fold.Op(r.Op), Arg: r.Number})
+	}
+	for _, step := range s.Where {
+		out.Where = append(out.Where, formula.Step(step))
+	}
+	for _, o := range s.Operands {
+		out.Operands = append(out.Operands, fold.Operand(o))
+	}
+	return fold.NewPlan(out)
+}
+
+// TooManyValues refuses a fold whose sheets have turned out to pass their allowance.
+func TooManyValues(allowance int64) error {
+	return OverBudget(chart.BudgetBytes+allowance, "the values found need over %d MiB; a shorter range, fewer series or a narrower condition would fit", allowance>>20)
+}

@@ -1,0 +1,265 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/sampling/sample"
+	"github.com/shardline/shardline/internal/sampling/stitch"
+)
+
+// foldCall is one wire.FoldRequest at a worker.
+type foldCall struct {
+	wire.FoldRequest
+	worker *Worker
+	plan   *fold.Plan
+	spec   stitch.Spec // asks for what the plan needs of stored summaries
+	turn   *turn
+	bytes  atomic.Int64 // of its finished sheets
+}
+
+// serveFold answers each home group or batch by itself, on as many cores as are free.
+func (w *Worker) serveFold(ctx context.Context, data []byte) (*wire.Reply, error) {
+	call := &foldCall{worker: w}
+	_, err := call.UnmarshalMsg(data)
+	if err == nil {
+		call.plan, err = call.Spec.Plan()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("decode %s: %w", wire.FoldMethod, err)
+	}
+	call.turn = w.turnOf(call.Ticket)
+	call.spec = stitch.Spec{Start: call.Start, End: call.End, Aggregation: &chart.Aggregation{Windows: call.plan.Windows, Functions: call.plan.Functions}}
+	results := make([]wire.Result, len(call.Homes)+len(call.Batches))
+	width := min(len(results), w.cfg.Cores)
+	if w.cfg.Store.Cold() { // most will be waiting for the disk
+		width = min(len(results), w.cfg.Tasks/2)
+	}
+	_ = sched.Each(w.rt, len(results), width, func(i int) (err error) { // each fails alone
+		task := &foldTask{foldCall: call, ctx: ctx, core: core{turn: call.turn, late: time.Duration(i)}}
+		if i < len(call.Homes) {
+			results[i].Data, err = task.answerHome(&call.Homes[i])
+		} else {
+			results[i].Data, err = task.answerBatch(&call.Batches[i-len(call.Homes)])
+		}
+		if err != nil {
+			results[i] = wire.Result{Err: cluster.AsError(err)}
+		}
+		return nil
+	})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return call.turn.reply(results, width), nil
+}
+
+// foldTask is the work on one home group or batch, and its paged.Task.
+type foldTask struct {
+	*foldCall
+	*foldScratch
+	ctx  context.Context
+	core core
+	out  wire.Folded
+}
+
+type foldScratch struct {
+	scratch
+	folder   fold.Folder
+	operands [fold.MaxOperands]*operand
+}
+
+// operand is another field of the stretch's device.
+type operand struct {
+	sample.Part
+	present bool
+	t       []int64
+	v       []float64
+	column  []float64
+}
+
+var foldScratchPool = sync.Pool{New: func() any { return new(foldScratch) }}
+
+func (t *foldTask) Place() (admission.Flow, time.Duration) {
+	return t.turn.flow, t.turn.born + t.core.late
+}
+func (t *foldTask) Bill(disk time.Duration)      { t.turn.disk.Add(int64(disk)) }
+func (t *foldTask) Park(wait func() error) error { return t.core.without(t.ctx, wait) }
+
+// run calls f on a core, as one of the node's open tasks.
+func (t *foldTask) run(f func() error) error {
+	w := t.worker
+	if err := w.open.Acquire(t.ctx, t.turn.flow, t.turn.born, 1); err != nil {
+		return err
+	}
+	defer w.open.Release(t.turn.flow, 1)
+	return t.core.run(t.ctx, func() (err error) {
+		defer w.contain(&err)
+		s := foldScratchPool.Get().(*foldScratch)
+		t.foldScratch, t.out = s, wire.Folded{}
+		s.folder.Reset(t.plan)
+		err = f()
+		if err == nil && s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes()+s.folder.ScratchBytes() <= keptScratchBytes {
+			s.Part.Reset(nil, nil, nil, 0, 0)
+			clear(s.operands[:])
+			foldScratchPool.Put(s)
+		}
+		return err
+	})
+}
+
+// pause lets other queries have the core, since a fold may take long, and ends a fold that has grown too large.
+func (t *foldTask) pause() error {
+	if !t.Quote && t.bytes.Load()+t.folder.Bytes() > t.Allowance {
+		return wire.TooManyValues(t.Allowance)
+	}
+	if t.worker.rt.Now()-t.core.on.Began < wire.WorkTime(wire.ChunkWork) {
+		return nil
+	}
+	return t.core.without(t.ctx, t.ctx.Err)
+}
+
+// closeGroup adds the folder's sheet to the answer.
+func (t *foldTask) closeGroup(group uint32) {
+	if sheet := t.folder.Sheet(); len(sheet) > 0 {
+		t.out.Sheets = append(t.out.Sheets, wire.Sheet{Group: group, Data: sheet})
+		t.bytes.Add(int64(len(sheet)))
+	}
+}
+
+func (t *foldTask) answerBatch(b *wire.Batch) ([]byte, error) {
+	t.worker.cfg.Endpoint.Backlog.Add(b.Work)
+	defer t.worker.cfg.Endpoint.Backlog.Add(-b.Work)
+	err := t.worker.cfg.Store.ReadFor(t.ctx, t, b.Files, func(files []*slice.File) error {
+		return t.run(func() (err error) {
+			var p wire.Patch
+			for rest := b.Patches; len(rest) > 0 && err == nil; {
+				before := p.Group
+				if rest, err = p.UnmarshalMsg(rest); err != nil {
+					return err
+				}
+				if p.Group != before {
+					t.closeGroup(before)
+				}
+				err = t.foldPatch(b, files, &p)
+			}
+			t.closeGroup(p.Group)
+			sched.Spend(t.worker.rt, wire.WorkTime(b.Work))
+			return err
+		})
+	})
+	return wire.Encode(&t.out), err
+}
+
+var onlyFile = []uint32{0}
+
+// foldPatch adds a stretch to the folder's group.
+func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) error {
+	parts := p.Parts
+	if len(parts) == 0 {
+		parts = []wire.PatchPart{{ID: p.ID, First: b.First, Runs: onlyFile}}
+	}
+	err := t.load(&t.Part, b, files, &parts[0])
+	t.folder.Begin(b.Lone)
+	if err == nil && t.plan.Stored() {
+		t.EachWindow(&t.spec, func(w *chart.Window, total *exact.Total, _ bool) { t.folder.Window(w, total) })
+	} else if err == nil {
+		err = t.scan(b, files, parts[1:])
+	}
+	if err = errors.Join(err, t.Part.Err()); err != nil {
+		return err
+	}
+	if ends, needed := t.folder.End(); needed {
+		t.out.Ends = append(t.out.Ends, wire.StretchEnds{
+			Group: p.Group, ID: p.ID, FirstT: ends.First.T, LastT: ends.Last.T, FirstV: ends.First.V, LastV: ends.Last.V,
+		})
+	}
+	return t.pause()
+}
+
+func (t *foldTask) load(into *sample.Part, b *wire.Batch, files []*slice.File, p *wire.PatchPart) error {
+	t.runs = t.runs[:0]
+	var holes []manifest.Holes
+	for _, file := range p.Runs {
+		run, err := files[file].Run(p.ID)
+		if err != nil {
+			return fmt.Errorf("file %v: %w", b.Files[file].ID, err)
+		}
+		t.runs = append(t.runs, run)
+		if len(p.Holes) > 0 {
+			holes = append(holes, p.Holes.In(b.Files[file].ID))
+		}
+	}
+	into.ResetCut(t.runs, holes, p.T, p.V, max(b.First, p.First), b.Last)
+	return into.Err()
+}
+
+// scan gives the folder the raw points of Part.
+func (t *foldTask) scan(b *wire.Batch, files []*slice.File, others []wire.PatchPart) (err error) {
+	for i := range t.plan.Operands {
+		if t.operands[i] != nil {
+			t.operands[i].present = false
+		}
+	}
+	for k := 0; k < len(others) && err == nil; k++ {
+		i := others[k].Operand
+		if t.operands[i] == nil {
+			t.operands[i] = new(operand)
+		}
+		o := t.operands[i]
+		o.present = true
+		err = t.load(&o.Part, b, files, &others[k])
+	}
+	column := func(i int, at []int64) []float64 {
+		o := t.operands[i]
+		switch {
+		case i == b.Own:
+			return t.values
+		case o == nil || !o.present:
+			return fold.Align(nil, at[:1], nil, nil)
+		}
+		o.align(at)
+		err = errors.Join(err, o.Err())
+		return o.column
+	}
+	for from, n := 0, t.Part.Len(); from < n && err == nil; from += fold.BlockPoints {
+		t.times, t.values = t.Part.AppendPoints(t.times[:0], t.values[:0], from, min(from+fold.BlockPoints, n))
+		if err = t.Part.Err(); err == nil {
+			t.folder.Points(t.times, t.values, b.Tests, column)
+		}
+		if err == nil {
+			err = t.pause()
+		}
+	}
+	return err
+}
+
+// align sets column to the operand's values at some times.
+func (o *operand) align(at []int64) {
+	o.column = o.column[:0]
+	for len(at) > 0 && o.Err() == nil {
+		from := o.AppendRanks(nil, at[:1])[0]
+		to := min(from+fold.BlockPoints, o.Len())
+		o.t, o.v = o.AppendPoints(o.t[:0], o.v[:0], from, to)
+		n := len(at)
+		if to < o.Len() && len(o.t) > 0 {
+			n = max(1, slice.Search(at, o.t[len(o.t)-1]+1))
+		}
+		o.column, at = fold.Align(o.column, at[:n], o.t, o.v), at[n:]
+	}
+	if len(o.column) == 0 {
+		o.column = fold.Align(o.column, at[:1], nil, nil)
+	}
+}

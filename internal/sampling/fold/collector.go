@@ -1,0 +1,130 @@
+package fold
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Collector makes rows from the sheets of all groups, which may come in any order.
+type Collector struct {
+	plan   *Plan
+	groups map[series.Series]*collected
+}
+
+type collected struct {
+	sheets [][]byte
+	ends   []seriesEnds
+}
+
+type seriesEnds struct {
+	Ends
+	series uint64
+}
+
+// NewCollector returns one with no groups.
+func NewCollector(p *Plan) *Collector { return &Collector{p, map[series.Series]*collected{}} }
+
+func (c *Collector) of(group series.Series) *collected {
+	g := c.groups[group]
+	if g == nil {
+		g = new(collected)
+		c.groups[group] = g
+	}
+	return g
+}
+
+// Add keeps a sheet until Rows returns.
+func (c *Collector) Add(group series.Series, sheet []byte) {
+	g := c.of(group)
+	g.sheets = append(g.sheets, sheet)
+}
+
+// AddEnds takes those of a stretch of the series that has some number, which is unique in its group.
+func (c *Collector) AddEnds(group series.Series, number uint64, ends Ends) {
+	g := c.of(group)
+	g.ends = append(g.ends, seriesEnds{ends, number})
+}
+
+// Rows returns the groups that have points, in order.
+func (c *Collector) Rows() ([]Row, error) {
+	p, rows, m := c.plan, make([]Row, 0, len(c.groups)), new(merger)
+	for _, name := range slices.SortedFunc(maps.Keys(c.groups), series.Compare) {
+		g, columns, points := c.groups[name], make([][]Value, len(p.Reducers)), false
+		g.drawLines(p, &m.cell)
+		err := m.each(p, g.sheets, func(whole *cell) {
+			for i := 0; i < len(columns) && whole.Count > 0; i++ {
+				columns[i], points = whole.appendResults(columns[i], p, i), true
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+		if delete(c.groups, name); points {
+			rows = append(rows, Row{name, columns})
+		}
+	}
+	return rows, nil
+}
+
+// drawLines adds a sheet for each series, with the lines between its stretches.
+func (g *collected) drawLines(p *Plan, c *cell) {
+	slices.SortFunc(g.ends, func(a, b seriesEnds) int {
+		return cmp.Or(cmp.Compare(a.series, b.series), cmp.Compare(a.First.T, b.First.T))
+	})
+	var out sheetWriter
+	for i := 1; i < len(g.ends); i++ {
+		if g.ends[i-1].series != g.ends[i].series {
+			g.sheets, out = append(g.sheets, out.data), sheetWriter{}
+			continue
+		}
+		from, to := g.ends[i-1].Last, g.ends[i].First
+		start, last := p.Of(from.T)
+		c.reset(start)
+		if to.T > last {
+			leaves, enters := p.cut(from, to)
+			c.addLine(from, leaves)
+			out.cell(p, c)
+			start, _ = p.Of(to.T)
+			c.reset(start)
+			from = enters
+		}
+		c.addLine(from, to)
+		out.cell(p, c)
+	}
+	g.sheets = append(g.sheets, out.data)
+}
+
+// Series is points that are at hand, in time order.
+type Series struct {
+	series.Series
+	T []int64
+	V []float64
+}
+
+// Local folds series that are at hand.
+func Local(p *Plan, all []Series) ([]Row, error) {
+	byName := map[series.Series]*Series{}
+	for i := range all {
+		byName[all[i].Series] = &all[i]
+	}
+	c, groupOf, f := NewCollector(p), p.Grouper(), new(Folder)
+	f.Reset(p)
+	for i, s := range all {
+		if !p.Folds(s.Name) {
+			continue
+		}
+		f.Begin(false)
+		f.Points(s.T, s.V, p.Tests(s.Series), func(operand int, at []int64) []float64 {
+			other := cmp.Or(byName[series.Series{Name: p.Operands[operand].Field, Device: s.Device}], &Series{})
+			return Align(nil, at, other.T, other.V)
+		})
+		if ends, needed := f.End(); needed {
+			c.AddEnds(groupOf(s.Series), uint64(i), ends)
+		}
+		c.Add(groupOf(s.Series), f.Sheet())
+	}
+	return c.Rows()
+}

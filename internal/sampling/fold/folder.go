@@ -1,0 +1,210 @@
+package fold
+
+import (
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/formula"
+)
+
+// BlockPoints is how many points are best given to a Folder at a time.
+const BlockPoints = 4096
+
+// Folder makes the sheet of one group at a time, from one stretch of a series after another. Reuse avoids allocation.
+type Folder struct {
+	plan *Plan
+
+	// The stretch.
+	out   sheetWriter
+	cell  cell
+	last  int64 // the last time of the cell's window
+	cells int   // that it has begun
+	lone  bool
+	ends  Ends
+
+	// The group's earlier stretches: one sheet of those that have been merged, and then the others' sheets.
+	sheets []byte
+	bounds []int
+	merger merger
+
+	evaluator formula.Evaluator
+	operands  [][]float64
+	passed    []float64
+	t         []int64
+	v, spare  []float64
+	sum       exact.Total
+}
+
+// Ends is the first and last point of a stretch. The lines between stretches are drawn by the Collector.
+type Ends struct{ First, Last chart.Point }
+
+// Reset forgets any group, and takes a plan.
+func (f *Folder) Reset(p *Plan) { f.plan, f.sheets, f.bounds = p, f.sheets[:0], f.bounds[:0] }
+
+// Begin starts a stretch of a series, and drops one that was not ended. lone says that the group has no other points from its
+// first to its last.
+func (f *Folder) Begin(lone bool) {
+	f.out, f.cells, f.lone = sheetWriter{data: f.out.data[:0]}, 0, lone
+	f.cell.reset(0)
+}
+
+// Window adds the stretch's next window, for a plan that is Stored.
+func (f *Folder) Window(w *chart.Window, total *exact.Total) {
+	f.out.summary(f.plan, w, total)
+}
+
+// Column gives the values of a field at some times, or NaN where it has none. They last until it is asked for that field again.
+type Column func(operand int, t []int64) []float64
+
+var truths = [2][]float64{{0}, {1}}
+
+// Points adds those of the stretch's next points for which the plan's condition holds. tests is from Plan.Tests.
+func (f *Folder) Points(t []int64, v []float64, tests uint32, column Column) {
+	if p := f.plan; len(p.Where) > 0 && len(t) > 0 {
+		f.operands = f.operands[:0]
+		for i, o := range p.Operands {
+			values := truths[tests>>i&1]
+			if o.Field != "" {
+				values = column(i, t)
+			}
+			f.operands = append(f.operands, values)
+		}
+		f.passed, f.t, f.v = f.evaluator.Append(f.passed[:0], p.Where, f.operands, len(t)), f.t[:0], f.v[:0]
+		for i, holds := range f.passed {
+			if holds == 1 {
+				f.t, f.v = append(f.t, t[i]), append(f.v, v[i])
+			}
+		}
+		t, v = f.t, f.v
+	}
+	for len(t) > 0 {
+		f.reach(chart.Point{T: t[0], V: v[0]})
+		n, found := slices.BinarySearch(t, f.last)
+		if found {
+			n++
+		}
+		f.add(t[:n], v[:n])
+		t, v = t[n:], v[n:]
+	}
+}
+
+// reach makes the cell that of the next point, and draws the line to it.
+func (f *Folder) reach(next chart.Point) {
+	p, c, from := f.plan, &f.cell, f.ends.Last
+	if f.cells == 0 {
+		f.ends.First, from = next, next
+	} else if next.T > f.last {
+		if p.area != "" {
+			leaves, enters := p.cut(from, next)
+			c.addLine(from, leaves)
+			from = enters
+		}
+		if f.lone && p.settles && f.cells > 1 {
+			c.settle(p)
+		}
+		f.out.cell(p, c)
+	}
+	if f.cells == 0 || next.T > f.last {
+		var start int64
+		start, f.last = p.Of(next.T)
+		c.reset(start)
+		f.cells++
+	}
+	if p.area != "" {
+		c.addLine(from, next)
+	}
+}
+
+// add takes points of the cell's window.
+func (f *Folder) add(t []int64, v []float64) {
+	p, c := f.plan, &f.cell
+	at := func(i int) chart.Point { return chart.Point{T: t[i], V: v[i]} }
+	w := chart.Window{Count: int64(len(t))}
+	w.Results[chart.First], w.Results[chart.Last], f.ends.Last = at(0), at(len(t)-1), at(len(t)-1)
+	if p.Functions.Has(chart.Min) || p.Functions.Has(chart.Max) {
+		low, high := vector.Extremes(v)
+		w.Results[chart.Min], w.Results[chart.Max] = at(low), at(high)
+	}
+	c.Merge(&w)
+	if p.Functions.Adds() {
+		c.total.AddAll(v)
+	}
+	if p.squares {
+		f.spare = c.addSquares(v, f.spare)
+	}
+	if p.area != "" {
+		c.addLines(t, v, &f.sum)
+	}
+	if p.hasItems() {
+		c.addItems(p, t, v)
+	}
+}
+
+// End adds the stretch to its group. It returns the stretch's ends, if the Collector needs them.
+func (f *Folder) End() (ends Ends, needed bool) {
+	if f.cells > 0 {
+		f.out.cell(f.plan, &f.cell)
+	}
+	f.sheets = append(f.sheets, f.out.data...)
+	f.bounds = append(f.bounds, len(f.sheets))
+	// Merging once the others are several times the merged sheet keeps both time and memory linear in the result.
+	if len(f.sheets) > 4*f.bounds[0]+32<<10 {
+		f.merge()
+	}
+	f.out.data = f.out.data[:0]
+	return f.ends, f.cells > 0 && f.plan.area != ""
+}
+
+func (f *Folder) merge() {
+	var sheets [][]byte
+	from := 0
+	for _, to := range f.bounds {
+		sheets, from = append(sheets, f.sheets[from:to]), to
+	}
+	out := sheetWriter{data: f.out.data[:0]}
+	_ = f.merger.each(f.plan, sheets, func(c *cell) { out.cell(f.plan, c) }) // it wrote them itself
+	f.sheets, f.out.data, f.bounds = out.data, f.sheets[:0], append(f.bounds[:0], len(out.data))
+}
+
+// Sheet returns that of the stretches since the last call.
+func (f *Folder) Sheet() []byte {
+	if len(f.bounds) > 1 {
+		f.merge()
+	}
+	sheet := slices.Clone(f.sheets)
+	f.Reset(f.plan)
+	return sheet
+}
+
+// Bytes returns about the least that the group's sheet will take.
+func (f *Folder) Bytes() int64 {
+	size := max(len(f.out.data), f.cell.tidied*itemBytes)
+	if len(f.bounds) > 0 {
+		size = max(size, f.bounds[0])
+	}
+	return int64(size)
+}
+
+// ScratchBytes returns about how much memory the Folder keeps.
+func (f *Folder) ScratchBytes() int {
+	return cap(f.sheets) + cap(f.out.data) + valueBytes*(cap(f.cell.items)+cap(f.merger.cell.items))
+}
+
+// Align appends to dst the values that a series has at some times, or NaN.
+func Align(dst []float64, at, t []int64, v []float64) []float64 {
+	k := 0
+	for _, time := range at {
+		for k < len(t) && t[k] < time {
+			k++
+		}
+		if k < len(t) && t[k] == time {
+			dst = append(dst, v[k])
+		} else {
+			dst = append(dst, math.NaN())
+		}
+	}
+	return dst
+}

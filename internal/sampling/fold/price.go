@@ -1,0 +1,123 @@
+package fold
+
+import "github.com/shardline/shardline/internal/model/chart"
+
+// What things take on ordinary data.
+const (
+	totalBytes = 20  // an exact sum, in a sheet
+	itemBytes  = 18  // a point, in a sheet
+	valueBytes = 24  // a result or an item, in memory
+	sheetBytes = 48  // beyond its cells
+	groupBytes = 160 // beyond its name, in plans and in the answer
+	endsBytes  = 48
+
+	// OpenBytes is the most that sheets may take where no useful bound is known beforehand, as with distinct values.
+	OpenBytes = 16 << 20
+)
+
+// Size bounds some points of one group, and the sheets that they will make.
+type Size struct {
+	First, Last int64
+	Points      int64
+	Stretches   int64
+	Inner       int64 // about how many points lie in neither the first nor the last window of their stretch
+
+	Sheets, Cells, Kept int64
+}
+
+// Add adds other points of the group.
+func (s *Size) Add(o Size) {
+	if o.Stretches == 0 {
+		return
+	}
+	if s.Stretches == 0 {
+		s.First, s.Last = o.First, o.Last
+	}
+	*s = Size{
+		min(s.First, o.First), max(s.Last, o.Last), s.Points + o.Points, s.Stretches + o.Stretches, s.Inner + o.Inner,
+		s.Sheets + o.Sheets, s.Cells + o.Cells, s.Kept + o.Kept,
+	}
+}
+
+// Stretch returns the size of at most so many points of a series, and the work of folding them, in units of 50 ns.
+func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
+	windows := max(1, p.Touched(first, last, points))
+	size := Size{First: first, Last: last, Points: points, Stretches: 1, Inner: points / windows * max(0, windows-2)}
+	work = 40 + 6*windows
+	if p.Stored() {
+		return size, work + min(points/16, 40*windows)
+	}
+	nanos := int64(4 + len(p.Where) + 3*len(p.Operands))
+	if p.squares || p.area != "" {
+		nanos += 6
+	}
+	if p.histogram || p.kept.Arg > BlockPoints {
+		nanos += 100
+	}
+	return size, work + points*nanos/50
+}
+
+// Sheet completes the size of the stretches that one Folder takes.
+func (p *Plan) Sheet(s Size) Size {
+	s.Sheets, s.Cells = 1, p.Touched(s.First, s.Last, s.Points)
+	s.Kept = p.keeps(s.Cells, s.Points)
+	return s
+}
+
+func (p *Plan) keeps(windows, points int64) int64 {
+	return int64(min(float64(windows)*p.kept.Arg, float64(points)))
+}
+
+// CellBytes returns what a cell takes in a sheet, without its items.
+func (p *Plan) CellBytes() int64 {
+	size := int64(4)
+	for f := range p.Functions.All() {
+		if f.Selects() {
+			size += itemBytes - 2
+		}
+	}
+	for _, has := range []bool{p.Functions.Adds(), p.squares, p.squares, p.area != "", p.area != ""} {
+		if has {
+			size += totalBytes
+		}
+	}
+	if p.settles {
+		size += itemBytes * int64(len(p.Reducers))
+	}
+	return size
+}
+
+// Price is what a request is charged.
+type Price struct {
+	Groups, Windows, Points int64
+	Bytes                   int64 // of the sheets and the rows, but for their items
+	ItemBytes               int64 // at most
+}
+
+// Add charges a group, given all its sheets. lone says that it has one series.
+func (b *Price) Add(p *Plan, s Size, lone bool) {
+	windows := p.Touched(s.First, s.Last, s.Cells)
+	b.Groups, b.Windows, b.Points = b.Groups+1, b.Windows+windows, b.Points+s.Points
+	b.Bytes += groupBytes + s.Sheets*sheetBytes + s.Cells*p.CellBytes() + windows*valueBytes*int64(len(p.Reducers))
+	if p.area != "" {
+		b.Bytes += s.Stretches * endsBytes
+	}
+	switch {
+	case !p.histogram:
+		b.ItemBytes += s.Kept*itemBytes + p.keeps(windows, s.Points)*valueBytes
+	case !p.settles:
+		b.ItemBytes += s.Points * (itemBytes + valueBytes)
+	case lone:
+		b.ItemBytes += (s.Points-s.Inner)*itemBytes + s.Points/max(1, windows)*valueBytes
+	default:
+		b.ItemBytes += s.Points*itemBytes + s.Points/max(1, windows)*valueBytes
+	}
+}
+
+// Total returns the bytes to reserve, and the most that the sheets may then turn out to take.
+func (b *Price) Total(p *Plan) (bytes, allowance int64) {
+	if bytes = b.Bytes + b.ItemBytes; bytes <= chart.BudgetBytes || !p.open {
+		return bytes, chart.BudgetBytes
+	}
+	return b.Bytes + OpenBytes*(itemBytes+valueBytes)/itemBytes, b.Bytes + OpenBytes
+}

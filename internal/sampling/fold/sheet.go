@@ -1,0 +1,216 @@
+package fold
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/model/chart"
+)
+
+// A sheet is cells in the order of their windows. Each has, as far as the plan needs them:
+//
+//	start, as the change in the step from the one before | count | total | selected points | squares, beyond | area, span |
+//	items: how many, and each one's point and count | settled: how many, and each one's point
+//
+// Integers are signed varints, and a point is the change in time from the one before in the cell, and the value's 8 bytes.
+
+var errSheet = errors.New("malformed sheet")
+
+// place is where a sheet has got to in time.
+type place struct{ start, step int64 }
+
+type sheetWriter struct {
+	place
+	data []byte
+	time int64
+}
+
+func (w *sheetWriter) int(x int64) { w.data = binary.AppendVarint(w.data, x) }
+
+func (w *sheetWriter) point(p chart.Point) {
+	w.int(p.T - w.time)
+	w.data, w.time = binary.LittleEndian.AppendUint64(w.data, math.Float64bits(p.V)), p.T
+}
+
+// summary writes the part of a cell that stored summaries have.
+func (w *sheetWriter) summary(p *Plan, c *chart.Window, total *exact.Total) {
+	w.int(c.T - w.start - w.step)
+	w.place, w.time = place{c.T, c.T - w.start}, c.T
+	w.int(c.Count)
+	if p.Functions.Adds() {
+		w.data = total.Append(w.data)
+	}
+	for f := chart.Min; f <= chart.Last; f++ {
+		if p.Functions.Has(f) {
+			w.point(c.Results[f])
+		}
+	}
+}
+
+func (w *sheetWriter) cell(p *Plan, c *cell) {
+	w.summary(p, &c.Window, &c.total)
+	if p.squares {
+		w.data = append(c.squares.Append(w.data), 0)
+		if c.beyond {
+			w.data[len(w.data)-1] = 2 // the varint 1
+		}
+	}
+	if p.area != "" {
+		w.data = c.area.Append(w.data)
+		w.int(c.span.Hi)
+		w.int(int64(c.span.Lo))
+	}
+	if p.hasItems() {
+		c.tidy(p)
+		w.int(int64(len(c.items)))
+		for _, it := range c.items {
+			w.point(it.Point)
+			w.int(it.n)
+		}
+		w.int(int64(len(c.settled)))
+		for _, v := range c.settled {
+			w.point(chart.Point{T: v.T, V: v.V})
+		}
+	}
+}
+
+func (p *Plan) hasItems() bool { return p.histogram || p.kept.Op != "" }
+
+// sheetReader stands after the start of a cell. After a failure it returns zeros.
+type sheetReader struct {
+	place
+	rest []byte
+	time int64
+	bad  bool
+}
+
+func (r *sheetReader) fail() { r.rest, r.bad = nil, true }
+
+func (r *sheetReader) int() int64 {
+	x, n := binary.Varint(r.rest)
+	if n <= 0 {
+		r.fail()
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return x
+}
+
+func (r *sheetReader) point() chart.Point {
+	r.time += r.int()
+	if len(r.rest) < 8 {
+		r.fail()
+		return chart.Point{}
+	}
+	bits := binary.LittleEndian.Uint64(r.rest)
+	r.rest = r.rest[8:]
+	return chart.Point{T: r.time, V: math.Float64frombits(bits)}
+}
+
+func (r *sheetReader) addTo(total *exact.Total) {
+	var err error
+	if r.rest, err = total.MergeEncoded(r.rest); err != nil {
+		r.fail()
+	}
+}
+
+// next goes on to the next cell, if there is one.
+func (r *sheetReader) next() bool {
+	if len(r.rest) == 0 {
+		return false
+	}
+	r.step += r.int()
+	r.start += r.step
+	return true
+}
+
+// mergeInto adds the cell to one of the same window.
+func (r *sheetReader) mergeInto(p *Plan, c *cell) {
+	count := r.int()
+	r.time = r.start
+	if p.Functions.Adds() {
+		r.addTo(&c.total)
+	}
+	for f := chart.Min; f <= chart.Last; f++ {
+		if p.Functions.Has(f) {
+			if point := r.point(); count > 0 && (c.Count == 0 || f.Prefers(point, c.Results[f])) {
+				c.Results[f] = point
+			}
+		}
+	}
+	c.Count += count
+	if p.squares {
+		r.addTo(&c.squares)
+		c.beyond = r.int() != 0 || c.beyond
+	}
+	if p.area != "" {
+		r.addTo(&c.area)
+		c.span = c.span.Add(exact.Int128{Hi: r.int(), Lo: uint64(r.int())})
+	}
+	if p.hasItems() {
+		inOrder := len(c.items) == 0
+		for n := r.int(); n > 0 && !r.bad; n-- {
+			c.items = append(c.items, item{r.point(), r.int()})
+		}
+		if inOrder {
+			c.tidied = len(c.items)
+		}
+		c.tidyIfLong(p)
+		for n := r.int(); n > 0 && !r.bad; n-- {
+			point := r.point()
+			c.settled = append(c.settled, Value{c.T, point.T, point.V})
+		}
+	}
+}
+
+// merger goes through several sheets at once.
+type merger struct {
+	cell    cell
+	readers []sheetReader
+	heap    []*sheetReader // by start
+}
+
+// each visits the merged cells in order. A cell lasts until the next.
+func (m *merger) each(p *Plan, sheets [][]byte, visit func(*cell)) error {
+	m.readers, m.heap = m.readers[:0], m.heap[:0]
+	for _, sheet := range sheets {
+		if r := (sheetReader{rest: sheet}); r.next() {
+			m.readers = append(m.readers, r)
+		}
+	}
+	for i := range m.readers {
+		m.heap = append(m.heap, &m.readers[i])
+	}
+	for i := len(m.heap) / 2; i >= 0; i-- {
+		m.sink(i)
+	}
+	for c := &m.cell; len(m.heap) > 0; visit(c) {
+		for c.reset(m.heap[0].start); len(m.heap) > 0 && m.heap[0].start == c.T; m.sink(0) {
+			r := m.heap[0]
+			r.mergeInto(p, c)
+			more := r.next()
+			if r.bad || len(c.settled) != 0 && len(c.settled) != len(p.Reducers) {
+				return errSheet
+			}
+			if last := len(m.heap) - 1; !more {
+				m.heap[0], m.heap = m.heap[last], m.heap[:last]
+			}
+		}
+	}
+	return nil
+}
+
+func (m *merger) sink(i int) {
+	for h := m.heap; 2*i+1 < len(h); {
+		child := 2*i + 1
+		if child+1 < len(h) && h[child+1].start < h[child].start {
+			child++
+		}
+		if h[i].start <= h[child].start {
+			return
+		}
+		h[i], h[child], i = h[child], h[i], child
+	}
+}

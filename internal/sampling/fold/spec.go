@@ -1,0 +1,202 @@
+// Package fold reduces any number of series to the windows of their groups, in parts that may be worked out anywhere and
+// merged in any order. It has no I/O.
+//
+// A Folder turns points, or stored summaries of them, into a sheet: the encoded cells of one group, one for each window.
+// Sheets merge exactly, so the result does not depend on how the points were divided. A Collector merges all of them and
+// rounds each result once.
+package fold
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/series"
+)
+
+// Op is something to know about the points of a window. The name of each chart.Function is one too.
+type Op string
+
+// The others.
+const (
+	Spread        Op = "spread"
+	Stddev        Op = "stddev"
+	Integral      Op = "integral" // in units of Arg nanoseconds, added over the group's series
+	Median        Op = "median"
+	Percentile    Op = "percentile" // by the nearest rank
+	Mode          Op = "mode"
+	CountDistinct Op = "count distinct"
+
+	// These give several values for a window: each distinct one, or up to Arg points.
+	Distinct Op = "distinct"
+	Top      Op = "top"
+	Bottom   Op = "bottom"
+	Earliest Op = "earliest"
+	Latest   Op = "latest"
+)
+
+// Reducer is an Op with its argument.
+type Reducer struct {
+	Op  Op
+	Arg float64
+}
+
+// ReducersOf returns one for each function, in order.
+func ReducersOf(functions chart.Functions) (all []Reducer) {
+	for f := range functions.All() {
+		all = append(all, Reducer{Op: Op(f.String())})
+	}
+	return all
+}
+
+// Operand is an input of a condition: the value of a field of the same device at the same time, or whether a selector
+// matches the device.
+type Operand struct{ Field, Selector string }
+
+// MaxOperands bounds those of one condition.
+const MaxOperands = 32
+
+// Spec says how to group series, and what to work out for each window of a group.
+type Spec struct {
+	chart.Windows
+	Reducers []Reducer
+	// A group is the series that share their name and the labels By. With Apart, it is one series.
+	By    []string
+	Apart bool
+	// Only the points for which Where holds count. Fields, if not empty, are the names to fold, and the other series are operands.
+	Where    formula.Formula
+	Operands []Operand
+	Fields   []string
+}
+
+// Request asks for the folds of a Scope.
+type Request struct {
+	chart.Scope
+	Spec
+}
+
+// Value is a result. It is infinite if it lies beyond float64, or is not defined.
+type Value struct {
+	Window int64 // its start
+	T      int64 // of the point that it is; of an Integral, of the window's last
+	V      float64
+}
+
+// Row is a group that has points, with the values of each Reducer in the order of their windows.
+type Row struct {
+	Series  series.Series
+	Columns [][]Value
+}
+
+// Answer answers a Request.
+type Answer struct {
+	Snapshot string
+	Rows     []Row // sorted by series.Compare
+	Cost     chart.Cost
+	// Release must be called once the rows are no longer needed. It frees their budget.
+	Release func()
+}
+
+// Plan is a Spec that has been checked, with what its cells must have.
+type Plan struct {
+	*Spec
+	// Functions is what is needed of those that slices and levels store.
+	Functions chart.Functions
+
+	tests     []series.Selector // of each operand
+	squares   bool
+	area      Op   // the Op that needs it
+	histogram bool // of the values
+	kept      Reducer
+	open      bool // how many items a cell gets may be far below any bound
+	settles   bool // the histogram of a whole window can give way to its results
+}
+
+var (
+	weightedMean = Op(chart.TimeWeightedMean.String())
+	errSpec      = errors.New("these functions cannot be worked out together")
+)
+
+// NewPlan checks a Spec.
+func NewPlan(s *Spec) (*Plan, error) {
+	p := &Plan{Spec: s}
+	valid := len(s.Reducers) > 0 && len(s.Operands) <= MaxOperands && (len(s.Where) == 0 || s.Where.Valid(len(s.Operands))) &&
+		s.Every >= 0 && s.Offset >= 0 && s.Offset < max(s.Every, 1) && slices.IsSorted(s.Edges)
+	for _, r := range s.Reducers {
+		valid = valid && p.need(r)
+	}
+	if !valid || p.histogram && p.kept.Op != "" {
+		return nil, errSpec
+	}
+	p.settles = p.histogram && !slices.Contains(s.Reducers, Reducer{Op: Distinct})
+	p.open = p.kept.Op != "" && len(s.Where) > 0 ||
+		p.histogram && !slices.ContainsFunc(s.Reducers, func(r Reducer) bool { return r.Op == Median || r.Op == Percentile })
+	p.tests = make([]series.Selector, len(s.Operands))
+	for i, o := range s.Operands {
+		if o.Field == "" {
+			var err error
+			if p.tests[i], err = series.ParseSelector(o.Selector); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return p, nil
+}
+
+// need notes what a reducer takes, and reports whether it is sound and suits those before it.
+func (p *Plan) need(r Reducer) (ok bool) {
+	switch r.Op {
+	case Spread:
+		p.Functions |= chart.SetOf(chart.Min, chart.Max)
+	case Stddev:
+		p.Functions, p.squares = p.Functions|chart.SetOf(chart.Sum), true
+	case Integral, weightedMean:
+		ok = (p.area == "" || p.area == r.Op) && (r.Op != Integral || r.Arg >= 1 && r.Arg < math.MaxInt64)
+		p.Functions, p.area = p.Functions|chart.SetOf(chart.Sum, chart.Last), r.Op
+		return ok
+	case Median, Percentile, Mode, CountDistinct, Distinct:
+		p.histogram = true
+	case Top, Bottom, Earliest, Latest:
+		ok, p.kept = p.kept.Op == "" && r.Arg >= 1 && r.Arg <= math.MaxInt32, r
+		return ok
+	default:
+		f, known := chart.ParseFunction(string(r.Op))
+		p.Functions |= chart.SetOf(f)
+		return known
+	}
+	return true
+}
+
+// Stored reports whether stored summaries have all that is needed, so that few raw points must be read.
+func (p *Plan) Stored() bool {
+	return len(p.Where) == 0 && !p.squares && p.area == "" && !p.histogram && p.kept.Op == ""
+}
+
+// Ordered reports whether the parts of a series must not interleave in time.
+func (p *Plan) Ordered() bool { return p.area != "" || p.settles }
+
+// Settles reports whether it pays to know which groups have one series.
+func (p *Plan) Settles() bool { return p.settles }
+
+// Folds reports whether series of a name are folded, and are not just operands.
+func (p *Plan) Folds(name string) bool { return len(p.Fields) == 0 || slices.Contains(p.Fields, name) }
+
+// Grouper returns a function that gives the group of one series after another.
+func (p *Plan) Grouper() func(series.Series) series.Series {
+	if p.Apart {
+		return chart.Reduction{}.Reducer()
+	}
+	return chart.Reduction{Keep: p.By, Others: chart.DropOthers}.Reducer()
+}
+
+// Tests returns a bit for each operand whose selector matches a series.
+func (p *Plan) Tests(s series.Series) (bits uint32) {
+	for i, o := range p.Operands {
+		if o.Field == "" && p.tests[i].Matches(s) {
+			bits |= 1 << i
+		}
+	}
+	return bits
+}

@@ -1,0 +1,52 @@
+package awkward
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/sampling/fold"
+)
+
+// Fold returns reducers that go together, a grouping by some of the labels, and perhaps a condition that compares some of the
+// fields with a value.
+func Fold(rng *rand.Rand, windows chart.Windows, labels, fields []string, value float64) fold.Spec {
+	spec := fold.Spec{Windows: windows, By: labels[:rng.IntN(len(labels)+1)], Apart: rng.IntN(4) == 0}
+	spec.Reducers = fold.ReducersOf(Aggregation(rng, []int64{0}).Functions)
+	if rng.IntN(3) == 0 {
+		return spec
+	}
+	n := float64(1 + rng.IntN(5))
+	spec.Reducers = append(spec.Reducers[:rng.IntN(2)], oneOf(rng,
+		[]fold.Reducer{{Op: fold.Spread}},
+		[]fold.Reducer{{Op: fold.Stddev}},
+		[]fold.Reducer{{Op: fold.Integral, Arg: 1e9}, {Op: fold.Integral, Arg: 7}},
+		fold.ReducersOf(chart.SetOf(chart.TimeWeightedMean)),
+		[]fold.Reducer{{Op: fold.Median}, {Op: fold.Percentile, Arg: 100 * rng.Float64()}},
+		[]fold.Reducer{{Op: fold.Mode}, {Op: fold.CountDistinct}},
+		[]fold.Reducer{{Op: fold.Distinct}},
+		[]fold.Reducer{{Op: oneOf(rng, fold.Top, fold.Bottom), Arg: n}},
+		[]fold.Reducer{{Op: oneOf(rng, fold.Earliest, fold.Latest), Arg: oneOf(rng, n, 1e6)}},
+	)...)
+	if rng.IntN(2) == 0 {
+		spec.Fields = fields[rng.IntN(len(fields)):]
+		spec.Operands = []fold.Operand{{Field: oneOf(rng, fields...)}, {Selector: `{` + labels[0] + `=~".*[13]"}`}}
+		spec.Where = formula.Formula{
+			{Op: formula.Input}, {Op: formula.Number, Number: value}, {Op: oneOf(rng, "<", ">=", "!=")}, {Op: formula.Input, Number: 1}, {Op: "OR"},
+		}
+	}
+	return spec
+}
+
+// SameRows reports whether two folds are equal bit for bit.
+func SameRows(a, b []fold.Row) bool {
+	return slices.EqualFunc(a, b, func(a, b fold.Row) bool {
+		return a.Series == b.Series && slices.EqualFunc(a.Columns, b.Columns, func(a, b []fold.Value) bool {
+			return slices.EqualFunc(a, b, func(a, b fold.Value) bool {
+				return a.Window == b.Window && a.T == b.T && math.Float64bits(a.V) == math.Float64bits(b.V)
+			})
+		})
+	})
+}
