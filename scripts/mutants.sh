@@ -307,8 +307,8 @@ choose() {
   delete-id | delete-cut-wait | delete-holes | erased-* | merge-as-of | merge-cut | merge-holders | lasting-disks | copied-damage | buried-* | lookup-doubt)
     tests=("${deletes[@]}")
     case $1 in
-    delete-id) set -- storage/home/delete.go 'if d.ID != "" {' 'if false {' ;;
-    delete-cut-wait) set -- storage/home/delete.go '[]cluster.Position{reply.Position}' 'nil' ;;
+    delete-id) set -- storage/leaders/delete.go 'if d.ID != "" {' 'if false {' ;;
+    delete-cut-wait) set -- storage/leaders/delete.go '[]cluster.Position{reply.Position}' 'nil' ;;
     delete-holes) set -- gateway/jobs.go 'Holes: pc.holes' 'Holes: nil' ;;
     erased-replay) set -- storage/state/write.go 's.LastErasure > w.Checked' 'false' ;;
     erased-bulk) set -- storage/state/bulk.go 's.LastErasure > b.Checked' 'false' ;;
@@ -375,8 +375,8 @@ choose() {
   claim-* | restore-write | restore-close | restore-count)
     tests=(./internal/sim/promises -run '^TestDeletes$|^TestARestore')
     case $1 in
-    claim-digest) set -- storage/home/delete.go 'case id.Digest != d.Digest:' 'case false:' ;;
-    claim-finish) set -- storage/home/delete.go 'case id.Finished != 0:' 'case false:' ;;
+    claim-digest) set -- storage/leaders/delete.go 'case id.Digest != d.Digest:' 'case false:' ;;
+    claim-finish) set -- storage/leaders/delete.go 'case id.Finished != 0:' 'case false:' ;;
     claim-restore) set -- backup/step.go 'st.req.By.Epoch == 0 ||' 'true ||' ;;
     restore-write) set -- storage/state/write.go 's.fencedOff(w.By) ||' '' ;;
     restore-close) set -- backup/epoch.go 'restored, err := a.closeAll(ctx, f)' 'restored, err := a.fence(ctx, opened)' ;;

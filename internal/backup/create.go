@@ -32,7 +32,7 @@ func (a *action) create(ctx context.Context) error {
 	if t.Restore.Unfinished {
 		return cluster.Errorf(cluster.BadRequest, "the cluster has only part of backup %s: finish or abandon that restore first", t.Restore.Backup)
 	}
-	a.Runtime.Go(func() { a.stop(a.Home.KeepHolding(ctx, cut, true)) })
+	a.Runtime.Go(func() { a.stop(a.Leaders.KeepHolding(ctx, cut, true)) })
 	c := &archive.Catalogue{
 		ID: id, ClusterID: t.ClusterID, Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
 	}

@@ -31,5 +31,5 @@ func (s *Service) restoreDeleteIDs(ctx context.Context, image *archive.Image) er
 			ids[i].Finished = 1 // the group puts its own index here
 		}
 	}
-	return s.Home.AdoptDeleteIDs(ctx, ids)
+	return s.Leaders.AdoptDeleteIDs(ctx, ids)
 }

@@ -37,7 +37,7 @@ func (a *action) fence(ctx context.Context, f state.Fence) (restored int64, _ er
 		return a.result.Points.Restored, nil
 	}
 	err := a.persistBriefly(ctx, func(ctx context.Context) (err error) {
-		restored, err = a.Home.Fence(ctx, f)
+		restored, err = a.Leaders.Fence(ctx, f)
 		return err
 	})
 	return restored, err
@@ -72,7 +72,7 @@ func (a *action) inEpoch(ctx context.Context, f state.Fence, run func(state.Writ
 func (a *action) renew(ctx context.Context, f state.Fence) {
 	for every := a.Home.Tuning.FloorDelay / 12; f.Epoch != 0 && sched.Sleep(ctx, a.Runtime, every) == nil; {
 		limited, cancel := a.Runtime.WithTimeout(ctx, every)
-		_, err := a.Home.Fence(limited, f)
+		_, err := a.Leaders.Fence(limited, f)
 		cancel()
 		if isFinal(err) && ctx.Err() == nil {
 			a.stop(err)

@@ -195,7 +195,7 @@ func (a *action) chooseSlice(ctx context.Context, c *archive.Catalogue) (int64, 
 	t := a.Control.Topology()
 	var used atomic.Bool
 	err := sched.Each(a.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
-		summary, err := a.Home.Summary(ctx, cluster.GroupID(g))
+		summary, err := a.Leaders.Summary(ctx, cluster.GroupID(g))
 		if err == nil && summary.Series > 0 {
 			used.Store(true)
 		}

@@ -28,6 +28,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -38,6 +39,7 @@ type Config struct {
 	Peers   *liveness.Table
 	Control *control.Client
 	Home    *home.Service
+	Leaders *leaders.Client
 	Files   *holder.Store
 	Spool   Spool
 	Log     *slog.Logger

@@ -41,7 +41,7 @@ type Control interface {
 	Labeled() cluster.Cut
 }
 
-// Home is what a Gateway needs of a home.Service.
+// Home is what a Gateway needs of a home.Service and of a leaders.Client.
 type Home interface {
 	Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
 	KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) error

@@ -16,7 +16,7 @@ import (
 func (n *Node) newBackups(peers *liveness.Table, disk *space.Disk) *backup.Service {
 	cfg := &n.cfg
 	return backup.New(backup.Config{
-		Runtime: cfg.Runtime, Net: n.Control.Router().Network(), Peers: peers, Control: n.Control, Home: n.Home, Files: n.Store,
+		Runtime: cfg.Runtime, Net: n.Control.Router().Network(), Peers: peers, Control: n.Control, Home: n.Home, Leaders: n.Leaders, Files: n.Store,
 		Spool: backup.Spool{FS: cfg.FS, Dir: cfg.path(spoolDir), Space: disk}, Log: cfg.Log, Metrics: cfg.Metrics, Write: n.Writer.WriteAs,
 		Background: n.Background, BufferBytes: cfg.Memory.Buffers,
 		Open: func(at backups.Location) (store.Store, error) {

@@ -39,6 +39,7 @@ import (
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/sides"
 	"github.com/shardline/shardline/internal/storage/space"
@@ -97,6 +98,7 @@ type Node struct {
 	Store      *holder.Store
 	Space      *space.Watch
 	Home       *home.Service
+	Leaders    *leaders.Client
 	Sides      *sides.Store
 	Writer     *write.Client
 	Door       *write.Door // Writer, for clients
@@ -114,6 +116,12 @@ type Node struct {
 	replicas []cluster.GroupID // those that are started
 	followed uint64            // the version of the topology that replicas follows
 	ready    bool
+}
+
+// homeGroups is this node's replicas, and the way to all groups' leaders.
+type homeGroups struct {
+	*home.Service
+	*leaders.Client
 }
 
 // Open reads the node's directory. Run must follow, as it closes what Open opened.
@@ -184,6 +192,7 @@ func Open(cfg Config) (*Node, error) {
 		Runtime: cfg.Runtime, Net: router.Network(), Host: n.Host, Control: n.Control, Router: router, Store: n.Store, Space: n.Space,
 		Log: cfg.Log, Metrics: cfg.Metrics, HeadBytes: cfg.Memory.Heads, Cores: cfg.Cores, Tuning: cfg.HomeTuning, Background: n.Background,
 	})
+	n.Leaders = &leaders.Client{Runtime: cfg.Runtime, Control: n.Control, Router: router, Log: cfg.Log, FloorDelay: n.Home.Tuning.FloorDelay}
 	n.Writer = write.New(write.Config{
 		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, BulkPoints: n.Home.Tuning.BulkPoints,
 	})
@@ -212,7 +221,7 @@ func Open(cfg Config) (*Node, error) {
 		Used: func(client string, cores, disk time.Duration) {
 			n.Activity.Count(client, activity.Usage{Cores: cores, Disk: disk})
 		},
-		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: n.Home, Caches: caches,
+		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Control: n.Control, Home: homeGroups{n.Home, n.Leaders}, Caches: caches,
 		Log: cfg.Log, Metrics: cfg.Metrics, MemoryBytes: cfg.Memory.Queries, Cores: cfg.Cores,
 		Turns: n.Turns, Scatter: dispatcher, Spare: cfg.Memory.Spare,
 	})

@@ -56,7 +56,7 @@ func (n *Node) ChangeRetention(ctx context.Context, change admin.RetentionChange
 		// A write that follows must meet the new rules. A group that does not answer takes them up when it is back.
 		brief, cancel := n.Home.Runtime.WithTimeout(ctx, retentionWait)
 		defer cancel()
-		_ = n.Home.AwaitRetention(brief)
+		_ = n.Leaders.AwaitRetention(brief)
 	}
 	return retentionOf(n.Control.Topology()), err
 }
@@ -82,7 +82,7 @@ func (n *Node) PreviewRetention(ctx context.Context, change admin.RetentionChang
 		losses = spellOut(losses, rules.selectors(), changed.selectors())
 	}
 	for _, d := range losses {
-		counted, err := n.Home.Delete(ctx, &d, nil)
+		counted, err := n.Leaders.Delete(ctx, &d, nil)
 		if err != nil {
 			return loss, err
 		}

@@ -11,7 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
-	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/leaders"
 )
 
 const (
@@ -28,9 +28,9 @@ type groupSurvey struct {
 	id      cluster.GroupID
 	members []cluster.NodeID
 	views   []route.Replica
-	leader  int           // an index into members, or -1
-	summary *home.Summary // nil if unknown
-	lacking int           // side files, at the leader
+	leader  int              // an index into members, or -1
+	summary *leaders.Summary // nil if unknown
+	lacking int              // side files, at the leader
 }
 
 func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) []groupSurvey {
@@ -52,7 +52,7 @@ func (n *Node) survey(ctx context.Context, t *cluster.Topology, summarize bool) 
 		if summarize && g.leader >= 0 && g.id != cluster.ControlGroup {
 			ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, surveyLimit)
 			defer cancel()
-			if summary, err := n.Home.Summary(ctx, g.id); err == nil {
+			if summary, err := n.Leaders.Summary(ctx, g.id); err == nil {
 				g.summary = summary
 			}
 			if t.Has(cluster.Release4) {

@@ -77,7 +77,7 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: n.Query, Writer: n.Door, Seal: n.Home.Seal, Delete: n.Home.Delete, Groups: func() int { return groups },
+			Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return groups },
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },

@@ -104,7 +104,7 @@ func (b *backedUp) make(r *rig) {
 	op.awaitRecovery()
 	from := sim.Epoch.Add(-w.Between(0, history)).UnixNano()
 	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
-		_, err := n.Home.Delete(ctx, &chart.Deletion{Selectors: []string{"wind"}, Start: from, End: from + int64(history/8)}, nil)
+		_, err := n.Leaders.Delete(ctx, &chart.Deletion{Selectors: []string{"wind"}, Start: from, End: from + int64(history/8)}, nil)
 		return err
 	}))
 

@@ -16,7 +16,7 @@ func TestDisksAreEvenedOutUnderFaults(t *testing.T) {
 			for range 60 {
 				r.writeSome()
 			}
-			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 			r.every(300*time.Millisecond, r.readSome)
 			r.Sleep(5 * time.Second)
 			r.Torment(sim.Plan{For: 15 * time.Second, LoseData: true, Moments: []string{"repair.Weigh", "holder.Pull", "control.Propose"}})

@@ -40,7 +40,7 @@ func TestFilesPlacedInABandAreReadAndSpread(t *testing.T) {
 			for range 60 {
 				r.Must(r.write(r.Any(), r.newPoints()))
 			}
-			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 			if files := change(admin.Drain); files > 0 {
 				r.World.Failf("%d files lie outside the band", files)
 			}

@@ -135,7 +135,7 @@ func (e *editors) store(s *edited, write sheet.Write) {
 
 func (e *editors) delete(s *edited, d sheet.Delete) {
 	e.try(s, "deletes", sheet.Op{Delete: &d}, func(ctx context.Context, n *node.Node, op *sheet.Op) error {
-		done, err := n.Home.Delete(ctx, s.Request(d), nil)
+		done, err := n.Leaders.Delete(ctx, s.Request(d), nil)
 		op.Deleted = [2]int{int(done.Series), int(done.Points)}
 		return err
 	})
@@ -146,7 +146,7 @@ func (e *editors) delete(s *edited, d sheet.Delete) {
 
 func (e *editors) reuseID(s *edited, d sheet.Delete) {
 	err := e.on(e.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
-		_, err := n.Home.Delete(ctx, s.Request(d.Reuse()), nil)
+		_, err := n.Leaders.Delete(ctx, s.Request(d.Reuse()), nil)
 		return err
 	})
 	if err == nil {
@@ -197,7 +197,7 @@ func (e *editors) look(s *edited, pause time.Duration) (err error) {
 func (e *editors) purged() error {
 	e.Sleep(time.Second)
 	return e.on(e.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
-		left, err := n.Home.Delete(ctx, &chart.Deletion{Selectors: []string{`{sheet!=""}`}, Start: math.MinInt64, End: math.MaxInt64, DryRun: true}, nil)
+		left, err := n.Leaders.Delete(ctx, &chart.Deletion{Selectors: []string{`{sheet!=""}`}, Start: math.MinInt64, End: math.MaxInt64, DryRun: true}, nil)
 		var stored int64
 		for _, g := range n.Status(ctx).Replicas {
 			stored += g.HeadPoints + g.SealedPoints

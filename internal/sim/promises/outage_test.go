@@ -30,7 +30,7 @@ func TestOneOutageStopsNothingOnColdFiles(t *testing.T) {
 					for range 20 {
 						r.writeSome()
 					}
-					if err := r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }); err != nil {
+					if err := r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }); err != nil {
 						r.World.Failf("seal: %v", err)
 					}
 					for _, m := range r.Machines {

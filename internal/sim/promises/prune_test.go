@@ -61,7 +61,7 @@ func (r *rig) backUpBesideFrozenPrune(prefix string) {
 	for range 20 {
 		r.writeSome()
 	}
-	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 	r.Sleep(time.Minute) // merges end
 	in, err := store.Open(backupPlace, r.backups.Mount(main), main)
 	r.Must(err)

@@ -83,7 +83,7 @@ func (op *operator) disturb() {
 		start := sim.Epoch.Add(at)
 		d := &chart.Deletion{Exact: []series.Series{s}, Start: start.UnixNano(), End: start.Add(w.Between(time.Second, history/8)).UnixNano()}
 		_ = op.do("deletes", func(ctx context.Context, n *node.Node) error {
-			_, err := n.Home.Delete(ctx, d, func(chart.Deleted) {})
+			_, err := n.Leaders.Delete(ctx, d, func(chart.Deleted) {})
 			return err
 		})
 	case 6:
@@ -93,7 +93,7 @@ func (op *operator) disturb() {
 			return err
 		})
 	default:
-		_ = op.do("seals", func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) })
+		_ = op.do("seals", func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
 	}
 }
 

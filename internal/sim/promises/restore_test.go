@@ -31,7 +31,7 @@ func (r *rig) deleteVia(m *sim.Machine, d chart.Deletion) (done chart.Deleted, e
 	}
 	r.Await(recoveryLimit, func() error {
 		err = r.on(m, time.Minute, func(ctx context.Context, n *node.Node) (err error) {
-			done, err = n.Home.Delete(ctx, &d, nil)
+			done, err = n.Leaders.Delete(ctx, &d, nil)
 			return err
 		})
 		if cluster.Is(err, cluster.BadRequest) {

@@ -94,7 +94,7 @@ func TestReadyNodeHasItsSlices(t *testing.T) {
 			for range 20 {
 				r.Must(r.write(first, r.newPoints()))
 			}
-			r.Must(r.on(first, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+			r.Must(r.on(first, requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 			for _, m := range []*sim.Machine{first, second} {
 				m.Kill()
 				m.Disk = r.World.NewDisk()

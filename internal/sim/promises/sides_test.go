@@ -44,7 +44,7 @@ func TestSideFilesFollowTheirSlices(t *testing.T) {
 			for _, s := range r.ledger.series {
 				r.Must(r.store(s, -gridHistory, 10*time.Second, 0))
 			}
-			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) }))
+			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
 			r.Sleep(2 * time.Minute) // for the merges, and for the floor to pass their inputs
 			r.Must(r.wantLevels())
 			for _, m := range r.Machines {
@@ -74,7 +74,7 @@ func TestSideFilesFollowTheirSlices(t *testing.T) {
 
 			// Deleted points leave the summaries too.
 			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error {
-				_, err := n.Home.Delete(ctx, &chart.Deletion{Selectors: []string{allSeries}, Start: math.MinInt64, End: math.MaxInt64}, func(chart.Deleted) {})
+				_, err := n.Leaders.Delete(ctx, &chart.Deletion{Selectors: []string{allSeries}, Start: math.MinInt64, End: math.MaxInt64}, func(chart.Deleted) {})
 				return err
 			}))
 			r.Await(5*time.Minute, func() error {

@@ -110,7 +110,7 @@ func (op *operator) act() {
 		op.draining = op.Any()
 		_ = op.finish()
 	default:
-		_ = op.do("seals", func(ctx context.Context, n *node.Node) error { return n.Home.Seal(ctx) })
+		_ = op.do("seals", func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) })
 	}
 }
 

@@ -2,39 +2,19 @@ package home
 
 import (
 	"context"
-	"maps"
-	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-const (
-	// clusterDeleteIDs is about how many IDs of deletes a cluster remembers, and groupDeleteIDs the least that a group does.
-	clusterDeleteIDs, groupDeleteIDs = 1 << 16, 1 << 10
-	idsPerEntry                      = 4096
-)
+// clusterDeleteIDs is about how many IDs of deletes a cluster remembers, and groupDeleteIDs the least that a group does.
+const clusterDeleteIDs, groupDeleteIDs = 1 << 16, 1 << 10
 
 // DeleteID is what the cluster remembers of a delete that had an ID.
 type DeleteID = state.DeleteID
 
-func (s *Service) ownerOf(id state.WriteID) cluster.GroupID {
-	return cluster.GroupID(id.High % uint64(len(s.Control.Topology().Groups)))
-}
-
-// claim logs IDs in the group that owns them, and returns what that holds for the last, once a cut covers it.
-func (s *Service) claim(ctx context.Context, ids ...DeleteID) (DeleteID, error) {
-	ctx, cancel := s.Runtime.WithTimeout(ctx, deleteStall)
-	defer cancel()
-	group := s.ownerOf(ids[0].ID)
-	held, err := callLeader(ctx, s, group, claimMethod, &claimRequest{group, ids})
-	if err != nil {
-		return DeleteID{}, err
-	}
-	return *held, nil
-}
-
-func (s *Service) serveClaim(ctx context.Context, req *claimRequest) (*DeleteID, error) {
+func (s *Service) serveClaim(ctx context.Context, req *leaders.ClaimRequest) (*DeleteID, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err
@@ -54,20 +34,4 @@ func (s *Service) DeleteIDs(group cluster.GroupID, index uint64) ([]DeleteID, er
 		return nil, err
 	}
 	return r.state.DeleteIDs(index), nil
-}
-
-// AdoptDeleteIDs gives the cluster the IDs of a backup. Those that it knows stay as they are. Repeating it is safe.
-func (s *Service) AdoptDeleteIDs(ctx context.Context, ids []DeleteID) error {
-	byOwner := map[cluster.GroupID][]DeleteID{}
-	for _, d := range ids {
-		byOwner[s.ownerOf(d.ID)] = append(byOwner[s.ownerOf(d.ID)], d)
-	}
-	for _, group := range slices.Sorted(maps.Keys(byOwner)) {
-		for some := range slices.Chunk(byOwner[group], idsPerEntry) {
-			if _, err := s.claim(ctx, some...); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -20,7 +21,7 @@ func (r *rig) delete(d chart.Deletion) chart.Deleted {
 	if d.End == 0 {
 		d.Start, d.End = math.MinInt64, math.MaxInt64
 	}
-	done, err := r.Home.Delete(context.Background(), &d, nil)
+	done, err := r.Leaders.Delete(context.Background(), &d, nil)
 	r.must(err)
 	return done
 }
@@ -58,8 +59,8 @@ func TestLateCopyOfAWriteBringsNothingBack(t *testing.T) {
 
 func TestDeleteFreesFilesAndSeries(t *testing.T) {
 	onOneNode(t, func(r *rig) {
-		summary := func() *home.Summary {
-			s, err := r.Home.Summary(context.Background(), 0)
+		summary := func() *leaders.Summary {
+			s, err := r.Leaders.Summary(context.Background(), 0)
 			r.must(err)
 			return s
 		}
@@ -71,7 +72,7 @@ func TestDeleteFreesFilesAndSeries(t *testing.T) {
 			}
 			r.store(lines...)
 		}
-		r.must(r.Home.Seal(context.Background()))
+		r.must(r.Leaders.Seal(context.Background()))
 		part := r.delete(chart.Deletion{Selectors: []string{`{id!="7"}`}, Start: start + 2e9, End: start + 5e9})
 		r.require(part.Series == 1198 && part.Points == 3*1198, "deleted %+v", part)
 		r.process.Sleep(10 * time.Second)
@@ -93,7 +94,7 @@ func TestOneIDDeletesOnce(t *testing.T) {
 		r.process.Sleep(time.Hour)
 		r.require(r.delete(d) == first && first.Points == 1 && r.pointsLeft() == 2, "a repeat left %d points", r.pointsLeft())
 		d.Digest, d.End = 2, at+1
-		_, err := r.Home.Delete(context.Background(), &d, nil)
+		_, err := r.Leaders.Delete(context.Background(), &d, nil)
 		r.require(cluster.Is(err, cluster.BadRequest), "another request with the ID got %v", err)
 	})
 }
@@ -122,7 +123,7 @@ func TestDeletesStayWithinTheirMemory(t *testing.T) {
 				lines = append(lines, line{fmt.Sprint(device), 2, r.now()})
 			}
 			r.store(lines...)
-			_, err := r.Home.Delete(context.Background(), &chart.Deletion{Selectors: []string{"f0", "f1"}, End: math.MaxInt64}, nil)
+			_, err := r.Leaders.Delete(context.Background(), &chart.Deletion{Selectors: []string{"f0", "f1"}, End: math.MaxInt64}, nil)
 			refused = cluster.Is(err, cluster.Overloaded)
 			r.require(err == nil || refused && round > 5, "delete %d: %v", round, err)
 			r.require(r.Home.TombstoneBytes(0) <= limit+oneBatch, "tombstones take %d bytes", r.Home.TombstoneBytes(0))
@@ -187,8 +188,8 @@ func TestSmallDeletesShareTheirRewrites(t *testing.T) {
 		_, err := r.Writer.Write(context.Background(), b.Split(1))
 		r.must(err)
 		r.process.Sleep(5 * time.Minute)
-		summary := func() *home.Summary {
-			s, err := r.Home.Summary(context.Background(), 0)
+		summary := func() *leaders.Summary {
+			s, err := r.Leaders.Summary(context.Background(), 0)
 			r.must(err)
 			return s
 		}

@@ -60,7 +60,7 @@ func TestExportKeepsOnlyItsOwnFiles(t *testing.T) {
 				r.process.Sleep(10 * time.Second)
 				r.must(r.noise(r.now(), 40_000))
 			}
-			r.must(r.Home.Seal(context.Background()))
+			r.must(r.Leaders.Seal(context.Background()))
 			r.process.Sleep(time.Hour)
 			kept := r.metric("shardline_slice_bytes")
 			r.require(kept < own*1.1, "the export keeps %v bytes, and needs %v", kept, own)
@@ -118,7 +118,7 @@ func TestFullDiskRefusesOnlyWrites(t *testing.T) {
 			r.process.Sleep(20 * time.Millisecond)
 		}
 		r.require(namesDisk(err, cluster.Overloaded), "the write ended with: %v", err)
-		r.must(r.Home.Seal(context.Background()))
+		r.must(r.Leaders.Seal(context.Background()))
 		times, err := r.export(func() {})
 		r.require(err == nil && len(times) == stored, "exported %d of %d points: %v", len(times), stored, err)
 
@@ -155,7 +155,7 @@ func TestExportReturnsTheLastNanosecond(t *testing.T) {
 		for _, place := range []string{"the head", "a file"} {
 			times, err := r.export(func() {})
 			r.require(err == nil && len(times) == 2 && times[1] == math.MaxInt64, "from %s came %v: %v", place, times, err)
-			r.must(r.Home.Seal(context.Background()))
+			r.must(r.Leaders.Seal(context.Background()))
 		}
 	})
 }

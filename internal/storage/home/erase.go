@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -20,7 +21,7 @@ const (
 // erasure is a leader's work on one call of a delete.
 type erasure struct {
 	*replica
-	req     *deleteRequest
+	req     *leaders.DeleteRequest
 	target  *state.Target
 	done    state.Deletion
 	listed  bool
@@ -29,13 +30,13 @@ type erasure struct {
 	passed  int
 }
 
-func (s *Service) serveDelete(ctx context.Context, req *deleteRequest) (*deleteReply, error) {
+func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (*leaders.DeleteReply, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err
 	}
 	e := &erasure{replica: r, req: req, done: req.Counted}
-	e.target, err = req.target()
+	e.target, err = req.Target()
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,7 @@ func (s *Service) serveDelete(ctx context.Context, req *deleteRequest) (*deleteR
 	if err := e.run(ctx); err != nil {
 		return nil, err
 	}
-	return &deleteReply{Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.state.Position(r.state.Stats().Applied)}, nil
+	return &leaders.DeleteReply{Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.state.Position(r.state.Stats().Applied)}, nil
 }
 
 func (e *erasure) run(ctx context.Context) error {
@@ -69,11 +70,11 @@ func (e *erasure) catchUp() error {
 		var lost bool
 		e.done, lost = e.state.Deletion(e.req.ID, e.req.Began)
 		if lost {
-			return errProgressLost
+			return leaders.ErrProgressLost
 		}
 	}
 	if e.done.Index != 0 && e.done.Digest != e.req.Digest {
-		return errIDReused
+		return leaders.ErrIDReused
 	}
 	passed, _ := slices.BinarySearch(e.devices, e.done.Next)
 	if e.done.Done {
@@ -152,23 +153,4 @@ func (e *erasure) makeRoom(ctx context.Context, views []View) (sealed bool, err 
 	}
 	e.sealed = true
 	return true, e.seal(ctx, e.state.Stats().Applied)
-}
-
-func (req *deleteRequest) target() (*state.Target, error) {
-	selectors := make([]series.Selector, len(req.Selectors)+len(req.Except)+1)
-	for i, text := range slices.Concat(req.Selectors, req.Except, []string{req.Only}) {
-		if text == "" {
-			continue
-		}
-		var err error
-		selectors[i], err = series.ParseSelector(text)
-		if err != nil {
-			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
-		}
-	}
-	except, only := selectors[len(req.Selectors):len(selectors)-1], selectors[len(selectors)-1]
-	return &state.Target{
-		Selectors: selectors[:len(req.Selectors)], Exact: req.Exact, First: req.First, Last: req.Last,
-		Only: only, Except: except,
-	}, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -103,17 +104,8 @@ func namesBucket(rule state.Rule) bool {
 	return slices.ContainsFunc(rule.Conditions, func(c series.Condition) bool { return c.Label == series.BucketLabel })
 }
 
-// AwaitRetention returns once every group applies the rules that this node knows, or later ones.
-func (s *Service) AwaitRetention(ctx context.Context) error {
-	t := s.Control.Topology()
-	return sched.Each(s.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
-		_, err := callLeader(ctx, s, cluster.GroupID(g), retentionMethod, &position{cluster.GroupID(g), t.Version})
-		return err
-	})
-}
-
 // serveRetention takes a version of the topology for an index.
-func (s *Service) serveRetention(ctx context.Context, req *position) (*rpc.Empty, error) {
+func (s *Service) serveRetention(ctx context.Context, req *leaders.Question) (*rpc.Empty, error) {
 	for {
 		r, err := s.leader(req.Group)
 		if err != nil || r.expirer.inForce.Load() >= req.Index {

@@ -2,29 +2,13 @@ package home
 
 import (
 	"context"
-	"sync/atomic"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// Fence opens, renews or closes a restore's epoch in all groups, and returns the points that its attempt has brought
-// back. It fails with cluster.BadRequest if the epoch is over.
-func (s *Service) Fence(ctx context.Context, fence state.Fence) (restored int64, _ error) {
-	var sum atomic.Int64
-	groups := len(s.Control.Topology().Groups)
-	err := sched.Each(s.Runtime, groups, groups, func(g int) error {
-		reply, err := callLeader(ctx, s, cluster.GroupID(g), fenceMethod, &fenceRequest{cluster.GroupID(g), fence})
-		if err == nil {
-			sum.Add(reply.Restored)
-		}
-		return err
-	})
-	return sum.Load(), err
-}
-
-func (s *Service) serveFence(ctx context.Context, req *fenceRequest) (*fenceReply, error) {
+func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*leaders.FenceReply, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err
@@ -39,7 +23,7 @@ func (s *Service) serveFence(ctx context.Context, req *fenceRequest) (*fenceRepl
 	case result.Stale:
 		return nil, cluster.Errorf(cluster.BadRequest, "this restore has been started again, or given up")
 	}
-	return &fenceReply{result.Restored}, nil
+	return &leaders.FenceReply{Restored: result.Restored}, nil
 }
 
 // checkFence fails if the group refuses a writer.

@@ -106,7 +106,7 @@ func (r *rig) loadLayers() (times []int64, values []float64) {
 		}
 		_, err := r.Writer.Write(context.Background(), b.Split(1))
 		r.must(err)
-		r.must(r.Home.Seal(context.Background()))
+		r.must(r.Leaders.Seal(context.Background()))
 	}
 	return times, values
 }

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/space"
 )
 
@@ -29,39 +29,7 @@ type lease struct {
 	revoked error
 }
 
-// Hold keeps a cut readable for another chart.SnapshotLife. It fails with cluster.SnapshotExpired once the cut is lost.
-func (s *Service) Hold(ctx context.Context, cut cluster.Cut) error {
-	lost := make([]error, len(cut))
-	err := sched.Each(s.Runtime, len(cut), len(cut), func(g int) error {
-		_, err := callLeader(ctx, s, cluster.GroupID(g), holdMethod, &position{cluster.GroupID(g), cut[g]})
-		lost[g] = err
-		return err
-	})
-	if at := slices.IndexFunc(lost, func(err error) bool { return cluster.Is(err, cluster.SnapshotExpired) }); at >= 0 {
-		return lost[at]
-	}
-	return err
-}
-
-// KeepHolding renews a cut until ctx ends or the cut is lost, and returns why.
-func (s *Service) KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) error {
-	every := s.Tuning.FloorDelay / 12
-	// A fresh cut needs no help for a while, but an older one may be about to expire.
-	for first := !fresh; first || sched.Sleep(ctx, s.Runtime, every) == nil; first = false {
-		limited, cancel := s.Runtime.WithTimeout(ctx, every)
-		err := s.Hold(limited, cut)
-		cancel()
-		if cluster.Is(err, cluster.SnapshotExpired) {
-			return err
-		}
-		if err != nil && ctx.Err() == nil {
-			s.Log.Warn("a snapshot could not be renewed", "error", err)
-		}
-	}
-	return ctx.Err()
-}
-
-func (s *Service) serveHold(_ context.Context, req *position) (*rpc.Empty, error) {
+func (s *Service) serveHold(_ context.Context, req *leaders.Question) (*rpc.Empty, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err

@@ -16,7 +16,7 @@ func TestAReadGivesUpItsCoreToFetchSealedPoints(t *testing.T) {
 		r.store(line{"a", 1, r.now()})
 		index := r.Host.Status(0).Applied
 		r.store(line{"a", 1, r.now() + 1})
-		r.must(r.Home.Seal(ctx))
+		r.must(r.Leaders.Seal(ctx))
 		sel := &home.Selection{Selectors: []series.Selector{{}}, Last: math.MaxInt64}
 		began, away := r.process.Now(), 0
 		reading, err := r.Home.ReadOnCore(ctx, 0, index, sel, func(_ context.Context, wait func() error) error {

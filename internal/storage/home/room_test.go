@@ -83,7 +83,7 @@ func TestOneDeviceLeavesRoomForTheOthers(t *testing.T) {
 					r.must(err)
 					refusals += min(noRoom, 1)
 				}
-				r.must(r.Home.Seal(context.Background()))
+				r.must(r.Leaders.Seal(context.Background()))
 				fullness := r.metric("shardline_index_fullness")
 				r.require(fullness > 0.25 && fullness < 0.65, "the index is %.2f full, want about half", fullness)
 				r.store(r.newcomers(0, 300)...)
@@ -98,7 +98,7 @@ func TestAPointAheadMakesNoLivePointLate(t *testing.T) {
 		onOneNode(t, func(r *rig) {
 			for range 12 { // enough layers for a merge
 				r.store(line{"T1", 60, r.now()}, line{"T1", 60, r.now() + int64(ahead)})
-				r.must(r.Home.Seal(context.Background()))
+				r.must(r.Leaders.Seal(context.Background()))
 				r.process.Sleep(time.Second)
 			}
 			r.process.Sleep(10 * time.Second)

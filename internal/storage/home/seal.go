@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -120,7 +121,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	return err
 }
 
-func (s *Service) serveSeal(ctx context.Context, req *position) (*cluster.Position, error) {
+func (s *Service) serveSeal(ctx context.Context, req *leaders.Question) (*cluster.Position, error) {
 	r, err := s.leader(req.Group)
 	if err == nil {
 		err = s.Host.WaitApplied(ctx, req.Group, req.Index)

@@ -24,6 +24,7 @@ import (
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/holder"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/repair"
 	"github.com/shardline/shardline/internal/storage/space"
 	"github.com/shardline/shardline/internal/storage/upkeep"
@@ -108,13 +109,13 @@ func New(cfg Config) *Service {
 	s.metrics.init(s)
 	cfg.Net.Handle(WriteMethod, s.serveWrite)
 	cfg.Net.Handle(BundleMethod, s.serveBundle)
-	sealMethod.Handle(cfg.Net, s.serveSeal)
-	holdMethod.Handle(cfg.Net, s.serveHold)
-	retentionMethod.Handle(cfg.Net, s.serveRetention)
-	deleteMethod.Handle(cfg.Net, s.serveDelete)
-	claimMethod.Handle(cfg.Net, s.serveClaim)
-	fenceMethod.Handle(cfg.Net, s.serveFence)
-	summaryMethod.Handle(cfg.Net, s.serveSummary)
+	leaders.SealMethod.Handle(cfg.Net, s.serveSeal)
+	leaders.HoldMethod.Handle(cfg.Net, s.serveHold)
+	leaders.RetentionMethod.Handle(cfg.Net, s.serveRetention)
+	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
+	leaders.ClaimMethod.Handle(cfg.Net, s.serveClaim)
+	leaders.FenceMethod.Handle(cfg.Net, s.serveFence)
+	leaders.SummaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
@@ -174,11 +175,4 @@ func (s *Service) leader(group cluster.GroupID) (*replica, error) {
 		return nil, cluster.NotLeading(group, status.Leader)
 	}
 	return r, nil
-}
-
-// callLeader runs a method on a group's leader.
-func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]](ctx context.Context, s *Service,
-	group cluster.GroupID, method rpc.Method[Req, Reply, PReq, PReply], req *Req,
-) (*Reply, error) {
-	return route.Call(ctx, s.Router, group, method, req)
 }

@@ -8,10 +8,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/repair"
 )
 
-func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, error) {
+func (s *Service) serveSummary(_ context.Context, req *leaders.Question) (*leaders.Summary, error) {
 	r, err := s.leader(req.Group)
 	if err != nil {
 		return nil, err
@@ -19,9 +20,9 @@ func (s *Service) serveSummary(_ context.Context, req *position) (*Summary, erro
 	return r.summary(), nil
 }
 
-func (r *replica) summary() *Summary {
+func (r *replica) summary() *leaders.Summary {
 	l, lacking := r.svc.currentLayout(), r.lacking.Files(r.svc.Runtime.Now())
-	sum := &Summary{
+	sum := &leaders.Summary{
 		Series: int64(r.state.SeriesCount()), HeadPoints: r.state.Stats().HeadPoints, UnfinishedBytes: r.upkeep.UnfinishedBytes(),
 		BytesByNode: make([]int64, len(l.Nodes)+1),
 	}

@@ -1,4 +1,4 @@
-package home
+package leaders
 
 import (
 	"context"
@@ -11,84 +11,86 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // deleteStall is how long a group may make no progress.
 const deleteStall = chart.MaxTimeout
 
+// A leader refuses a delete with these too.
 var (
-	errIDReused     = cluster.Errorf(cluster.BadRequest, "id: it has been used to delete other series or times")
-	errProgressLost = cluster.Errorf(cluster.BadRequest,
+	ErrIDReused     = cluster.Errorf(cluster.BadRequest, "id: it has been used to delete other series or times")
+	ErrProgressLost = cluster.Errorf(cluster.BadRequest,
 		"id: its delete was cut short, and how far it came is no longer known. With a new ID, it deletes what is there now")
 )
 
 // Delete deletes or counts points in all groups at once, and returns once a cut covers that. After a
 // cluster.BadRequest it has deleted nothing. After another error some devices may have lost their points, and a repeat
 // with the same ID does the others. progress may be nil. It is called from one goroutine at a time, and must not block.
-func (s *Service) Delete(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error) {
-	limited, cancel := s.Runtime.WithTimeout(ctx, deleteStall)
+func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error) {
+	limited, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
-	cut, err := s.Control.ReadCut(limited)
+	cut, err := c.Control.ReadCut(limited)
 	if err != nil {
 		return chart.Deleted{}, err
 	}
-	common, times := s.deleteRequest(d), chart.Range{Start: d.Start, End: d.End}
-	if _, err := common.target(); err != nil {
+	common, times := c.commonRequest(d), chart.Range{Start: d.Start, End: d.End}
+	if _, err := common.Target(); err != nil {
 		return chart.Deleted{}, err
 	}
-	if s.Control.Topology().Has(cluster.Release4) {
+	if c.Control.Topology().Has(cluster.Release4) {
 		common.Began = cut.Clock()
 	}
 	if d.DryRun || d.ID == "" || common.Began == 0 {
-		return s.deleteInGroups(ctx, common.split(d.Exact, times, cut), times, progress)
+		return c.deleteInGroups(ctx, common.split(d.Exact, times, cut), times, progress)
 	}
 
-	id, err := s.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began, Start: d.Start, End: d.End})
+	id, err := c.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began, Start: d.Start, End: d.End})
 	times = chart.Range{Start: id.Start, End: id.End}
 	switch {
 	case err != nil:
 		return chart.Deleted{}, err
 	case id.Digest != d.Digest:
-		return chart.Deleted{}, errIDReused
+		return chart.Deleted{}, ErrIDReused
 	case id.Finished != 0:
 		return chart.Deleted{Series: id.Series, Points: id.Points, Range: times, Fraction: 1}, nil
 	case id.Began == 0:
-		return chart.Deleted{}, errProgressLost
+		return chart.Deleted{}, ErrProgressLost
 	}
 	common.Began = id.Began
 	requests := common.split(d.Exact, times, cut)
-	if err := s.checkDelete(ctx, requests); err != nil {
+	if err := c.checkDelete(ctx, requests); err != nil {
 		return chart.Deleted{}, err
 	}
-	total, err := s.deleteInGroups(ctx, requests, times, progress)
+	total, err := c.deleteInGroups(ctx, requests, times, progress)
 	if err == nil {
 		id.Finished, id.Series, id.Points = id.Claimed, total.Series, total.Points
-		_, err = s.claim(ctx, id)
+		_, err = c.claim(ctx, id)
 	}
 	return total, err
 }
 
 // checkDelete fails if a group has lost the progress of an earlier try, or knows the ID from before there were claims.
-func (s *Service) checkDelete(ctx context.Context, requests []deleteRequest) error {
-	ctx, cancel := s.Runtime.WithTimeout(ctx, deleteStall)
+func (c *Client) checkDelete(ctx context.Context, requests []DeleteRequest) error {
+	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
-	return sched.Each(s.Runtime, len(requests), len(requests), func(i int) error {
+	return sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
 		req := requests[i]
 		req.Check = true
-		_, err := callLeader(ctx, s, req.Group, deleteMethod, &req)
+		_, err := route.Call(ctx, c.Router, req.Group, DeleteMethod, &req)
 		return err
 	})
 }
 
-func (s *Service) deleteInGroups(ctx context.Context, requests []deleteRequest, times chart.Range, progress func(chart.Deleted)) (chart.Deleted, error) {
+func (c *Client) deleteInGroups(ctx context.Context, requests []DeleteRequest, times chart.Range, progress func(chart.Deleted)) (chart.Deleted, error) {
 	var (
 		mu      sync.Mutex
 		total   = chart.Deleted{Range: times}
 		refused int // groups
 	)
-	err := sched.Each(s.Runtime, len(requests), len(requests), func(i int) error {
-		err := s.deleteInGroup(ctx, requests[i], func(more chart.Deleted) {
+	err := sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
+		err := c.deleteInGroup(ctx, requests[i], func(more chart.Deleted) {
 			mu.Lock()
 			defer mu.Unlock()
 			total.Series, total.Points = total.Series+more.Series, total.Points+more.Points
@@ -111,10 +113,10 @@ func (s *Service) deleteInGroups(ctx context.Context, requests []deleteRequest, 
 	return total, err
 }
 
-// deleteRequest returns what all groups' requests have in common.
-func (s *Service) deleteRequest(d *chart.Deletion) deleteRequest {
-	common := deleteRequest{
-		ID: state.WriteID{High: s.Runtime.Rand(), Low: s.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
+// commonRequest returns what all groups' requests have in common.
+func (c *Client) commonRequest(d *chart.Deletion) DeleteRequest {
+	common := DeleteRequest{
+		ID: state.WriteID{High: c.Runtime.Rand(), Low: c.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
 		Selectors: d.Selectors, Only: d.Only, Except: d.Except,
 	}
 	if d.ID != "" {
@@ -125,8 +127,8 @@ func (s *Service) deleteRequest(d *chart.Deletion) deleteRequest {
 }
 
 // split returns a request for each group that may have some of the series.
-func (req *deleteRequest) split(exact []series.Series, times chart.Range, cut cluster.Cut) []deleteRequest {
-	requests := make([]deleteRequest, len(cut))
+func (req *DeleteRequest) split(exact []series.Series, times chart.Range, cut cluster.Cut) []DeleteRequest {
+	requests := make([]DeleteRequest, len(cut))
 	for g, index := range cut {
 		requests[g] = *req
 		requests[g].Group, requests[g].Index = cluster.GroupID(g), index
@@ -136,17 +138,17 @@ func (req *deleteRequest) split(exact []series.Series, times chart.Range, cut cl
 		home := &requests[cluster.HomeOf(name.Device, len(cut))]
 		home.Exact = append(home.Exact, name)
 	}
-	return slices.DeleteFunc(requests, func(req deleteRequest) bool { return len(req.Selectors)+len(req.Exact) == 0 })
+	return slices.DeleteFunc(requests, func(req DeleteRequest) bool { return len(req.Selectors)+len(req.Exact) == 0 })
 }
 
 // deleteInGroup tells add what each call has added to the totals.
-func (s *Service) deleteInGroup(ctx context.Context, req deleteRequest, add func(chart.Deleted)) error {
+func (c *Client) deleteInGroup(ctx context.Context, req DeleteRequest, add func(chart.Deleted)) error {
 	var (
 		reported chart.Deleted
 		devices  int
 	)
 	for {
-		reply, err := s.deleteSome(ctx, req)
+		reply, err := c.deleteSome(ctx, req)
 		if err != nil {
 			return err
 		}
@@ -160,12 +162,32 @@ func (s *Service) deleteInGroup(ctx context.Context, req deleteRequest, add func
 	}
 }
 
-func (s *Service) deleteSome(ctx context.Context, req deleteRequest) (*deleteReply, error) {
-	ctx, cancel := s.Runtime.WithTimeout(ctx, deleteStall)
+func (c *Client) deleteSome(ctx context.Context, req DeleteRequest) (*DeleteReply, error) {
+	ctx, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
 	defer cancel()
-	reply, err := callLeader(ctx, s, req.Group, deleteMethod, &req)
+	reply, err := route.Call(ctx, c.Router, req.Group, DeleteMethod, &req)
 	if err != nil {
 		return nil, err
 	}
-	return reply, s.Control.Cover(ctx, []cluster.Position{reply.Position})
+	return reply, c.Control.Cover(ctx, []cluster.Position{reply.Position})
+}
+
+// Target parses the request's selectors.
+func (req *DeleteRequest) Target() (*state.Target, error) {
+	selectors := make([]series.Selector, len(req.Selectors)+len(req.Except)+1)
+	for i, text := range slices.Concat(req.Selectors, req.Except, []string{req.Only}) {
+		if text == "" {
+			continue
+		}
+		var err error
+		selectors[i], err = series.ParseSelector(text)
+		if err != nil {
+			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
+		}
+	}
+	except, only := selectors[len(req.Selectors):len(selectors)-1], selectors[len(selectors)-1]
+	return &state.Target{
+		Selectors: selectors[:len(req.Selectors)], Exact: req.Exact, First: req.First, Last: req.Last,
+		Only: only, Except: except,
+	}, nil
 }

@@ -1,0 +1,109 @@
+// Package leaders does, from any node, what takes the leaders of all home groups: seals, deletes, pins and fences.
+// Package home has the leaders' side.
+package leaders
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	Runtime sched.Runtime
+	Control *control.Client
+	Router  *route.Router
+	Log     *slog.Logger
+	// FloorDelay is how long a leader keeps a snapshot that nobody renews.
+	FloorDelay time.Duration
+}
+
+// Seal returns once every point acknowledged before the call is in slice files.
+func (c *Client) Seal(ctx context.Context) error {
+	cut, err := c.Control.ReadCut(ctx)
+	if err != nil {
+		return err
+	}
+	positions := make([]cluster.Position, len(cut))
+	err = sched.Each(c.Runtime, len(cut), len(cut), func(g int) error {
+		group := cluster.GroupID(g)
+		sealed, err := route.Call(ctx, c.Router, group, SealMethod, &Question{group, cut[g]})
+		if err == nil {
+			positions[g] = *sealed
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.Control.Cover(ctx, positions)
+}
+
+// Summary describes a group, as its leader sees it. Any node may ask.
+func (c *Client) Summary(ctx context.Context, group cluster.GroupID) (*Summary, error) {
+	return route.Call(ctx, c.Router, group, SummaryMethod, &Question{Group: group})
+}
+
+// Hold keeps a cut readable for another chart.SnapshotLife. It fails with cluster.SnapshotExpired once the cut is lost.
+func (c *Client) Hold(ctx context.Context, cut cluster.Cut) error {
+	lost := make([]error, len(cut))
+	err := sched.Each(c.Runtime, len(cut), len(cut), func(g int) error {
+		_, err := route.Call(ctx, c.Router, cluster.GroupID(g), HoldMethod, &Question{cluster.GroupID(g), cut[g]})
+		lost[g] = err
+		return err
+	})
+	if at := slices.IndexFunc(lost, func(err error) bool { return cluster.Is(err, cluster.SnapshotExpired) }); at >= 0 {
+		return lost[at]
+	}
+	return err
+}
+
+// KeepHolding renews a cut until ctx ends or the cut is lost, and returns why.
+func (c *Client) KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) error {
+	every := c.FloorDelay / 12
+	// A fresh cut needs no help for a while, but an older one may be about to expire.
+	for first := !fresh; first || sched.Sleep(ctx, c.Runtime, every) == nil; first = false {
+		limited, cancel := c.Runtime.WithTimeout(ctx, every)
+		err := c.Hold(limited, cut)
+		cancel()
+		if cluster.Is(err, cluster.SnapshotExpired) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			c.Log.Warn("a snapshot could not be renewed", "error", err)
+		}
+	}
+	return ctx.Err()
+}
+
+// AwaitRetention returns once every group applies the rules that this node knows, or later ones.
+func (c *Client) AwaitRetention(ctx context.Context) error {
+	t := c.Control.Topology()
+	return sched.Each(c.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
+		_, err := route.Call(ctx, c.Router, cluster.GroupID(g), RetentionMethod, &Question{cluster.GroupID(g), t.Version})
+		return err
+	})
+}
+
+// Fence opens, renews or closes a restore's epoch in all groups, and returns the points that its attempt has brought
+// back. It fails with cluster.BadRequest if the epoch is over.
+func (c *Client) Fence(ctx context.Context, fence state.Fence) (restored int64, _ error) {
+	var sum atomic.Int64
+	groups := len(c.Control.Topology().Groups)
+	err := sched.Each(c.Runtime, groups, groups, func(g int) error {
+		reply, err := route.Call(ctx, c.Router, cluster.GroupID(g), FenceMethod, &FenceRequest{cluster.GroupID(g), fence})
+		if err == nil {
+			sum.Add(reply.Restored)
+		}
+		return err
+	})
+	return sum.Load(), err
+}

@@ -1,0 +1,80 @@
+package leaders
+
+import (
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+//go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
+//msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest FenceRequest FenceReply
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+// Package home serves these.
+var (
+	SealMethod      = rpc.NewMethod[Question, cluster.Position]("home.Seal")
+	HoldMethod      = rpc.NewMethod[Question, rpc.Empty]("home.Hold")
+	RetentionMethod = rpc.NewMethod[Question, rpc.Empty]("home.Retention")
+	DeleteMethod    = rpc.NewMethod[DeleteRequest, DeleteReply]("home.Delete")
+	ClaimMethod     = rpc.NewMethod[ClaimRequest, state.DeleteID]("home.Claim")
+	FenceMethod     = rpc.NewMethod[FenceRequest, FenceReply]("home.Fence")
+	SummaryMethod   = rpc.NewMethod[Question, Summary]("home.Summary")
+)
+
+// Summary is the size and health of one group.
+type Summary struct {
+	Series, HeadPoints, SealedPoints int64
+	Files, FileBytes                 int64
+	MisplacedFiles                   int64            // not yet on the nodes where they belong
+	ShortFiles                       int64            // with a holder that is dead, or whose copy is missing or damaged
+	BytesByNode                      []int64          // indexed by NodeID
+	ShortDisks                       []cluster.NodeID // as far as the leader has heard
+	UnfinishedBytes                  int64            // in files that have yet to be rewritten in the newest format, with tiers
+}
+
+// Question asks about a group, and for some methods about one of its log indexes.
+type Question struct {
+	Group cluster.GroupID
+	Index uint64
+}
+
+// DeleteRequest is one group's part of a chart.Deletion.
+type DeleteRequest struct {
+	Group       cluster.GroupID
+	Index       uint64 // of a cut that was read after the delete began
+	ID          state.WriteID
+	Digest      uint64
+	Selectors   []string // an empty one matches all
+	Exact       []series.Series
+	Only        string
+	Except      []string
+	First, Last int64
+	DryRun      bool
+	Counted     state.Deletion // how far a dry run has come; the group itself knows that of a delete
+	Began       uint64         // see state.Deletion
+	Check       bool           // only find out whether the group would refuse it
+}
+
+// DeleteReply is how far a group has come.
+type DeleteReply struct {
+	Done                 state.Deletion
+	Devices, DevicesLeft int // that this call has passed, and has not
+	Position             cluster.Position
+}
+
+// ClaimRequest brings IDs of deletes to the group that owns them.
+type ClaimRequest struct {
+	Group cluster.GroupID
+	IDs   []state.DeleteID
+}
+
+// FenceRequest opens, renews or closes a restore's epoch in a group.
+type FenceRequest struct {
+	Group cluster.GroupID
+	Fence state.Fence
+}
+
+// FenceReply is the points that the restore has brought back to the group.
+type FenceReply struct{ Restored int64 }
