@@ -35,7 +35,7 @@ type bundle struct {
 }
 
 // post wraps the parts, and sends off those that can travel together, now or on the next tick.
-func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pace pace, excess bool) []parcel {
+func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pace pace, at *platform, excess bool) []parcel {
 	parcels := make([]parcel, len(parts))
 	for i, part := range parts {
 		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
@@ -45,10 +45,11 @@ func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pa
 			parcels[i].header.TickNanos = int64(tick)
 		}
 	}
-	if pace == unhurried {
-		c.board(parcels)
+	if pace == unhurried || pace == behind {
+		c.board(at, parcels)
+		return parcels
 	}
-	if pace == unhurried || len(parts) == 1 {
+	if len(parts) == 1 {
 		return parcels
 	}
 	var bundles []*bundle
@@ -58,7 +59,7 @@ func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pa
 		}
 	}
 	for _, b := range bundles {
-		c.cfg.Runtime.Go(func() { c.sendBundle(b) })
+		c.cfg.Runtime.Go(func() { c.sendBundle(b, b.done) })
 	}
 	return parcels
 }
@@ -88,8 +89,8 @@ func (b *bundle) add(p *parcel) {
 	b.request, b.parcels, p.bundle = msgp.AppendBytes(b.request, p.part), append(b.parcels, p), b
 }
 
-func (c *Client) sendBundle(b *bundle) {
-	defer close(b.done)
+func (c *Client) sendBundle(b *bundle, replied chan<- struct{}) {
+	defer close(replied)
 	defer b.cancel()
 	reply, err := c.cfg.Net.Call(b.ctx, b.to, home.BundleMethod, b.request)
 	for i := 0; i < len(b.parcels) && err == nil; i++ {

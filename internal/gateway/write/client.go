@@ -3,7 +3,7 @@ package write
 
 import (
 	"context"
-	"time"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -26,12 +26,15 @@ type Config struct {
 
 // Client is a node's way to write to any group.
 type Client struct {
-	cfg      Config
-	platform platform
+	cfg            Config
+	live, backfill platform
+	took           atomic.Int64 // by the last write that ended, for each of its parts
 }
 
 // New returns a Client.
-func New(cfg Config) *Client { return &Client{cfg: cfg} }
+func New(cfg Config) *Client {
+	return &Client{cfg: cfg, live: platform{crowd: liveCrowd, shortest: tick}, backfill: platform{crowd: backfillCrowd, shortest: shortestTick}}
+}
 
 // Write stores the parts and returns their outcomes once a cut covers them. After an error any part
 // may have been stored. Large parts go straight into slice files.
@@ -50,15 +53,13 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	}
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
-	began, pace := c.cfg.Runtime.Now(), c.paceOf(parts)
-	defer func() { c.platform.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
-	if pace == unhurried {
-		defer c.platform.writes.Add(-1)
-		if c.platform.writes.Add(1) == 1 && began >= time.Duration(c.platform.crowdedUntil.Load()) {
-			pace = hurried // a lone sender would wait for nobody
-		}
+	began := c.cfg.Runtime.Now()
+	defer func() { c.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
+	pace, at := c.inCompany(c.paceOf(parts), began)
+	if at != nil {
+		defer at.leave()
 	}
-	parcels := c.post(by, parts, known, pace, ctx.Value(excessKey{}) != nil)
+	parcels := c.post(by, parts, known, pace, at, ctx.Value(excessKey{}) != nil)
 	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

@@ -1,3 +1,4 @@
+// Package write takes the parts of a write request to their groups' leaders.
 package write
 
 import (
@@ -9,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
 )
 
 // A small write costs far less than the messages, wake-ups and syncs that carry it, and those can be shared. So
@@ -25,7 +27,10 @@ const (
 	slow = 250 * time.Millisecond
 	// Among a crowd of such writes, a small one that is late or repeated waits too. Each would otherwise cost as many
 	// syncs as a whole tick. It may need look-ups in files, so it travels alone, and waits at its leader.
-	crowd, stragglerPoints = 8, 1024
+	liveCrowd, smallPoints = 8, 1024
+	// A crowd of small writes that are behind is a backfill. Its senders wait for their answers, so its tick is
+	// halved for as long as that leaves time for a trip, down to shortestTick. Gateways that differ still meet.
+	backfillCrowd, shortestTick = 16, tick / 8
 )
 
 // pace is how soon a write must go.
@@ -34,9 +39,11 @@ type pace int
 const (
 	hurried pace = iota
 	unhurried
+	behind
 	straggling
 )
 
+// paceOf goes by the parts alone.
 func (c *Client) paceOf(parts []batch.Part) pace {
 	first, last, points, now := int64(math.MaxInt64), int64(math.MinInt64), 0, c.cfg.Runtime.Wall()
 	for i := range parts {
@@ -46,53 +53,126 @@ func (c *Client) paceOf(parts []batch.Part) pace {
 		first, last, points = min(first, parts[i].First), max(last, parts[i].Last), points+parts[i].Points
 	}
 	switch {
-	case time.Duration(c.platform.took.Load()) >= slow:
+	case time.Duration(c.took.Load()) >= slow:
 		return unhurried
 	case first > now.Add(-buffered).UnixNano():
 		return hurried
 	case last >= now.Add(-onTime).UnixNano():
 		return unhurried
-	case points <= stragglerPoints && c.cfg.Runtime.Now() < time.Duration(c.platform.crowdedUntil.Load()):
-		return straggling
+	case points <= smallPoints:
+		return behind
 	}
 	return hurried
 }
 
-// platform is where bundles wait for the next tick.
-type platform struct {
-	mu           sync.Mutex
-	bundles      []*bundle
-	took         atomic.Int64 // by the last write that ended, for each of its parts
-	crowdedUntil atomic.Int64 // a time.Duration
-	writes       atomic.Int64 // unhurried ones that are under way, on a tick or not
+// inCompany returns the pace of a write among the others that are under way. The caller must leave the platform, if
+// there is one, when the write ends.
+func (c *Client) inCompany(alone pace, now time.Duration) (pace, *platform) {
+	switch alone {
+	case unhurried:
+		if others := c.live.enter(now); others == 0 && !c.live.crowded(now) {
+			return hurried, &c.live // a lone sender would wait for nobody
+		}
+		return unhurried, &c.live
+	case behind:
+		c.backfill.enter(now)
+		switch {
+		case c.backfill.crowded(now):
+			return behind, &c.backfill
+		case c.live.crowded(now):
+			return straggling, &c.backfill
+		}
+		return hurried, &c.backfill
+	default:
+		return alone, nil
+	}
 }
 
+// platform is where bundles wait for the next tick.
+type platform struct {
+	crowd    int64
+	shortest time.Duration // of its ticks
+
+	writes       atomic.Int64 // of its kind that are under way, on a tick or not
+	crowdedUntil atomic.Int64 // a time.Duration
+
+	mu      sync.Mutex
+	bundles []*bundle
+	tick    time.Duration // on which they leave
+	trip    time.Duration // from a tick to its cut, of late
+}
+
+func (p *platform) enter(now time.Duration) (others int64) {
+	writes := p.writes.Add(1)
+	if writes >= p.crowd {
+		p.crowdedUntil.Store(int64(now + 4*tick))
+	}
+	return writes - 1
+}
+
+func (p *platform) leave() { p.writes.Add(-1) }
+
+func (p *platform) crowded(now time.Duration) bool { return now < time.Duration(p.crowdedUntil.Load()) }
+
 // board puts the parcels in the bundles of the next tick.
-func (c *Client) board(parcels []parcel) {
-	p := &c.platform
+func (c *Client) board(p *platform, parcels []parcel) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if len(p.bundles) == 0 {
-		c.cfg.Runtime.Go(c.depart)
+		every := p.shortest
+		for every < min(p.trip, tick) {
+			every *= 2
+		}
+		p.tick = every
+		c.cfg.Runtime.Go(func() { c.depart(p, every) })
 	}
 	for i := range parcels {
-		parcels[i].header.TickNanos = int64(tick / 4) // one that comes too late does not wait for the whole next tick
-		b := c.bundleFor(&p.bundles, &parcels[i])
-		b.add(&parcels[i])
+		parcels[i].header.TickNanos = int64(p.tick / 4) // one that comes too late does not wait for the whole next tick
+		c.bundleFor(&p.bundles, &parcels[i]).add(&parcels[i])
 	}
 }
 
-func (c *Client) depart() {
-	rt, p := c.cfg.Runtime, &c.platform
-	_ = sched.Sleep(context.Background(), rt, c.cfg.Control.UntilTick(tick, 0))
-	if p.writes.Load() >= crowd {
-		p.crowdedUntil.Store(int64(rt.Now() + 4*tick))
-	}
+func (c *Client) depart(p *platform, every time.Duration) {
+	rt := c.cfg.Runtime
+	_ = sched.Sleep(context.Background(), rt, c.cfg.Control.UntilTick(every, 0))
 	p.mu.Lock()
 	bundles := p.bundles
 	p.bundles = nil
 	p.mu.Unlock()
-	for _, b := range bundles {
-		rt.Go(func() { c.sendBundle(b) })
+
+	left := rt.Now()
+	c.convoy(bundles, left+tick/2)
+
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.trip += (min(rt.Now()-left, tick) - p.trip) / 8
+}
+
+// convoy sends bundles, and asks for one cut that covers all those which are back by a time. Their writes then wake
+// only once, and need no cut of their own. A bundle that is late holds up no other.
+func (c *Client) convoy(bundles []*bundle, by time.Duration) {
+	rt, replies := c.cfg.Runtime, make([]chan struct{}, len(bundles))
+	for i, b := range bundles {
+		replies[i] = make(chan struct{})
+		rt.Go(func() { c.sendBundle(b, replies[i]) })
 	}
+	var positions []cluster.Position
+	for i, b := range bundles {
+		if rt.Wait(context.Background(), replies[i], max(by-rt.Now(), 0)) != nil {
+			rt.Go(func() {
+				_ = rt.Wait(context.Background(), replies[i], sched.Forever) // its parcels end the call
+				close(b.done)
+			})
+			continue
+		}
+		defer close(b.done)
+		for _, p := range b.parcels {
+			if p.receipt != nil {
+				positions = append(positions, p.receipt.Position)
+			}
+		}
+	}
+	ctx, cancel := rt.WithTimeout(context.Background(), 2*tick)
+	defer cancel()
+	c.cfg.Control.CoverTick(ctx, positions)
 }

@@ -17,6 +17,7 @@ const (
 	transferLimit = 300 * time.Millisecond // proposals wait this long for a hand-over at most
 	batchBytes    = 1 << 20                // of proposals, which then wait no longer for the entries before them
 	gatherBytes   = 256 << 10              // of proposals, which then gain nothing by waiting for more
+	gatherSpread  = time.Millisecond       // by which the entries of all leaders that gathered for one moment have come
 	readRetry     = 500 * time.Millisecond
 )
 
@@ -111,6 +112,7 @@ func (r *replica) offer(data []byte, wait time.Duration) *Proposal {
 
 func (r *replica) endGathering(at time.Duration) {
 	_ = sched.Sleep(r.host.ctx, r.host.rt, at-r.host.rt.Now())
+	r.host.writer.holdUntil.Store(int64(at + gatherSpread))
 	r.do(func() {
 		if r.gatherUntil == at {
 			r.gatherUntil = 0

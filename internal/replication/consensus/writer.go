@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
@@ -14,6 +15,8 @@ import (
 // share the next.
 type writer struct {
 	writing activity
+	// holdUntil is a time.Duration before which no write begins, as more updates are on their way.
+	holdUntil atomic.Int64
 
 	mu       locks.Mutex[writer]
 	queue    []write
@@ -57,6 +60,9 @@ func (h *Host) store(update raftlog.Update) error {
 func (h *Host) drain() {
 	w := &h.writer
 	for h.wait(h.ctx, w.queued) == nil && h.ctx.Err() == nil {
+		if hold := time.Duration(w.holdUntil.Load()) - h.rt.Now(); hold > 0 {
+			_ = sched.Sleep(h.ctx, h.rt, hold)
+		}
 		w.mu.Lock()
 		batch, trim := w.queue, w.mayTrim && !h.trimming.Load()
 		w.queue, w.mayTrim = nil, w.mayTrim && !trim

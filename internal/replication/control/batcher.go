@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
@@ -28,7 +29,10 @@ type round[In, Out any] struct {
 }
 
 // do joins the next round. A round is cancelled when all its callers have left.
-func (b *batcher[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
+func (b *batcher[In, Out]) do(ctx context.Context, in In) (Out, error) { return b.doWithin(ctx, in, 0) }
+
+// doWithin is do for a caller that expects others. If no round is under way, the next waits so long for them.
+func (b *batcher[In, Out]) doWithin(ctx context.Context, in In, wait time.Duration) (out Out, err error) {
 	b.mu.Lock()
 	if b.next == nil {
 		b.next = &round[In, Out]{done: make(chan struct{})}
@@ -37,7 +41,7 @@ func (b *batcher[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
 	r.in, r.waiters, b.running = append(r.in, in), r.waiters+1, true
 	b.mu.Unlock()
 	if idle {
-		b.rt.Go(b.drain)
+		b.rt.Go(func() { b.drain(wait) })
 	}
 	err = b.rt.Wait(ctx, r.done, sched.Forever)
 	if err == nil {
@@ -56,7 +60,10 @@ func (b *batcher[In, Out]) do(ctx context.Context, in In) (out Out, err error) {
 	return out, err
 }
 
-func (b *batcher[In, Out]) drain() {
+func (b *batcher[In, Out]) drain(after time.Duration) {
+	if after > 0 {
+		_ = sched.Sleep(context.Background(), b.rt, after) // that context never ends
+	}
 	for {
 		b.mu.Lock()
 		r := b.next

@@ -142,6 +142,14 @@ func (c *Client) Cover(ctx context.Context, positions []cluster.Position) error 
 	return c.explain(err)
 }
 
+// CoverTick tries to cover the writes that left on a tick, in one entry with those of the other gateways. Cover then
+// tells whether it has.
+func (c *Client) CoverTick(ctx context.Context, positions []cluster.Position) {
+	if positions = uncovered(c.KnownCut(), [][]cluster.Position{positions}); len(positions) > 0 {
+		_, _ = c.ask(ctx, methodPropose, request{Command: command{Cover: positions}, OnTick: true})
+	}
+}
+
 // Edit commits the change that f makes to a copy of the latest topology. f may run more than once, also on
 // a topology that has its change already, and must change nothing when it fails.
 func (c *Client) Edit(ctx context.Context, f func(*cluster.Topology) error) error {
@@ -163,7 +171,7 @@ func (c *Client) explain(err error) error {
 func (c *Client) cover(ctx context.Context, lists [][]cluster.Position) (cluster.Cut, error) {
 	cut := c.KnownCut()
 	if positions := uncovered(cut, lists); len(positions) > 0 {
-		return c.ask(ctx, methodPropose, command{Cover: positions})
+		return c.ask(ctx, methodPropose, request{Command: command{Cover: positions}})
 	}
 	return cut, nil
 }
@@ -191,7 +199,7 @@ func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (non
 		if bytes.Equal(before, after) {
 			break
 		}
-		_, err = c.ask(ctx, methodPropose, command{Topology: after})
+		_, err = c.ask(ctx, methodPropose, request{Command: command{Topology: after}})
 		if bytes.Equal(after, c.Topology().Encode()) {
 			break
 		}
@@ -199,9 +207,10 @@ func (c *Client) edit(ctx context.Context, edits []func(*cluster.Topology)) (non
 	return none, err
 }
 
-func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *request, *news], cmd command) (cluster.Cut, error) {
+func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *request, *news], req request) (cluster.Cut, error) {
 	n, err := route.ToLeader(ctx, c.router, cluster.ControlGroup, func(ctx context.Context, leader cluster.NodeID) (*news, error) {
-		return method.Call(ctx, c.cfg.Net, leader, &request{Version: c.Topology().Version, Command: cmd})
+		req.Version = c.Topology().Version
+		return method.Call(ctx, c.cfg.Net, leader, &req)
 	})
 	if err != nil {
 		return nil, err

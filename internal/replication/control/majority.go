@@ -25,7 +25,7 @@ func (c *Client) read(ctx context.Context, _ []struct{}) (cluster.Cut, error) {
 			c.askReplicas(ctx, func(n *news) { fallback <- n; cancel() })
 		}
 	})
-	cut, err := c.ask(ctx, methodRead, command{})
+	cut, err := c.ask(ctx, methodRead, request{})
 	select {
 	case n := <-fallback:
 		c.majorityReads.Inc()

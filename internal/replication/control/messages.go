@@ -20,6 +20,7 @@ type command struct {
 type request struct {
 	Version uint64
 	Command command
+	OnTick  bool // other nodes ask for a cover at about this moment
 }
 
 // news is the committed state, as the control group's every reply and its snapshots carry it.

@@ -318,8 +318,8 @@ func (z *news) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Version)
 	// array header, size 2
 	o = append(o, 0x92)
@@ -332,6 +332,7 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Command.Topology)
+	o = msgp.AppendBool(o, z.OnTick)
 	return
 }
 
@@ -399,6 +400,14 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.OnTick, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "OnTick")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -417,7 +426,7 @@ func (z *request) Msgsize() (s int) {
 	for za0001 := range z.Command.Cover {
 		s += z.Command.Cover[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Command.Topology)
+	s += msgp.BytesPrefixSize + len(z.Command.Topology) + msgp.BoolSize
 	return
 }
 

@@ -15,6 +15,9 @@ import (
 // roundLimit frees a batcher from a round that cannot end, such as one whose messages were lost.
 const roundLimit = 2 * time.Second
 
+// tickSpread is about how far apart the covers of one tick come.
+const tickSpread = time.Millisecond
+
 // Service is a node's replica of the control group, if it has one. While that leads, it answers the Clients.
 type Service struct {
 	cfg    Config
@@ -85,7 +88,11 @@ func (s *Service) propose(ctx context.Context, req *request) (*news, error) {
 		err = s.commit(ctx, &req.Command)
 		s.wake.Notify()
 	} else {
-		_, err = s.covers.do(ctx, req.Command.Cover)
+		var wait time.Duration
+		if req.OnTick {
+			wait = tickSpread
+		}
+		_, err = s.covers.doWithin(ctx, req.Command.Cover, wait)
 	}
 	if err != nil && !errors.Is(err, errStaleEdit) {
 		return nil, err

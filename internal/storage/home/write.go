@@ -137,7 +137,8 @@ func (r *replica) gatherTime(header *WriteHeader) time.Duration {
 	if header.TickNanos <= 0 {
 		return 0
 	}
-	return r.svc.Control.UntilTick(time.Duration(header.TickNanos), travelTime)
+	every := time.Duration(header.TickNanos)
+	return r.svc.Control.UntilTick(every, min(travelTime, every/2))
 }
 
 // noteWrite starts a seal if one is due.
