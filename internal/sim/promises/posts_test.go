@@ -49,18 +49,65 @@ func TestPostsOnATickOutlastAnyOneNode(t *testing.T) {
 			}
 			r.Sleep(2 * time.Second)
 			r.stopClients()
-			lines, _, err := r.chart(gateway, chart.Request{
-				Scope: chart.Scope{Selectors: []string{"posted"}, End: math.MaxInt64}, Points: 3, Method: chart.LTTB,
-			})
-			r.Must(err)
-			for _, line := range lines {
-				posted -= line.RawPoints
-			}
-			if posted != 0 {
-				r.World.Failf("%d posts are missing", posted)
-			}
+			r.wantPosts(gateway, posted)
 		})
 	})
+}
+
+// A backfill's senders wait for their answers, so they share syncs on a tick that is about as short as their trip.
+func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			const senders = 32
+			gateway, victim, posted := r.Machines[seed%3], r.Machines[(seed+1)%3], int64(0)
+			for device := range senders {
+				r.every(0, func() {
+					r.post(gateway, device, time.Minute)
+					posted++
+				})
+			}
+			r.Sleep(time.Second / 2)
+			postedBefore, syncsBefore := posted, r.syncs()
+			r.Sleep(time.Second / 2)
+			if posts, syncs := posted-postedBefore, r.syncs()-syncsBefore; posts < 2*senders*10 || 2*syncs > posts {
+				r.World.Failf("%d posts took %d syncs; ticks of 50 ms would allow %d posts", posts, syncs, senders*10)
+			}
+			if seed%2 == 0 {
+				victim.Process.Pause()
+			} else {
+				victim.Kill()
+			}
+			r.Sleep(time.Second)
+			r.stopClients()
+			r.wantPosts(gateway, posted)
+		})
+	})
+}
+
+// syncs returns how often all nodes have synced their logs.
+func (r *rig) syncs() (n int64) {
+	for _, registry := range r.registries {
+		families, _ := registry.Gather()
+		for _, family := range families {
+			if family.GetName() == "shardline_raft_fsync_seconds" {
+				n += int64(family.GetMetric()[0].GetHistogram().GetSampleCount())
+			}
+		}
+	}
+	return n
+}
+
+func (r *rig) wantPosts(gateway *sim.Machine, posted int64) {
+	lines, _, err := r.chart(gateway, chart.Request{
+		Scope: chart.Scope{Selectors: []string{"posted"}, End: math.MaxInt64}, Points: 3, Method: chart.LTTB,
+	})
+	r.Must(err)
+	for _, line := range lines {
+		posted -= line.RawPoints
+	}
+	if posted != 0 {
+		r.World.Failf("%d posts are missing", posted)
+	}
 }
 
 func TestOnlyBufferedPostsThatAreOnTimeWaitForATick(t *testing.T) {
