@@ -54,6 +54,26 @@ func sortByTime[V any](run []timed[V]) {
 	}
 }
 
+// sorter sorts things that mostly come in time order.
+type sorter[V any] struct{ inOrder, late []timed[V] }
+
+func (s *sorter[V]) reset() { s.inOrder, s.late = s.inOrder[:0], s.late[:0] }
+
+func (s *sorter[V]) add(t int64, v V) {
+	if n := len(s.inOrder); n == 0 || t > s.inOrder[n-1].t {
+		s.inOrder = append(s.inOrder, timed[V]{t, v})
+	} else {
+		s.late = append(s.late, timed[V]{t, v})
+	}
+}
+
+// sorted returns all that was added, until the next reset.
+func (s *sorter[V]) sorted() []timed[V] {
+	sortByTime(s.late)
+	s.inOrder, s.late = mergeInto(s.inOrder, s.late), s.late[:0]
+	return s.inOrder
+}
+
 // span returns the places of the ascending times that lie in [first, last]. If there are none, to may be below from.
 func span(t []int64, first, last int64) (from, to int) {
 	to = len(t)

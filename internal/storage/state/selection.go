@@ -26,18 +26,18 @@ type selection struct {
 	cameT     []int64
 	cameV     []float64
 	cameIndex []uint64
-	// The selected ones among them: those from from on, unless order has their places.
-	from  int
-	order []tick
-	late  []tick
+	cameEnds  []int32  // of each fragment
+	order     []places // the selected ones among them, in time order
+
+	fragments, points sorter[places]
 
 	sortedT     []int64
 	sortedV     []float64
 	sortedIndex []uint64
 }
 
-// tick is a time and its place in a list.
-type tick = timed[int]
+// places is some neighbouring ones in a list.
+type places struct{ from, to int32 }
 
 func writtenBy(index uint64) *selection {
 	return &selection{first: math.MinInt64, last: math.MaxInt64, upTo: index}
@@ -58,7 +58,7 @@ func (s *selection) of(h *head) *selection {
 		return s
 	}
 	if !s.sameTimes {
-		s.cameT, s.cameIndex = s.cameT[:0], s.cameIndex[:0]
+		s.cameT, s.cameIndex, s.cameEnds = s.cameT[:0], s.cameIndex[:0], s.cameEnds[:0]
 		s.layout.reset()
 	}
 	late := false
@@ -69,52 +69,99 @@ func (s *selection) of(h *head) *selection {
 		}
 		s.layout.note(&w)
 		s.cameT, late = w.times.Append(s.cameT), late || w.late
+		s.cameEnds = append(s.cameEnds, int32(len(s.cameT)))
 		for s.indexed && len(s.cameIndex) < len(s.cameT) {
 			s.cameIndex = append(s.cameIndex, w.index)
 		}
 	}
 	if !s.sameTimes {
 		s.arrange(late)
+		s.t = pick(s, s.cameT, &s.sortedT)
+		if s.indexed {
+			s.index = pick(s, s.cameIndex, &s.sortedIndex)
+		}
 	}
 	s.v = pick(s, s.cameV, &s.sortedV)
 	return s
 }
 
-// arrange works out which of the points that came are selected, and in what order.
+// arrange works out which of the points that came are selected, and in what order. Requests that overtake each other
+// seldom interleave, so it sorts whole fragments, and then only the points of those that overlap.
 func (s *selection) arrange(late bool) {
-	s.order, s.late = s.order[:0], s.late[:0]
+	s.order = s.order[:0]
 	if !late {
-		from, to := span(s.cameT, s.first, s.last)
-		s.from, s.t = from, s.cameT[from:max(from, to)]
-	} else {
-		for i, t := range s.cameT {
-			switch n := len(s.order); {
-			case t < s.first || t > s.last:
-			case n == 0 || t > s.order[n-1].t:
-				s.order = append(s.order, tick{t, i})
-			default:
-				s.late = append(s.late, tick{t, i})
-			}
+		s.take(s.clip(0, len(s.cameT)))
+		return
+	}
+	for rest := s.sortedFragments(); len(rest) > 0; {
+		n, last := 1, s.cameT[rest[0].v.to-1]
+		for ; n < len(rest) && rest[n].t < last; n++ {
+			last = max(last, s.cameT[rest[n].v.to-1])
 		}
-		sortByTime(s.late)
-		s.order, s.from, s.t = mergeInto(s.order, s.late), 0, nil
-		s.t = pick(s, s.cameT, &s.sortedT)
+		if n == 1 {
+			s.take(rest[0].v)
+		} else {
+			s.takeInterleaved(rest[:n])
+		}
+		rest = rest[n:]
 	}
-	if s.indexed {
-		s.index = pick(s, s.cameIndex, &s.sortedIndex)
+}
+
+// clip returns the selected part of some points that came in order.
+func (s *selection) clip(from, to int) places {
+	i, j := span(s.cameT[from:to], s.first, s.last)
+	return places{int32(from + i), int32(from + max(i, j))}
+}
+
+// sortedFragments returns the selected part of each fragment that has one, by its first time.
+func (s *selection) sortedFragments() []timed[places] {
+	s.fragments.reset()
+	from := 0
+	for _, to := range s.cameEnds {
+		if part := s.clip(from, int(to)); part.from < part.to {
+			s.fragments.add(s.cameT[part.from], part)
+		}
+		from = int(to)
 	}
+	return s.fragments.sorted()
+}
+
+func (s *selection) takeInterleaved(fragments []timed[places]) {
+	s.points.reset()
+	for _, f := range fragments {
+		for i := f.v.from; i < f.v.to; i++ {
+			s.points.add(s.cameT[i], places{i, i + 1})
+		}
+	}
+	for _, p := range s.points.sorted() {
+		s.take(p.v)
+	}
+}
+
+// take adds the next points in time.
+func (s *selection) take(next places) {
+	if n := len(s.order); n > 0 && s.order[n-1].to == next.from {
+		s.order[n-1].to = next.to
+		return
+	}
+	s.order = append(s.order, next)
 }
 
 // pick returns the selected items of a list that is in the order they came.
 func pick[T any](s *selection, came []T, sorted *[]T) []T {
-	if len(s.order) == 0 {
-		return came[s.from:][:len(s.t)]
+	if len(s.order) == 1 {
+		return came[s.order[0].from:s.order[0].to]
 	}
-	*sorted = buffers.Grow((*sorted)[:0], len(s.order))[:len(s.order)]
-	for i, k := range s.order {
-		(*sorted)[i] = came[k.v]
+	list := buffers.Grow((*sorted)[:0], len(came))
+	for _, next := range s.order {
+		if next.to == next.from+1 { // which spares a call
+			list = append(list, came[next.from])
+		} else {
+			list = append(list, came[next.from:next.to]...)
+		}
 	}
-	return *sorted
+	*sorted = list
+	return list
 }
 
 // layout is where the values lie in the first fragments of a head. It holds for all heads of that shape, which can
