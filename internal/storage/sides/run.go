@@ -54,6 +54,7 @@ type keeper struct {
 	wanted     []state.FileInfo // the live slices that get a side file, latest first
 	failed     map[side.Source]time.Duration
 	lacking    int
+	backfill   backfill
 	staleSince map[int64]time.Duration // by era
 }
 
@@ -77,6 +78,9 @@ func (s *Store) Run(ctx context.Context) {
 				keepers[group] = &keeper{Store: s, group: group, failed: map[side.Source]time.Duration{}, staleSince: map[int64]time.Duration{}}
 			}
 			k := keepers[group]
+			if s.cfg.Runtime.Now()-s.backfilledAt > s.cfg.Lull {
+				k.backfill = backfill{}
+			}
 			if changed := k.follow(); !changed && !damage && k.lacking == 0 && len(k.staleSince) == 0 {
 				continue
 			}
@@ -129,6 +133,11 @@ func (k *keeper) follow() (changed bool) {
 	if !changed {
 		return false
 	}
+	if now := k.cfg.Runtime.Now(); k.manifest.Applied > 0 {
+		if k.backfill.note(manifest.Files, k.manifest.Applied, now, k.cfg.Runtime.Wall()) {
+			k.backfilledAt = now
+		}
+	}
 	k.manifest, k.wanted = manifest, k.wanted[:0]
 	listed := make(map[side.Source]bool, len(manifest.Files))
 	for _, f := range manifest.Files {
@@ -156,7 +165,8 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 			continue
 		}
 		k.lacking++
-		if _, failed := k.failed[sourceOf(f.Ref)]; !failed && len(refs) < askedFiles {
+		passing := k.backfill.holds(sourceOf(f.Ref), now-mostLulls*k.cfg.Lull)
+		if _, failed := k.failed[sourceOf(f.Ref)]; !failed && !passing && len(refs) < askedFiles {
 			refs = append(refs, *f.Ref)
 		}
 	}

@@ -60,14 +60,16 @@ type Config struct {
 	Peers      *liveness.Table
 	Background *pace.Budget
 	Rule       levels.Rule
+	Lull       time.Duration // a backfill has ended when it has made no slice for so long
 }
 
 // Store is one node's side files.
 type Store struct {
-	cfg      Config
-	metrics  *metrics
-	building sched.Semaphore
-	damage   atomic.Bool // since Run last looked
+	cfg          Config
+	metrics      *metrics
+	building     sched.Semaphore
+	backfilledAt time.Duration // when a backfill last made a slice, in any group; belongs to Run
+	damage       atomic.Bool   // since Run last looked
 	// Only the goroutine of Run uses this.
 	nextGather time.Duration
 
