@@ -10,15 +10,15 @@ import (
 func TestSortByTimeEqualsAPlainSort(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 2000 {
-		var got []tick
+		var got []timed[int]
 		for range random.IntN(20) {
 			at := random.Int64N(1000)
 			for range 1 + random.IntN(1<<random.IntN(6)) {
 				at += random.Int64N(9)
-				got = append(got, tick{at, len(got)})
+				got = append(got, timed[int]{at, len(got)})
 			}
 		}
-		want := slices.SortedStableFunc(slices.Values(got), func(a, b tick) int { return cmp.Compare(a.t, b.t) })
+		want := slices.SortedStableFunc(slices.Values(got), func(a, b timed[int]) int { return cmp.Compare(a.t, b.t) })
 		if sortByTime(got); !slices.Equal(got, want) {
 			t.Fatalf("got %v, want %v", got, want)
 		}
