@@ -16,6 +16,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/node/local"
 	"github.com/shardline/shardline/internal/tools/bench"
 	"github.com/shardline/shardline/internal/tools/fleet"
@@ -121,14 +122,14 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	if err == nil {
 		err = c.waitFinished(ctx)
 	}
+	o.NoLoad = true
 	if err == nil {
-		err = c.Warm()
+		err = c.warm(ctx, f)
 	}
 	if err != nil {
 		c.Close()
 		return nil, err
 	}
-	o.NoLoad = true
 	return c, nil
 }
 
@@ -143,6 +144,41 @@ func (c *Cluster) waitFinished(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// warm opens dashboards until the nodes have stopped reading, since they fill their caches only so. By m4, a week
+// takes all of its leaves. Releases before 0.4.0 use the page cache.
+func (c *Cluster) warm(ctx context.Context, f *Flags) error {
+	const mostPasses, fewBytes = 30, 8 << 20
+	if err := c.Warm(); err != nil {
+		return err
+	}
+	week := bench.Class{Range: min(f.History, bench.Length(7*24*time.Hour)), Series: Series, Weight: 1}
+	for i, class := range append([]bench.Class{week}, f.Classes()...) {
+		for pass, read := 0, int64(fewBytes); pass < mostPasses && read >= fewBytes; pass++ {
+			before := c.bytesRead()
+			_, err := c.Measure(ctx, class, func(o *bench.Options) {
+				o.Duration, o.WarmUp, o.Checks = time.Second, 0, 0
+				if i == 0 {
+					o.Method = chart.M4
+				}
+			})
+			if err != nil {
+				return err
+			}
+			read = c.bytesRead() - before
+		}
+	}
+	return nil
+}
+
+// bytesRead is zero where the system does not tell.
+func (c *Cluster) bytesRead() (total int64) {
+	for _, node := range c.Local.Nodes() {
+		reads, _ := bench.ReadsOf(c.Dir, node.PID)
+		total += reads.Bytes
+	}
+	return total
 }
 
 // Measure runs one class, and returns its windows. A wrong answer or a failed request is an error.
