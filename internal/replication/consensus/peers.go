@@ -13,7 +13,7 @@ const (
 	pulseInterval = 75 * time.Millisecond
 	silenceLimit  = 260 * time.Millisecond // three pulses and some slack
 	// Two nodes that both have no work pulse less often, as nobody waits for a take-over. One that gets
-	// work says so at once, and allows rousingLimit for the answer.
+	// work says so at once, and allows rousingLimit for the answer. So it is for two that only follow the same leaders.
 	idleInterval = 10 * pulseInterval
 	idleLimit    = 3*idleInterval + pulseInterval
 	rousingLimit = silenceLimit - pulseInterval
@@ -39,22 +39,24 @@ type peers struct {
 	judged     time.Duration
 	bracedTill time.Duration // by this node or a peer
 
-	eager      bool // this node has work
-	eagerSince time.Duration
+	eager bool // this node has work
 }
 
 type peer struct {
-	id        cluster.NodeID
-	watched   bool          // it shares a group with this node
-	askedTill time.Duration // it wants pulses until then
-	heard     time.Duration // when its last pulse came
-	pulsed    time.Duration // when it was last sent one
-	deadline  time.Duration // when it will count as unheard
-	unheard   bool
-	eager     bool
-	deaf      bool // it does not hear this node
-	disk      time.Duration
-	share     int64
+	id          cluster.NodeID
+	watched     bool // it shares a group with this node
+	close       bool // one of the two leads such a group, or none does
+	urgent      bool // it is close, and this node has work
+	urgentSince time.Duration
+	askedTill   time.Duration // it wants pulses until then
+	heard       time.Duration // when its last pulse came
+	pulsed      time.Duration // when it was last sent one
+	deadline    time.Duration // when it will count as unheard
+	unheard     bool
+	eager       bool
+	deaf        bool // it does not hear this node
+	disk        time.Duration
+	share       int64
 
 	// A peer that failed is not handed a lead until steadyAt. Each relapse doubles its probation.
 	steadyAt, probation time.Duration
@@ -94,7 +96,7 @@ func (ps *peers) get(id cluster.NodeID) peer {
 }
 
 // watch replaces the set of nodes that share a group with this one.
-func (ps *peers) watch(ids []cluster.NodeID, now time.Duration) {
+func (ps *peers) watch(ids, closeIDs []cluster.NodeID, now time.Duration) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, id := range ids {
@@ -103,7 +105,7 @@ func (ps *peers) watch(ids []cluster.NodeID, now time.Duration) {
 		}
 	}
 	for _, p := range ps.list {
-		p.watched = slices.Contains(ids, p.id)
+		p.watched, p.close = slices.Contains(ids, p.id), slices.Contains(closeIDs, p.id)
 	}
 }
 
@@ -114,7 +116,7 @@ func (ps *peers) hear(from cluster.NodeID, m pulse, now time.Duration) bool {
 	p := ps.findOrAdd(from, now)
 	wasSilent, roused := p.silent(), m.Eager && !p.eager
 	p.heard, p.deadline, p.unheard = now, now+silenceLimit, false
-	if !ps.eager {
+	if !p.urgent {
 		p.deadline = now + idleLimit
 	}
 	p.eager, p.deaf, p.disk, p.share = m.Eager, m.Deaf, time.Duration(m.DiskNanos), m.Share
@@ -140,17 +142,18 @@ func (ps *peers) judge(now, late, ownDisk time.Duration, eager bool) (next time.
 	if now < ps.bracedTill {
 		grace = max(grace, bracedLeniency)
 	}
-	ps.eagerSince = min(ps.eagerSince+late, now)
-	if eager && !ps.eager {
-		ps.eagerSince = now
-	}
 	ps.eager, next = eager, never
 	ps.list = slices.DeleteFunc(ps.list, func(p *peer) bool { return !p.watched && now > p.askedTill })
 	for _, p := range ps.list {
 		p.heard = min(p.heard+late, now)
 		p.deadline = p.heard + idleLimit
-		if eager {
-			p.deadline = min(p.deadline, max(p.heard+silenceLimit, ps.eagerSince+rousingLimit))
+		p.urgentSince = min(p.urgentSince+late, now)
+		if !p.urgent {
+			p.urgentSince = now
+		}
+		p.urgent = eager && (p.close || !p.watched)
+		if p.urgent {
+			p.deadline = min(p.deadline, max(p.heard+silenceLimit, p.urgentSince+rousingLimit))
 		}
 		p.deadline += grace
 		p.unheard = p.watched && (p.unheard || now >= p.deadline)
@@ -200,7 +203,7 @@ func (ps *peers) due(into []peer, now time.Duration) []peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.list {
-		if ps.eager || p.eager || now-p.pulsed > idleInterval-pulseInterval {
+		if p.urgent || p.eager || now-p.pulsed > idleInterval-pulseInterval {
 			p.pulsed, into = now, append(into, *p)
 		}
 	}

@@ -38,7 +38,7 @@ func (h *Host) Run(ctx context.Context) error {
 			}
 			for _, p := range due {
 				h.send(p.id, kindPulse, 0, &pulse{
-					Watching: p.watched, Eager: eager, Deaf: p.unheard || deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced,
+					Watching: p.watched, Eager: p.urgent, Deaf: p.unheard || deaf, DiskNanos: int64(lag), Share: h.share.Load(), Braced: braced,
 				})
 			}
 		}
@@ -84,13 +84,17 @@ func (h *Host) tickReplicas(elapsed time.Duration) time.Duration {
 }
 
 func (h *Host) watchPeers() {
-	var nodes []cluster.NodeID
+	var nodes, closeNodes []cluster.NodeID
 	for _, r := range h.all() {
 		v := r.view.Load()
 		nodes = append(append(append(nodes, v.Voters...), v.Learners...), v.Leader)
+		closeNodes = append(closeNodes, v.Leader)
+		if v.Leader == 0 || v.Leader == h.self {
+			closeNodes = append(append(closeNodes, v.Voters...), v.Learners...)
+		}
 	}
 	slices.Sort(nodes)
-	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), h.rt.Now())
+	h.peers.watch(slices.DeleteFunc(slices.Compact(nodes), func(n cluster.NodeID) bool { return n == 0 || n == h.self }), closeNodes, h.rt.Now())
 }
 
 // SetShare says how many bytes of memory this node has for each state machine. Pulses carry that to its peers.

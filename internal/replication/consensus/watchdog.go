@@ -17,7 +17,7 @@ import (
 const (
 	lookInterval = 250 * time.Millisecond
 	// stuckAfter leaves a write, which is given up after 4 s, the time to reach the next leader.
-	stuckAfter   = 2 * time.Second
+	stuckAfter = 2 * time.Second
 	// timePerByte is added for a large entry or write, at a small part of their usual speed.
 	timePerByte = 250 * time.Nanosecond
 	// Others are often ahead in the queue for a core, or for the disk.
