@@ -41,7 +41,7 @@ choose() {
   cut-wait) set -- gateway/write/client.go 'err = c.cfg.Control.Cover(ctx, positions)' \
     'c.cfg.Runtime.Go(func() { _ = c.cfg.Control.Cover(context.Background(), positions) })' ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
-  duplicate-check) set -- storage/state/write.go 's.stored = r.head.appendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
+  duplicate-check) set -- storage/state/write.go 's.stored = r.head.AppendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
   stuck-lead | stuck-pulse)
@@ -128,7 +128,7 @@ choose() {
     tests=(./internal/storage/state ./internal/sim/promises -run '^TestRefreshes$|PlainModel')
     local changes=storage/state/changes.go
     case $1 in
-    refresh-late) set -- $changes 'w.index > since {' 'w.index > since && !w.late {' ;;
+    refresh-late) set -- storage/head/outline.go 'w.index > since {' 'w.index > since && !w.late {' ;;
     refresh-files) set -- $changes 'return f.From > index' 'return false' ;;
     refresh-merged) set -- $changes 'forgotten && f.Added > index' 'false' ;;
     refresh-delete) set -- $changes '(t.First > first ||' '(false ||' ;;

@@ -53,7 +53,7 @@ func (s *State) clashes(built manifest.Built) bool {
 	for _, info := range built.Runs {
 		for id := range info.EachSeries {
 			r := s.index.byID(id)
-			if r == nil || r.head.holds(info.First, info.Last, 0, math.MaxUint64) || r.hasRun(info.First, info.Last, foreign) {
+			if r == nil || r.head.Holds(info.First, info.Last, 0, math.MaxUint64) || r.hasRun(info.First, info.Last, foreign) {
 				return true
 			}
 		}

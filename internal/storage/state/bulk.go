@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 func (b *Begin) apply(s *State, _ []byte) *Result {
@@ -41,7 +42,7 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 	sv := w.sieve(&commit.Receipt)
 	var (
 		reader batch.Reader
-		fresh  []point
+		fresh  []head.Point
 	)
 	for reader.Reset(part); reader.Next(); ids = ids[1:] {
 		col, kept := &reader.Column, Column{Series: ids[0]}
@@ -51,11 +52,11 @@ func (s *State) Sift(w *Write, part []byte, ids []uint32) ([]Column, *Bulk) {
 			s.mu.RUnlock()
 			return nil, nil
 		}
-		if sv.passes(r, col) && !r.head.holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
+		if sv.passes(r, col) && !r.head.Holds(col.T[0], col.T[len(col.T)-1], 0, math.MaxUint64) {
 			kept.T, kept.V = reader.Keep()
 		} else {
-			fresh = sv.sift(fresh[:0], r, col, r.head.appendStored(nil, col.T))
-			kept.T, kept.V = appendColumns(nil, nil, fresh)
+			fresh = sv.sift(fresh[:0], r, col, r.head.AppendStored(nil, col.T))
+			kept.T, kept.V = head.AppendColumns(nil, nil, fresh)
 		}
 		s.mu.RUnlock()
 		if len(kept.T) > 0 {
@@ -80,7 +81,7 @@ func (b *Bulk) apply(s *State, _ []byte) *Result {
 			points += int64(run.Count) * int64(run.More+1)
 			for id := range run.EachSeries {
 				r := s.index.byID(id)
-				if r == nil || r.head.holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
+				if r == nil || r.head.Holds(run.First, run.Last, b.Checked, math.MaxUint64) || r.overlapsAdded(run.First, run.Last, b.Checked) {
 					return &Result{Stale: true}
 				}
 			}

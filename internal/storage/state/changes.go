@@ -3,22 +3,12 @@ package state
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/format/packed"
+	"github.com/shardline/shardline/internal/storage/head"
 )
-
-// Outline is how many points a stretch of a series has, and when the first and the last are.
-type Outline struct{ First, Last, Count int64 }
-
-func (o *Outline) add(first, last int64, count int) {
-	if o.Count == 0 {
-		o.First, o.Last = first, last
-	}
-	*o = Outline{min(o.First, first), max(o.Last, last), o.Count + int64(count)}
-}
 
 // outlined is the outline of the latest head, which holds for the next if that has the same shape.
 type outlined struct {
-	Outline
+	head.Outline
 	known              bool
 	shape              uint64
 	first, earliestNew int64
@@ -41,9 +31,9 @@ func (rd *reading) compare(view *View, r *record, runs []run) (sufficient bool) 
 		view.UnchangedBefore = math.MinInt64
 		return false
 	}
-	if last := &rd.outlined; !last.known || last.shape != r.head.shape || last.first != first {
-		last.known, last.shape, last.first = true, r.head.shape, first
-		last.Outline, last.earliestNew = r.head.outline(first, rd.sel.Last, since, rd.index)
+	if last := &rd.outlined; !last.known || last.shape != r.head.Shape() || last.first != first {
+		last.known, last.shape, last.first = true, r.head.Shape(), first
+		last.Outline, last.earliestNew = r.head.Outline(first, rd.sel.Last, since, rd.index)
 	}
 	outline, before := rd.outlined.Outline, rd.outlined.earliestNew
 	sufficient = len(r.tombstones) == 0
@@ -74,32 +64,4 @@ func (f *file) mayHavePointsAfter(index uint64, forgotten bool) bool {
 		return forgotten && f.Added > index
 	}
 	return f.From > index
-}
-
-// outline is of the points in [first, last] that were written by index upTo. earliestNew is the first time among
-// those written after index since, which is no later than upTo.
-func (h *head) outline(first, last int64, since, upTo uint64) (o Outline, earliestNew int64) {
-	w := h.walk(first, last)
-	for len(w.marks) > 0 && w.marks[0].index <= since && w.marks[0].first >= first && w.marks[0].latest <= last {
-		m := &w.marks[0]
-		o.add(m.first, m.latest, m.points)
-		w.walkState, w.marks = m.walkState, w.marks[1:]
-	}
-	for earliestNew = math.MaxInt64; w.next() && w.index <= upTo; {
-		from, to, count := w.times.First, w.lastTime, w.times.N
-		if from < first || to > last {
-			var block [packed.BlockLen]int64
-			t := w.times.Append(block[:0])
-			i, j := span(t, first, last)
-			if i >= j {
-				continue
-			}
-			from, to, count = t[i], t[j-1], j-i
-		}
-		o.add(from, to, count)
-		if w.index > since {
-			earliestNew = min(earliestNew, from)
-		}
-	}
-	return o, earliestNew
 }

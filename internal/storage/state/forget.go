@@ -12,12 +12,12 @@ import (
 // vacant reports whether no readable index has a point of the series. A run stays for as long as a snapshot or a
 // pin needs its file.
 func (r *record) vacant() bool {
-	return r.head.empty() && len(r.tombstones) == 0 && !r.hasRun(math.MinInt64, math.MaxInt64, func(run) bool { return true })
+	return r.head.Empty() && len(r.tombstones) == 0 && !r.hasRun(math.MinInt64, math.MaxInt64, func(run) bool { return true })
 }
 
 // leaving reports whether the series will be vacant once its expired and erased points and replaced files have gone.
 func (r *record) leaving() bool {
-	return (r.head.empty() || r.head.last < r.keepFrom) &&
+	return (r.head.Empty() || r.head.Last() < r.keepFrom) &&
 		!r.hasRun(r.keepFrom, math.MaxInt64, func(run run) bool {
 			return run.file.live() && r.shows(run, r.keepFrom, math.MaxInt64, math.MaxUint64)
 		})

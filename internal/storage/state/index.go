@@ -12,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // record is all that the group knows of one series. It takes two cache lines, of which a write changes only the
@@ -24,7 +25,7 @@ type record struct {
 	late       uint8  // of its head's points, up to freeLatePoints
 	device     *device
 	tombstones []Tombstone // sorted by First
-	head       head
+	head       head.Head
 }
 
 func (r *record) series() series.Series { return series.Series{Name: r.name, Device: r.device.key} }

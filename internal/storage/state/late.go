@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // Lookups is what must be read from files before a part can be logged: its points that lie inside sealed runs.
@@ -143,7 +144,7 @@ func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
 			continue
 		}
 		for first, last := range r.appendHoles(nil, run, l.index).Around(run.First, run.Last) {
-			i, j := span(col.T, first, last)
+			i, j := head.Span(col.T, first, last)
 			if i >= j {
 				continue
 			}

@@ -1,15 +1,19 @@
 package state
 
+import (
+	"github.com/shardline/shardline/internal/storage/head"
+)
+
 // latestKnown returns the latest time in the span at which the state can tell that a series has a point, or first if
 // it knows of none. A read that wants only the last point need not look at anything before it.
-func (rd *reading) latestKnown(r *record, first int64, unsealed *selection) int64 {
+func (rd *reading) latestKnown(r *record, first int64, unsealed *head.Selection) int64 {
 	last := rd.sel.Last
-	for _, from := range [...]int64{max(first, r.head.last), first} { // as a rule the head's newest point will do
-		if from > last || r.head.endsBefore(from) {
+	for _, from := range [...]int64{max(first, r.head.Last()), first} { // as a rule the head's newest point will do
+		if from > last || r.head.EndsBefore(from) {
 			continue
 		}
-		unsealed.aim(from, last, rd.index)
-		if t := unsealed.of(&r.head).t; len(t) > 0 {
+		unsealed.Aim(from, last, rd.index)
+		if t := unsealed.Of(&r.head).T; len(t) > 0 {
 			first = t[len(t)-1]
 			break
 		}

@@ -135,7 +135,7 @@ func TestAListingAllocatesLittleForEachSeries(t *testing.T) {
 	s := New(0)
 	for i := range count {
 		r := s.define(series.Series{Name: "v", Device: series.NewDevice(map[string]string{"id": fmt.Sprint(i)})})
-		s.heads.add(&r.head, []int64{1}, []float64{1}, 1)
+		s.heads.Add(&r.head, []int64{1}, []float64{1}, 1)
 	}
 	s.Applied = 1
 	var before, after runtime.MemStats

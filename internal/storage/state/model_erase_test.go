@@ -6,22 +6,23 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // visible returns what the model has of a series at an index.
-func (w *world) visible(s series.Series, index uint64, first, last int64) (points []point) {
+func (w *world) visible(s series.Series, index uint64, first, last int64) (points []head.Point) {
 	for t, p := range w.points[s] {
 		if p.index <= index {
-			points = append(points, point{t, p.v})
+			points = append(points, head.Point{T: t, V: p.v})
 		}
 	}
 	for _, p := range w.erased[s] {
 		if p.index <= index && index < p.until {
-			points = append(points, point{p.t, p.v})
+			points = append(points, head.Point{T: p.t, V: p.v})
 		}
 	}
-	slices.SortFunc(points, func(a, b point) int { return cmp.Compare(a.t, b.t) })
-	return within(points, max(first, w.keepFrom(s, index)), last)
+	slices.SortFunc(points, func(a, b head.Point) int { return cmp.Compare(a.T, b.T) })
+	return head.Within(points, max(first, w.keepFrom(s, index)), last)
 }
 
 func (w *world) erase(s series.Series, first, last int64) {

@@ -1,15 +1,18 @@
 package state
 
-import "github.com/shardline/shardline/internal/model/series"
+import (
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
+)
 
 // checkLatest requires that a read for only the last point does not begin after it.
-func (w *world) checkLatest(index uint64, sel Selection, s series.Series, want []point) {
+func (w *world) checkLatest(index uint64, sel Selection, s series.Series, want []head.Point) {
 	sel.Exact, sel.OnlyLast, sel.Since, sel.Room = []series.Series{s}, true, 0, nil
 	reading, _, err := w.s.Read(index, &sel)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	if n := len(want); n > 0 && (len(reading.Views) != 1 || reading.Views[0].First > want[n-1].t) {
+	if n := len(want); n > 0 && (len(reading.Views) != 1 || reading.Views[0].First > want[n-1].T) {
 		w.t.Fatalf("%v ends with %v at index %d, but the read is %+v", s, want[n-1], index, reading.Views)
 	}
 }

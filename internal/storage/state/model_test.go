@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 const (
@@ -275,11 +276,11 @@ func (w *world) merge(merge *manifest.Merge) {
 		}
 		var columns []Column
 		for _, s := range merge.Series {
-			var all []point
+			var all []head.Point
 			for _, i := range s.Files {
-				all = mergeInto(all, around(w.files[merge.Inputs[i].ID][s.Series], s.Hidden.In(merge.Inputs[i].ID)))
+				all = head.MergeInto(all, around(w.files[merge.Inputs[i].ID][s.Series], s.Hidden.In(merge.Inputs[i].ID)))
 			}
-			t, v := appendColumns(nil, nil, within(all, s.KeepFrom, math.MaxInt64))
+			t, v := head.AppendColumns(nil, nil, head.Within(all, s.KeepFrom, math.MaxInt64))
 			columns = append(columns, Column{s.Series, t, v})
 		}
 		entry.Files = w.build(entry.Job, columns)
@@ -287,9 +288,9 @@ func (w *world) merge(merge *manifest.Merge) {
 	})
 }
 
-func around(run manifest.Points, holes manifest.Holes) []point {
-	return slices.DeleteFunc(appendPoints(nil, run.T, run.V, nil), func(p point) bool {
-		return slices.ContainsFunc(holes, func(h manifest.Hole) bool { return h.First <= p.t && p.t <= h.Last })
+func around(run manifest.Points, holes manifest.Holes) []head.Point {
+	return slices.DeleteFunc(head.AppendPoints(nil, run.T, run.V, nil), func(p head.Point) bool {
+		return slices.ContainsFunc(holes, func(h manifest.Hole) bool { return h.First <= p.T && p.T <= h.Last })
 	})
 }
 
@@ -350,20 +351,20 @@ func (w *world) read() {
 		w.t.Fatal(err)
 	}
 	for _, s := range testSeries {
-		var got []point
+		var got []head.Point
 		want, count := w.visible(s, index, first, sel.Last), 0
 		for i, view := range reading.Views {
 			if view.Series != s {
 				continue
 			}
-			got, count = appendPoints(nil, view.T, view.V, nil), len(view.T)+int(sealed[i])
+			got, count = head.AppendPoints(nil, view.T, view.V, nil), len(view.T)+int(sealed[i])
 			for _, r := range view.Runs {
-				got = mergeInto(got, around(w.run(r.File.ID, view.ID), view.Hidden.In(r.File.ID)))
+				got = head.MergeInto(got, around(w.run(r.File.ID, view.ID), view.Hidden.In(r.File.ID)))
 			}
-			got = within(got, view.First, sel.Last)
+			got = head.Within(got, view.First, sel.Last)
 			w.checkSince(index, *sel, &view, want)
 		}
-		if !slices.EqualFunc(got, want, func(a, b point) bool { return a.t == b.t && sameBits(a.v, b.v) }) || count != len(want) {
+		if !slices.EqualFunc(got, want, func(a, b head.Point) bool { return a.T == b.T && sameBits(a.V, b.V) }) || count != len(want) {
 			w.t.Fatalf("%v at index %d of %d, counted as %d:\n got %v\nwant %v", s, index, w.index, count, got, want)
 		}
 		w.checkLatest(index, *sel, s, want)

@@ -2,12 +2,12 @@ package state
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // Selection picks series of one group, and a span of time.
@@ -51,7 +51,7 @@ type View struct {
 	// Before this time the series has the points that it had at Selection.Since, less perhaps some of the first.
 	UnchangedBefore int64
 	// With Selection.Since, this stands for T and V where they would all come after Runs, to save decoding them.
-	Outline Outline
+	Outline head.Outline
 }
 
 // Reading is the result of a Read.
@@ -232,7 +232,7 @@ func (rd *reading) mayHavePoints(r *record) bool {
 }
 
 func (rd *reading) hasUnsealed(r *record, first int64) bool {
-	return r.head.holds(first, rd.sel.Last, 0, rd.index) || len(r.buried(first, rd.sel.Last, rd.index)) > 0
+	return r.head.Holds(first, rd.sel.Last, 0, rd.index) || len(r.buried(first, rd.sel.Last, rd.index)) > 0
 }
 
 // surelyHasPoints looks for a point whose time the state knows: an unsealed one, or the end of a run.
@@ -265,11 +265,12 @@ func (rd *reading) visible(r *record, of run) []bool {
 
 func (rd *reading) fill(views []View, records []*record) {
 	room := cmp.Or(rd.sel.Room, new(Room))
-	room.t, room.v, room.runs, room.unsealed.shape = room.t[:0], room.v[:0], room.runs[:0], math.MaxUint64
+	room.t, room.v, room.runs = room.t[:0], room.v[:0], room.runs[:0]
+	room.unsealed.Reset()
 	var (
 		last     = rd.sel.Last
 		unsealed = &room.unsealed
-		newest   selection
+		newest   head.Selection
 		t        []int64 // its times, for good
 	)
 	for i, r := range records {
@@ -296,12 +297,12 @@ func (rd *reading) fill(views []View, records []*record) {
 		if rd.sel.Since != 0 && rd.compare(view, r, own) {
 			continue
 		}
-		unsealed.aim(view.First, last, rd.index)
-		if !unsealed.of(&r.head).sameTimes {
-			t = append(spare(&room.t, len(unsealed.t)), unsealed.t...)
+		unsealed.Aim(view.First, last, rd.index)
+		if !unsealed.Of(&r.head).SameTimes {
+			t = append(spare(&room.t, len(unsealed.T)), unsealed.T...)
 		}
-		if len(unsealed.t) > 0 {
-			view.T, view.V = t, append(spare(&room.v, len(unsealed.v)), unsealed.v...)
+		if len(unsealed.T) > 0 {
+			view.T, view.V = t, append(spare(&room.v, len(unsealed.V)), unsealed.V...)
 		}
 		if len(r.tombstones) > 0 {
 			rd.applyTombstones(view, r, own)
@@ -318,6 +319,6 @@ func (rd *reading) applyTombstones(view *View, r *record, runs []run) {
 	}
 	view.Hidden = slices.DeleteFunc(view.Hidden, outside)
 	if buried := r.buried(view.First, rd.sel.Last, rd.index); len(buried) > 0 {
-		view.T, view.V = appendColumns(nil, nil, mergeInto(appendPoints(nil, view.T, view.V, nil), buried))
+		view.T, view.V = head.AppendColumns(nil, nil, head.MergeInto(head.AppendPoints(nil, view.T, view.V, nil), buried))
 	}
 }

@@ -1,8 +1,12 @@
 package state
 
+import (
+	"github.com/shardline/shardline/internal/storage/head"
+)
+
 // Room is memory that one Read after another can use. Its zero value is ready.
 type Room struct {
-	unsealed selection
+	unsealed head.Selection
 	views    []View
 	own      []run
 	runs     []Run
@@ -12,7 +16,7 @@ type Room struct {
 
 // Bytes returns about how much memory it holds.
 func (r *Room) Bytes() int {
-	return 8*(cap(r.t)+cap(r.v)) + 16*cap(r.unsealed.cameT) + 32*(cap(r.runs)+cap(r.own)) + 184*cap(r.views)
+	return 8*(cap(r.t)+cap(r.v)) + r.unsealed.Bytes() + 32*(cap(r.runs)+cap(r.own)) + 184*cap(r.views)
 }
 
 // spare returns an empty slice with room for n items, from the end of a block. A block that is too small is replaced.

@@ -1,18 +1,19 @@
 package state
 
 import (
-	"math"
 	"slices"
+
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // EachUnsealed calls f, series by series, with the points that a seal job must put in files. They are valid
 // until f returns. It holds no lock while f runs: an entry that drops points makes this job's own Seal stale.
 func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
-	unsealed := writtenBy(job)
+	unsealed := head.WrittenBy(job)
 	for id := uint32(0); ; id++ {
 		s.mu.RLock()
 		rest := s.index.from(id)
-		for len(rest) > 0 && rest[0].head.empty() {
+		for len(rest) > 0 && rest[0].head.Empty() {
 			rest = rest[1:]
 		}
 		if len(rest) == 0 {
@@ -20,12 +21,12 @@ func (s *State) EachUnsealed(job uint64, f func(Column) error) error {
 			return nil
 		}
 		id = rest[0].id
-		unsealed.of(&rest[0].head)
+		unsealed.Of(&rest[0].head)
 		s.mu.RUnlock()
-		if len(unsealed.t) == 0 {
+		if len(unsealed.T) == 0 {
 			continue
 		}
-		if err := f(Column{id, unsealed.t, unsealed.v}); err != nil {
+		if err := f(Column{id, unsealed.T, unsealed.V}); err != nil {
 			return err
 		}
 	}
@@ -58,19 +59,14 @@ func (e *Seal) apply(s *State, _ []byte) *Result {
 	s.addFiles(e.Files, Lifetime{From: e.Job, Added: s.Applied, Sealed: s.Applied})
 	s.LastSeal, s.SealedThrough = s.Applied, e.Job
 	s.HeadPoints, s.HeadBytes, s.LatePoints = 0, 0, 0
-	previous := new(head)
+	previous := new(head.Head)
 	for r := range s.eachSeries {
 		h := &r.head
-		w := h.walk(math.MinInt64, math.MaxInt64)
-		w.walkState = plan.takeCut(r.id)
-		s.heads.rewrite(h, w, 1, 0)
-		h.adoptShape(previous)
+		s.heads.DropBefore(h, plan.takeCut(r.id))
+		h.AdoptShape(previous)
 		previous, r.late = h, 0
-		s.HeadBytes += int64(len(h.data))
-		for w = h.walk(math.MinInt64, math.MaxInt64); w.next(); {
-			s.t = w.times.Append(s.t[:0])
-			s.countInHead(r, s.t)
-		}
+		s.HeadBytes += int64(len(h.Data()))
+		h.EachTimes(&s.t, func(t []int64) { s.countInHead(r, t) })
 	}
 	plan.arrivals.Sealed = s.Applied
 	s.manifest.addArrivals(plan.arrivals)

@@ -2,10 +2,10 @@ package state
 
 import (
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // seriesPerStep is how many series a long task takes with one hold of the lock: about a millisecond.
@@ -22,24 +22,17 @@ type sealPlan struct {
 	cuts     []headCut // by series
 	next     uint32    // the first series that has not been walked
 	done     bool
-
-	// These are of the last head that was walked.
-	shape  uint64
-	end    walkState
-	known  layout
-	sealed *selection
+	cutter   *head.Cutter
 }
 
 // headCut is where the fragments that came after the job begin.
 type headCut struct {
 	series uint32
-	walkState
+	at     head.Place
 }
 
 func newSealPlan(job uint64) *sealPlan {
-	p := &sealPlan{job: job, arrivals: &Arrivals{Job: job}, sealed: writtenBy(job)}
-	p.sealed.indexed = true
-	return p
+	return &sealPlan{job: job, arrivals: &Arrivals{Job: job}, cutter: head.NewCutter(job)}
 }
 
 // SealUnplanned reports whether PlanSeal has work.
@@ -79,46 +72,27 @@ func (s *State) PlanSeal() (more bool) {
 }
 
 func (p *sealPlan) add(r *record) {
-	switch h := &r.head; {
-	case h.empty():
-	case h.shape == p.shape:
-		p.cuts = append(p.cuts, headCut{r.id, walkState{p.known.endIn(h), p.end.index, p.end.latest}})
-	default:
-		p.walk(r)
-		p.cuts = append(p.cuts, headCut{r.id, p.end})
+	if r.head.Empty() {
+		return
 	}
-}
-
-func (p *sealPlan) walk(r *record) {
-	p.shape, p.end = r.head.shape, walkState{}
-	p.known.reset()
-	w, late := r.head.walk(math.MinInt64, math.MaxInt64), false
-	list := arrivalList{Arrivals: p.arrivals, from: len(p.arrivals.Data), previous: p.job}
-	for w.next() && w.index <= p.job {
-		p.end, late = w.walkState, late || w.late
-		p.known.note(&w)
-		list.add(w.index, w.times.N)
-	}
-	if late {
-		list.clear()
-		for _, index := range p.sealed.of(&r.head).index {
-			list.add(index, 1)
-		}
-	}
-	if p.end.at > 0 {
+	at, novel := p.cutter.Cut(&r.head)
+	p.cuts = append(p.cuts, headCut{r.id, at})
+	if novel {
+		list := arrivalList{Arrivals: p.arrivals, from: len(p.arrivals.Data), previous: p.job}
+		p.cutter.EachIndex(&r.head, list.add)
 		list.end(r.id)
 	}
 }
 
 // takeCut is called with rising series. One that had no points when it was walked has only later ones.
-func (p *sealPlan) takeCut(series uint32) walkState {
+func (p *sealPlan) takeCut(series uint32) head.Place {
 	for len(p.cuts) > 0 && p.cuts[0].series < series {
 		p.cuts = p.cuts[1:]
 	}
 	if len(p.cuts) == 0 || p.cuts[0].series != series {
-		return walkState{}
+		return head.Place{}
 	}
-	return p.cuts[0].walkState
+	return p.cuts[0].at
 }
 
 // arrivalList records the indexes of a series' points, in time order, as pairs of varints: the change of index,
@@ -149,8 +123,6 @@ func (l *arrivalList) flush() {
 	l.previous, l.count = l.index, 0
 }
 
-func (l *arrivalList) clear() { l.Data, l.previous, l.count = l.Data[:l.from], l.Job, 0 }
-
 // end gives the list to a series, unless it is the same as the last, which then holds for this series too.
 func (l *arrivalList) end(series uint32) {
 	l.flush()
@@ -159,7 +131,7 @@ func (l *arrivalList) end(series uint32) {
 		before = l.Ends[n-2]
 	}
 	if string(l.Data[before:l.from]) == string(l.Data[l.from:]) {
-		l.clear()
+		l.Data = l.Data[:l.from]
 		return
 	}
 	l.Series, l.Ends = append(l.Series, series), append(l.Ends, uint32(len(l.Data)))

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 const (
@@ -45,7 +46,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 	data = take(data)
 	var lastDevice *device
 	for r := range s.eachSeries {
-		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.data}
+		stored := storedSeries{Name: r.name, SameDevice: r.device == lastDevice, KeepFrom: r.keepFrom, Head: r.head.Data()}
 		if !stored.SameDevice {
 			lastDevice, stored.Device = r.device, r.device.key
 		}
@@ -86,8 +87,8 @@ func (s *State) decode(data []byte) error {
 	}
 	var (
 		device    series.Device
-		axes      [][]timed[uint64]
-		previous  = new(head)
+		axes      [][]head.Timed[uint64]
+		previous  = new(head.Head)
 		headBytes int
 	)
 	for range header.Series {
@@ -107,15 +108,15 @@ func (s *State) decode(data []byte) error {
 		r := s.index.add(name)
 		r.keepFrom = stored.KeepFrom
 		if len(stored.Head) > 0 {
-			err = s.heads.restore(&r.head, stored.Head)
+			err = s.heads.Restore(&r.head, stored.Head)
 		} else {
-			data, err = s.heads.restorePlain(&r.head, &stored, &axes, data)
+			data, err = restorePlain(&s.heads, &r.head, &stored, &axes, data)
 		}
 		if err != nil {
 			return fmt.Errorf("series %d: %w", r.id, err)
 		}
-		r.head.adoptShape(previous)
-		previous, headBytes = &r.head, headBytes+len(r.head.data)
+		r.head.AdoptShape(previous)
+		previous, headBytes = &r.head, headBytes+len(r.head.Data())
 	}
 	if len(s.index.skipGap(header.Gaps)) > 0 {
 		return errors.New("the removed series do not fit between the others")
@@ -158,27 +159,9 @@ func (s *State) decode(data []byte) error {
 	return nil
 }
 
-// restore makes data the fragments of an empty head.
-func (hw *headWriter) restore(h *head, data []byte) error {
-	h.data = data[:0]
-	w := walk{data: data, first: math.MinInt64, last: math.MaxInt64}
-	for from := 0; w.next(); from = w.at {
-		h.extend(data[from:w.at], nil, w.lastTime, w.index)
-	}
-	if len(h.data) >= longHead {
-		h.addMarks()
-	}
-	if w.at < len(data) {
-		return errors.New("the head is damaged")
-	}
-	hw.shapes++
-	h.shape = hw.shapes
-	return nil
-}
-
 // restorePlain reads the head that follows a series in versions 1 and 2: its times and log indexes, unless it
 // shares those of an earlier series; its values; and then its late points, each with its index.
-func (hw *headWriter) restorePlain(h *head, stored *storedSeries, axes *[][]timed[uint64], data []byte) ([]byte, error) {
+func restorePlain(hw *head.Writer, h *head.Head, stored *storedSeries, axes *[][]head.Timed[uint64], data []byte) ([]byte, error) {
 	if min(stored.Ticks, stored.Values, stored.Late) < 0 || max(stored.Ticks, stored.Values, stored.Late) > len(data) ||
 		stored.Ticks*tickBytes+stored.Values*valueBytes+stored.Late*(tickBytes+valueBytes) > len(data) {
 		return nil, errors.New("the head is cut short")
@@ -188,9 +171,9 @@ func (hw *headWriter) restorePlain(h *head, stored *storedSeries, axes *[][]time
 		return word
 	}
 	if stored.Ticks > 0 {
-		axis := make([]timed[uint64], stored.Ticks)
+		axis := make([]head.Timed[uint64], stored.Ticks)
 		for i := range axis {
-			axis[i] = timed[uint64]{int64(next()), next()}
+			axis[i] = head.Timed[uint64]{T: int64(next()), V: next()}
 		}
 		*axes = append(*axes, axis)
 	}
@@ -198,20 +181,20 @@ func (hw *headWriter) restorePlain(h *head, stored *storedSeries, axes *[][]time
 		return nil, fmt.Errorf("axis %d lacks %d times", stored.Axis, stored.Values)
 	}
 	type written struct {
-		point
+		head.Point
 		index uint64
 	}
 	var points []written
 	for i := range stored.Values {
 		at := (*axes)[stored.Axis-1][i]
-		points = append(points, written{point{at.t, math.Float64frombits(next())}, at.v})
+		points = append(points, written{head.Point{T: at.T, V: math.Float64frombits(next())}, at.V})
 	}
 	for range stored.Late {
-		points = append(points, written{point{int64(next()), math.Float64frombits(next())}, next()})
+		points = append(points, written{head.Point{T: int64(next()), V: math.Float64frombits(next())}, next()})
 	}
 	slices.SortStableFunc(points, func(a, b written) int { return cmp.Compare(a.index, b.index) })
 	for _, p := range points {
-		hw.add(h, []int64{p.t}, []float64{p.v}, p.index)
+		hw.Add(h, []int64{p.T}, []float64{p.V}, p.index)
 	}
 	return data, nil
 }

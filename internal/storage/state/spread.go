@@ -116,7 +116,7 @@ func (r *record) hasWindow(window, sliceNanos int64) bool {
 	if window < cluster.WindowOf(last, sliceNanos) {
 		last = (window+1)*sliceNanos - 1
 	}
-	return r.head.holds(first, last, 0, math.MaxUint64)
+	return r.head.Holds(first, last, 0, math.MaxUint64)
 }
 
 // holding is a device's share of the manifest.

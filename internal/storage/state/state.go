@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // State is one replica. It is safe for concurrent use, and implements consensus.StateMachine.
@@ -55,7 +56,7 @@ type State struct {
 	audited   audited
 	differsAt atomic.Uint64
 
-	heads headWriter
+	heads head.Writer
 	scratch
 }
 

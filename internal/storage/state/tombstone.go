@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // A tombstone erases a span of one series at one log index. Its times can be written again at once, while
@@ -83,43 +84,44 @@ func (r *record) shows(run run, first, last int64, index uint64) bool {
 }
 
 // buried returns the points in [first, last] that were in the head at an index, and have since been erased.
-func (r *record) buried(first, last int64, index uint64) (points []point) {
+func (r *record) buried(first, last int64, index uint64) (points []head.Point) {
 	for i := range r.tombstones {
 		t := &r.tombstones[i]
 		if t.Index <= index || t.Unsealed == nil {
 			continue
 		}
-		var some []point
+		var some []head.Point
 		for k, written := range t.Unsealed.Index {
 			if written <= index {
-				some = append(some, point{t.Unsealed.T[k], t.Unsealed.V[k]})
+				some = append(some, head.Point{T: t.Unsealed.T[k], V: t.Unsealed.V[k]})
 			}
 		}
-		points = mergeInto(points, within(some, first, last))
+		points = head.MergeInto(points, head.Within(some, first, last))
 	}
 	return points
 }
 
 // eraser erases one span of time from one series after another, within one entry.
 type eraser struct {
-	s        *State
-	taken    selection
-	buried   Buried // the last, whose times the next may share
-	previous *head  // that lost points
-	windows  map[int64]struct{}
+	s           *State
+	first, last int64
+	taken       *head.Selection
+	buried      Buried     // the last, whose times the next may share
+	previous    *head.Head // that lost points
+	windows     map[int64]struct{}
 }
 
 func (s *State) newEraser(first, last int64) *eraser {
 	s.LastErasure = s.Applied
 	return &eraser{
-		s: s, taken: selection{first: first, last: last, upTo: math.MaxUint64, indexed: true},
-		previous: new(head), windows: map[int64]struct{}{},
+		s: s, first: first, last: last, taken: head.Between(first, last),
+		previous: new(head.Head), windows: map[int64]struct{}{},
 	}
 }
 
 // erase returns the times of the unsealed points that it took.
 func (e *eraser) erase(r *record) []int64 {
-	s, t := e.s, Tombstone{Index: e.s.Applied, First: e.taken.first, Last: e.taken.last}
+	s, t := e.s, Tombstone{Index: e.s.Applied, First: e.first, Last: e.last}
 	t.Unsealed = e.bury(&r.head)
 	for _, run := range r.appendRuns(nil, t.First, t.Last) {
 		if !run.file.live() || !t.hides(run) {
@@ -140,27 +142,27 @@ func (e *eraser) erase(r *record) []int64 {
 	at, _ := slices.BinarySearchFunc(r.tombstones, t.First, func(t Tombstone, first int64) int { return cmp.Compare(t.First, first) })
 	r.tombstones = slices.Insert(r.tombstones, at, t)
 	s.manifest.entomb(tombstoneBytes)
-	return e.taken.t
+	return e.taken.T
 }
 
 // bury takes the span's points out of a head, and returns them, or nil.
-func (e *eraser) bury(h *head) *Buried {
-	s, taken := e.s, e.taken.of(h)
-	if len(taken.t) == 0 {
+func (e *eraser) bury(h *head.Head) *Buried {
+	s, taken := e.s, e.taken.Of(h)
+	if len(taken.T) == 0 {
 		return nil
 	}
-	if !taken.sameTimes {
-		e.buried = Buried{T: slices.Clone(taken.t), Index: slices.Clone(taken.index)}
-		s.manifest.entomb(len(taken.t) * tickBytes)
+	if !taken.SameTimes {
+		e.buried = Buried{T: slices.Clone(taken.T), Index: slices.Clone(taken.Index)}
+		s.manifest.entomb(len(taken.T) * tickBytes)
 	}
-	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.v)}
+	buried := &Buried{T: e.buried.T, Index: e.buried.Index, V: slices.Clone(taken.V)}
 	s.manifest.entomb(buriedBytes + len(buried.V)*valueBytes)
 
-	before := len(h.data)
-	s.heads.rewrite(h, h.walk(math.MinInt64, math.MaxInt64), taken.first, taken.last)
-	h.adoptShape(e.previous)
+	before := len(h.Data())
+	s.heads.Erase(h, e.first, e.last)
+	h.AdoptShape(e.previous)
 	e.previous = h
-	s.LastBurial, s.HeadPoints, s.HeadBytes = s.Applied, s.HeadPoints-int64(len(buried.V)), s.HeadBytes-int64(before-len(h.data))
+	s.LastBurial, s.HeadPoints, s.HeadBytes = s.Applied, s.HeadPoints-int64(len(buried.V)), s.HeadBytes-int64(before-len(h.Data()))
 	s.LatePoints = min(s.LatePoints, s.HeadPoints)
 	return buried
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // Unsealing is the points that belong in a Reading's T and V, but that this replica has since sealed.
@@ -48,17 +49,17 @@ func (u *Unsealing) Parts(points int) iter.Seq[*Unsealing] {
 
 // Finish puts the visible points of the probes' runs into the reading. last is Selection.Last.
 func (u *Unsealing) Finish(reading *Reading, runs []manifest.Points, last int64) {
-	var all []point
+	var all []head.Point
 	for k := 0; k < len(runs); {
 		at := u.masks[k].view
 		view := &reading.Views[at]
-		all = appendPoints(all[:0], view.T, view.V, nil)
+		all = head.AppendPoints(all[:0], view.T, view.V, nil)
 		for ; k < len(runs) && u.masks[k].view == at; k++ {
-			if from, to := span(runs[k].T, view.First, last); from < to {
-				all = appendPoints(all, runs[k].T[from:to], runs[k].V[from:to], u.masks[k].visible[from:to])
+			if from, to := head.Span(runs[k].T, view.First, last); from < to {
+				all = head.AppendPoints(all, runs[k].T[from:to], runs[k].V[from:to], u.masks[k].visible[from:to])
 			}
 		}
-		sortByTime(all) // they are seldom out of order
-		view.T, view.V = appendColumns(nil, nil, all)
+		head.SortByTime(all) // they are seldom out of order
+		view.T, view.V = head.AppendColumns(nil, nil, all)
 	}
 }

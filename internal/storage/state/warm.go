@@ -112,7 +112,7 @@ const lonePointBytes, fewPointsBytes = 10, 24
 // claimEnds claims the places of the heads' next fragments.
 func claimEnds(room []uintptr, records []*record, fragmentBytes uintptr) {
 	for i, r := range records {
-		end := addressOf(unsafe.SliceData(r.head.data)) + uintptr(len(r.head.data))
+		end := addressOf(unsafe.SliceData(r.head.Data())) + uintptr(len(r.head.Data()))
 		room[2*i], room[2*i+1] = end, end+fragmentBytes
 	}
 	vector.Claim(room[:2*len(records)])

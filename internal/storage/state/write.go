@@ -6,6 +6,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/packed"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // judge records a point whose time already holds the value stored.
@@ -45,9 +46,9 @@ func (sv *sieve) idle() bool { return len(sv.replays)+len(sv.conflicts)+len(sv.n
 
 // sift appends the column's new points to fresh, and puts the others on the receipt. stored is what the series'
 // head has at its times.
-func (sv *sieve) sift(fresh []point, r *record, col *batch.Column, stored []point) []point {
+func (sv *sieve) sift(fresh []head.Point, r *record, col *batch.Column, stored []head.Point) []head.Point {
 	for i, t := range col.T {
-		for len(stored) > 0 && stored[0].t < t {
+		for len(stored) > 0 && stored[0].T < t {
 			stored = stored[1:]
 		}
 		ordinal, v := col.Ordinal+uint32(i), col.V[i]
@@ -60,12 +61,12 @@ func (sv *sieve) sift(fresh []point, r *record, col *batch.Column, stored []poin
 			sv.receipt.Replays++
 		case sv.conflicts.has(ordinal):
 			sv.receipt.Conflicts = append(sv.receipt.Conflicts, ordinal)
-		case len(fresh) > 0 && fresh[len(fresh)-1].t == t:
-			sv.receipt.judge(ordinal, v, fresh[len(fresh)-1].v)
-		case len(stored) > 0 && stored[0].t == t:
-			sv.receipt.judge(ordinal, v, stored[0].v)
+		case len(fresh) > 0 && fresh[len(fresh)-1].T == t:
+			sv.receipt.judge(ordinal, v, fresh[len(fresh)-1].V)
+		case len(stored) > 0 && stored[0].T == t:
+			sv.receipt.judge(ordinal, v, stored[0].V)
 		default:
-			fresh = append(fresh, point{t, v})
+			fresh = append(fresh, head.Point{T: t, V: v})
 		}
 	}
 	return fresh
@@ -112,17 +113,18 @@ func (w *Write) apply(s *State, part []byte) *Result {
 			at.device = r.device
 		}
 		at.warm(&s.index, r, use{byName: !col.Numbered, writing: true})
-		if whole && !col.NewTimes && r.head.shape == shape && col.T[0] >= r.keepFrom {
-			s.HeadBytes += int64(s.heads.follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
+		if whole && !col.NewTimes && r.head.Shape() == shape && col.T[0] >= r.keepFrom {
+			s.HeadBytes += int64(s.heads.Follow(&r.head, col.T, s.reader.PackedValues(), s.Applied))
 			s.countInHead(r, col.T)
 			continue
 		}
-		shape = r.head.shape
+		shape = r.head.Shape()
 		whole = s.addColumn(r, &sv) && unjudged && len(col.T) <= packed.BlockLen
 	}
 	s.reader.Reset(nil)
 	if len(part) > 1<<20 {
-		s.scratch, s.heads = scratch{}, headWriter{shapes: s.heads.shapes}
+		s.scratch = scratch{}
+		s.heads.Shed()
 	}
 	s.credit(w.By, s.HeadPoints-before)
 	s.receipts.add(sv.receipt)
@@ -132,17 +134,17 @@ func (w *Write) apply(s *State, part []byte) *Result {
 // addColumn adds the new points of the reader's column to a head, and reports whether that is all of them.
 func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 	col := &s.reader.Column
-	s.stored = r.head.appendStored(s.stored[:0], col.T)
+	s.stored = r.head.AppendStored(s.stored[:0], col.T)
 	if len(s.stored) == 0 && sv.passes(r, col) {
-		s.HeadBytes += int64(s.heads.addPacked(&r.head, col.T, s.reader.PackedTimes(), s.reader.PackedValues(), s.Applied))
+		s.HeadBytes += int64(s.heads.AddPacked(&r.head, col.T, s.reader.PackedTimes(), s.reader.PackedValues(), s.Applied))
 		s.countInHead(r, col.T)
 		return true
 	}
 	col.V = s.reader.AppendValues(col.V[:0])
 	s.fresh = sv.sift(s.fresh[:0], r, col, s.stored)
 	if len(s.fresh) > 0 {
-		s.t, s.v = appendColumns(s.t[:0], s.v[:0], s.fresh)
-		s.HeadBytes += int64(s.heads.add(&r.head, s.t, s.v, s.Applied))
+		s.t, s.v = head.AppendColumns(s.t[:0], s.v[:0], s.fresh)
+		s.HeadBytes += int64(s.heads.Add(&r.head, s.t, s.v, s.Applied))
 		s.countInHead(r, s.t)
 	}
 	return false
@@ -151,7 +153,7 @@ func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 // scratch is memory that Apply reuses.
 type scratch struct {
 	reader        batch.Reader
-	fresh, stored []point
+	fresh, stored []head.Point
 	t             []int64
 	v             []float64
 }
@@ -179,7 +181,7 @@ func (s *State) countLate(r *record, t []int64) {
 	if last < t[0] || len(r.device.files) == 0 {
 		return
 	}
-	from, to := span(t, r.device.files[0].runs.First, last)
+	from, to := head.Span(t, r.device.files[0].runs.First, last)
 	late := max(to-from, 0)
 	free := min(late, freeLatePoints-int(r.late))
 	r.late += uint8(free)

@@ -1,4 +1,4 @@
-package state
+package head
 
 import (
 	"math"
@@ -7,18 +7,18 @@ import (
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
-// selection is the points of a head in [first, last] that were written by index upTo, in time order. It can be
+// Selection is the points of a head in [first, last] that were written by index upTo, in time order. It can be
 // pointed at one head after another, which is quicker while they have one shape.
-type selection struct {
+type Selection struct {
 	first, last int64
 	upTo        uint64
 	indexed     bool // fill in index
 
 	// These are valid until the next head is selected.
-	t         []int64
-	v         []float64
-	index     []uint64
-	sameTimes bool // t and index are those of the head before
+	T         []int64
+	V         []float64
+	Index     []uint64
+	SameTimes bool // t and index are those of the head before
 
 	shape  uint64
 	layout layout
@@ -39,32 +39,45 @@ type selection struct {
 // places is some neighbouring ones in a list.
 type places struct{ from, to int32 }
 
-func writtenBy(index uint64) *selection {
-	return &selection{first: math.MinInt64, last: math.MaxInt64, upTo: index}
+// WrittenBy returns a selection of all points up to an index.
+func WrittenBy(index uint64) *Selection {
+	return &Selection{first: math.MinInt64, last: math.MaxInt64, upTo: index}
 }
 
-// aim chooses other points, and keeps the selection's memory.
-func (s *selection) aim(first, last int64, upTo uint64) {
+// Between returns a selection of all points in [first, last], with their indexes.
+func Between(first, last int64) *Selection {
+	return &Selection{first: first, last: last, upTo: math.MaxUint64, indexed: true}
+}
+
+// Reset forgets the last head, which may be of another state than the next.
+func (s *Selection) Reset() { s.shape = math.MaxUint64 }
+
+// Bytes returns about how much memory it holds.
+func (s *Selection) Bytes() int { return 16 * cap(s.cameT) }
+
+// Aim chooses other points, and keeps the selection's memory.
+func (s *Selection) Aim(first, last int64, upTo uint64) {
 	if first != s.first || last != s.last || upTo != s.upTo {
 		s.first, s.last, s.upTo, s.shape = first, last, upTo, math.MaxUint64
 	}
 }
 
-func (s *selection) of(h *head) *selection {
-	s.sameTimes, s.shape, s.cameV = h.shape == s.shape, h.shape, s.cameV[:0]
-	if s.sameTimes && s.layout.end >= 0 {
+// Of selects the points of a head.
+func (s *Selection) Of(h *Head) *Selection {
+	s.SameTimes, s.shape, s.cameV = h.shape == s.shape, h.shape, s.cameV[:0]
+	if s.SameTimes && s.layout.end >= 0 {
 		s.cameV = s.layout.appendValues(s.cameV, h, len(s.cameT))
-		s.v = pick(s, s.cameV, &s.sortedV)
+		s.V = pick(s, s.cameV, &s.sortedV)
 		return s
 	}
-	if !s.sameTimes {
+	if !s.SameTimes {
 		s.cameT, s.cameIndex, s.cameEnds = s.cameT[:0], s.cameIndex[:0], s.cameEnds[:0]
 		s.layout.reset()
 	}
 	late := false
 	for w := h.walk(s.first, s.last); h.last >= s.first && w.next() && w.index <= s.upTo; {
 		s.cameV = packed.ReadValues(s.cameV, w.values, w.times.N)
-		if s.sameTimes {
+		if s.SameTimes {
 			continue
 		}
 		s.layout.note(&w)
@@ -74,32 +87,32 @@ func (s *selection) of(h *head) *selection {
 			s.cameIndex = append(s.cameIndex, w.index)
 		}
 	}
-	if !s.sameTimes {
+	if !s.SameTimes {
 		s.arrange(late)
-		s.t = pick(s, s.cameT, &s.sortedT)
+		s.T = pick(s, s.cameT, &s.sortedT)
 		if s.indexed {
-			s.index = pick(s, s.cameIndex, &s.sortedIndex)
+			s.Index = pick(s, s.cameIndex, &s.sortedIndex)
 		}
 	}
-	s.v = pick(s, s.cameV, &s.sortedV)
+	s.V = pick(s, s.cameV, &s.sortedV)
 	return s
 }
 
 // arrange works out which of the points that came are selected, and in what order. Requests that overtake each other
 // seldom interleave, so it sorts whole fragments, and then only the points of those that overlap.
-func (s *selection) arrange(late bool) {
+func (s *Selection) arrange(late bool) {
 	s.order = s.order[:0]
 	if !late {
 		s.take(s.clip(0, len(s.cameT)))
 		return
 	}
 	for rest := s.sortedFragments(); len(rest) > 0; {
-		n, last := 1, s.cameT[rest[0].v.to-1]
-		for ; n < len(rest) && rest[n].t < last; n++ {
-			last = max(last, s.cameT[rest[n].v.to-1])
+		n, last := 1, s.cameT[rest[0].V.to-1]
+		for ; n < len(rest) && rest[n].T < last; n++ {
+			last = max(last, s.cameT[rest[n].V.to-1])
 		}
 		if n == 1 {
-			s.take(rest[0].v)
+			s.take(rest[0].V)
 		} else {
 			s.takeInterleaved(rest[:n])
 		}
@@ -108,13 +121,13 @@ func (s *selection) arrange(late bool) {
 }
 
 // clip returns the selected part of some points that came in order.
-func (s *selection) clip(from, to int) places {
-	i, j := span(s.cameT[from:to], s.first, s.last)
+func (s *Selection) clip(from, to int) places {
+	i, j := Span(s.cameT[from:to], s.first, s.last)
 	return places{int32(from + i), int32(from + max(i, j))}
 }
 
 // sortedFragments returns the selected part of each fragment that has one, by its first time.
-func (s *selection) sortedFragments() []timed[places] {
+func (s *Selection) sortedFragments() []Timed[places] {
 	s.fragments.reset()
 	from := 0
 	for _, to := range s.cameEnds {
@@ -126,20 +139,20 @@ func (s *selection) sortedFragments() []timed[places] {
 	return s.fragments.sorted()
 }
 
-func (s *selection) takeInterleaved(fragments []timed[places]) {
+func (s *Selection) takeInterleaved(fragments []Timed[places]) {
 	s.points.reset()
 	for _, f := range fragments {
-		for i := f.v.from; i < f.v.to; i++ {
+		for i := f.V.from; i < f.V.to; i++ {
 			s.points.add(s.cameT[i], places{i, i + 1})
 		}
 	}
 	for _, p := range s.points.sorted() {
-		s.take(p.v)
+		s.take(p.V)
 	}
 }
 
 // take adds the next points in time.
-func (s *selection) take(next places) {
+func (s *Selection) take(next places) {
 	if n := len(s.order); n > 0 && s.order[n-1].to == next.from {
 		s.order[n-1].to = next.to
 		return
@@ -148,7 +161,7 @@ func (s *selection) take(next places) {
 }
 
 // pick returns the selected items of a list that is in the order they came.
-func pick[T any](s *selection, came []T, sorted *[]T) []T {
+func pick[T any](s *Selection, came []T, sorted *[]T) []T {
 	if len(s.order) == 1 {
 		return came[s.order[0].from:s.order[0].to]
 	}
@@ -186,7 +199,7 @@ func (l *layout) note(w *walk) {
 }
 
 // endIn returns where the fragments end in another head.
-func (l *layout) endIn(h *head) (at int) {
+func (l *layout) endIn(h *Head) (at int) {
 	rest, points := l.fragments, 0
 	for _, m := range h.allMarks() { // they end fragments, so only those after the last need to be read
 		n := 0
@@ -206,7 +219,7 @@ func (l *layout) endIn(h *head) (at int) {
 }
 
 // appendValues appends the values that the fragments have in another head.
-func (l *layout) appendValues(v []float64, h *head, points int) []float64 {
+func (l *layout) appendValues(v []float64, h *Head, points int) []float64 {
 	v = buffers.Grow(v, points)
 	data := h.data
 	for _, f := range l.fragments {

@@ -1,19 +1,21 @@
-package state
+// Package head holds the unsealed points of one series, packed as they came, each with the log index that wrote it.
+package head
 
 import (
 	"encoding/binary"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
-// head is the unsealed points of one series, as fragments in the order they came. No time repeats.
+// Head is the unsealed points of one series, as fragments in the order they came. No time repeats.
 //
 //	fragment   | log index, less the previous fragment's | block of times | block of values |
 //
 // The times count from the latest before them. The values are the bytes that came in the write.
-type head struct {
+type Head struct {
 	data  []byte
 	last  int64  // no point is later; zero if there is none
 	index uint64 // of the last fragment
@@ -23,18 +25,36 @@ type head struct {
 	marks *[]mark // only in a long head
 }
 
-func (h *head) empty() bool { return len(h.data) == 0 }
+// Empty reports whether it has no point.
+func (h *Head) Empty() bool { return len(h.data) == 0 }
 
-// endsBefore reports whether all points are earlier than t.
-func (h *head) endsBefore(t int64) bool { return h.last < t || h.empty() }
+// Data returns the fragments, which are valid until the head changes.
+func (h *Head) Data() []byte { return h.data }
+
+// Last returns a time that no point is after.
+func (h *Head) Last() int64 { return h.last }
+
+// Shape is the same for two heads only if they have the same fragments, but for their values.
+func (h *Head) Shape() uint64 { return h.shape }
+
+// EachTimes gives f the times of each fragment, in the memory of room.
+func (h *Head) EachTimes(room *[]int64, f func(t []int64)) {
+	for w := h.walk(math.MinInt64, math.MaxInt64); w.next(); {
+		*room = w.times.Append((*room)[:0])
+		f(*room)
+	}
+}
+
+// EndsBefore reports whether all points are earlier than t.
+func (h *Head) EndsBefore(t int64) bool { return h.last < t || h.Empty() }
 
 // appendStart appends a fragment of ascending times, up to its values.
-func (h *head) appendStart(dst []byte, t []int64, index uint64) []byte {
+func (h *Head) appendStart(dst []byte, t []int64, index uint64) []byte {
 	return packed.AppendTimes(binary.AppendUvarint(dst, index-h.index), t, h.last)
 }
 
 // extend adds a fragment whose last time is given, and returns its size.
-func (h *head) extend(start, values []byte, last int64, index uint64) (bytes int) {
+func (h *Head) extend(start, values []byte, last int64, index uint64) (bytes int) {
 	n, bytes := len(h.data), len(start)+len(values)
 	if n+bytes > cap(h.data) {
 		h.data = withRoom(h.data, n+bytes+n/2)
@@ -83,7 +103,7 @@ type walk struct {
 	late     bool   // an earlier fragment has a later point than its first
 }
 
-func (h *head) walk(first, last int64) walk {
+func (h *Head) walk(first, last int64) walk {
 	return walk{data: h.data, marks: h.allMarks(), first: first, last: last}
 }
 
@@ -124,9 +144,9 @@ func (w *walk) next() bool {
 	}
 }
 
-// holds reports whether a point in [first, last] was written after index after, and no later than upTo.
-func (h *head) holds(first, last int64, after, upTo uint64) bool {
-	if h.endsBefore(first) || h.index <= after {
+// Holds reports whether a point in [first, last] was written after index after, and no later than upTo.
+func (h *Head) Holds(first, last int64, after, upTo uint64) bool {
+	if h.EndsBefore(first) || h.index <= after {
 		return false
 	}
 	if h.last <= last && after == 0 && h.index <= upTo {
@@ -145,15 +165,15 @@ func (h *head) holds(first, last int64, after, upTo uint64) bool {
 	return false
 }
 
-// appendStored appends the head's points at any of the ascending times, in time order.
-func (h *head) appendStored(found []point, times []int64) []point {
-	if h.endsBefore(times[0]) {
+// AppendStored appends the head's points at any of the ascending times, in time order.
+func (h *Head) AppendStored(found []Point, times []int64) []Point {
+	if h.EndsBefore(times[0]) {
 		return found
 	}
 	return h.search(found, times)
 }
 
-func (h *head) search(found []point, times []int64) []point {
+func (h *Head) search(found []Point, times []int64) []Point {
 	var (
 		tBlock [packed.BlockLen]int64
 		vBlock [packed.BlockLen]float64
@@ -169,15 +189,15 @@ func (h *head) search(found []point, times []int64) []point {
 			if len(v) == 0 {
 				v = packed.ReadValues(v, w.values, w.times.N)
 			}
-			found = append(found, point{t, v[i]})
+			found = append(found, Point{t, v[i]})
 		}
 	}
-	sortByTime(found)
+	SortByTime(found)
 	return found
 }
 
-// headWriter adds points to heads, and gives them their shapes.
-type headWriter struct {
+// Writer adds points to heads, and gives them their shapes.
+type Writer struct {
 	shapes uint64 // given out so far
 	start  []byte // of the last fragment
 	marks  []mark // of its head, if it brought one
@@ -187,14 +207,17 @@ type headWriter struct {
 	v      []float64
 }
 
-// add adds ascending points at times that the head lacks, and returns the bytes that they take.
-func (hw *headWriter) add(h *head, t []int64, v []float64, index uint64) (bytes int) {
+// Shed lets go of the memory that a large write has left.
+func (hw *Writer) Shed() { *hw = Writer{shapes: hw.shapes} }
+
+// Add adds ascending points at times that the head lacks, and returns the bytes that they take.
+func (hw *Writer) Add(h *Head, t []int64, v []float64, index uint64) (bytes int) {
 	hw.values = packed.AppendValues(hw.values[:0], v)
-	return hw.addPacked(h, t, nil, hw.values, index)
+	return hw.AddPacked(h, t, nil, hw.values, index)
 }
 
-// addPacked is add for values that are packed already. block has the times, unless it is nil.
-func (hw *headWriter) addPacked(h *head, t []int64, block, values []byte, index uint64) (bytes int) {
+// AddPacked is add for values that are packed already. block has the times, unless it is nil.
+func (hw *Writer) AddPacked(h *Head, t []int64, block, values []byte, index uint64) (bytes int) {
 	hw.shapes++
 	h.shape = hw.shapes
 	if block != nil {
@@ -212,7 +235,7 @@ func (hw *headWriter) addPacked(h *head, t []int64, block, values []byte, index 
 }
 
 // lead adds the fragment that begins with hw.start, and notes the marks that it brings.
-func (hw *headWriter) lead(h *head, values []byte, last int64, index uint64) (bytes int) {
+func (hw *Writer) lead(h *Head, values []byte, last int64, index uint64) (bytes int) {
 	bytes, hw.marks = h.extend(hw.start, values, last, index), nil
 	if h.crossed(bytes) {
 		h.addMarks()
@@ -221,9 +244,9 @@ func (hw *headWriter) lead(h *head, values []byte, last int64, index uint64) (by
 	return bytes
 }
 
-// follow adds values to h at the times, at most a block of them, that the last head was given. They had one shape
+// Follow adds values to h at the times, at most a block of them, that the last head was given. They had one shape
 // before that.
-func (hw *headWriter) follow(h *head, t []int64, values []byte, index uint64) (bytes int) {
+func (hw *Writer) Follow(h *Head, t []int64, values []byte, index uint64) (bytes int) {
 	const word = 8
 	n, last, start := len(h.data), t[len(t)-1], hw.start
 	bytes = len(start) + len(values)
@@ -247,22 +270,22 @@ func (hw *headWriter) follow(h *head, t []int64, values []byte, index uint64) (b
 
 // rewrite keeps only the fragments that w has yet to go through, less their points in [first, last]. The head keeps
 // its memory, so that a series in steady use allocates none.
-func (hw *headWriter) rewrite(h *head, w walk, first, last int64) {
+func (hw *Writer) rewrite(h *Head, w walk, first, last int64) {
 	used := len(h.data)
 	hw.spare = append(append(hw.spare[:0], 0), h.data[w.at:]...)
 	w.data, w.marks, w.at = hw.spare[1-min(w.at, 1):], nil, min(w.at, 1)
-	*h = head{data: h.data[:0]}
+	*h = Head{data: h.data[:0]}
 	if room := min(used+used/8, maxSpareRoom); cap(h.data) > room+used/8+16 {
 		h.data = withRoom(nil, room)
 	}
 	for w.next() {
 		t, v := w.times.Append(hw.t[:0]), packed.ReadValues(hw.v[:0], w.values, w.times.N)
 		hw.t, hw.v = t, v
-		if i, j := span(t, first, last); i < j {
+		if i, j := Span(t, first, last); i < j {
 			t, v = slices.Delete(t, i, j), slices.Delete(v, i, j)
 		}
 		if len(t) > 0 {
-			hw.add(h, t, v, w.index)
+			hw.Add(h, t, v, w.index)
 		}
 	}
 }
@@ -270,9 +293,9 @@ func (hw *headWriter) rewrite(h *head, w walk, first, last int64) {
 // maxSpareRoom limits the bytes that a head keeps for points that may never come.
 const maxSpareRoom = 16 << 10
 
-// adoptShape gives h the shape of its neighbour, if it has that.
-func (h *head) adoptShape(neighbour *head) {
-	if h.empty() || h.last != neighbour.last || h.index != neighbour.index {
+// AdoptShape gives h the shape of its neighbour, if it has that.
+func (h *Head) AdoptShape(neighbour *Head) {
+	if h.Empty() || h.last != neighbour.last || h.index != neighbour.index {
 		return
 	}
 	a, b := h.walk(math.MinInt64, math.MaxInt64), neighbour.walk(math.MinInt64, math.MaxInt64)
@@ -284,4 +307,22 @@ func (h *head) adoptShape(neighbour *head) {
 	if !b.next() {
 		h.shape = neighbour.shape
 	}
+}
+
+// Restore makes data the fragments of an empty head.
+func (hw *Writer) Restore(h *Head, data []byte) error {
+	h.data = data[:0]
+	w := walk{data: data, first: math.MinInt64, last: math.MaxInt64}
+	for from := 0; w.next(); from = w.at {
+		h.extend(data[from:w.at], nil, w.lastTime, w.index)
+	}
+	if len(h.data) >= longHead {
+		h.addMarks()
+	}
+	if w.at < len(data) {
+		return errors.New("the head is damaged")
+	}
+	hw.shapes++
+	h.shape = hw.shapes
+	return nil
 }

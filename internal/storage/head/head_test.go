@@ -1,4 +1,4 @@
-package state
+package head
 
 import (
 	"maps"
@@ -15,8 +15,8 @@ func TestLongHeadsAgreeWithAMap(t *testing.T) {
 	for seed := range uint64(20) {
 		var (
 			rng   = rand.New(rand.NewPCG(seed, 0))
-			hw    headWriter
-			h     head
+			hw    Writer
+			h     Head
 			model = map[int64]stored{}
 			now   = int64(-2000)
 		)
@@ -35,20 +35,20 @@ func TestLongHeadsAgreeWithAMap(t *testing.T) {
 				times = append(times, at)
 			}
 			now = max(now, at)
-			var fresh, known []point
+			var fresh, known []Point
 			for _, at := range times {
 				if p, ok := model[at]; ok {
-					known = append(known, point{at, p.v})
+					known = append(known, Point{at, p.v})
 				} else {
-					fresh = append(fresh, point{at, rng.Float64()})
-					model[at] = stored{fresh[len(fresh)-1].v, index}
+					fresh = append(fresh, Point{at, rng.Float64()})
+					model[at] = stored{fresh[len(fresh)-1].V, index}
 				}
 			}
-			if got := h.appendStored(nil, times); !slices.Equal(got, known) {
+			if got := h.AppendStored(nil, times); !slices.Equal(got, known) {
 				t.Fatalf("seed %d: found %v, want %v", seed, got, known)
 			}
-			if times, values := appendColumns(nil, nil, fresh); len(fresh) > 0 {
-				hw.add(&h, times, values, index)
+			if times, values := AppendColumns(nil, nil, fresh); len(fresh) > 0 {
+				hw.Add(&h, times, values, index)
 			}
 			switch first, last := draw(); rng.IntN(60) {
 			case 0:
@@ -56,12 +56,12 @@ func TestLongHeadsAgreeWithAMap(t *testing.T) {
 				maps.DeleteFunc(model, func(t int64, _ stored) bool { return first <= t && t <= last })
 			case 1:
 				data := slices.Clone(h.data)
-				h = head{}
-				if err := hw.restore(&h, data); err != nil {
+				h = Head{}
+				if err := hw.Restore(&h, data); err != nil {
 					t.Fatal(err)
 				}
 			case 2, 3, 4, 5, 6, 7, 8, 9:
-				checkSelection(t, &h, model, &selection{first: first, last: last, upTo: 1 + rng.Uint64N(2*index), indexed: true}, rng.Uint64N(index))
+				checkSelection(t, &h, model, &Selection{first: first, last: last, upTo: 1 + rng.Uint64N(2*index), indexed: true}, rng.Uint64N(index))
 			}
 		}
 		if h.marks == nil {
@@ -70,21 +70,21 @@ func TestLongHeadsAgreeWithAMap(t *testing.T) {
 	}
 }
 
-func checkSelection(t *testing.T, h *head, model map[int64]stored, s *selection, after uint64) {
-	var want selection
+func checkSelection(t *testing.T, h *Head, model map[int64]stored, s *Selection, after uint64) {
+	var want Selection
 	for at := s.first; at <= s.last; at++ {
 		if p, ok := model[at]; ok && p.index <= s.upTo {
-			want.t, want.v, want.index = append(want.t, at), append(want.v, p.v), append(want.index, p.index)
+			want.T, want.V, want.Index = append(want.T, at), append(want.V, p.v), append(want.Index, p.index)
 		}
 	}
 	for range 2 { // the second time, it knows the shape
-		s.of(h)
-		if !slices.Equal(s.t, want.t) || !slices.Equal(s.v, want.v) || !slices.Equal(s.index, want.index) {
-			t.Fatalf("[%d, %d] up to %d: got %v, want %v", s.first, s.last, s.upTo, s.t, want.t)
+		s.Of(h)
+		if !slices.Equal(s.T, want.T) || !slices.Equal(s.V, want.V) || !slices.Equal(s.Index, want.Index) {
+			t.Fatalf("[%d, %d] up to %d: got %v, want %v", s.first, s.last, s.upTo, s.T, want.T)
 		}
 	}
 	for _, after := range []uint64{0, after} {
-		if got := h.holds(s.first, s.last, after, s.upTo); got != slices.ContainsFunc(want.index, func(i uint64) bool { return i > after }) {
+		if got := h.Holds(s.first, s.last, after, s.upTo); got != slices.ContainsFunc(want.Index, func(i uint64) bool { return i > after }) {
 			t.Fatalf("[%d, %d] after %d and up to %d: holds is %v", s.first, s.last, after, s.upTo, got)
 		}
 	}
@@ -94,8 +94,8 @@ func TestHeadsThatFollowAreMarkedRightly(t *testing.T) {
 	for seed := range uint64(40) {
 		var (
 			rng   = rand.New(rand.NewPCG(seed, 1))
-			hw    headWriter
-			heads [3]head
+			hw    Writer
+			heads [3]Head
 			model = map[int64]stored{}
 		)
 		for index, slot := range rng.Perm(600) {
@@ -110,16 +110,16 @@ func TestHeadsThatFollowAreMarkedRightly(t *testing.T) {
 				model[times[i]] = stored{values[1][i], uint64(index + 1)}
 			}
 			first := (int(seed) + index/200) % len(heads) // the first head has flat values, and the heads take turns to lead
-			hw.add(&heads[first], times, values[min(first, 1)], uint64(index+1))
+			hw.Add(&heads[first], times, values[min(first, 1)], uint64(index+1))
 			for k := range heads {
 				if k != first {
-					hw.follow(&heads[k], times, packed.AppendValues(nil, values[min(k, 1)]), uint64(index+1))
+					hw.Follow(&heads[k], times, packed.AppendValues(nil, values[min(k, 1)]), uint64(index+1))
 				}
 			}
 			if index == 300 {
 				data := slices.Clone(heads[2].data)
-				heads[2] = head{}
-				if err := hw.restore(&heads[2], data); err != nil {
+				heads[2] = Head{}
+				if err := hw.Restore(&heads[2], data); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -139,11 +139,17 @@ func TestHeadsThatFollowAreMarkedRightly(t *testing.T) {
 			for range 10 {
 				first := rng.Int64N(600 * 64)
 				last := first + rng.Int64N(1<<rng.IntN(15))
-				checkSelection(t, h, model, &selection{first: first, last: last, upTo: 1 + rng.Uint64N(900), indexed: true}, rng.Uint64N(600))
+				checkSelection(t, h, model, &Selection{first: first, last: last, upTo: 1 + rng.Uint64N(900), indexed: true}, rng.Uint64N(600))
 			}
-			if o, _ := h.outline(math.MinInt64, math.MaxInt64, 600, 600); o.Count != int64(len(model)) || o.First != 0 {
+			if o, _ := h.Outline(math.MinInt64, math.MaxInt64, 600, 600); o.Count != int64(len(model)) || o.First != 0 {
 				t.Errorf("seed %d: the outline of %d points is %v", seed, len(model), o)
 			}
 		}
 	}
+}
+
+// stored is a point of the model.
+type stored struct {
+	v     float64
+	index uint64
 }

@@ -1,4 +1,4 @@
-package state
+package head
 
 import "math"
 
@@ -16,12 +16,12 @@ const (
 )
 
 // crossed reports whether the last so many bytes may have made a mark due.
-func (h *head) crossed(bytes int) bool {
+func (h *Head) crossed(bytes int) bool {
 	n := len(h.data)
 	return n >= longHead && (n-bytes)/markBytes != n/markBytes
 }
 
-func (h *head) allMarks() []mark {
+func (h *Head) allMarks() []mark {
 	if h.marks == nil {
 		return nil
 	}
@@ -29,14 +29,14 @@ func (h *head) allMarks() []mark {
 }
 
 // lastMark is zero if there is none.
-func (h *head) lastMark() mark {
+func (h *Head) lastMark() mark {
 	if h.marks == nil {
 		return mark{}
 	}
 	return (*h.marks)[len(*h.marks)-1]
 }
 
-func (h *head) addMark(m mark) {
+func (h *Head) addMark(m mark) {
 	if h.marks == nil {
 		h.marks = new(make([]mark, 0, 4))
 	}
@@ -44,7 +44,7 @@ func (h *head) addMark(m mark) {
 }
 
 // addMarks marks the fragments that follow the last mark.
-func (h *head) addMarks() {
+func (h *Head) addMarks() {
 	last := h.lastMark()
 	w := walk{data: h.data, first: math.MinInt64, last: math.MaxInt64, walkState: last.walkState}
 	for first, points := int64(math.MaxInt64), 0; w.next(); {
@@ -58,7 +58,7 @@ func (h *head) addMarks() {
 }
 
 // markLike is addMarks for a head whose shape is that of one that is marked to its end. As a rule it needs no walk.
-func (h *head) markLike(marks []mark) {
+func (h *Head) markLike(marks []mark) {
 	last, end := h.lastMark(), marks[len(marks)-1]
 	m := mark{walkState{len(h.data), h.index, h.last}, math.MaxInt64, 0, end.total}
 	for i := len(marks) - 1; i >= 0 && marks[i].total > last.total; i-- {
