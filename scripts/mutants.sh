@@ -26,6 +26,8 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
+  fork-stale fork-stale-bulk fork-counts fork-lapse fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
+  fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override
   waits-for-itself
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder stale-relay write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
@@ -381,6 +383,40 @@ choose() {
     restore-write) set -- storage/state/write.go 's.fencedOff(w.By) ||' '' ;;
     restore-close) set -- backup/epoch.go 'restored, err := a.closeAll(ctx, f)' 'restored, err := a.fence(ctx, opened)' ;;
     restore-count) set -- backup/epoch.go 'err == nil && f.Epoch != 0 {' 'false {' ;;
+    esac
+    ;;
+  fork-stale | fork-stale-bulk | fork-counts | fork-lapse | fork-tied)
+    tests=(./internal/storage/state ./internal/replication/placement -run 'Split|Child')
+    case $1 in
+    fork-stale) set -- storage/state/write.go 's.LastSplit > w.Checked ||' '' ;;
+    fork-stale-bulk) set -- storage/state/bulk.go 's.LastSplit > b.Checked ||' '' ;;
+    fork-counts) set -- storage/state/split.go 'd.Series, d.Points = 0, 0' '_ = d' ;;
+    fork-lapse) set -- storage/state/split.go 'r.Renewed = s.Applied' '_ = r' ;;
+    fork-tied) set -- replication/placement/replicas.go 'tied := splitting &&' 'tied := false && splitting &&' ;;
+    esac
+    ;;
+  fork-*)
+    tests=(./internal/sim/promises -run '^TestSplitsUnderFaults$/ledger')
+    case $1 in
+    fork-trust | fork-empty | fork-meet | fork-bequeath) tests[2]='Child' ;;&
+    fork-early-end) tests[2]='^TestAChildOutlasts' ;;&
+    fork-follow | fork-dry-run | fork-lineage) tests[2]='^TestADeleteAcrossASplit' ;;&
+    fork-distrust) tests[2]='^TestOneOutageInASplit' ;;&
+    fork-keys) tests[2]='^TestSplitsUnderFaults$/refreshes' ;;&
+    fork-override) tests[2]='^TestOverrideInASplit' ;;&
+    fork-trust) set -- replication/consensus/lifecycle.go 'voters, snapshot, witnessed)' 'voters, snapshot, witnessed || true)' ;;
+    fork-distrust) set -- replication/consensus/lifecycle.go 'voters, snapshot, witnessed)' 'voters, snapshot, witnessed && false)' ;;
+    fork-empty) set -- node/replicas.go 'return !splitting || id != newborn, nil' 'return splitting || id != newborn || true, nil' ;;
+    fork-cut) set -- storage/state/labels.go 'index >= s.LastSplit {' 'index >= s.LastSplit && (index == s.LastSplit || s.origin == nil) {' ;;
+    fork-receipt) set -- storage/state/split.go 'first := s.receipts.find(id)' 'first := s.receipts.find(WriteID{})' ;;
+    fork-bequeath) set -- storage/repair/audit.go 'if id.Job > heir.Index {' 'if true {' ;;
+    fork-meet) set -- storage/repair/audit.go 'if !meeting || a.met >= count {' 'if !meeting || a.met > 0 {' ;;
+    fork-follow) set -- storage/leaders/splits.go 'from < len(cut); {' 'from == 0; {' ;;
+    fork-dry-run) set -- storage/leaders/delete.go 'req.DryRun && hasSplit[req.Group]' 'false' ;;
+    fork-lineage) set -- storage/leaders/delete.go 'range homes.Lineage(name.Device)' 'range []cluster.GroupID{homes.Of(name.Device)}' ;;
+    fork-keys) set -- gateway/refresh.go ' || q.keyStride(q.holding.cut) != q.keyStride(q.cut)' '' ;;
+    fork-early-end) set -- storage/home/split.go '!r.svc.runsOn(ctx, child, live);' 'live == nil;' ;;
+    fork-override) set -- node/override.go 'cut, positions = cut[:child], positions[:child]' '' ;;
     esac
     ;;
   restore-bulk | restore-adopt | restore-lapse | lost-delete | purge-share)

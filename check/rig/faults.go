@@ -96,6 +96,7 @@ var faults = []fault{
 	{"remove", 0, (*strike).remove, always},
 	{"override", 2, (*strike).override, always},
 	{"dead", 1, (*strike).dead, always},
+	{"grow", 0, (*strike).grow, func(o Options) bool { return o.Nodes <= 8 }},
 }
 
 // Faults names the faults that are possible with these options on this system.
@@ -190,13 +191,7 @@ func (s *strike) dead() error {
 		if err := s.awaitStatus(func(st *admin.Status) bool { return rebuilt(st, s.victim().name) }); err != nil {
 			return err
 		}
-		record := s.Client.Record
-		second := *s
-		second.Fault = &history.Fault{Kind: "dead, then kill", Nodes: s.spared[:1], From: record.Now()}
-		err := errors.Join(second.crash(), s.await(s.ctx, second.Nodes...))
-		second.To = record.Now()
-		record.Fault(second.Fault)
-		if err != nil {
+		if err := s.aside("dead, then kill", s.spared[:1], (*strike).crash); err != nil {
 			return err
 		}
 	}

@@ -19,7 +19,7 @@ import (
 // layoutFlags are fixed when a cluster is created.
 type layoutFlags struct {
 	Slice  longDuration `placeholder:"DURATION" help:"Longest time that one stored slice may span (default: 7d)."`
-	Groups uint16       `placeholder:"N" help:"Number of home groups (default: two a node, from 16 to 256)."`
+	Groups uint16       `placeholder:"N" help:"A fixed number of home groups (default: two a node, from 16 to 256, and more as nodes join)."`
 }
 
 type upCommand struct {

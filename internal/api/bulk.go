@@ -71,9 +71,10 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
+	groups := s.Groups()
 	l := &loader{
 		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true}, lease: in.lease, database: database,
-		waiting: make([]*load, s.Groups()), flying: make([]bool, s.Groups()), landed: make(chan *load),
+		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
 	err = l.read(in)
 	if err == nil {

@@ -36,6 +36,9 @@ func (a *action) create(ctx context.Context) error {
 	c := &archive.Catalogue{
 		ID: id, ClusterID: t.ClusterID, Taken: a.Runtime.Wall().UTC(), Slice: time.Duration(t.SliceNanos), Groups: make([]archive.Group, len(cut)),
 	}
+	if homes := t.HomesAt(len(cut)); !homes.Even() {
+		c.FirstGroups = homes.First
+	}
 	for _, rule := range t.ResumedRules() {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}

@@ -75,6 +75,7 @@ type stepRequest struct {
 	Selectors   []string // none is all
 	First, Last int64
 	By          state.Writer
+	FirstGroups int // as in the backup's catalogue
 }
 
 type stepReply struct {

@@ -598,8 +598,8 @@ func (z *stepReply) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 13
-	o = append(o, 0x9d)
+	// array header, size 14
+	o = append(o, 0x9e)
 	o, err = z.Ticket.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Ticket")
@@ -628,6 +628,7 @@ func (z *stepRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "By")
 		return
 	}
+	o = msgp.AppendInt(o, z.FirstGroups)
 	return
 }
 
@@ -765,6 +766,14 @@ func (z *stepRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.FirstGroups, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "FirstGroups")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -783,7 +792,7 @@ func (z *stepRequest) Msgsize() (s int) {
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
-	s += msgp.Int64Size + msgp.Int64Size + z.By.Msgsize()
+	s += msgp.Int64Size + msgp.Int64Size + z.By.Msgsize() + msgp.IntSize
 	return
 }
 

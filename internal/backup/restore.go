@@ -118,6 +118,8 @@ func (a *action) restoreAll(ctx context.Context, c *archive.Catalogue, steps ste
 		return err
 	}
 	switch {
+	case c.FirstGroups != 0 || !t.Homes().Even():
+		a.note("Groups were splitting, in the backup or in this cluster, so every point was written anew.")
 	case len(t.Groups) != len(c.Groups):
 		a.note("The backup has %d groups and the cluster %d, so every point was written anew. With --groups %[1]d, a cluster copies whole files, which is faster.",
 			len(c.Groups), len(t.Groups))
@@ -242,6 +244,7 @@ func (a *action) abandon(ctx context.Context) error {
 func (a *action) runSteps(ctx context.Context, phase string, c *archive.Catalogue, common stepRequest) error {
 	a.begin(phase)
 	common.Ticket, common.Groups, common.SliceNanos = a.ticket, len(c.Groups), int64(c.Slice)
+	common.FirstGroups = c.FirstGroups
 	leaders := len(a.Control.Topology().Groups)
 	err := a.each(len(c.Groups), func(g int) error {
 		req := common

@@ -93,7 +93,7 @@ func (w *rewriter) flush(ctx context.Context) error {
 		return nil
 	}
 	began, points := w.Runtime.Now(), backups.Points{Restored: int64(w.builder.Points())}
-	parts := w.builder.Split(len(w.Control.Topology().Groups))
+	parts := w.builder.Split(w.Control.Homes().Modulus())
 	w.builder.Reset()
 	var outcomes []batch.Outcome
 	err := w.persist(ctx, func() (err error) {

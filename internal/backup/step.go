@@ -98,7 +98,8 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	blob := archive.ImageBlob(req.Ticket.ClusterID, req.Group, &req.Entry)
 	limited, cancel := s.Runtime.WithTimeout(ctx, transferLimit(blob.Size))
 	defer cancel()
-	image, err := archive.ReadImage(limited, from, blob, archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos})
+	shape := archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos, FirstGroups: req.FirstGroups}
+	image, err := archive.ReadImage(limited, from, blob, shape)
 	if err != nil {
 		return nil, err
 	}

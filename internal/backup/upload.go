@@ -37,7 +37,7 @@ type upload struct {
 
 // run describes a group anew while some of its files are left over, since they may have moved.
 func (u *uploads) run(ctx context.Context) error {
-	groups := u.Control.Topology().GroupIDs()[1:]
+	groups := u.Control.Topology().GroupIDs()[1:][:len(u.cut)]
 	for advancedAt, pause := u.Runtime.Now(), 100*time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		if err := u.each(len(groups), func(i int) error { return u.describe(ctx, groups[i]) }); err != nil {
 			return err

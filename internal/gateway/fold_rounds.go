@@ -93,11 +93,7 @@ func (f *folding) homeRound(ctx context.Context, quote bool, take func(h *foldHo
 // askQuotes leaves the homes that have something to fold.
 func (f *folding) askQuotes(ctx context.Context) error {
 	q := f.q
-	exact := make([][]series.Series, len(q.cut))
-	for _, s := range q.scope.Exact {
-		g := cluster.HomeOf(s.Device, len(exact))
-		exact[g] = append(exact[g], s)
-	}
+	exact := q.byHome(q.scope.Exact)
 	choices, stale := q.selectGroups(ctx, q.scope.Selectors)
 	var asks []wire.GroupAsk
 	for g := range exact {

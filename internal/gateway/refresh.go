@@ -37,7 +37,7 @@ func (q *query) follow(held *chart.Held) {
 // since returns the index of a group at the held snapshot, or zero if the group's log may not lead on from there.
 // An override may have dropped entries, and shows as a leap.
 func (q *query) since(group cluster.GroupID) uint64 {
-	if q.holding == nil {
+	if q.holding == nil || int(group) >= len(q.holding.cut) || q.keyStride(q.holding.cut) != q.keyStride(q.cut) {
 		return 0
 	}
 	then, now := q.holding.cut[group], q.cut[group]
@@ -49,7 +49,15 @@ func (q *query) since(group cluster.GroupID) uint64 {
 
 // keyOf names a series for a client. No ID is used twice in a group.
 func (q *query) keyOf(p *plan) uint64 {
-	return uint64(p.ID)*uint64(len(q.cut)) + uint64(p.group.at.Group) + 1
+	return uint64(p.ID)*q.keyStride(q.cut) + uint64(p.group.at.Group) + 1
+}
+
+// keyStride changes only when the groups begin to double, so that keys outlast all other splits.
+func (q *query) keyStride(cut cluster.Cut) uint64 {
+	if homes := q.topo.HomesAt(len(cut)); !homes.Even() {
+		return 2 * uint64(homes.Modulus())
+	}
+	return uint64(len(cut))
 }
 
 // heldPlan is a plan's held line.

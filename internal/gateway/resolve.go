@@ -42,21 +42,26 @@ func (q *query) resolve(ctx context.Context, req wire.ResolveRequest, exact []se
 	return groups, nil
 }
 
-func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []series.Series, wantHeads bool) ([]*groupPlan, error) {
-	asks := make([]wire.GroupAsk, len(q.topo.Groups))
-	for _, s := range exact {
-		ask := &asks[cluster.HomeOf(s.Device, len(asks))]
-		ask.Exact = append(ask.Exact, s)
+// byHome returns, for each group of the query's cut, those of the series that are at home in it.
+func (q *query) byHome(names []series.Series) [][]series.Series {
+	lists, homes := make([][]series.Series, len(q.cut)), q.topo.HomesAt(len(q.cut))
+	for _, s := range names {
+		g := homes.Of(s.Device)
+		lists[g] = append(lists[g], s)
 	}
+	return lists
+}
+
+func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []series.Series, wantHeads bool) ([]*groupPlan, error) {
 	var tasks []scatter.Task
 	work := resolveWork
 	if req.Names > 0 {
 		work = listWork
 	}
 	choices, stale := q.selectGroups(ctx, req.Selectors)
-	for g, ask := range asks {
-		if req.All || choices[g] != nil || len(ask.Exact) > 0 {
-			ask.Group, ask.Index = cluster.GroupID(g), q.cut[g]
+	for g, names := range q.byHome(exact) {
+		if req.All || choices[g] != nil || len(names) > 0 {
+			ask := wire.GroupAsk{Group: cluster.GroupID(g), Index: q.cut[g], Exact: names}
 			ask.Since = q.since(ask.Group)
 			members := q.topo.Groups[g].Members()
 			if wantHeads && ask.Since == 0 && !slices.Contains(members, q.gw.cfg.Net.Self()) {

@@ -32,7 +32,7 @@ type scouting struct {
 func (q *query) askScout(ctx context.Context, req wire.ScoutRequest) []labels.Choice {
 	ctx, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/2)
 	defer cancel()
-	groups := min(1+len(q.topo.Nodes)/nodesPerScoutGroup, len(q.topo.Groups))
+	groups := min(1+len(q.topo.Nodes)/nodesPerScoutGroup, len(q.cut))
 	scouts, s := q.topo.Groups[int(q.gw.cfg.Net.Self())%groups].Replicas, &scouting{req: req}
 	_ = q.runRound(ctx, s, []scatter.Task{{Sites: scatter.AnyOf(scouts), Work: resolveWork}})
 	return s.choices
@@ -57,7 +57,7 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (choices [
 		return make([]labels.Choice, len(q.cut)), false
 	}
 	gw := q.gw
-	labeled, wanted := gw.cfg.Control.Labeled(), labels.Needs(selectors)
+	labeled, wanted := q.labeled(), labels.Needs(selectors)
 	if labeled == nil || !slices.ContainsFunc(wanted, func(n labels.Need) bool { return n != nil }) {
 		return slices.Repeat([]labels.Choice{labels.Every(len(selectors))}, len(q.cut)), false
 	}
@@ -75,11 +75,19 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (choices [
 	return choices, false
 }
 
+// labeled is control.Client.Labeled, for the groups of the query's cut.
+func (q *query) labeled() cluster.Cut {
+	if all := q.gw.cfg.Control.Labeled(); len(all) >= len(q.cut) {
+		return all[:len(q.cut)]
+	}
+	return nil
+}
+
 // refreshFrom refreshes the lists from the replicas that the query has just used, as their connections are open.
 func (q *query) refreshFrom(asks []wire.GroupAsk, tasks []scatter.Task) {
 	used := make([][]cluster.NodeID, len(q.cut))
 	for i, ask := range asks {
 		used[ask.Group] = []cluster.NodeID{tasks[i].Last}
 	}
-	q.gw.labels.Refresh(q.gw.cfg.Control.Labeled(), func(g int) []cluster.NodeID { return used[g] })
+	q.gw.labels.Refresh(q.labeled(), func(g int) []cluster.NodeID { return used[g] })
 }

@@ -44,7 +44,7 @@ func decodeToken(token string, topo *cluster.Topology) (cluster.Cut, error) {
 		}
 		cut, b = append(cut, index), b[size:]
 	}
-	if len(cut) != len(topo.Groups) {
+	if len(cut) < topo.Homes().First {
 		return nil, damaged
 	}
 	return cut, nil
@@ -52,6 +52,7 @@ func decodeToken(token string, topo *cluster.Topology) (cluster.Cut, error) {
 
 // openSnapshot sets q.cut to a fresh cut, or to the one that the scope's token names.
 func (q *query) openSnapshot(ctx context.Context) (err error) {
+	defer func() { q.topo = q.gw.cfg.Control.Topology() }() // the cut may have newer groups
 	if q.scope.Snapshot != "" {
 		q.cut, err = decodeToken(q.scope.Snapshot, q.topo)
 		if err != nil || covers(q.gw.cfg.Control.KnownCut(), q.cut) {
@@ -73,7 +74,7 @@ func (q *query) openSnapshot(ctx context.Context) (err error) {
 func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.cut) }
 
 func covers(later, earlier cluster.Cut) bool {
-	if len(later) != len(earlier) {
+	if len(later) < len(earlier) {
 		return false
 	}
 	for g, index := range earlier {

@@ -50,6 +50,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		return nil, err
 	}
 	t := n.Control.Topology()
+	cut = cut.Union(make(cluster.Cut, len(t.Groups)))
 	groups := n.survey(ctx, t, false)
 	if slices.ContainsFunc(groups, func(g groupSurvey) bool { return !g.worksWithout(lost) }) {
 		_ = sched.Sleep(ctx, n.cfg.Runtime, electionGrace)
@@ -57,7 +58,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	}
 	heirs, noHeirs, abandoned := map[cluster.GroupID]cluster.NodeID{}, error(nil), slices.Clone(lost)
 	for _, g := range groups {
-		if g.worksWithout(lost) {
+		if g.worksWithout(lost) || isUnborn(t, g) {
 			continue
 		}
 		heirs[g.id], err = n.chooseHeir(ctx, t, g, lost)
@@ -89,13 +90,26 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		}
 		positions = append(positions, cluster.Position{Group: g.id, Index: cut[g.id]})
 	}
-	if err := revive(cluster.ControlGroup); err != nil {
-		return nil, err
-	}
 	for _, id := range t.GroupIDs() {
 		if heirs[id] != 0 {
 			result.Groups = append(result.Groups, route.Name(id))
 		}
+	}
+	if parent, child, splitting := t.Newborn(); splitting {
+		at, err := n.Leaders.Position(ctx, parent, cut[parent])
+		switch {
+		case err != nil:
+			return nil, err
+		case at.Split == nil || at.Split.Child != child:
+			cut, positions = cut[:child], positions[:child]
+		case isUnborn(t, groups[1+child]): // it has just been born, perhaps with lost voters
+			return n.overrideAgain(ctx, req, result)
+		default:
+			positions[parent].Split = at.Split
+		}
+	}
+	if err := revive(cluster.ControlGroup); err != nil {
+		return nil, err
 	}
 	if err := n.Control.Cover(ctx, positions); err != nil {
 		return nil, err
@@ -107,6 +121,20 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 		control.Abandon(t, lost)
 		return nil
 	})
+}
+
+// isUnborn reports whether a group is a child that no node runs yet.
+func isUnborn(t *cluster.Topology, g groupSurvey) bool {
+	_, child, splitting := t.Newborn()
+	return splitting && g.id == child && !slices.ContainsFunc(g.views, func(v route.Replica) bool { return v.Running })
+}
+
+func (n *Node) overrideAgain(ctx context.Context, req admin.Override, first *admin.Overridden) (*admin.Overridden, error) {
+	second, err := n.Override(ctx, req)
+	if second != nil {
+		second.Groups = append(slices.DeleteFunc(first.Groups, func(name string) bool { return slices.Contains(second.Groups, name) }), second.Groups...)
+	}
+	return second, err
 }
 
 // worksWithout reports whether the group has a leader that keeps its majority. One that has just lost it does not yet know.
@@ -133,11 +161,8 @@ func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.Nod
 		cuts[i], answers[i] = cut, err == nil
 		return nil
 	})
-	cut = make(cluster.Cut, len(t.Groups))
 	for _, known := range cuts {
-		for g, index := range known {
-			cut[g] = max(cut[g], index)
-		}
+		cut = cut.Union(known)
 	}
 	for _, name := range names {
 		member, ok := lastNamed(t, name)

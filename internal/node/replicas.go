@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
 	"github.com/shardline/shardline/internal/replication/route"
 )
 
@@ -22,10 +24,42 @@ func (n *Node) followTopology(ctx context.Context) error {
 			_ = sched.Sleep(ctx, n.cfg.Runtime, StopGrace)
 			return ErrRemoved
 		}
-		if err := n.cfg.Runtime.Wait(ctx, changed, sched.Forever); err != nil {
+		if err := n.awaitChange(ctx, t, changed); err != nil {
 			return err
 		}
 	}
+}
+
+// originPause is how often a node that waits for a child's first state looks at the parent.
+const originPause = 5 * time.Millisecond
+
+// awaitChange returns once there is a newer topology, or a replica of a newborn group can be started.
+func (n *Node) awaitChange(ctx context.Context, t *cluster.Topology, changed <-chan struct{}) error {
+	parent, child, splitting := t.Newborn()
+	if !splitting || !slices.Contains(t.Group(child).Members(), n.cfg.Net.Self()) || n.Host.Status(child).Running || n.cfg.overrated(t) {
+		return n.cfg.Runtime.Wait(ctx, changed, sched.Forever)
+	}
+	for n.Home.Origin(parent, child) == nil {
+		if err := n.cfg.Runtime.Wait(ctx, changed, originPause); !errors.Is(err, sched.ErrTimeout) {
+			return err
+		}
+	}
+	return nil
+}
+
+// prepareChild gives a group that is born of a split its first state, if the parent's replica here has that. It reports
+// whether the replica may start. While the group is being born it must not start empty, or all its replicas might.
+func (n *Node) prepareChild(t *cluster.Topology, id cluster.GroupID) (mayStart bool, _ error) {
+	homes := t.Homes()
+	if id == cluster.ControlGroup || int(id) < homes.First {
+		return true, nil
+	}
+	parent := homes.ParentOf(id)
+	if origin := n.Home.Origin(parent, id); origin != nil {
+		return true, n.Host.Fork(parent, id, raftlog.Position{Term: origin.Term, Index: origin.Index}, origin.Voters, origin.State)
+	}
+	_, newborn, splitting := t.Newborn()
+	return !splitting || id != newborn, nil
 }
 
 // follow saves the topology first, so that the disk never holds a replica that its topology would delete.
@@ -49,6 +83,13 @@ func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
 		}
 		if slices.Contains(g.Members(), n.cfg.Net.Self()) {
 			if !started {
+				mayStart, err := n.prepareChild(t, id)
+				if err != nil {
+					return fmt.Errorf("store the first state of %s: %w", route.Name(id), err)
+				}
+				if !mayStart && !slices.Contains(stored, id) {
+					continue
+				}
 				if err := n.startReplica(id, g); err != nil {
 					return fmt.Errorf("start a replica of %s: %w", route.Name(id), err)
 				}
@@ -115,8 +156,12 @@ func (n *Node) CaughtUp() error {
 	n.mu.Lock()
 	replicas, followed := n.replicas, n.followed
 	n.mu.Unlock()
-	if t := n.Control.Topology(); followed < t.Version || n.cfg.overrated(t) {
+	t := n.Control.Topology()
+	if followed < t.Version || n.cfg.overrated(t) {
 		return errors.New("the replicas are being started")
+	}
+	if parent, child, splitting := t.Newborn(); splitting && n.Home.Origin(parent, child) != nil {
+		replicas = append(slices.Clip(replicas), child) // it may be about to start
 	}
 	for _, id := range replicas {
 		if !n.Host.Status(id).CaughtUp {

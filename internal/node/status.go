@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/leaders"
 )
@@ -92,6 +93,7 @@ func (n *Node) Status(ctx context.Context) *admin.Status {
 
 func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.Status {
 	s := &admin.Status{Layout: layoutOf(t), Version: t.Version, ClusterVersion: versionOf(t), Retention: retentionOf(t), Problems: []string{}}
+	s.WantedGroups = placement.WantedGroups(t)
 	if t.Restore.Unfinished {
 		s.Problems = append(s.Problems, "the restore of backup "+t.Restore.Backup+" is unfinished")
 	}
@@ -107,8 +109,13 @@ func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.
 		}
 		s.Nodes = append(s.Nodes, ns)
 	}
+	_, child, splitting := t.Newborn()
 	for _, g := range groups {
+		problems := len(s.Problems)
 		s.Replicas = append(s.Replicas, reportGroup(s, t, g))
+		if splitting && g.id == child { // whatever holds it up shows in its parent
+			s.Problems, s.Moving = s.Problems[:problems], s.Moving+1
+		}
 	}
 	s.Nodes = slices.DeleteFunc(s.Nodes, func(ns admin.NodeStatus) bool { return ns.State == cluster.Removed.String() })
 	return s

@@ -31,6 +31,8 @@ type Status struct {
 	UnfinishedBytes int64 `json:"unfinished_bytes"`
 	// UnsummedFiles counts the slice files whose levels for the grid have yet to be built.
 	UnsummedFiles int64 `json:"unsummed_files"`
+	// WantedGroups is more than Groups while the groups are splitting.
+	WantedGroups int `json:"wanted_groups"`
 	// Moving counts the replicas and files that are on their way to other nodes.
 	Moving int64 `json:"moving"`
 	// CertificateExpires is of the node that answers, if it serves HTTPS.

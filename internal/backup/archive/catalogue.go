@@ -37,6 +37,8 @@ type Catalogue struct {
 	Slice     time.Duration   `json:"slice_ns"`
 	Retention []Rule          `json:"retention"`
 	Groups    []Group         `json:"groups"`
+	// FirstGroups is that of cluster.Homes, if the cluster was in the middle of doubling its groups.
+	FirstGroups int `json:"first_groups,omitempty"`
 }
 
 // Rule is a cluster.RetentionRule, as a catalogue spells it.
@@ -115,7 +117,7 @@ func DecodeCatalogue(data []byte) (*Catalogue, error) {
 		return nil, err
 	case !validID.MatchString(c.ID):
 		return nil, fmt.Errorf("its ID is %.40q", c.ID)
-	case c.Slice <= 0 || len(c.Groups) == 0 || len(c.Groups) > placement.MaxGroups:
+	case c.Slice <= 0 || len(c.Groups) == 0 || len(c.Groups) > placement.MaxGroups || c.FirstGroups < 0 || c.FirstGroups > len(c.Groups):
 		return nil, fmt.Errorf("it has %d groups and slices of %v", len(c.Groups), c.Slice)
 	}
 	for _, g := range c.Groups {

@@ -34,14 +34,19 @@ func (m *Image) Encode() ([]byte, Group) {
 
 // Shape is the layout of the cluster that an image is from.
 type Shape struct {
-	Group      cluster.GroupID
-	Groups     int
-	SliceNanos int64
+	Group       cluster.GroupID
+	Groups      int
+	SliceNanos  int64
+	FirstGroups int // as in Catalogue
+}
+
+func (s Shape) homeOf(device string) cluster.GroupID {
+	return cluster.Homes{First: cmp.Or(s.FirstGroups, s.Groups), Count: s.Groups}.Of(device)
 }
 
 // Shape returns the shape of one of the backup's images.
 func (c *Catalogue) Shape(group cluster.GroupID) Shape {
-	return Shape{group, len(c.Groups), int64(c.Slice)}
+	return Shape{group, len(c.Groups), int64(c.Slice), c.FirstGroups}
 }
 
 // ReadImage fails with a Damage if the image is missing or wrong.
@@ -95,7 +100,7 @@ func (s *Series) sound(shape Shape) bool {
 	for name, value := range series.Labels(s.Name.Device) {
 		labels[name] = value
 	}
-	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || cluster.HomeOf(s.Name.Device, shape.Groups) != shape.Group {
+	if series.NewDevice(labels) != s.Name.Device || s.Name.Name == "" || shape.homeOf(s.Name.Device) != shape.Group {
 		return false
 	}
 	for i, h := range s.Hidden {

@@ -60,7 +60,7 @@ func (b *Builder) Split(groups int) []Part {
 		text := b.devices.at(d)
 		g := cluster.HomeOf(unsafe.String(unsafe.SliceData(text), len(text)), groups) // only hashed
 		if s.encoderOf[g] == none {
-			s.encoderOf[g], parts = uint32(len(parts)), append(parts, Part{Group: g})
+			s.encoderOf[g], parts = uint32(len(parts)), append(parts, Part{Group: g, Modulus: groups})
 		}
 		s.deviceEncoder = append(s.deviceEncoder, s.encoderOf[g])
 	}

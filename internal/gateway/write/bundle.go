@@ -40,7 +40,7 @@ func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pa
 	for i, part := range parts {
 		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
 		parcels[i] = parcel{header: home.WriteHeader{Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by}, part: part.Data}
-		parcels[i].header.Excess = excess
+		parcels[i].header.Excess, parcels[i].header.Modulus = excess, part.Modulus
 		if pace == straggling {
 			parcels[i].header.TickNanos = int64(tick)
 		}

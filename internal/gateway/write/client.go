@@ -3,6 +3,7 @@ package write
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/sched"
@@ -51,6 +52,9 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	if err != nil {
 		return nil, cluster.AsError(err)
 	}
+	if slices.ContainsFunc(parts, func(p batch.Part) bool { return isOutdated(p, known) }) {
+		return c.writeHalved(ctx, by, parts, known)
+	}
 	outcomes := make([]batch.Outcome, len(parts))
 	positions := make([]cluster.Position, len(parts))
 	began := c.cfg.Runtime.Now()
@@ -65,9 +69,13 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 		if err != nil {
 			return err
 		}
+		positions[i] = receipt.Position
+		if receipt.Moved {
+			outcomes[i], err = c.followSplit(ctx, by, parts[i], receipt.Position)
+			return err
+		}
 		o := &receipt.Outcome
 		outcomes[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
-		positions[i] = receipt.Position
 		return nil
 	})
 	if err == nil && len(parts) > 0 {

@@ -876,18 +876,44 @@ func (z NodeState) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z Position) MarshalMsg(b []byte) (o []byte, err error) {
+func (z *Position) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 3
-	// string "Group"
-	o = append(o, 0x83, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
-	o = msgp.AppendUint32(o, uint32(z.Group))
-	// string "Index"
-	o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
-	o = msgp.AppendUint64(o, z.Index)
-	// string "Quiet"
-	o = append(o, 0xa5, 0x51, 0x75, 0x69, 0x65, 0x74)
-	o = msgp.AppendUint64(o, z.Quiet)
+	// check for omitted fields
+	zb0001Len := uint32(4)
+	var zb0001Mask uint8 /* 4 bits */
+	_ = zb0001Mask
+	if z.Split == nil {
+		zb0001Len--
+		zb0001Mask |= 0x8
+	}
+	// variable map header, size zb0001Len
+	o = append(o, 0x80|uint8(zb0001Len))
+
+	// skip if no fields are to be emitted
+	if zb0001Len != 0 {
+		// string "Group"
+		o = append(o, 0xa5, 0x47, 0x72, 0x6f, 0x75, 0x70)
+		o = msgp.AppendUint32(o, uint32(z.Group))
+		// string "Index"
+		o = append(o, 0xa5, 0x49, 0x6e, 0x64, 0x65, 0x78)
+		o = msgp.AppendUint64(o, z.Index)
+		// string "Quiet"
+		o = append(o, 0xa5, 0x51, 0x75, 0x69, 0x65, 0x74)
+		o = msgp.AppendUint64(o, z.Quiet)
+		if (zb0001Mask & 0x8) == 0 { // if not omitted
+			// string "Split"
+			o = append(o, 0xa5, 0x53, 0x70, 0x6c, 0x69, 0x74)
+			if z.Split == nil {
+				o = msgp.AppendNil(o)
+			} else {
+				o, err = z.Split.MarshalMsg(o)
+				if err != nil {
+					err = msgp.WrapError(err, "Split")
+					return
+				}
+			}
+		}
+	}
 	return
 }
 
@@ -931,6 +957,23 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Quiet")
 				return
 			}
+		case "Split":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Split = nil
+			} else {
+				if z.Split == nil {
+					z.Split = new(Split)
+				}
+				bts, err = z.Split.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Split")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -944,8 +987,13 @@ func (z *Position) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z Position) Msgsize() (s int) {
-	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size
+func (z *Position) Msgsize() (s int) {
+	s = 1 + 6 + msgp.Uint32Size + 6 + msgp.Uint64Size + 6 + msgp.Uint64Size + 6
+	if z.Split == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Split.Msgsize()
+	}
 	return
 }
 
@@ -1081,6 +1129,76 @@ func (z RetentionRule) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z Split) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendUint32(o, uint32(z.Parent))
+	o = msgp.AppendUint32(o, uint32(z.Child))
+	o = msgp.AppendUint64(o, z.Index)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Parent")
+				return
+			}
+			z.Parent = GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Child")
+				return
+			}
+			z.Child = GroupID(zb0003)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z Split) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint64Size
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z Stage) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	o = msgp.AppendUint8(o, uint8(z))
@@ -1111,9 +1229,9 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 14
+	// map header, size 17
 	// string "ClusterID"
-	o = append(o, 0x8e, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x11, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1209,6 +1327,15 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0006 := range z.SharedBefore {
 		o = msgp.AppendInt64(o, z.SharedBefore[za0006])
 	}
+	// string "FirstGroups"
+	o = append(o, 0xab, 0x46, 0x69, 0x72, 0x73, 0x74, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendInt(o, z.FirstGroups)
+	// string "FixedGroups"
+	o = append(o, 0xab, 0x46, 0x69, 0x78, 0x65, 0x64, 0x47, 0x72, 0x6f, 0x75, 0x70, 0x73)
+	o = msgp.AppendBool(o, z.FixedGroups)
+	// string "Splitting"
+	o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
+	o = msgp.AppendBool(o, z.Splitting)
 	return
 }
 
@@ -1489,6 +1616,24 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					return
 				}
 			}
+		case "FirstGroups":
+			z.FirstGroups, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FirstGroups")
+				return
+			}
+		case "FixedGroups":
+			z.FixedGroups, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "FixedGroups")
+				return
+			}
+		case "Splitting":
+			z.Splitting, bts, err = msgp.ReadBoolBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Splitting")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1503,7 +1648,7 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Topology) Msgsize() (s int) {
-	s = 1 + 10 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
+	s = 3 + 10 + msgp.Uint64Size + 8 + msgp.Uint64Size + 11 + msgp.Int64Size + 6 + msgp.ArrayHeaderSize
 	for za0001 := range z.Nodes {
 		s += z.Nodes[za0001].Msgsize()
 	}
@@ -1523,7 +1668,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size))
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize
 	return
 }
 

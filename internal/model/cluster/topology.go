@@ -82,6 +82,10 @@ type Topology struct {
 	// holders. Replace the list rather than change it.
 	SharedBefore []int64
 
+	FirstGroups int  // how many the cluster was born with; zero if an older release made it and none has split
+	FixedGroups bool // an operator chose their number, so none splits
+	Splitting   bool // the last group is being born: see Newborn
+
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
 
@@ -158,7 +162,7 @@ func (g Group) Members() []NodeID {
 	return append(g.Replicas[:len(g.Replicas):len(g.Replicas)], g.Leaving...)
 }
 
-// HomeOf returns the group that owns a device. Stored data depends on this function.
+// HomeOf returns the group that owns a device, if all groups have that modulus: see Homes. Stored data depends on this function.
 func HomeOf(device string, groups int) GroupID {
 	return GroupID(xxhash.Sum64String(device) % uint64(groups))
 }
@@ -178,22 +182,33 @@ type Position struct {
 	Index uint64
 	// Quiet is how many entries, counting back from Index, are known to have given the group no new label.
 	Quiet uint64
+	// Split is the group's latest up to Index, if it has had one. A cut must have both of its groups or neither.
+	Split *Split `msg:",omitempty"`
 }
 
 // OverrideLeap puts an overridden log's term and index beyond any that a lost replica can have reached.
 const OverrideLeap = 1 << 24
 
-// Cut is a snapshot of the whole cluster: one committed log index for each home group.
+// Cut is a snapshot of the whole cluster: one committed log index for each home group. A later cut may be longer: see Homes.
 type Cut []uint64
 
 // Covers reports whether the cut includes all the positions.
 func (c Cut) Covers(positions []Position) bool {
 	for _, p := range positions {
-		if int(p.Group) >= len(c) || c[p.Group] < p.Index {
+		if int(p.Group) >= len(c) || c[p.Group] < p.Index || p.Split != nil && int(p.Split.Child) >= len(c) {
 			return false
 		}
 	}
 	return true
+}
+
+// Union returns the least cut that covers both.
+func (c Cut) Union(other Cut) Cut {
+	union := append(slices.Clone(c), other[min(len(c), len(other)):]...)
+	for g, index := range other {
+		union[g] = max(union[g], index)
+	}
+	return union
 }
 
 // Clock puts cuts in order: a later one that differs has a higher number. It is never zero.

@@ -52,8 +52,10 @@ func (l *lobby) create(ctx context.Context, c admin.Creation) (admin.Creation, e
 		return c, err
 	}
 	c.Nodes = len(nodes)
+	chosen := c.Groups != 0
 	c.Groups, c.Slice = cmp.Or(c.Groups, placement.DefaultGroups(c.Nodes)), cmp.Or(c.Slice, placement.DefaultSlice)
 	t := placement.NewTopology(rand.Uint64()|1, nodes, c.Groups, c.Slice)
+	t.FixedGroups = chosen
 	err = sched.Each(sched.Real, len(nodes), creationWidth, func(i int) (err error) {
 		if p := (&plan{l.self.Name, t.Encode()}); nodes[i] == l.self {
 			_, err = l.prepare(ctx, p)

@@ -74,10 +74,9 @@ func (s *server) serve(n *node.Node, metrics *prometheus.Registry) {
 	}))
 	mux.Handle("POST "+admin.OverridePath, change(s.cfg.Log, "override", n.Override))
 	mux.Handle("POST "+admin.BackupPath, s.serveBackups(n))
-	groups := len(n.Control.Topology().Groups)
 	s.install(api.Config{
 		Backend: api.Backend{
-			Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return groups },
+			Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Delete: n.Leaders.Delete, Groups: func() int { return n.Control.Homes().Modulus() },
 			Health: func(context.Context) error { return n.Health() },
 			Ready:  func(context.Context) error { return n.Ready() },
 			Silent: func() []string { return n.Control.Router().Peers().SilentMembers(n.Control.Topology()) },

@@ -177,7 +177,7 @@ func (d *Directory) refreshLabels(labeled cluster.Cut, width int, sources func(g
 			if list := d.fetchLabels(sources(g), &wire.LabelsRequest{Group: cluster.GroupID(g), Index: labeled[g], Limit: directoryLabels / len(labeled)}); list != nil {
 				d.mu.Lock()
 				defer d.mu.Unlock()
-				lists := make([]*labelList, len(labeled))
+				lists := make([]*labelList, max(len(labeled), len(d.lists)))
 				copy(lists, d.lists)
 				lists[g], d.lists = list, lists
 				spacing += time.Duration(len(list.hashes)) * spacingPerLabel

@@ -25,8 +25,8 @@ func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, e
 		return nil, fmt.Errorf("decode %s: %w", wire.ScoutMethod, err)
 	}
 	topo := d.cfg.Topology()
-	if len(req.Labeled) != len(topo.Groups) {
-		return nil, fmt.Errorf("decode %s: it has %d groups, want %d", wire.ScoutMethod, len(req.Labeled), len(topo.Groups))
+	if len(req.Labeled) > len(topo.Groups) {
+		return nil, fmt.Errorf("decode %s: it has %d groups, want at most %d", wire.ScoutMethod, len(req.Labeled), len(topo.Groups))
 	}
 	wanted := Needs(req.Selectors)
 	choices, stale := d.Match(wanted, req.Labeled)

@@ -19,20 +19,36 @@ import (
 // Create durably stores the first state of a new group, before Start. Every voter must get the same
 // arguments. Only the explicit creation of a cluster may call it. It leaves a known group as it is.
 func (h *Host) Create(group cluster.GroupID, voters []cluster.NodeID, snapshot []byte) error {
+	return h.create(group, raftlog.Position{Term: 1, Index: 1}, voters, snapshot, true)
+}
+
+// Fork is Create for a group whose log goes on from an entry that its parent's replica here has applied.
+//
+// If that replica had caught up by then, the entry is newer than this process, and so the node cannot have promised
+// anything in the child. Otherwise its disk may be old, and the child's replica starts under the restart rule.
+func (h *Host) Fork(parent, child cluster.GroupID, at raftlog.Position, voters []cluster.NodeID, snapshot []byte) error {
+	witnessed := false
+	if err := h.with(parent, func(r *replica) { witnessed = r.caughtUpAt != 0 && r.caughtUpAt <= at.Index }); err != nil {
+		return err
+	}
+	return h.create(child, at, voters, snapshot, witnessed)
+}
+
+func (h *Host) create(group cluster.GroupID, at raftlog.Position, voters []cluster.NodeID, snapshot []byte, trusted bool) error {
 	h.mu.RLock()
 	known := h.stored[group] != nil || h.replicas[group] != nil
 	h.mu.RUnlock()
 	if known {
 		return nil
 	}
-	stored, err := h.storeOrigin(group, raftlog.Position{Term: 1, Index: 1}, voters, snapshot)
+	stored, err := h.storeOrigin(group, at, voters, snapshot)
 	if err != nil {
 		return err
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	// That nothing has been promised yet is known only in memory: a copy of the disk must not say so.
-	h.stored[group], h.created[group] = stored, true
+	h.stored[group], h.created[group] = stored, trusted
 	return nil
 }
 

@@ -44,12 +44,13 @@ type replica struct {
 	want  []cluster.NodeID // from SetMembers
 	hints []cluster.NodeID // nodes that may be members
 
-	silent    bool     // under the restart rule
-	inquiry   *inquiry // nil once this replica's own log has passed the fence
-	fence     raftlog.Position
-	startTerm uint64 // this replica may have voted in any term up to here
-	callers   []cluster.NodeID
-	askAt     time.Duration
+	silent     bool     // under the restart rule
+	inquiry    *inquiry // nil once this replica's own log has passed the fence
+	fence      raftlog.Position
+	startTerm  uint64 // this replica may have voted in any term up to here
+	caughtUpAt uint64 // the index that it had applied when it first had caught up
+	callers    []cluster.NodeID
+	askAt      time.Duration
 
 	economy
 	election

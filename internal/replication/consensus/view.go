@@ -34,6 +34,9 @@ func (r *replica) publish() {
 		},
 		open: r.takesProposals(),
 	}
+	if next.CaughtUp && r.caughtUpAt == 0 {
+		r.caughtUpAt = next.Applied
+	}
 	old := r.view.Load()
 	if old != nil && old.equal(&next) {
 		return

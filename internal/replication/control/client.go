@@ -126,6 +126,12 @@ func (c *Client) KnownCut() cluster.Cut {
 	return c.cut
 }
 
+// Homes describes the groups of the newest cut that this node has seen.
+func (c *Client) Homes() cluster.Homes {
+	length := len(c.KnownCut())
+	return c.Topology().HomesAt(length)
+}
+
 // Labeled returns an index for each group, after which it gained no label in any cut that this node has seen.
 func (c *Client) Labeled() cluster.Cut {
 	c.mu.Lock()

@@ -45,11 +45,7 @@ func (s *state) recovered() *news {
 	t = t.Next()
 	t.Version += versionLeap
 	Abandon(t, r.Lost)
-	cut := slices.Clone(r.Cut)
-	for g, index := range s.cut {
-		cut[g] = max(cut[g], index)
-	}
-	return &news{Cut: cut, Topology: t.Encode()}
+	return &news{Cut: r.Cut.Union(s.cut), Topology: t.Encode()}
 }
 
 // Abandon removes nodes at once, whatever they hold. A group that has no other member keeps them.

@@ -82,6 +82,12 @@ func (s *state) raise(positions []cluster.Position) {
 	}
 	s.cut, s.labeled = slices.Clone(s.cut), slices.Clone(s.labeled)
 	for _, p := range positions {
+		if born := p.Split; born != nil && int(born.Child) == len(s.cut) {
+			s.cut, s.labeled = append(s.cut, born.Index), append(s.labeled, born.Index)
+			if s.cut[born.Parent] < born.Index { // or it would show the child's devices too
+				s.cut[born.Parent], s.labeled[born.Parent] = born.Index, born.Index
+			}
+		}
 		if int(p.Group) >= len(s.cut) || p.Index <= s.cut[p.Group] {
 			continue
 		}

@@ -13,16 +13,20 @@ import (
 const (
 	DefaultSlice = 7 * 24 * time.Hour
 	MaxGroups    = 1024
+	leastGroups  = 16
 )
 
 // DefaultGroups is the number of home groups for a new cluster of so many nodes.
-func DefaultGroups(nodes int) int { return min(max(16, 2*nodes), 256) }
+func DefaultGroups(nodes int) int { return max(leastGroups, groupsFor(nodes)) }
+
+func groupsFor(nodes int) int { return min(2*nodes, 256) }
 
 // NewTopology lays out a new cluster. It numbers the nodes in the order given.
 func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.Duration) *cluster.Topology {
 	t := &cluster.Topology{
 		ClusterID: clusterID, Version: 1, SliceNanos: int64(slice),
 		Nodes: slices.Clone(nodes), Groups: make([]cluster.Group, groups),
+		FirstGroups: groups, FixedGroups: groups != DefaultGroups(len(nodes)),
 	}
 	for i := range t.Nodes {
 		t.Nodes[i].ID, t.Nodes[i].Newest = cluster.NodeID(i+1), cmp.Or(nodes[i].Newest, cluster.NewestVersion)
@@ -54,6 +58,7 @@ func NewTopology(clusterID uint64, nodes []cluster.Node, groups int, slice time.
 func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) bool) bool {
 	p := newPlanner(t)
 	moved := map[cluster.GroupID]bool{}
+	parent, child, splitting := t.Newborn()
 	steps := []func(cluster.GroupID) bool{p.repair, p.separate}
 	// The heaviest nodes give first, or a node that gave would have to be filled again.
 	for level := slices.Max(p.load); level >= p.lightest()+2; level-- {
@@ -61,7 +66,8 @@ func Rebalance(t *cluster.Topology, limit int, movable func(cluster.GroupID) boo
 	}
 	for _, step := range steps {
 		for _, g := range t.GroupIDs() {
-			if len(moved) < limit && !moved[g] && movable(g) && step(g) {
+			tied := splitting && (g == parent || g == child) // each replica of the child starts from one of the parent
+			if len(moved) < limit && !moved[g] && !tied && movable(g) && step(g) {
 				moved[g] = true
 			}
 		}

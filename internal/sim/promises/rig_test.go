@@ -70,12 +70,17 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			members[i] = member(cluster.NodeID(i + 1))
 		}
 		topology := placement.NewTopology(seed, members, size.groups, history/time.Duration(size.windows))
+		topology.FixedGroups = topology.FixedGroups || seed&growing != 0
 		for range members {
 			r.topologies = append(r.topologies, topology)
 			f.Add()
 		}
 		r.Await(5*time.Second, r.ready)
+		if seed&growing != 0 {
+			w.Main().Go(r.growInSpurts)
+		}
 		main(r)
+		r.Counts["splits"] = len(r.topology().Groups) - size.groups
 	})
 }
 

@@ -72,7 +72,7 @@ func (r *rig) write(m *sim.Machine, points []point) error {
 		slots = append(slots, l.offer(writes[p.series.Device], p.key, p.value))
 		builder.AddColumn(p.series.Device, p.series.Name, []int64{p.t}, []float64{p.value}, i)
 	}
-	parts := builder.Split(len(r.topologies[0].Groups))
+	parts := builder.Split(r.modulus(m))
 	var outcomes []batch.Outcome
 	err := r.on(m, requestLimit, func(ctx context.Context, n *node.Node) (err error) {
 		outcomes, err = n.Writer.Write(ctx, parts)

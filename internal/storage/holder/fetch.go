@@ -64,7 +64,7 @@ func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, er
 // fetchForRead tries only so often, as thousands of queries may be waiting for a lost file. Those that waited while
 // a try failed share its result: if each tried in turn, the last would hold its place at its gateway for seconds.
 func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
-	if s.Has(ref.ID) {
+	if s.Has(ref.ID) || s.inherit(ctx, ref) {
 		return nil
 	}
 	came := s.cfg.Runtime.Now()
@@ -107,7 +107,7 @@ var errUnfetched = errors.New("no holder could supply a copy a moment ago")
 
 // fetch pulls a file from the nodes that ref names, unless a sound copy is here.
 func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, g gait) error {
-	if s.Has(ref.ID) {
+	if s.Has(ref.ID) || s.inherit(ctx, ref) {
 		return nil
 	}
 	if g.repair {

@@ -81,7 +81,7 @@ func (s *Service) prepare(p *parcel) bool {
 		return false
 	}
 	lookups, err := r.state.Lookups(p.part, s.times.files)
-	if err != nil || len(lookups.Probes) > 0 || !r.isNearPresent(lookups) {
+	if err != nil || len(lookups.Probes) > 0 || !r.isNearPresent(lookups) || r.state.Stats().Misroutes(p.header.Modulus) {
 		return false
 	}
 	sched.Spend(s.Runtime, time.Duration(p.header.Points)*PointTime)

@@ -19,7 +19,7 @@ func (s *Service) serveClaim(ctx context.Context, req *leaders.ClaimRequest) (*D
 	if err != nil {
 		return nil, err
 	}
-	keep := max(groupDeleteIDs, clusterDeleteIDs/len(s.Control.Topology().Groups))
+	keep := max(groupDeleteIDs, clusterDeleteIDs/s.Control.Homes().First)
 	index, result, err := r.propose(ctx, &state.Claim{IDs: req.IDs, Keep: keep}, nil)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 		reply.OldestJob = slices.Min(jobs)
 	}
 	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, manifest.Listing{Sound: req.Sound, Damaged: req.Damaged})
+	reply.Heirs = r.state.Children() // after the files, so that it has every child that began with them
 	r.lacking.Report(req.Node, reply.Missing, req.Damaged, s.Runtime.Now())
 	return &reply, nil
 }

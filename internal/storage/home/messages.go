@@ -29,12 +29,14 @@ type WriteHeader struct {
 	Sent      uint64 // see state.Write
 	Excess    bool   // its files are built in the time that others leave
 	By        state.Writer
+	Modulus   int // see batch.Part
 }
 
 // WriteReceipt is a leader's answer about a part.
 type WriteReceipt struct {
 	Outcome  state.Receipt
 	Position cluster.Position // for a cut to cover
+	Moved    bool             // the group has split and stored nothing; once a cut covers Position, the part must be halved
 }
 
 type clockReply struct{ UnixNanos int64 }

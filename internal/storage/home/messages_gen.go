@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 7
-	o = append(o, 0x97)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o, err = z.ID.MarshalMsg(o)
 	if err != nil {
@@ -27,6 +27,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "By")
 		return
 	}
+	o = msgp.AppendInt(o, z.Modulus)
 	return
 }
 
@@ -99,6 +100,14 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Modulus, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Modulus")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -113,15 +122,15 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteHeader) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize()
+	s = 1 + msgp.Uint32Size + z.ID.Msgsize() + msgp.IntSize + msgp.Int64Size + msgp.Uint64Size + msgp.BoolSize + z.By.Msgsize() + msgp.IntSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o, err = z.Outcome.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Outcome")
@@ -132,6 +141,7 @@ func (z *WriteReceipt) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Position")
 		return
 	}
+	o = msgp.AppendBool(o, z.Moved)
 	return
 }
 
@@ -160,6 +170,14 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Moved, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Moved")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -174,7 +192,7 @@ func (z *WriteReceipt) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WriteReceipt) Msgsize() (s int) {
-	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize()
+	s = 1 + z.Outcome.Msgsize() + z.Position.Msgsize() + msgp.BoolSize
 	return
 }
 

@@ -27,6 +27,7 @@ type replica struct {
 	expirer   expirer
 	sweeper   sweeper
 	auditor   auditor
+	splitter  chore
 	queue     roomQueue
 	scatter   scatter
 	repairs
@@ -57,6 +58,7 @@ func (r *replica) patrol(ctx context.Context) {
 	r.start(ctx, &r.sweeper.chore, "forget series", r.sweepDue, r.sweep)
 	r.start(ctx, &r.expirer.chore, "expire", r.expiryDue, r.expire)
 	r.start(ctx, &r.auditor.chore, "audit", r.auditDue, r.audit)
+	r.start(ctx, &r.splitter, "split", r.splitDue, r.split)
 	r.start(ctx, &r.moving, "move files", r.mover.Due, r.mover.Move)
 	r.start(ctx, &r.notifying, "notify holders", r.notifier.Due, r.notify)
 }

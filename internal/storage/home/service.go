@@ -115,6 +115,7 @@ func New(cfg Config) *Service {
 	leaders.DeleteMethod.Handle(cfg.Net, s.serveDelete)
 	leaders.ClaimMethod.Handle(cfg.Net, s.serveClaim)
 	leaders.FenceMethod.Handle(cfg.Net, s.serveFence)
+	leaders.PositionMethod.Handle(cfg.Net, s.servePosition)
 	leaders.SummaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)

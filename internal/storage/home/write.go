@@ -72,6 +72,9 @@ func (s *Service) writeAsLeader(ctx context.Context, header *WriteHeader, part [
 		if r.state.Stats().MayUndoErasure(header.Sent) {
 			return nil, cluster.Errorf(cluster.Overloaded, "the write took too long to reach group %d", r.group)
 		}
+		if result.Moved {
+			return &WriteReceipt{Position: r.state.Position(r.state.Stats().Applied), Moved: true}, nil
+		}
 		s.metrics.staleWrites.Inc()
 	}
 }
@@ -87,7 +90,7 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*Write
 			return nil, cluster.Errorf(cluster.Overloaded, "the index of group %d is full until its expired series have left it", r.group)
 		}
 	}
-	return &WriteReceipt{*receipt, r.state.Position(receipt.Index)}, nil
+	return &WriteReceipt{Outcome: *receipt, Position: r.state.Position(receipt.Index)}, nil
 }
 
 // write checks a part against the sealed points, and logs it.
@@ -98,6 +101,9 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	}
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
+	}
+	if r.state.Stats().Misroutes(header.Modulus) { // a split that comes after this makes the entry stale
+		return r.state.Misrouted(header.ID), nil
 	}
 	var hits []manifest.Hit
 	if len(lookups.Probes) > 0 {

@@ -15,8 +15,9 @@ const idsPerEntry = 4096
 // DeleteID is what the cluster remembers of a delete that had an ID.
 type DeleteID = state.DeleteID
 
+// ownerOf picks among the first groups, so that no split moves an ID.
 func (c *Client) ownerOf(id state.WriteID) cluster.GroupID {
-	return cluster.GroupID(id.High % uint64(len(c.Control.Topology().Groups)))
+	return cluster.GroupID(id.High % uint64(c.Control.Homes().First))
 }
 
 // claim logs IDs in the group that owns them, and returns what that holds for the last, once a cut covers it.

@@ -28,23 +28,13 @@ type Client struct {
 
 // Seal returns once every point acknowledged before the call is in slice files.
 func (c *Client) Seal(ctx context.Context) error {
-	cut, err := c.Control.ReadCut(ctx)
-	if err != nil {
-		return err
-	}
-	positions := make([]cluster.Position, len(cut))
-	err = sched.Each(c.Runtime, len(cut), len(cut), func(g int) error {
-		group := cluster.GroupID(g)
-		sealed, err := route.Call(ctx, c.Router, group, SealMethod, &Question{group, cut[g]})
-		if err == nil {
-			positions[g] = *sealed
+	return c.inEveryGroup(ctx, func(group cluster.GroupID, index uint64) error {
+		sealed, err := route.Call(ctx, c.Router, group, SealMethod, &Question{group, index})
+		if err != nil {
+			return err
 		}
-		return err
+		return c.Control.Cover(ctx, []cluster.Position{*sealed})
 	})
-	if err != nil {
-		return err
-	}
-	return c.Control.Cover(ctx, positions)
 }
 
 // Summary describes a group, as its leader sees it. Any node may ask.
@@ -86,9 +76,9 @@ func (c *Client) KeepHolding(ctx context.Context, cut cluster.Cut, fresh bool) e
 
 // AwaitRetention returns once every group applies the rules that this node knows, or later ones.
 func (c *Client) AwaitRetention(ctx context.Context) error {
-	t := c.Control.Topology()
-	return sched.Each(c.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
-		_, err := route.Call(ctx, c.Router, cluster.GroupID(g), RetentionMethod, &Question{cluster.GroupID(g), t.Version})
+	version := c.Control.Topology().Version
+	return c.inEveryGroup(ctx, func(group cluster.GroupID, _ uint64) error {
+		_, err := route.Call(ctx, c.Router, group, RetentionMethod, &Question{group, version})
 		return err
 	})
 }
@@ -97,9 +87,8 @@ func (c *Client) AwaitRetention(ctx context.Context) error {
 // back. It fails with cluster.BadRequest if the epoch is over.
 func (c *Client) Fence(ctx context.Context, fence state.Fence) (restored int64, _ error) {
 	var sum atomic.Int64
-	groups := len(c.Control.Topology().Groups)
-	err := sched.Each(c.Runtime, groups, groups, func(g int) error {
-		reply, err := route.Call(ctx, c.Router, cluster.GroupID(g), FenceMethod, &FenceRequest{cluster.GroupID(g), fence})
+	err := c.inEveryGroup(ctx, func(group cluster.GroupID, _ uint64) error {
+		reply, err := route.Call(ctx, c.Router, group, FenceMethod, &FenceRequest{group, fence})
 		if err == nil {
 			sum.Add(reply.Restored)
 		}

@@ -29,9 +29,7 @@ var (
 // cluster.BadRequest it has deleted nothing. After another error some devices may have lost their points, and a repeat
 // with the same ID does the others. progress may be nil. It is called from one goroutine at a time, and must not block.
 func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(chart.Deleted)) (chart.Deleted, error) {
-	limited, cancel := c.Runtime.WithTimeout(ctx, deleteStall)
-	defer cancel()
-	cut, err := c.Control.ReadCut(limited)
+	cut, err := c.readCut(ctx)
 	if err != nil {
 		return chart.Deleted{}, err
 	}
@@ -43,7 +41,7 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 		common.Began = cut.Clock()
 	}
 	if d.DryRun || d.ID == "" || common.Began == 0 {
-		return c.deleteInGroups(ctx, common.split(d.Exact, times, cut), times, progress)
+		return c.deleteInGroups(ctx, common, times, cut, progress)
 	}
 
 	id, err := c.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began, Start: d.Start, End: d.End})
@@ -59,11 +57,10 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 		return chart.Deleted{}, ErrProgressLost
 	}
 	common.Began = id.Began
-	requests := common.split(d.Exact, times, cut)
-	if err := c.checkDelete(ctx, requests); err != nil {
+	if err := c.checkDelete(ctx, c.divide(common, times, cut)); err != nil {
 		return chart.Deleted{}, err
 	}
-	total, err := c.deleteInGroups(ctx, requests, times, progress)
+	total, err := c.deleteInGroups(ctx, common, times, cut, progress)
 	if err == nil {
 		id.Finished, id.Series, id.Points = id.Claimed, total.Series, total.Points
 		_, err = c.claim(ctx, id)
@@ -83,41 +80,62 @@ func (c *Client) checkDelete(ctx context.Context, requests []DeleteRequest) erro
 	})
 }
 
-func (c *Client) deleteInGroups(ctx context.Context, requests []DeleteRequest, times chart.Range, progress func(chart.Deleted)) (chart.Deleted, error) {
+// deleteInGroups also visits the groups that are born meanwhile. Each has its parent's progress, and counts from zero.
+func (c *Client) deleteInGroups(ctx context.Context, common DeleteRequest, times chart.Range, cut cluster.Cut,
+	progress func(chart.Deleted),
+) (chart.Deleted, error) {
 	var (
 		mu      sync.Mutex
 		total   = chart.Deleted{Range: times}
-		refused int // groups
+		counted = map[cluster.GroupID]chart.Deleted{}
+		begun   bool // some group has not refused
 	)
-	err := sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
-		err := c.deleteInGroup(ctx, requests[i], func(more chart.Deleted) {
+	err := c.followSplits(ctx, cut, func(cut cluster.Cut, from int) error {
+		requests := c.dueSince(c.divide(common, times, cut), from, len(cut))
+		return sched.Each(c.Runtime, len(requests), len(requests), func(i int) error {
+			group := requests[i].Group
+			err := c.deleteInGroup(ctx, requests[i], func(now chart.Deleted) {
+				mu.Lock()
+				defer mu.Unlock()
+				before := counted[group]
+				counted[group] = now
+				total.Series, total.Points = total.Series+now.Series-before.Series, total.Points+now.Points-before.Points
+				total.Fraction = min(1, total.Fraction+max(0, now.Fraction-before.Fraction)/float64(len(requests)))
+				if progress != nil {
+					progress(total)
+				}
+			})
 			mu.Lock()
 			defer mu.Unlock()
-			total.Series, total.Points = total.Series+more.Series, total.Points+more.Points
-			total.Fraction = min(1, total.Fraction+more.Fraction/float64(len(requests)))
-			if progress != nil {
-				progress(total)
-			}
+			begun = begun || !cluster.Is(err, cluster.BadRequest)
+			return err
 		})
-		if cluster.Is(err, cluster.BadRequest) {
-			mu.Lock()
-			defer mu.Unlock()
-			refused++
-		}
-		return err
 	})
 	// It is too late to refuse, unless no group has begun. Only before there are claims is that known.
-	if cluster.Is(err, cluster.BadRequest) && !requests[0].DryRun && (refused < len(requests) || requests[0].Began != 0) {
+	if cluster.Is(err, cluster.BadRequest) && !common.DryRun && (begun || common.Began != 0) {
 		err = cluster.Errorf(cluster.Unavailable, "%v", err)
 	}
 	return total, err
+}
+
+// dueSince leaves the requests for the groups in [from, count). A dry run has no progress that a child could
+// inherit, so their parents count again too.
+func (c *Client) dueSince(requests []DeleteRequest, from, count int) []DeleteRequest {
+	homes, hasSplit := c.Control.Homes(), map[cluster.GroupID]bool{}
+	for child := max(from, homes.First); child < count; child++ {
+		hasSplit[homes.ParentOf(cluster.GroupID(child))] = true
+	}
+	return slices.DeleteFunc(requests, func(req DeleteRequest) bool {
+		again := req.DryRun && hasSplit[req.Group]
+		return int(req.Group) < from && !again
+	})
 }
 
 // commonRequest returns what all groups' requests have in common.
 func (c *Client) commonRequest(d *chart.Deletion) DeleteRequest {
 	common := DeleteRequest{
 		ID: state.WriteID{High: c.Runtime.Rand(), Low: c.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
-		Selectors: d.Selectors, Only: d.Only, Except: d.Except,
+		Selectors: d.Selectors, Exact: d.Exact, Only: d.Only, Except: d.Except,
 	}
 	if d.ID != "" {
 		sum := sha256.Sum256([]byte(d.ID))
@@ -126,39 +144,35 @@ func (c *Client) commonRequest(d *chart.Deletion) DeleteRequest {
 	return common
 }
 
-// split returns a request for each group that may have some of the series.
-func (req *DeleteRequest) split(exact []series.Series, times chart.Range, cut cluster.Cut) []DeleteRequest {
-	requests := make([]DeleteRequest, len(cut))
+// divide returns a request for each group that may have some of the series, or may have counted them in an earlier try.
+func (c *Client) divide(common DeleteRequest, times chart.Range, cut cluster.Cut) []DeleteRequest {
+	requests, homes := make([]DeleteRequest, len(cut)), c.Control.Topology().HomesAt(len(cut))
 	for g, index := range cut {
-		requests[g] = *req
-		requests[g].Group, requests[g].Index = cluster.GroupID(g), index
+		requests[g] = common
+		requests[g].Group, requests[g].Index, requests[g].Exact = cluster.GroupID(g), index, nil
 		requests[g].First, requests[g].Last = times.Start, times.Last()
 	}
-	for _, name := range exact {
-		home := &requests[cluster.HomeOf(name.Device, len(cut))]
-		home.Exact = append(home.Exact, name)
+	for _, name := range common.Exact {
+		for _, group := range homes.Lineage(name.Device) {
+			requests[group].Exact = append(requests[group].Exact, name)
+		}
 	}
 	return slices.DeleteFunc(requests, func(req DeleteRequest) bool { return len(req.Selectors)+len(req.Exact) == 0 })
 }
 
-// deleteInGroup tells add what each call has added to the totals.
-func (c *Client) deleteInGroup(ctx context.Context, req DeleteRequest, add func(chart.Deleted)) error {
-	var (
-		reported chart.Deleted
-		devices  int
-	)
-	for {
+// deleteInGroup reports the group's totals after each call.
+func (c *Client) deleteInGroup(ctx context.Context, req DeleteRequest, report func(chart.Deleted)) error {
+	for devices := 0; ; {
 		reply, err := c.deleteSome(ctx, req)
 		if err != nil {
 			return err
 		}
 		devices += reply.Devices
-		now := chart.Deleted{Series: reply.Done.Series, Points: reply.Done.Points, Fraction: float64(devices+1) / float64(devices+1+reply.DevicesLeft)}
-		add(chart.Deleted{Series: now.Series - reported.Series, Points: now.Points - reported.Points, Fraction: now.Fraction - reported.Fraction})
+		report(chart.Deleted{Series: reply.Done.Series, Points: reply.Done.Points, Fraction: float64(devices+1) / float64(devices+1+reply.DevicesLeft)})
 		if reply.Done.Done {
 			return nil
 		}
-		reported, req.Counted = now, reply.Done
+		req.Counted = reply.Done
 	}
 }
 

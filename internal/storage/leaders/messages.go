@@ -20,6 +20,7 @@ var (
 	DeleteMethod    = rpc.NewMethod[DeleteRequest, DeleteReply]("home.Delete")
 	ClaimMethod     = rpc.NewMethod[ClaimRequest, state.DeleteID]("home.Claim")
 	FenceMethod     = rpc.NewMethod[FenceRequest, FenceReply]("home.Fence")
+	PositionMethod  = rpc.NewMethod[Question, cluster.Position]("home.Position")
 	SummaryMethod   = rpc.NewMethod[Question, Summary]("home.Summary")
 )
 

@@ -4,6 +4,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"maps"
 	"slices"
@@ -54,6 +55,7 @@ type Auditor struct {
 	wake     sched.Signal
 	restored atomic.Bool
 	missing  atomic.Int64
+	met      int // groups; belongs to Run
 
 	mu         locks.Mutex[Auditor]
 	due        map[cluster.GroupID]time.Duration
@@ -109,17 +111,8 @@ func (a *Auditor) stagger() time.Duration {
 
 // Run audits until ctx ends. The node must know its topology.
 func (a *Auditor) Run(ctx context.Context) {
-	held := a.cfg.Store.Groups()
-	var unsure []cluster.GroupID
-	for g := range a.cfg.Control.Topology().Groups {
-		group := cluster.GroupID(g)
-		a.setRestored(group, false)
-		if slices.Contains(held, group) {
-			a.schedule(group, a.stagger())
-		} else {
-			unsure = append(unsure, group)
-		}
-	}
+	a.setRestored(unmet, false)
+	unsure := a.meetGroups()
 	for sweepAt := a.cfg.Runtime.Now() + AuditEvery; ctx.Err() == nil; {
 		// Files also arrive unannounced: for a query, or from a job that was never finished.
 		sweep, delay := a.cfg.Runtime.Now() >= sweepAt, a.stagger
@@ -136,8 +129,38 @@ func (a *Auditor) Run(ctx context.Context) {
 		}
 		unsure = a.sortOut(ctx, unsure)
 		a.auditDue(ctx)
-		_ = a.cfg.Runtime.Wait(ctx, a.wake, sched.Beat(a.cfg.Runtime, lookEvery))
+		unsure = append(unsure, a.meetGroups()...)
+		_ = a.cfg.Runtime.Wait(ctx, a.wake, lookEvery)
 	}
+}
+
+// unmet stands, among the unrestored groups, for those that may have been born since the node's topology was saved.
+const unmet = cluster.ControlGroup
+
+// meetGroups sets out to restore the groups that are new to this node, and returns those of which it has no file.
+// That ends once it has restored all of a fresh cut, since any later group begins with the files of one of those.
+func (a *Auditor) meetGroups() (unsure []cluster.GroupID) {
+	fresh, count := a.cfg.Control.InContact(), a.cfg.Control.Homes().Count
+	a.mu.Lock()
+	_, meeting := a.unrestored[unmet]
+	others := len(a.unrestored) - 1
+	a.mu.Unlock()
+	if !meeting || a.met >= count {
+		if meeting && fresh && others == 0 {
+			a.setRestored(unmet, true)
+		}
+		return nil
+	}
+	for held := a.cfg.Store.Groups(); a.met < count; a.met++ {
+		group := cluster.GroupID(a.met)
+		a.setRestored(group, false)
+		if slices.Contains(held, group) {
+			a.schedule(group, a.stagger())
+		} else {
+			unsure = append(unsure, group)
+		}
+	}
+	return unsure
 }
 
 // sortOut finds out whether groups of which this node had no file at its start need an audit. It returns
@@ -184,6 +207,9 @@ func (a *Auditor) auditDue(ctx context.Context) {
 }
 
 func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest.Listing) error {
+	if int(group) >= len(a.cfg.Control.Topology().Groups) {
+		return errors.New("the group is newer than this node's topology")
+	}
 	a.mu.Lock()
 	since, restoring := a.unrestored[group]
 	a.mu.Unlock()
@@ -195,7 +221,7 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest
 		return err
 	}
 	for _, id := range inventory.Dead {
-		err = cmp.Or(err, a.cfg.Store.Delete(ctx, id))
+		err = cmp.Or(err, a.drop(ctx, id, inventory.Heirs, func() error { return a.cfg.Store.Delete(ctx, id) }))
 	}
 	if len(has.Damaged) > 0 && len(inventory.Missing) > 0 {
 		a.setRestored(group, false)
@@ -223,7 +249,21 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest
 	if len(inventory.Missing) > 0 {
 		a.schedule(group, 0) // so that the leader hears that the copies are made
 	}
-	return cmp.Or(err, a.dropSurplus(ctx, group, inventory.Surplus))
+	return cmp.Or(err, a.dropSurplus(ctx, group, inventory))
+}
+
+// drop removes a copy, once the children that were born since its job have names of their own for it. Their audits do the rest.
+func (a *Auditor) drop(ctx context.Context, id cluster.FileID, heirs []cluster.Split, remove func() error) error {
+	for _, heir := range heirs {
+		if id.Job > heir.Index {
+			continue
+		}
+		if err := a.cfg.Store.Bequeath(ctx, id, heir.Child); err != nil {
+			return err
+		}
+		a.schedule(heir.Child, 0)
+	}
+	return remove()
 }
 
 func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {
@@ -238,8 +278,8 @@ func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {
 }
 
 // dropSurplus waits for SurplusDelay first, since queries in progress may still name the old holders.
-func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, files []cluster.FileRef) error {
-	now := a.cfg.Runtime.Now()
+func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, inventory *Inventory) error {
+	now, files := a.cfg.Runtime.Now(), inventory.Surplus
 	since := map[cluster.FileID]time.Duration{}
 	a.mu.Lock()
 	for _, ref := range files {
@@ -257,7 +297,7 @@ func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, files 
 			continue
 		}
 		ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
-		err := a.cfg.Store.DropSurplus(ctx, &files[i])
+		err := a.drop(ctx, ref.ID, inventory.Heirs, func() error { return a.cfg.Store.DropSurplus(ctx, &files[i]) })
 		cancel()
 		if err != nil {
 			return err

@@ -35,7 +35,8 @@ type Inventory struct {
 	Missing, Surplus []cluster.FileRef
 	Dead             []cluster.FileID
 	Applied          uint64
-	OldestJob        uint64 // of those whose files may yet be logged, or zero
+	OldestJob        uint64          // of those whose files may yet be logged, or zero
+	Heirs            []cluster.Split // the group's children, which may need its earlier files
 }
 
 // Holders is the nodes that a group counts on.

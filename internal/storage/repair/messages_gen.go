@@ -131,8 +131,8 @@ func (z *Holders) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Missing)))
 	for za0001 := range z.Missing {
 		o, err = z.Missing[za0001].MarshalMsg(o)
@@ -159,6 +159,14 @@ func (z *Inventory) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Applied)
 	o = msgp.AppendUint64(o, z.OldestJob)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Heirs)))
+	for za0004 := range z.Heirs {
+		o, err = z.Heirs[za0004].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs", za0004)
+			return
+		}
+	}
 	return
 }
 
@@ -250,6 +258,27 @@ func (z *Inventory) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0005 uint32
+		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Heirs")
+			return
+		}
+		if cap(z.Heirs) >= int(zb0005) {
+			z.Heirs = (z.Heirs)[:zb0005]
+		} else {
+			z.Heirs = make([]cluster.Split, zb0005)
+		}
+		for za0004 := range z.Heirs {
+			bts, err = z.Heirs[za0004].UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Heirs", za0004)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -276,7 +305,10 @@ func (z *Inventory) Msgsize() (s int) {
 	for za0003 := range z.Dead {
 		s += z.Dead[za0003].Msgsize()
 	}
-	s += msgp.Uint64Size + msgp.Uint64Size
+	s += msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize
+	for za0004 := range z.Heirs {
+		s += z.Heirs[za0004].Msgsize()
+	}
 	return
 }
 

@@ -15,6 +15,8 @@ import (
 //msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Retain Delete Move
 //msgp:vartuple Adopt Numbered Claim Fence Writer
 //msgp:vartuple Audit Compare
+//msgp:vartuple Split Wean
+//msgp:replace cluster.GroupID with:uint32
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -157,6 +159,17 @@ type Audit struct{}
 // Compare brings the leader's hash from the Audit at Index.
 type Compare struct{ Index, Hash uint64 }
 
+// Split gives a child the devices that Modulus, which is twice the group's, does not leave in it.
+type Split struct {
+	Modulus int
+	Voters  []cluster.NodeID // the child's
+
+	child []byte // its first state
+}
+
+// Wean drops the first state of a child that runs.
+type Wean struct{ Child cluster.GroupID }
+
 // Move records new holders of files. They all have their copies already.
 type Move struct{ Files []cluster.FileRef }
 
@@ -205,6 +218,9 @@ const (
 
 	kindClaim byte = 17
 	kindFence byte = 18
+
+	kindSplit byte = 25
+	kindWean  byte = 26
 )
 
 func (*Write) kind() byte   { return kindWrite }
@@ -221,6 +237,8 @@ func (*Claim) kind() byte   { return kindClaim }
 func (*Fence) kind() byte   { return kindFence }
 func (*Audit) kind() byte   { return kindAudit }
 func (*Compare) kind() byte { return kindCompare }
+func (*Split) kind() byte   { return kindSplit }
+func (*Wean) kind() byte    { return kindWean }
 func (*Move) kind() byte    { return kindMove }
 func (*Forget) kind() byte  { return kindForget }
 
@@ -261,6 +279,10 @@ func decodeEntry(data []byte) (e Entry, rest []byte, err error) {
 		e = new(Audit)
 	case kindCompare:
 		e = new(Compare)
+	case kindSplit:
+		e = new(Split)
+	case kindWean:
+		e = new(Wean)
 	case kindMove:
 		e = new(Move)
 	case kindForget:

@@ -10,7 +10,11 @@ import (
 func (s *State) Position(index uint64) cluster.Position {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return cluster.Position{Group: s.group, Index: index, Quiet: index - min(index, s.labeled)}
+	p := cluster.Position{Group: s.group, Index: index, Quiet: index - min(index, s.labeled)}
+	if s.LastSplit != 0 && index >= s.LastSplit { // all cuts have the earlier ones
+		p.Split = &s.splits[len(s.splits)-1]
+	}
+	return p
 }
 
 // Labels returns the sorted hashes of all labels, or cluster.OverBudget if there are more than limit.

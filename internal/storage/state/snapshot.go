@@ -31,7 +31,7 @@ func (s *State) encode(data []byte, take func([]byte) []byte) []byte {
 		Counters: s.Counters, Series: len(s.index.series), Arrivals: s.manifest.arrivals,
 		Jobs: s.jobs, Lasting: s.lasting, Pins: s.pins, Packed: s.receipts.order, Rules: s.rules.plain(), Gaps: s.index.gaps(),
 		Eras: s.storedEras(), Tombstones: s.storedTombstones(), Deletions: s.storedDeletions(),
-		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring,
+		DeleteIDs: s.deleteIDs.stored(), Restoring: s.restoring, Splits: s.splits, Origin: s.origin,
 	}
 	for _, f := range s.manifest.files {
 		header.Files = append(header.Files, storedFile{manifest.Built{Ref: *f.ref, Window: f.window}, f.Lifetime, f.runs})
@@ -92,6 +92,7 @@ func (s *State) decode(data []byte) error {
 		headBytes int
 	)
 	for range header.Series {
+		s.progress.Add(1)
 		var stored storedSeries
 		data, err = stored.UnmarshalMsg(data)
 		if err != nil {
@@ -151,7 +152,7 @@ func (s *State) decode(data []byte) error {
 	for _, d := range header.DeleteIDs {
 		s.deleteIDs.add(d)
 	}
-	s.restoring = header.Restoring
+	s.restoring, s.splits, s.origin = header.Restoring, header.Splits, header.Origin
 	s.Counters, s.jobs, s.lasting, s.pins = header.Counters, header.Jobs, header.Lasting, header.Pins
 	s.HeadBytes = int64(headBytes)
 	s.restoreRules(header.Rules, header.Eras)

@@ -38,7 +38,9 @@ type State struct {
 	entombed     []*record // the series that have tombstones
 	deletions    deletions
 	deleteIDs    deleteIDs
-	restoring    []Restoring         // by epoch, latest first
+	restoring    []Restoring     // by epoch, latest first
+	splits       []cluster.Split // its birth, if it is a child, and then its own children
+	origin       *Origin
 	labeled      uint64              // no later entry brought a new label; a restored replica may know less than the others
 	restores     int                 // counts the times that all of the above was replaced
 	claims       map[uint64][]uint32 // the series that open jobs have defined; a restored replica knows none
@@ -51,7 +53,7 @@ type State struct {
 	SealBegun sched.Signal
 	sealPlan  atomic.Pointer[sealPlan] // of an open job; not replicated
 
-	progress atomic.Uint64 // counts the series and files that steps which visit them all have come to
+	progress *atomic.Uint64 // counts the series and files that steps which visit them all have come to
 
 	audited   audited
 	differsAt atomic.Uint64
@@ -62,7 +64,7 @@ type State struct {
 
 // New returns the empty state.
 func New(group cluster.GroupID) *State {
-	s := &State{group: group}
+	s := &State{group: group, progress: new(atomic.Uint64)}
 	s.reset()
 	return s
 }
@@ -74,6 +76,7 @@ func (s *State) reset() {
 	s.jobs, s.lasting, s.pins, s.receipts, s.rules = nil, nil, nil, receipts{}, nil
 	s.eras, s.entombed, s.deletions = nil, nil, deletions{}
 	s.deleteIDs, s.restoring = deleteIDs{}, nil
+	s.splits, s.origin = nil, nil
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
 	s.differsAt.Store(0)
@@ -112,7 +115,7 @@ func (s *State) SeriesCount() int {
 
 // Apply applies one committed entry. The result is a *Result. It must not run beside itself or Restore.
 func (s *State) Apply(index, term uint64, data []byte) any {
-	entry, rest := s.decodeAndPrepare(index, data)
+	entry, rest := s.decodeAndPrepare(index, term, data)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.Applied = index
@@ -133,14 +136,14 @@ func (s *State) Apply(index, term uint64, data []byte) any {
 	}
 	labels := len(s.index.byLabel)
 	result := entry.apply(s, rest)
-	if len(s.index.byLabel) > labels {
+	if len(s.index.byLabel) > labels || len(s.index.byLabel) < labels && s.LastSplit != 0 { // lists should lose what has moved
 		s.labeled = index
 	}
 	return result
 }
 
 // decodeAndPrepare needs no lock, as it changes nothing that readers see. Raft's own entries give nil.
-func (s *State) decodeAndPrepare(index uint64, data []byte) (Entry, []byte) {
+func (s *State) decodeAndPrepare(index, term uint64, data []byte) (Entry, []byte) {
 	if len(data) == 0 {
 		return nil, nil
 	}
@@ -154,6 +157,8 @@ func (s *State) decodeAndPrepare(index uint64, data []byte) (Entry, []byte) {
 		e.prepare(s)
 	case *Audit:
 		e.prepare(s, index)
+	case *Split:
+		e.prepare(s, index, term)
 	}
 	return entry, rest
 }
@@ -162,6 +167,8 @@ func (s *State) decodeAndPrepare(index uint64, data []byte) (Entry, []byte) {
 type Result struct {
 	// Stale means that the entry was prepared against a state that has since changed, and did nothing.
 	Stale bool
+	// Moved means that a part is stale for good, and must be divided: the group has split.
+	Moved bool
 	// Clash means that an Adopt did not fit what the group has.
 	Clash bool
 	// Receipt is the outcome of a write.

@@ -1,9 +1,14 @@
 package state
 
-import "github.com/shardline/shardline/internal/format/manifest"
+import (
+	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
 
 //go:generate go tool msgp -file stored.go -o stored_gen.go -io=false -tests=false -unexported
-//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring
+//msgp:vartuple LastingJob Lifetime Cutoff Era OwnCutoff Tombstone Buried storedTombstones Deletion Arrivals packedReceipt storedSeries storedFile idGap runTable Adoption DeleteID Restoring Origin
+//msgp:replace cluster.GroupID with:uint32
+//msgp:replace cluster.NodeID with:uint32
 
 // Counters are the state's plain numbers.
 type Counters struct {
@@ -26,6 +31,8 @@ type Counters struct {
 	LatePoints    int64 // head points that lie between sealed points of their series, past its first few
 	Adoption      Adoption
 	LostDeletes   uint64 // the latest Began of the deletes whose progress the group has forgotten
+	LastSplit     uint64 // the last entry that gave devices away, or that the group was born at
+	Modulus       int    // of its devices, since then: see cluster.Homes
 }
 
 // Adoption is how far the latest restore has come.
@@ -141,6 +148,16 @@ type storedState struct {
 	Restoring  []Restoring
 	Gaps       []idGap // ascending
 	Lasting    []LastingJob
+	Splits     []cluster.Split
+	Origin     *Origin
+}
+
+// Origin is what a replica of a child starts from. It never changes.
+type Origin struct {
+	Child       cluster.GroupID
+	Term, Index uint64
+	Voters      []cluster.NodeID
+	State       []byte // a snapshot
 }
 
 // LastingJob is an open job whose Begin named the node that runs it.

@@ -3,6 +3,7 @@
 package state
 
 import (
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/tinylib/msgp/msgp"
 )
 
@@ -293,9 +294,9 @@ func (z *Buried) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 20
+	// map header, size 22
 	// string "Applied"
-	o = append(o, 0xde, 0x0, 0x14, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
+	o = append(o, 0xde, 0x0, 0x16, 0xa7, 0x41, 0x70, 0x70, 0x6c, 0x69, 0x65, 0x64)
 	o = msgp.AppendUint64(o, z.Applied)
 	// string "Term"
 	o = append(o, 0xa4, 0x54, 0x65, 0x72, 0x6d)
@@ -358,6 +359,12 @@ func (z *Counters) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "LostDeletes"
 	o = append(o, 0xab, 0x4c, 0x6f, 0x73, 0x74, 0x44, 0x65, 0x6c, 0x65, 0x74, 0x65, 0x73)
 	o = msgp.AppendUint64(o, z.LostDeletes)
+	// string "LastSplit"
+	o = append(o, 0xa9, 0x4c, 0x61, 0x73, 0x74, 0x53, 0x70, 0x6c, 0x69, 0x74)
+	o = msgp.AppendUint64(o, z.LastSplit)
+	// string "Modulus"
+	o = append(o, 0xa7, 0x4d, 0x6f, 0x64, 0x75, 0x6c, 0x75, 0x73)
+	o = msgp.AppendInt(o, z.Modulus)
 	return
 }
 
@@ -533,6 +540,18 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "LostDeletes")
 				return
 			}
+		case "LastSplit":
+			z.LastSplit, bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "LastSplit")
+				return
+			}
+		case "Modulus":
+			z.Modulus, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Modulus")
+				return
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -547,7 +566,7 @@ func (z *Counters) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Counters) Msgsize() (s int) {
-	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size
+	s = 3 + 8 + msgp.Uint64Size + 5 + msgp.Uint64Size + 6 + msgp.Uint64Size + 11 + msgp.Uint64Size + 10 + msgp.Uint64Size + 9 + msgp.Uint64Size + 11 + msgp.Uint64Size + 12 + msgp.Uint64Size + 11 + msgp.Uint64Size + 11 + msgp.Uint64Size + 8 + msgp.Int64Size + 11 + msgp.Uint64Size + 13 + msgp.Uint64Size + 14 + msgp.Uint64Size + 11 + msgp.Int64Size + 11 + msgp.Int64Size + 10 + msgp.Int64Size + 11 + msgp.Int64Size + 9 + 1 + msgp.Uint64Size + msgp.Uint32Size + msgp.Uint32Size + 12 + msgp.Uint64Size + 10 + msgp.Uint64Size + 8 + msgp.IntSize
 	return
 }
 
@@ -1121,6 +1140,110 @@ func (z *Lifetime) UnmarshalMsg(bts []byte) (o []byte, err error) {
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Lifetime) Msgsize() (s int) {
 	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.PieceOf) * (msgp.Uint64Size))
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
+func (z *Origin) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 5
+	o = append(o, 0x95)
+	o = msgp.AppendUint32(o, uint32(z.Child))
+	o = msgp.AppendUint64(o, z.Term)
+	o = msgp.AppendUint64(o, z.Index)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
+	for za0001 := range z.Voters {
+		o = msgp.AppendUint32(o, uint32(z.Voters[za0001]))
+	}
+	o = msgp.AppendBytes(o, z.State)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Origin) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Child")
+				return
+			}
+			z.Child = cluster.GroupID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Term, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Term")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Index, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Index")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Voters")
+			return
+		}
+		if cap(z.Voters) >= int(zb0003) {
+			z.Voters = (z.Voters)[:zb0003]
+		} else {
+			z.Voters = make([]cluster.NodeID, zb0003)
+		}
+		for za0001 := range z.Voters {
+			{
+				var zb0004 uint32
+				zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0001)
+					return
+				}
+				z.Voters[za0001] = cluster.NodeID(zb0004)
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.State, bts, err = msgp.ReadBytesBytes(bts, z.State)
+		if err != nil {
+			err = msgp.WrapError(err, "State")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Origin) Msgsize() (s int) {
+	s = 1 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.State)
 	return
 }
 
@@ -1890,9 +2013,9 @@ func (z *storedSeries) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 16
+	// map header, size 18
 	// string "Counters"
-	o = append(o, 0xde, 0x0, 0x10, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
+	o = append(o, 0xde, 0x0, 0x12, 0xa8, 0x43, 0x6f, 0x75, 0x6e, 0x74, 0x65, 0x72, 0x73)
 	o, err = z.Counters.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Counters")
@@ -2060,6 +2183,27 @@ func (z *storedState) MarshalMsg(b []byte) (o []byte, err error) {
 		o = append(o, 0x92)
 		o = msgp.AppendUint64(o, z.Lasting[za0015].Job)
 		o = msgp.AppendUint32(o, z.Lasting[za0015].Runner)
+	}
+	// string "Splits"
+	o = append(o, 0xa6, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x73)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Splits)))
+	for za0016 := range z.Splits {
+		o, err = z.Splits[za0016].MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Splits", za0016)
+			return
+		}
+	}
+	// string "Origin"
+	o = append(o, 0xa6, 0x4f, 0x72, 0x69, 0x67, 0x69, 0x6e)
+	if z.Origin == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Origin.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Origin")
+			return
+		}
 	}
 	return
 }
@@ -2518,6 +2662,42 @@ func (z *storedState) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					}
 				}
 			}
+		case "Splits":
+			var zb0021 uint32
+			zb0021, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Splits")
+				return
+			}
+			if cap(z.Splits) >= int(zb0021) {
+				z.Splits = (z.Splits)[:zb0021]
+			} else {
+				z.Splits = make([]cluster.Split, zb0021)
+			}
+			for za0016 := range z.Splits {
+				bts, err = z.Splits[za0016].UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Splits", za0016)
+					return
+				}
+			}
+		case "Origin":
+			if msgp.IsNil(bts) {
+				bts, err = msgp.ReadNilBytes(bts)
+				if err != nil {
+					return
+				}
+				z.Origin = nil
+			} else {
+				if z.Origin == nil {
+					z.Origin = new(Origin)
+				}
+				bts, err = z.Origin.UnmarshalMsg(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Origin")
+					return
+				}
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2587,7 +2767,16 @@ func (z *storedState) Msgsize() (s int) {
 	for za0013 := range z.Restoring {
 		s += z.Restoring[za0013].Msgsize()
 	}
-	s += 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (12 + msgp.Uint64Size + msgp.Uint32Size))
+	s += 5 + msgp.ArrayHeaderSize + (len(z.Gaps) * (13 + msgp.Uint32Size + msgp.Uint32Size)) + 8 + msgp.ArrayHeaderSize + (len(z.Lasting) * (12 + msgp.Uint64Size + msgp.Uint32Size)) + 7 + msgp.ArrayHeaderSize
+	for za0016 := range z.Splits {
+		s += z.Splits[za0016].Msgsize()
+	}
+	s += 7
+	if z.Origin == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Origin.Msgsize()
+	}
 	return
 }
 

@@ -1,0 +1,45 @@
+package batch
+
+import "slices"
+
+// Halves is a Part divided between its group and the child that has split from it.
+type Halves struct {
+	Parts    []Part     // one or two
+	ordinals [][]uint32 // that their points have in the whole
+}
+
+// Halve divides a Part by twice its Modulus.
+func Halve(whole Part) (Halves, error) {
+	var (
+		b Builder
+		r Reader
+	)
+	for r.Reset(whole.Data); r.Next(); {
+		b.AddColumn(string(r.Device), string(r.Name), r.T, r.V, 0)
+	}
+	h := Halves{Parts: b.Split(2 * whole.Modulus)}
+	for _, half := range h.Parts {
+		h.ordinals = append(h.ordinals, b.Indexes(half))
+	}
+	return h, r.Err()
+}
+
+// Join returns the outcome of the whole, from those of the Parts.
+func (h Halves) Join(outcomes []Outcome) (whole Outcome) {
+	join := func(list func(*Outcome) []uint32) (joined []uint32) {
+		for i := range h.Parts {
+			for _, ordinal := range list(&outcomes[i]) {
+				joined = append(joined, h.ordinals[i][ordinal])
+			}
+		}
+		slices.Sort(joined)
+		return joined
+	}
+	for i := range h.Parts {
+		whole.Replays += outcomes[i].Replays
+	}
+	whole.Conflicts = join(func(o *Outcome) []uint32 { return o.Conflicts })
+	whole.TooOld = join(func(o *Outcome) []uint32 { return o.TooOld })
+	whole.NoRoom = join(func(o *Outcome) []uint32 { return o.NoRoom })
+	return whole
+}
