@@ -114,3 +114,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [export-replan](export-replan.md) | An export plans anew when its data has moved |
 | [merges-in-pieces](merges-in-pieces.md) | Merges in pieces, under one scheduler |
 | [grid-levels](grid-levels.md) | Stored levels for the grid |
+| [splitting-groups](splitting-groups.md) | Growing by splitting groups |
