@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"testing"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -19,10 +20,24 @@ func TestGridChartsOfAwkwardSeriesEqualReference(t *testing.T) {
 				if req.Method == chart.LTTB {
 					req.Method = chart.LTTBTime
 				}
+				if g, ok := chart.GridOf(req.Method, req.Start, req.End, req.Points); ok && w.rng.IntN(2) == 0 {
+					req.GapNanos = int64(min(g.Step, math.MaxInt64))
+				}
 				w.nodes[0].mustChart(req)
 			}
 		})
 	}
+}
+
+func TestGapsOfAStepAddLittleToTheBillOfM4(t *testing.T) {
+	w := newWorld(1, 3, 2)
+	w.addWalks("a", 240, 2, 4000, 0)
+	w.run(t, func() {
+		req := request("a", 1500)
+		req.Method, req.Grid, req.End = chart.M4, true, 8000
+		req.GapNanos = int64(req.Drawn().Step)
+		w.nodes[0].mustChart(req)
+	})
 }
 
 func TestGridIsRefusedWhereItHasNoMeaning(t *testing.T) {

@@ -124,7 +124,12 @@ func (q *query) collect(out *lineBuffers, plans []plan) error {
 		}
 		if q.spec.GapNanos > 0 {
 			var ok bool
-			line.Gaps, ok = p.jobs[len(p.jobs)-1].(stitch.GapFinder).Gaps()
+			if finder, asked := p.jobs[len(p.jobs)-1].(stitch.GapFinder); asked {
+				line.Gaps, ok = finder.Gaps()
+			} else {
+				line.Gaps = q.spec.GapsBetween(job.Result(nil, nil))
+				ok = len(line.Gaps) <= q.spec.MaxGaps
+			}
 			if !ok {
 				return wire.OverBudget(chart.BudgetBytes+1, "gaps: %v has more than %d gaps longer than %v; ask for longer gaps, or fewer series",
 					p.Series, q.spec.MaxGaps, time.Duration(q.spec.GapNanos))

@@ -83,7 +83,7 @@ func (s *sampler) start(p *plan) {
 		}
 	}
 	p.jobs = append(p.lists[0][:0], job)
-	if q.spec.GapNanos > 0 {
+	if q.spec.GapNanos > 0 && !q.spec.GapsInPicks() {
 		p.jobs = append(p.jobs, stitch.NewGaps(&q.spec, s.shapes))
 	}
 	p.active = append(p.lists[1][:0], p.jobs...)

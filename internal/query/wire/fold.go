@@ -101,7 +101,7 @@ type StretchEnds struct {
 	FirstV, LastV float64
 }
 
-// Batch is stretches of series that lie in the same files, and differ in little else.
+// Batch is stretches of series whose files have the same holders, and that differ in little else.
 type Batch struct {
 	Files       []cluster.FileRef
 	First, Last int64 // what to take of them
@@ -113,10 +113,10 @@ type Batch struct {
 	Patches     []byte `msg:",zerocopy"` // one after another, with each group's together
 }
 
-// Patch is a stretch of one series. Without Parts, it is the series' run in the only file.
+// Patch is a stretch of one series. Without Parts, it is the series' run in one File.
 type Patch struct {
-	Group, ID uint32
-	Parts     []PatchPart // the series, and then the other fields that the condition needs
+	Group, ID, File uint32
+	Parts           []PatchPart // the series, and then the other fields that the condition needs
 }
 
 // PatchPart is the points of one series in a Patch.

@@ -1092,10 +1092,11 @@ func (z *Folded) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Patch) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendUint32(o, z.Group)
 	o = msgp.AppendUint32(o, z.ID)
+	o = msgp.AppendUint32(o, z.File)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Parts)))
 	for za0001 := range z.Parts {
 		o, err = z.Parts[za0001].MarshalMsg(o)
@@ -1127,6 +1128,14 @@ func (z *Patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		z.ID, bts, err = msgp.ReadUint32Bytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "ID")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.File, bts, err = msgp.ReadUint32Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "File")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1167,7 +1176,7 @@ func (z *Patch) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Patch) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.Uint32Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Parts {
 		s += z.Parts[za0001].Msgsize()
 	}

@@ -163,13 +163,11 @@ func (t *foldTask) answerBatch(b *wire.Batch) ([]byte, error) {
 	return wire.Encode(&t.out), err
 }
 
-var onlyFile = []uint32{0}
-
 // foldPatch adds a stretch to the folder's group.
 func (t *foldTask) foldPatch(b *wire.Batch, files []*slice.File, p *wire.Patch) error {
 	parts := p.Parts
 	if len(parts) == 0 {
-		parts = []wire.PatchPart{{ID: p.ID, First: b.First, Runs: onlyFile}}
+		parts = []wire.PatchPart{{ID: p.ID, First: b.First, Runs: []uint32{p.File}}}
 	}
 	err := t.load(&t.Part, b, files, &parts[0])
 	t.folder.Begin(b.Lone)

@@ -1,7 +1,8 @@
 package worker
 
 import (
-	"fmt"
+	"encoding/binary"
+	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -14,12 +15,13 @@ const (
 	batchWork = 40 * wire.ChunkWork
 	// workPerByte is what must be done for each byte that a group's sheet takes, before the group goes on in another batch.
 	workPerByte = 80
+	// batchFiles is how many files a batch may have before it is given another patch. They are all open at once.
+	batchFiles = 128
 )
 
 // batchKind is what the patches of a batch share.
 type batchKind struct {
-	file        cluster.FileID
-	moreFiles   string
+	holders     string // of each of a patch's files
 	first, last int64
 	own         int
 	tests       uint32
@@ -31,31 +33,63 @@ type openBatch struct {
 	size fold.Size // of the group at work
 }
 
+// place returns the index of a file, which it adds if need be.
+func (b *openBatch) place(file *cluster.FileRef) uint32 {
+	for i := len(b.Files) - 1; i >= 0; i-- { // neighbouring series mostly share theirs
+		if b.Files[i].ID == file.ID {
+			return uint32(i)
+		}
+	}
+	b.Files = append(b.Files, *file)
+	return uint32(len(b.Files) - 1)
+}
+
 // batcher sorts patches into batches, one group after another.
 type batcher struct {
 	plan    *fold.Plan
-	open    map[batchKind]*openBatch
+	open    map[batchKind][]*openBatch
 	all     []*openBatch
 	touched []*openBatch // by the group at work
+	key     []byte
 }
 
-func (b *batcher) add(kind batchKind, files []*cluster.FileRef, patch *wire.Patch, span stitch.Piece) {
-	kind.file = files[0].ID
-	for _, file := range files[1:] {
-		kind.moreFiles += fmt.Sprint(file.ID, ";")
+// batchFor returns a batch of the kind that has other patches of the same time, so that their sheets merge.
+func (b *batcher) batchFor(kind batchKind, span stitch.Piece) *openBatch {
+	if b.open == nil {
+		b.open = map[batchKind][]*openBatch{}
 	}
-	batch := b.open[kind]
-	if batch == nil || b.full(batch) {
-		batch = &openBatch{Batch: wire.Batch{
-			First: kind.first, Last: kind.last, From: span.First, To: span.Last, Own: kind.own, Tests: kind.tests, Lone: kind.lone,
-		}}
-		for _, file := range files {
-			batch.Files = append(batch.Files, *file)
+	open := b.open[kind]
+	at := slices.IndexFunc(open, func(batch *openBatch) bool { return batch.From <= span.Last && span.First <= batch.To })
+	if at >= 0 && !b.full(open[at]) {
+		return open[at]
+	}
+	batch := &openBatch{Batch: wire.Batch{
+		First: kind.first, Last: kind.last, From: span.First, To: span.Last, Own: kind.own, Tests: kind.tests, Lone: kind.lone,
+	}}
+	if b.all = append(b.all, batch); at >= 0 {
+		open[at] = batch
+	} else {
+		b.open[kind] = append(open, batch)
+	}
+	return batch
+}
+
+// add takes a patch whose runs are given as indexes in files.
+func (b *batcher) add(kind batchKind, files []*cluster.FileRef, patch *wire.Patch, span stitch.Piece) {
+	b.key = b.key[:0]
+	for _, file := range files {
+		for _, id := range file.Holders {
+			b.key = binary.AppendUvarint(b.key, uint64(id))
 		}
-		if b.open == nil {
-			b.open = map[batchKind]*openBatch{}
+		b.key = append(b.key, 0)
+	}
+	kind.holders = string(b.key)
+	batch := b.batchFor(kind, span)
+	patch.File = batch.place(files[0])
+	for _, part := range patch.Parts {
+		for i, file := range part.Runs {
+			part.Runs[i] = batch.place(files[file])
 		}
-		b.open[kind], b.all = batch, append(b.all, batch)
 	}
 	if batch.size.Stretches == 0 {
 		b.touched = append(b.touched, batch)
@@ -67,7 +101,7 @@ func (b *batcher) add(kind batchKind, files []*cluster.FileRef, patch *wire.Patc
 }
 
 func (b *batcher) full(batch *openBatch) bool {
-	return batch.Work >= batchWork && batch.Work >= workPerByte*b.plan.CellBytes()*b.plan.Sheet(batch.size).Cells
+	return len(batch.Files) >= batchFiles || batch.Work >= batchWork && batch.Work >= workPerByte*b.plan.CellBytes()*b.plan.Sheet(batch.size).Cells
 }
 
 // closeGroup returns the size of what has been added since the last call.

@@ -201,7 +201,7 @@ func (h *homeFold) sendRun(view *home.View, run *home.Run, first, last int64) {
 	kind, patch := h.kind, wire.Patch{Group: h.group, ID: view.ID}
 	kind.first, kind.last = first, last
 	if holes := view.Hidden.In(run.File.ID); holes != nil {
-		patch.Parts = []wire.PatchPart{{ID: view.ID, First: first, Runs: onlyFile, Holes: holes}}
+		patch.Parts = []wire.PatchPart{{ID: view.ID, First: first, Runs: []uint32{0}, Holes: holes}}
 	}
 	h.batches.add(kind, []*cluster.FileRef{run.File}, &patch, span)
 }

@@ -28,7 +28,11 @@ func (s *Spec) GapBytes(rawPoints int64, slices int) int64 {
 		return 0
 	}
 	fit := uint64(s.End-s.Start) / uint64(s.GapNanos)
-	return 4*PointBytes*int64(min(fit, uint64(rawPoints), uint64(s.MaxGaps))) + 128*int64(slices)
+	bytes := 2 * PointBytes * int64(min(fit, uint64(rawPoints), uint64(s.MaxGaps)))
+	if s.GapsInPicks() { // they do not travel
+		return bytes
+	}
+	return 2*bytes + 128*int64(slices)
 }
 
 // BytesPerPoint returns the most that one more of s.Points adds to Bytes.

@@ -84,3 +84,19 @@ func (g *Gaps) Gaps() ([]chart.Gap, bool) {
 	}
 	return gaps, len(gaps) <= g.spec.MaxGaps
 }
+
+// GapsInPicks reports whether a chart's own picks show all its gaps. On the grid, a gap of over a step lies between the last
+// point of a column and the first of another, and m4 picks both.
+func (s *Spec) GapsInPicks() bool {
+	return s.Method == chart.M4 && s.Step != 0 && s.GapNanos > 0 && uint64(s.GapNanos) >= s.Step
+}
+
+// GapsBetween returns the gaps of a chart that has GapsInPicks.
+func (s *Spec) GapsBetween(t []int64, v []float64) (gaps []chart.Gap) {
+	for i := 1; i < len(t); i++ {
+		if uint64(t[i]-t[i-1]) > uint64(s.GapNanos) {
+			gaps = append(gaps, chart.Gap{BeforeT: t[i-1], AfterT: t[i], BeforeV: v[i-1], AfterV: v[i]})
+		}
+	}
+	return gaps
+}

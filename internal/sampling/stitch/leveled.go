@@ -276,7 +276,7 @@ func (c *Leveled) advance() {
 	c.done = c.done || c.err != nil
 }
 
-// joinColumns makes an m4 chart. A gap of over a step lies between the last point of a column and the first of another.
+// joinColumns makes an m4 chart.
 func (c *Leveled) joinColumns(s *leveledScratch) {
 	t, v, raw := s.points.t, s.points.v, int64(0)
 	for i := 0; i < len(c.spans) && c.err == nil; i++ {
@@ -297,10 +297,8 @@ func (c *Leveled) joinColumns(s *leveledScratch) {
 	if uint64(c.level.Step()) < c.spec.Step {
 		t, v = levels.Columns(t, v, int64(c.spec.Step))
 	}
-	for i := 1; i < len(t) && c.findsGaps(); i++ {
-		if uint64(t[i]-t[i-1]) > uint64(c.spec.GapNanos) {
-			c.gaps = append(c.gaps, chart.Gap{BeforeT: t[i-1], AfterT: t[i], BeforeV: v[i-1], AfterV: v[i]})
-		}
+	if c.spec.GapsInPicks() {
+		c.gaps = c.spec.GapsBetween(t, v)
 	}
 	s.points = columns{t, v}
 	c.finish(s, raw, c.findsGaps())
