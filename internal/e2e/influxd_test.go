@@ -32,6 +32,7 @@ dir = "meta"
 [data]
 dir = "data"
 wal-dir = "wal"
+cache-snapshot-write-cold-duration = "10s"
 query-log-enabled = false
 [monitor]
 store-enabled = false
