@@ -317,6 +317,9 @@ func (a *aggregation) rows(p points, in *input) (points, error) {
 		a.fill.apply(p.v, in.counts())
 	}
 	made := len(p.t)
+	if err := a.session.spendWork(made, stageNanos*int64(len(in.stages))); err != nil {
+		return p, err
+	}
 	for _, s := range in.stages {
 		p = s.apply(p)
 	}

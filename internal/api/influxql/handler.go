@@ -59,10 +59,11 @@ type session struct {
 	database string
 	policy   string
 	now      time.Time
-	cells    int // in its tables
-	picks    int // of its samples
-	tags     int // of their groups
-	listed   int // rows of SHOW statements
+	cells    int           // in its tables
+	picks    int           // of its samples
+	tags     int           // of their groups
+	listed   int           // rows of SHOW statements
+	work     time.Duration // of its formulas and stages
 }
 
 func (h handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -276,6 +276,7 @@ func TestOutsideTheSubset(t *testing.T) {
 		`SELECT wind FROM scada WHERE mean(wind) > 1`:                                    "is not supported",
 		`SELECT * FROM (SELECT * FROM (SELECT * FROM scada))`:                            "no subquery itself",
 		`SELECT * FROM scada, (SELECT * FROM scada)`:                                     "the only source",
+		`SELECT ` + strings.Repeat("sin(", 99) + `max(wind)` + strings.Repeat(")", 99) + ` FROM scada WHERE time < 300s GROUP BY time(1ms)`: "would take over",
 		`SELEKT`: "error parsing query",
 		`SHOW SERIES WHERE ` + strings.Repeat(`(a='1' OR b='1') AND `, 40) + `true`: "alternatives",
 	} {

@@ -199,6 +199,9 @@ func (s *session) selectSamples(ctx context.Context, st *ql.SelectStatement, sel
 				slices.Reverse(values)
 			}
 			t.t, t.cells = page(times, st.Offset, st.Limit), []cells{{v: page(values, st.Offset, st.Limit)}}
+			if err := s.spendWork(len(t.t), f.formula.Nanos()); err != nil {
+				return nil, err
+			}
 			if len(t.t) > 0 {
 				t.cells[0] = evaluate(f.formula, t.cells, len(t.t))
 				tables = append(tables, t)

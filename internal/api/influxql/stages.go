@@ -39,6 +39,9 @@ var transforms = map[string]transform{
 	"cumulative_sum":          {start: running, keepsWhole: true},
 }
 
+// stageNanos is about the most that a stage takes for a value.
+const stageNanos = 60
+
 // stage is a transform with its argument.
 type stage struct {
 	transform

@@ -97,5 +97,11 @@ func (s *session) fold(ctx context.Context, sel selection, names []string, spec 
 	if err != nil {
 		return nil, refuse("%v", err)
 	}
+	for _, one := range found {
+		_, work := plan.Stretch(one.T[0], one.T[len(one.T)-1], int64(len(one.T)))
+		if err := s.spendWork(int(work), fold.WorkNanos); err != nil {
+			return nil, err
+		}
+	}
 	return fold.Local(plan, found)
 }

@@ -27,6 +27,16 @@ func (s *session) spend(rows, columns int) error {
 	return nil
 }
 
+// maxWork bounds about how long one request's formulas and stages take at the gateway.
+const maxWork = 5 * time.Second
+
+func (s *session) spendWork(rows int, nanos int64) error {
+	if s.work += time.Duration(int64(rows) * nanos); s.work > maxWork {
+		return refuse("the functions would take over %v on so many values: choose longer windows, a shorter range or fewer series", maxWork)
+	}
+	return nil
+}
+
 // maxPicks bounds the points of one request's samples, at 16 bytes each. Each line counts as linePicks more.
 const maxPicks, linePicks = chart.BudgetBytes / 16, 16
 
@@ -137,6 +147,9 @@ func (all groups[M]) tables(q *tableSelect, inputsOf func([]M) ([]int64, []cells
 		t, inputs, err := inputsOf(g.members)
 		if err == nil {
 			err = q.session.spend(len(t), max(0, len(columns)-1-len(inputs)))
+		}
+		for i := 0; i < len(q.list.formulas) && err == nil; i++ {
+			err = q.session.spendWork(len(t), q.list.formulas[i].Nanos())
 		}
 		if err != nil {
 			return nil, err

@@ -92,6 +92,19 @@ func (f Formula) Valid(inputs int) bool {
 	return depth == 1
 }
 
+// Nanos returns about how long a row takes.
+func (f Formula) Nanos() (total int64) {
+	for _, s := range f {
+		switch s.Op {
+		case "exp", "ln", "log2", "log10", "log", "pow", "sin", "cos", "tan", "asin", "acos", "atan", "atan2", "%", WholeRemainder:
+			total += 300
+		default:
+			total += 2
+		}
+	}
+	return total
+}
+
 // blockRows keeps the stack in the processor's cache.
 const blockRows = 512
 

@@ -5,13 +5,11 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
-	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
 )
@@ -24,7 +22,11 @@ type homeFold struct {
 	batches batcher
 	stored  storedRuns
 	ends    endPicker
-	byName  map[series.Series]*home.View // if there are operands
+
+	read       func(*home.Selection) (*home.Reading, error)
+	members    []member
+	operandIDs map[series.Series]uint32
+	views      map[uint32]*home.View // by ID, of the members at hand
 
 	// The group and the series at work.
 	group uint32
@@ -36,7 +38,6 @@ type homeFold struct {
 func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	w, h := t.worker, &homeFold{foldTask: t, batches: batcher{plan: t.plan}}
 	sel := home.Selection{First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries}
-	sel.OnlyLast = t.plan.Stored() && t.plan.Single() && t.plan.Functions == chart.SetOf(chart.Last)
 	for _, text := range t.Selectors {
 		selector, err := series.ParseSelector(text)
 		if err != nil {
@@ -53,16 +54,13 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 		return nil, err
 	}
 	err := t.run(func() error {
-		sel.Room = &t.room
-		reading, err := w.cfg.Home.ReadOnCore(t.ctx, ask.Group, ask.Index, &sel, t.core.without)
-		if cluster.Is(err, cluster.OverBudget) {
-			return wire.TooManySeries(sel.MaxSeries)
+		h.read = func(sel *home.Selection) (*home.Reading, error) {
+			return w.cfg.Home.ReadOnCore(t.ctx, ask.Group, ask.Index, sel, t.core.without)
 		}
-		if err != nil {
+		if err := h.list(sel); err != nil {
 			return err
 		}
-		h.quote.Layout = reading.Layout
-		return h.addAll(reading.Views, ask.Lone)
+		return h.addAll(ask.Lone)
 	})
 	if t.Quote {
 		return wire.Encode(&h.quote), err
@@ -70,31 +68,92 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	return wire.Encode(&t.out), err
 }
 
-func (h *homeFold) addAll(views []home.View, lone []uint64) error {
-	var members [][]*home.View
-	places, groupOf := map[series.Series]int{}, h.plan.Grouper()
-	h.byName = map[series.Series]*home.View{}
-	for i := range views {
-		view := &views[i]
-		if len(h.plan.Operands) > 0 {
-			h.byName[view.Series] = view
+// member is a series to fold.
+type member struct {
+	id, group uint32
+	device    series.Device
+}
+
+// list finds the members, in the order of their groups.
+func (h *homeFold) list(sel home.Selection) error {
+	places, groupOf := map[series.Series]uint32{}, h.plan.Grouper()
+	h.operandIDs, h.views = map[series.Series]uint32{}, map[uint32]*home.View{}
+	sel.NamesOnly, sel.Visit = true, func(views []home.View) {
+		for i := range views {
+			id, s := views[i].ID, views[i].Series
+			if slices.Contains(h.plan.Operands, fold.Operand{Field: s.Name}) {
+				h.operandIDs[s] = id
+			}
+			if !h.plan.Folds(s.Name) {
+				continue
+			}
+			name := groupOf(s)
+			at, known := places[name]
+			if !known {
+				at = uint32(len(places))
+				places[name], h.out.Groups = at, append(h.out.Groups, name)
+			}
+			h.members = append(h.members, member{id, at, s.Device})
 		}
-		if !h.plan.Folds(view.Series.Name) {
-			continue
-		}
-		name := groupOf(view.Series)
-		at, known := places[name]
-		if !known {
-			at, places[name], members, h.out.Groups = len(members), len(members), append(members, nil), append(h.out.Groups, name)
-		}
-		members[at] = append(members[at], view)
 	}
+	reading, err := h.read(&sel)
+	if cluster.Is(err, cluster.OverBudget) {
+		return wire.TooManySeries(sel.MaxSeries)
+	}
+	if err == nil {
+		h.quote.Layout = reading.Layout
+	}
+	slices.SortStableFunc(h.members, func(a, b member) int { return cmp.Compare(a.group, b.group) })
+	return err
+}
+
+// viewsAtOnce is how many members are read together. All of a large group's heads would take much memory.
+const viewsAtOnce = 128
+
+// readViews replaces the views with those of some members and their operands.
+func (h *homeFold) readViews(members []member) error {
+	sel := home.Selection{IDs: h.ids[:0], First: h.spec.Start, Last: h.spec.Last(), Layout: h.quote.Layout, Room: &h.room}
+	sel.OnlyLast = h.plan.Stored() && h.plan.Single() && h.plan.Functions == chart.SetOf(chart.Last)
+	for _, m := range members {
+		sel.IDs = append(sel.IDs, m.id)
+		for _, o := range h.plan.Operands {
+			if id, ok := h.operandIDs[series.Series{Name: o.Field, Device: m.device}]; ok {
+				sel.IDs = append(sel.IDs, id)
+			}
+		}
+	}
+	h.ids = sel.IDs
+	reading, err := h.read(&sel)
+	clear(h.views)
+	for i := 0; err == nil && i < len(reading.Views); i++ {
+		h.views[reading.Views[i].ID] = &reading.Views[i]
+	}
+	return err
+}
+
+func (h *homeFold) addMember(k int) error {
+	if k%viewsAtOnce == 0 {
+		if err := h.readViews(h.members[k:min(k+viewsAtOnce, len(h.members))]); err != nil {
+			return err
+		}
+	}
+	if view := h.views[h.members[k].id]; view != nil {
+		if err := h.add(*view); err != nil {
+			return err
+		}
+	}
+	return h.pause()
+}
+
+func (h *homeFold) addAll(lone []uint64) error {
+	next := 0
 	for i, name := range h.out.Groups {
 		hash := wire.GroupHash(name)
 		_, h.kind.lone = slices.BinarySearch(lone, hash)
 		h.group, h.here = uint32(i), fold.Size{}
-		for _, view := range members[i] {
-			if err := cmp.Or(h.add(*view), h.pause()); err != nil {
+		first := next
+		for ; next < len(h.members) && h.members[next].group == h.group; next++ {
+			if err := h.addMember(next); err != nil {
 				return err
 			}
 		}
@@ -104,7 +163,7 @@ func (h *homeFold) addAll(views []home.View, lone []uint64) error {
 			size.Add(h.plan.Sheet(h.here))
 		}
 		if size.Stretches > 0 {
-			h.quote.Groups = append(h.quote.Groups, wire.QuotedGroup{Hash: hash, Series: int64(len(members[i])), Size: wire.FoldSize(size)})
+			h.quote.Groups = append(h.quote.Groups, wire.QuotedGroup{Hash: hash, Series: int64(next - first), Size: wire.FoldSize(size)})
 		}
 		h.quote.Bytes += int64(len(name.Name) + len(name.Device))
 	}
@@ -117,214 +176,4 @@ func (h *homeFold) addAll(views []home.View, lone []uint64) error {
 		sched.Spend(h.worker.rt, wire.WorkTime(h.quote.Work))
 	}
 	return nil
-}
-
-// field is a series of a stretch's device: the one that is folded, or an operand.
-type field struct {
-	*home.View
-	operand int
-}
-
-func (h *homeFold) add(view home.View) error {
-	if view.First > h.spec.Last() {
-		return nil
-	}
-	fields := []field{{&view, -1}}
-	h.kind.own, h.kind.tests = -1, h.plan.Tests(view.Series)
-	for i, o := range h.plan.Operands {
-		if o.Field == view.Series.Name {
-			h.kind.own = i
-		} else if other := h.byName[series.Series{Name: o.Field, Device: view.Series.Device}]; other != nil {
-			fields = append(fields, field{other, i})
-		}
-	}
-	if len(fields) > 1 || h.plan.Ordered() {
-		return h.addInOrder(fields)
-	}
-	if h.plan.Stored() && h.spec.Aggregation.OnlyEnds() {
-		h.ends.keep(&view, h.plan.Functions, h.spec.Last())
-	}
-	// A series' runs and its head share no point, so each is a stretch, however they interleave.
-	h.refs, h.spans = h.refs[:0], h.spans[:0]
-	for i := range view.Runs {
-		h.addRun(&view, &view.Runs[i])
-	}
-	h.addStored(&view)
-	return h.addLoose(fields, view.First, h.spec.Last())
-}
-
-// within returns the span of a run in [first, last], and about how many points it has there.
-func within(run *home.Run, first, last int64) stitch.Piece {
-	p := stitch.Piece{First: max(run.First, first), Last: min(run.Last, last)}
-	if p.First <= p.Last {
-		share := (float64(uint64(p.Last-p.First)) + 1) / (float64(uint64(run.Last-run.First)) + 1)
-		p.Count = min(run.Count, int64(float64(run.Count)*share)+2)
-	}
-	return p
-}
-
-// addRun notes what a level has of a run, and leaves to its holders any cell that the range or expiry cuts.
-func (h *homeFold) addRun(view *home.View, run *home.Run) {
-	first, last, level := view.First, h.spec.Last(), h.stored.level
-	if run.Last < first || run.First > last {
-		return
-	}
-	if view.Hidden.In(run.File.ID) != nil || !h.stored.has(run) {
-		h.sendRun(view, run, first, last)
-		return
-	}
-	from, to := run.First, run.Last
-	if from < first {
-		from = level.Edge(first)
-	}
-	if to > last {
-		to = level.Edge(last+2) - level.Step() - 1
-	}
-	if from > to {
-		h.sendRun(view, run, first, last)
-		return
-	}
-	if run.First < first {
-		h.sendRun(view, run, first, from-1)
-	}
-	if run.Last > last {
-		h.sendRun(view, run, to+1, last)
-	}
-	h.refs, h.spans = append(h.refs, run.File), append(h.spans, within(run, from, to))
-}
-
-func (h *homeFold) sendRun(view *home.View, run *home.Run, first, last int64) {
-	span := within(run, first, last)
-	if span.Count == 0 {
-		return
-	}
-	kind, patch := h.kind, wire.Patch{Group: h.group, ID: view.ID}
-	kind.first, kind.last = first, last
-	if holes := view.Hidden.In(run.File.ID); holes != nil {
-		patch.Parts = []wire.PatchPart{{ID: view.ID, First: first, Runs: []uint32{0}, Holes: holes}}
-	}
-	h.batches.add(kind, []*cluster.FileRef{run.File}, &patch, span)
-}
-
-// addStored folds the spans from their levels. One whose level turns out to be lacking goes to its holders.
-func (h *homeFold) addStored(view *home.View) {
-	const readWork, cellsPerWork = 100, 4
-	for _, span := range h.spans {
-		size, _ := h.plan.Stretch(span.First, span.Last, span.Count)
-		h.here.Add(size)
-		h.quote.Work += readWork + (span.Last-span.First)/h.stored.level.Step()/cellsPerWork + 4*h.plan.Touched(span.First, span.Last, span.Count)
-	}
-	defer clear(h.refs)
-	if h.Quote || len(h.spans) == 0 {
-		return
-	}
-	pages := func(level levels.Level, first, last int64, visit func(int, int64, []byte)) {
-		h.stored.sides.Read(h.ctx, h.foldTask, &h.sides, h.refs, view.ID, level, first, last, visit)
-	}
-	h.folder.Begin(false)
-	h.EachStored(h.spec.Aggregation, h.stored.level, h.spans, pages, h.folder.Window, func(i int, whole bool) {
-		if span := h.spans[i]; whole {
-			h.folder.End()
-		} else {
-			h.sendRun(view, &home.Run{File: h.refs[i], First: span.First, Last: span.Last, Count: span.Count}, span.First, span.Last)
-		}
-		h.folder.Begin(false)
-	})
-}
-
-// loose returns a field's unsealed points in [first, last], as a part with no runs.
-func (f field) loose(first, last int64) wire.PatchPart {
-	from := slice.Search(f.T, max(first, f.First))
-	to, found := slices.BinarySearch(f.T, last)
-	if found {
-		to++
-	}
-	to = max(from, to)
-	return wire.PatchPart{Operand: f.operand, ID: f.ID, First: f.First, T: f.T[from:to], V: f.V[from:to]}
-}
-
-// addLoose folds the unsealed points in [first, last].
-func (h *homeFold) addLoose(fields []field, first, last int64) error {
-	patch := wire.Patch{Group: h.group, ID: fields[0].ID}
-	for _, f := range fields {
-		patch.Parts = append(patch.Parts, f.loose(first, last))
-	}
-	t := patch.Parts[0].T
-	if len(t) == 0 {
-		return nil
-	}
-	size, work := h.plan.Stretch(t[0], t[len(t)-1], int64(len(t)))
-	h.here.Add(size)
-	h.quote.Work += work
-	if h.Quote {
-		return nil
-	}
-	return h.foldPatch(&wire.Batch{First: first, Last: last, Own: h.kind.own, Tests: h.kind.tests, Lone: h.kind.lone}, nil, &patch)
-}
-
-// fieldRun is a run of one of a stretch's fields.
-type fieldRun struct {
-	*home.Run
-	field int
-}
-
-// addInOrder makes stretches that do not overlap: the runs of any of the fields that do, with the unsealed points among them,
-// and the unsealed points between two such.
-func (h *homeFold) addInOrder(fields []field) error {
-	next, last := fields[0].First, h.spec.Last()
-	var runs []fieldRun
-	for k, f := range fields {
-		for i := range f.Runs {
-			if run := &f.Runs[i]; run.Last >= next && run.First <= last {
-				runs = append(runs, fieldRun{run, k})
-			}
-		}
-	}
-	slices.SortStableFunc(runs, func(a, b fieldRun) int { return cmp.Compare(a.First, b.First) })
-	for len(runs) > 0 {
-		n, from, to := 1, max(runs[0].First, next), runs[0].Last
-		for ; n < len(runs) && runs[n].First <= to; n++ {
-			to = max(to, runs[n].Last)
-		}
-		if from > next {
-			if err := h.addLoose(fields, next, from-1); err != nil {
-				return err
-			}
-		}
-		h.sendRuns(fields, runs[:n], from, min(to, last))
-		if to >= last {
-			return nil
-		}
-		runs, next = runs[n:], to+1
-	}
-	return h.addLoose(fields, next, last)
-}
-
-func (h *homeFold) sendRuns(fields []field, runs []fieldRun, first, last int64) {
-	patch := wire.Patch{Group: h.group, ID: fields[0].ID}
-	for _, f := range fields {
-		patch.Parts = append(patch.Parts, f.loose(first, last))
-	}
-	span := stitch.Piece{First: first, Last: last, Count: int64(len(patch.Parts[0].T))}
-	if len(runs) == 1 && runs[0].field == 0 && !slices.ContainsFunc(patch.Parts, func(p wire.PatchPart) bool { return len(p.T) > 0 }) {
-		h.sendRun(fields[0].View, runs[0].Run, fields[0].First, h.spec.Last())
-		return
-	}
-	var files []*cluster.FileRef
-	for _, run := range runs {
-		at := slices.IndexFunc(files, func(f *cluster.FileRef) bool { return f.ID == run.File.ID })
-		if at < 0 {
-			at, files = len(files), append(files, run.File)
-		}
-		part := &patch.Parts[run.field]
-		part.Runs, part.Holes = append(part.Runs, uint32(at)), append(part.Holes, fields[run.field].Hidden.In(run.File.ID)...)
-		if run.field == 0 {
-			span.Count += within(run.Run, first, last).Count
-		}
-	}
-	if span.Count > 0 {
-		kind := h.kind
-		kind.first, kind.last = h.spec.Start, h.spec.Last()
-		h.batches.add(kind, files, &patch, span)
-	}
 }

@@ -15,6 +15,9 @@ const (
 	OpenBytes = 16 << 20
 )
 
+// WorkNanos is about how long a unit of work takes.
+const WorkNanos = 50
+
 // Size bounds some points of one group, and the sheets that they will make.
 type Size struct {
 	First, Last int64
@@ -39,7 +42,7 @@ func (s *Size) Add(o Size) {
 	}
 }
 
-// Stretch returns the size of at most so many points of a series, and the work of folding them, in units of 50 ns.
+// Stretch returns the size of at most so many points of a series, and the work of folding them, in units of WorkNanos.
 func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	windows := max(1, p.Touched(first, last, points))
 	size := Size{First: first, Last: last, Points: points, Stretches: 1, Inner: points / windows * max(0, windows-2)}
@@ -47,14 +50,14 @@ func (p *Plan) Stretch(first, last, points int64) (_ Size, work int64) {
 	if p.Stored() {
 		return size, work + min(points/16, 40*windows)
 	}
-	nanos := int64(4 + len(p.Where) + 3*len(p.Operands))
+	nanos := 4 + p.Where.Nanos() + 3*int64(len(p.Operands))
 	if p.squares || p.area != "" {
 		nanos += 6
 	}
 	if p.histogram || p.kept.Arg > BlockPoints {
 		nanos += 100
 	}
-	return size, work + points*nanos/50
+	return size, work + points*nanos/WorkNanos
 }
 
 // Sheet completes the size of the stretches that one Folder takes.
