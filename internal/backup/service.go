@@ -10,7 +10,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/backup/archive"
 	"github.com/shardline/shardline/internal/backup/store"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/backups"
@@ -66,7 +66,7 @@ type Service struct {
 
 	sentBytes, readBytes prometheus.Counter
 
-	mu     sync.Mutex
+	mu     locks.Mutex[Service]
 	stores map[ticket]store.Store
 	plans  map[string]*plan
 }
@@ -193,7 +193,7 @@ type action struct {
 	report  func(backups.Progress)
 	changed bool // it may have changed the cluster or the store
 
-	mu       sync.Mutex
+	mu       locks.Mutex[action]
 	progress backups.Progress
 	result   backups.Result
 }

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/series"
@@ -161,7 +161,7 @@ type step struct {
 	plan  *plan
 	files []*archive.File
 
-	mu    sync.Mutex
+	mu    locks.Mutex[step]
 	reply stepReply
 }
 

@@ -3,9 +3,9 @@ package backup
 import (
 	"context"
 	"math"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 )
 
@@ -30,7 +30,7 @@ type streams struct {
 	rt   sched.Runtime
 	free sched.Semaphore
 
-	mu              sync.Mutex
+	mu              locks.Mutex[streams]
 	places, running int
 	best            float64 // the highest rate of one stream
 	used            time.Duration

@@ -7,10 +7,10 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -23,7 +23,7 @@ type uploads struct {
 	fresh   archive.Upload
 	entries []archive.Group
 
-	mu      sync.Mutex
+	mu      locks.Mutex[uploads]
 	waiting []*upload
 	stored  map[cluster.FileID]bool
 	failure error // the last

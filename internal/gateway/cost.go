@@ -3,13 +3,13 @@ package gateway
 import (
 	"math/bits"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
@@ -72,7 +72,7 @@ func kindOf(q *query) uint64 {
 // costs remembers what each kind of request has taken. A plan cannot tell how hard a signal or a selector is, nor
 // what is cached, but the workers can afterwards.
 type costs struct {
-	mu    sync.Mutex
+	mu    locks.Mutex[costs]
 	kinds *simplelru.LRU[uint64, kindCost]
 	// Decaying sums over recent queries of files. A new kind is probably as hard, and misses the cache as often.
 	planned, used, disk float64

@@ -3,8 +3,8 @@ package gateway
 import (
 	"context"
 	"slices"
-	"sync"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -13,7 +13,7 @@ import (
 // holderReport is what holders have said of the files of a query that may fail. Such a query stops at the first
 // round that needs a lost file, but must name them all, and a holder that is up may still lack its copy.
 type holderReport struct {
-	mu    sync.Mutex
+	mu    locks.Mutex[holderReport]
 	sound map[cluster.FileID][]cluster.NodeID
 }
 

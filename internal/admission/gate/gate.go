@@ -6,11 +6,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -24,7 +24,7 @@ type Gate struct {
 	rt   sched.Runtime
 	wait atomic.Int64 // see Wait
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Gate]
 	capacity int64
 	free     int64
 	flows    map[admission.Flow]*flow

@@ -2,9 +2,9 @@ package gate
 
 import (
 	"context"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -18,7 +18,7 @@ type starvation struct {
 	rt    sched.Runtime
 	cores int
 
-	mu   sync.Mutex
+	mu   locks.Mutex[starvation]
 	mean time.Duration
 	at   time.Duration // of the latest sample
 }

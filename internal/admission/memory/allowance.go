@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -24,7 +24,7 @@ var (
 type Allowance struct {
 	rt sched.Runtime
 
-	mu     sync.Mutex
+	mu     locks.Mutex[Allowance]
 	memory Share
 	used   int64
 	leases []*Lease      // those that hold any

@@ -8,12 +8,12 @@ package pace
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 )
 
@@ -63,7 +63,7 @@ type Budget struct {
 	busy  func() bool
 	spent [kinds]prometheus.Counter
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Budget]
 	accounts [kinds]account
 	settled  time.Duration // the accounts are as of then
 	busyTill time.Duration

@@ -16,12 +16,12 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/backups"
@@ -132,7 +132,7 @@ func contentMD5(body Body) (string, error) {
 // loan is a body that its owner can take back. When a store answers early, net/http may go on reading after the call has
 // returned, and so fill a buffer that another transfer has by then.
 type loan struct {
-	mu   sync.Mutex
+	mu   locks.Mutex[loan]
 	body io.Reader // nil once it has ended
 }
 

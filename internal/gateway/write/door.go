@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -14,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/batch"
@@ -51,7 +51,7 @@ type Door struct {
 	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
 	write   func(context.Context, []batch.Part) ([]batch.Outcome, error)
 
-	mu     sync.Mutex
+	mu     locks.Mutex[Door]
 	inside list.List // of entry, oldest first
 }
 

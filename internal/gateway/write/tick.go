@@ -4,10 +4,10 @@ package write
 import (
 	"context"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -96,7 +96,7 @@ type platform struct {
 	writes       atomic.Int64 // of its kind that are under way, on a tick or not
 	crowdedUntil atomic.Int64 // a time.Duration
 
-	mu      sync.Mutex
+	mu      locks.Mutex[platform]
 	bundles []*bundle
 	tick    time.Duration // on which they leave
 	trip    time.Duration // from a tick to its cut, of late

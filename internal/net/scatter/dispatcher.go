@@ -7,9 +7,9 @@
 package scatter
 
 import (
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/net/liveness"
@@ -21,7 +21,7 @@ type Dispatcher struct {
 
 	rt sched.Runtime
 
-	mu       sync.Mutex
+	mu       locks.Mutex[Dispatcher]
 	pace     float64 // the 95th percentile of a call's time over its work
 	hedges   float64 // the budget, as of earnedAt
 	earnedAt time.Duration

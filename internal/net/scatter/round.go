@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -114,7 +114,7 @@ type round struct {
 	retryAt  time.Duration
 
 	wake     sched.Signal
-	mu       sync.Mutex
+	mu       locks.Mutex[round]
 	returned []*call
 }
 

@@ -5,11 +5,11 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -30,7 +30,7 @@ type Heads struct {
 	// Limit is the most bytes that the heads may take. It must not change while queries run.
 	Limit int64
 
-	mu      sync.Mutex
+	mu      locks.Mutex[Heads]
 	bytes   int64
 	clock   uint64
 	byGroup map[cluster.GroupID][]*head // sorted by ID

@@ -3,12 +3,12 @@ package cache
 import (
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/shardline/shardline/internal/admission/pace"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -42,7 +42,7 @@ type Runs struct {
 	// Cold, if set, reports whether the node is short of cache. It must be set before the first query.
 	Cold func() bool
 
-	mu     sync.Mutex
+	mu     locks.Mutex[Runs]
 	bytes  int64
 	kept   *simplelru.LRU[runKey, *Copy]
 	credit *simplelru.LRU[runKey, float64]

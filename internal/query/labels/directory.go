@@ -5,9 +5,9 @@ import (
 	"bytes"
 	"context"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
@@ -33,7 +33,7 @@ const (
 type Directory struct {
 	cfg Config
 
-	mu         sync.Mutex
+	mu         locks.Mutex[Directory]
 	lists      []*labelList  // by group; replaced, never changed
 	refreshing chan struct{} // closed when the refresh ends; nil if none runs
 	refreshAt  time.Duration // when the running one began, or the next one may

@@ -2,11 +2,11 @@ package worker
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 )
@@ -19,7 +19,7 @@ type crew struct {
 	done   chan struct{}
 	shifts atomic.Int64 // that have begun
 
-	mu      sync.Mutex
+	mu      locks.Mutex[crew]
 	chunks  []*chunk // in the order in which they are taken
 	taken   int
 	running int

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -58,7 +58,7 @@ type Store struct {
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
 
-	mu      sync.Mutex
+	mu      locks.Mutex[Store]
 	copies  map[cluster.FileID]*localCopy
 	byGroup map[cluster.GroupID]map[cluster.FileID]*localCopy // the same
 	busy    map[cluster.FileID]chan struct{}                  // being fetched or deleted; closed when that ends

@@ -8,7 +8,6 @@
 package paged
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 )
@@ -50,7 +50,7 @@ type Pager struct {
 	paidAt       atomic.Int64 // when the misses so far would have ended at coldRate
 	reads, bytes prometheus.Counter
 
-	mu         sync.Mutex
+	mu         locks.Mutex[Pager]
 	queued     int64         // the cost of the reads that wait or run
 	running    int           // reads
 	progressAt time.Duration // when a read last ended, or began on an idle disk
