@@ -37,7 +37,7 @@ again, and once more if a column of values is formatted as a clock. The library 
 | `0.5` beside a date | Noon, or ten to one? | Noon only with `--epoch excel`, or in a workbook |
 
 Our first span rule looked only at `hh:mm-hh:mm`. Files that we wrote afterwards showed `8:00 AM-9:00 AM` still read as an offset, with `AM` as the zone's name.
-Still unseen: a slot whose start has seconds and whose end has none, and a grid of fewer than 23 columns headed by bare numbers.
+Bare numbers as headings count as hours if there are 23 or more, or if they divide the day evenly, as 0, 6, 12 and 18 do. `08:00:00-09:00` stays a time with an offset, which is how pandas writes one.
 
 ## Parquet's memory
 

@@ -214,7 +214,7 @@ func TestAColumnForEachPartOfTheDay(t *testing.T) {
 	}
 	for _, headings := range []string{
 		",00:00-12:00,12:00-00:00", ",0:30,1:00,Total", ",kWh 00:30,kWh 01:00", ",1 AM,2 AM", ",0000,1200", ",0h,12h", ",0-12,12-24",
-		numbered("%d"), numbered("HE%02d"),
+		",0,6,12,18", ",08,16,24", numbered("%d"), numbered("HE%02d"),
 	} {
 		content := "Day" + headings + "\n2024-03-20" + strings.Repeat(",0.5", strings.Count(headings, ",")) + "\n"
 		expect(t, content, Options{}, "!line 1 heads the columns with times")

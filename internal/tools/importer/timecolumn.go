@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -61,7 +62,7 @@ func (f timeFinder) checkGrid() error {
 			return slices.DeleteFunc(slices.Clone(values), func(c int) bool { return !heading.MatchString(r.cell(c)) })
 		}
 		times := headed(clockInHeading)
-		if slots := headed(slotHeading); len(slots) >= fewestHours {
+		if slots := headed(slotHeading); len(slots) >= fewestHours || divideTheDay(r, slots) {
 			times = slots
 		}
 		if len(times) >= 2 && 2*len(times) >= len(values) {
@@ -70,6 +71,21 @@ func (f timeFinder) checkGrid() error {
 		}
 	}
 	return nil
+}
+
+// divideTheDay reports whether some headings are the hours at which equal parts of a day begin or end, as 0, 6, 12 and 18 are.
+func divideTheDay(r row, columns []int) bool {
+	if len(columns) < 3 || 24%len(columns) != 0 {
+		return false
+	}
+	step, first := 24/len(columns), r.cell(columns[0])
+	for i, c := range columns {
+		hour, err := strconv.Atoi(r.cell(c))
+		if err != nil || hour != (i+oneIf(strings.Trim(first, "0") != ""))*step {
+			return false
+		}
+	}
+	return true
 }
 
 // free returns the columns that pass a test, and that neither a flag nor the time has taken.
