@@ -274,7 +274,7 @@ choose() {
     case $1 in
     paged-loading) set -- storage/paged/file.go 'if e.loading != nil {' 'if false {' ;;
     paged-short) set -- storage/paged/disk.go 'if n >= size {' 'if n > 0 || size == 0 {' ;;
-    paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, nil' ;;
+    paged-error) set -- storage/paged/view.go 'return nil, r.err' 'return nil, ErrStalled' ;;
     paged-failed) set -- $reads 'f.forget(s)' '' ;;
     paged-stall) set -- $reads 's.pager.stalled() ||' '' ;;
     paged-pin) set -- storage/paged/cache.go 'return !e.used.Swap(false) && c.evict(e)' 'e.pins.Store(0); return !e.used.Swap(false) && c.evict(e)' ;;
