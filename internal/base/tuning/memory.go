@@ -33,10 +33,21 @@ type Shares struct {
 // Cache is memory outside the heap that can be given back at once.
 type Cache interface {
 	Size() int64
-	// Fit sets the most that it may take. machineIdle says that the machine has more than that to spare, which the node
-	// may use only as page cache.
-	Fit(most int64, machineIdle bool)
+	// Fit sets the most that it may take, and what it may do with the system's page cache.
+	Fit(most int64, pageCache PageCache)
 }
+
+// PageCache is how a Cache uses the system's.
+type PageCache int32
+
+const (
+	// Bypass is for a cache that the operator has bounded.
+	Bypass PageCache = iota
+	// Consult takes what is there, such as a file that was just written, and adds nothing.
+	Consult
+	// Overflow also adds to it, once the cache has been full. The machine has more idle memory than the cache may take.
+	Overflow
+)
 
 // LeastCacheShare divides --memory into what the cache keeps beside a full heap. It comes out of the unused tenth.
 const LeastCacheShare = 32

@@ -53,9 +53,12 @@ func (l *lender) look(heap int64) {
 	}
 	free := max(l.reached-heap, 0)
 	room := max(leastRoom, min(max(l.line-heap, l.least), free-min(othersReserve, free/4)))
-	if l.most > 0 {
-		l.cache.Fit(min(room, l.most), false)
-	} else {
-		l.cache.Fit(room, free-room > room)
+	switch {
+	case l.most > 0:
+		l.cache.Fit(min(room, l.most), tuning.Bypass)
+	case free-room > room:
+		l.cache.Fit(room, tuning.Overflow)
+	default:
+		l.cache.Fit(room, tuning.Consult)
 	}
 }

@@ -4,28 +4,30 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 type borrower struct {
 	size, most int64
-	idle       bool
+	pageCache  tuning.PageCache
 }
 
-func (b *borrower) Size() int64               { return b.size }
-func (b *borrower) Fit(most int64, idle bool) { b.most, b.idle = most, idle }
+func (b *borrower) Size() int64                                { return b.size }
+func (b *borrower) Fit(most int64, pageCache tuning.PageCache) { b.most, b.pageCache = most, pageCache }
 
 func TestTheCacheGetsWhatNobodyElseUses(t *testing.T) {
 	const mib = 1 << 20
 	for name, c := range map[string]struct {
 		heap, held, available, most int64
 		want                        int64
-		idle                        bool
+		pageCache                   tuning.PageCache
 	}{
-		"a machine of the right size": {heap: 1000, held: 500, available: 2000, want: 2000},
-		"a large machine":             {heap: 1000, held: 2000, available: 60_000, want: 2000, idle: true},
-		"a full heap":                 {heap: 3100, held: 2000, available: 60_000, want: 100, idle: true},
-		"other programs":              {heap: 1000, held: 1000, available: 28, want: 900},
-		"next to nothing":             {heap: 1000, held: 40, available: 40, want: 60},
+		"a machine of the right size": {heap: 1000, held: 500, available: 2000, want: 2000, pageCache: tuning.Consult},
+		"a large machine":             {heap: 1000, held: 2000, available: 60_000, want: 2000, pageCache: tuning.Overflow},
+		"a full heap":                 {heap: 3100, held: 2000, available: 60_000, want: 100, pageCache: tuning.Overflow},
+		"other programs":              {heap: 1000, held: 1000, available: 28, want: 900, pageCache: tuning.Consult},
+		"next to nothing":             {heap: 1000, held: 40, available: 40, want: 60, pageCache: tuning.Consult},
 		"a bound":                     {heap: 1000, held: 0, available: 60_000, most: 300, want: 300},
 	} {
 		b := &borrower{size: c.held * mib}
@@ -34,8 +36,8 @@ func TestTheCacheGetsWhatNobodyElseUses(t *testing.T) {
 			now: func() time.Duration { return 0 }, available: func() int64 { return c.available * mib },
 		}
 		l.look(c.heap * mib)
-		if b.most != c.want*mib || b.idle != c.idle {
-			t.Errorf("%s: got %d MiB and %v", name, b.most/mib, b.idle)
+		if b.most != c.want*mib || b.pageCache != c.pageCache {
+			t.Errorf("%s: got %d MiB and %v", name, b.most/mib, b.pageCache)
 		}
 	}
 }

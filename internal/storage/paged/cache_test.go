@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -30,7 +31,7 @@ func visit(t *testing.T, f *File, disk *sim.Disk, from, to int, kind slice.Kind)
 func TestSummariesOutlastAScan(t *testing.T) {
 	for kind, spared := range map[slice.Kind]bool{slice.Summary: true, slice.Points: false} {
 		simulate(t, func(_ *sim.Process, disk *sim.Disk, f *File) {
-			f.pager.Fit(smallCache, false)
+			f.pager.Fit(smallCache, tuning.Bypass)
 			visit(t, f, disk, 0, 4<<20, kind)
 			visit(t, f, disk, 4<<20, 32<<20, slice.Points)
 			if again := visit(t, f, disk, 0, 4<<20, kind); (again == 0) != spared || f.pager.Size() > smallCache {
@@ -42,7 +43,7 @@ func TestSummariesOutlastAScan(t *testing.T) {
 
 func TestSummariesThatNobodyReadsGiveWay(t *testing.T) {
 	simulate(t, func(_ *sim.Process, disk *sim.Disk, f *File) {
-		f.pager.Fit(smallCache, false)
+		f.pager.Fit(smallCache, tuning.Bypass)
 		visit(t, f, disk, 0, 24<<20, slice.Summary)
 		for name, size := range map[string]int{"a quarter is theirs at once": 1 << 20, "all is in the end": 6 << 20} {
 			missed := 1
@@ -65,7 +66,7 @@ func TestTheCacheFollowsItsLimitAndSparesWhatIsPinned(t *testing.T) {
 		v := f.viewFor(new(task))
 		defer v.session.End()
 		b, err := v.Read(17<<20, 17<<20+100, 0, slice.Points)
-		f.pager.Fit(smallCache, false)
+		f.pager.Fit(smallCache, tuning.Bypass)
 		if size := f.pager.Size(); size > smallCache {
 			t.Errorf("the cache has kept %d bytes", size)
 		}
@@ -104,12 +105,12 @@ func TestReadersShareARead(t *testing.T) {
 
 func TestACacheOfNothingReadsEachPageOnce(t *testing.T) {
 	simulate(t, func(p *sim.Process, disk *sim.Disk, f *File) {
-		f.pager.Fit(0, false)
+		f.pager.Fit(0, tuning.Bypass)
 		_ = sched.Each(p, 200, 200, func(i int) error {
 			visit(t, f, disk, i<<17, i<<17+pageBytes, slice.Points)
 			return nil
 		})
-		f.pager.Fit(0, false)
+		f.pager.Fit(0, tuning.Bypass)
 		if disk.Reads.Bytes != 200*pageBytes || f.pager.Size() != 0 {
 			t.Errorf("%d bytes were read, and %d are kept", disk.Reads.Bytes, f.pager.Size())
 		}
@@ -155,7 +156,7 @@ func TestManyReadersOfManyFilesGetTheirBytesFromASmallCache(t *testing.T) {
 		all.Go(func() {
 			r := rand.New(rand.NewPCG(seed, 2))
 			for range 60 {
-				p.Fit(int64(r.IntN(3))*smallCache, r.IntN(2) == 0)
+				p.Fit(int64(r.IntN(3))*smallCache, tuning.PageCache(r.IntN(3)))
 				v := files[r.IntN(1+r.IntN(len(files)))].viewFor(new(task))
 				for range 4 {
 					at, kind := r.IntN(2<<20), slice.Kind(r.IntN(2))

@@ -16,6 +16,7 @@ import (
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/sim"
@@ -100,13 +101,13 @@ func TestAnyMixOfRequestsGivesTheFile(t *testing.T) {
 		}
 	}
 	simulate(t, func(_ *sim.Process, _ *sim.Disk, f *File) {
-		f.pager.Fit(smallCache, false)
+		f.pager.Fit(smallCache, tuning.Bypass)
 		mix(f)
 	})
 	path := filepath.Join(t.TempDir(), "f")
 	f := open(t, sched.Real, vfs.Default, path)
 	defer f.Release()
-	f.pager.Fit(smallCache, false)
+	f.pager.Fit(smallCache, tuning.Bypass)
 	mix(f)
 }
 

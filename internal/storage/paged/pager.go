@@ -2,7 +2,8 @@
 //
 // A reader asks its View for bytes. If they are not cached, the reader is parked while another goroutine reads them, in
 // its turn, straight from the disk into the cache. The kernel's page cache costs several times the CPU for each miss, and
-// cannot tell a summary from a scan. It is used only where the node has too little memory and its machine has plenty.
+// cannot tell a summary from a scan. It is read where it has the bytes anyway, and filled only where the node has too little
+// memory and its machine has plenty.
 //
 // A node's files may be any number: a File is only an index of cached bytes, and descriptors are shared and bounded.
 package paged
@@ -18,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -46,7 +48,7 @@ type Pager struct {
 	cache   cache
 	evicter evicter // usually nil
 
-	machineIdle  atomic.Bool
+	pageCache    atomic.Int32 // a tuning.PageCache
 	paidAt       atomic.Int64 // when the misses so far would have ended at coldRate
 	reads, bytes prometheus.Counter
 
@@ -90,14 +92,23 @@ func New(rt sched.Runtime, fs vfs.FS, metrics prometheus.Registerer) *Pager {
 func (p *Pager) Size() int64 { return p.cache.size.Load() }
 
 // Fit implements tuning.Cache.
-func (p *Pager) Fit(most int64, machineIdle bool) {
+func (p *Pager) Fit(most int64, pageCache tuning.PageCache) {
 	p.cache.limit.Store(most)
-	p.machineIdle.Store(machineIdle)
+	p.pageCache.Store(int32(pageCache))
 	p.cache.shrink(most)
 }
 
 // overflows reports whether reads should leave their bytes in the page cache too.
-func (p *Pager) overflows() bool { return p.machineIdle.Load() && p.cache.short.Load() }
+func (p *Pager) overflows() bool {
+	return tuning.PageCache(p.pageCache.Load()) == tuning.Overflow && p.cache.short.Load()
+}
+
+func (p *Pager) bypasses() bool { return tuning.PageCache(p.pageCache.Load()) == tuning.Bypass }
+
+// throughPageCache reports whether that is the way to read some pages of an open file.
+func (p *Pager) throughPageCache(file vfs.File, s span, size int) bool {
+	return p.overflows() || inPageCache(file, s.from, min(s.to, size)-s.from)
+}
 
 // Backlog returns how long the disk needs for the reads that it has been given.
 func (p *Pager) Backlog() time.Duration {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/slice"
 )
@@ -81,6 +83,9 @@ func (f *File) loadAtOnce(pages span, kind slice.Kind) (ok bool) {
 		return false
 	}
 	defer h.release()
+	if !f.pager.throughPageCache(h.file, pages, f.size) {
+		return false
+	}
 	r := &read{span: pages, kind: kind, done: make(chan struct{})}
 	r.holders.Store(1)
 	defer r.letGo()
@@ -119,7 +124,16 @@ func (f *File) load(r *read) error {
 	r.began.Store(int64(p.rt.Now()) + 1)
 	p.reads.Inc()
 	p.bytes.Add(float64(s.len()))
-	err := p.timed(int64(max(leastCost, s.len())), func() error { return p.disk.read(f, rooms, s.from, size, !p.overflows()) })
+	err := p.timed(int64(max(leastCost, s.len())), func() error {
+		direct := true
+		if !p.bypasses() {
+			_ = p.disk.use(handleKey{f, false}, func(file vfs.File) error { // the read meets an error again
+				direct = !p.throughPageCache(file, s, f.size)
+				return nil
+			})
+		}
+		return p.disk.read(f, rooms, s.from, size, direct)
+	})
 	if err != nil {
 		f.forget(s)
 		return f.unreadable(s.from, err)

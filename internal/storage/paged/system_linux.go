@@ -22,6 +22,15 @@ func readAt(file vfs.File, buffers [][]byte, offset, size int) (int, error) {
 	}
 }
 
+// inPageCache reports whether all of some bytes are there. It starts no read, and before Linux 6.5 it knows of none.
+func inPageCache(file vfs.File, offset, length int) bool {
+	var found unix.Cachestat_t
+	page := unix.Getpagesize()
+	return file.Fd() != vfs.InvalidFd &&
+		unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &found, 0) == nil &&
+		int(found.Cache) > (offset+length-1)/page-offset/page
+}
+
 // readIfCached returns how many bytes it could read with no wait for the disk.
 func readIfCached(file vfs.File, buffers [][]byte, offset int) int {
 	if file.Fd() == vfs.InvalidFd {

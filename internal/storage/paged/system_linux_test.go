@@ -1,35 +1,68 @@
 package paged
 
 import (
-	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 )
 
-func TestThePageCacheIsUsedOnlyByAFullCacheOnAnIdleMachine(t *testing.T) {
+func TestThePageCacheIsFilledOnlyByAFullCacheOnAnIdleMachine(t *testing.T) {
+	const size = 16 << 20
 	path := filepath.Join(t.TempDir(), "f")
-	if file, err := os.OpenFile(path, os.O_CREATE|unix.O_DIRECT, 0o600); err != nil || file.Close() != nil {
-		t.Skip("no direct reads here:", err)
+	open(t, sched.Real, vfs.Default, path).Release()
+	file, err := vfs.Default.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	told := inPageCache(file, 0, 1)
+	forget(file, 0, 0)
+	if !told || inPageCache(file, 0, 1) {
+		t.Skip("this system cannot say what it has cached, or drop it")
 	}
 	for _, c := range []struct {
-		limit        int64
-		idle, direct bool
-	}{{64 << 20, true, true}, {smallCache, false, true}, {smallCache, true, false}} {
-		f := open(t, sched.Real, vfs.Default, path)
-		f.pager.Fit(c.limit, c.idle)
+		limit     int64
+		pageCache tuning.PageCache
+		filled    bool
+	}{
+		{64 << 20, tuning.Overflow, false},
+		{smallCache, tuning.Consult, false},
+		{smallCache, tuning.Overflow, true},
+	} {
+		f := New(sched.Real, vfs.Default, nil).Open(path, int64(len(content)))
+		f.pager.Fit(c.limit, c.pageCache)
 		v := f.viewFor(new(task))
+		for at := 0; at < size; at += 1 << 20 {
+			need(t, v, at, at+1<<20, 0)
+		}
+		v.session.End()
+		f.Release()
+		if filled := inPageCache(file, size-pageBytes, pageBytes); filled != c.filled {
+			t.Errorf("%+v: got %v", c, filled)
+		}
+	}
+}
+
+func TestWhatThePageCacheHasIsNotReadFromTheDiskUnlessTheCacheIsBounded(t *testing.T) {
+	for pageCache, consulted := range map[tuning.PageCache]bool{tuning.Consult: true, tuning.Bypass: false} {
+		f, reader := open(t, sched.Real, vfs.Default, filepath.Join(t.TempDir(), "f")), new(task)
+		_ = f.pager.disk.use(handleKey{f, false}, func(file vfs.File) error {
+			if !inPageCache(file, 0, f.size) {
+				t.Skip("this system cannot say what it has cached")
+			}
+			return nil
+		})
+		f.pager.Fit(smallCache, pageCache)
+		v := f.viewFor(reader)
 		need(t, v, 0, len(content), 0)
 		v.session.End()
-		key, h, _ := f.pager.disk.handles.GetOldest()
-		flags, err := unix.FcntlInt(h.file.Fd(), unix.F_GETFL, 0)
-		if err != nil || !key.direct || flags&unix.O_DIRECT == 0 || f.pager.disk.handles.Contains(handleKey{f, false}) == c.direct {
-			t.Errorf("%+v: the first descriptor has flags %x, of %d (%v)", c, flags, f.pager.disk.handles.Len(), err)
+		if direct := f.pager.disk.handles.Contains(handleKey{f, true}); direct == consulted || consulted && reader.parks > 0 {
+			t.Errorf("mode %d: direct is %v, with %d parks", pageCache, direct, reader.parks)
 		}
 		f.Release()
 	}
@@ -47,7 +80,7 @@ func TestWhatOverflowedIntoThePageCacheParksNobody(t *testing.T) {
 	if readIfCached(file, [][]byte{make([]byte, 1)}, 0) < 1 {
 		t.Skip("this file system cannot say what it has cached")
 	}
-	f.pager.Fit(0, true)
+	f.pager.Fit(0, tuning.Overflow)
 	v := f.viewFor(reader)
 	defer v.session.End()
 	forget(file, 0, 0)

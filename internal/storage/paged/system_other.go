@@ -11,6 +11,7 @@ func readAt(file vfs.File, buffers [][]byte, offset, _ int) (int, error) {
 }
 
 func readIfCached(vfs.File, [][]byte, int) int { return 0 }
+func inPageCache(vfs.File, int, int) bool      { return false }
 func useHugePages([]byte)                      {}
 func forget(vfs.File, int64, int64)            {}
 func readOnlyWhatIsAsked(vfs.File)             {}

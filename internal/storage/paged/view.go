@@ -60,6 +60,7 @@ func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
 	if from < 0 || to > v.file.size {
 		return nil, v.file.unreadable(from, errPastTheEnd)
 	}
+	to = min(to, from+inFlight) // far more could push out its own beginning
 	if gap := v.missing(v.file.spanOf(from, to)); gap.len() > 0 {
 		v.start(v.widen(gap, v.file.spanOf(from, max(to, limit)).to), kind)
 	}
@@ -146,7 +147,7 @@ func (v *View) widen(s span, limit int) span {
 func (v *View) start(s span, kind slice.Kind) {
 	for s = v.missing(s); s.len() > 0; s = v.missing(s) {
 		part := span{s.from, min(s.from+longestRead, s.to)}
-		if !v.file.pager.overflows() || !v.file.loadAtOnce(part, kind) {
+		if v.file.pager.bypasses() || !v.file.loadAtOnce(part, kind) {
 			v.pending = append(v.pending, v.session.queue(v.file, part, kind))
 		}
 		s.from = part.to
