@@ -38,6 +38,7 @@ type Querier interface {
 // Writer stores points. *write.Door is one.
 type Writer interface {
 	Check(from write.Sender) error
+	Enter(ctx context.Context, from *write.Sender) error
 	Write(ctx context.Context, from write.Sender, parts []batch.Part) ([]batch.Outcome, error)
 }
 

@@ -35,6 +35,8 @@ type store struct {
 
 func (s *store) Check(write.Sender) error { return nil }
 
+func (s *store) Enter(context.Context, *write.Sender) error { return nil }
+
 func (s *store) Write(_ context.Context, _ write.Sender, parts []batch.Part) ([]batch.Outcome, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

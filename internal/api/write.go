@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/shardline/shardline/internal/admission/gate"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
@@ -37,13 +36,15 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 
 	var report batch.Report
 	ws.parser.Reset(&ws.builder, &report, opts.Options)
-	if err := ws.parseLines(r.Context(), s.Turns, in, senderOf(r)); err != nil {
+	from := senderOf(r)
+	defer from.Leave()
+	if err := s.parseLines(r.Context(), ws, in, &from); err != nil {
 		return orBadRequest(err, "body")
 	}
 	if opts.allOrNone && report.Refused > 0 {
 		return badField("body", "line %d is refused (%s), so with accept_partial=false nothing is stored", report.First[0].Line, report.First[0].Reason)
 	}
-	if _, err := s.store(r.Context(), senderOf(r), &ws.builder, &report); err != nil {
+	if _, err := s.store(r.Context(), from, &ws.builder, &report); err != nil {
 		return err
 	}
 	return s.answerWrite(w, &report)
@@ -54,14 +55,17 @@ const largeText, manyPoints = 32 << 10, 8 << 10
 
 // parseLines borrows its buffer, which is then in the processor's cache. A workspace is kept until its write is
 // stored, and on a tick hundreds are.
-func (ws *workspace) parseLines(ctx context.Context, turns *gate.Cores, in *input, from write.Sender) error {
+//
+// A large write that comes in one chunk waits for its turn before it is parsed, since parsing a flood would leave
+// no cores to store any of it. A longer one cannot, as its sender may be slow.
+func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from *write.Sender) error {
 	chunkBytes := 128 << 10
-	if from.Bytes >= 0 && in.gzip == nil {
-		chunkBytes = int(min(int64(chunkBytes), from.Bytes+1))
+	if from.Bytes >= 0 && from.Bytes < 512<<10 && in.gzip == nil {
+		chunkBytes = int(from.Bytes + 1)
 	}
 	buffer := recycled.Get(max(chunkBytes, 32<<10))[:0]
 	defer func() { recycled.Put(buffer) }()
-	for ended := false; ; {
+	for first, ended := true, false; ; first = false {
 		// The chunk grows with a long line, so that the line is not scanned again and again.
 		size := len(buffer) + max(chunkBytes, len(buffer))
 		if err := in.atLeast(ctx, int64(size)+ws.builder.Bytes()); err != nil || ended {
@@ -76,7 +80,12 @@ func (ws *workspace) parseLines(ctx context.Context, turns *gate.Cores, in *inpu
 			}
 			data = data[:len(data)+n]
 		}
-		turns.Parse(from.Client, len(data) >= largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
+		if first && ended && len(data) >= largeText {
+			if err := s.Writer.Enter(ctx, from); err != nil {
+				return err
+			}
+		}
+		s.Turns.Parse(from.Client, len(data) >= largeText, func() { buffer = data[:copy(data, data[ws.parser.Parse(data, ended):])] })
 	}
 }
 

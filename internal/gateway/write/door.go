@@ -39,6 +39,21 @@ type Sender struct {
 	Bytes  int64 // of its request as it is sent, or -1 if that is not known
 	// Patient is for the later parts of a stream, which waits for its turn as long as that takes.
 	Patient bool
+
+	place *place // see Door.Enter
+}
+
+// place is a turn that a write has got for so many points, before it was parsed.
+type place struct {
+	permit *limiter.Permit
+	points int
+}
+
+// Leave gives up the sender's place, if it still has one.
+func (s *Sender) Leave() {
+	if s.place != nil {
+		s.place.permit.Release()
+	}
 }
 
 // Door lets in as many points as the cluster can store promptly. More would only wait in its queues until they timed
@@ -48,7 +63,7 @@ type Sender struct {
 type Door struct {
 	rt      sched.Runtime
 	limiter *limiter.Limiter
-	sizes   *lru.Cache[string, size] // by client, of its latest write that had to wait
+	sizes   *lru.Cache[string, size] // by client, of its latest write that was large or had to wait
 	write   func(context.Context, []batch.Part) ([]batch.Outcome, error)
 
 	mu     locks.Mutex[Door]
@@ -85,8 +100,8 @@ func (d *Door) request(from Sender, points int) limiter.Request {
 	return limiter.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
 }
 
-// Check refuses a write that would have to wait too long, before it is parsed.
-func (d *Door) Check(from Sender) error {
+// guess returns how many points a write that has not been parsed probably has.
+func (d *Door) guess(from Sender) int {
 	const bytesPerPoint = 64 // the most that is usual
 	points := max(0, from.Bytes) / bytesPerPoint
 	switch last, _ := d.sizes.Get(from.Client); {
@@ -95,8 +110,46 @@ func (d *Door) Check(from Sender) error {
 	case from.Bytes < 0 && last.bytes < 0:
 		points = last.points
 	}
-	if d.limiter.Check(d.request(from, int(min(points, math.MaxInt32)))) != nil {
+	return int(min(points, math.MaxInt32))
+}
+
+// Check refuses a write that would have to wait too long, before it is read.
+func (d *Door) Check(from Sender) error {
+	return refusal(d.limiter.Check(d.request(from, d.guess(from))))
+}
+
+// Enter waits for the turn of a write whose bytes have all come, so that it is parsed only if it will be stored.
+// The sender must Leave.
+func (d *Door) Enter(ctx context.Context, from *Sender) error {
+	points := d.guess(*from)
+	permit, err := d.limiter.Enter(ctx, d.request(*from, points))
+	from.place = &place{permit, points}
+	return refusal(err)
+}
+
+// turn waits for the turn of a parsed write, unless it has one for about so many points.
+func (d *Door) turn(ctx context.Context, from Sender, points int) (*limiter.Permit, error) {
+	req, p := d.request(from, points), from.place
+	if p == nil {
+		permit, err := d.limiter.Enter(ctx, req)
+		if err != nil || d.rt.Now()-req.Began > time.Millisecond {
+			d.sizes.Add(from.Client, size{from.Bytes, int64(points)})
+		}
+		return permit, err
+	}
+	d.sizes.Add(from.Client, size{from.Bytes, int64(points)})
+	if points > 2*p.points {
+		return p.permit, p.permit.Change(ctx, req.Cost, nil)
+	}
+	return p.permit, nil
+}
+
+func refusal(err error) error {
+	switch {
+	case errors.Is(err, limiter.ErrOverloaded):
 		return ErrOverloaded
+	case err != nil:
+		return cluster.Errorf(cluster.Unavailable, "%v", err)
 	}
 	return nil
 }
@@ -107,16 +160,9 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	for i := range parts {
 		points += parts[i].Points
 	}
-	req := d.request(from, points)
-	permit, err := d.limiter.Enter(ctx, req)
-	if err != nil || d.rt.Now()-req.Began > time.Millisecond {
-		d.sizes.Add(from.Client, size{from.Bytes, int64(points)})
-	}
-	if errors.Is(err, limiter.ErrOverloaded) {
-		return nil, ErrOverloaded
-	}
+	permit, err := d.turn(ctx, from, points)
 	if err != nil {
-		return nil, err
+		return nil, refusal(err)
 	}
 	defer permit.Release()
 

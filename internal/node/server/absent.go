@@ -51,6 +51,8 @@ func (a absent) check(context.Context) error { return a.failure(&chart.Scope{}) 
 
 func (a absent) Check(write.Sender) error { return nil }
 
+func (a absent) Enter(context.Context, *write.Sender) error { return nil }
+
 func (a absent) Fold(_ context.Context, req *fold.Request) (*fold.Answer, error) {
 	return nil, a.failure(&req.Scope)
 }
