@@ -31,10 +31,12 @@ func (c *class) trim(now time.Duration) {
 func (c *class) adapt(cost admission.Cost, queued, now time.Duration) (rest time.Duration) {
 	work, target := cost.Work(), c.target(cost)
 	if queued <= target {
-		if room := 1 - float64(queued)/float64(target); 2*c.work >= c.limit { // a limit that is not used has proved nothing
-			c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))
+		room := 1 - float64(queued)/float64(target)
+		c.rest = time.Duration(float64(c.rest) * (1 - room))
+		if c.rest < target && 2*c.work >= c.limit { // a limit that is not used has proved nothing
+			c.limit, c.rest = max(c.limit, work)+time.Duration(room*room*float64(work)), 0
 		}
-		return 0
+		return c.rest
 	}
 	c.trim(now)
 	least := tuning.LeastLimit
@@ -42,7 +44,8 @@ func (c *class) adapt(cost admission.Cost, queued, now time.Duration) (rest time
 		least = min(least, 8*work)
 	}
 	if c.limit <= work {
-		return tuning.RestFactor * min(queued-target, tuning.LongestRetry)
+		c.rest = min(c.rest+queued-target, tuning.LongestRest)
+		return min(c.rest+2*(queued-target), tuning.LongestRest)
 	}
 	step := min(float64(queued-target)/float64(tuning.Jam), 2)
 	c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))

@@ -232,7 +232,7 @@ func (p *Permit) settle(finished bool) {
 		return
 	}
 	p.resting, c.resting = true, c.resting+p.req.Cost.Work()
-	rest = time.Duration(rt.Rand() % uint64(2*rest)) // or the gateways would come back in waves
+	rest = rest/2 + time.Duration(rt.Rand()%uint64(rest)) // or the gateways would come back in waves
 	rt.Go(func() {
 		_ = sched.Sleep(context.Background(), rt, rest)
 		p.update(func() {

@@ -24,6 +24,7 @@ type class struct {
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
+	rest           time.Duration // how long a place must stay empty, as far as is known: see adapt
 	lateAt         time.Duration // when one was last over its target
 
 	overloadEnds     time.Duration // zero if there is none
@@ -44,7 +45,7 @@ func (f *line) waits() bool { return f != nil && len(f.waiters) > 0 }
 // A short queue refuses some requests by chance, and that must not keep it short.
 func (c *class) overloaded(now time.Duration) bool {
 	for c.overloadEnds != 0 && now >= c.overloadEnds {
-		if 10*c.refused > c.started || c.started > 0 && c.met > tuning.Jam {
+		if 10*c.refused > c.started || c.resting > 0 || c.started > 0 && c.met > tuning.Jam {
 			c.overloadEnds += tuning.Calm
 		} else {
 			c.overloadEnds = 0
@@ -76,7 +77,7 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 
 func (c *class) enqueue(p *Permit, now time.Duration) {
 	if c.waiters == 0 && now-c.lateAt > tuning.Calm && !c.overloaded(now) {
-		c.limit, c.met = max(c.limit, c.opening), 0
+		c.limit, c.met, c.rest = max(c.limit, c.opening), 0, 0
 	}
 	f := p.line
 	if !f.waits() {

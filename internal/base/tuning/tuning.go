@@ -71,6 +71,8 @@ const (
 	// RestFactor is how many times its excess wait a request that ran alone leaves its place empty. Where gateways
 	// outnumber cores, one request each is too many.
 	RestFactor = 3
+	// LongestRest is about the longest that a place stays empty, and so that a gateway goes on refusing after an overload.
+	LongestRest = 6 * time.Second
 	// WaitShare divides a request's timeout into the longest that it may queue: by default five sixths of a second, which
 	// leaves time to send the refusal within one. In an overload OverloadShare divides that again, since a standing queue
 	// delays every answer and adds none.

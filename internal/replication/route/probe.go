@@ -88,9 +88,17 @@ func (r *Router) watch() {
 	for more := true; more; {
 		_ = sched.Sleep(context.Background(), rt, watchPeriod)
 		var due []*attempt
-		due, more = r.due()
+		due, more = r.due(r.cfg.Peers.Lag())
+		probed := false
 		for _, a := range due {
-			r.doubtPath(a.group, a.target)
+			// On a busy cluster all calls are slow, and probing them all would make them slower. So of the targets
+			// that answer pings, only the one with the oldest call is doubted.
+			if r.cfg.Peers.Await(a.target, a.start) != liveness.Healthy {
+				r.doubtPath(a.group, a.target)
+			} else if probed {
+				continue
+			}
+			probed = true
 			r.probe(a.group, a.target)
 			r.noteOutage(a.group)
 		}
@@ -135,18 +143,19 @@ func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
 }
 
 // due returns a hanging call of each group that needs a probe, and whether to go on watching.
-func (r *Router) due() (due []*attempt, more bool) {
+// Both the first and later ones wait for as long as messages now lag.
+func (r *Router) due(lag time.Duration) (due []*attempt, more bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.cfg.Runtime.Now()
 	for _, a := range r.attempts {
 		age := now - a.start
-		if age < hanging {
+		if age < hanging+lag {
 			break
 		}
 		if b := r.belief(a.group); now >= b.nextProbe {
 			// A call that outlasts a take-over is most likely just long.
-			b.nextProbe = now + min(age/16, 200*time.Millisecond)
+			b.nextProbe = now + lag + min(age/16, 200*time.Millisecond)
 			due = append(due, a)
 		}
 	}
