@@ -11,7 +11,7 @@ cd "$(dirname "$0")/.."
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse slow-step jam-at-work audit-compare bucket-rule
-  stall held-up late-refusal never-refuse never-refuse-writes excess-rest own-threads fair-gate stream-rest still-queue shared-failure braced-peer no-place
+  stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
   fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
@@ -223,14 +223,6 @@ choose() {
   endless-brake)
     tests=(./internal/admission -run Outwait)
     set -- admission/memory/allowance.go 'if halted && !released {' 'if halted {'
-    ;;
-  excess-rest)
-    tests=(./internal/admission -run Excess)
-    set -- admission/gate/cores.go '		c.pace(ctx)' ''
-    ;;
-  own-threads)
-    tests=(./internal/admission -run Starve)
-    set -- admission/gate/starvation.go '-used/' '-0*used/'
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)

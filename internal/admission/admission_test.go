@@ -176,7 +176,7 @@ func TestLargeWritesAndQueriesTakeTurns(t *testing.T) {
 		began := p.Now()
 		g.Apply(false, func() {})
 		small := p.Now() - began
-		turn, _ := g.Take(context.Background(), admission.Flow{}, began, false)
+		turn, _ := g.Take(context.Background(), admission.Flow{}, began)
 		query := p.Now() - began
 		turn.Leave()
 		p.Sleep(time.Second)

@@ -93,11 +93,11 @@ func (q *query) encoderTurns() func(step func()) {
 	if cores == nil {
 		return nil
 	}
-	flow, excess := admission.Flow{Client: q.client, Class: q.cost.Class()}, permit.Excess()
+	flow := admission.Flow{Client: q.client, Class: q.cost.Class()}
 	var lastTurn atomic.Int64 // steps that wait side by side count once
 	return func(step func()) {
 		asked := rt.Now()
-		turn, _ := cores.Take(context.Background(), flow, born, excess) // that context never ends
+		turn, _ := cores.Take(context.Background(), flow, born) // that context never ends
 		defer turn.Leave()
 		now := turn.Began
 		if waited := now - max(asked, time.Duration(lastTurn.Swap(int64(now)))); waited > tuning.CallCost {

@@ -187,7 +187,7 @@ func (q *query) end() {
 func (q *query) timeout() time.Duration { return cmp.Or(q.scope.Timeout, chart.DefaultTimeout) }
 
 func (q *query) ticket() wire.Ticket {
-	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began, Excess: q.permit.Excess()}
+	return wire.Ticket{Client: q.client, Class: uint8(q.cost.Class()), Age: q.gw.rt.Now() - q.began}
 }
 
 // spent returns the figures that an answer carries.

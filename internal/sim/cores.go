@@ -33,17 +33,6 @@ func (p *Process) Spend(d time.Duration) {
 	}
 }
 
-// Yield implements sched.Yielder. The process has its usual share of what is spent meanwhile.
-func (p *Process) Yield() time.Duration {
-	c := p.Cores
-	if c == nil || slices.Min(c.freeAt) <= p.world.now {
-		return 0
-	}
-	wait := slices.Min(c.freeAt) - p.world.now
-	p.Sleep(wait)
-	return time.Duration(float64(wait) * float64(len(c.freeAt)) * float64(p.busy) / float64(c.Busy))
-}
-
 // receive takes the time of a message. A ping too waits its turn, as it does on a starved machine.
 func (p *Process) receive() {
 	if p.Cores != nil {
@@ -55,7 +44,7 @@ func (p *Process) compute(d time.Duration) {
 	for c, w := p.Cores, p.world; d > 0; d -= quantum {
 		first := slices.Index(c.freeAt, slices.Min(c.freeAt))
 		c.freeAt[first] = max(c.freeAt[first], w.now) + min(d, quantum)
-		c.Busy, p.busy = c.Busy+min(d, quantum), p.busy+min(d, quantum)
+		c.Busy += min(d, quantum)
 		p.Sleep(c.freeAt[first] - w.now)
 	}
 }

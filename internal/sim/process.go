@@ -20,7 +20,6 @@ var errKilled = errors.New("the simulated process was killed")
 
 // Process is one run of one program, and its sched.Runtime.
 type Process struct {
-	busy time.Duration // its part of Cores.Busy
 	// Skew is added to the wall clock.
 	Skew time.Duration
 	// Cores, if set, makes computing take time.

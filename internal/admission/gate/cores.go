@@ -2,7 +2,6 @@ package gate
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
@@ -12,51 +11,34 @@ import (
 
 // Cores shares out a node's cores in turns. It runs no more steps than there are cores, so that the process's spare
 // threads are free for messages and for small writes.
-//
-// Steps of excess requests first take turns among themselves. So however many there are, no more than one for each core
-// stands before another client's. On a starved node they also give way to the machine's other threads.
 type Cores struct {
 	// Brake, if set, is called as each turn begins: see tuning.Shares. Set it before the first.
 	Brake func()
 
-	rt               sched.Runtime
-	turns, excess    *Gate
-	starvation       starvation
-	places           int64
-	unpaced, restTil atomic.Int64 // time.Durations: of excess turns since the last rest, and when that ends
+	rt    sched.Runtime
+	turns *Gate
 }
 
 // NewCores returns so many free ones.
 func NewCores(rt sched.Runtime, cores int) *Cores {
-	places := int64(max(2, cores))
-	return &Cores{rt: rt, places: places, turns: New(rt, places), excess: New(rt, places), starvation: starvation{rt: rt, cores: max(1, cores)}}
+	return &Cores{rt: rt, turns: New(rt, int64(max(2, cores)))}
 }
 
 // Turn is a hold on a core.
 type Turn struct {
 	Began time.Duration
 
-	cores  *Cores
-	flow   admission.Flow
-	excess bool
+	cores *Cores
+	flow  admission.Flow
 }
 
-// Take waits for a turn, for a request that began at born and may be excess: see Permit.Excess. It fails only when ctx ends.
-func (c *Cores) Take(ctx context.Context, flow admission.Flow, born time.Duration, excess bool) (Turn, error) {
-	if excess {
-		if err := c.excess.Acquire(ctx, flow, born, 1); err != nil {
-			return Turn{Began: c.rt.Now()}, err
-		}
-		c.pace(ctx)
-	}
+// Take waits for a turn, for a request that began at born. It fails only when ctx ends.
+func (c *Cores) Take(ctx context.Context, flow admission.Flow, born time.Duration) (Turn, error) {
 	err := c.turns.Acquire(ctx, flow, born, 1)
-	if err != nil && excess {
-		c.excess.Release(flow, 1)
-	}
 	if err == nil {
 		c.AwaitBrake()
 	}
-	return Turn{c.rt.Now(), c, flow, excess}, err
+	return Turn{c.rt.Now(), c, flow}, err
 }
 
 // AwaitBrake is for a step that allocates much and takes no turn. c may be nil.
@@ -66,24 +48,10 @@ func (c *Cores) AwaitBrake() {
 	}
 }
 
-// pace makes all excess requests rest together on a starved node, after a long turn's worth on each core. A rest for
-// each step would spend the cores on switching threads.
-func (c *Cores) pace(ctx context.Context) {
-	if work := c.unpaced.Load(); work >= c.places*int64(tuning.LongTurn) && c.unpaced.CompareAndSwap(work, 0) {
-		rest := c.starvation.restFor(tuning.ExcessGiveWay, time.Duration(work/c.places))
-		c.restTil.Store(int64(c.rt.Now() + rest))
-	}
-	c.rest(ctx, time.Duration(c.restTil.Load())-c.rt.Now())
-}
-
 // Leave ends a turn that Take has given, and returns how long it was.
 func (t Turn) Leave() time.Duration {
 	c, held := t.cores, t.cores.rt.Now()-t.Began
 	c.turns.Release(t.flow, 1)
-	if t.excess {
-		c.unpaced.Add(int64(held))
-		c.excess.Release(t.flow, 1)
-	}
 	return held
 }
 
@@ -100,7 +68,7 @@ func (c *Cores) Apply(large bool, step func()) {
 
 func (c *Cores) run(flow admission.Flow, large bool, step func()) {
 	if c != nil && large {
-		turn, _ := c.Take(context.Background(), flow, c.rt.Now(), false) // that context never ends
+		turn, _ := c.Take(context.Background(), flow, c.rt.Now()) // that context never ends
 		defer turn.Leave()
 	}
 	step()
@@ -117,14 +85,13 @@ func (c *Cores) WritesJam() bool {
 }
 
 // Wait returns how long the latest waiters have waited, or zero if a core is free. It takes no lock.
-func (c *Cores) Wait() time.Duration { return max(c.turns.Wait(), c.excess.Wait()) }
+func (c *Cores) Wait() time.Duration { return c.turns.Wait() }
 
 // Waiters returns how many steps wait for a turn.
 func (c *Cores) Waiters() int {
-	_, first := c.excess.State()
-	_, second := c.turns.State()
-	return first + second
+	_, waiters := c.turns.State()
+	return waiters
 }
 
 // Idle reports whether no step runs or waits.
-func (c *Cores) Idle() bool { return c.turns.Idle() && c.excess.Idle() }
+func (c *Cores) Idle() bool { return c.turns.Idle() }

@@ -27,11 +27,11 @@ func (c *class) trim(now time.Duration) {
 // limit, and one that was a Jam over its target takes as much off.
 //
 // Where gateways outnumber what the cluster can run at once, one request each is too many. So adapt returns how long
-// the place of a request that ran alone should stay empty.
-func (c *class) adapt(cost admission.Cost, queued, now time.Duration) (rest time.Duration) {
+// the place of a request that ran alone should stay empty. The class remembers that, and adds each excess wait to it.
+func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) (rest time.Duration) {
 	work, target := cost.Work(), c.target(cost)
 	if queued <= target {
-		room := 1 - float64(queued)/float64(target)
+		room := min(float64(target-queued)/float64(target+runTime), 1)
 		c.rest = time.Duration(float64(c.rest) * (1 - room))
 		if c.rest < target && 2*c.work >= c.limit { // a limit that is not used has proved nothing
 			c.limit, c.rest = max(c.limit, work)+time.Duration(room*room*float64(work)), 0

@@ -125,21 +125,21 @@ func (p *Permit) Meets(wait time.Duration) {
 	p.update(func() { p.heed(p.waited + min(wait, p.req.Cost.Work()+p.l.rt.Now()-p.since)) })
 }
 
-// queued returns how long the request has waited behind others. With a RunTime that is the mean of its class if that
-// is longer, or quick requests would go on making room for ones that pile up at the busiest node.
+// queued returns how long the request has waited behind others. With a RunTime it may be negative, and goes by the mean
+// age of its class if that is greater, or quick requests would go on making room for ones that pile up at the busiest node.
 func (p *Permit) queued() time.Duration {
-	queued := p.waited
-	if c, now := p.class(), p.l.rt.Now(); p.l.RunTime > 0 && p.running {
-		meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
-		queued = max(queued, max(now-p.since, meanAge)-p.l.RunTime-p.req.Cost.Cores)
+	if p.l.RunTime == 0 || !p.running {
+		return p.waited
 	}
-	return queued
+	c, now := p.class(), p.l.rt.Now()
+	meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
+	return max(now-p.since, meanAge) - p.l.RunTime - p.req.Cost.Cores
 }
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.
 func (p *Permit) yields() bool {
 	for larger := p.Class() + 1; larger < admission.Sizes; larger++ {
-		if c := &p.l.classes[larger]; c.work-c.resting >= p.class().work {
+		if c := &p.l.classes[larger]; c.work-c.resting.work >= p.class().work {
 			return false
 		}
 	}
@@ -155,29 +155,13 @@ func (p *Permit) heed(wait time.Duration) {
 }
 
 // Crowded reports whether the request's class has waiters or is overloaded.
-func (p *Permit) Crowded() (crowded bool) {
-	p.look(func(c *class) { crowded = c.waiters > 0 || c.overloaded(p.l.rt.Now()) })
-	return crowded
-}
-
-// Excess reports whether the request is a stream, or a large one of a client that is not modest, in a class that is
-// overloaded or where that client has several. Such work takes what others leave of the cores.
-func (p *Permit) Excess() (excess bool) {
-	p.look(func(c *class) {
-		excess = p.req.Cost.Stream || p.Class() > 0 && !p.modest && (p.line.permits >= few || c.overloaded(p.l.rt.Now()))
-	})
-	return excess
-}
-
-func (p *Permit) look(f func(*class)) {
+func (p *Permit) Crowded() bool {
 	if p == nil {
-		return
+		return false
 	}
 	p.l.mu.Lock()
 	defer p.l.mu.Unlock()
-	if p.line != nil {
-		f(p.class())
-	}
+	return p.class().waiters > 0 || p.class().overloaded(p.l.rt.Now())
 }
 
 // Stall gives back the place of a request that waits for a lost node or file. That costs the cluster nothing and says
@@ -225,18 +209,18 @@ func (p *Permit) settle(finished bool) {
 	if p.req.Cost.Stream { // one step meets one queue, where a chart or a write meets many
 		rest = tuning.RestFactor * min(queued-tuning.StreamTarget, tuning.Jam)
 	} else if late := queued > c.target(p.req.Cost); late && p.yields() || !late && finished {
-		c.met, rest = queued, c.adapt(p.req.Cost, queued, rt.Now())
+		c.met, rest = queued, c.adapt(p.req.Cost, queued, p.l.RunTime, rt.Now())
 	}
 	if pressed := c.overloaded(rt.Now()) || p.req.Cost.Stream || p.req.Patient && c.waiters > 0; rest <= 0 || !pressed {
 		p.setRunning(false)
 		return
 	}
-	p.resting, c.resting = true, c.resting+p.req.Cost.Work()
+	p.resting, c.resting.places, c.resting.work = true, c.resting.places+1, c.resting.work+p.req.Cost.Work()
 	rest = rest/2 + time.Duration(rt.Rand()%uint64(rest)) // or the gateways would come back in waves
 	rt.Go(func() {
 		_ = sched.Sleep(context.Background(), rt, rest)
 		p.update(func() {
-			c.resting -= p.req.Cost.Work()
+			c.resting.places, c.resting.work = c.resting.places-1, c.resting.work-p.req.Cost.Work()
 			p.setRunning(false)
 		})
 	})

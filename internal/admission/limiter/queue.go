@@ -18,9 +18,12 @@ type class struct {
 
 	running int
 	work    time.Duration // in flight
-	resting time.Duration // the part of that whose requests have ended
-	bytes   int64
-	starts  time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
+	resting struct {      // the part of those whose requests have ended
+		places int
+		work   time.Duration
+	}
+	bytes  int64
+	starts time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
@@ -45,7 +48,7 @@ func (f *line) waits() bool { return f != nil && len(f.waiters) > 0 }
 // A short queue refuses some requests by chance, and that must not keep it short.
 func (c *class) overloaded(now time.Duration) bool {
 	for c.overloadEnds != 0 && now >= c.overloadEnds {
-		if 10*c.refused > c.started || c.resting > 0 || c.started > 0 && c.met > tuning.Jam {
+		if 10*c.refused > c.started || c.resting.places > 0 || c.started > 0 && c.met > tuning.Jam {
 			c.overloadEnds += tuning.Calm
 		} else {
 			c.overloadEnds = 0
@@ -68,7 +71,7 @@ func (c *class) full(now time.Duration) bool { return c.overloaded(now) && 2*c.w
 // hasRoom reports whether the work in flight lets a request start.
 func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	if p.modest {
-		return c.work < 2*c.limit || c.running <= few
+		return c.work-c.resting.work < 2*c.limit || c.running-c.resting.places <= few
 	}
 	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
 	byChance := c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam && c.met < 2*tuning.Jam && !c.overloaded(now)

@@ -49,18 +49,6 @@ func Spend(rt Runtime, d time.Duration) {
 	}
 }
 
-// Yielder is a Runtime whose threads can offer their core to the machine's other threads.
-type Yielder interface{ Yield() (used time.Duration) }
-
-// Yield lets the threads run that wait for the caller's core, and returns the time that this process has meanwhile spent
-// on all cores. It may block, as Wait does.
-func Yield(rt Runtime) (used time.Duration) {
-	if y, ok := rt.(Yielder); ok {
-		return y.Yield()
-	}
-	return 0
-}
-
 // Real is the Runtime of a running node.
 var Real Runtime = realRuntime{start: time.Now()}
 

@@ -68,8 +68,7 @@ const (
 	LeastLimit = 25 * time.Millisecond
 	// Jam is a wait that no slow sync or distance explains. Work is then far costlier than it seems.
 	Jam = 300 * time.Millisecond
-	// RestFactor is how many times its excess wait a request that ran alone leaves its place empty. Where gateways
-	// outnumber cores, one request each is too many.
+	// RestFactor is how many times its excess wait an export rests after a step.
 	RestFactor = 3
 	// LongestRest is about the longest that a place stays empty, and so that a gateway goes on refusing after an overload.
 	LongestRest = 6 * time.Second
@@ -81,11 +80,6 @@ const (
 	Calm = 2 * time.Second
 	// LongTurn is how long all of a worker's cores may be on one step each before a small query gets a spare thread.
 	LongTurn = 2 * time.Millisecond
-	// GiveWay multiplies a starved node's wait in the kernel's queue into a rest for work that is in no hurry. It also
-	// bounds the rest in times the work, so that such work keeps about a ninth of the cores.
-	GiveWay = 8
-	// ExcessGiveWay is the same for excess queries. Somebody waits for those, and longer rests left the cores idle.
-	ExcessGiveWay = 3
 	// WriteTime is how long a small write may take before the rest counts as queueing. It covers slow syncs and
 	// distant replicas, and makes reads give way before writes do.
 	WriteTime = 150 * time.Millisecond

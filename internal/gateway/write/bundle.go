@@ -35,12 +35,12 @@ type bundle struct {
 }
 
 // post wraps the parts, and sends off those that can travel together, now or on the next tick.
-func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pace pace, at *platform, excess bool) []parcel {
+func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pace pace, at *platform) []parcel {
 	parcels := make([]parcel, len(parts))
 	for i, part := range parts {
 		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
 		parcels[i] = parcel{header: home.WriteHeader{Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by}, part: part.Data}
-		parcels[i].header.Excess, parcels[i].header.Modulus = excess, part.Modulus
+		parcels[i].header.Modulus = part.Modulus
 		if pace == straggling {
 			parcels[i].header.TickNanos = int64(tick)
 		}

@@ -63,7 +63,7 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	if at != nil {
 		defer at.leave()
 	}
-	parcels := c.post(by, parts, known, pace, at, ctx.Value(excessKey{}) != nil)
+	parcels := c.post(by, parts, known, pace, at)
 	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		receipt, err := c.deliver(ctx, &parcels[i])
 		if err != nil {

@@ -76,9 +76,6 @@ type entry struct {
 	began  time.Duration
 }
 
-// excessKey marks the context of a write that is its client's excess: see limiter.Permit.Excess.
-type excessKey struct{}
-
 type size struct{ bytes, points int64 }
 
 // NewDoor returns a Door to a Client's Write, on a node of so many cores.
@@ -169,9 +166,6 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
 	defer cancel()
-	if permit.Excess() {
-		ctx = context.WithValue(ctx, excessKey{}, true)
-	}
 	defer d.track(entry{permit, d.rt.Now()})()
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	if err == nil {

@@ -36,7 +36,6 @@ type Ticket struct {
 	Client string
 	Class  uint8
 	Age    time.Duration
-	Excess bool // see limiter.Permit.Excess
 }
 
 // Spec is a stitch.Spec.

@@ -1131,11 +1131,11 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 9
 	o = append(o, 0x99)
-	o, err = z.Ticket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Ticket.Client)
+	o = msgp.AppendUint8(o, z.Ticket.Class)
+	o = msgp.AppendDuration(o, z.Ticket.Age)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -1178,10 +1178,44 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Ticket.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Ticket")
 			return
+		}
+		for zb0002 > 0 {
+			z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Client")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Class")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Age")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1202,16 +1236,16 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Selectors")
 			return
 		}
-		if cap(z.Selectors) >= int(zb0002) {
-			z.Selectors = (z.Selectors)[:zb0002]
+		if cap(z.Selectors) >= int(zb0003) {
+			z.Selectors = (z.Selectors)[:zb0003]
 		} else {
-			z.Selectors = make([]string, zb0002)
+			z.Selectors = make([]string, zb0003)
 		}
 		for za0001 := range z.Selectors {
 			z.Selectors[za0001], bts, err = msgp.ReadStringBytes(bts)
@@ -1223,16 +1257,16 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0003 uint32
-		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Groups")
 			return
 		}
-		if cap(z.Groups) >= int(zb0003) {
-			z.Groups = (z.Groups)[:zb0003]
+		if cap(z.Groups) >= int(zb0004) {
+			z.Groups = (z.Groups)[:zb0004]
 		} else {
-			z.Groups = make([]GroupAsk, zb0003)
+			z.Groups = make([]GroupAsk, zb0004)
 		}
 		for za0002 := range z.Groups {
 			bts, err = z.Groups[za0002].UnmarshalMsg(bts)
@@ -1290,7 +1324,7 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *ResolveRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + z.Spec.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Ticket.Client) + msgp.Uint8Size + msgp.DurationSize + z.Spec.Msgsize() + msgp.BoolSize + msgp.ArrayHeaderSize
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
@@ -1810,14 +1844,13 @@ func (z *Spec) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
-func (z *Ticket) MarshalMsg(b []byte) (o []byte, err error) {
+func (z Ticket) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Client)
 	o = msgp.AppendUint8(o, z.Class)
 	o = msgp.AppendDuration(o, z.Age)
-	o = msgp.AppendBool(o, z.Excess)
 	return
 }
 
@@ -1854,14 +1887,6 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Excess, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Excess")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1875,8 +1900,8 @@ func (z *Ticket) UnmarshalMsg(bts []byte) (o []byte, err error) {
 }
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Ticket) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Uint8Size + msgp.DurationSize + msgp.BoolSize
+func (z Ticket) Msgsize() (s int) {
+	s = 1 + msgp.StringPrefixSize + len(z.Client) + msgp.Uint8Size + msgp.DurationSize
 	return
 }
 
@@ -1885,11 +1910,11 @@ func (z *WorkRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 6
 	o = append(o, 0x96)
-	o, err = z.Ticket.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Ticket")
-		return
-	}
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendString(o, z.Ticket.Client)
+	o = msgp.AppendUint8(o, z.Ticket.Class)
+	o = msgp.AppendDuration(o, z.Ticket.Age)
 	o, err = z.Spec.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Spec")
@@ -1935,10 +1960,44 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		return
 	}
 	for zb0001 > 0 {
-		bts, err = z.Ticket.UnmarshalMsg(bts)
+		var zb0002 uint32
+		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Ticket")
 			return
+		}
+		for zb0002 > 0 {
+			z.Ticket.Client, bts, err = msgp.ReadStringBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Client")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Class, bts, err = msgp.ReadUint8Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Class")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			z.Ticket.Age, bts, err = msgp.ReadDurationBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Ticket", "Age")
+				return
+			}
+			if zb0002--; zb0002 == 0 {
+				break
+			}
+			for ; zb0002 > 0; zb0002-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1951,35 +2010,35 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0003 uint32
+		zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Groups")
 			return
 		}
-		if cap(z.Groups) >= int(zb0002) {
-			z.Groups = (z.Groups)[:zb0002]
+		if cap(z.Groups) >= int(zb0003) {
+			z.Groups = (z.Groups)[:zb0003]
 		} else {
-			z.Groups = make([]GroupAt, zb0002)
+			z.Groups = make([]GroupAt, zb0003)
 		}
 		for za0001 := range z.Groups {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
+			var zb0004 uint32
+			zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
 			if err != nil {
 				err = msgp.WrapError(err, "Groups", za0001)
 				return
 			}
-			for zb0003 > 0 {
+			for zb0004 > 0 {
 				{
-					var zb0004 uint32
-					zb0004, bts, err = msgp.ReadUint32Bytes(bts)
+					var zb0005 uint32
+					zb0005, bts, err = msgp.ReadUint32Bytes(bts)
 					if err != nil {
 						err = msgp.WrapError(err, "Groups", za0001, "Group")
 						return
 					}
-					z.Groups[za0001].Group = cluster.GroupID(zb0004)
+					z.Groups[za0001].Group = cluster.GroupID(zb0005)
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Groups[za0001].Index, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1987,7 +2046,7 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Groups", za0001, "Index")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
 				z.Groups[za0001].Layout, bts, err = msgp.ReadUint64Bytes(bts)
@@ -1995,10 +2054,10 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 					err = msgp.WrapError(err, "Groups", za0001, "Layout")
 					return
 				}
-				if zb0003--; zb0003 == 0 {
+				if zb0004--; zb0004 == 0 {
 					break
 				}
-				for ; zb0003 > 0; zb0003-- {
+				for ; zb0004 > 0; zb0004-- {
 					bts, err = msgp.Skip(bts)
 					if err != nil {
 						err = msgp.WrapError(err)
@@ -2010,16 +2069,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0005 uint32
-		zb0005, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Files")
 			return
 		}
-		if cap(z.Files) >= int(zb0005) {
-			z.Files = (z.Files)[:zb0005]
+		if cap(z.Files) >= int(zb0006) {
+			z.Files = (z.Files)[:zb0006]
 		} else {
-			z.Files = make([]cluster.FileRef, zb0005)
+			z.Files = make([]cluster.FileRef, zb0006)
 		}
 		for za0002 := range z.Files {
 			bts, err = z.Files[za0002].UnmarshalMsg(bts)
@@ -2031,16 +2090,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0006 uint32
-		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0007 uint32
+		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Runs")
 			return
 		}
-		if cap(z.Runs) >= int(zb0006) {
-			z.Runs = (z.Runs)[:zb0006]
+		if cap(z.Runs) >= int(zb0007) {
+			z.Runs = (z.Runs)[:zb0007]
 		} else {
-			z.Runs = make([]uint32, zb0006)
+			z.Runs = make([]uint32, zb0007)
 		}
 		for za0003 := range z.Runs {
 			z.Runs[za0003], bts, err = msgp.ReadUint32Bytes(bts)
@@ -2052,16 +2111,16 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0007 uint32
-		zb0007, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		var zb0008 uint32
+		zb0008, bts, err = msgp.ReadArrayHeaderBytes(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Tasks")
 			return
 		}
-		if cap(z.Tasks) >= int(zb0007) {
-			z.Tasks = (z.Tasks)[:zb0007]
+		if cap(z.Tasks) >= int(zb0008) {
+			z.Tasks = (z.Tasks)[:zb0008]
 		} else {
-			z.Tasks = make([]WorkTask, zb0007)
+			z.Tasks = make([]WorkTask, zb0008)
 		}
 		for za0004 := range z.Tasks {
 			bts, err = z.Tasks[za0004].UnmarshalMsg(bts)
@@ -2087,7 +2146,7 @@ func (z *WorkRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *WorkRequest) Msgsize() (s int) {
-	s = 1 + z.Ticket.Msgsize() + z.Spec.Msgsize() + msgp.ArrayHeaderSize + (len(z.Groups) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
+	s = 1 + 1 + msgp.StringPrefixSize + len(z.Ticket.Client) + msgp.Uint8Size + msgp.DurationSize + z.Spec.Msgsize() + msgp.ArrayHeaderSize + (len(z.Groups) * (20 + msgp.Uint32Size + msgp.Uint64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize
 	for za0002 := range z.Files {
 		s += z.Files[za0002].Msgsize()
 	}

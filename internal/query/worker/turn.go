@@ -16,7 +16,6 @@ type turn struct {
 	rt     sched.Runtime
 	cores  *gate.Cores
 	flow   admission.Flow
-	excess bool
 	born   time.Duration // when its query began
 	waited atomic.Int64  // for a core, summed over its goroutines
 	used   atomic.Int64  // on a core, likewise
@@ -25,7 +24,7 @@ type turn struct {
 
 func (w *Worker) turnOf(t wire.Ticket) *turn {
 	flow := admission.Flow{Client: t.Client, Class: admission.Class(t.Class)}
-	return &turn{rt: w.rt, cores: w.cores, flow: flow, excess: t.Excess, born: w.rt.Now() - t.Age}
+	return &turn{rt: w.rt, cores: w.cores, flow: flow, born: w.rt.Now() - t.Age}
 }
 
 // core is one goroutine's hold on a core.
@@ -38,7 +37,7 @@ type core struct {
 
 func (c *core) take(ctx context.Context) error {
 	t, asked := c.turn, c.turn.rt.Now()
-	on, err := t.cores.Take(ctx, t.flow, t.born+c.late, t.excess)
+	on, err := t.cores.Take(ctx, t.flow, t.born+c.late)
 	c.held, c.on = err == nil, on
 	t.waited.Add(int64(on.Began - asked))
 	return err

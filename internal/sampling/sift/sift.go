@@ -33,12 +33,11 @@ const (
 
 // File returns a slice file with a tier for each long run. If none lacks one, that is the same file.
 func File(ctx context.Context, data []byte) ([]byte, error) {
-	return FileOn(sched.Real, 1, func() func() error { return ctx.Err }, data)
+	return FileOn(ctx, sched.Real, 1, data)
 }
 
-// FileOn is File on up to so many cores. For each run it gets a function from pace, which it calls between short steps.
-// That may rest, or end the work with an error.
-func FileOn(rt sched.Runtime, cores int, pace func() func() error, data []byte) ([]byte, error) {
+// FileOn is File on up to so many cores.
+func FileOn(ctx context.Context, rt sched.Runtime, cores int, data []byte) ([]byte, error) {
 	f, err := slice.Open(data)
 	if err != nil {
 		return nil, err
@@ -51,7 +50,7 @@ func FileOn(rt sched.Runtime, cores int, pace func() func() error, data []byte) 
 		}
 		s := sifters.Get().(*sifter)
 		defer sifters.Put(s)
-		tiers[k], err = s.tier(&run, pace())
+		tiers[k], err = s.tier(&run, ctx.Err)
 		return err
 	})
 	if err != nil {

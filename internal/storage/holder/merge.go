@@ -49,7 +49,7 @@ func (s *Store) serveMerge(ctx context.Context, m *manifest.Merge) (*mergeReply,
 	defer s.merging.Release()
 	w := s.NewWriter(Job{
 		Group: m.Group, Index: m.Job, Use: space.Merge, Copies: m.Copies, MaxPoints: m.MaxPoints, Sift: m.Sift,
-		Cores: m.Cores, Unhurried: true,
+		Cores:   m.Cores,
 		Holders: func(int64) []cluster.NodeID { return m.Holders },
 	})
 	err := s.Read(ctx, m.Inputs, func(files []*slice.File) error {

@@ -38,7 +38,6 @@ type Job struct {
 	MaxPoints int  // in a file
 	Sift      bool // whether long runs get tiers, which takes several times as long
 	Cores     int  // that may build tiers at once, if more than one
-	Unhurried bool // whether it gives way to other work on the cores
 }
 
 // Writer builds the files of one job and stores them on their holders.
@@ -46,7 +45,6 @@ type Writer struct {
 	store *Store
 	job   Job
 	open  map[shelf]*draft
-	step  func() error // see pace
 	seq   uint32
 	built []manifest.Built
 }
@@ -114,7 +112,7 @@ func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) 
 		d.Ref.Stage = cluster.Finished
 	case w.job.Sift:
 		d.Ref.Stage = cluster.Finished
-		data, err = sift.FileOn(w.store.cfg.Runtime, w.job.Cores, func() func() error { return w.pace(ctx) }, data)
+		data, err = sift.FileOn(ctx, w.store.cfg.Runtime, w.job.Cores, data)
 	default:
 		d.Ref.Stage = cluster.LacksTiers
 	}
@@ -126,14 +124,6 @@ func (d *draft) finish(ctx context.Context, w *Writer) (data []byte, err error) 
 // NewWriter starts a job's files.
 func (s *Store) NewWriter(job Job) *Writer {
 	return &Writer{store: s, job: job, open: map[shelf]*draft{}}
-}
-
-// pace returns the function that one of the job's goroutines calls between short steps.
-func (w *Writer) pace(ctx context.Context) func() error {
-	if !w.job.Unhurried {
-		return ctx.Err
-	}
-	return w.store.cfg.Turns.Pace(ctx)
 }
 
 // Add appends points of one series that lie in one window. Within a window, series never fall from call to
@@ -152,7 +142,7 @@ func (w *Writer) add(ctx context.Context, to shelf, series uint32, t []int64, v 
 	for from := 0; from < len(t) && err == nil; from += stepPoints {
 		to := min(from+stepPoints, len(t))
 		d.add(series, t[from:to], v[from:to])
-		err = w.step()
+		err = ctx.Err()
 	}
 	return err
 }
@@ -171,15 +161,12 @@ func (w *Writer) Copy(ctx context.Context, window int64, series uint32, run *sli
 	if run.HasTier() {
 		d.tiers++
 	}
-	return w.step()
+	return ctx.Err()
 }
 
 // draftFor returns the file that takes a series' next points.
 func (w *Writer) draftFor(ctx context.Context, to shelf, series uint32) (*draft, error) {
 	w.store.cfg.Turns.AwaitBrake()
-	if w.step == nil {
-		w.step = w.pace(ctx)
-	}
 	d, window := w.open[to], to.window
 	if d != nil {
 		// Files end between series, unless one series alone is too long.

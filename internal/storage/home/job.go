@@ -54,13 +54,12 @@ const clockSlack = time.Minute
 func (s *Service) present() int64 { return s.Runtime.Wall().Add(clockSlack).UnixNano() }
 
 // newFiles returns a function that takes a job's columns, in series order, and one that returns its files.
-func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use space.Use, unhurried bool,
+func (r *replica) newFiles(ctx context.Context, job uint64, present int64, use space.Use,
 ) (add func(state.Column) error, finish func() ([]manifest.Built, error)) {
 	l := r.svc.currentLayout()
 	w := r.svc.Store.NewWriter(holder.Job{
 		Group: r.group, Index: job, Use: use, Copies: l.DurableCopies(), MaxPoints: r.svc.Tuning.FilePoints,
-		Unhurried: unhurried,
-		Holders:   func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
+		Holders: func(window int64) []cluster.NodeID { return l.Holders.Of(r.group, window) },
 	})
 	add = func(col state.Column) error {
 		for t, v := col.T, col.V; len(t) > 0; {

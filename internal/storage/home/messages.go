@@ -27,7 +27,7 @@ type WriteHeader struct {
 	// TickNanos, if not zero, lets the part wait to be logged with others, on a tick of this period.
 	TickNanos int64
 	Sent      uint64 // see state.Write
-	Excess    bool   // its files are built in the time that others leave
+	Unused    bool   // keeps the places of the later fields
 	By        state.Writer
 	Modulus   int // see batch.Part
 }

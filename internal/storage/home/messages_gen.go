@@ -21,7 +21,7 @@ func (z *WriteHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Points)
 	o = msgp.AppendInt64(o, z.TickNanos)
 	o = msgp.AppendUint64(o, z.Sent)
-	o = msgp.AppendBool(o, z.Excess)
+	o = msgp.AppendBool(o, z.Unused)
 	o, err = z.By.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "By")
@@ -84,9 +84,9 @@ func (z *WriteHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Excess, bts, err = msgp.ReadBoolBytes(bts)
+		z.Unused, bts, err = msgp.ReadBoolBytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Excess")
+			err = msgp.WrapError(err, "Unused")
 			return
 		}
 		if zb0001--; zb0001 == 0 {

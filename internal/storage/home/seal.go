@@ -98,7 +98,7 @@ func (r *replica) seal(ctx context.Context, index uint64) error {
 	}
 	begin := &state.Begin{Seal: true}
 	result, err := r.runJob(ctx, "seal", begin, func(job uint64, _ []uint32) (state.Entry, error) {
-		add, finish := r.newFiles(ctx, job, begin.Present, space.Seal, true)
+		add, finish := r.newFiles(ctx, job, begin.Present, space.Seal)
 		// A node's heads fill together. Sealed together, they would leave no core for the writes.
 		if err := r.svc.sealing.Acquire(ctx, r.svc.Runtime); err != nil {
 			return nil, err

@@ -118,7 +118,7 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
-			return r.writeFiles(ctx, begin, entry, part, header.Excess)
+			return r.writeFiles(ctx, begin, entry, part)
 		}
 	}
 	stale, err := r.waitForRoom(ctx, &spread)
@@ -171,7 +171,7 @@ func beginBulk(part []byte, sliceNanos int64, maxWindows int) *state.Begin {
 }
 
 // writeFiles stores a part as files, which one log entry then brings into effect.
-func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte, excess bool) (*state.Result, error) {
+func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *state.Write, part []byte) (*state.Result, error) {
 	if err := r.admitToDisks(space.Tight); err != nil {
 		return nil, err
 	}
@@ -185,7 +185,7 @@ func (r *replica) writeFiles(ctx context.Context, begin *state.Begin, entry *sta
 		if commit == nil {
 			return nil, nil
 		}
-		add, finish := r.newFiles(ctx, job, begin.Present, space.Backfill, excess)
+		add, finish := r.newFiles(ctx, job, begin.Present, space.Backfill)
 		for _, col := range columns {
 			if err := add(col); err != nil {
 				return nil, err
