@@ -27,7 +27,7 @@ func (c *class) trim(now time.Duration) {
 // limit, and one that was a Jam over its target takes as much off.
 //
 // Where gateways outnumber what the cluster can run at once, one request each is too many. So adapt returns how long
-// the place of a request that ran alone should stay empty. The class remembers that, and adds each excess wait to it.
+// the place of a request that ran alone should stay empty. The class remembers that, and adds half of each excess wait to it.
 func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) (rest time.Duration) {
 	work, target := cost.Work(), c.target(cost)
 	if queued <= target {
@@ -44,8 +44,8 @@ func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) (
 		least = min(least, 8*work)
 	}
 	if c.limit <= work {
-		c.rest = min(c.rest+queued-target, tuning.LongestRest)
-		return min(c.rest+2*(queued-target), tuning.LongestRest)
+		c.rest = min(c.rest+(queued-target)/2, tuning.LongestRest)
+		return min(c.rest+(queued-target)*3/2, tuning.LongestRest)
 	}
 	step := min(float64(queued-target)/float64(tuning.Jam), 2)
 	c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))

@@ -156,7 +156,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 			c.dequeue(p)
 			l.forget(p)
 			l.grant()
-			if !refused {
+			if !refused && (now < deadline || l.outage(now)) {
 				return ErrStalled
 			}
 			c.refuse(now)

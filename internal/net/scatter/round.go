@@ -158,7 +158,7 @@ func (r *round) timeOut() error {
 	met := r.met()
 	s.observer.Queued(s.waits.add(met))
 	err := &TimeoutError{LastFailure: s.LastFailure, Queued: s.waits.longest}
-	if len(met) > 0 && slices.Max(met) > tuning.QueueTarget {
+	if len(met) > 0 && slices.Max(met) > tuning.QueueTarget/10 { // nodes serve the oldest first, so the newest may wait far longer than is reported
 		err.Queued += s.d.rt.Now() - r.began
 	}
 	for i := range r.tasks {
