@@ -115,3 +115,5 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [merges-in-pieces](merges-in-pieces.md) | Merges in pieces, under one scheduler |
 | [grid-levels](grid-levels.md) | Stored levels for the grid |
 | [splitting-groups](splitting-groups.md) | Growing by splitting groups |
+| [avx512-twins](avx512-twins.md) | Which loops keep an AVX-512 twin |
+| [building-tiers](building-tiers.md) | Building tiers in half the time |
