@@ -50,3 +50,10 @@ Each window gets its next task from one pure function of its files. A group has 
 A window now counts as quiet from its last new points. It used to count from any change, its own merges included, which would have put a pause after each piece.
 
 The state's model test now merges random sets of files, since replicas must accept whatever a later release chooses.
+
+Two mutants survived the first tests of whole nodes. The test's layers happened to end their files at the same series, so nothing was split. And removing a holder that was also a replica brought an election, which ended the job before the safeguard could.
+
+## What else moved
+
+`state` keeps what every replica must compute alike, and shows the planner only a list of live files. The unsealed points of one series became `head`, and the callers' side of seals, deletes, pins and fences became `leaders`.
+The index stays in `state`: its records point at heads, tombstones and files, and those back at it, so a package boundary would only have exported all their fields.

@@ -97,7 +97,7 @@ func (r *rig) loadLayers() (times []int64, values []float64) {
 	start := (r.now()/int64(week) - 2) * int64(week)
 	for layer := range layers {
 		from, b := len(times), new(batch.Builder)
-		for i := range pointsPerRun + 200*(1-layer) {
+		for i := range pointsPerRun + 450*(1-layer) {
 			times, values = append(times, start+int64(from+i)*int64(time.Second)), append(values, float64(i*i%97))
 		}
 		for device := range devices {
@@ -200,9 +200,10 @@ func TestALeaderKnowsThatALastingJobOfAnOlderNodeCountsOnDisks(t *testing.T) {
 }
 
 func TestAMergeIsNotLoggedOnceItsHoldersAreRemoved(t *testing.T) {
-	merged := duringALongMerge(t, 5, func(c *crew, f *sim.Fleet, leader *sim.Machine) {
-		r, began := &c.rigs[leader.ID-1], f.World.Now()
-		leaving := slices.DeleteFunc(slices.Clone(c.last.Holders), func(id cluster.NodeID) bool { return id == leader.ID })[:2]
+	duringALongMerge(t, 9, func(c *crew, f *sim.Fleet, leader *sim.Machine) {
+		r, began, job := &c.rigs[leader.ID-1], f.World.Now(), c.last.Job
+		replicas := r.Control.Topology().Group(0).Replicas // a change of those brings an election, which ends the job anyway
+		leaving := slices.DeleteFunc(slices.Clone(c.last.Holders), func(id cluster.NodeID) bool { return slices.Contains(replicas, id) })[:2]
 		for _, action := range []admin.NodeAction{admin.Drain, admin.Remove} {
 			for _, id := range leaving {
 				f.Await(mergeTime, func() (err error) {
@@ -217,8 +218,8 @@ func TestAMergeIsNotLoggedOnceItsHoldersAreRemoved(t *testing.T) {
 		for _, id := range leaving {
 			f.Machines[id-1].Retire()
 		}
+		f.Sleep(mergeTime + time.Second)
+		list, _ := r.Home.LocalFiles(0, 0)
+		r.require(len(list.Files) > 0 && !slices.ContainsFunc(list.Files, func(f state.FileInfo) bool { return f.Ref.ID.Job == job }), "it was logged")
 	})
-	if merged <= 1 {
-		t.Error("the piece was not done again")
-	}
 }
