@@ -27,6 +27,7 @@ func TestSplitsUnderFaults(t *testing.T) {
 		{"deletes", 16, tormentDeletes},
 		{"refreshes", 6, refreshUnderFaults},
 		{"grid", 3, gridUnderFaults},
+		{"tiers", 2, tiersUnderFaults},
 		{"backups", 6, backUpAndRestore},
 		{"restores", 3, func(seed uint64) sim.Result { return simulate(seed, []int{3, 4}, (*rig).restoreWithoutOne) }},
 	} {
