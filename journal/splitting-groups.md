@@ -51,11 +51,13 @@ Each group moves its own names, though. Four splits in a row could have put 16 c
 - A client's refresh keys had the count of groups in them, and a held line keeps its key. Each of 240 splits would have made every board start afresh. Keys now change once for each doubling.
 - A node on an old disk audited only the groups of its old topology, and called itself ready without the children's files.
 - A delete that is repeated after a split must also ask its series' former homes, which have the counts of the first try.
-- The simulation found one fault: a backup described the groups of the topology, which has the child before the cut does.
+- The simulation found that a backup described the groups of the topology, which has the child before the cut does.
+- It also found a loss, after 2,500 seeds had passed. Holders passed on only sound copies. On a single node whose reads failed for a while, the parent's copy was marked damaged and then deleted, so the
+  child never got a file that was whole all along. A copy is now passed on with its mark.
 
 ## How it is checked
 
-`TestSplitsUnderFaults` runs the simulation's other random tests while groups split in spurts, and scripts cover what random faults seldom reach. Eighteen mutants, `fork-*`, each remove one of the
+`TestSplitsUnderFaults` runs the simulation's other random tests while groups split in spurts, and scripts cover what random faults seldom reach. Nineteen mutants, `fork-*`, each remove one of the
 safeguards above. The history check's fault `grow` kills, pauses and empties nodes that have just had a split.
 
 ## Limits

@@ -27,7 +27,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-lapse fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
-  fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override
+  fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
   waits-for-itself
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder stale-relay write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
@@ -386,6 +386,10 @@ choose() {
     fork-lapse) set -- storage/state/split.go 'r.Renewed = s.Applied' '_ = r' ;;
     fork-tied) set -- replication/placement/replicas.go 'tied := splitting &&' 'tied := false && splitting &&' ;;
     esac
+    ;;
+  fork-damaged)
+    tests=(./internal/storage/holder -run 'Child')
+    set -- storage/holder/inherit.go 'if c == nil {' 'if c == nil || c.damaged {'
     ;;
   fork-*)
     tests=(./internal/sim/promises -run '^TestSplitsUnderFaults$/ledger')

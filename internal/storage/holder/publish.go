@@ -47,7 +47,9 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 
 // publishAs is publish for the bytes of a copy that is here. It writes none of them.
 func (s *Store) publishAs(ref *cluster.FileRef, twin *localCopy) error {
-	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size}
+	s.mu.Lock()
+	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size, damaged: twin.damaged}
+	s.mu.Unlock()
 	if err := s.cfg.FS.Link(s.path(twin), s.path(c)); err != nil {
 		return err
 	}
