@@ -104,11 +104,11 @@ choose() {
     case $1 in
     fold-lone) set -- gateway/fold.go 'groups[part.Hash].series == 1' 'part.Series == 1' ;;
     fold-inner) set -- sampling/fold/folder.go ' && f.cells > 1' '' ;;
-    fold-overlap) set -- query/worker/fold_home.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
-    fold-holes) set -- query/worker/fold_home.go 'holes != nil {' 'holes != nil && false {' ;;
+    fold-overlap) set -- query/worker/fold_stretches.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
+    fold-holes) set -- query/worker/fold_stretches.go 'holes != nil {' 'holes != nil && false {' ;;
     fold-old-node) set -- gateway/fold.go '!q.topo.Has(cluster.Release4)' 'false' ;;
-    fold-cut-cell) set -- query/worker/fold_home.go 'from = level.Edge(first)' 'from = first' ;;
-    fold-lost-level) set -- query/worker/fold_home.go 'h.spans[i]; whole {' 'h.spans[i]; whole || true {' ;;
+    fold-cut-cell) set -- query/worker/fold_stretches.go 'from = level.Edge(first)' 'from = first' ;;
+    fold-lost-level) set -- query/worker/fold_stretches.go 'h.spans[i]; whole {' 'h.spans[i]; whole || true {' ;;
     esac
     ;;
   shared-window | hidden-end | hidden-latest)

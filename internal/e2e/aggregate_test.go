@@ -68,7 +68,9 @@ func TestAggregatesByLabelsAndCalendar(t *testing.T) {
 	s.shardline("import", s.save("a.lp", lines.String()+"m burst=0 0\nm burst=0 90\nm burst=10 99\nm burst=10 100\n"), "--epoch", "s")
 	s.check(s.client.Seal(t.Context()))
 
-	csv := func(args ...string) string { return s.shardline(append([]string{"aggregate", "-f", "csv"}, args...)...) }
+	csv := func(args ...string) string {
+		return s.shardline(append([]string{"aggregate", "-f", "csv"}, args...)...)
+	}
 	s.wantText(csv("p", "--every", "1mo", "--timezone", "Europe/Vienna", "--by", "site", "--functions", "count,sum"),
 		`"p{site=""s0""}",2025-02-01T00:00:00+01:00,2016,4032`, `"p{site=""s1""}",2025-03-01T00:00:00+01:00,2229,6687`, `"p{site=""s1""}",2025-04-01T00:00:00+02:00,3,9`)
 	s.wantText(csv("p", "--every", "1d", "--timezone", "Europe/Vienna", "--merge", "--functions", "count"), "2025-03-30T00:00:00+01:00,138\n")

@@ -11,8 +11,11 @@ import (
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sampling/fold"
+	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/sampling/reference/awkward"
+	"github.com/shardline/shardline/internal/storage/paged"
+	"github.com/shardline/shardline/internal/storage/sides"
 )
 
 // fold asks for a fold of bare names, and holds it to that of their whole series in one place.
@@ -153,5 +156,26 @@ func TestAFoldThatFindsTooManyValuesIsRefused(t *testing.T) {
 			w.Failf("got %v", err)
 		}
 		w.checkIdle()
+	})
+}
+
+// lostSides may claim to have every side file, but can read none.
+type lostSides struct{ w *world }
+
+func (lostSides) Rule() levels.Rule           { return levels.Rule{} }
+func (s lostSides) Has(*cluster.FileRef) bool { return s.w.claimsLevels }
+
+func (lostSides) Read(context.Context, paged.Task, *sides.Reader, []*cluster.FileRef, uint32, levels.Level, int64, int64, func(int, int64, []byte)) {
+}
+
+func TestAFoldTakesFromTheSlicesWhatItsLevelsLack(t *testing.T) {
+	w := newWorld(1, 4, 2)
+	w.addWalks("a", 5, 3, 2000, 100)
+	w.claimsLevels = true
+	w.run(t, func() {
+		req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a"}, End: math.MaxInt64}, Spec: fold.Spec{Reducers: fold.ReducersOf(chart.AllFunctions)}}
+		if _, err := w.nodes[0].fold(req); err != nil {
+			w.Failf("%v", err)
+		}
 	})
 }

@@ -47,6 +47,7 @@ type world struct {
 	byName              map[series.Series]*stored // if set, speeds up reads of exact series
 	leaderlessTil       time.Duration             // no cut can be read before this
 	sliceReads, fetches int
+	claimsLevels        bool // see lostSides
 }
 
 type stored struct {
@@ -84,7 +85,7 @@ func newWorld(seed uint64, nodes, groups int) *world {
 		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, pace.New(n.process, nil, nil), 96<<20)
 		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: 2, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
-			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Caches: caches, Cores: 2,
+			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Cores: 2,
 			Bug: func(err error, stack []byte) {
 				if !n.buggy {
 					w.Failf("%v\n%s", err, stack)
