@@ -100,7 +100,8 @@ choose() {
     set -- gateway/jobs.go '|| p.aged ||' '||'
     ;;
   fold-*)
-    tests=(./internal/gateway ./internal/sim/promises -run 'Fold|^TestGrid$')
+    tests=(./internal/gateway -run Fold)
+    [[ $1 != fold-cut-cell ]] || tests=(./internal/sim/promises -run '^TestGrid$')
     case $1 in
     fold-lone) set -- gateway/fold.go 'groups[part.Hash].series == 1' 'part.Series == 1' ;;
     fold-inner) set -- sampling/fold/folder.go ' && f.cells > 1' '' ;;

@@ -16,9 +16,6 @@ import (
 
 const foldClass class = "fold"
 
-// foldCores is how many cores of each node a fold may need, for all of its timeout.
-const foldCores = 2
-
 // Fold returns the whole answer or an error. The series of a group are merged where they lie, so only groups cross the network.
 func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, error) {
 	plan, err := fold.NewPlan(&req.Spec)
@@ -122,7 +119,8 @@ func (f *folding) price() (cost admission.Cost, values int, err error) {
 		return cost, 0, wire.OverBudget(cost.Bytes, "%s need %.1f MiB, and a request may use %d MiB; about %s of the range would fit, or %s",
 			what, float64(cost.Bytes)/(1<<20), chart.BudgetBytes>>20, share(chart.BudgetBytes, cost.Bytes), less)
 	}
-	if most := foldCores * f.q.timeout() * time.Duration(len(f.q.topo.Nodes)); cost.Cores > most {
+	cores := max(2, f.q.gw.cfg.Cores/2) * len(f.q.topo.Nodes) // half the cluster, if the other nodes are like this one
+	if most := f.q.timeout() * time.Duration(cores); cost.Cores > most {
 		return cost, 0, wire.OverBudget(cost.Bytes, "%s need about %v of a core, and with its timeout a request may take %v on this cluster; about %s of the range or of the series would fit",
 			what, cost.Cores.Round(time.Millisecond), most, share(int64(most), int64(cost.Cores)))
 	}
