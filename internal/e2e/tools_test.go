@@ -87,8 +87,8 @@ func TestInfluxShell(t *testing.T) {
 	}
 	s.wantText(must(ask(`SHOW DATABASES`)), "databases,farm")
 	s.wantText(must(ask(`SELECT lttb(power, 3) FROM scada GROUP BY turbine`)), "scada,turbine=T1,1704067260,9.5", "scada,turbine=T2,1704067200,-1")
-	_, err = ask(`SELECT median(power) FROM scada`)
-	s.wantText(fmt.Sprint(err), "median() is not supported")
+	_, err = ask(`SELECT sample(power, 1) FROM scada`)
+	s.wantText(fmt.Sprint(err), "sample() is not supported")
 }
 
 func example(name string) string { return must(filepath.Abs("../../examples/" + name)) }
