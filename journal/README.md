@@ -117,3 +117,4 @@ figures are from the day of each decision, often on a busy machine. Current ones
 | [splitting-groups](splitting-groups.md) | Growing by splitting groups |
 | [avx512-twins](avx512-twins.md) | Which loops keep an AVX-512 twin |
 | [building-tiers](building-tiers.md) | Building tiers in half the time |
+| [folds](folds.md) | Folds: one mergeable cell for fleet totals, ranks, integrals and conditions |
