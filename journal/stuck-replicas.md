@@ -56,3 +56,6 @@ watchdog spoke, at 4.1 s. The limit is now 2 s. With the first limit, the histor
 | `raft-deadlock` | 7,679 | 0 | 167 ms | 357 ms | 29 s |
 
 An endless loop that advances no counter is shown and loses its leads, but its node never exits.
+
+Twenty backfills of one turbine's 90 days (`bench --nodes 4 --devices 1 --history 90d --lines oldest --load-only`) all finished, in 104 to 208 s, four of them with checked locks.
+The machine's load was 44 to 176 on 32 cores, and no node was ever taken for stuck. The last eight had the limit of 2 s.
