@@ -1,4 +1,5 @@
 # Exact aggregates, last values and neighbours
+Status: current. [folds](folds.md) adds totals over groups of series, and [grid-levels](grid-levels.md) stored windows.
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Encoding and sending a dashboard
+Status: current.
 
 ## The problem
 

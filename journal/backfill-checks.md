@@ -1,4 +1,5 @@
 # Checking a backfill for duplicates
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Bound the bytes on their way, not the rate
+Status: current. The pacer that it mentions is replaced by [background-budget](background-budget.md).
 
 **Problem.** Two failures on separate machines turned out to be one.
 

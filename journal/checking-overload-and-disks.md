@@ -1,4 +1,5 @@
 # Checking overload and failing disks from the outside
+Status: current.
 
 The history check could kill, pause and cut off nodes, but it had no overload, no failed fsync and no override, and only separate machines could
 show a missing fsync. It probed the `unreachable` list only with whole nodes down, when that list mostly names the entire selector.
@@ -39,4 +40,4 @@ in the same 200 ms, just as 100 readers woke in the process that also relayed th
 | A partition, on seven machines | Queries that waited for lost nodes kept their places, so 217 charts got `overloaded` in place of the ranges. |
 
 The old rules allowed any 503 while several nodes were down, so the last showed only by the refusals after the heal. A rule now forbids `overloaded` without an overload. It took three
-fixes, `f343aa2`, `d6f23c0` and `2e4aa16`; [promises-0.2.0.md](promises-0.2.0.md) has what remains.
+fixes, `f343aa2`, `d6f23c0` and `2e4aa16`; [promises-0.2.0.md](runs/promises-0.2.0.md) has what remains.

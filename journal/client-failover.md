@@ -1,4 +1,5 @@
 # How the client leaves a paused node
+Status: current. [who-is-asking](who-is-asking.md) puts the retries of refused queries on a budget.
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Reading slices that are not in memory
+Status: replaced by the node's [own cache](../docs/cold-history.md). Slices are no longer mapped.
 
 ## The problem
 

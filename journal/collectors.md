@@ -1,4 +1,5 @@
 # Winning back large requests
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A compact answer
+Status: current.
 
 ## The problem
 

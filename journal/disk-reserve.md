@@ -1,4 +1,5 @@
 # A reserve on each disk
+Status: current.
 
 **Problem.** A write that met a full disk closed its node, and only an open node deletes files. Three full disks stayed full and
 closed after all their data had expired.

@@ -1,4 +1,5 @@
 # An export is an Arrow stream in a Zstandard frame
+Status: current.
 
 ## Problem
 

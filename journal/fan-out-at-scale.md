@@ -1,6 +1,7 @@
 # Fan-out at scale: which groups to ask, and what a connection costs
+Status: current.
 
-But for the last section, the runs here were on one 32-core machine that other work shared. [scaling-0.2.0.md](scaling-0.2.0.md) has the set-ups.
+But for the last section, the runs here were on one 32-core machine that other work shared. [scaling-0.2.0.md](runs/scaling-0.2.0.md) has the set-ups.
 
 ## A selector asked every group
 

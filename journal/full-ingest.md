@@ -1,4 +1,5 @@
 # 2.4 million series at 3 million points a second
+Status: current.
 
 ## The problem
 
@@ -39,7 +40,7 @@ it had used 5.2 to 6.5: with more nodes and idle cores, fewer writes share a mes
 ## On separate machines
 
 The first run (`0a5b7d6`, one field) missed in one window, with a p99 of 1,045 ms in the minute after a node was killed. The kill itself cost under 0.5 s. The waits of up to 2 s came 30 s later,
-when its copies were rebuilt. Repair was paced at 96 MiB/s, which those links never reached, so it hardly rested. It now rests for twice as long as each piece took. [scaling-0.2.0.md](scaling-0.2.0.md#full-ingest) has the runs after that.
+when its copies were rebuilt. Repair was paced at 96 MiB/s, which those links never reached, so it hardly rested. It now rests for twice as long as each piece took. [scaling-0.2.0.md](runs/scaling-0.2.0.md#full-ingest) has the runs after that.
 
 ## What the fleets hide
 

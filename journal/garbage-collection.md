@@ -1,4 +1,5 @@
 # Pacing the garbage collector
+Status: current, although slices are no longer mapped files.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Excess work gives way
+Status: removed. Work no longer rests on starved nodes, and the [one rule of admission](../docs/load.md#admission) is all that remains.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Smaller leaves: groups of 16, and steps
+Status: current.
 
 ## The problem
 

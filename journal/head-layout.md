@@ -1,4 +1,5 @@
 # The head: rows or shared columns
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Telling a paused node from a busy one, and refusing early
+Status: replaced by [one-load-control](one-load-control.md), which keeps its pings and its allowance of hedges.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Checking histories from outside
+Status: current.
 
 The simulation runs the protocol code but not the sockets, disks, HTTP layer or start-up. `check/` covers those. It was
 written from the promises and the manual, not from the system's code. It shares the reference sampler, which was first

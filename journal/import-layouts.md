@@ -1,4 +1,5 @@
 # Import: which columns say when, and which series
+Status: current. [import-refuses](import-refuses.md) refuses some layouts that it guessed.
 
 ## Problem
 

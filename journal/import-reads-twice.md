@@ -1,4 +1,5 @@
 # Import reads a file twice
+Status: current.
 
 ## Problem
 

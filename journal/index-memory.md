@@ -1,4 +1,5 @@
 # Holding the index and the manifest to `--memory`
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A fleet of 23 trillion points, by extrapolation
+Status: current, as arithmetic from the figures of release 0.3.0. Groups can now [split](splitting-groups.md), and merges [commit in pieces](merges-in-pieces.md).
 
 The design aims at a fleet about a thousand times larger than any that we could load. This is how we checked that nothing in it rules that size out, from the figures of release 0.3.0.
 

@@ -1,4 +1,5 @@
 # What we took from libraries, and what we wrote
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Measuring without disturbing, and checking beside live writes
+Status: current.
 
 ## Waits count from when a dashboard was due
 

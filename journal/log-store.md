@@ -1,4 +1,5 @@
 # The log store: Pebble's record framing, without its database
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Creating, finding and overriding a cluster
+Status: current.
 
 ## The problem
 

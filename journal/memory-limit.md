@@ -1,4 +1,5 @@
 # Staying within `--memory`
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # One load control
+Status: current for limits by cost, liveness and memory. Its separate rules of refusal for queries and writes are replaced by the [one rule of admission](../docs/load.md#admission).
 
 ## The problem
 

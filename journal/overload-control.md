@@ -1,4 +1,5 @@
 # Refusing the excess when the cores run out
+Status: replaced by [one-load-control](one-load-control.md).
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Overload on small nodes
+Status: current.
 
 **Problem.** The promise that floods and backfills spare both the dashboards and the memory limit had to hold on real processes too.
 We ran three nodes with 2 cores and 512 MiB each, on a shared machine. Three things failed.

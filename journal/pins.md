@@ -1,4 +1,5 @@
 # Long readers pin one index, by lease
+Status: current.
 
 **Problem.** An export held its groups' floors. Everything replaced since then stayed in the index, which stopped seals, and then
 writes. One export read at 40 kB/s made live writes fail until it ended. A backup would have done the same for hours.

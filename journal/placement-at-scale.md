@@ -1,4 +1,5 @@
 # Placement at 1,000 nodes: the width of a band, and the number of groups
+Status: current. The number of groups is no longer fixed: see [splitting-groups](splitting-groups.md).
 
 ## The problem
 

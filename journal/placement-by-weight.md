@@ -1,4 +1,5 @@
 # Evening out the disks by weight
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Where replicas and files go
+Status: current, but for its bands of 128 nodes, which [placement-at-scale](placement-at-scale.md) dropped. [placement-by-weight](placement-by-weight.md) adds exceptions.
 
 ## Files
 

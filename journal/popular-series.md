@@ -1,4 +1,5 @@
 # Popular series: copies at the gateway
+Status: current.
 
 ## The problem
 
@@ -45,7 +46,7 @@ for that reason, which is arithmetic and not a measurement. Most of what still m
 Our first figure for 48 machines was 1,294 a second, the last step that all 12 generators passed, against 317 for 6: 51% of linear. The profile had no more in it than that of 6, but the sampling itself was slower, and the machines reported stolen time.
 They share hosts. Eight clusters of 6 on the same 48 machines cost 23 ms a dashboard, where one alone had cost 16. We put all of that down to our own load, but when we ran
 one alone again, on the final code, it cost 21 ms and answered 252. So the hosts had changed in the meantime, or the code had.
-[scaling-0.2.0.md](scaling-0.2.0.md#scale-out) compares
+[scaling-0.2.0.md](runs/scaling-0.2.0.md#scale-out) compares
 sizes with all machines busy, and gives the other figure too.
 
 As a check we pinned 6, 12, 24 and 48 nodes to 3, 6, 12 and 24 cores of one machine, before the heads were kept. They answered 210, 392, 794 and 1,500 a second: 89% of linear, with the busiest at 1.44.

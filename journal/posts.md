@@ -1,4 +1,5 @@
 # Turbines that post for themselves
+Status: current. Posts are read by `net/http` again, since the [dock](dock.md) was removed.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # What a pyramid node keeps: boxes, sheared boxes or hulls
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Reading the cut while the control leader is paused
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Sending only what changed
+Status: current.
 
 ## The problem
 

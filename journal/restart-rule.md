@@ -1,4 +1,5 @@
 # The restart rule under membership changes
+Status: current.
 
 ## The problem
 

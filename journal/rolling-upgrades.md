@@ -1,4 +1,5 @@
 # Rolling upgrades
+Status: current.
 
 ## The problem
 

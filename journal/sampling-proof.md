@@ -1,4 +1,5 @@
 # Where the proof of a pick is made
+Status: current.
 
 ## The problem
 

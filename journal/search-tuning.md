@@ -1,4 +1,5 @@
 # Making the 90-day search cheaper
+Status: current.
 
 ## The problem
 

@@ -1,7 +1,8 @@
 # What separate machines showed
+Status: current, but for its throttle on restores, which is replaced by [backup-streams](backup-streams.md).
 
 Virtual machines whose processors differ by up to a factor of two, which share hosts, and whose traffic goes through tunnels that use their cores.
-Each run was made once. [figures-before-0.3.0](figures-before-0.3.0.md) has the set-ups.
+Each run was made once. [figures-before-0.3.0](runs/figures-before-0.3.0.md) has the set-ups.
 
 ## Ticks need one clock
 

@@ -1,4 +1,5 @@
 # One connection for all calls to a node
+Status: current.
 
 ## The problem
 

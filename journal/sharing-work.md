@@ -1,4 +1,5 @@
 # Sharing work between viewers and refreshes
+Status: current: no chart is cached. [refreshes](refreshes.md) and [grid-levels](grid-levels.md) later shared work in other ways.
 
 ## The question
 

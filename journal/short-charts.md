@@ -1,4 +1,5 @@
 # The CPU of a short chart
+Status: current.
 
 ## The problem
 

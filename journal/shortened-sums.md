@@ -1,4 +1,5 @@
 # Sums at the edges of pieces: exact, or short and proved
+Status: current.
 
 ## The problem
 

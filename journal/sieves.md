@@ -1,4 +1,5 @@
 # A summary that answers a long chart without its leaves
+Status: current.
 
 ## The problem
 

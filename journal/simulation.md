@@ -1,4 +1,5 @@
 # A deterministic simulation of real nodes
+Status: current.
 
 ## The problem
 

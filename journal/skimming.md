@@ -1,4 +1,5 @@
 # Searching the packed fields, in float32
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Encoding points, and decoding them quickly
+Status: current, but for its one width for a whole leaf, which is replaced by [grouped-columns](grouped-columns.md).
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Lost packets, and a node that is slow but not down
+Status: current.
 
 Both showed on six virtual machines of 4 cores, with 15 `scada` turbines of 90 days.
 

@@ -1,4 +1,5 @@
 # Snapshots: what a token holds, and how a group reads the past
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A bulk load caused elections
+Status: current.
 
 ## The problem
 

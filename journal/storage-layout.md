@@ -1,4 +1,5 @@
 # Windows, files and who copies them
+Status: current. Long merges now [commit in pieces](merges-in-pieces.md), and slices are no longer mapped files.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A fleet that is a function of time
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Take-over in 300 ms, with idle nodes quiet and busy ones calm
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Keeping ties quick
+Status: current.
 
 ## The problem
 

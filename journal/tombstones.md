@@ -1,4 +1,5 @@
 # Erasing points
+Status: current. [delete-ids](delete-ids.md) changes how the IDs of deletes are kept.
 
 ## The problem
 

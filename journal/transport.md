@@ -1,4 +1,5 @@
 # Calls between nodes: three libraries, and then none
+Status: current for its frames and TLS. Its connection for each call is replaced by [shared-connections](shared-connections.md).
 
 This is the first design, with a connection for each call. [shared-connections.md](shared-connections.md) says why the
 calls now share one. The frames, the reasons against the libraries and the TLS key still stand.

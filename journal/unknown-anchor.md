@@ -1,4 +1,5 @@
 # Settling a shard's unknown anchor
+Status: current.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Upkeep that can run for years
+Status: current, but for its jobs that outlast elections, which are replaced by [merges-in-pieces](merges-in-pieces.md). [building-tiers](building-tiers.md) has later costs of tiers.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The processor's time for a chart whose bytes are in memory
+Status: current. [warm-decoding](warm-decoding.md) goes on from it, and [avx512-twins](avx512-twins.md) says which loops remain.
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Winning back what grouped columns cost a warm chart
+Status: current. [avx512-twins](avx512-twins.md) says which loops remain.
 
 ## The problem
 

@@ -1,10 +1,11 @@
 # Refusing writes early
+Status: replaced by [one-load-control](one-load-control.md).
 
 ## The problem
 
 Offered 400 requests of 12,000 points a second, three one-core nodes of 0.1.0 acknowledged 1 to 11 a second. With 16 requests in flight they had
 taken 83 to 89. Only memory limited what was let in, so writes queued until their 4 s were over, and were then stored for nobody. (Other
-work shared the cores in both runs. [ingest-0.2.0.md](ingest-0.2.0.md#overload) has a repeat on separate machines.)
+work shared the cores in both runs. [ingest-0.2.0.md](runs/ingest-0.2.0.md#overload) has a repeat on separate machines.)
 
 ## Options
 

@@ -1,4 +1,5 @@
 # From a request to the log
+Status: current.
 
 ## The problem
 

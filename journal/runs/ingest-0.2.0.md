@@ -1,6 +1,7 @@
 # Release 0.2.0's ingest
+Status: a record of runs on release 0.2.0. [performance.md](../../docs/performance.md) has today's figures.
 
-These were its figures, and [performance.md](../docs/performance.md) has the current ones.
+These were its figures, and [performance.md](../../docs/performance.md) has the current ones.
 
 ```sh
 go run ./compare/ingest --dir DIR --history 40m
@@ -70,7 +71,7 @@ devices, from 240,000 in all, and never repeated one. The machines' traffic goes
 | Wait for a 204: median | 3.6 s | 1.4 to 1.7 s |
 | Peak resident memory of a node | 1,864 MiB | 1,406 MiB |
 
-At that load followers still took their leader for silent, 130 times in the 40 s. [write-overload.md](write-overload.md) says how writes were let in.
+At that load followers still took their leader for silent, 130 times in the 40 s. [write-overload.md](../write-overload.md) says how writes were let in.
 
 ## Memory under floods
 

@@ -1,6 +1,7 @@
 # What the checks showed of 0.2.0
+Status: a record of runs on release 0.2.0. [performance.md](../../docs/performance.md) has today's figures.
 
-These figures are from before load control was rebuilt. [history-check.md](history-check.md) has the method and later findings.
+These figures are from before load control was rebuilt. [history-check.md](../history-check.md) has the method and later findings.
 
 ## Results
 

@@ -1,6 +1,7 @@
 # Release 0.2.0 on one machine
+Status: a record of runs on release 0.2.0. [performance.md](../../docs/performance.md) has today's figures.
 
-These were its figures, and [performance.md](../docs/performance.md) has the current ones. [benchmarks.md](../docs/benchmarks.md) explains the commands, and
+These were its figures, and [performance.md](../../docs/performance.md) has the current ones. [benchmarks.md](../../docs/benchmarks.md) explains the commands, and
 [ingest-0.2.0.md](ingest-0.2.0.md) has the figures and targets for writes, backfill and bulk loading. Line
 protocol **misses its CPU targets** there. Misses are in bold.
 
@@ -43,7 +44,7 @@ shardline bench --dir data --devices 4 --history 90d --rate 490 --step-up 1.15 -
 ```
 
 Commit `d6f23c0`. Every class kept its p99 under 1 s at 745 dashboards/s in all three runs, and at 857 in one. A step lasts only 8 s, so a sustained
-rate may be lower. With only 240 series, gateways have [copies](../docs/queries.md#copies-of-popular-runs) of much of the data.
+rate may be lower. With only 240 series, gateways have [copies](../../docs/queries.md#copies-of-popular-runs) of much of the data.
 
 | Dashboards/s | p99 of 200 series x 90 days, ms, in each run | Refused and sent again | Cores used by the nodes |
 |---|---|---|---|
@@ -155,9 +156,9 @@ Commit `f6391c4`, one run of each shape, on a busy host. The figures are CPU tim
 | 1 day | 1.08 | 1.75 | 2.04 | 1.17 | 1.38 | 0.95 | 1.35 | 0.30 |
 | 21 days | 1.50 | 2.39 | 1.54 | **3.57** | 1.23 | 1.68 | 1.36 | 0.15 |
 
-At 90 days, shapes were measured only [in the search alone](search-tuning.md), without a cluster. There an
+At 90 days, shapes were measured only [in the search alone](../search-tuning.md), without a cluster. There an
 arc costs **3.1** times the walk, and `m4` **1.3** times `lttb`. On jittered times, `lttb-time` and `m4` cost **1.4** and
-**1.5** times `lttb`. A cold arc [reads](pyramid-summaries.md) **42%** of its bytes, against a target of a third.
+**1.5** times `lttb`. A cold arc [reads](../pyramid-summaries.md) **42%** of its bytes, against a target of a third.
 
 ## Pausing and killing each node
 

@@ -1,7 +1,8 @@
 # What the checks showed of 0.3.0
+Status: a record of runs on release 0.3.0. [performance.md](../../docs/performance.md) has today's figures.
 
 No run had a wrong answer or lost a point. **The promises about time under overload are not always kept**: one run in three kept them all at the last commit, and 9 of 15 over all commits.
-[history-check.md](history-check.md) has the method.
+[history-check.md](../history-check.md) has the method.
 
 ## The history check
 
