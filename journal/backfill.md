@@ -101,7 +101,7 @@ Against 0.3.0, which builds no side files, in three runs each:
 | The same after 15 s of warm-up, under a load of 200 | 0.343, 0.347, 0.340 | 0.294, 0.307, 0.293 | The p99 was a quarter lower or more |
 
 **A backfill of posts misses 0.5**, and a sender with a fixed number of requests in flight pays for the saving with time. **Live posts have not won back the dock.** The first 24 s flatter us, since a connection docked only after two
-posts. We had guessed that halving the syncs would pay for it, but the syncs do not grow with the rate, and `net/http`'s wake-ups do.
+posts. We had guessed that halving the syncs would pay for it, but the syncs do not grow with the rate, and what `net/http` does for each request does. In paired profiles of 14 s, serving requests took 7.1 CPU-seconds against 4.0, and the log 1.5 against 2.1.
 
 155 million points of `scada` in large requests took 165, 180 and 171 CPU-seconds with side files, where 0.2.0 took 174 and 195; its third run was stopped after 200 s, and we did not find out why. That is 0.9 M points a CPU-second. The newest window's last
 merge comes 20 minutes later, and is not in these figures.
