@@ -164,3 +164,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [classic-costs](classic-costs.md) | What a classic dashboard still costs, and what serves smooth signals |
+| [backfill](backfill.md) | What a backfill costs, and what it need not |
