@@ -98,7 +98,7 @@ Against 0.3.0, which builds no side files, in three runs each:
 | 60 fields a line, in runs too short for levels | 0.706, 0.681, 0.715 | 0.702, 0.666, 0.723 | |
 | A device each, likewise | 0.478, 0.502, 0.495 | 0.489, 0.534, 0.511 | |
 | 6,000 live turbines, their first 24 s | 0.296, 0.334, 0.313 | 0.288, 0.330, 0.298 | |
-| The same after 15 s of warm-up, under a load of 200 | 0.343, 0.347, 0.340 | 0.294, 0.307, 0.293 | The p99 was a quarter lower or more |
+| The same after 15 s of warm-up, under a load of 200 | 0.343, 0.347, 0.340 | 0.294, 0.307, 0.293 | The p99 was 22 to 43% lower |
 
 **A backfill of posts misses 0.5**, and a sender with a fixed number of requests in flight pays for the saving with time. **Live posts have not won back the dock.** The first 24 s flatter us, since a connection docked only after two
 posts. We had guessed that halving the syncs would pay for it, but the syncs do not grow with the rate, and what `net/http` does for each request does. In paired profiles of 14 s, serving requests took 7.1 CPU-seconds against 4.0, and the log 1.5 against 2.1.
