@@ -12,7 +12,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse slow-step jam-at-work audit-compare bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
-  fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
+  no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt
@@ -240,6 +240,10 @@ choose() {
   no-modesty)
     tests=(./internal/admission -run FullFlow)
     set -- admission/limiter/demand.go '< most/2*' '< 0*most*'
+    ;;
+  no-patience)
+    tests=(./internal/net/scatter -run LatePings)
+    set -- net/liveness/table.go '(!wasDown || took == 0)' '!wasDown'
     ;;
   still-queue)
     tests=(./internal/gateway/write -run Burst)

@@ -5,18 +5,16 @@ import (
 	"time"
 )
 
-const (
-	// quantum is how long a goroutine keeps a core while others wait for one.
-	quantum = 2 * time.Millisecond
-	// messageTime is what it takes to receive a call or its reply.
-	messageTime = 10 * time.Microsecond
-)
+// quantum is how long a goroutine keeps a core while others wait for one.
+const quantum = 2 * time.Millisecond
 
 // Cores is the processors of a machine, which several processes may share. Goroutines take turns on them, in the order
 // in which they ask. A process that has none computes in no time.
 type Cores struct {
 	// Slowness multiplies what sched.Spend is told, so that little data makes much work.
 	Slowness float64
+	// Message is what it takes to receive a call or its reply.
+	Message time.Duration
 	// Busy is the time that has been spent on all of them.
 	Busy time.Duration
 
@@ -24,7 +22,7 @@ type Cores struct {
 }
 
 // NewCores returns so many idle ones.
-func NewCores(n int) *Cores { return &Cores{Slowness: 1, freeAt: make([]time.Duration, n)} }
+func NewCores(n int) *Cores { return &Cores{Slowness: 1, Message: 10 * time.Microsecond, freeAt: make([]time.Duration, n)} }
 
 // Spend implements sched.Spender.
 func (p *Process) Spend(d time.Duration) {
@@ -36,7 +34,7 @@ func (p *Process) Spend(d time.Duration) {
 // receive takes the time of a message. A ping too waits its turn, as it does on a starved machine.
 func (p *Process) receive() {
 	if p.Cores != nil {
-		p.compute(messageTime)
+		p.compute(p.Cores.Message)
 	}
 }
 

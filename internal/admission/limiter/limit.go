@@ -18,9 +18,15 @@ func (c *class) target(cost admission.Cost) time.Duration {
 	return tuning.QueueTarget + time.Duration(float64(tuning.LoneTarget)/math.Sqrt(together))
 }
 
-// trim lets no more in than is in flight. It is for a request that is over its target.
-func (c *class) trim(now time.Duration) {
-	c.limit, c.lateAt = min(c.limit, max(c.work, tuning.LeastLimit)), now
+// trim lets no more in than is in flight, after a request of some work has queued for longer than its target.
+// It returns the least that the limit may fall to.
+func (c *class) trim(work, queued, now time.Duration) (least time.Duration) {
+	least = tuning.LeastLimit
+	if queued > tuning.Jam { // work is far costlier than it seems
+		least = min(least, few*work)
+	}
+	c.limit, c.lateAt = min(c.limit, max(c.work, least)), now
+	return least
 }
 
 // adapt is for a request that has ended, and still counts as in flight. One that met no queue adds its own work to the
@@ -38,11 +44,7 @@ func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) (
 		}
 		return c.rest
 	}
-	c.trim(now)
-	least := tuning.LeastLimit
-	if queued > tuning.Jam { // work is far costlier than it seems
-		least = min(least, 8*work)
-	}
+	least := c.trim(work, queued, now)
 	if c.limit <= work {
 		c.rest = min(c.rest+(queued-target)/2, tuning.LongestRest)
 		return min(c.rest+(queued-target)*3/2, tuning.LongestRest)

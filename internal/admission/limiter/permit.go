@@ -37,6 +37,7 @@ func (p *Permit) start() {
 	p.class().started++
 	p.setRunning(true)
 	p.setBytes(p.req.Cost.Bytes)
+	p.heed(p.queued()) // with a RunTime, those that run may be late before any has ended
 }
 
 func (p *Permit) setRunning(running bool) {
@@ -150,7 +151,7 @@ func (p *Permit) yields() bool {
 func (p *Permit) heed(wait time.Duration) {
 	if c := p.class(); p.running && !p.req.Cost.Stream && wait > c.target(p.req.Cost) && p.yields() {
 		c.met = max(c.met, wait)
-		c.trim(p.l.rt.Now())
+		c.trim(p.req.Cost.Work(), wait, p.l.rt.Now())
 	}
 }
 

@@ -252,12 +252,14 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	if took > 0 { // pings go mostly to the busiest
 		t.backlog += (t.PerCore(load.Work) + load.Disk - t.backlog) / 64
 	}
-	if p.back >= sent { // an outage is no queue
-		return 0
-	}
-	onTheWay := max(0, now-sent-took)
-	if id != t.Self() {
+	// A ping that comes back after its node was taken for down counts too. Otherwise, once all pings are that late,
+	// none would ever teach patience, and the cluster would go on working around nodes that are only busy.
+	onTheWay, wasDown := max(0, now-sent-took), p.back >= sent
+	if id != t.Self() && (!wasDown || took == 0) {
 		t.transit.add(min(onTheWay, 2*t.patience())) // so that one pause does not hide the next
+	}
+	if wasDown { // an outage is no queue
+		return 0
 	}
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond) // it creeps up, as routes change
 	p.delay = onTheWay - t.farthest.clip(p.distance, now)

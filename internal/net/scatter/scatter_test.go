@@ -162,3 +162,24 @@ func TestWorkLeavesANodeThatIsKeptFromItsCores(t *testing.T) {
 		}
 	}
 }
+
+func TestLatePingsTeachPatience(t *testing.T) {
+	w := sim.NewWorld(1)
+	net, p := w.NewNetwork(), w.Main()
+	net.MinDelay, net.MaxDelay = 300*time.Millisecond, 310*time.Millisecond
+	var peers *liveness.Table
+	for id := cluster.NodeID(5); id >= 1; id-- {
+		peers = liveness.New(liveness.Config{Runtime: p, Net: net.Attach(id, p)})
+	}
+	err := w.Run(func() {
+		for began := w.Now(); w.Now() < began+10*time.Second; p.Sleep(10 * time.Millisecond) {
+			peers.Doubt(2, 3, 4, 5)
+			if down := peers.CountDown(); down > 0 && w.Now() > began+5*time.Second {
+				w.Failf("%d nodes that answer every ping are still taken for down", down)
+			}
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}

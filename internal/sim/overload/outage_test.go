@@ -1,6 +1,8 @@
 package overload
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,6 +34,47 @@ func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
 			r.Await(time.Minute, r.ready)
 			after := &stream{rate: 30, next: next}
 			r.offer(4*time.Second, after)
+			if len(after.refused) > 0 || slowest(after.answered) > time.Second {
+				w.Failf("%d were refused, and the slowest of %d took %v", len(after.refused), len(after.answered), slowest(after.answered))
+			}
+		})
+	})
+}
+
+// Here messages are most of the work, as they are in a large cluster. The rush after an outage makes all of them late,
+// and taking that for another outage would cost more than storing the writes does.
+func TestLateMessagesDoNotProlongAnOutage(t *testing.T) {
+	t.Parallel()
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulateOn(seed, 12, 24, func(r *rig) {
+			for _, c := range r.cores {
+				c.Message = 8 * time.Millisecond
+			}
+			w, sent := r.World, 0
+			next := func() request {
+				var body strings.Builder
+				sent++
+				for d := range 40 {
+					fmt.Fprintf(&body, "m,id=%d v=1 %d\n", d, sent)
+				}
+				return request{"agent", "/write", body.String()}
+			}
+			rate := 0.7 * r.capacity(16, next)
+			keepWriting := func(lasting time.Duration) {
+				for end := w.Now() + lasting; w.Now() < end; r.Sleep(time.Duration(w.Rand.ExpFloat64() / rate * float64(time.Second))) {
+					r.start(next(), func(outcome) {})
+				}
+			}
+			for _, m := range r.Machines[1:] {
+				m.Process.Pause()
+			}
+			keepWriting(4 * time.Second)
+			for _, m := range r.Machines[1:] {
+				m.Process.Resume()
+			}
+			keepWriting(15 * time.Second)
+			after := &stream{rate: rate, next: next}
+			r.offer(2*time.Second, after)
 			if len(after.refused) > 0 || slowest(after.answered) > time.Second {
 				w.Failf("%d were refused, and the slowest of %d took %v", len(after.refused), len(after.answered), slowest(after.answered))
 			}

@@ -27,7 +27,7 @@ const nodes = 6
 type rig struct {
 	*sim.Fleet
 	topology *cluster.Topology
-	cores    [nodes]*sim.Cores
+	cores    []*sim.Cores // of each machine
 	running  map[*sim.Process]*server
 	gateways []*sim.Machine // those that clients use
 }
@@ -37,15 +37,17 @@ type server struct {
 	http.Handler
 }
 
-func simulate(seed uint64, main func(*rig)) sim.Result {
-	r := &rig{running: map[*sim.Process]*server{}}
+func simulate(seed uint64, main func(*rig)) sim.Result { return simulateOn(seed, nodes, nodes, main) }
+
+func simulateOn(seed uint64, machines, groups int, main func(*rig)) sim.Result {
+	r := &rig{running: map[*sim.Process]*server{}, cores: make([]*sim.Cores, machines)}
 	return sim.Simulate(seed, r, func(f *sim.Fleet) {
-		members := make([]cluster.Node, nodes)
+		members := make([]cluster.Node, machines)
 		for i := range members {
 			name := fmt.Sprint("node-", i+1)
 			members[i], r.cores[i] = cluster.Node{Name: name, Addr: name, Domain: name}, sim.NewCores(2)
 		}
-		r.Fleet, r.topology = f, placement.NewTopology(seed, members, nodes, 1000*time.Hour)
+		r.Fleet, r.topology = f, placement.NewTopology(seed, members, groups, 1000*time.Hour)
 		for range members {
 			r.gateways = append(r.gateways, f.Add())
 		}
@@ -68,7 +70,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 		return err
 	}
 	r.running[p] = &server{n, api.New(api.Config{
-		Backend: api.Backend{Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Groups: func() int { return nodes }},
+		Backend: api.Backend{Querier: n.Query, Writer: n.Door, Seal: n.Leaders.Seal, Groups: func() int { return len(r.topology.Groups) }},
 		Runtime: p, Turns: n.Turns, MemoryBytes: shares.Writes,
 	})}
 	return n.Run(ctx)
