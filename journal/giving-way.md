@@ -1,6 +1,8 @@
 # Excess work gives way
 Status: removed. Work no longer rests on starved nodes, and the [one rule of admission](../docs/load.md#admission) is all that remains.
 
+Status: replaced by [one-rule](one-rule.md).
+
 ## The problem
 
 The history check puts five nodes on two cores, floods them, and allows another client 1 s. After [one-load-control](one-load-control.md) it still broke that rule:

@@ -1,6 +1,8 @@
 # One load control
 Status: current for limits by cost, liveness and memory. Its separate rules of refusal for queries and writes are replaced by the [one rule of admission](../docs/load.md#admission).
 
+Status: replaced by [one-rule](one-rule.md).
+
 ## The problem
 
 Release 0.2.0 had about 29 mechanisms and 100 constants for load: eight ways to tell whether a node lives, seven windows that counted queries and not

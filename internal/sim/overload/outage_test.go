@@ -68,7 +68,7 @@ func TestLateMessagesDoNotProlongAnOutage(t *testing.T) {
 			for _, m := range r.Machines[1:] {
 				m.Process.Pause()
 			}
-			keepWriting(4 * time.Second)
+			keepWriting(20 * time.Second)
 			for _, m := range r.Machines[1:] {
 				m.Process.Resume()
 			}

@@ -1,0 +1,68 @@
+# Load must not make work dearer
+
+Status: current.
+
+## The problem
+
+On separate machines, release 0.3.0 collapsed twice. From disk, 48 machines that answered 30 long dashboards a second answered one when offered 70. And 1,000 nodes did not recover from an
+outage while their load went on. The simulation had said that 85% of the capacity is answered. It had no caches, and its messages were nearly free.
+
+A cluster collapses only if load makes each request dearer. So we looked for such loops, with counters in a copy of 0.3.0, and with switches that turn one mechanism off.
+[one-rule](one-rule.md) has the rule of admission that came with this, and [its runs](runs/overload.md) have every figure.
+
+## From disk
+
+48 machines of 2 cores, with about a quarter of their files cached and disks held to 700 reads a second, reproduce it in five minutes. 0.3.0 answered 27 dashboards a second when offered 27,
+5 of 40, and 0.2 of 199. Back at 29 it answered 0.3.
+
+With faster disks the fall is slower, and the counters show its cause. Each series has one **owner** among its holders, so that it is cached once.
+
+| Offered a second | Answered | Reads for each | Tasks that left their owner because it was busier | shunned | late or stuck |
+|---|---|---|---|---|---|
+| 30 | 30 | 540 | 0 | 1% | 0.7% |
+| 46 | 46 | 590 | 0.3% | 4% | 3% |
+| 91 | 43 | 1,070 | 10% | 7% | 7% |
+
+A task away from its owner nearly always misses the cache, and pushes out what its node does own. So a quarter of the tasks doubled the reads, which made the queues differ more.
+With all three switched off, reads stayed at 600 to 680 for each answer. But a few owners were then the limit, and only 33 a second were answered. Work must be able to move.
+
+The simulation now has 48 nodes with caches and disks (`TestFloodFromDiskMakesNoWorkDearer`). 0.3.0 collapses in it too, and stays down at 0.8 of the load that it had carried. Offered 45 a second:
+
+| | Answered a second | Reads for each | 10 s after the flood |
+|---|---|---|---|
+| 0.3.0 | 16 | 101 | 14 of 24 a second, p99 5 s |
+| No shunning, and no hedges | 21 | 79 | 14 a second, p99 5 s |
+| Never leave a healthy owner | 42 | 24 | Well |
+| Both | 38 | 17 | Well |
+| The new admission; each key leaves at a threshold of its own, 100 to 500 ms, and only for one deputy | 22 | 52 | Well |
+| That, by each node's mean wait over 2 s | 24 | 43 | A few refused |
+| **That threshold, plus 4 times the cluster's mean backlog** | 43 | 21 | Well |
+
+We expected the mean over time to win, since a lasting difference is the one worth following. But a queue wanders for seconds, and work that followed it swung between the nodes.
+What matters is whether the other nodes have room. If they do, a miss costs nobody anything. If they do not, no queue is long enough to be worth one.
+
+Hedges and shunning follow the same thought. A call counts as stuck, and a hedge that beats it shuns its node, only if it is 16 times as old as the cluster's backlog. Our first try excused any node that reported a backlog.
+One node with a slow disk then held charts for 1.6 s.
+
+Two smaller loops went too. A query that was "stuck" on every copy counted as an outage and gave its place back, and eight such queries turned refusals off. And a query that waited at all was planned twice.
+It now keeps its plan unless more than three wait.
+
+## On 1,000 nodes
+
+Dashboards alone did not reproduce it. At 0.7 of its capacity, 0.3.0 was well 8 s after a pause of 20 s. It takes writes that touch many groups. With 50 a second of about 140 groups each, beside 200 dashboards,
+0.3.0 tipped over before any pause, and its writes fell further behind for as long as we watched. The 50 gateways then sent, each second:
+
+| Calls that stored a part | Probes of who leads | Checks of a path | Pings | Verdicts that a healthy node was quiet |
+|---|---|---|---|---|
+| 7,000 at most | 8,000 to 12,000 | 2,000 to 3,400 | 12,000 to 18,000 | 600 to 1,000 |
+
+A write that took over 80 ms had its group probed, its path checked and its replicas pinged, again and again. Now the 80 ms grow with the lag of messages, and a gateway probes only one group at a time whose leader answers pings.
+Under the same load the writes kept up, and made good a backlog of 35 s.
+
+The simulation found a second loop, once its messages cost time. A ping that came back after its node was taken for down was not measured, since an outage is no queue. So once all pings were that late,
+none taught the gateway patience. Nodes stayed down, writes to them gave up their places as if in an outage, and more were let in. Such a ping now counts, though for no more than twice the present patience.
+
+## Not solved
+
+- A write's cost is estimated by its points. One that touches 140 groups costs a hundred times that, so a flood's first wave is too large. The limit falls to three such writes within about a second.
+- Handshakes were no part of either collapse, as far as the counters show. We did not count them on 1,000 nodes with every node a gateway.
