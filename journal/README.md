@@ -165,3 +165,5 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [classic-costs](classic-costs.md) | What a classic dashboard still costs, and what serves smooth signals |
 | [backfill](backfill.md) | What a backfill costs, and what it need not |
+| [never-collapse](never-collapse.md) | Load must not make work dearer |
+| [one-rule](one-rule.md) | One rule of admission |
