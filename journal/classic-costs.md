@@ -46,6 +46,19 @@ A miss matters more than it did. The cache now keeps sieves, but a miss falls el
 
 With a limit of 450 bytes the `walk` gets a week's sieve too. It then reads 304 KB in 15 reads, not 651 in 5, which is the same disk time, and the sampler takes about 0.8 of the time. That cost 23% more disk, so we left it.
 
+## Whole nodes
+
+Two clusters of six nodes ran at once, with one device of 90 days each and everything cached. The older is release 0.3.0 with its deadlock fixed. The newer, `c1e9df9`, also has every other change of this release, such as its own cache.
+Cells are CPU ms for 60 series, as the median of three windows of 2 s, at a load of 100 to 350.
+
+| Older; newer | 1 hour | 1 day | 7 days | 14 days | 90 days |
+|---|---|---|---|---|---|
+| `scada` | 8.3; 8.6 | 17.8; 21.0 | 49.5; 48.1 | 70.5; 70.5 | 98; 114 |
+| `mixed` | 12.9; 14.5 | 25.9; 32.8 | 81.4; 69.6 | 108; 100 | 136; 172 |
+
+**So a warm dashboard is no cheaper, and at 90 days it is dearer.** The newer cache may not have been full in those windows, but a longer run on `scada` with almost no reads gave 90 and 104.
+The sampler alone takes 1.02 and 1.04 of its old time there, for its larger pages and fewer AVX-512 loops. We did not find the rest: it is spread over opening runs, system calls and decoding.
+
 ## Smooth, periodic and ramp-like signals
 
 The fleet `plant` has 40 such sensors of 60. It read 4,891 KB in 46 reads at 90 days, which is 980 MB for 200 series, and now reads 4,382 in 41. At 7 days it fell from 902 KB to 503.
