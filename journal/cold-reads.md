@@ -1,5 +1,5 @@
 # Reading slices that are not in memory
-Status: replaced by the node's [own cache](../docs/cold-history.md). Slices are no longer mapped.
+Status: replaced by [own-cache](own-cache.md). Parking, the queue for the disk and caching each run once are still as here.
 
 ## The problem
 
