@@ -167,3 +167,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [backfill](backfill.md) | What a backfill costs, and what it need not |
 | [never-collapse](never-collapse.md) | Load must not make work dearer |
 | [one-rule](one-rule.md) | One rule of admission |
+| [own-cache](own-cache.md) | A cache of our own |
