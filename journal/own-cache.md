@@ -45,7 +45,7 @@ The tiers of five of the 40 turbines were late, so those were deleted and the ra
 
 The mapping was not run with an eighth cached. Its row has all cached, which can only flatter it.
 
-One idle host with six nodes and everything in the page cache, seconds after they start. Medians of three, with the range:
+One idle host with six nodes and everything in the page cache, seconds after they start. Medians of three, with the range. The middle column is from an earlier session, in which 0.3.0 gave about the same:
 
 | | 0.3.0 | Own cache, direct reads only | **Own cache that consults the page cache** |
 |---|---|---|---|
@@ -84,7 +84,7 @@ That call may start a read, so it cannot ask whether bytes are cached. `cachesta
 - **A cold chart takes 2.7 times a warm one's CPU**, where the mapping took about 4, and 4.3 while the cache is still growing. Of a series' 27 reads only 12 are sieves. Ten are single leaves that depend on the
   range's start, one after the other, so no cache keeps them.
 - **One cold chart of 240 x 90 days takes 380 to 500 ms, and not 280.** It took 274 at `5fc5b4f` and 515 in 0.3.0, on different machines. On the same machines and files `5fc5b4f` took 424, with as many reads and
-  bytes as 0.3.0, which took 509. The same warm chart took from 200 to 450 ms within ten minutes. So we put the rise down to the machines, though single runs cannot rule out a fifth from the code.
+  bytes as 0.3.0, which took 509 while its ballast was filling. The same warm chart took from 200 to 450 ms within ten minutes. So we put the rise down to the machines, though single runs cannot rule out a fifth from the code.
 
 ## The simulation
 
