@@ -27,6 +27,10 @@ type localCmd struct {
 func (c *localCmd) path() string { return filepath.Join(c.Dir, "history.jsonl.zst") }
 
 func (c *localCmd) Run(ctx context.Context) error {
+	if c.Long && c.Slice < 24*time.Hour {
+		// Their windows would fill the index, and the model of the long series knows no refusal but a conflict.
+		return errors.New("--long needs a --slice of 24h or more")
+	}
 	if c.Fault != nil {
 		c.Direct = slices.ContainsFunc(c.Fault, rig.IsOverload)
 		if i := slices.IndexFunc(c.Fault, func(name string) bool { return !slices.Contains(c.Faults(), name) }); i >= 0 {
@@ -80,10 +84,27 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 	if err := <-harmed; err != nil {
 		return err
 	}
-	if err := finish(ctx, l); err != nil || !c.Cold {
+	if err := finish(ctx, l); err != nil {
 		return err
 	}
-	reads, err := cluster.ColdReads(ctx)
+	return c.tellSources(ctx, &cluster)
+}
+
+// tellSources says how much of the answers came from stored levels and from the disks.
+func (c *localCmd) tellSources(ctx context.Context, cluster *rig.Cluster) error {
+	if c.Long && cluster.Client.Grid.Load() {
+		for _, source := range []string{"levels", "both", "slices"} {
+			lines, err := cluster.Total(ctx, fmt.Sprintf("shardline_query_series_total{source=%q}", source))
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(os.Stderr, lines, "series were answered by", source, "since the nodes last started")
+		}
+	}
+	if !c.Cold {
+		return nil
+	}
+	reads, err := cluster.Total(ctx, "shardline_slice_reads_total")
 	fmt.Fprintln(os.Stderr, reads, "reads have missed the cache since the nodes last started")
 	if err == nil && reads == 0 {
 		return errors.New("the nodes read nothing from their disks")

@@ -129,10 +129,15 @@ func (d *longDevice) follow(ctx context.Context) {
 }
 
 func (d *longDevice) aggregate(start, end int64) longRead {
-	every := []time.Duration{0, time.Minute + rand.N(6*time.Hour)}[rand.IntN(2)]
+	stored := time.Duration(1+rand.IntN(12)) * 30 * time.Minute // whole steps of a level
+	every := []time.Duration{0, time.Minute + rand.N(6*time.Hour), stored}[rand.IntN(3)]
+	req, way := &client.AggregateRequest{Every: every, Functions: long.Functions}, "aggregates"
+	if d.client.Grid.Load() && rand.IntN(2) == 0 {
+		req.By, way = []string{"_measurement", "run"}, "folds" // each series is a group of its own
+	}
 	return func(ctx context.Context, c *client.Client, op *history.Op) (long.Answer, error) {
-		op.Method, op.Every = "aggregates", int64(every)
-		got, err := c.Aggregate(ctx, &client.AggregateRequest{Scope: d.scope(op, start, end), Every: every, Functions: long.Functions})
+		req.Scope, op.Method, op.Every = d.scope(op, start, end), way, int64(every)
+		got, err := c.Aggregate(ctx, req)
 		if err != nil {
 			return nil, err
 		}

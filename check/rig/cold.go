@@ -7,11 +7,11 @@ import (
 	"time"
 )
 
-// ColdReads returns how many reads have missed the cache since each node last started.
-func (c *Cluster) ColdReads(ctx context.Context) (total int, err error) {
+// Total returns what the nodes have counted since each last started.
+func (c *Cluster) Total(ctx context.Context, counter string) (total int, err error) {
 	for _, i := range c.members {
-		reads, failed := c.Client.Metric(ctx, i, "shardline_slice_reads_total")
-		total, err = total+int(reads), errors.Join(err, failed)
+		count, failed := c.Client.Metric(ctx, i, counter)
+		total, err = total+int(count), errors.Join(err, failed)
 	}
 	return total, err
 }

@@ -8,7 +8,10 @@ import (
 )
 
 func FuzzEntry(f *testing.F) {
-	for _, e := range []Entry{&Write{}, &Begin{}, &Seal{}, &Bulk{}, &Compact{}, &Tidy{}, &Expire{}, &Retain{}, &Delete{}, &Adopt{}, &Move{}, &Forget{}, &Audit{}, &Compare{}} {
+	for _, e := range []Entry{
+		&Write{}, &Begin{}, &Seal{}, &Bulk{}, &Compact{}, &Tidy{}, &Expire{}, &Retain{}, &Delete{}, &Adopt{}, &Move{}, &Forget{},
+		&Audit{}, &Compare{}, &Claim{}, &Fence{}, &Split{}, &Wean{},
+	} {
 		data := Encode(e, nil)
 		f.Add(data[0], data[1:])
 	}
