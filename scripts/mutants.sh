@@ -15,7 +15,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
-  delete-cursor delete-new-series relaxed-rule late-copy early-receipt
+  delete-cursor delete-new-series relaxed-rule late-copy early-receipt rule-in-force
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
   shared-window hidden-end hidden-latest
@@ -429,6 +429,10 @@ choose() {
     lost-delete) set -- storage/state/delete.go 'if s.mayHaveLost(e.Began) {' 'if false {' ;;
     purge-share) set -- storage/upkeep/purges.go 'kept < max(p.limit, purgeAnyway)' 'kept >= 0' ;;
     esac
+    ;;
+  rule-in-force)
+    tests=(./internal/sim/promises -run '^TestAChangeOfRetention')
+    set -- node/retention.go 'n.Leaders.AwaitRetention(ctx); err != nil' 'n.Leaders.AwaitRetention(ctx); false'
     ;;
   delete-cursor | delete-new-series | relaxed-rule | late-copy | early-receipt)
     tests=(./internal/storage/state ./internal/storage/home)

@@ -13,11 +13,8 @@ import (
 	"github.com/shardline/shardline/internal/model/series"
 )
 
-const (
-	// maxRetentionRules bounds the work for each new series.
-	maxRetentionRules = 100
-	retentionWait     = 2 * time.Second
-)
+// maxRetentionRules bounds the work for each new series.
+const maxRetentionRules = 100
 
 // Retention returns the committed rules.
 func (n *Node) Retention(ctx context.Context) ([]admin.RetentionRule, error) {
@@ -52,13 +49,14 @@ func (n *Node) ChangeRetention(ctx context.Context, change admin.RetentionChange
 		}
 		return err
 	})
-	if err == nil {
-		// A write that follows must meet the new rules. A group that does not answer takes them up when it is back.
-		brief, cancel := n.Home.Runtime.WithTimeout(ctx, retentionWait)
-		defer cancel()
-		_ = n.Leaders.AwaitRetention(brief)
+	if err != nil {
+		return nil, err
 	}
-	return retentionOf(n.Control.Topology()), err
+	// A write that follows a success must meet the new rules: its sender drops points that are called too old.
+	if err := n.Leaders.AwaitRetention(ctx); err != nil {
+		return nil, cluster.Errorf(cluster.Unavailable, "the change is saved, but some series keep their old rule until their group answers: %v", err)
+	}
+	return retentionOf(n.Control.Topology()), nil
 }
 
 // PreviewRetention counts the stored points that a change would delete at once.

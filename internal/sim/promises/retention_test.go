@@ -1,0 +1,67 @@
+package promises
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+func TestAChangeOfRetentionSucceedsOnlyOnceItHolds(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 7, groups: 7, windows: 1} }, func(r *rig) {
+			silent := r.majorityOfAHomeGroup()
+			through := r.other(silent...)
+			keep := func(d time.Duration) error {
+				return r.on(through, 10*time.Second, func(ctx context.Context, n *node.Node) error {
+					_, err := n.ChangeRetention(ctx, admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: "old", Keep: d}})
+					return err
+				})
+			}
+			r.Must(keep(time.Hour))
+			for _, m := range silent {
+				m.Process.Pause()
+			}
+			if err := keep(0); !cluster.Is(err, cluster.Unavailable) {
+				r.World.Failf("while a group could not take up the change, it got %v", err)
+			}
+			for _, m := range silent {
+				m.Process.Resume()
+			}
+			r.Must(keep(0))
+			r.requireOldPointsTaken(through)
+		})
+	})
+}
+
+// majorityOfAHomeGroup returns two replicas of one, without which the control group goes on.
+func (r *rig) majorityOfAHomeGroup() []*sim.Machine {
+	t := r.topology()
+	for _, g := range t.Groups {
+		if ids := slices.DeleteFunc(slices.Clone(g.Replicas), func(n cluster.NodeID) bool { return slices.Contains(t.Control.Replicas[1:], n) }); len(ids) >= 2 {
+			return []*sim.Machine{r.Machines[ids[0]-1], r.Machines[ids[1]-1]}
+		}
+	}
+	panic("every home group shares its nodes with the control group")
+}
+
+func (r *rig) requireOldPointsTaken(through *sim.Machine) {
+	var builder batch.Builder
+	for i, id := range "abcdefghijklmnopqrstuvwxyz" {
+		builder.AddColumn(series.NewDevice(map[string]string{"id": string(id)}), "old", []int64{sim.Epoch.Add(-48 * time.Hour).UnixNano()}, []float64{1}, i)
+	}
+	r.Must(r.on(through, requestLimit, func(ctx context.Context, n *node.Node) error {
+		outcomes, err := n.Writer.Write(ctx, builder.Split(r.modulus(through)))
+		if slices.ContainsFunc(outcomes, func(o batch.Outcome) bool { return len(o.TooOld) > 0 }) {
+			r.World.Failf("the rule was relaxed, yet points are too old: %+v", outcomes)
+		}
+		return err
+	}))
+}
