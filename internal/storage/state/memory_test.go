@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"math"
 	"reflect"
 	"runtime"
 	"slices"
@@ -145,5 +146,30 @@ func TestAListingAllocatesLittleForEachSeries(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / count; err != nil || seen != count || each > most {
 		t.Errorf("%d series took %d bytes each: %v", seen, each, err)
+	}
+}
+
+func TestAReadFromBeforeASealOfManyWindowsAllocatesLittleForEach(t *testing.T) {
+	const windows, most = 2000, 2048
+	w := &world{t: t, s: New(0), term: 1, files: map[cluster.FileID]map[uint32]manifest.Points{}}
+	var times []int64
+	for i := range int64(4 * windows) {
+		times = append(times, i*testWindow/4)
+	}
+	var b batch.Builder
+	b.AddColumn(testSeries[0].Device, testSeries[0].Name, times, make([]float64, len(times)), 1)
+	w.apply(&Write{}, b.Split(1)[0].Data)
+	w.seal()
+	for len(w.steps) > 0 {
+		next := w.steps[0]
+		w.steps = w.steps[1:]
+		next()
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, unsealing, err := w.s.Read(1, &Selection{Exact: testSeries[:1], Last: math.MaxInt64})
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / windows; err != nil || len(unsealing.Files) != windows || each > most {
+		t.Errorf("%d files took %d bytes each: %v", len(unsealing.Files), each, err)
 	}
 }

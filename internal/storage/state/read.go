@@ -129,6 +129,8 @@ type reading struct {
 	unsealing Unsealing
 	cutoffs   cutoffs
 	outlined  outlined
+	masked    *record          // the series that masks are about
+	masks     map[*file][]bool // see visible
 
 	tried int   // devices, by selectors
 	err   error // why a pause ended the read
@@ -244,23 +246,35 @@ func (rd *reading) surelyHasPoints(r *record) bool {
 	}))
 }
 
-// visible says which points of a sealed run had arrived by the index.
+// visible says which points of a sealed run had arrived by the index. A seal may have thousands of windows, so it
+// works that out for all of the series' runs in the seal at once.
 func (rd *reading) visible(r *record, of run) []bool {
+	if rd.masked != r {
+		rd.masked, rd.masks = r, map[*file][]bool{}
+	}
+	if mask, known := rd.masks[of.file]; known {
+		return mask
+	}
 	m := &rd.s.manifest
 	at := slices.IndexFunc(m.arrivals, func(a *Arrivals) bool { return a.Sealed == of.file.Sealed })
 	if at < 0 { // the index is pinned, and this seal took only later points
 		return nil
 	}
-	var earlier uint32
+	var runs []run
 	for _, f := range r.device.files {
 		if f.Sealed != of.file.Sealed {
 			continue
 		}
-		if run, ok := f.runOf(r.id); ok && run.First < of.First {
-			earlier += run.Count
+		if run, ok := f.runOf(r.id); ok {
+			runs = append(runs, run)
 		}
 	}
-	return m.arrivals[at].visible(r.id, rd.index)[earlier:][:of.Count]
+	sortRuns(runs)
+	rest := m.arrivals[at].visible(r.id, rd.index)
+	for _, run := range runs {
+		rd.masks[run.file], rest = rest[:run.Count], rest[run.Count:]
+	}
+	return rd.masks[of.file]
 }
 
 func (rd *reading) fill(views []View, records []*record) {

@@ -13,7 +13,8 @@ import (
 type Unsealing struct {
 	Files  []cluster.FileRef
 	Probes []manifest.Probe
-	masks  []mask // for each probe
+	masks  []mask                 // for each probe
+	places map[cluster.FileID]int // in Files
 }
 
 type mask struct {
@@ -25,9 +26,13 @@ func (u *Unsealing) add(view int, series uint32, f *file, visible []bool) {
 	if !slices.Contains(visible, true) {
 		return
 	}
-	at := slices.IndexFunc(u.Files, func(ref cluster.FileRef) bool { return ref.ID == f.ref.ID })
-	if at < 0 {
+	if u.places == nil {
+		u.places = map[cluster.FileID]int{}
+	}
+	at, listed := u.places[f.ref.ID]
+	if !listed {
 		at, u.Files = len(u.Files), append(u.Files, *f.ref)
+		u.places[f.ref.ID] = at
 	}
 	u.Probes = append(u.Probes, manifest.Probe{File: at, Series: series})
 	u.masks = append(u.masks, mask{view, visible})
@@ -40,7 +45,7 @@ func (u *Unsealing) Parts(points int) iter.Seq[*Unsealing] {
 			for n := 0; to < len(u.masks) && n < points; to++ {
 				n += len(u.masks[to].visible)
 			}
-			if !yield(&Unsealing{u.Files, u.Probes[from:to], u.masks[from:to]}) {
+			if !yield(&Unsealing{Files: u.Files, Probes: u.Probes[from:to], masks: u.masks[from:to]}) {
 				return
 			}
 		}
