@@ -13,7 +13,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 6. [snapshots](snapshots.md). A snapshot is one log index for each group, agreed through one Raft group. No answer depends on a clock.
 7. [restart-rule](restart-rule.md). A replica that starts learns from its peers what it may have promised, so an old or empty disk loses no write.
 8. [storage-layout](storage-layout.md). History lies in immutable files of up to a week, which spread over all nodes.
-9. [one-load-control](one-load-control.md). Work is admitted by its cost and by the queues that it meets, and the excess is refused early.
+9. [one-rule](one-rule.md). One rule admits queries and writes, refuses the excess early, and spares the clients who ask for little.
 10. [simulation](simulation.md). Real nodes run under one seed, so a fault that shows once in 20,000 runs can be repeated.
 
 ## Sampling
@@ -26,6 +26,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [search-tuning](search-tuning.md) | What made the 90-day search cheaper, and what did not |
 | [sieves](sieves.md) | A summary that answers a long chart without its leaves |
 | [building-tiers](building-tiers.md) | Building tiers in half the time |
+| [classic-costs](classic-costs.md) | What a dashboard off the grid still costs, and what serves smooth signals |
 | [grid-levels](grid-levels.md) | Store each step's picks in advance, in side files at the home replicas |
 | [warm-charts](warm-charts.md) | The processor's time for a chart whose bytes are in memory |
 | [warm-decoding](warm-decoding.md) | Compare and sum 32-bit fields, and what still costs more than in 0.2.0 |
@@ -48,6 +49,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [merges-in-pieces](merges-in-pieces.md) | One scheduler of upkeep, and long merges that commit in pieces |
 | [slice-encoding](slice-encoding.md) | Packed leaves with checksums, decoded by vector loops |
 | [grouped-columns](grouped-columns.md) | A width for each 16 fields, stepwise where smaller |
+| [own-cache](own-cache.md) | Direct reads into a cache that prefers summaries, in place of mapped files |
 | [head-layout](head-layout.md) | Unsealed points are columns with shared times |
 | [snapshots](snapshots.md) | A token is the cut itself, and a seal remembers when its points arrived |
 | [pins](pins.md) | A long reader pins one index by lease, and not the floor |
@@ -65,6 +67,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [posts](posts.md) | Small buffered writes share a tick of one clock |
 | [collectors](collectors.md) | Ask for each head ahead of its point, and read a part once |
 | [backfill-checks](backfill-checks.md) | Rule out absent times before reading files |
+| [backfill](backfill.md) | A short tick for small writes that are behind, and no side files for passing slices |
 
 ## Backups
 
@@ -104,7 +107,8 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | Decision |
 |---|---|
-| [one-load-control](one-load-control.md) | Admit work by its cost and by the queues that it meets |
+| [one-rule](one-rule.md) | Refuse by a deadline, keep the queue short, and spare modest clients |
+| [never-collapse](never-collapse.md) | The loops in which load made each request dearer |
 | [wide-dashboards](wide-dashboards.md) | 200 series of 90 days on 48 machines: judge a round by most of its calls |
 | [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
 | [background-budget](background-budget.md) | One budget for background work |
@@ -146,6 +150,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 
 | Entry | What was run |
 |---|---|
+| [overload](runs/overload.md) | Floods from memory, from disk and on 1,000 nodes, before release 0.4.0 |
 | [promises-0.3.0](runs/promises-0.3.0.md) | Every run of the checks on release 0.3.0, and the rules that some broke |
 | [figures-before-0.3.0](runs/figures-before-0.3.0.md) | The runs that steered release 0.3.0, up to 48 machines and 1,000 nodes |
 | [promises-0.2.0](runs/promises-0.2.0.md) | The history check and its overloads, on release 0.2.0 |
@@ -158,13 +163,9 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | What it had decided |
 |---|---|
 | [cold-reads](cold-reads.md) | Keep the mapping, and ask for pages before touching them |
+| [one-load-control](one-load-control.md) | Admit work by its cost, and refuse it by its predicted wait |
 | [dock](dock.md) | Connections that post now and then leave `net/http`, and are read in rounds |
 | [giving-way](giving-way.md) | Where nodes share cores, excess work rests, so that other clients stay under 1 s |
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
-| [classic-costs](classic-costs.md) | What a classic dashboard still costs, and what serves smooth signals |
-| [backfill](backfill.md) | What a backfill costs, and what it need not |
-| [never-collapse](never-collapse.md) | Load must not make work dearer |
-| [one-rule](one-rule.md) | One rule of admission |
-| [own-cache](own-cache.md) | A cache of our own |

@@ -1,5 +1,5 @@
 # What the code assumes of others
-Status: current for S3, to which [backup-prune](backup-prune.md) adds. What it says of mapped files no longer applies, as slices are read into the node's [own cache](../docs/cold-history.md).
+Status: current for S3, to which [backup-prune](backup-prune.md) adds. What it says of mapped files no longer applies, as slices are read into a [cache of our own](own-cache.md).
 
 Backups and cold reads rest on behaviour that no test here can force: S3's, its library's and the kernel's. So we read the code against their
 documents and source. InfluxQL's windows and fills are [held to `influxd` itself](influxql-subset.md).

@@ -1,7 +1,5 @@
 # Excess work gives way
-Status: removed. Work no longer rests on starved nodes, and the [one rule of admission](../docs/load.md#admission) is all that remains.
-
-Status: replaced by [one-rule](one-rule.md).
+Status: replaced by [one-rule](one-rule.md). Work no longer rests on starved nodes.
 
 ## The problem
 

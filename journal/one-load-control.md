@@ -1,7 +1,5 @@
 # One load control
-Status: current for limits by cost, liveness and memory. Its separate rules of refusal for queries and writes are replaced by the [one rule of admission](../docs/load.md#admission).
-
-Status: replaced by [one-rule](one-rule.md).
+Status: replaced by [one-rule](one-rule.md), as to who is refused. Its limits by cost, its liveness and its shares of memory still stand.
 
 ## The problem
 

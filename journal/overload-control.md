@@ -1,5 +1,5 @@
 # Refusing the excess when the cores run out
-Status: replaced by [one-load-control](one-load-control.md).
+Status: replaced by [one-load-control](one-load-control.md), and then by [one-rule](one-rule.md).
 
 ## The problem
 

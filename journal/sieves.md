@@ -1,5 +1,5 @@
 # A summary that answers a long chart without its leaves
-Status: current.
+Status: current. [building-tiers](building-tiers.md) and [classic-costs](classic-costs.md) change how they are built, and add one for a week.
 
 ## The problem
 

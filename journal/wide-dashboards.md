@@ -1,5 +1,5 @@
 # Seventy of the widest dashboards a second
-Status: current as a diagnosis. The limits that it tuned are replaced by [one-load-control](one-load-control.md).
+Status: current as a diagnosis. The limits that it tuned are replaced by [one-rule](one-rule.md).
 
 ## The problem
 

@@ -1,5 +1,5 @@
 # Refusing writes early
-Status: replaced by [one-load-control](one-load-control.md).
+Status: replaced by [one-load-control](one-load-control.md), and then by [one-rule](one-rule.md).
 
 ## The problem
 

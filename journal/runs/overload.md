@@ -1,4 +1,5 @@
 # Runs under overload
+Status: a record of runs before release 0.4.0.
 
 These steered [one-rule](../one-rule.md) and [never-collapse](../never-collapse.md). All ran on virtual machines that share hosts, and whose processors differ by up to two times.
 Load is open-loop, from five clients, with no retries. Each cell of a flood is: answered a second, and the p99 of answers.
