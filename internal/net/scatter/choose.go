@@ -52,7 +52,8 @@ type Session struct {
 	waits    waits          // of its rounds that have ended
 	backlog  time.Duration  // of the cluster, as of the latest Refresh
 	salt     uint64
-	views    []view // by NodeID
+	views    []view   // of the nodes that it has met, which in a large cluster are few
+	places   []uint32 // by NodeID: one more than its place in views
 }
 
 // NewSession returns a Session. The observer may be nil.
@@ -84,10 +85,14 @@ type view struct {
 
 // view returns a pointer that is valid until the next call.
 func (s *Session) view(id cluster.NodeID) *view {
-	if int(id) >= len(s.views) {
-		s.views = append(s.views, make([]view, int(id)+1-len(s.views))...)
+	if int(id) >= len(s.places) {
+		s.places = append(s.places, make([]uint32, int(id)+1-len(s.places))...)
 	}
-	v := &s.views[id]
+	if s.places[id] == 0 {
+		s.views = append(s.views, view{})
+		s.places[id] = uint32(len(s.views))
+	}
+	v := &s.views[s.places[id]-1]
 	if !v.assessed {
 		v.assessed, v.Status = true, s.d.Peers.Status(id)
 		if v.failed {

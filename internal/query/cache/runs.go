@@ -105,7 +105,7 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, a
 		}
 		runs, here = runs[s.Runs:], append(here, len(absent) == before)
 	}
-	if share := float64(answerBytes) / float64(max(1, absentBytes)); share >= leastShare {
+	if share := float64(answerBytes) / float64(max(1, absentBytes)); share >= leastShare && c.limit() > 0 {
 		for _, w := range absent {
 			c.earn(w, min(share, mostShare))
 		}
