@@ -29,7 +29,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   fork-stale fork-stale-bulk fork-counts fork-lapse fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
   waits-for-itself
-  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder stale-relay write-outage
+  paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
@@ -282,10 +282,6 @@ choose() {
   leaderless-reminder)
     tests=(./internal/sim/promises -run 'KnowsNoMember')
     set -- replication/control/warden.go 's.remindReplica(ctx)' ''
-    ;;
-  stale-relay)
-    tests=(./internal/replication/control -run 'RelayedReads')
-    set -- replication/control/relay.go '_, err := c.relays.do(ctx, struct{}{})' 'err := ctx.Err()'
     ;;
   write-outage)
     tests=(./internal/sim/overload -run 'AfterAnOutage')

@@ -44,14 +44,11 @@ type Client struct {
 	topology atomic.Pointer[cluster.Topology]
 	absent   atomic.Pointer[[]cluster.NodeID]
 	reads    batcher[struct{}, cluster.Cut]
-	relays   batcher[struct{}, cluster.Cut] // for other nodes
 	covers   batcher[[]cluster.Position, cluster.Cut]
 	edits    batcher[func(*cluster.Topology), struct{}]
 
 	clock         sharedClock
 	majorityReads prometheus.Counter
-	relayedReads  prometheus.Counter
-	relayTil      atomic.Int64 // a time.Duration
 
 	mu        locks.Mutex[Client]
 	cut       cluster.Cut
@@ -73,17 +70,12 @@ func NewClient(cfg Config) *Client {
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_peer_detours", Help: "Nodes that this one reaches only through others.",
 	}, func() float64 { return float64(c.router.Detours()) })
-	c.reads.rt, c.reads.run = cfg.Runtime, c.readRelayed
-	c.relays.rt, c.relays.run = cfg.Runtime, c.read
+	c.reads.rt, c.reads.run = cfg.Runtime, c.read
 	c.covers.rt, c.covers.run = cfg.Runtime, c.cover
 	c.edits.rt, c.edits.run = cfg.Runtime, c.edit
 	c.majorityReads = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
 		Name: "shardline_control_majority_reads_total", Help: "Cuts read from a majority because the control leader was slow.",
 	})
-	c.relayedReads = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
-		Name: "shardline_control_relayed_reads_total", Help: "Cuts read through another node because the control leader was crowded.",
-	})
-	methodRelay.Handle(cfg.Net, c.serveRelay)
 	methodGossip.Handle(cfg.Net, c.gossip)
 	return c
 }
@@ -228,9 +220,6 @@ func (c *Client) ask(ctx context.Context, method rpc.Method[request, news, *requ
 func (c *Client) hear(n *news) error {
 	if n.ClockNanos != 0 {
 		c.clock.hear(time.Duration(n.ClockNanos), c.cfg.Runtime.Now())
-	}
-	if n.Crowded {
-		c.giveWay()
 	}
 	if err := c.learnPacked(n.Topology); err != nil {
 		return err

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -84,22 +83,6 @@ func TestRecoveryKeepsTheGreaterOfEverything(t *testing.T) {
 	if top := got.topology; !slices.Equal(got.cut, cluster.Cut{5, 8, 0}) || len(top.Nodes) != 4 || top.Version <= versionLeap ||
 		top.Node(2).State != cluster.Removed || !slices.Equal(top.Control.Replicas, []cluster.NodeID{3}) {
 		t.Errorf("got %v and %+v", got.cut, top)
-	}
-}
-
-func TestTheLeaderIsCrowdedOnlyWhileReadsComeFast(t *testing.T) {
-	var c crowd
-	now := time.Duration(0)
-	for _, perWindow := range []int{crowdedReads / 2, 2 * crowdedReads, crowdedReads / 2} {
-		crowded := false
-		for range 3 * perWindow {
-			crowded = c.add(now) || crowded
-			now += crowdWindow/time.Duration(perWindow) + 1
-		}
-		now += crowdWindow
-		if crowded != (perWindow > crowdedReads) {
-			t.Errorf("with %d reads in a window, crowded is %v", perWindow, crowded)
-		}
 	}
 }
 

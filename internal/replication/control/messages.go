@@ -30,7 +30,6 @@ type news struct {
 	Labeled  cluster.Cut // no group gained a label after its index here, up to Cut
 	// ClockNanos is the leader's monotonic clock. It is zero from any other node, and in a snapshot.
 	ClockNanos int64
-	Crowded    bool // the leader asks to be read through a relay
 }
 
 // testimony is a replica's answer to a read that does without the leader.
@@ -59,7 +58,6 @@ type silences struct {
 
 var (
 	methodRead      = rpc.NewMethod[request, news]("control.Read")
-	methodRelay     = rpc.NewMethod[request, news]("control.Relay") // any node reads for another
 	methodTestify   = rpc.NewMethod[request, testimony]("control.Testify")
 	methodPropose   = rpc.NewMethod[request, news]("control.Propose")
 	methodHeartbeat = rpc.NewMethod[heartbeat, echo]("control.Heartbeat")

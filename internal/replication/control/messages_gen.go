@@ -230,8 +230,8 @@ func (z *heartbeat) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 4
+	o = append(o, 0x94)
 	o, err = z.Cut.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Cut")
@@ -244,7 +244,6 @@ func (z *news) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.ClockNanos)
-	o = msgp.AppendBool(o, z.Crowded)
 	return
 }
 
@@ -289,14 +288,6 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Crowded, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Crowded")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -311,7 +302,7 @@ func (z *news) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *news) Msgsize() (s int) {
-	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size + msgp.BoolSize
+	s = 1 + z.Cut.Msgsize() + msgp.BytesPrefixSize + len(z.Topology) + z.Labeled.Msgsize() + msgp.Int64Size
 	return
 }
 

@@ -25,7 +25,6 @@ type Service struct {
 	state  *state
 	reads  batcher[struct{}, struct{}]
 	covers batcher[[]cluster.Position, struct{}]
-	crowd  crowd
 	wake   sched.Signal // the warden has work
 
 	mu     locks.Mutex[Service]
@@ -70,9 +69,7 @@ func (s *Service) read(ctx context.Context, req *request) (*news, error) {
 	if _, err := s.reads.do(ctx, struct{}{}); err != nil {
 		return nil, err
 	}
-	n := s.news(req.Version)
-	n.Crowded = s.crowd.add(s.cfg.Runtime.Now())
-	return n, nil
+	return s.news(req.Version), nil
 }
 
 func (s *Service) barrier(ctx context.Context, _ []struct{}) (struct{}, error) {

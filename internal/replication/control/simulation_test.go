@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"testing"
 	"time"
@@ -23,7 +22,6 @@ type rig struct {
 	topology *cluster.Topology
 	hosts    map[cluster.NodeID]*consensus.Host
 	services [6]*Service
-	crowded  bool // all read through relays
 	// seen is the least cut that covers all that any client has been told.
 	seen cluster.Cut
 	// When each machine last finished a read and a cover, and the longest that it has waited for either.
@@ -100,9 +98,6 @@ func (r *rig) cover(ctx context.Context, c *Client) error {
 }
 
 func (r *rig) read(ctx context.Context, c *Client) error {
-	if r.crowded {
-		c.relayTil.Store(math.MaxInt64)
-	}
 	before := r.seen
 	cut, err := c.ReadCut(ctx)
 	for g, index := range cut {
@@ -114,15 +109,9 @@ func (r *rig) read(ctx context.Context, c *Client) error {
 	return err
 }
 
-func TestReadsSeeEveryEarlierCut(t *testing.T) { readUnderFaults(t, false) }
-
-func TestRelayedReadsSeeEveryEarlierCut(t *testing.T) { readUnderFaults(t, true) }
-
-func readUnderFaults(t *testing.T, crowded bool) {
-	t.Helper()
+func TestReadsSeeEveryEarlierCut(t *testing.T) {
 	sim.Seeds(t, 20, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
-			r.crowded = crowded
 			r.Torment(sim.Plan{For: 15 * time.Second, LoseData: true, Moments: []string{"control.Propose", "control.Testify"}})
 			reads, covers := r.readAt, r.coverAt
 			r.Await(10*time.Second, func() error {
