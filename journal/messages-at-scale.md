@@ -4,7 +4,7 @@ Status: current.
 ## The problem
 
 On 1,000 nodes of one core, a dashboard of sparse series took 470 ms of CPU, and 200 unrelated series took 3.3 s at p99. A profile of 250 such nodes put **3%** of the CPU in sampling.
-The rest was calls, and processes waking up.
+The rest was calls, and processes waking up. The changes here cut the calls to two fifths and the waits to under half, and **still miss** the targets of 150 ms and 800 ms.
 
 ## The least that a dashboard needs
 
@@ -15,9 +15,9 @@ The rest was calls, and processes waking up.
 | The cut | 1 | 1 | 1 |
 | Which groups to ask | 0 | 1 | 0 on a busy gateway |
 | Plans | 125 | 125 | 125 |
-| Holders | 250, or about 165 where one serves several | OLDHOLDERS | about 580 |
+| Holders | 250, or about 165 where one serves several | about 1,550 | about 580 |
 
-No node stores a whole series, so each group has at least two holders to ask. We are at twice that floor, because a long series still takes three or four rounds: count, survey, walk, and walk again.
+No node stores a whole series, so each group has at least two holders to ask. We make over twice as many calls, because a long series still takes three or four rounds: count, survey, walk, and walk again.
 
 ## What was tried
 
@@ -82,6 +82,61 @@ helps only while a group's history fits in memory, which flatters this benchmark
 ### Relays for the cut
 
 Each gateway has one read of the cut under way, so with hundreds of them nothing is batched. We had thought of sending differences, but a reply of 256 groups is about a kilobyte, and the call costs far more than its bytes. So above 1,500
-reads a second the leader asks gateways to read through a few relays, each of which has one read under way for all of its own.
+reads a second the leader asked gateways to read through a few relays, each with one read under way for all of its own. That is commit `7fe1e79`, and **we took it out again**. On 174 machines it never came into play,
+as they were full first. On one busy machine, 100 nodes collapsed at 3,000 small charts a second with it and without, failing 33% and 56%, which shows nothing.
 
-VMRESULTS
+## On 1,000 nodes
+
+64 virtual machines of 2 cores, with 15 or 16 nodes each (`--cores 1 --memory 256MiB`), mutual TLS, 256 groups and 64 gateways. Four generators loaded 1.2 billion points in bulk. Each build had a cluster of its own and one run.
+
+```sh
+bench --fleet uneven --history 90d --json-answers --uniform --panel-series 10 --rate 70 --warm-up 10s --duration 30s --fault external --fault-for 30s --recover-for 40s \
+    --class 1hx20:5,1hx200:3,1dx60:12,1dx120:6,7dx100:8,30dx40:4,30dx120:4,90dx40:4,90dx200:4,30dx200u:10,90dx200u:10
+```
+
+In the second window one node was stopped for 0.6 s of every 1.2, and in the third another was killed. A board's wait is that of its slowest panel. CPU is that of the nodes' processes, with the idle ones and the live writes.
+
+| Healthy, stuttering, killed | Release 0.3.0 | `8a3796e` | Target |
+|---|---|---|---|
+| Boards of panels: p99, ms | 6,187, 1,302, 1,400 | 506, 362, 332; **425** in all | 400 |
+| 200 unrelated series: p50 | 4,156, 980, 984 | 431, 363, 346 | |
+| Their p99 | 10,552, 2,679, 2,817 | 1,302, 1,171, 921; **1,188** in all | 800 |
+| Failed, of about 7,000 | 145, 0, 1 | 0 | 0 |
+| CPU for a dashboard, ms | 617, 570, 484 | 382, 348, 323; **345** in all | 150 |
+| Requests for a dashboard | 620 to 700 | 260 to 275 | |
+
+All 1,600 series that were checked were exact.
+
+- **What flatters it.** These 90 days lay in one stretch of 32 windows, so each group had 2 sets of holders, and not the average 2.75. Other clusters ran beside both, and more heavily beside 0.3.0: hosts took up to 20 cores from it,
+  and 4 from the other. Its first window says more about that than about the release.
+- **What is left.** The gateways took 6.4 of the 24 cores. A wide board's 700 calls are all made by one node, on a machine that also runs 15 others and their tunnel, and its median of 370 ms follows from that. The next steps are to
+  survey and walk in one round, and to have a second gateway make half of the calls.
+
+### Loading
+
+| Requests of 5,000 points, in no order | Release 0.3.0 | `8a3796e` |
+|---|---|---|
+| Each a stretch of one device (`--lines jumbled`), 15 days, 256 in flight | 10.5 million points/s, with 3 answers of 5xx | 8.4 million, with none |
+| Each 30 s of all devices (`--lines shuffled`), 64 in flight | Not run | Under 0.45 million: it did not finish in 15 s |
+
+So we did not reproduce the 1.3 million that began this, and cannot claim to have mended it. The newer build also makes side files, which were over half the size of these slices. A request of the second kind
+makes an entry in each of 150 or more groups, of about 20 points. Sorting late points took 7% of the CPU of a jumbled load, and is now a merge of their ascending stretches.
+
+## Many files
+
+Tiny files in memory, with `--slice 1m` and one point for each series and window. Nodes had `--memory 4GiB`, and shared one busy machine. These runs are too short to have side files.
+
+| | 200,000 files on 6 nodes | 1.4 million on 42 |
+|---|---|---|
+| Copies on a node | 100,000 | 98,000 to 102,000 |
+| A node's anonymous memory, median and largest | 90 and 140 MB | 182 and 236 MB |
+| Sealing 2,500 more windows, the first time and the last whole one | 5.0 and 5.7 s | 27 and 39 s, for 5.25 times the files |
+| An hour of one series; of about 100 | 8; 37 ms | 7; 80 ms |
+| All of one series, in 12,500 and 16,700 files | 0.5 s | 0.2 s |
+| Cores at rest, all nodes | 0.1 | 1.6, of which the scrub is half |
+| Killed and started again, until it has audited all and is ready | 3.0 s | 1.9 s |
+| Its disk lost: until it is ready | About 75 s | |
+| The node lost: from being declared dead until all has its copies | | About 60 s |
+
+One thing grew faster than the job. The audit of any one group sorted all of a node's files, under the lock that reads take: 9% of a repair's CPU. Files are now listed by group. Each patrol still goes through a group's windows, for
+0.3% of a core at 16,700 of them.
