@@ -246,7 +246,7 @@ choose() {
     set -- net/liveness/table.go '(!wasDown || took == 0)' '!wasDown'
     ;;
   still-queue)
-    tests=(./internal/gateway/write -run Burst)
+    tests=(./internal/admission -run NotShrunk)
     set -- admission/limiter/limiter.go 'c.waiters < before ||' 'c.waiters < 0*before ||'
     ;;
   shared-failure)

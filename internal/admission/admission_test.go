@@ -207,3 +207,27 @@ func TestNoStreamBeginsBehindItsClientsOthersInAnOverload(t *testing.T) {
 		}
 	})
 }
+
+// One request ends every 10 ms. The last of a burst of 150 waits well past its deadline, but the queue is shrinking by then.
+func TestOnlyAQueueThatHasNotShrunkRefuses(t *testing.T) {
+	for burst, refuses := range map[int]bool{150: false, 300: true} {
+		simulate(t, func(p *sim.Process) {
+			l, refused := limiter.New(p, time.Second, memory.Share{}), 0
+			for range burst {
+				p.Go(func() {
+					permit, err := enter(p, l, "a", admission.Cost{Cores: time.Second})
+					if err != nil {
+						refused++
+					}
+					p.Sleep(10 * time.Millisecond)
+					permit.Release()
+				})
+				p.Sleep(time.Microsecond)
+			}
+			p.Sleep(5 * time.Second)
+			if refused > 0 != refuses {
+				t.Errorf("%d of %d were refused", refused, burst)
+			}
+		})
+	}
+}

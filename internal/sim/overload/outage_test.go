@@ -41,9 +41,9 @@ func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
 	})
 }
 
-// Here messages are most of the work, as they are in a large cluster. The rush after an outage makes all of them late,
-// and taking that for another outage would cost more than storing the writes does.
-func TestLateMessagesDoNotProlongAnOutage(t *testing.T) {
+// Here messages are most of the work, as they are in a large cluster. A flood, or the rush after an outage, makes all of
+// them late, and taking that for an outage would cost more than storing the writes does.
+func TestLateMessagesAreNoOutage(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 1, func(seed uint64) sim.Result {
 		return simulateOn(seed, 12, 24, func(r *rig) {
@@ -59,20 +59,32 @@ func TestLateMessagesDoNotProlongAnOutage(t *testing.T) {
 				}
 				return request{"agent", "/write", body.String()}
 			}
-			rate := 0.7 * r.capacity(16, next)
-			keepWriting := func(lasting time.Duration) {
+			const capacity = 60.0 // the cores could take the messages of a few more
+			const rate = 0.7 * capacity
+			// keepWriting returns how many writes a second were stored meanwhile.
+			keepWriting := func(rate float64, lasting time.Duration) float64 {
+				stored := 0
 				for end := w.Now() + lasting; w.Now() < end; r.Sleep(time.Duration(w.Rand.ExpFloat64() / rate * float64(time.Second))) {
-					r.start(next(), func(outcome) {})
+					r.start(next(), func(o outcome) {
+						if o.status < 300 {
+							stored++
+						}
+					})
 				}
+				return float64(stored) / lasting.Seconds()
+			}
+			keepWriting(3*capacity, 5*time.Second)
+			if stored := keepWriting(3*capacity, 5*time.Second); stored < 0.85*capacity {
+				w.Failf("%.0f a second were stored in a flood", stored)
 			}
 			for _, m := range r.Machines[1:] {
 				m.Process.Pause()
 			}
-			keepWriting(20 * time.Second)
+			keepWriting(rate, 5*time.Second)
 			for _, m := range r.Machines[1:] {
 				m.Process.Resume()
 			}
-			keepWriting(15 * time.Second)
+			keepWriting(rate, 15*time.Second)
 			after := &stream{rate: rate, next: next}
 			r.offer(2*time.Second, after)
 			if len(after.refused) > 0 || slowest(after.answered) > time.Second {
