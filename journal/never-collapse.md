@@ -61,6 +61,7 @@ Under the same load the writes kept up, and made good a backlog of 35 s.
 
 The simulation found a second loop, once its messages cost time. A ping that came back after its node was taken for down was not measured, since an outage is no queue. So once all pings were that late,
 none taught the gateway patience. Nodes stayed down, writes to them gave up their places as if in an outage, and more were let in. Such a ping now counts, though for no more than twice the present patience.
+In `TestLateMessagesAreNoOutage`, 0.3.0 stores nothing under a flood of three times the capacity, and the new code all of that capacity. A pause alone did not tip either over.
 
 ## Not solved
 

@@ -22,7 +22,9 @@ type Cores struct {
 }
 
 // NewCores returns so many idle ones.
-func NewCores(n int) *Cores { return &Cores{Slowness: 1, Message: 10 * time.Microsecond, freeAt: make([]time.Duration, n)} }
+func NewCores(n int) *Cores {
+	return &Cores{Slowness: 1, Message: 10 * time.Microsecond, freeAt: make([]time.Duration, n)}
+}
 
 // Spend implements sched.Spender.
 func (p *Process) Spend(d time.Duration) {
