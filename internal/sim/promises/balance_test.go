@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -30,4 +31,29 @@ func TestDisksAreEvenedOutUnderFaults(t *testing.T) {
 	if totals["seeds"] >= 3 && totals["exceptions"] == 0 {
 		t.Error("no file was moved to even out the disks")
 	}
+}
+
+// Only over 16 nodes do small windows share their holders, so that one lost node takes many of a group's files.
+func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 2, windows: 24} }, func(r *rig) {
+			for range 60 {
+				r.writeSome()
+			}
+			r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+			holders := 0
+			for _, m := range r.Machines {
+				holders += len(r.nodes[m.Process].Store.Groups())
+			}
+			// Two groups, with two sets of three in each of at most two stretches.
+			if holders == 0 || holders > 2*2*3*2 {
+				r.Must(fmt.Errorf("the groups have %d holders between them", holders))
+			}
+			r.every(300*time.Millisecond, r.readSome)
+			r.Torment(sim.Plan{For: 10 * time.Second, LoseData: true, Moments: []string{"repair.Weigh", "holder.Pull"}})
+			r.stopClients()
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
 }
