@@ -25,18 +25,18 @@ func (r *rig) checkAggregates(m *sim.Machine, token string, raw []chart.Line) {
 	r.checkAggregate(m, req, raw)
 }
 
-// checkFold holds a fold to that of the raw points in one place.
-func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.Line) {
+// checkFold holds a fold to that of the raw points in one place, and reports whether it got one. Selectors must match all of them.
+func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.Line) bool {
 	var all []fold.Series
 	var fields, labels []string
 	value := 0.0
 	for _, line := range raw {
-		if t, v := reference.Clip(line.T, line.V, of.Start, of.End); len(t) > 0 && slices.Contains(of.Exact, line.Series) {
+		if t, v := reference.Clip(line.T, line.V, of.Start, of.End); len(t) > 0 && (of.Selectors != nil || slices.Contains(of.Exact, line.Series)) {
 			all, fields, value = append(all, fold.Series{Series: line.Series, T: t, V: v}), append(fields, line.Series.Name), v[len(v)/2]
 		}
 	}
 	if len(all) == 0 {
-		return
+		return false
 	}
 	for label := range series.Labels(all[0].Device) {
 		labels = append(labels, label)
@@ -57,6 +57,7 @@ func (r *rig) checkFold(m *sim.Machine, of chart.AggregateRequest, raw []chart.L
 	if err == nil {
 		r.Counts["folds checked"]++
 	}
+	return err == nil
 }
 
 func (r *rig) checkAggregate(m *sim.Machine, req chart.AggregateRequest, raw []chart.Line) {

@@ -1,0 +1,63 @@
+package promises
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// A fold counts each series once: at a snapshot that a split has since passed, and at one that has a child and its parent.
+func TestFoldsAcrossSplits(t *testing.T) {
+	const quick = 6
+	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
+		return simulate(seed|growing, []int{1, 3, 4}, func(r *rig) {
+			w, op := r.World, operator{rig: r}
+			r.every(300*time.Millisecond, func() { _ = r.store(r.someSeries(), -w.Between(0, history), w.Between(10*time.Second, time.Minute), 0) })
+			r.every(3*time.Second, op.disturb)
+			for range 3 {
+				r.every(300*time.Millisecond, func() { _, _ = r.foldSnapshot(w.Between(0, 2*time.Second)) })
+			}
+			r.Torment(sim.Plan{For: 12 * time.Second, Moments: moments})
+			r.stopClients()
+			op.awaitRecovery()
+			if folded, err := r.foldSnapshot(0); !folded {
+				w.Failf("a healthy cluster gave no fold: %v", err)
+			}
+		})
+	})
+	for _, name := range []string{"folds from before a split", "folds with a child"} {
+		if totals["seeds"] >= quick && totals[name] == 0 {
+			t.Errorf("the simulation no longer reaches any %s", name)
+		}
+	}
+}
+
+// foldSnapshot reads the raw points of a fresh snapshot, and after a pause checks a fold of it on any node.
+func (r *rig) foldSnapshot(pause time.Duration) (folded bool, _ error) {
+	w, before := r.World, r.topology()
+	scope := chart.Scope{Selectors: []string{allSeries}, Start: math.MinInt64, End: math.MaxInt64, Timeout: requestLimit}
+	raw, token, err := r.chart(r.Any(), chart.Request{Scope: scope, Method: chart.LTTB, Points: 1 << 16})
+	if err != nil {
+		return false, err
+	}
+	groups := len(r.topology().Groups)
+	r.Sleep(pause)
+	of, after := chart.AggregateRequest{Scope: scope}, r.topology()
+	of.Snapshot, of.Every = token, int64(time.Minute)*[]int64{0, 1, 5, 60}[w.Rand.IntN(4)]
+	if w.Chance(0.3) {
+		of.Selectors, of.Exact = nil, r.ledger.series
+	}
+	if !r.checkFold(r.Any(), of, raw) {
+		return false, nil
+	}
+	if len(after.Groups) > groups && !after.Splitting {
+		r.Counts["folds from before a split"]++
+	}
+	if len(before.Groups) > len(r.topologies[0].Groups) && !before.Splitting {
+		r.Counts["folds with a child"]++
+	}
+	return true, nil
+}
