@@ -19,7 +19,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
   shared-window hidden-end hidden-latest
-  fold-lone fold-inner fold-overlap fold-holes fold-old-node fold-cut-cell fold-lost-level
+  fold-lone fold-inner fold-overlap fold-holes fold-old-node fold-cut-cell fold-lost-level fold-quote fold-quotes
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
   prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
@@ -103,7 +103,9 @@ choose() {
     tests=(./internal/gateway -run Fold)
     [[ $1 != fold-cut-cell ]] || tests=(./internal/sim/promises -run '^TestGrid$')
     case $1 in
-    fold-lone) set -- gateway/fold.go 'groups[part.Hash].series == 1' 'part.Series == 1' ;;
+    fold-lone) set -- gateway/fold.go 'all.groups[part.Hash].series == 1' 'part.Series == 1' ;;
+    fold-quote) set -- query/worker/fold_home.go 'h.Quote && h.bytes' 'false && h.bytes' ;;
+    fold-quotes) set -- gateway/fold.go 'if all.bytes+' 'if false && all.bytes+' ;;
     fold-inner) set -- sampling/fold/folder.go ' && f.cells > 1' '' ;;
     fold-overlap) set -- query/worker/fold_stretches.go 'len(fields) > 1 || h.plan.Ordered()' 'len(fields) > 1' ;;
     fold-holes) set -- query/worker/fold_stretches.go 'holes != nil {' 'holes != nil && false {' ;;

@@ -51,12 +51,11 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 		return nil, err
 	}
 	f := &folding{q: q, plan: plan, collector: fold.NewCollector(plan)}
-	if err := f.askQuotes(ctx); err != nil {
-		return nil, err
-	}
-	cost, values, err := f.price()
-	if err != nil {
+	cost, values, err := f.quote(ctx)
+	if cluster.Is(err, cluster.OverBudget) {
 		q.learn()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := q.reserve(ctx, cost, func() {}); err != nil {
@@ -76,30 +75,51 @@ func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error)
 	return &fold.Answer{Snapshot: q.token(), Rows: rows, Cost: q.spent(), Release: release}, nil
 }
 
-// price adds up the quotes, and notes the groups that have one series. It refuses a fold that is too large or too long.
-func (f *folding) price() (cost admission.Cost, values int, err error) {
-	type whole struct {
-		size   fold.Size
-		series int64
+// quote returns the fold's cost, and how many values its answer may have.
+func (f *folding) quote(ctx context.Context) (cost admission.Cost, values int, err error) {
+	all := &quotes{groups: map[uint64]quotedGroup{}}
+	if err := f.askQuotes(ctx, all); err != nil {
+		return cost, 0, err
 	}
-	groups := map[uint64]whole{}
-	var price fold.Price
-	var work, series int64
-	for _, h := range f.homes {
-		price.Bytes, work = price.Bytes+h.quote.Bytes, work+h.quote.Work+h.quote.Away
-		for _, part := range h.quote.Groups {
-			g := groups[part.Hash]
-			g.size.Add(fold.Size(part.Size))
-			g.series, series = g.series+part.Series, series+part.Series
-			groups[part.Hash] = g
+	return f.price(all)
+}
+
+// quotes is the sum of the home groups' quotes.
+type quotes struct {
+	groups                      map[uint64]quotedGroup // by wire.GroupHash
+	bytes, work, series, sheets int64
+}
+
+type quotedGroup struct {
+	size   fold.Size
+	series int64
+}
+
+// add refuses a fold as soon as it is sure to be too large, as no memory has been reserved for it yet.
+func (all *quotes) add(quote *wire.Quote) error {
+	all.bytes, all.work = all.bytes+quote.Bytes, all.work+quote.Work+quote.Away
+	for _, part := range quote.Groups {
+		g := all.groups[part.Hash]
+		g.size.Add(fold.Size(part.Size))
+		g.series += part.Series
+		all.groups[part.Hash] = g
+		all.series, all.sheets = all.series+part.Series, all.sheets+part.Size.Sheets
+		if all.bytes+fold.LeastBytes(int64(len(all.groups)), all.sheets) > chart.BudgetBytes {
+			return wire.TooLargeToPrice()
 		}
 	}
-	for _, g := range groups {
+	return nil
+}
+
+// price notes the groups that have one series. It refuses a fold that is too large or too long.
+func (f *folding) price(all *quotes) (cost admission.Cost, values int, err error) {
+	price := fold.Price{Bytes: all.bytes}
+	for _, g := range all.groups {
 		price.Add(f.plan, g.size, g.series == 1)
 	}
 	for _, h := range f.homes {
 		for _, part := range h.quote.Groups {
-			if f.plan.Settles() && groups[part.Hash].series == 1 {
+			if f.plan.Settles() && all.groups[part.Hash].series == 1 {
 				h.ask.Lone = append(h.ask.Lone, part.Hash)
 			}
 		}
@@ -108,9 +128,9 @@ func (f *folding) price() (cost admission.Cost, values int, err error) {
 	}
 	cost.Bytes, f.allowance = price.Total(f.plan)
 	values = int(price.Windows) * len(f.plan.Reducers)
-	cost.Cores, cost.Bytes = requestTime+time.Duration(values)*pointTime+wire.WorkTime(work), max(cost.Bytes, wire.SeriesBytes)
+	cost.Cores, cost.Bytes = requestTime+time.Duration(values)*pointTime+wire.WorkTime(all.work), max(cost.Bytes, wire.SeriesBytes)
 
-	what := fmt.Sprintf("%d series with about %d points, in %d groups with up to %d windows in all,", series, price.Points, price.Groups, price.Windows)
+	what := fmt.Sprintf("%d series with about %d points, in %d groups with up to %d windows in all,", all.series, price.Points, price.Groups, price.Windows)
 	if cost.Bytes > chart.BudgetBytes {
 		less := "longer windows or fewer groups"
 		if price.ItemBytes > price.Bytes {

@@ -91,7 +91,7 @@ func (f *folding) homeRound(ctx context.Context, quote bool, take func(h *foldHo
 }
 
 // askQuotes leaves the homes that have something to fold.
-func (f *folding) askQuotes(ctx context.Context) error {
+func (f *folding) askQuotes(ctx context.Context, sum *quotes) error {
 	q := f.q
 	exact := q.byHome(q.scope.Exact)
 	choices, stale := q.selectGroups(ctx, q.scope.Selectors)
@@ -105,9 +105,11 @@ func (f *folding) askQuotes(ctx context.Context) error {
 		}
 	}
 	tasks, err := f.homeRound(ctx, true, func(h *foldHome, data []byte) error {
-		_, err := h.quote.UnmarshalMsg(data)
+		if _, err := h.quote.UnmarshalMsg(data); err != nil {
+			return err
+		}
 		h.ask.Layout = h.quote.Layout
-		return err
+		return sum.add(&h.quote)
 	})
 	if err == nil && stale {
 		q.refreshFrom(asks, tasks)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -157,6 +158,49 @@ func TestAFoldThatFindsTooManyValuesIsRefused(t *testing.T) {
 		}
 		w.checkIdle()
 	})
+}
+
+func TestAFoldsQuoteEndsOnceItIsSureToBeRefused(t *testing.T) {
+	// Unsealed points that lie inside a run travel with it, for an integral. Each series has over half of the budget.
+	const points = 1 << 20
+	w := newWorld(1, 3, 1)
+	times, values := make([]int64, points), make([]float64, points)
+	for i := range times {
+		times[i] = int64(i+1) << 32
+	}
+	endsSealed := func(i int) int { return -min(1, i%(points-1)) }
+	for range 2 {
+		w.add("a", times, values, endsSealed, func(int) []cluster.NodeID { return w.someNodes() })
+	}
+	w.run(t, func() {
+		req := &fold.Request{Scope: chart.Scope{Selectors: []string{"a"}, End: math.MaxInt64}, Spec: fold.Spec{Reducers: []fold.Reducer{{Op: fold.Integral, Arg: 1}}}}
+		if _, err := w.nodes[0].fold(req); !cluster.Is(err, cluster.OverBudget) || !strings.Contains(err.Error(), "alone needs") {
+			w.Failf("got %v", err)
+		}
+		w.nodes[0].do(func() {
+			ask := &wire.FoldRequest{Spec: wire.FoldSpecOf(&req.Spec), End: req.End, Quote: true, Selectors: req.Selectors, Homes: []wire.FoldAsk{{}}}
+			reply, _, err := w.nodes[0].gateway.cfg.Endpoint.Call(context.Background(), w.topo.Groups[0].Replicas[0], wire.FoldMethod, wire.Encode(ask))
+			if err != nil || reply.Results[0].Err == nil || reply.Results[0].Err.Code != cluster.OverBudget {
+				w.Failf("the home replica did not stop by itself: %+v, %v", reply, err)
+			}
+		})
+		w.checkIdle()
+	})
+}
+
+func TestAFoldKeepsNoQuotesOfMillionsOfGroups(t *testing.T) {
+	const homes, each = 16, 150_000
+	all, quote := &quotes{groups: map[uint64]quotedGroup{}}, &wire.Quote{Groups: make([]wire.QuotedGroup, each)}
+	var err error
+	for home := 0; home < homes && err == nil; home++ {
+		for i := range quote.Groups {
+			quote.Groups[i] = wire.QuotedGroup{Hash: uint64(home*each + i), Series: 1, Size: wire.FoldSize{Points: 1, Stretches: 1, Sheets: 1, Cells: 1}}
+		}
+		err = all.add(quote)
+	}
+	if fit := int(chart.BudgetBytes / fold.LeastBytes(1, 1)); !cluster.Is(err, cluster.OverBudget) || len(all.groups) != fit+1 {
+		t.Errorf("got %v after %d groups, want a refusal after %d", err, len(all.groups), fit+1)
+	}
 }
 
 // lostSides may claim to have every side file, but can read none.

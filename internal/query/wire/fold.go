@@ -169,3 +169,8 @@ func (s *FoldSpec) Plan() (*fold.Plan, error) {
 func TooManyValues(allowance int64) error {
 	return OverBudget(chart.BudgetBytes+allowance, "the values found need over %d MiB; a shorter range, fewer series or a narrower condition would fit", allowance>>20)
 }
+
+// TooLargeToPrice refuses a fold whose quotes have passed the budget before all of them were made.
+func TooLargeToPrice() error {
+	return OverBudget(2*chart.BudgetBytes, "the list of the groups and of their files alone needs over %d MiB; fewer groups, fewer series or a shorter range would fit", chart.BudgetBytes>>20)
+}

@@ -28,7 +28,7 @@ type foldCall struct {
 	plan   *fold.Plan
 	spec   stitch.Spec // asks for what the plan needs of stored summaries
 	turn   *turn
-	bytes  atomic.Int64 // of its finished sheets
+	bytes  atomic.Int64 // of its finished sheets, or of its quotes
 }
 
 // serveFold answers each home group or batch by itself, on as many cores as are free.

@@ -34,14 +34,14 @@ type openBatch struct {
 }
 
 // place returns the index of a file, which it adds if need be.
-func (b *openBatch) place(file *cluster.FileRef) uint32 {
-	for i := len(b.Files) - 1; i >= 0; i-- { // neighbouring series mostly share theirs
-		if b.Files[i].ID == file.ID {
+func (b *batcher) place(in *openBatch, file *cluster.FileRef) uint32 {
+	for i := len(in.Files) - 1; i >= 0; i-- { // neighbouring series mostly share theirs
+		if in.Files[i].ID == file.ID {
 			return uint32(i)
 		}
 	}
-	b.Files = append(b.Files, *file)
-	return uint32(len(b.Files) - 1)
+	in.Files, b.bytes = append(in.Files, *file), b.bytes+file.Msgsize()
+	return uint32(len(in.Files) - 1)
 }
 
 // batcher sorts patches into batches, one group after another.
@@ -51,6 +51,7 @@ type batcher struct {
 	all     []*openBatch
 	touched []*openBatch // by the group at work
 	key     []byte
+	bytes   int // of all, encoded
 }
 
 // batchFor returns a batch of the kind that has other patches of the same time, so that their sheets merge.
@@ -66,7 +67,8 @@ func (b *batcher) batchFor(kind batchKind, span stitch.Piece) *openBatch {
 	batch := &openBatch{Batch: wire.Batch{
 		First: kind.first, Last: kind.last, From: span.First, To: span.Last, Own: kind.own, Tests: kind.tests, Lone: kind.lone,
 	}}
-	if b.all = append(b.all, batch); at >= 0 {
+	b.all, b.bytes = append(b.all, batch), b.bytes+batch.Msgsize()
+	if at >= 0 {
 		open[at] = batch
 	} else {
 		b.open[kind] = append(open, batch)
@@ -85,10 +87,10 @@ func (b *batcher) add(kind batchKind, files []*cluster.FileRef, patch *wire.Patc
 	}
 	kind.holders = string(b.key)
 	batch := b.batchFor(kind, span)
-	patch.File = batch.place(files[0])
+	patch.File = b.place(batch, files[0])
 	for _, part := range patch.Parts {
 		for i, file := range part.Runs {
-			part.Runs[i] = batch.place(files[file])
+			part.Runs[i] = b.place(batch, files[file])
 		}
 	}
 	if batch.size.Stretches == 0 {
@@ -97,7 +99,9 @@ func (b *batcher) add(kind batchKind, files []*cluster.FileRef, patch *wire.Patc
 	size, work := b.plan.Stretch(span.First, span.Last, span.Count)
 	batch.size.Add(size)
 	batch.From, batch.To, batch.Work = min(batch.From, span.First), max(batch.To, span.Last), batch.Work+work
+	before := len(batch.Patches)
 	batch.Patches, _ = patch.MarshalMsg(batch.Patches) // cannot fail
+	b.bytes += len(batch.Patches) - before
 }
 
 func (b *batcher) full(batch *openBatch) bool {

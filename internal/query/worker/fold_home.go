@@ -138,11 +138,24 @@ func (h *homeFold) addMember(k int) error {
 		}
 	}
 	if view := h.views[h.members[k].id]; view != nil {
+		before := h.batches.bytes
 		if err := h.add(*view); err != nil {
+			return err
+		}
+		if err := h.charge(2 * (h.batches.bytes - before)); err != nil { // they go to the gateway, and on to their holders
 			return err
 		}
 	}
 	return h.pause()
+}
+
+// charge adds to the quote's bytes. No memory has been reserved for a quote, so it ends as soon as it is sure to be refused.
+func (h *homeFold) charge(bytes int) error {
+	h.quote.Bytes += int64(bytes)
+	if h.Quote && h.bytes.Add(int64(bytes)) > chart.BudgetBytes {
+		return wire.TooLargeToPrice()
+	}
+	return nil
 }
 
 func (h *homeFold) addAll(lone []uint64) error {
@@ -165,12 +178,13 @@ func (h *homeFold) addAll(lone []uint64) error {
 		if size.Stretches > 0 {
 			h.quote.Groups = append(h.quote.Groups, wire.QuotedGroup{Hash: hash, Series: int64(next - first), Size: wire.FoldSize(size)})
 		}
-		h.quote.Bytes += int64(len(name.Name) + len(name.Device))
+		if err := h.charge(len(name.Name) + len(name.Device)); err != nil {
+			return err
+		}
 	}
 	h.out.Batches = h.batches.finish()
 	for i := range h.out.Batches {
-		b := &h.out.Batches[i]
-		h.quote.Away, h.quote.Bytes = h.quote.Away+b.Work, h.quote.Bytes+2*int64(b.Msgsize())
+		h.quote.Away += h.out.Batches[i].Work
 	}
 	if !h.Quote {
 		sched.Spend(h.worker.rt, wire.WorkTime(h.quote.Work))

@@ -90,6 +90,9 @@ func (p *Plan) CellBytes() int64 {
 	return size
 }
 
+// LeastBytes returns the least that a Price has for so many groups, with so many sheets in all.
+func LeastBytes(groups, sheets int64) int64 { return groups*groupBytes + sheets*sheetBytes }
+
 // Price is what a request is charged.
 type Price struct {
 	Groups, Windows, Points int64
@@ -101,7 +104,7 @@ type Price struct {
 func (b *Price) Add(p *Plan, s Size, lone bool) {
 	windows := p.Touched(s.First, s.Last, s.Cells)
 	b.Groups, b.Windows, b.Points = b.Groups+1, b.Windows+windows, b.Points+s.Points
-	b.Bytes += groupBytes + s.Sheets*sheetBytes + s.Cells*p.CellBytes() + windows*valueBytes*int64(len(p.Reducers))
+	b.Bytes += LeastBytes(1, s.Sheets) + s.Cells*p.CellBytes() + windows*valueBytes*int64(len(p.Reducers))
 	if p.area != "" {
 		b.Bytes += s.Stretches * endsBytes
 	}
