@@ -60,6 +60,30 @@ Each group moves its own names, though. Four splits in a row could have put 16 c
 `TestSplitsUnderFaults` runs the simulation's other random tests while groups split in spurts, and scripts cover what random faults seldom reach. Nineteen mutants, `fork-*`, each remove one of the
 safeguards above. The history check's fault `grow` kills, pauses and empties nodes that have just had a split.
 
+About 4,100 seeds of the random tests have passed, with some 25,000 splits. Three runs of `grow` kept every promise, one of them on a cluster that began as 0.3.0.
+
+## Measurements
+
+`experiments/growth/run.sh` ran 100 nodes of one core on one machine of 32, with 240,000 series of 4,000 devices. Other work kept that machine's load between 60 and 350, so these are rough.
+
+**Growing.** Once 97 nodes had joined 3, the 240 splits took 6.5 to 7.5 minutes, under 10 dashboards and 25 writes a second that were never retried. Every checked chart was exact. In two runs no request failed.
+In the other two, 32 and 116 writes got `overloaded` during the last doubling, at loads of about 200 and 330. All clients still used the first three nodes, where each request now made some 150 parts.
+The run whose logs we kept had a split every 0.4 to 1.7 s throughout, so no split had stalled. We have not repeated this on a quiet machine.
+
+**Writes afterwards.** The figure is the points written over the CPU time of the busiest node, in millions a second, which would be the limit if each node had a machine. It is an estimate, and no such rate was run.
+
+| Cluster | Groups | Live, 12,000 points a request | History, 240,000 a request | CPU-seconds of all nodes, for the latter |
+|---|---|---|---|---|
+| Born with 100 nodes | 200 | 3.6, 3.1, 3.8 | 19.5, 20.6, 21.1 | 181, 169, 155 |
+| Grown from 3 | 256 | 3.2, 3.2, 2.4 | 10.9, 16.4, 16.6 | 358, 212, 216 |
+| Grown from 3, with `--groups 16` | 16 | 3.6, 4.3, 4.3 | 18.4, 21.1, 24.0 | 128, 105, 93 |
+
+By medians the grown cluster takes 89% and 80% of the writes of one that was born large. Its first round began a minute after the last split, probably while files were still being rewritten.
+
+**We had expected 16 groups to be far behind, and they are ahead.** These requests have devices of every group, so more groups mean more and smaller parts, and a part costs far more than its points.
+So the cluster with 16 leaders uses about half the CPU in all, and its busiest node is no busier. More groups should pay where requests have few devices, and they spread the index over the memory of all
+nodes and not of 48. We measured neither. Two groups for each node may be too many for such collectors, whether a cluster is born with them or grows to them.
+
 ## Limits
 
 - A parent takes no writes while it makes the child: about 2 µs for each series, or 0.3 s for a sixteenth of 2.4 million (`BenchmarkSplit`). Charts of its devices can wait for that too.

@@ -34,14 +34,18 @@ sleep 2
 start "$first" "$nodes"
 began=$SECONDS
 until settled; do
-  "$shardline" bench --url "$(urls 3)" "${fleet[@]}" --history 2m --no-retry --rate 10 --write-every 10s --warm-up 0s --duration 30s
+  "$shardline" bench --url "$(urls 3)" "${fleet[@]}" --history 2m --no-retry --rate 10 --write-every 10s --warm-up 0s --duration 30s || true
   echo "after $((SECONDS - began)) s: $(status | jq -c '{groups, moving}')"
 done
 status | jq -r '"\(.groups) groups; a node has at most \([.nodes[].replicas] | max) replicas and \([.nodes[].leads] | max) leads"'
 
-for _ in 1 2 3; do
+measure() { # NAME FLAG...
   ticks >"$dir/before"
-  "$shardline" bench --url "$(urls "$nodes")" "${fleet[@]}" --history 0 --rate 0 --no-seal --no-retry --warm-up 0s --duration 30s | grep -i 'writes\|points' || true
-  ticks | paste - "$dir/before" | awk '{t = ($1 - $2) / 100; sum += t; if (t > most) most = t}
-    END {printf "CPU seconds: %.1f in all, %.2f on the busiest node\n", sum, most}'
+  points=$("$shardline" bench --url "$(urls "$nodes")" "${fleet[@]}" --no-seal "${@:2}" 2>&1 | awk '/points written/ {n += $1} END {print n}')
+  ticks | paste - "$dir/before" | awk -v name="$1" -v points="$points" '{t = ($1 - $2) / 100; sum += t; if (t > most) most = t}
+    END {printf "%s: %d points; CPU seconds: %.1f in all, %.2f on the busiest node; so %.1f M points/s\n", name, points, sum, most, points / most / 1e6}'
+}
+for hour in 1 2 3; do
+  measure "live, 12,000 points a request" --history 0 --rate 0 --warm-up 0s --duration 15s
+  measure "history, 240,000 points a request" --history 3m --end "$(date -u -d "-$hour hours" +%FT%TZ)" --lines oldest --batch-points 240000 --workers 4 --load-only
 done
