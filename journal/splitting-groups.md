@@ -60,7 +60,7 @@ Each group moves its own names, though. Four splits in a row could have put 16 c
 `TestSplitsUnderFaults` runs the simulation's other random tests while groups split in spurts, and scripts cover what random faults seldom reach. Nineteen mutants, `fork-*`, each remove one of the
 safeguards above. The history check's fault `grow` kills, pauses and empties nodes that have just had a split.
 
-About 4,100 seeds of the random tests have passed, with some 25,000 splits. Three runs of `grow` kept every promise, one of them on a cluster that began as 0.3.0.
+About 4,100 seeds of the random tests have passed, with some 24,000 splits, all but 120 of them before that loss was fixed. Three runs of `grow` kept every promise, one of them on a cluster that began as 0.3.0.
 
 ## Measurements
 
