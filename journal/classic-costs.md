@@ -11,7 +11,7 @@ Their ratio repeats within 3%.
 
 ## Where the time goes
 
-A 90-day dashboard of `scada` on six nodes, warm, as compact answers. JSON added too little to measure there.
+A 90-day dashboard of `scada` on six nodes, warm, as compact answers. JSON added less than the noise.
 
 | | % |
 |---|---|
@@ -58,6 +58,10 @@ Cells are CPU ms for 60 series, as the median of three windows of 2 s, at a load
 
 **So a warm dashboard is no cheaper, and at 90 days it is dearer.** The newer cache may not have been full in those windows, but a longer run on `scada` with almost no reads gave 90 and 104.
 The sampler alone takes 1.02 and 1.04 of its old time there, for its larger pages and fewer AVX-512 loops. We did not find the rest: it is spread over opening runs, system calls and decoding.
+
+An idle host with AVX2 agreed, within wide ranges. For 200 `scada` series at `1e71876`, a day took 66 ms with either, a week 187 and 178, and 90 days 326 (249 to 407) and 413 (306 to 425).
+
+On the busy machine ClickHouse took 5.8, 16 and 32 times our CPU for an hour, a day and a week of the `walk`. That was with 8 days of history, which flatters the week. We did not measure 90 days.
 
 ## Smooth, periodic and ramp-like signals
 
