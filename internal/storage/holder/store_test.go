@@ -155,7 +155,8 @@ func TestDamageIsAnErrorAndIsRepaired(t *testing.T) {
 			if err := damage(s.path(s.copies[ref.ID]), ref.Size); err != nil {
 				t.Fatal(err)
 			}
-			if _, _, err := readAll(s, ref); !isDamage(err) {
+			cut := name != "overwritten" // so a read may come short before any checksum is seen
+			if _, _, err := readAll(s, ref); !errors.Is(err, slice.ErrDamaged) && (!cut || !errors.Is(err, paged.ErrUnreadable)) {
 				t.Fatalf("reading the damaged file gave %v", err)
 			}
 			if err := sched.Real.Wait(t.Context(), s.Damage(), time.Minute); err != nil {
