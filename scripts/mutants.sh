@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stuck-lead stuck-pulse slow-step jam-at-work audit-compare bucket-rule
+  stuck-lead stuck-pulse halted-leader slow-step jam-at-work audit-compare bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
@@ -52,6 +52,10 @@ choose() {
     stuck-lead) set -- replication/consensus/steer.go 'heir = s.fittest(r.stuck())' 'heir = 0' ;;
     stuck-pulse) set -- replication/consensus/run.go 'max(disk, now-stall.since)' 'disk' ;;
     esac
+    ;;
+  halted-leader)
+    tests=(./internal/sim/overload -run 'Wedged')
+    set -- replication/route/probe.go 'view.Halted && view.Leader == node' 'false'
     ;;
   slow-step)
     tests=("${consensus[@]}" -run 'SlowIsNotStuck')

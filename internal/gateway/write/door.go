@@ -185,7 +185,7 @@ func (d *Door) track(e entry) (leave func()) {
 	}
 }
 
-// Outage says that calls hang because nodes are out of reach. The writes that are late give up their places.
+// Outage says that calls hang because nodes are out of reach, or a leader has halted. The writes that are late give up their places.
 // If their wait counted as queueing, the door would still be shut when the nodes are back.
 func (d *Door) Outage() {
 	d.mu.Lock()

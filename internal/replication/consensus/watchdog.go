@@ -35,6 +35,7 @@ type Working interface {
 type activity struct {
 	moves    atomic.Uint64
 	patience atomic.Int64 // a time.Duration; zero while there is no work
+	halted   atomic.Bool  // a quarter of that has passed
 	stuck    atomic.Bool
 
 	// These belong to the watchdog.
@@ -60,6 +61,7 @@ func (a *activity) look(progress uint64, leniency time.Duration) bool {
 	}
 	stuck := a.still > 0 && (a.still >= patience+leniency || a.stuck.Load())
 	a.stuck.Store(stuck)
+	a.halted.Store(a.still > 0 && a.still >= patience/4+leniency)
 	return stuck
 }
 

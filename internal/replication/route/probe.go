@@ -21,6 +21,8 @@ const (
 	hanging      = 80 * time.Millisecond
 	watchPeriod  = 25 * time.Millisecond
 	probeTimeout = 500 * time.Millisecond
+	// halting is how long a call runs before its target is asked too. No replica is Halted sooner.
+	halting = 400 * time.Millisecond
 )
 
 // Question names a group.
@@ -34,6 +36,7 @@ type Replica struct {
 	Voters, Learners           []cluster.NodeID
 	TopologyVersion            uint64
 	Troubles                   []string // of the replica or its node, for operators; each can follow the node's name
+	Halted                     bool     // see consensus.Status
 }
 
 var methodReplica = rpc.NewMethod[Question, Replica]("route.Replica")
@@ -53,7 +56,7 @@ func (r *Router) describe(_ context.Context, q *Question) (*Replica, error) {
 	return &Replica{
 		Running: s.Running, Leading: s.Leading, CaughtUp: s.CaughtUp, Leader: s.Leader,
 		Term: s.Term, Commit: s.Commit, Applied: s.Applied, Voters: s.Voters, Learners: s.Learners,
-		TopologyVersion: r.cfg.Topology().Version, Troubles: troubles,
+		TopologyVersion: r.cfg.Topology().Version, Troubles: troubles, Halted: s.Halted,
 	}, nil
 }
 
@@ -99,7 +102,11 @@ func (r *Router) watch() {
 				continue
 			}
 			probed = true
-			r.probe(a.group, a.target)
+			if rt.Now()-a.start < halting {
+				r.probe(a.group, a.target)
+			} else {
+				r.probe(a.group, 0)
+			}
 			r.noteOutage(a.group)
 		}
 	}
@@ -114,12 +121,18 @@ func (r *Router) noteOutage(group cluster.GroupID) {
 			down++
 		}
 	}
-	if f := r.onOutage.Load(); f != nil && 2*down >= len(members) {
+	if 2*down >= len(members) {
+		r.tellOutage()
+	}
+}
+
+func (r *Router) tellOutage() {
+	if f := r.onOutage.Load(); f != nil {
 		(*f)()
 	}
 }
 
-// OnOutage has f called several times a second while a call hangs on a group whose majority is down.
+// OnOutage has f called several times a second while a call hangs on a group whose majority is down, or whose leader has halted.
 func (r *Router) OnOutage(f func()) { r.onOutage.Store(&f) }
 
 // probe asks a group's members, but one, who leads. That also has idle ones look for a failure.
@@ -134,7 +147,11 @@ func (r *Router) probe(group cluster.GroupID, except cluster.NodeID) {
 		}
 		r.probing[p] = true
 		r.cfg.Runtime.Go(func() {
-			r.learn(group, r.Ask(context.Background(), node, group))
+			view := r.Ask(context.Background(), node, group)
+			r.learn(group, view)
+			if view.Halted && view.Leader == node {
+				r.tellOutage()
+			}
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			delete(r.probing, p)

@@ -58,8 +58,8 @@ func (z Question) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 11
-	o = append(o, 0x9b)
+	// array header, size 12
+	o = append(o, 0x9c)
 	o = msgp.AppendBool(o, z.Running)
 	o = msgp.AppendBool(o, z.Leading)
 	o = msgp.AppendBool(o, z.CaughtUp)
@@ -80,6 +80,7 @@ func (z *Replica) MarshalMsg(b []byte) (o []byte, err error) {
 	for za0003 := range z.Troubles {
 		o = msgp.AppendString(o, z.Troubles[za0003])
 	}
+	o = msgp.AppendBool(o, z.Halted)
 	return
 }
 
@@ -231,6 +232,14 @@ func (z *Replica) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Halted, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Halted")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -249,5 +258,6 @@ func (z *Replica) Msgsize() (s int) {
 	for za0003 := range z.Troubles {
 		s += msgp.StringPrefixSize + len(z.Troubles[za0003])
 	}
+	s += msgp.BoolSize
 	return
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -36,6 +37,33 @@ func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
 			r.offer(4*time.Second, after)
 			if len(after.refused) > 0 || slowest(after.answered) > time.Second {
 				w.Failf("%d were refused, and the slowest of %d took %v", len(after.refused), len(after.answered), slowest(after.answered))
+			}
+		})
+	})
+}
+
+// A wedged leader answers pings, and keeps its leads for two seconds. The writes that wait for it could fill every door.
+func TestAWedgedLeaderGetsNoWriteRefused(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			w, victim, sent := r.World, r.Machines[seed%nodes], 0
+			next := func() request {
+				var body strings.Builder
+				sent++
+				for i := range 1000 {
+					fmt.Fprintf(&body, "m,id=%d a=1,b=2,c=3,d=4,e=5 %d\n", i%40, sent*1000+i)
+				}
+				return request{"agent", "/write", body.String()}
+			}
+			r.gateways = []*sim.Machine{r.Machines[(seed+1)%nodes]}
+			before := &stream{rate: 60, next: next}
+			r.offer(time.Second, before)
+			victim.Wedge(func(id cluster.GroupID) bool { return id != cluster.ControlGroup })
+			during := &stream{rate: 60, next: next}
+			r.offer(4*time.Second, during)
+			victim.Wedge(nil)
+			if refused := len(before.refused) + len(during.refused); refused > 0 || slowest(during.answered) < time.Second {
+				w.Failf("%d were refused, and the slowest of %d took %v", refused, len(during.answered), slowest(during.answered))
 			}
 		})
 	})

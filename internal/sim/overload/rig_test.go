@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
 )
@@ -64,7 +65,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 	shares.Copies = 0
 	n, err := node.Open(node.Config{
 		Runtime: p, Net: m.Net, FS: m.FS, Dir: "/data", Log: m.Log, Metrics: prometheus.NewRegistry(),
-		Topology: r.topology, Create: m.Starts == 1, Memory: shares, Cores: 2,
+		Topology: r.topology, Create: m.Starts == 1, Memory: shares, Cores: 2, LogTuning: consensus.Tuning{Hinder: m.Hinder},
 	})
 	if err != nil {
 		return err
