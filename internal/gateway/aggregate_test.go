@@ -5,7 +5,6 @@ import (
 	"math"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -97,12 +96,7 @@ func TestAggregatesAndNeighboursEqualReferenceWhileNodesFail(t *testing.T) {
 			}
 		}
 		err := w.Run(func() {
-			if len(w.nodes) >= cluster.Copies {
-				w.Main().Go(func() {
-					w.Main().Sleep(w.Between(0, 5*time.Millisecond))
-					w.breakNode(w.nodes[1+w.rng.IntN(len(w.nodes)-1)])
-				})
-			}
+			w.breakOneSoon()
 			for range 5 {
 				i := w.rng.IntN(len(w.stored))
 				req := awkward.Request(w.rng, times[i])
@@ -113,10 +107,7 @@ func TestAggregatesAndNeighboursEqualReferenceWhileNodesFail(t *testing.T) {
 				}
 				w.nodes[0].checkNeighbours(req)
 			}
-			for _, n := range w.nodes {
-				n.process.Resume()
-			}
-			w.net.Heal()
+			w.mend()
 		})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -57,6 +57,23 @@ func (w *world) breakNode(n *testNode) {
 	}
 }
 
+// breakOneSoon spares the first node, and any cluster that is too small to lose one.
+func (w *world) breakOneSoon() {
+	if len(w.nodes) >= cluster.Copies {
+		w.Main().Go(func() {
+			w.Main().Sleep(w.Between(0, 5*time.Millisecond))
+			w.breakNode(w.nodes[1+w.rng.IntN(len(w.nodes)-1)])
+		})
+	}
+}
+
+func (w *world) mend() {
+	for _, n := range w.nodes {
+		n.process.Resume()
+	}
+	w.net.Heal()
+}
+
 func TestChartsEqualReferenceWhileNodesFail(t *testing.T) {
 	for seed := range uint64(500) {
 		w := newWorld(seed, 1+int(seed%9), 1+int(seed%5))
@@ -78,10 +95,7 @@ func TestChartsEqualReferenceWhileNodesFail(t *testing.T) {
 				req.Exact = []series.Series{s.view.Series, {Name: "absent"}, s.view.Series}[w.rng.IntN(4):]
 				w.nodes[0].mustChart(req)
 			}
-			for _, n := range w.nodes {
-				n.process.Resume()
-			}
-			w.net.Heal()
+			w.mend()
 		})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

@@ -79,12 +79,7 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 			w.topo.ClusterVersion = cluster.Release4 - 1
 		}
 		err := w.Run(func() {
-			if len(w.nodes) >= cluster.Copies {
-				w.Main().Go(func() {
-					w.Main().Sleep(w.Between(0, 5*time.Millisecond))
-					w.breakNode(w.nodes[1+w.rng.IntN(len(w.nodes)-1)])
-				})
-			}
+			w.breakOneSoon()
 			for range 5 {
 				req := &fold.Request{Scope: awkward.Request(w.rng, times).Scope}
 				req.Selectors, req.Spec = []string{"a", "b"}, awkward.Fold(w.rng, awkward.Aggregation(w.rng, times).Windows, []string{"id"}, []string{"b", "a"}, value)
@@ -93,10 +88,7 @@ func TestFoldsHaveTheSameBitsOnAnyClusterWhileNodesFail(t *testing.T) {
 					w.Failf("%+v: %v", req, err)
 				}
 			}
-			for _, n := range w.nodes {
-				n.process.Resume()
-			}
-			w.net.Heal()
+			w.mend()
 		})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

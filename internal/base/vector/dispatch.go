@@ -47,7 +47,7 @@ func Moments(t []int64, v []float64) (sumT int64, sumV, sumAbs float64) {
 
 // Extremes returns the indexes of the first lowest and first highest of one or more values.
 func Extremes(v []float64) (low, high int) {
-	if tier == Portable || len(v) < 4 {
+	if tier == Portable || len(v) <= 16 { // too few for vectors to pay
 		return extremesGo(v)
 	}
 	return extremesAsm(v)

@@ -40,7 +40,7 @@ func (w *extremeWriter) finish() {
 
 // appendFour appends what m4 keeps of one column. The column may lie at or after the end of what it is appended to.
 func appendFour(toT []int64, toV []float64, t []int64, v []float64) ([]int64, []float64) {
-	low, high := lowAndHigh(v)
+	low, high := vector.Extremes(v)
 	before := -1
 	for _, i := range [...]int{0, min(low, high), max(low, high), len(t) - 1} {
 		if i != before {
@@ -48,23 +48,6 @@ func appendFour(toT []int64, toV []float64, t []int64, v []float64) ([]int64, []
 		}
 	}
 	return toT, toV
-}
-
-// lowAndHigh is vector.Extremes, which does not pay for the few values that a column of extremes has.
-func lowAndHigh(v []float64) (low, high int) {
-	if len(v) > 16 {
-		return vector.Extremes(v)
-	}
-	least, most := v[0], v[0]
-	for i, x := range v {
-		if x < least {
-			low, least = i, x
-		}
-		if x > most {
-			high, most = i, x
-		}
-	}
-	return low, high
 }
 
 // AppendExtremes appends the extremes of a run in [first, last], which cuts none of the run's cells. It also returns how

@@ -2,6 +2,7 @@ package levels
 
 import (
 	"github.com/shardline/shardline/internal/base/exact"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -103,7 +104,7 @@ func (w *Windows) Each(l Level, sums, extremes Pages, first, last int64, of *cha
 			at++
 		}
 		if from < at {
-			low, high := lowAndHigh(e.v[from:at])
+			low, high := vector.Extremes(e.v[from:at])
 			for f, i := range [...]int{low, high, 0, at - 1 - from} {
 				w.window.Results[chart.Min+chart.Function(f)] = chart.Point(e.at(from + i))
 			}

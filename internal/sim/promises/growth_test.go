@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/sim"
@@ -171,16 +170,7 @@ func TestOverrideInASplit(t *testing.T) {
 			} else {
 				r.awaitSplit()
 			}
-			var lost []string
-			for range 2 {
-				m := r.Any()
-				m.Retire()
-				lost = append(lost, member(m.ID).Name)
-			}
-			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
-				_, err := n.Override(ctx, admin.Override{Lost: lost})
-				return err
-			}))
+			r.overrideTwoLost()
 			r.Must(r.read(r.Any(), r.Any(), 0))
 			r.Await(recoveryLimit, func() error {
 				if r.topology().Splitting {

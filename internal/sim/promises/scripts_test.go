@@ -58,6 +58,20 @@ func TestReplicaThatKnowsNoMemberIsFoundWithoutALeader(t *testing.T) {
 	})
 }
 
+// overrideTwoLost destroys two nodes, and has the others go on without them.
+func (r *rig) overrideTwoLost() {
+	var lost []string
+	for range 2 {
+		m := r.Any()
+		m.Retire()
+		lost = append(lost, member(m.ID).Name)
+	}
+	r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Override(ctx, admin.Override{Lost: lost})
+		return err
+	}))
+}
+
 // The survivor had caught up, so the ledger allows no loss.
 func TestOverrideAfterALostMajority(t *testing.T) {
 	sim.Seeds(t, 5, func(seed uint64) sim.Result {
@@ -66,16 +80,7 @@ func TestOverrideAfterALostMajority(t *testing.T) {
 			r.Sleep(3 * time.Second)
 			r.stopClients()
 			r.Sleep(5 * time.Second)
-			var lost []string
-			for range 2 {
-				m := r.Any()
-				m.Retire()
-				lost = append(lost, member(m.ID).Name)
-			}
-			r.Must(r.on(r.Any(), time.Minute, func(ctx context.Context, n *node.Node) error {
-				_, err := n.Override(ctx, admin.Override{Lost: lost})
-				return err
-			}))
+			r.overrideTwoLost()
 			r.Await(recoveryLimit, r.settled)
 			r.requireService()
 		})

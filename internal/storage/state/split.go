@@ -46,7 +46,7 @@ func (e *Split) prepare(s *State, index, term uint64) {
 	child.Term, child.LastChange = term, index
 	child.dropParentsPast()
 	child.disown(e.Modulus, cluster.Split{Parent: s.group, Child: child.group, Index: index})
-	(&Tidy{Floor: index, Unpin: child.pins}).apply(child, nil) // no snapshot reads it at an earlier index
+	(&Tidy{Floor: index}).apply(child, nil) // no snapshot reads it at an earlier index
 	for _, f := range child.manifest.files {
 		f.ref.ID.Group = child.group
 	}
