@@ -25,6 +25,9 @@ func TestBackupOfEveryReleaseRestores(t *testing.T) {
 				s.wantText(s.shardline("admin", "retention"), "scratch", "1y")
 				s.wantStoredCharts()
 				s.wantCharts(longSelector, longStored(), longPoints)
+				if filepath.Base(stored) != "0.3.0" { // which did not keep the IDs of deletes
+					s.wantLongStored()
+				}
 			})
 		}
 	}

@@ -4,12 +4,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/reference"
 )
 
 const (
@@ -91,6 +94,55 @@ func (s *site) wantLongStored() {
 	if listed := s.shardline("series"); strings.Contains(listed, "removed") {
 		s.t.Errorf("a removed series is listed: %s", listed)
 	}
+}
+
+// wantLongFromLevels asks until side files have helped. The stored ones do at once, unless their slices are rewritten first.
+func (s *site) wantLongFromLevels() {
+	s.t.Helper()
+	s.await("use of side files", time.Minute, func() bool {
+		s.wantLongOnGrid()
+		return usedLevels.MatchString(s.metrics(0))
+	})
+	s.wantText(s.metrics(0), "shardline_side_files_damaged_total 0\n")
+}
+
+var usedLevels = regexp.MustCompile(`shardline_query_series_total\{source="(levels|both)"\} [1-9]`)
+
+func (s *site) wantLongOnGrid() {
+	s.t.Helper()
+	scope := func(start, end int64) client.Scope {
+		return client.Scope{Selectors: []string{longSelector}, Start: client.Nanos(start), End: client.Nanos(end)}
+	}
+	for _, method := range []client.Method{client.LTTBTime, client.M4} {
+		for _, days := range []int64{1, 30} { // from side files, and from the overview
+			end := storedStart + days*int64(24*time.Hour)
+			grid, _ := chart.GridOf(chart.Method(method), storedStart, end, 1500)
+			got, want := points{}, points{}
+			for _, line := range must(s.client.Chart(s.t.Context(), &client.ChartRequest{Scope: scope(storedStart, end), Method: method, Points: 1500, Grid: true})).Lines {
+				got.add(client.Points{Series: line.Series, T: line.T, V: line.V})
+			}
+			for _, p := range longStored() {
+				p.T, p.V = reference.OnGrid(chart.Method(method), p.T, p.V, grid, 1500)
+				want.add(p)
+			}
+			s.wantPoints(got, want)
+		}
+	}
+	const end = storedStart + longPoints*1e9
+	sums := must(s.client.Aggregate(s.t.Context(), &client.AggregateRequest{Scope: scope(storedStart, end), Every: time.Hour, Functions: []client.Function{client.Sum}}))
+	for i, p := range longStored() {
+		var want []float64
+		for _, w := range reference.Aggregate(p.T, p.V, storedStart, end, int64(time.Hour)) {
+			want = append(want, w.Results[chart.Sum].V)
+		}
+		if got := sums.Series[i].Sum; !sameBits(got, want) {
+			s.t.Errorf("the hourly sums of %s are %v, want %v", p.Name, got, want)
+		}
+	}
+}
+
+func sideFiles(dir, kind string) int {
+	return len(must(filepath.Glob(dir + "/node-0/sides/*." + kind)))
 }
 
 // sieves counts those in a directory's files.

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -69,7 +70,14 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 			if hasLong && sieves(dir) == 0 {
 				t.Fatal("the files have no sieves")
 			}
+			hasSides := hasLong && filepath.Base(stored) != "0.3.0"
+			if hasSides && sideFiles(dir, "side") == 0 {
+				t.Fatal("there are no side files")
+			}
 			s := openSite(t, local.Options{Nodes: 1, Dir: dir})
+			if hasSides {
+				s.wantLongFromLevels()
+			}
 			s.wantText(s.shardline("admin", "retention"), "scratch")
 			if hasLong {
 				s.wantLongStored()
@@ -120,7 +128,8 @@ func (s *site) wantCharts(selector string, stored []client.Points, seconds int) 
 }
 
 // TestWriteStoredData makes a directory for testdata/stored, at the path in SHARDLINE_WRITE_STORED. It leaves
-// files with tiers and holes, a checkpoint with a head and tombstones, and log entries after it.
+// files with tiers and holes, side files and an overview, a checkpoint with a head and tombstones, and log entries after it.
+// Both have a delete's claim and a restore's epoch.
 func TestWriteStoredData(t *testing.T) {
 	dir := os.Getenv("SHARDLINE_WRITE_STORED")
 	if dir == "" {
@@ -169,6 +178,8 @@ func TestWriteStoredData(t *testing.T) {
 	round(lateHead)
 	s.writeLong(func(second int64) bool { return second >= longPoints-200 && second < longPoints-140 })
 	s.await("tiers", time.Minute, func() bool { return sieves(dir) >= 2 })
+	s.await("overview", time.Minute, func() bool { return sideFiles(dir, "overview") > 0 })
+	s.deleteAndRestore()
 	s.deleteLong(0)
 	s.writeLong(func(second int64) bool { return second == longRewritten })
 	s.await("checkpoint", 6*time.Minute, func() bool {
@@ -177,6 +188,7 @@ func TestWriteStoredData(t *testing.T) {
 	})
 	time.Sleep(time.Until(began.Add(75 * time.Second))) // until the floor has passed the removed series
 	s.shardline("admin", "retention", "--keep", "1y", "--match", "scratch")
+	s.deleteAndRestore()
 	round(logged)
 	s.check(s.client.Seal(t.Context()))
 	round(last)
@@ -188,4 +200,12 @@ func TestWriteStoredData(t *testing.T) {
 	for _, name := range []string{"LOCK", "cluster.json", "node-0.log", "node-0/LOCK", "node-0/ballast"} {
 		s.check(os.Remove(filepath.Join(dir, name)))
 	}
+}
+
+// deleteAndRestore leaves the points as they were, and some of them written by a restore.
+func (s *site) deleteAndRestore() {
+	to, start, end := "file://"+s.t.TempDir(), fmt.Sprint(storedStart), fmt.Sprint(storedStart+5e9)
+	s.shardline("backup", "--to", to)
+	s.shardline("admin", "delete", "flat", "--start", start, "--end", end, "--yes")
+	s.shardline("restore", "--from", to, "--match", "flat", "--start", start, "--end", end)
 }
