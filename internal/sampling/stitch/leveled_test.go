@@ -326,7 +326,8 @@ func TestLevelsOfAConvexCurve(t *testing.T) {
 	}
 	const minute = int64(time.Minute)
 	var all columns
-	for at, pace := int64(0), minute/400; at < 300*minute; at += pace {
+	var pace int64
+	for at := int64(0); at < 300*minute; at += pace {
 		pace = minute / 400
 		if at/minute == 280 {
 			pace = minute / 20_000
