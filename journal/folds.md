@@ -26,6 +26,8 @@ between points, ranks that are finished in place, and conditions on another fiel
 cell, and the memory is what is billed. The same merge runs on workers, at the gateway, for subqueries and for a cluster that still has old nodes.
 
 **Pricing takes a round of its own.** It runs the very planner that the second round does, and folds nothing. It also tells the gateway which groups have one series, which no home replica can know.
+No memory is reserved during that round, and at first nothing bounded it: a replica kept a patch for every run, and the gateway an entry for every group, only to refuse them afterwards. Now each adds up
+the least that the fold will cost as it goes, and stops at the budget. That refuses nothing new, but such a refusal cannot say what share would fit.
 
 ## Figures
 
