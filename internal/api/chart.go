@@ -33,7 +33,7 @@ func (s *server) chart(w *response, r *http.Request) error {
 	if err := body.parseCompact(req, format); err != nil {
 		return err
 	}
-	querier, err := s.querier(&req.Scope)
+	querier, err := s.querier(req.Reach())
 	if err != nil {
 		return err
 	}
@@ -44,7 +44,7 @@ func (s *server) chart(w *response, r *http.Request) error {
 	s.charts.Add(-1)
 	s.observeChart(w, req, answer, err, time.Since(start))
 	if err != nil {
-		return withUnreachable(err, &req.Scope)
+		return withUnreachable(err, req.Reach())
 	}
 	if body.Gaps == autoGaps {
 		for i := range answer.Lines {

@@ -92,6 +92,16 @@ func TestNodeThatHasNotJoinedNamesTheRanges(t *testing.T) {
 	h.want(h.do("POST /write", "m v=1"), 503)
 }
 
+func TestAChartOnTheGridNamesItsWiderRange(t *testing.T) {
+	h := start(t, Config{})
+	h.err = cluster.Errorf(cluster.Unavailable, "x")
+	for groups := range int64(2) { // before the node has joined, and after
+		h.groups.Store(groups)
+		h.want(h.do("POST /api/v1/chart", `{"series":["a"],"start":3,"end":97,"method":"m4","points":11,"grid":true}`), 503,
+			`"unreachable":[{"series":"a","start":0,"end":100}]`)
+	}
+}
+
 func countPoints(stream string) (n int, err error) {
 	r, err := arrowio.NewReader(strings.NewReader(stream))
 	for err == nil {

@@ -98,6 +98,13 @@ func (r *Request) Drawn() Grid {
 	return Grid{Start: r.Start, End: r.End}
 }
 
+// Reach returns the scope with the range that is drawn, all of which the chart reads.
+func (r *Request) Reach() *Scope {
+	scope, drawn := r.Scope, r.Drawn()
+	scope.Start, scope.End = drawn.Start, drawn.End
+	return &scope
+}
+
 // Gap is two neighbouring raw points that lie far apart.
 type Gap struct {
 	BeforeT, AfterT int64

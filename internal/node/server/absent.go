@@ -26,7 +26,7 @@ func (a absent) failure(scope *chart.Scope) error {
 }
 
 func (a absent) Chart(_ context.Context, req *chart.Request) (*chart.Answer, error) {
-	return nil, a.failure(&req.Scope)
+	return nil, a.failure(req.Reach())
 }
 
 func (a absent) List(_ context.Context, scope *chart.Scope, _ int) (*chart.Listing, error) {
