@@ -98,6 +98,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [placement-by-weight](placement-by-weight.md) | Keep the hashes, and even out the disks by exceptions |
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
+| [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |
 | [transport](transport.md) | Our own frames, after measuring three libraries |
 | [shared-connections](shared-connections.md) | One connection for all calls to a node, so that giving up costs no handshake |
 | [slow-links-and-nodes](slow-links-and-nodes.md) | Send lost packets again after 50 ms; shun a node whose answers are held up far longer than the others' |
@@ -142,6 +143,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [history-check](history-check.md) | A purpose-built checker, held to Porcupine |
 | [checking-overload-and-disks](checking-overload-and-disks.md) | Real file systems that fail, and floods on a cluster of their own |
 | [separate-machines](separate-machines.md) | Skewed clocks, cold gateways and full links, which one machine had hidden |
+| [scale-out-0.4.0](scale-out-0.4.0.md) | From 6 to 174 machines on data that gateways cannot keep, and the network's share of the loss |
 | [large-fleet](large-fleet.md) | What 23 trillion points would take, and what would break first |
 | [synthetic-fleet](synthetic-fleet.md) | A fleet that is a function of time |
 | [load-generator](load-generator.md) | Open-loop load that checks its answers |
@@ -169,5 +171,3 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
-| [messages-at-scale](messages-at-scale.md) | What a dashboard costs on 1,000 small nodes |
-| [scale-out-0.4.0](scale-out-0.4.0.md) | Scale-out on data that gateways cannot keep |
