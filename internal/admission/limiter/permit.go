@@ -206,6 +206,9 @@ func (p *Permit) settle(finished bool) {
 		return
 	}
 	rt, c, queued := p.l.rt, p.class(), p.queued()
+	if c.limit <= p.req.Cost.Work() && !p.req.Cost.Stream { // fewer than one is only for requests that are slow, however their waits are weighed
+		queued = min(queued, rt.Now()-p.since-tuning.Jam)
+	}
 	var rest time.Duration
 	if p.req.Cost.Stream { // one step meets one queue, where a chart or a write meets many
 		rest = tuning.RestFactor * min(queued-tuning.StreamTarget, tuning.Jam)
