@@ -66,4 +66,5 @@ In `TestLateMessagesAreNoOutage`, 0.3.0 stores nothing under a flood of three ti
 ## Not solved
 
 - A write's cost is estimated by its points. One that touches 140 groups costs a hundred times that, so a flood's first wave is too large. The limit falls to three such writes within about a second.
-- Handshakes were no part of either collapse, as far as the counters show. We did not count them on 1,000 nodes with every node a gateway.
+- 1,000 nodes under wide writes take 20 s to recover from a pause of 20 s, in which the writers send their backlog.
+- We did not count handshakes, and did not run 1,000 nodes with every node a gateway.

@@ -51,6 +51,8 @@ With 48 gateways, one large query each is more than the cluster should run. But 
 | Add each excess wait to the rest | 300 simulated gateways answered 81% of their capacity: the first wave was remembered for too long |
 | **Add half** | 89% |
 
+Time in transit counts four times, so on starved machines quick requests made gateways rest. `crowd` then lost half of its throughput on three runs of twenty. A place now rests only after a request that really took over half a second.
+
 A round used to count with its usual wait, passing over the worst third of its calls. So a few full disks went unnoticed, while they held every query for seconds. The longest waits now count too, beyond 300 ms.
 
 ## Writes
@@ -62,9 +64,12 @@ With a core for each node, the p99 of its refusals had been over 1 s on four see
 
 Nodes measured the kernel's queue and made excess work rest, for the sake of five nodes on two cores. We ran the check's overloads on ten seeds with it and without. Neither build passed any there, since both still had the fault above.
 Apart from the flood of writes, another client's request was late or refused on about six seeds with it, and about six without. With a core each, six seeds passed with it and eight without. So it went, with the notion of excess.
+On the last build we put it back once more: six seeds of ten passed with it, and nine without, on the same machines.
 
 ## Not solved
 
 - **A flood's first wave is one or two queries for each gateway.** Where that is over 2 s of the whole cluster's work, the first answers take that long, and the p99 of a minute can pass 2 s.
+  From disk it was 2.0, 2.4 and 3.9 s at 1.5, 3 and 10 times the capacity.
+- In memory, two runs of three refused at a lower rate than 0.3.0. We did not separate the rule from the dearer warm charts of this release, or from noise.
 - A request's body has its own short wait for memory, since its cost is not known when it needs that.
 - A body that is compressed and long, or over 512 KiB, is still parsed before its turn. Such writes are refused while many have waited long for the cores.
