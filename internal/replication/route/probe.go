@@ -112,7 +112,7 @@ func (r *Router) watch() {
 	}
 }
 
-// noteOutage is for a group to which a call hangs. If a majority of it is down, the cause is no queue.
+// noteOutage is for a group to which a call hangs, or fails again and again. If a majority of it is down, the cause is no queue.
 func (r *Router) noteOutage(group cluster.GroupID) {
 	members, down := r.cfg.Topology().Group(group).Members(), 0
 	r.cfg.Peers.Doubt(members...)

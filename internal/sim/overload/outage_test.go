@@ -2,6 +2,7 @@ package overload
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,42 @@ func TestWritesGoOnAtOnceAfterAnOutage(t *testing.T) {
 			r.offer(4*time.Second, after)
 			if len(after.refused) > 0 || slowest(after.answered) > time.Second {
 				w.Failf("%d were refused, and the slowest of %d took %v", len(after.refused), len(after.answered), slowest(after.answered))
+			}
+		})
+	})
+}
+
+// Calls to dead nodes fail at once. The writes wait all the same, for the one call to the control group that they share.
+func TestWritesThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			w, sent, refused := r.World, 0, 0
+			next := func() request {
+				sent++
+				return request{"agent", "/write", fmt.Sprintf("m,id=%d v=1 %d", sent%devices, sent)}
+			}
+			r.offer(time.Second, &stream{rate: 30, next: next})
+			var dead []*sim.Machine
+			for _, id := range r.topology.Control.Replicas[:2] {
+				dead = append(dead, r.Machines[id-1])
+				r.Machines[id-1].Kill()
+			}
+			r.gateways = slices.DeleteFunc(r.gateways, func(m *sim.Machine) bool { return slices.Contains(dead, m) })[:1]
+			for end := w.Now() + 12*time.Second; w.Now() < end; r.Sleep(w.Between(0, 60*time.Millisecond)) {
+				r.start(next(), func(o outcome) {
+					if strings.Contains(o.text, `"code":"overloaded"`) {
+						refused++
+					}
+				})
+			}
+			for _, m := range dead {
+				m.Start()
+			}
+			r.Await(time.Minute, r.ready)
+			after := &stream{rate: 30, next: next}
+			r.offer(4*time.Second, after)
+			if refused > 0 || len(after.refused) > 0 || slowest(after.answered) > time.Second {
+				w.Failf("%d were refused in the outage and %d after it, when the slowest took %v", refused, len(after.refused), slowest(after.answered))
 			}
 		})
 	})
