@@ -31,9 +31,21 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	if jobs := r.liveJobs(); len(jobs) > 0 {
 		reply.OldestJob = slices.Min(jobs)
 	}
-	reply.Missing, reply.Surplus, reply.Dead = r.state.Inventory(req.Node, manifest.Listing{Sound: req.Sound, Damaged: req.Damaged})
+	layout, has := s.currentLayout(), manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}
+	var elsewhere []state.FileInfo
+	reply.Missing, elsewhere, reply.Dead = r.state.Inventory(req.Node, has)
+	for _, f := range elsewhere {
+		// A move copies files first and logs them later, so a copy that is where it belongs must stay.
+		if !slices.Contains(layout.Holders.Of(req.Group, f.Window), req.Node) {
+			reply.Surplus = append(reply.Surplus, *f.Ref)
+		}
+	}
 	reply.Heirs = r.state.Children() // after the files, so that it has every child that began with them
-	r.lacking.Report(req.Node, reply.Missing, req.Damaged, s.Runtime.Now())
+	now := s.Runtime.Now()
+	r.lacking.Report(req.Node, reply.Missing, has, now)
+	for i := range reply.Missing {
+		reply.Missing[i].Holders = r.lacking.Sources(&reply.Missing[i], now)
+	}
 	return &reply, nil
 }
 

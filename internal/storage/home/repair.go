@@ -21,7 +21,7 @@ func (r *replica) initRepairs() {
 	s := r.svc
 	leader := repair.Leader{
 		Runtime: s.Runtime, Net: s.Net, Store: s.Store, Group: r.group, State: r.state, Layout: s.currentLayout,
-		Leading: func() bool { return s.Host.Status(r.group).Leading }, Ping: s.ping, Log: r.logMove,
+		Leading: func() bool { return s.Host.Status(r.group).Leading }, Ping: s.ping, Log: r.logMove, Lacking: &r.lacking,
 	}
 	r.mover.Leader, r.notifier.Leader = leader, leader
 }

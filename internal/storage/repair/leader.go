@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/placement"
@@ -22,6 +23,7 @@ type Leader struct {
 	Store   *holder.Store
 	Group   cluster.GroupID
 	State   *state.State
+	Lacking *Lacking
 	Layout  func() *placement.Layout
 	Leading func() bool
 	Ping    func(context.Context, cluster.NodeID) error
@@ -34,7 +36,7 @@ func Misplaced(l *placement.Layout, f state.FileInfo) bool {
 	return len(want) != len(f.Ref.Holders) || slices.ContainsFunc(want, func(n cluster.NodeID) bool { return !slices.Contains(f.Ref.Holders, n) })
 }
 
-// Lacking is the copies that a group's holders lacked at their last audit. One that lacks any audits again and again.
+// Lacking is the copies of a group's files that nodes lacked and had at their last audit. One that lacks any audits again and again.
 type Lacking struct {
 	mu     locks.Mutex[Lacking]
 	byNode map[cluster.NodeID]lack
@@ -45,9 +47,9 @@ type Lacking struct {
 const lastCopyTime = 10 * time.Second
 
 type lack struct {
-	files   []cluster.FileRef
-	damaged []cluster.FileID
-	at      time.Duration
+	files []cluster.FileRef
+	has   manifest.Listing
+	at    time.Duration
 }
 
 // Built notes that a job has stored its files.
@@ -61,14 +63,30 @@ func (l *Lacking) Built(job uint64, now time.Duration) {
 	l.built[job] = now
 }
 
-// Report replaces what a node lacks.
-func (l *Lacking) Report(node cluster.NodeID, files []cluster.FileRef, damaged []cluster.FileID, now time.Duration) {
+// Report replaces what a node lacks and has.
+func (l *Lacking) Report(node cluster.NodeID, files []cluster.FileRef, has manifest.Listing, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.byNode == nil {
 		l.byNode = map[cluster.NodeID]lack{}
 	}
-	l.byNode[node] = lack{files, damaged, now}
+	l.byNode[node] = lack{files, has, now}
+}
+
+// Sources returns the nodes to fetch a file from: its holders, and then any others that have lately reported a copy.
+// Those keep it until all holders have theirs, so a file is found for as long as any member has it.
+func (l *Lacking) Sources(ref *cluster.FileRef, now time.Duration) []cluster.NodeID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var others []cluster.NodeID
+	for node, report := range l.byNode {
+		_, has := slices.BinarySearchFunc(report.has.Sound, ref.ID, cluster.CompareFileIDs)
+		if has && now-report.at < 2*AuditEvery && !slices.Contains(ref.Holders, node) {
+			others = append(others, node)
+		}
+	}
+	slices.Sort(others)
+	return slices.Concat(ref.Holders, others)
 }
 
 // Files returns the nodes that lack each file. It leaves out old reports, since the holder may have told another leader since.
@@ -82,7 +100,7 @@ func (l *Lacking) Files(now time.Duration) map[cluster.FileID][]cluster.NodeID {
 		}
 		for _, ref := range lack.files {
 			at, isNew := l.built[ref.ID.Job]
-			if !isNew || now-at >= lastCopyTime || slices.Contains(lack.damaged, ref.ID) {
+			if !isNew || now-at >= lastCopyTime || slices.Contains(lack.has.Damaged, ref.ID) {
 				nodes[ref.ID] = append(nodes[ref.ID], node)
 			}
 		}

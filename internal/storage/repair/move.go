@@ -53,9 +53,9 @@ func (m *Mover) Move(ctx context.Context) error {
 		if m.Layout().Topology != l.Topology || !m.Leading() {
 			return nil // the next patrol starts again; the copies made so far are not wasted
 		}
-		moved := *f.Ref
-		moved.Holders = l.Holders.Of(m.Group, f.Window)
-		if err := m.copyFile(ctx, f.Ref, moved.Holders, answers); err == nil {
+		source, moved := *f.Ref, *f.Ref
+		source.Holders, moved.Holders = m.Lacking.Sources(f.Ref, m.Runtime.Now()), l.Holders.Of(m.Group, f.Window)
+		if err := m.copyFile(ctx, &source, moved.Holders, answers); err == nil {
 			entry.Files, bytes = append(entry.Files, moved), bytes+moved.Size
 		} else {
 			lastErr = err

@@ -305,8 +305,8 @@ func (s *State) TakeUnnotified() []cluster.NodeID {
 }
 
 // Inventory compares what a node has with the manifest. It returns the files that the node should
-// fetch, its files that belong elsewhere, and its files that no index will ever need again.
-func (s *State) Inventory(node cluster.NodeID, has manifest.Listing) (missing, surplus []cluster.FileRef, dead []cluster.FileID) {
+// fetch, its files that have other holders, and its files that no index will ever need again.
+func (s *State) Inventory(node cluster.NodeID, has manifest.Listing) (missing []cluster.FileRef, elsewhere []FileInfo, dead []cluster.FileID) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	for _, f := range s.manifest.files {
@@ -319,8 +319,8 @@ func (s *State) Inventory(node cluster.NodeID, has manifest.Listing) (missing, s
 		case f == nil && id.Job <= s.Applied && !slices.Contains(s.jobs, id.Job):
 			dead = append(dead, id)
 		case f != nil && f.live() && !slices.Contains(f.ref.Holders, node):
-			surplus = append(surplus, *f.ref)
+			elsewhere = append(elsewhere, f.info())
 		}
 	}
-	return missing, surplus, dead
+	return missing, elsewhere, dead
 }
