@@ -171,3 +171,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
+| [stranded-slices](stranded-slices.md) | A move keeps its copies, and a stray copy is found again |
