@@ -96,6 +96,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [placement](placement.md) | Where replicas and files go |
 | [placement-at-scale](placement-at-scale.md) | Why files no longer stay in a band of 128 nodes, and the number of groups at 1,000 |
 | [placement-by-weight](placement-by-weight.md) | Keep the hashes, and even out the disks by exceptions |
+| [stranded-slices](stranded-slices.md) | A move keeps its copies until it is logged, and a stray copy is found again |
 | [popular-series](popular-series.md) | Gateways keep copies of popular runs, and what scale-out on virtual machines can show |
 | [fan-out-at-scale](fan-out-at-scale.md) | Ask only the groups that may match, and what overload does to connections |
 | [messages-at-scale](messages-at-scale.md) | The least calls that a dashboard needs on 1,000 small nodes, and what closed part of the gap |
@@ -171,4 +172,3 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [hedging-and-admission](hedging-and-admission.md) | Tell a paused node from a busy one by a ping, and queue fairly |
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
-| [stranded-slices](stranded-slices.md) | A move keeps its copies, and a stray copy is found again |
