@@ -59,7 +59,7 @@ choose() {
     ;;
   dead-control)
     tests=(./internal/sim/overload -run 'DeadControl')
-    set -- replication/route/route.go 'r.noteOutage(group)' ''
+    set -- replication/route/route.go 'r.tellOutage()' '_ = r'
     ;;
   slow-step)
     tests=("${consensus[@]}" -run 'SlowIsNotStuck')

@@ -17,7 +17,7 @@ type Status struct {
 	Voters, Learners []cluster.NodeID // shared: do not change them
 	CaughtUp         bool             // it has applied all that was committed before it started
 	Stuck            bool             // it makes no progress, and is not Leading
-	Halted           bool             // it has applied nothing for too long to blame a queue, and may soon be Stuck
+	Halted           bool             // it has stood still for too long to blame a queue, and may soon be Stuck
 }
 
 // view is a published Status, which others read without the replica's lock.
@@ -96,7 +96,7 @@ func errNoReplica(group cluster.GroupID) error {
 
 func (r *replica) status() Status {
 	s := r.view.Load().Status
-	s.Stuck, s.Halted = r.stuck(), r.applying.halted.Load()
+	s.Stuck, s.Halted = r.stuck(), r.applying.halted.Load() || r.stepping.halted.Load()
 	s.Leading = s.Leading && !s.Stuck
 	return s
 }

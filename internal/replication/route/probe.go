@@ -21,7 +21,8 @@ const (
 	hanging      = 80 * time.Millisecond
 	watchPeriod  = 25 * time.Millisecond
 	probeTimeout = 500 * time.Millisecond
-	// halting is how long a call runs before its target is asked too. No replica is Halted sooner.
+	// halting is how long a call runs before its target is asked too, as no replica is Halted sooner. A call that has
+	// failed for so long has outlasted a take-over.
 	halting = 400 * time.Millisecond
 )
 
@@ -112,7 +113,7 @@ func (r *Router) watch() {
 	}
 }
 
-// noteOutage is for a group to which a call hangs, or fails again and again. If a majority of it is down, the cause is no queue.
+// noteOutage is for a group to which a call hangs. If a majority of it is down, the cause is no queue.
 func (r *Router) noteOutage(group cluster.GroupID) {
 	members, down := r.cfg.Topology().Group(group).Members(), 0
 	r.cfg.Peers.Doubt(members...)
@@ -132,7 +133,8 @@ func (r *Router) tellOutage() {
 	}
 }
 
-// OnOutage has f called several times a second while a call hangs on a group whose majority is down, or whose leader has halted.
+// OnOutage has f called several times a second while a call hangs on a group whose majority is down or whose leader
+// has halted, and while one finds no leader.
 func (r *Router) OnOutage(f func()) { r.onOutage.Store(&f) }
 
 // probe asks a group's members, but one, who leads. That also has idle ones look for a failure.

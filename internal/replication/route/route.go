@@ -106,7 +106,9 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 			// Go once round the replicas without a pause, as the next one usually knows.
 			if tries >= cluster.Copies {
 				r.awaitTurn(ctx, group, start)
-				r.noteOutage(group) // calls to dead nodes never hang, but the writes that share this call do
+				if rt.Now()-start >= halting { // this call never hangs, but the writes that share it do
+					r.tellOutage()
+				}
 			}
 		}
 		if ctx.Err() != nil {

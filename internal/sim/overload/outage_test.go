@@ -59,6 +59,10 @@ func TestWritesThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
 				r.Machines[id-1].Kill()
 			}
 			r.gateways = slices.DeleteFunc(r.gateways, func(m *sim.Machine) bool { return slices.Contains(dead, m) })[:1]
+			if seed%2 == 0 { // most replicas then answer pings, but by the restart rule they wait for the last
+				dead[1].Start()
+				dead = dead[:1]
+			}
 			for end := w.Now() + 12*time.Second; w.Now() < end; r.Sleep(w.Between(0, 60*time.Millisecond)) {
 				r.start(next(), func(o outcome) {
 					if strings.Contains(o.text, `"code":"overloaded"`) {
