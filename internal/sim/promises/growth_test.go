@@ -31,12 +31,28 @@ func TestSplitsUnderFaults(t *testing.T) {
 		{"restores", 3, func(seed uint64) sim.Result { return simulate(seed, []int{3, 4}, (*rig).restoreWithoutOne) }},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return c.run(seed | growing) })
-			if totals["seeds"] >= c.quick && totals["splits"] < totals["seeds"] {
-				t.Errorf("%d seeds had only %d splits", totals["seeds"], totals["splits"])
+			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return untilOneCanGrow(seed, c.run) })
+			if totals["seeds"] >= c.quick && totals["splits"] < totals["runs"] {
+				t.Errorf("%d runs had only %d splits", totals["runs"], totals["splits"])
 			}
 		})
 	}
+}
+
+// untilOneCanGrow runs a seed, and then others while their clusters are born with all the groups that they want. It sums their counts.
+func untilOneCanGrow(seed uint64, run func(uint64) sim.Result) sim.Result {
+	counts := map[string]int{}
+	for i := range uint64(10) {
+		result := run(seed | growing | i<<40)
+		counts["runs"]++
+		for name, count := range result.Counts {
+			counts[name] += count
+		}
+		if result.Err != nil || counts["clusters that can grow"] > 0 {
+			return sim.Result{Err: result.Err, Counts: counts}
+		}
+	}
+	return sim.Result{Err: errors.New("no cluster wanted more groups")}
 }
 
 func TestSplitsRepeat(t *testing.T) {

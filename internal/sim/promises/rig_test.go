@@ -70,7 +70,12 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 			members[i] = member(cluster.NodeID(i + 1))
 		}
 		topology := placement.NewTopology(seed, members, size.groups, history/time.Duration(size.windows))
-		topology.FixedGroups = topology.FixedGroups || seed&growing != 0
+		if free := *topology; seed&growing != 0 {
+			if free.FixedGroups = false; placement.WantedGroups(&free) > size.groups {
+				r.Counts["clusters that can grow"]++
+			}
+			topology.FixedGroups = true
+		}
 		for range members {
 			r.topologies = append(r.topologies, topology)
 			f.Add()
