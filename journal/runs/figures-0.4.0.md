@@ -1,0 +1,32 @@
+# The runs behind the figures of 0.4.0
+Status: a record of runs on `826bfb9`. [performance.md](../../docs/performance.md) has those that count.
+
+Two clusters of 16 machines ran at once, one with `scada` and one with `mixed`, each with eight generators and a fixed start time.
+
+## Runs that did not count
+
+A generator first catches up on the live points that it missed, which took 9 to 15 s. We had allowed 11, so some missed their start, and most of those that began right after a restart found no node.
+Such a run offers less than it says, and looks better. Count the requests before reading a p99.
+
+| Run | What was wrong | Worst class's p99, ms: healthy / paused |
+|---|---|---|
+| `scada` on the grid, twice | Everything was cached, and no node was paused | 104 / 153, 184 / 133 |
+| `scada` on the grid, a 64th cached | No generator started | |
+| `scada`, `lttb`, an eighth cached, three times | Three or four generators | 371 / 296, 280 / 290, 237 / 267 |
+| `scada` under retention, a 64th cached | Three generators | 124 / 111 |
+| `mixed` on the grid, and by `m4` | Two generators and one, with tiers unfinished | 110 / 235, 263 / 245 |
+| `mixed` on the grid, repeated | Seven generators | 124 / 144 |
+| One cold chart of `mixed` on the grid | Tiers unfinished | 1,217 after the restart, and 439 to 969 for other boards |
+
+The three `scada` runs with an eighth cached that count, and the steps from 70 a second, ran while the nodes built side files for a billion points of other series. The 59 a second is from before that: four generators of a step that was meant for 120.
+One generator's machine was lost in or just after the run under retention, so its waits are missing.
+
+## What we did not explain
+
+- On the grid, `scada` is refused at 500 dashboards a second while 28 of 64 cores are busy. A dashboard then costs about 58 ms of CPU, so the cores would allow about 1,100. The gateways' limits are the first thing to look at.
+- `mixed` by `lttb` with a 64th cached read 119 GB in half a minute, or about half of what the disks allow on average. The bursts probably filled them. One request failed, and we did not keep its error.
+
+## A test that failed by chance
+
+After `51b9875`, `TestSplitsUnderFaults` found 4 splits in the six seeds of its refreshes, and wanted six. No promise was broken. Over 120 seeds there were 608 splits before that commit and 600 after, and the same 20 seeds had none in both.
+Three of the six are among them: their clusters are born with all the groups that they want. The test still runs those, but follows each with a cluster that can grow, and wants a split for every run.
