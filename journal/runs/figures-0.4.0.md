@@ -24,7 +24,7 @@ One generator's machine was lost in or just after the run under retention, so it
 ## What we did not explain
 
 - On the grid, `scada` is refused at 500 dashboards a second while 28 of 64 cores are busy. A dashboard then costs about 58 ms of CPU, so the cores would allow about 1,100. The gateways' limits are the first thing to look at.
-- `mixed` by `lttb` with a 64th cached read 119 GB in half a minute, or about half of what the disks allow on average. The bursts probably filled them. One request failed, and we did not keep its error.
+- `mixed` by `lttb` with a 64th cached read 119 GB in half a minute, or about half of what the disks allow on average. The bursts probably filled them. One request was refused as `overloaded`.
 
 ## A test that failed by chance
 
