@@ -30,3 +30,4 @@ One generator's machine was lost in or just after the run under retention, so it
 
 After `51b9875`, `TestSplitsUnderFaults` found 4 splits in the six seeds of its refreshes, and wanted six. No promise was broken. Over 120 seeds there were 608 splits before that commit and 600 after, and the same 20 seeds had none in both.
 Three of the six are among them: their clusters are born with all the groups that they want. The test still runs those, but follows each with a cluster that can grow, and wants a split for every run.
+A reviewer agreed, but found that this asked less of each cluster that can grow: 1.5 splits, where the old seeds happened to ask for 2. It now wants those 2 as well, in every case.

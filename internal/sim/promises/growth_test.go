@@ -32,8 +32,9 @@ func TestSplitsUnderFaults(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			totals := sim.Seeds(t, c.quick, func(seed uint64) sim.Result { return untilOneCanGrow(seed, c.run) })
-			if totals["seeds"] >= c.quick && totals["splits"] < totals["runs"] {
-				t.Errorf("%d runs had only %d splits", totals["runs"], totals["splits"])
+			want := max(totals["runs"], 2*totals["clusters that can grow"])
+			if totals["seeds"] >= c.quick && totals["splits"] < want {
+				t.Errorf("%d runs had only %d splits, want %d", totals["runs"], totals["splits"], want)
 			}
 		})
 	}
