@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/route"
 )
 
@@ -98,7 +99,7 @@ func callLeader[Req, Reply any, PReq rpc.Message[Req], PReply rpc.Message[Reply]
 		return err
 	})
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", route.Name(group), err)
+		return nil, fmt.Errorf("%s: %w", consensus.GroupName(group), err)
 	}
 	return reply, nil
 }

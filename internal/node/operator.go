@@ -8,8 +8,8 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
-	"github.com/shardline/shardline/internal/replication/route"
 )
 
 // ErrNotDrained is wrapped by the refusal to remove a node that still holds copies.
@@ -69,7 +69,7 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 	for _, g := range n.survey(ctx, t, true)[1:] {
 		// A leader with an older topology could still give the node a file.
 		if g.summary == nil || g.views[g.leader].TopologyVersion < t.Version {
-			return fmt.Errorf("%s %w: %s has not counted its files", member.Name, ErrNotDrained, route.Name(g.id))
+			return fmt.Errorf("%s %w: %s has not counted its files", member.Name, ErrNotDrained, consensus.GroupName(g.id))
 		}
 		if int(member.ID) < len(g.summary.BytesByNode) {
 			size += g.summary.BytesByNode[member.ID]

@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
 )
@@ -76,7 +77,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 			return nil
 		}
 		if _, err := methodRevive.Call(ctx, n.cfg.Net, heirs[id], &revival{id, *t, slices.Clone(cut), abandoned}); err != nil {
-			return fmt.Errorf("restart %s on %s: %w", route.Name(id), t.Node(heirs[id]).Name, err)
+			return fmt.Errorf("restart %s on %s: %w", consensus.GroupName(id), t.Node(heirs[id]).Name, err)
 		}
 		return nil
 	}
@@ -92,7 +93,7 @@ func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overrid
 	}
 	for _, id := range t.GroupIDs() {
 		if heirs[id] != 0 {
-			result.Groups = append(result.Groups, route.Name(id))
+			result.Groups = append(result.Groups, consensus.GroupName(id))
 		}
 	}
 	if parent, child, splitting := t.Newborn(); splitting {
@@ -187,7 +188,7 @@ func (n *Node) chooseHeir(ctx context.Context, t *cluster.Topology, g groupSurve
 			continue
 		}
 		if !g.views[i].Running {
-			return 0, cluster.Errorf(cluster.BadRequest, "%s also waits for %s: start it, or name it as lost", route.Name(g.id), t.Node(id).Name)
+			return 0, cluster.Errorf(cluster.BadRequest, "%s also waits for %s: start it, or name it as lost", consensus.GroupName(g.id), t.Node(id).Name)
 		}
 		end, err := methodLogEnd.Call(ctx, n.cfg.Net, id, &route.Question{Group: g.id})
 		if err != nil {
@@ -198,7 +199,7 @@ func (n *Node) chooseHeir(ctx context.Context, t *cluster.Topology, g groupSurve
 		}
 	}
 	if heir == 0 {
-		return 0, fmt.Errorf("%s %w", route.Name(g.id), errNoCopy)
+		return 0, fmt.Errorf("%s %w", consensus.GroupName(g.id), errNoCopy)
 	}
 	return heir, nil
 }

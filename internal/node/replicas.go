@@ -9,8 +9,8 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/raftlog"
-	"github.com/shardline/shardline/internal/replication/route"
 )
 
 // followTopology starts and removes replicas as the topology changes, until ctx ends.
@@ -85,20 +85,20 @@ func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
 			if !started {
 				mayStart, err := n.prepareChild(t, id)
 				if err != nil {
-					return fmt.Errorf("store the first state of %s: %w", route.Name(id), err)
+					return fmt.Errorf("store the first state of %s: %w", consensus.GroupName(id), err)
 				}
 				if !mayStart && !slices.Contains(stored, id) {
 					continue
 				}
 				if err := n.startReplica(id, g); err != nil {
-					return fmt.Errorf("start a replica of %s: %w", route.Name(id), err)
+					return fmt.Errorf("start a replica of %s: %w", consensus.GroupName(id), err)
 				}
 			}
 			n.Host.SetMembers(id, g.Replicas, g.Leaving)
 			replicas = append(replicas, id)
 		} else if started || slices.Contains(stored, id) {
 			if err := n.Host.Remove(id); err != nil {
-				return fmt.Errorf("remove the replica of %s: %w", route.Name(id), err)
+				return fmt.Errorf("remove the replica of %s: %w", consensus.GroupName(id), err)
 			}
 			if started && id != cluster.ControlGroup {
 				n.Home.RemoveReplica(id)
@@ -132,7 +132,7 @@ func (n *Node) troubles(group cluster.GroupID) (troubles []string) {
 		troubles = append(troubles, "is stuck: "+stall.Reason)
 	}
 	if index := n.Home.DiffersAt(group); index > 0 {
-		troubles = append(troubles, fmt.Sprintf("has a replica of %s that differed from its leader at entry %d", route.Name(group), index))
+		troubles = append(troubles, fmt.Sprintf("has a replica of %s that differed from its leader at entry %d", consensus.GroupName(group), index))
 	}
 	return troubles
 }
@@ -165,7 +165,7 @@ func (n *Node) CaughtUp() error {
 	}
 	for _, id := range replicas {
 		if !n.Host.Status(id).CaughtUp {
-			return fmt.Errorf("the replica of %s is catching up", route.Name(id))
+			return fmt.Errorf("the replica of %s is catching up", consensus.GroupName(id))
 		}
 	}
 	return nil

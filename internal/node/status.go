@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -75,7 +76,7 @@ func (n *Node) Writable(ctx context.Context) (admin.Layout, error) {
 	t := n.Control.Topology()
 	for _, g := range n.survey(ctx, t, false) {
 		if g.leader < 0 {
-			return admin.Layout{}, cluster.Errorf(cluster.Unavailable, "%s has no leader", route.Name(g.id))
+			return admin.Layout{}, cluster.Errorf(cluster.Unavailable, "%s has no leader", consensus.GroupName(g.id))
 		}
 	}
 	return layoutOf(t), nil
@@ -124,7 +125,7 @@ func report(t *cluster.Topology, silences []int64, groups []groupSurvey) *admin.
 // reportGroup also adds the group's share to the nodes' figures, and its problems.
 func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.GroupStatus {
 	layout := t.Group(g.id)
-	gs := admin.GroupStatus{Name: route.Name(g.id), Replicas: names(t, layout.Replicas), Leaving: names(t, layout.Leaving)}
+	gs := admin.GroupStatus{Name: consensus.GroupName(g.id), Replicas: names(t, layout.Replicas), Leaving: names(t, layout.Leaving)}
 	problem := func(format string, args ...any) {
 		s.Problems = append(s.Problems, gs.Name+" "+fmt.Sprintf(format, args...))
 	}

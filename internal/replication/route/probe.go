@@ -8,7 +8,6 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
-	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
 //go:generate go tool msgp -file probe.go -o probe_gen.go -io=false -tests=false
@@ -41,9 +40,6 @@ type Replica struct {
 }
 
 var methodReplica = rpc.NewMethod[Question, Replica]("route.Replica")
-
-// Name is what messages call a group.
-func Name(group cluster.GroupID) string { return consensus.GroupName(group) }
 
 func (r *Router) describe(_ context.Context, q *Question) (*Replica, error) {
 	if r.cfg.Rouse != nil {

@@ -113,7 +113,7 @@ func ToLeader[T any](ctx context.Context, r *Router, group cluster.GroupID,
 		}
 		if ctx.Err() != nil {
 			return result, cluster.Errorf(cluster.Unavailable, "no leader of %s answered in time: %s: %v%s",
-				Name(group), r.cfg.Topology().Name(a.target), err, r.Advice(group))
+				consensus.GroupName(group), r.cfg.Topology().Name(a.target), err, r.Advice(group))
 		}
 	}
 }
