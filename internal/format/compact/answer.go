@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -36,18 +37,18 @@ func appendBasis(dst []byte, b *chart.Basis) []byte {
 }
 
 func (r *reader) basis() chart.Basis {
-	if string(r.take(len(magic))) != magic {
-		r.fail()
+	if string(r.Take(len(magic))) != magic {
+		r.Fail()
 	}
-	kind := r.byte()
+	kind := r.Byte()
 	b := chart.Basis{
 		Snapshot: r.text(), Method: chart.Method(r.text()), Start: r.number(), End: r.number(), Points: int(r.number()), GapNanos: r.number(),
 	}
 	if kind == gridBasis {
-		b.Step = r.uvarint()
+		b.Step = r.Uvarint()
 	}
 	if kind != plainBasis && b.Step == 0 {
-		r.fail()
+		r.Fail()
 	}
 	return b
 }
@@ -110,9 +111,9 @@ func (e *Encoder) AppendNeighbours(dst []byte, lines []chart.Line) []byte {
 func (r *reader) neighbour(origin int64) *chart.Point {
 	p := r.points()
 	if p.Len() > 1 {
-		r.fail()
+		r.Fail()
 	}
-	if r.bad || p.Len() == 0 {
+	if r.Bad || p.Len() == 0 {
 		return nil
 	}
 	t, v := p.AppendTo(nil, nil, origin)
@@ -150,28 +151,28 @@ type Line struct {
 
 // Parse reads an answer to a client that holds so many lines. No two patches are of the same one.
 func Parse(data []byte, held int) (*Answer, error) {
-	r := &reader{rest: data}
+	r := &reader{Cursor: cursor.At(data)}
 	a := &Answer{Basis: r.basis()}
 	const leastLine = 5 // bytes
 	count, patched, used := r.count(1), int64(0), make([]bool, held)
 	a.Lines = make([]Line, 0, min(count, len(data)/leastLine))
-	for len(a.Lines) < count && !r.bad {
+	for len(a.Lines) < count && !r.Bad {
 		l := Line{Of: -1}
 		step := r.number()
 		patched += step
 		switch {
 		case step == 0:
-			l.Key, l.Name, l.Labels = r.uvarint(), r.text(), map[string]string{}
+			l.Key, l.Name, l.Labels = r.Uvarint(), r.text(), map[string]string{}
 			for range r.count(1) {
 				name := r.text()
 				l.Labels[name] = r.text()
 			}
 		case patched < 1 || patched > int64(held) || used[patched-1]:
-			r.fail()
+			r.Fail()
 		default:
 			l.Of, used[patched-1] = int(patched-1), true
 		}
-		l.RawPoints, l.Points = int64(r.uvarint()), r.points()
+		l.RawPoints, l.Points = int64(r.Uvarint()), r.points()
 		if l.Of >= 0 {
 			l.Until, l.Tail = Origin(a.Start)+r.number(), r.points()
 		}
@@ -179,11 +180,11 @@ func Parse(data []byte, held int) (*Answer, error) {
 			l.Gaps = r.points()
 		}
 		if l.Gaps.Len()%2 != 0 || l.Of >= 0 && l.Points.Len() == 0 {
-			r.fail()
+			r.Fail()
 		}
 		a.Lines = append(a.Lines, l)
 	}
-	if len(r.rest) > 0 {
+	if len(r.Rest) > 0 {
 		for i := range a.Lines {
 			a.Lines[i].Before, a.Lines[i].After = r.neighbour(Origin(a.Start)), r.neighbour(Origin(a.Start))
 		}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
@@ -20,11 +21,11 @@ func AppendColumn(dst []byte, x []int64) []byte { return appendColumn(dst, x, 0)
 
 // CutColumn fills x from the column of as many integers that data begins with.
 func CutColumn(x []int64, data []byte) (rest []byte, err error) {
-	r := reader{rest: data, block: blocks.Get().(*block)}
+	r := reader{Cursor: cursor.At(data), block: blocks.Get().(*block)}
 	defer blocks.Put(r.block)
 	r.column(r.block.integers[:], len(x), 0)
 	copy(x, r.block.integers[:])
-	return r.rest, r.err()
+	return r.Rest, r.err()
 }
 
 func appendColumn(dst []byte, x []int64, from int64) []byte {
@@ -95,17 +96,17 @@ func (r *reader) column(dst []int64, n int, from int64) {
 		}
 		return
 	}
-	first, head := from+r.number(), r.byte()
+	first, head := from+r.number(), r.Byte()
 	p := vector.Packing{Base: r.number(), Width: int(head &^ stepwise)}
 	if p.Width > 0 {
 		p.Unit = r.number()
 	}
-	fields := r.rest
-	r.take(p.Size(n - 1))
+	fields := r.Rest
+	r.Take(p.Size(n - 1))
 	if p.Width != vector.ValidWidth(p.Width) {
-		r.fail()
+		r.Fail()
 	}
-	if dst == nil || r.bad {
+	if dst == nil || r.Bad {
 		return
 	}
 	if size := p.Size(n - 1); len(fields) < size+vector.Overread {

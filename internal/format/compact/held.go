@@ -3,6 +3,7 @@ package compact
 import (
 	"encoding/binary"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -70,27 +71,27 @@ func (e *HeldEncoder) AppendLine(dst []byte, l *chart.HeldLine) []byte {
 
 // ParseHeld reads what a client holds, of at most maxLines lines. The marks that it returns ascend within the held range.
 func ParseHeld(data []byte, maxLines int) (*chart.Held, error) {
-	r := &reader{rest: data}
+	r := &reader{Cursor: cursor.At(data)}
 	h := &chart.Held{Basis: r.basis()}
 	count := r.count(1)
 	if count > maxLines || h.Start >= h.End {
 		return nil, ErrMalformed
 	}
 	h.Lines = make([]chart.HeldLine, count)
-	marks := make([]int64, 0, min(len(r.rest), count*(len(frontMarks)+len(backMarks))))
+	marks := make([]int64, 0, min(len(r.Rest), count*(len(frontMarks)+len(backMarks))))
 	var steps [MaxMarks]uint64
 	for i := range h.Lines {
-		key, head, from := r.uvarint(), r.byte(), len(marks)
+		key, head, from := r.Uvarint(), r.Byte(), len(marks)
 		var t, unit int64
 		for k := range int(head >> 1) {
 			switch {
 			case k == 0:
 				t, unit = Origin(h.Start)+r.number(), r.number()
 			case unit != 0:
-				steps[k-1] = uint64(unit) * (steps[k-1]/uint64(unit) + uint64(vector.Unzigzag(r.uvarint())))
+				steps[k-1] = uint64(unit) * (steps[k-1]/uint64(unit) + uint64(vector.Unzigzag(r.Uvarint())))
 				t += int64(steps[k-1])
 			}
-			if r.bad || k == MaxMarks || t < h.Start || t >= h.End || k > 0 && t <= marks[len(marks)-1] {
+			if r.Bad || k == MaxMarks || t < h.Start || t >= h.End || k > 0 && t <= marks[len(marks)-1] {
 				return nil, ErrMalformed
 			}
 			marks = append(marks, t)

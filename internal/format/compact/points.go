@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/shardline/shardline/internal/base/cursor"
 )
 
 const (
@@ -33,21 +35,21 @@ func AppendPoints(dst []byte, origin int64, t []int64, v []float64) Points {
 
 // CutPoints checks the points that data begins with, without decoding them.
 func CutPoints(data []byte) (p Points, rest []byte, err error) {
-	r := reader{rest: data}
+	r := reader{Cursor: cursor.At(data)}
 	p = r.points()
-	return p, r.rest, r.err()
+	return p, r.Rest, r.err()
 }
 
 func (r *reader) points() Points {
-	all := r.rest
-	for left := r.count(densest); left > 0 && !r.bad; left -= blockLen {
+	all := r.Rest
+	for left := r.count(densest); left > 0 && !r.Bad; left -= blockLen {
 		r.column(nil, min(left, blockLen), 0)
 		r.values(nil, min(left, blockLen))
 	}
-	if r.bad {
+	if r.Bad {
 		return nil
 	}
-	size := len(all) - len(r.rest)
+	size := len(all) - len(r.Rest)
 	return all[:size:size]
 }
 
@@ -59,7 +61,7 @@ func (p Points) Len() int {
 
 // AppendTo decodes the points.
 func (p Points) AppendTo(t []int64, v []float64, origin int64) ([]int64, []float64) {
-	r := reader{rest: p}
+	r := reader{Cursor: cursor.At(p)}
 	left := r.count(densest)
 	t, v = slices.Grow(t, left), slices.Grow(v, left)
 	b := blocks.Get().(*block)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/base/vector"
 )
 
@@ -39,15 +40,12 @@ func appendText(dst []byte, text string) []byte { return append(appendCount(dst,
 
 // reader decodes a message. After a failure it returns zeros.
 type reader struct {
-	rest  []byte
-	bad   bool
+	cursor.Cursor
 	block *block // nil unless points are being decoded
 }
 
-func (r *reader) fail() { r.rest, r.bad = nil, true }
-
 func (r *reader) err() error {
-	if r.bad {
+	if r.Bad {
 		return ErrMalformed
 	}
 	return nil
@@ -55,56 +53,29 @@ func (r *reader) err() error {
 
 // end is err, for a message that must have been read whole.
 func (r *reader) end() error {
-	if len(r.rest) > 0 {
-		r.fail()
+	if len(r.Rest) > 0 {
+		r.Fail()
 	}
 	return r.err()
 }
 
-func (r *reader) take(n int) []byte {
-	if n > len(r.rest) {
-		r.fail()
-		return nil
-	}
-	b := r.rest[:n]
-	r.rest = r.rest[n:]
-	return b
-}
-
-func (r *reader) byte() byte {
-	if b := r.take(1); b != nil {
-		return b[0]
-	}
-	return 0
-}
-
-func (r *reader) uvarint() uint64 {
-	x, size := binary.Uvarint(r.rest)
-	if size <= 0 {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return x
-}
-
 // count reads the number of items that follow, of which a byte holds at most perByte.
 func (r *reader) count(perByte int) int {
-	n := r.uvarint()
-	if n > uint64(len(r.rest))*uint64(perByte) {
-		r.fail()
+	n := r.Uvarint()
+	if n > uint64(len(r.Rest))*uint64(perByte) {
+		r.Fail()
 		return 0
 	}
 	return int(n)
 }
 
-func (r *reader) text() string { return string(r.take(r.count(1))) }
+func (r *reader) text() string { return string(r.Take(r.count(1))) }
 
 func (r *reader) number() int64 {
-	first := r.byte()
+	first := r.Byte()
 	zigzag := uint64(first >> 2 & 31)
 	if first >= 0x80 {
-		zigzag |= r.uvarint() << 5
+		zigzag |= r.Uvarint() << 5
 	}
 	return vector.Unzigzag(zigzag) * scales[first&3]
 }

@@ -147,15 +147,15 @@ func (b *block) appendSplit(dst []byte, m mode, n, odd int) []byte {
 
 // values reads n values into dst. If the reader has no block it passes over them.
 func (r *reader) values(dst []float64, n int) {
-	b, m, odd := r.block, mode(r.byte()), 0
+	b, m, odd := r.block, mode(r.Byte()), 0
 	var bitmap []byte
 	if m&modeOdd != 0 {
-		bitmap = r.take((n + 7) / 8)
+		bitmap = r.Take((n + 7) / 8)
 		for _, set := range bitmap {
 			odd += bits.OnesCount8(set)
 		}
 		if odd == 0 || odd >= n || bitmap[len(bitmap)-1]>>((n-1)%8) > 1 {
-			r.fail()
+			r.Fail()
 			return
 		}
 	}
@@ -168,9 +168,9 @@ func (r *reader) values(dst []float64, n int) {
 		r.column(oddBits, odd, 0)
 	}
 	if m >= 2*modeOdd {
-		r.fail()
+		r.Fail()
 	}
-	if b == nil || r.bad {
+	if b == nil || r.Bad {
 		return
 	}
 	m.convert(dst[:n-odd], integers)

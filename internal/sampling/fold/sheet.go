@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/base/exact"
 	"github.com/shardline/shardline/internal/model/chart"
 )
@@ -81,54 +82,30 @@ func (p *Plan) hasItems() bool { return p.histogram || p.kept.Op != "" }
 // sheetReader stands after the start of a cell. After a failure it returns zeros.
 type sheetReader struct {
 	place
-	rest []byte
+	cursor.Cursor
 	time int64
-	bad  bool
-}
-
-func (r *sheetReader) fail() { r.rest, r.bad = nil, true }
-
-func (r *sheetReader) int() int64 {
-	x, n := binary.Varint(r.rest)
-	if n <= 0 {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return x
 }
 
 func (r *sheetReader) point() chart.Point {
-	r.time += r.int()
-	if len(r.rest) < 8 {
-		r.fail()
-		return chart.Point{}
-	}
-	bits := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
-	return chart.Point{T: r.time, V: math.Float64frombits(bits)}
+	r.time += r.Varint()
+	return chart.Point{T: r.time, V: math.Float64frombits(r.Uint64())}
 }
 
-func (r *sheetReader) addTo(total *exact.Total) {
-	var err error
-	if r.rest, err = total.MergeEncoded(r.rest); err != nil {
-		r.fail()
-	}
-}
+func (r *sheetReader) addTo(total *exact.Total) { r.Resume(total.MergeEncoded(r.Rest)) }
 
 // next goes on to the next cell, if there is one.
 func (r *sheetReader) next() bool {
-	if len(r.rest) == 0 {
+	if len(r.Rest) == 0 {
 		return false
 	}
-	r.step += r.int()
+	r.step += r.Varint()
 	r.start += r.step
 	return true
 }
 
 // mergeInto adds the cell to one of the same window.
 func (r *sheetReader) mergeInto(p *Plan, c *cell) {
-	count := r.int()
+	count := r.Varint()
 	r.time = r.start
 	if p.Functions.Adds() {
 		r.addTo(&c.total)
@@ -143,22 +120,22 @@ func (r *sheetReader) mergeInto(p *Plan, c *cell) {
 	c.Count += count
 	if p.squares {
 		r.addTo(&c.squares)
-		c.beyond = r.int() != 0 || c.beyond
+		c.beyond = r.Varint() != 0 || c.beyond
 	}
 	if p.area != "" {
 		r.addTo(&c.area)
-		c.span = c.span.Add(exact.Int128{Hi: r.int(), Lo: uint64(r.int())})
+		c.span = c.span.Add(exact.Int128{Hi: r.Varint(), Lo: uint64(r.Varint())})
 	}
 	if p.hasItems() {
 		inOrder := len(c.items) == 0
-		for n := r.int(); n > 0 && !r.bad; n-- {
-			c.items = append(c.items, item{r.point(), r.int()})
+		for n := r.Varint(); n > 0 && !r.Bad; n-- {
+			c.items = append(c.items, item{r.point(), r.Varint()})
 		}
 		if inOrder {
 			c.tidied = len(c.items)
 		}
 		c.tidyIfLong(p)
-		for n := r.int(); n > 0 && !r.bad; n-- {
+		for n := r.Varint(); n > 0 && !r.Bad; n-- {
 			point := r.point()
 			c.settled = append(c.settled, Value{c.T, point.T, point.V})
 		}
@@ -176,7 +153,7 @@ type merger struct {
 func (m *merger) each(p *Plan, sheets [][]byte, visit func(*cell)) error {
 	m.readers, m.heap = m.readers[:0], m.heap[:0]
 	for _, sheet := range sheets {
-		if r := (sheetReader{rest: sheet}); r.next() {
+		if r := (sheetReader{Cursor: cursor.At(sheet)}); r.next() {
 			m.readers = append(m.readers, r)
 		}
 	}
@@ -191,7 +168,7 @@ func (m *merger) each(p *Plan, sheets [][]byte, visit func(*cell)) error {
 			r := m.heap[0]
 			r.mergeInto(p, c)
 			more := r.next()
-			if r.bad || len(c.settled) != 0 && len(c.settled) != len(p.Reducers) {
+			if r.Bad || len(c.settled) != 0 && len(c.settled) != len(p.Reducers) {
 				return errSheet
 			}
 			if last := len(m.heap) - 1; !more {

@@ -204,7 +204,7 @@ func (run *runReader) page(r *reader, origin int64) {
 			s.next = l.newSum()
 			r.sum(&l.sums[s.next])
 		}
-		if r.bad {
+		if r.Bad {
 			return
 		}
 		if s.from >= kept && n > 0 && s.to <= len(l.links) {
@@ -232,7 +232,7 @@ func (run *runReader) page(r *reader, origin int64) {
 func (run *runReader) readLinks(r *reader, n int) {
 	from := len(run.links)
 	run.links = slices.Grow(run.links, n+3)[:from+n]
-	codes, links := r.take((n+3)/4), run.links[from:from+n+3]
+	codes, links := r.Take((n+3)/4), run.links[from:from+n+3]
 	for i, code := range codes {
 		four := (*[4]int32)(links[4*i:])
 		*four = [4]int32{int32(code&3) + 1, int32(code>>2&3) + 1, int32(code>>4&3) + 1, int32(code>>6) + 1}
@@ -244,16 +244,16 @@ func (run *runReader) readLinks(r *reader, n int) {
 
 func (run *runReader) readTiles(r *reader, origin int64, base int, opens bool) {
 	ends, packed := &run.scratch, r.points()
-	if r.bad {
+	if r.Bad {
 		return
 	}
 	ends.t, ends.v = packed.AppendTo(ends.t[:0], ends.v[:0], origin)
-	for at := 0; len(r.rest) > 0; {
+	for at := 0; len(r.Rest) > 0; {
 		t := tile{place: r.int(), points: int64(r.int()), entry: r.int(), exits: r.int()}
 		exit := at + min(t.entry, 1)
 		next := exit + 2*t.exits + min(t.exits, 1)
 		if next > len(ends.t) || t.place >= PageSteps/chart.TileSteps {
-			r.fail()
+			r.Fail()
 			return
 		}
 		if start := origin + int64(t.place)*chart.TileSteps*run.step; start+chart.TileSteps*run.step > run.First && start <= run.Last {

@@ -1,9 +1,9 @@
 package levels
 
 import (
-	"encoding/binary"
 	"math"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
@@ -19,64 +19,34 @@ func (p Pages) each(l Level, first, last int64, f func(r *reader, origin int64))
 	if first < -maxTime || last >= maxTime {
 		return ErrMalformed
 	}
-	all, page := reader{rest: p}, new(reader)
-	for number, end := l.Page(first), l.Page(last); number <= end && !all.bad && !page.bad; number++ {
-		page.rest = all.take(all.int())
-		if len(page.rest) > 0 {
+	all, page := reader{cursor.At(p)}, new(reader)
+	for number, end := l.Page(first), l.Page(last); number <= end && !all.Bad && !page.Bad; number++ {
+		page.Rest = all.Take(all.int())
+		if len(page.Rest) > 0 {
 			f(page, number*PageSteps*l.Step())
 		}
 	}
-	if all.bad || page.bad || len(all.rest) > 0 {
+	if page.Bad || !all.Whole() {
 		return ErrMalformed
 	}
 	return nil
 }
 
 // reader decodes a page. After a failure it returns zeros.
-type reader struct {
-	rest []byte
-	bad  bool
-}
+type reader struct{ cursor.Cursor }
 
-func (r *reader) fail() { r.rest, r.bad = nil, true }
-
-func (r *reader) check(rest []byte, err error) {
-	r.rest = rest
-	if err != nil {
-		r.fail()
-	}
-}
-
-func (r *reader) int() int {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 || n > math.MaxInt32 {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return int(n)
-}
-
-func (r *reader) take(n int) []byte {
-	if n > len(r.rest) {
-		r.fail()
-		return nil
-	}
-	b := r.rest[:n]
-	r.rest = r.rest[n:]
-	return b
-}
+func (r *reader) int() int { return int(r.UpTo(math.MaxInt32)) }
 
 func (r *reader) points() compact.Points {
-	p, rest, err := compact.CutPoints(r.rest)
-	r.check(rest, err)
+	p, rest, err := compact.CutPoints(r.Rest)
+	r.Resume(rest, err)
 	return p
 }
 
 // rising appends a page's points, which must be finite, lie in its span of time and come in order.
 func (r *reader) rising(to *columns, origin, span int64) {
 	from := len(to.t)
-	if p := r.points(); !r.bad {
+	if p := r.points(); !r.Bad {
 		to.t, to.v = p.AppendTo(to.t, to.v, origin)
 	}
 	before, ordered, zero := origin-1, true, 0.0
@@ -88,13 +58,13 @@ func (r *reader) rising(to *columns, origin, span int64) {
 	}
 	if !ordered || before >= origin+span || zero != 0 {
 		to.truncate(from)
-		r.fail()
+		r.Fail()
 	}
 }
 
 func (r *reader) sum(dst *sample.Sum) {
-	r.check(dst.Decode(r.rest))
+	r.Resume(dst.Decode(r.Rest))
 	if dst.Count() == 0 {
-		r.fail()
+		r.Fail()
 	}
 }

@@ -63,12 +63,12 @@ func (w *sumWriter) finish() {
 func (p *sumPage) read(r *reader) {
 	p.from, p.to, p.lowest, p.past = r.int(), r.int(), r.int(), r.int()
 	if p.from >= p.to || p.to > PageSteps || p.past > exact.NumLimbs {
-		r.fail()
+		r.Fail()
 		return
 	}
-	r.check(compact.CutColumn(p.counts[p.from:p.to], r.rest))
+	r.Resume(compact.CutColumn(p.counts[p.from:p.to], r.Rest))
 	for i := p.lowest; i < p.past; i++ {
-		r.check(compact.CutColumn(p.digit(i)[p.from:p.to], r.rest))
+		r.Resume(compact.CutColumn(p.digit(i)[p.from:p.to], r.Rest))
 	}
 }
 
@@ -116,7 +116,7 @@ func (w *Windows) Each(l Level, sums, extremes Pages, first, last int64, of *cha
 	p, step := &w.page, l.Step()
 	err = sums.each(l, first, last, func(r *reader, origin int64) {
 		p.read(r)
-		for k := p.from; k < p.to && !r.bad; k++ {
+		for k := p.from; k < p.to && !r.Bad; k++ {
 			start := origin + int64(k)*step
 			if p.counts[k] <= 0 || start+step <= first || start > last {
 				continue

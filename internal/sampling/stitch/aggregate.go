@@ -73,8 +73,8 @@ func AppendWindows(table *chart.Table, of *chart.Aggregation, answers ...[]byte)
 		table.Append(of.Functions, &open)
 	}
 	for _, answer := range answers {
-		r := reader{rest: answer}
-		for len(r.rest) > 0 {
+		r := read(answer)
+		for len(r.Rest) > 0 {
 			hasTotal := r.window(&next, &part, of.Functions)
 			if open.Count > 0 && next.T == open.T {
 				open.Merge(&next)
@@ -87,7 +87,7 @@ func AppendWindows(table *chart.Table, of *chart.Aggregation, answers ...[]byte)
 				total = part
 			}
 		}
-		if r.bad {
+		if r.Bad {
 			return errMalformed
 		}
 	}
@@ -123,11 +123,7 @@ func appendWindow(dst []byte, w *chart.Window, total *exact.Total, functions cha
 func (r *reader) window(w *chart.Window, total *exact.Total, functions chart.Functions) (hasTotal bool) {
 	w.T, w.Count, hasTotal = r.time(), r.int64(), r.flag()
 	if hasTotal {
-		var err error
-		r.rest, err = total.Decode(r.rest)
-		if err != nil {
-			r.fail()
-		}
+		r.Resume(total.Decode(r.Rest))
 	}
 	for f := range functions.All() {
 		if f.Selects() {

@@ -169,7 +169,7 @@ func (p *walked) exit(e entry, w *walk) (exit entry, ok bool) {
 
 func (p *walked) beats(candidate sample.Point, e entry) bool {
 	var next sample.Rounded
-	r := reader{rest: p.sums}
+	r := read(p.sums)
 	r.sum(&next)
 	r.sum(&next)
 	larger, sure := next.Larger(candidate, e.rival, e.anchor)
@@ -260,7 +260,7 @@ func (p *walked) acceptWalks(spec *Spec, r *reader) {
 		case met > 0 && met <= len(known) && n > 0 && n < p.walks[known[met-1]].picks.len():
 			w.met = known[met-1]
 		default:
-			r.fail()
+			r.Fail()
 			return
 		}
 	}

@@ -135,7 +135,7 @@ func (c *Chart) inDoubt() bool {
 // Accept implements Job.
 func (c *Chart) Accept(number int, answer []byte) error {
 	piece := c.placeOf(number)
-	p, r := &c.pieces[piece], &reader{rest: answer}
+	p, r := &c.pieces[piece], read(answer)
 	switch c.phase {
 	case fetching, gathering:
 		p.Count, p.Excess, p.final = r.int64(), 0, r.packed()
@@ -144,7 +144,7 @@ func (c *Chart) Accept(number int, answer []byte) error {
 	case surveying:
 		var sum sample.Rounded
 		p.Count, p.touched, p.firstKey, p.lastKey = r.int64(), r.int(), r.int64(), r.int64()
-		p.sums, p.Excess = r.rest, 0
+		p.sums, p.Excess = r.Rest, 0
 		r.sum(&sum)
 		r.sum(&sum)
 	default:
@@ -256,7 +256,7 @@ func (c *Chart) lookAhead() {
 		} else {
 			rest, next = sample.Rounded{}, near
 		}
-		r := reader{rest: p.sums}
+		r := read(p.sums)
 		r.sum(&near)
 		r.sum(&far)
 		key = p.firstKey

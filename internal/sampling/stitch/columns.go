@@ -27,11 +27,8 @@ func (w *Worker) setColumns() {
 }
 
 func (r *reader) packed() compact.Points {
-	p, rest, err := compact.CutPoints(r.rest)
-	r.rest = rest
-	if err != nil {
-		r.fail()
-	}
+	p, rest, err := compact.CutPoints(r.Rest)
+	r.Resume(rest, err)
 	return p
 }
 

@@ -53,7 +53,7 @@ func (c *Chart) sampleFetched() {
 	w.Part.Reset(nil, all.t, all.v, c.spec.Start, c.spec.Last())
 	answer, err := w.Answer(nil, c.spec, []byte{opChart, byte(c.shape)})
 	if err == nil {
-		r := &reader{rest: answer}
+		r := read(answer)
 		c.phase, c.pieces = gathering, c.pieces[:1]
 		c.pieces[0].Count, c.pieces[0].final = r.int64(), r.packed()
 	}

@@ -45,7 +45,7 @@ func (g *Gaps) Ask(r *Round) {
 
 // Accept implements Job.
 func (g *Gaps) Accept(piece int, answer []byte) error {
-	p, r := &g.pieces[piece], &reader{rest: answer}
+	p, r := &g.pieces[piece], read(answer)
 	p.found = r.int()
 	p.ends = r.points(r.int())
 	p.gaps = r.points(r.int())

@@ -225,12 +225,12 @@ func (c *Leveled) askStored(r *Round) {
 
 // Accept implements Job.
 func (c *Leveled) Accept(number int, answer []byte) error {
-	r := &reader{rest: answer}
+	r := read(answer)
 	if number == storedStep {
 		for i := range c.spans {
 			if s := &c.spans[i]; s.Stored {
 				s.known = r.flag()
-				s.Stored, s.answer, c.lacked = s.known, r.take(r.int(), 1), c.lacked || !s.known
+				s.Stored, s.answer, c.lacked = s.known, r.Take(r.int()), c.lacked || !s.known
 			}
 		}
 		return r.end()

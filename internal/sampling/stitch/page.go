@@ -20,7 +20,7 @@ func (p *Page) Ask(r *Round) {
 
 // Accept implements Job.
 func (p *Page) Accept(_ int, answer []byte) error {
-	r := &reader{rest: answer}
+	r := read(answer)
 	r.int64()
 	p.T, p.V = r.packed().AppendTo(nil, nil, p.Spec.origin())
 	return r.end()

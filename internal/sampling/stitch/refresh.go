@@ -292,7 +292,7 @@ func (f *front) Ask(r *Round) {
 
 // Accept implements Job.
 func (f *front) Accept(piece int, answer []byte) error {
-	r := &reader{rest: answer}
+	r := read(answer)
 	f.pieces[piece].Count, f.pieces[piece].Excess = r.int64(), 0
 	if piece == 0 {
 		var picks compact.Points

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/cursor"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
@@ -85,46 +86,20 @@ func appendFlag(dst []byte, flag bool) []byte {
 }
 
 // reader decodes a message. After a failure it returns zeros, and end reports it.
-type reader struct {
-	rest []byte
-	bad  bool
-}
+type reader struct{ cursor.Cursor }
 
-func (r *reader) fail() { r.rest, r.bad = nil, true }
+func read(message []byte) *reader { return &reader{cursor.At(message)} }
 
-func (r *reader) int64() int64 {
-	n, size := binary.Uvarint(r.rest)
-	if size <= 0 || n > math.MaxInt64 {
-		r.fail()
-		return 0
-	}
-	r.rest = r.rest[size:]
-	return int64(n)
-}
+func (r *reader) int64() int64 { return int64(r.UpTo(math.MaxInt64)) }
 
 func (r *reader) int() int { return int(r.int64()) }
 
 func (r *reader) flag() bool { return r.int64() != 0 }
 
-// take returns n items of the given size.
-func (r *reader) take(n, size int) []byte {
-	if n > len(r.rest)/size {
-		r.fail()
-		return nil
-	}
-	b := r.rest[:n*size]
-	r.rest = r.rest[n*size:]
-	return b
-}
+// points reads n points. The length of the rest bounds n first, so that no product overflows.
+func (r *reader) points(n int) Points { return r.Take(min(n, len(r.Rest)+1) * PointBytes) }
 
-func (r *reader) points(n int) Points { return r.take(n, PointBytes) }
-
-func (r *reader) time() int64 {
-	if b := r.take(1, 8); b != nil {
-		return int64(binary.LittleEndian.Uint64(b))
-	}
-	return 0
-}
+func (r *reader) time() int64 { return int64(r.Uint64()) }
 
 func (r *reader) point() sample.Point {
 	if p := r.points(1); p != nil {
@@ -135,16 +110,16 @@ func (r *reader) point() sample.Point {
 
 // sum decodes into dst, and returns the bytes that it read.
 func (r *reader) sum(dst *sample.Rounded) []byte {
-	rest, err := dst.Decode(r.rest)
+	rest, err := dst.Decode(r.Rest)
 	if err != nil {
-		r.fail()
+		r.Fail()
 		return nil
 	}
-	return r.take(len(r.rest)-len(rest), 1)
+	return r.Take(len(r.Rest) - len(rest))
 }
 
 func (r *reader) end() error {
-	if r.bad || len(r.rest) > 0 {
+	if !r.Whole() {
 		return errMalformed
 	}
 	return nil

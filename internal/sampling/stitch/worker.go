@@ -31,7 +31,7 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		return dst, err
 	}
 	w.spec = spec
-	r := &reader{rest: question}
+	r := read(question)
 	var err error
 	switch byte(r.int()) {
 	case opChart:
@@ -52,7 +52,7 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 	case opFront:
 		dst = w.front(dst, r)
 	default:
-		r.fail()
+		r.Fail()
 	}
 	return dst, cmp.Or(w.Part.Err(), err, r.end())
 }

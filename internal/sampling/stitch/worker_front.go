@@ -11,7 +11,7 @@ import (
 func (w *Worker) front(dst []byte, r *reader) []byte {
 	rawPoints := r.flag()
 	w.marks = w.marks[:0]
-	for len(r.rest) > 0 {
+	for len(r.Rest) > 0 {
 		w.marks = append(w.marks, r.time())
 	}
 	ended := false

@@ -28,15 +28,15 @@ type storedScratch struct {
 // AnswerStored appends the answer to a Stored step. For each run that says whether its level was found whole, and then
 // has the level's pages, or an aggregate's windows. Runs that would take more than the question allows count as not found.
 func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source PageSource) ([]byte, error) {
-	s, r := &w.stored, &reader{rest: question}
+	s, r := &w.stored, read(question)
 	level, limit := levels.Level(min(r.int(), int(levels.NumLevels))), r.int()+len(dst)
 	s.runs = s.runs[:0]
-	for len(r.rest) > 0 {
+	for len(r.Rest) > 0 {
 		n := len(s.runs)
 		s.runs = slices.Grow(s.runs, 1)[:n+1] // which keeps their pages' memory
 		s.runs[n].first, s.runs[n].last = r.time(), r.time()
 	}
-	if r.bad || len(s.runs) == 0 || level == levels.NumLevels {
+	if r.Bad || len(s.runs) == 0 || level == levels.NumLevels {
 		return dst, errMalformed
 	}
 	of := spec.Aggregation

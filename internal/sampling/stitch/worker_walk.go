@@ -49,16 +49,16 @@ func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
 	r.sum(&s.rest)
 	r.sum(&s.next)
 	s.known, s.doubt = r.int(), false
-	s.marks = append(s.marks[:0], r.take(r.int(), 1)...)
+	s.marks = append(s.marks[:0], r.Take(r.int())...)
 	w.findEdges(&b)
 	marksEach := 0
 	for k := 0; k < len(w.edges)-2; k = nextMark(k) {
 		marksEach++
 	}
-	if r.bad || s.known > maxKnown || len(s.marks) != 8*marksEach*s.known || (s.next.Count() == 0) != (b.to < w.Part.Len()) {
+	if r.Bad || s.known > maxKnown || len(s.marks) != 8*marksEach*s.known || (s.next.Count() == 0) != (b.to < w.Part.Len()) {
 		return dst, errMalformed
 	}
-	for len(r.rest) > 0 {
+	for len(r.Rest) > 0 {
 		w.pickFirst(r)
 		met := w.pickUntilMet(marksEach)
 		w.setColumns()
