@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stuck-lead stuck-pulse halted-leader dead-control slow-step jam-at-work audit-compare bucket-rule
+  stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
@@ -60,6 +60,10 @@ choose() {
   dead-control)
     tests=(./internal/sim/overload -run 'DeadControl')
     set -- replication/route/route.go 'r.tellOutage()' '_ = r'
+    ;;
+  own-pause)
+    tests=(./internal/sim/overload -run 'OwnPause')
+    set -- gateway/round.go '!q.gw.peers.Woken()' 'true'
     ;;
   slow-step)
     tests=("${consensus[@]}" -run 'SlowIsNotStuck')

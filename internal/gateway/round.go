@@ -26,7 +26,7 @@ type exchange interface {
 func (q *query) runRound(ctx context.Context, e exchange, tasks []scatter.Task) error {
 	err := q.nodes.Run(ctx, workerCalls{q, e}, tasks)
 	if late, ok := errors.AsType[*scatter.TimeoutError](err); ok && (late.Queued > q.timeout()/4 || q.permit.Crowded()) &&
-		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 {
+		late.LastFailure == nil && len(q.gw.peers.Silent(late.Needed)) == 0 && !q.gw.peers.Woken() {
 		return cluster.Errorf(cluster.Overloaded, "the nodes that have the data were too busy to finish within the timeout; try again shortly")
 	}
 	return err

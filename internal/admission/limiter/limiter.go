@@ -150,6 +150,7 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	deadline, before := p.deadline(now), c.waiters
 	l.join(p)
 	for l.grant(); !p.running; l.grant() {
+		l.heldUp(now) // a waiter that oversleeps was paused with its node
 		now = l.rt.Now()
 		passing := !c.overloaded(now) && (c.waiters < before || l.outage(now))
 		if refused := now >= deadline && !passing && !p.req.Patient; refused || ctx.Err() != nil {

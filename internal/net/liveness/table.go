@@ -45,6 +45,8 @@ type Config struct {
 	Load    func() Load
 	// Missed reports the nodes whose heartbeats are missing, so that no call has to find out.
 	Missed func(cluster.NodeID) bool
+	// Woken reports whether this node has just been paused.
+	Woken func() bool
 	// Topology has the nodes' names, for messages. It may return nil.
 	Topology func() *cluster.Topology
 }
@@ -98,6 +100,9 @@ func New(cfg Config) *Table {
 
 // Self returns this node's ID.
 func (t *Table) Self() cluster.NodeID { return t.cfg.Net.Self() }
+
+// Woken reports whether this node has just been paused. Its calls have then taken long, whatever the others did.
+func (t *Table) Woken() bool { return t.cfg.Woken != nil && t.cfg.Woken() }
 
 // PerCore returns how long some work keeps a whole node busy.
 func (t *Table) PerCore(work time.Duration) time.Duration { return work / time.Duration(t.cfg.Cores) }
@@ -258,7 +263,7 @@ func (t *Table) answered(id cluster.NodeID, p *peer, sent, took time.Duration, l
 	if id != t.Self() && (!wasDown || took == 0) {
 		t.transit.add(min(onTheWay, 2*t.patience())) // so that one pause does not hide the next
 	}
-	if wasDown { // an outage is no queue
+	if wasDown || t.Woken() { // an outage is no queue
 		return 0
 	}
 	p.distance = min(onTheWay, p.distance+p.distance/256+time.Microsecond) // it creeps up, as routes change

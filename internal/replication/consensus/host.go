@@ -93,6 +93,8 @@ type Host struct {
 	transfers      sched.Semaphore
 	ticking        activity // by Run
 	stall          atomic.Pointer[Stall]
+	lookedAt       atomic.Int64 // by the watchdog: a time.Duration, or zero
+	drowsyTill     atomic.Int64 // likewise; see Woken
 
 	jobsMu locks.Mutex[hostJobs]
 	jobs   int

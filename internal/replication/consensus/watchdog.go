@@ -75,8 +75,20 @@ type Stall struct {
 // Stall returns nil unless some part of this node makes no progress. It never waits.
 func (h *Host) Stall() *Stall { return h.stall.Load() }
 
+// Woken reports whether the whole process has just stood still, for longer than a lack of cores explains.
+func (h *Host) Woken() bool { return h.overslept() || int64(h.rt.Now()) < h.drowsyTill.Load() }
+
+func (h *Host) overslept() bool {
+	looked := time.Duration(h.lookedAt.Load())
+	return looked != 0 && h.rt.Now()-looked > stuckAfter
+}
+
 func (h *Host) watch() {
 	for sched.Sleep(h.ctx, h.rt, sched.Beat(h.rt, lookInterval)) == nil {
+		if h.overslept() {
+			h.drowsyTill.Store(int64(h.rt.Now() + stuckAfter))
+		}
+		h.lookedAt.Store(int64(h.rt.Now()))
 		stall := h.look()
 		if (h.stall.Swap(stall) == nil) != (stall == nil) {
 			h.Rouse()

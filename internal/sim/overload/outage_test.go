@@ -162,3 +162,40 @@ func TestLateMessagesAreNoOutage(t *testing.T) {
 		})
 	})
 }
+
+// To a node that was paused, all its calls look as if they had waited in a long queue.
+func TestANodeTakesItsOwnPauseForNoOverload(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			w := r.World
+			r.loadHistory()
+			r.slowDisks()
+			for _, m := range r.Machines {
+				r.gateways = []*sim.Machine{m}
+				open, failed := 0, 0
+				for range 20 {
+					open++
+					r.start(r.dashboard(), func(o outcome) {
+						open--
+						if o.status >= 300 {
+							failed++
+						}
+						if o.status >= 300 && !strings.Contains(o.text, `"unreachable"`) {
+							w.Failf("after %v: %.400s", o.took, o.text)
+						}
+					})
+					r.Sleep(w.Between(0, 4*time.Millisecond))
+				}
+				m.Process.Pause()
+				r.Sleep(w.Between(5*time.Second, 7*time.Second))
+				m.Process.Resume()
+				r.Await(time.Minute, func() error { return stillOpen(open) })
+				if failed == 0 {
+					w.Failf("the pause caught no chart")
+				}
+				r.Await(time.Minute, r.ready)
+				r.Sleep(3 * time.Second)
+			}
+		})
+	})
+}
