@@ -28,6 +28,7 @@ func main() {
 	var cli struct {
 		Local  localCmd  `cmd:"" help:"Start a cluster on this machine, and check it under faults."`
 		Remote remoteCmd `cmd:"" help:"Check a running cluster, while faults come from elsewhere."`
+		Soak   soakCmd   `cmd:"" help:"Start a cluster on this machine, and look for hangs and leaks under hours of heavy use."`
 		Verify verifyCmd `cmd:"" help:"Judge a record again."`
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

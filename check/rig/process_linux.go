@@ -109,3 +109,9 @@ func anonymousBytes(pid int) int64 {
 	_, _ = fmt.Sscan(string(text), &size, &resident, &shared)
 	return (resident - shared) * int64(os.Getpagesize())
 }
+
+// mappings counts the ranges of a process's address space. A dead process has none.
+func mappings(pid int) int64 {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
+	return int64(strings.Count(string(text), "\n"))
+}

@@ -16,3 +16,5 @@ func cores() []int { return []int{0} }
 func pin(int, []int) error { return errors.ErrUnsupported }
 
 func anonymousBytes(int) int64 { return 0 }
+
+func mappings(int) int64 { return 0 }
