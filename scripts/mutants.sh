@@ -28,7 +28,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-lapse fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
-  waits-for-itself arriving-copy stray-copy
+  waits-for-itself arriving-copy stray-copy one-sided
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
@@ -405,6 +405,10 @@ choose() {
   arriving-copy)
     tests=(./internal/sim/promises -run '^TestSlowMoveKeepsItsCopies$')
     set -- storage/home/inventory.go 'f.Window), req.Node) {' 'f.Window), req.Node) || true {'
+    ;;
+  one-sided)
+    tests=(./internal/sim/promises -run '^TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow$')
+    set -- replication/placement/balance.go ' || s.Apart' ''
     ;;
   stray-copy)
     tests=(./internal/sim/promises -run '^TestStrayFilesAreFoundAgain$')

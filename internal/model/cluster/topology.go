@@ -78,8 +78,8 @@ type Topology struct {
 	Restore    Restore
 	LastBackup int64 // the Unix time of the latest whole backup's snapshot
 
-	// SharedBefore has, for each group, the first window that was found large. Those from 1970 until then share their
-	// holders. Replace the list rather than change it.
+	// SharedBefore has, for each group, the first window that must have holders of its own. Those from 1970 until then
+	// share theirs. Replace the list rather than change it.
 	SharedBefore []int64
 
 	FirstGroups int  // how many the cluster was born with; zero if an older release made it and none has split

@@ -25,14 +25,15 @@ type Share struct {
 	Group  cluster.GroupID
 	Window int64
 	Bytes  int64 // of one copy
+	Apart  bool  // if it shared its holders with earlier windows, those could have the whole of a series
 }
 
-// Spread returns the topology's SharedBefore, lowered to each group's first large window. It never rises, so a window's
-// files move for this once at most.
+// Spread returns the topology's SharedBefore, lowered to each group's first window that is large or must lie apart. It
+// never rises, so a window's files move for this once at most.
 func Spread(t *cluster.Topology, shares []Share) []int64 {
 	before := slices.Clone(t.SharedBefore)
 	for _, s := range shares {
-		if s.Bytes >= largeShare && int(s.Group) < len(before) {
+		if (s.Bytes >= largeShare || s.Apart) && int(s.Group) < len(before) {
 			before[s.Group] = min(before[s.Group], max(s.Window, 0))
 		}
 	}

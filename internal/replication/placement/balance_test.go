@@ -17,7 +17,7 @@ func fleetShares(rng *rand.Rand, top *cluster.Topology, devices int) (shares []S
 	}
 	for g, size := range sizes {
 		for w := int64(0); w < 13 && size > 0; w++ {
-			shares = append(shares, Share{cluster.GroupID(g), 2900 + w, size})
+			shares = append(shares, Share{Group: cluster.GroupID(g), Window: 2900 + w, Bytes: size})
 		}
 	}
 	return shares

@@ -27,8 +27,8 @@ const (
 // depend on node IDs alone, so a change of members moves few files. They know nothing of sizes, so the topology
 // may list exceptions: see Balance.
 //
-// A chart of small windows is nearly all calls, and spreading them gains nothing. So until a group has a large window,
-// a stretch of its windows counts as one on each side: see Spread.
+// A chart of small windows is nearly all calls, and spreading them gains nothing. So a stretch of a group's windows counts as
+// one on each side, until it has a large window, or a series that lies on one side only: see Spread.
 //
 // Nothing is found by this rule: manifests name the holders. Files that lie elsewhere are moved in time.
 type Holders struct {

@@ -3,6 +3,7 @@ package promises
 import (
 	"context"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -56,4 +57,35 @@ func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
 			r.requireService()
 		})
 	})
+}
+
+// Shared holders take every other window, which is all that some series have.
+func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
+	const windows = 24
+	for _, every := range []time.Duration{1, 2} {
+		sim.Seeds(t, 2, func(seed uint64) sim.Result {
+			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: windows} }, func(r *rig) {
+				var points []point
+				for w := range windows / every {
+					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-(every*w + 1) * history / windows).UnixNano()}, 1})
+				}
+				r.Must(r.write(r.Any(), points))
+				r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
+				r.Sleep(20 * time.Second)
+				r.Await(recoveryLimit, r.settled)
+				copies, most := 0, 0
+				for _, m := range r.Machines {
+					held := len(r.nodes[m.Process].Store.List(0).Sound)
+					copies, most = copies+held, max(most, held)
+				}
+				if copies != 3*len(points) || most == len(points) {
+					r.Must(fmt.Errorf("the series' %d slices have %d copies, and one node has %d", len(points), copies, most))
+				}
+				if before := r.nodes[r.Any().Process].Control.Topology().SharedBefore[0]; every == 1 && before != math.MaxInt64 {
+					r.Must(fmt.Errorf("a series in every window ended the sharing at %d", before))
+				}
+				r.requireService()
+			})
+		})
+	}
 }

@@ -53,5 +53,5 @@ func (s *Service) serveWeights(_ context.Context, req *repair.Group) (*repair.We
 	if err != nil {
 		return nil, err
 	}
-	return repair.Weigh(s.currentLayout(), r.state.Files()), nil
+	return repair.Weigh(s.currentLayout(), req.ID, r.state), nil
 }

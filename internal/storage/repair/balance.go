@@ -24,9 +24,14 @@ const (
 )
 
 // Weigh describes the files of a group. Those that only old snapshots need are about to go, and count as empty.
-func Weigh(layout *placement.Layout, files []state.FileInfo) *Weights {
+func Weigh(layout *placement.Layout, group cluster.GroupID, s *state.State) *Weights {
 	bytes, w := map[int64]int64{}, new(Weights)
-	for _, f := range files {
+	if int(group) < len(layout.SharedBefore) {
+		if window, found := s.OneSided(layout.SharedBefore[group]); found {
+			w.Apart = []int64{window}
+		}
+	}
+	for _, f := range s.Files() {
 		w.Moving = w.Moving || Misplaced(layout, f)
 		size := f.Ref.Size
 		if !f.Live {
@@ -58,7 +63,7 @@ func (a *Auditor) Balance(ctx context.Context) {
 		}
 		if spread := placement.Spread(t, shares); !slices.Equal(spread, t.SharedBefore) {
 			err := commit(ctx, cfg, t, func(next *cluster.Topology) { next.SharedBefore = spread })
-			cfg.Log.Info("spreading windows that have grown large", "error", err)
+			cfg.Log.Info("spreading windows that may no longer share their holders", "error", err)
 			continue
 		}
 		if moving {
@@ -87,7 +92,7 @@ func weighAll(ctx context.Context, cfg Config, groups int) (all []placement.Shar
 			return err
 		}
 		for i := range min(len(w.Windows), len(w.Bytes)) {
-			shares[g] = append(shares[g], placement.Share{Group: group, Window: w.Windows[i], Bytes: w.Bytes[i]})
+			shares[g] = append(shares[g], placement.Share{Group: group, Window: w.Windows[i], Bytes: w.Bytes[i], Apart: slices.Contains(w.Apart, w.Windows[i])})
 		}
 		if w.Moving {
 			unsettled.Store(true)

@@ -49,6 +49,8 @@ type Holders struct {
 type Weights struct {
 	Windows, Bytes []int64
 	Moving         bool // some are not yet where they belong
+	// Apart has windows that must not share their holders, or a series would lie whole on those.
+	Apart []int64
 }
 
 type censusRequest struct {

@@ -451,8 +451,8 @@ func (z *InventoryRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Windows)))
 	for za0001 := range z.Windows {
 		o = msgp.AppendInt64(o, z.Windows[za0001])
@@ -462,6 +462,10 @@ func (z *Weights) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Bytes[za0002])
 	}
 	o = msgp.AppendBool(o, z.Moving)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Apart)))
+	for za0003 := range z.Apart {
+		o = msgp.AppendInt64(o, z.Apart[za0003])
+	}
 	return
 }
 
@@ -524,6 +528,27 @@ func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Apart")
+			return
+		}
+		if cap(z.Apart) >= int(zb0004) {
+			z.Apart = (z.Apart)[:zb0004]
+		} else {
+			z.Apart = make([]int64, zb0004)
+		}
+		for za0003 := range z.Apart {
+			z.Apart[za0003], bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Apart", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -538,7 +563,7 @@ func (z *Weights) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Weights) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Windows) * (msgp.Int64Size)) + msgp.ArrayHeaderSize + (len(z.Bytes) * (msgp.Int64Size)) + msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Apart) * (msgp.Int64Size))
 	return
 }
 
