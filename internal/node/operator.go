@@ -7,9 +7,12 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/repair"
 )
 
 // ErrNotDrained is wrapped by the refusal to remove a node that still holds copies.
@@ -41,7 +44,13 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 		if err := n.checkDrained(ctx, t, member); err != nil {
 			return err
 		}
-		edit = control.Remove
+		edit = func(next *cluster.Topology, id cluster.NodeID) error {
+			// Meanwhile a group may have split, or the node been undrained.
+			if next.Version != t.Version+1 && next.Node(id).State != cluster.Removed {
+				return fmt.Errorf("%s %w: the cluster changed during the check", member.Name, ErrNotDrained)
+			}
+			return control.Remove(next, id)
+		}
 	default:
 		return cluster.Errorf(cluster.BadRequest, "action is %q, want drain, undrain or remove", change.Action)
 	}
@@ -65,12 +74,13 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 	if count := control.ReplicasOn(t, member.ID); count > 0 {
 		return fmt.Errorf("%s %w: it has %d replicas", member.Name, ErrNotDrained, count)
 	}
-	var size int64
+	var size, short int64
 	for _, g := range n.survey(ctx, t, true)[1:] {
 		// A leader with an older topology could still give the node a file.
 		if g.summary == nil || g.views[g.leader].TopologyVersion < t.Version {
 			return fmt.Errorf("%s %w: %s has not counted its files", member.Name, ErrNotDrained, consensus.GroupName(g.id))
 		}
+		short += g.summary.ShortFiles
 		if int(member.ID) < len(g.summary.BytesByNode) {
 			size += g.summary.BytesByNode[member.ID]
 		}
@@ -78,5 +88,23 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 	if size > 0 {
 		return fmt.Errorf("%s %w: it has %d bytes of slices", member.Name, ErrNotDrained, size)
 	}
+	if t.Has(cluster.Release4) {
+		return n.checkCopies(ctx, t, member)
+	}
+	if short > 0 { // older nodes can only tell what their audits have found
+		return fmt.Errorf("%s %w: %d files are short of copies", member.Name, ErrNotDrained, short)
+	}
 	return nil
+}
+
+// checkCopies has every group make sure that its files are really on other disks.
+func (n *Node) checkCopies(ctx context.Context, t *cluster.Topology, member cluster.Node) error {
+	return sched.Each(n.cfg.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
+		group := cluster.GroupID(g)
+		release, err := route.Call(ctx, n.Control.Router(), group, repair.ReleaseMethod, &repair.ReleaseRequest{Group: group, Node: member.ID})
+		if err == nil && release.Obstacle != "" {
+			err = fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, release.Obstacle)
+		}
+		return err
+	})
 }

@@ -66,3 +66,14 @@ func (s *Service) serveHolders(ctx context.Context, req *repair.Group) (*repair.
 	holders.Nodes = slices.Compact(holders.Nodes)
 	return holders, nil
 }
+
+func (s *Service) serveRelease(ctx context.Context, req *repair.ReleaseRequest) (*repair.Release, error) {
+	r, err := s.leader(req.Group)
+	if err == nil { // a deposed leader's manifest may lack files
+		err = s.Host.ReadBarrier(ctx, req.Group)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r.mover.Release(ctx, req.Node), nil
+}

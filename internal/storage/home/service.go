@@ -119,6 +119,7 @@ func New(cfg Config) *Service {
 	leaders.SummaryMethod.Handle(cfg.Net, s.serveSummary)
 	repair.InventoryMethod.Handle(cfg.Net, s.serveInventory)
 	repair.HoldersMethod.Handle(cfg.Net, s.serveHolders)
+	repair.ReleaseMethod.Handle(cfg.Net, s.serveRelease)
 	repair.WeighMethod.Handle(cfg.Net, s.serveWeights)
 	clockMethod.Handle(cfg.Net, s.serveClock)
 	return s

@@ -73,6 +73,10 @@ func New(cfg Config) *Auditor {
 		surplus:    map[cluster.GroupID]map[cluster.FileID]time.Duration{},
 	}
 	censusMethod.Handle(cfg.Net, a.census.serve)
+	presentMethod.Handle(cfg.Net, func(ctx context.Context, req *presentRequest) (*presentReply, error) {
+		has := cfg.Store.Present(ctx, req.Files)
+		return &presentReply{has.Sound, has.Damaged}, nil
+	})
 	AuditMethod.Handle(cfg.Net, func(_ context.Context, group *Group) (*rpc.Empty, error) {
 		a.schedule(group.ID, 0)
 		a.wake.Notify()

@@ -6,17 +6,20 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply
+//msgp:vartuple Group InventoryRequest Inventory Holders Weights censusRequest censusReply ReleaseRequest Release presentRequest presentReply
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
-// A group's leader answers InventoryMethod, HoldersMethod and WeighMethod, and calls AuditMethod when a holder's files have changed.
+// A group's leader answers InventoryMethod, HoldersMethod, WeighMethod and ReleaseMethod, and calls AuditMethod when a holder's files have changed.
 var (
 	InventoryMethod = rpc.NewMethod[InventoryRequest, Inventory]("repair.Inventory")
 	HoldersMethod   = rpc.NewMethod[Group, Holders]("repair.Holders")
 	WeighMethod     = rpc.NewMethod[Group, Weights]("repair.Weigh")
 	AuditMethod     = rpc.NewMethod[Group, rpc.Empty]("repair.Audit")
 	censusMethod    = rpc.NewMethod[censusRequest, censusReply]("repair.Census")
+	// These two need cluster.Release4.
+	ReleaseMethod = rpc.NewMethod[ReleaseRequest, Release]("repair.Release")
+	presentMethod = rpc.NewMethod[presentRequest, presentReply]("repair.Present")
 )
 
 // Group names the group that a call is about.
@@ -60,3 +63,18 @@ type censusRequest struct {
 
 // censusReply leaves out the groups that did not answer.
 type censusReply struct{ Involved, Clear []cluster.GroupID }
+
+// ReleaseRequest asks whether a group can do without a node's disk.
+type ReleaseRequest struct {
+	Group cluster.GroupID
+	Node  cluster.NodeID
+}
+
+// Release is the answer.
+type Release struct {
+	Obstacle string // empty if it can
+}
+
+type presentRequest struct{ Files []cluster.FileRef }
+
+type presentReply struct{ Sound, Damaged []cluster.FileID }
