@@ -41,7 +41,7 @@ func (r *rig) requireKept(m *sim.Machine) {
 		r.Sleep(time.Second)
 		err = r.changeNode(m, admin.Remove)
 		if state := r.topology().Node(m.ID).State; err == nil || state != cluster.Draining {
-			r.Must(fmt.Errorf("node %d had the only copy of a slice, and is now %v (%w)", m.ID, state, err))
+			r.Must(fmt.Errorf("node %d had the only copy of a slice, and is now %v", m.ID, state))
 		}
 	}
 	if !errors.Is(err, node.ErrNotDrained) {
@@ -68,7 +68,7 @@ func TestRemovalWaitsForASilentNodesCopy(t *testing.T) {
 
 // A drained node has a file that some or all of its holders have lost unawares. Once it is removed, all of them have it.
 func TestRemovalWaitsForEveryHolder(t *testing.T) {
-	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+	sim.Seeds(t, 9, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
 			path, _, leaver := r.oneSlice()
 			r.Must(r.changeNode(leaver, admin.Drain))
