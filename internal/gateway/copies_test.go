@@ -38,7 +38,7 @@ func TestPopularChartIsSampledAtItsGateway(t *testing.T) {
 		if first := gateway.watch(req, 1); first.Nodes < 3 || gateway.gateway.cfg.Caches.Runs.Size() > 0 {
 			w.Failf("one look cost %+v and copied %d bytes", first, gateway.gateway.cfg.Caches.Runs.Size())
 		}
-		gateway.watch(req, 8)
+		gateway.watch(req, 20)
 		reads := w.sliceReads
 		// One call fetches the plan with the heads, and the other is to the gateway itself.
 		if cost := gateway.watch(req, 1); cost.Requests != 2 || w.sliceReads > reads || w.fetches > 0 {
@@ -76,6 +76,26 @@ func TestCopiesStayWithinTheirLimit(t *testing.T) {
 		gateway.watch(request("a", 300), 1)
 		if c.Size() > c.Limit/32 {
 			w.Failf("a cold node's copies take %d bytes", c.Size())
+		}
+	})
+}
+
+func TestCopiesReplaceOnlyThoseThatAreNoLongerUsed(t *testing.T) {
+	w, gateway := farFromGateway(60, 1, 1000, 0)
+	w.addWalks("b", 1, 1, 1000, 0)
+	w.refs[len(w.refs)-1].Holders = []cluster.NodeID{5, 6, 7}
+	c := gateway.gateway.cfg.Caches.Runs
+	c.Limit = 48 << 10
+	w.run(t, func() {
+		gateway.watch(request("a", 300), 10)
+		fetched := c.Fetched()
+		if gateway.watch(request("a", 300), 20); c.Fetched() > fetched {
+			w.Failf("a dashboard that does not fit went on to copy %d bytes", c.Fetched()-fetched)
+		}
+		gateway.watch(request("b", 300), 10)
+		reads := w.sliceReads
+		if gateway.watch(request("b", 300), 1); w.sliceReads > reads {
+			w.Failf("a series that is popular now was not copied")
 		}
 	})
 }

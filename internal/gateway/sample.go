@@ -107,7 +107,7 @@ func (s *sampler) finish(ctx context.Context, out *lineBuffers, plans []plan) er
 // visit tells the gateway's copies and heads of a plan, and appends whether each segment's runs are here.
 func (q *query) visit(here []bool, p *plan) []bool {
 	raw, _ := p.Size()
-	here = q.gw.cfg.Caches.Runs.Visit(here, p.SeriesPlan, p.group.Files, stitch.PointBytes*min(raw, int64(q.spec.Points)))
+	here = q.gw.cfg.Caches.Runs.Visit(here, p.SeriesPlan, p.group.Files, min(raw, int64(q.spec.Points)))
 	if !slices.Contains(p.group.replicas.Nodes, q.gw.cfg.Net.Self()) {
 		q.gw.cfg.Caches.Heads.Note(p.group.at.Group, p.SeriesPlan, here[max(0, len(here)-2)]) // by the runs just before the head
 	}

@@ -19,6 +19,8 @@ import (
 const (
 	// runBytes guesses a run's size from its points, before it is fetched.
 	runBytesPerPoint, leastRunBytes = 2, 512
+	// A pick takes about pickBytes between nodes, and the questions about a run and their answers take stepBytes more.
+	pickBytes, stepBytes = 4, 256
 	// A run is copied once its shares add up to one. A chart earns at most mostShare, so that one look copies
 	// nothing, and shares under leastShare are not worth remembering.
 	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
@@ -44,8 +46,9 @@ type Runs struct {
 
 	mu     locks.Mutex[Runs]
 	bytes  int64
+	visits uint64 // serves as a clock
 	kept   *simplelru.LRU[runKey, *Copy]
-	credit *simplelru.LRU[runKey, float64]
+	credit *simplelru.LRU[runKey, credit]
 	wishes []wish
 	busy   bool // a goroutine is fetching the wishes
 }
@@ -64,6 +67,13 @@ type Copy struct {
 	slice.Run
 	key   runKey
 	bytes int64
+	used  uint64 // guarded by Runs.mu
+}
+
+// credit is the share of its price that a run has earned since some visit. One or more marks a wish.
+type credit struct {
+	share float64
+	since uint64
 }
 
 // wish is a run that is worth fetching.
@@ -77,27 +87,30 @@ func newRuns(rt sched.Runtime, net rpc.Network, budget *pace.Budget, limit int64
 	c := &Runs{rt: rt, net: net, budget: budget, self: net.Self(), Limit: limit}
 	// These fail only for a size of zero.
 	c.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ runKey, run *Copy) { c.bytes -= run.bytes })
-	c.credit, _ = simplelru.NewLRU[runKey, float64](creditedRuns, nil)
+	c.credit, _ = simplelru.NewLRU[runKey, credit](creditedRuns, nil)
 	return c
 }
 
-// Visit notes a chart of a series, whose answer takes so many bytes. It appends to here whether each
+// Visit notes a chart of a series, whose answer has so many picks. It appends to here whether each
 // segment's runs are all on this node.
 //
 // The runs that are not share the answer's bytes by their sizes, and each is wished for once its credit would
 // have paid for it. So copying costs the network at most as much again as not copying.
-func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, answerBytes int64) []bool {
+func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, picks int64) []bool {
 	var buffer [32]wish
 	absent, absentBytes := buffer[:0], int64(0)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.trim()
+	c.visits++
 	runs := p.Runs
 	for i := range p.Segments {
 		s, before := &p.Segments[i], len(absent)
 		for _, run := range runs[:s.Runs] {
 			if ref := &files[run]; !slices.Contains(ref.Holders, c.self) {
-				if _, ok := c.kept.Get(keyOf(ref, p.ID)); !ok {
+				if kept, ok := c.kept.Get(keyOf(ref, p.ID)); ok {
+					kept.used = c.visits
+				} else {
 					bytes := leastRunBytes + runBytesPerPoint*s.Count/int64(s.Runs)
 					absent, absentBytes = append(absent, wish{*ref, p.ID, bytes}), absentBytes+bytes
 				}
@@ -105,7 +118,7 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, a
 		}
 		runs, here = runs[s.Runs:], append(here, len(absent) == before)
 	}
-	if share := float64(answerBytes) / float64(max(1, absentBytes)); share >= leastShare && c.limit() > 0 {
+	if share := float64(pickBytes*picks+stepBytes*int64(len(absent))) / float64(max(1, absentBytes)); share >= leastShare && c.limit() > 0 {
 		for _, w := range absent {
 			c.earn(w, min(share, mostShare))
 		}
@@ -116,14 +129,24 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, a
 func (c *Runs) earn(w wish, share float64) {
 	const mostWishes = 8 << 10
 	key := keyOf(&w.file, w.series)
-	credit, _ := c.credit.Peek(key)
-	if credit < 1 && credit+share >= 1 { // a credit of one or more marks a wish
+	earned, ok := c.credit.Peek(key)
+	if !ok || earned.share < 1 && c.displacesUsed(w.bytes, earned.since) {
+		earned = credit{since: c.visits}
+	}
+	if earned.share < 1 && earned.share+share >= 1 {
 		if len(c.wishes) == mostWishes || w.bytes > c.longestRun() {
 			return
 		}
 		c.wishes = append(c.wishes, w)
 	}
-	c.credit.Add(key, credit+share)
+	c.credit.Add(key, credit{earned.share + share, earned.since})
+}
+
+// displacesUsed reports whether one more copy would push out a copy that has been used since some visit. A run must earn
+// its whole price while that one earns nothing, or runs that are equally popular would replace each other for ever.
+func (c *Runs) displacesUsed(bytes int64, since uint64) bool {
+	_, oldest, ok := c.kept.GetOldest()
+	return ok && c.bytes+bytes > c.limit() && oldest.used >= since
 }
 
 // limit leaves a cold node's memory to its cache of files, where a run is kept once in the cluster and not at every gateway.
@@ -161,6 +184,7 @@ func (c *Runs) Keep(ref *cluster.FileRef, series uint32, data []byte) {
 	if err != nil || c.kept.Contains(run.key) {
 		return
 	}
+	run.used = c.visits
 	c.kept.Add(run.key, run)
 	c.bytes += run.bytes
 	c.trim()
