@@ -14,7 +14,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
-  claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-lapse lost-delete purge-share
+  claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt rule-in-force
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
   fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
@@ -26,7 +26,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
-  fork-stale fork-stale-bulk fork-counts fork-lapse fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
+  fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
   waits-for-itself arriving-copy stray-copy one-sided
   removal-asks removal-silent removal-all removal-disk removal-lost
@@ -382,7 +382,7 @@ choose() {
     sieve-level) set -- format/slice/sieve_page.go 'p.V[k] == v' 'true' ;;
     esac
     ;;
-  claim-* | restore-write | restore-close | restore-count)
+  claim-* | restore-write | restore-close | restore-count | restore-orphan | restore-alive | restore-again)
     tests=(./internal/sim/promises -run '^TestDeletes$|^TestARestore')
     case $1 in
     claim-digest) set -- storage/leaders/delete.go 'case id.Digest != d.Digest:' 'case false:' ;;
@@ -390,16 +390,18 @@ choose() {
     claim-restore) set -- backup/step.go 'st.req.By.Epoch == 0 ||' 'true ||' ;;
     restore-write) set -- storage/state/write.go 's.fencedOff(w.By) ||' '' ;;
     restore-close) set -- backup/epoch.go 'restored, err := a.closeAll(ctx, f)' 'restored, err := a.fence(ctx, opened)' ;;
+    restore-orphan) set -- storage/home/erase.go '!req.DryRun && !req.Check {' 'false {' ;;
+    restore-alive) set -- backup/epoch.go 's.running[*by] == 0' 's.running[*by] >= 0' ;;
+    restore-again) set -- storage/home/fence.go 'cluster.Errorf(cluster.SnapshotExpired' 'cluster.Errorf(cluster.BadRequest' ;;
     restore-count) set -- backup/epoch.go 'err == nil && f.Epoch != 0 {' 'false {' ;;
     esac
     ;;
-  fork-stale | fork-stale-bulk | fork-counts | fork-lapse | fork-tied)
+  fork-stale | fork-stale-bulk | fork-counts | fork-tied)
     tests=(./internal/storage/state ./internal/replication/placement -run 'Split|Child')
     case $1 in
     fork-stale) set -- storage/state/write.go 's.LastSplit > w.Checked ||' '' ;;
     fork-stale-bulk) set -- storage/state/bulk.go 's.LastSplit > b.Checked ||' '' ;;
     fork-counts) set -- storage/state/split.go 'd.Series, d.Points = 0, 0' '_ = d' ;;
-    fork-lapse) set -- storage/state/split.go 'r.Renewed = s.Applied' '_ = r' ;;
     fork-tied) set -- replication/placement/replicas.go 'tied := splitting &&' 'tied := false && splitting &&' ;;
     esac
     ;;
@@ -453,12 +455,11 @@ choose() {
     fork-override) set -- node/override.go 'cut, positions = cut[:child], positions[:child]' '' ;;
     esac
     ;;
-  restore-bulk | restore-adopt | restore-lapse | lost-delete | purge-share)
+  restore-bulk | restore-adopt | lost-delete | purge-share)
     tests=(./internal/storage/state ./internal/storage/home -run 'Restore|Delete')
     case $1 in
     restore-bulk) set -- storage/state/bulk.go 's.fencedOff(b.By) ||' '' ;;
     restore-adopt) set -- storage/state/adopt.go 's.fencedOff(e.By) ||' '' ;;
-    restore-lapse) set -- storage/state/fence.go ' || r.Renewed < min(s.Floor, s.LastErasure)' '' ;;
     lost-delete) set -- storage/state/delete.go 'if s.mayHaveLost(e.Began) {' 'if false {' ;;
     purge-share) set -- storage/upkeep/purges.go 'kept < max(p.limit, purgeAnyway)' 'kept >= 0' ;;
     esac

@@ -2,17 +2,18 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// closeLimit is how long a run that has failed tries to close its epoch, which otherwise lapses.
+// closeLimit is how long a run that has failed tries to close its epoch, which the next delete otherwise does.
 const closeLimit = 3 * time.Second
 
 // keyOf names a restore. Of the runs that share a key, only the latest may write.
@@ -46,15 +47,14 @@ func (a *action) fence(ctx context.Context, f state.Fence) (restored int64, _ er
 // inEpoch lets the steps that run starts write, and sees to it that none does once it has returned. That holds for
 // the steps of the restore's earlier runs too, wherever they are stuck.
 func (a *action) inEpoch(ctx context.Context, f state.Fence, run func(state.Writer) error) error {
-	opened := f
-	opened.Open = true
+	opened, by := f, state.Writer{Key: f.Key, Epoch: f.Epoch}
+	opened.Open, opened.Node = true, a.Net.Self()
+	a.noteRunning(by, 1)
 	_, err := a.fence(ctx, opened)
 	if err == nil {
-		renewing, stop := context.WithCancel(ctx)
-		a.Runtime.Go(func() { a.renew(renewing, opened) })
-		err = run(state.Writer{Key: f.Key, Epoch: f.Epoch})
-		stop()
+		err = run(by)
 	}
+	a.noteRunning(by, -1)
 	if err != nil {
 		limited, cancel := a.Runtime.WithTimeout(context.WithoutCancel(ctx), closeLimit)
 		defer cancel()
@@ -69,15 +69,22 @@ func (a *action) inEpoch(ctx context.Context, f state.Fence, run func(state.Writ
 	return err
 }
 
-func (a *action) renew(ctx context.Context, f state.Fence) {
-	for every := a.Home.Tuning.FloorDelay / 12; f.Epoch != 0 && sched.Sleep(ctx, a.Runtime, every) == nil; {
-		limited, cancel := a.Runtime.WithTimeout(ctx, every)
-		_, err := a.Leaders.Fence(limited, f)
-		cancel()
-		if isFinal(err) && ctx.Err() == nil {
-			a.stop(err)
-		}
+func (s *Service) noteRunning(by state.Writer, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.running[by] += change
+	if s.running[by] == 0 {
+		delete(s.running, by)
 	}
+}
+
+func (s *Service) serveRunning(_ context.Context, by *state.Writer) (*rpc.Empty, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running[*by] == 0 {
+		return nil, errors.New("no such restore is running here")
+	}
+	return &rpc.Empty{}, nil
 }
 
 // closeAll ends all the runs of a restore that have begun, and returns the points that its attempt has brought back.

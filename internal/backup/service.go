@@ -66,9 +66,10 @@ type Service struct {
 
 	sentBytes, readBytes prometheus.Counter
 
-	mu     locks.Mutex[Service]
-	stores map[ticket]store.Store
-	plans  map[string]*plan
+	mu      locks.Mutex[Service]
+	stores  map[ticket]store.Store
+	plans   map[string]*plan
+	running map[state.Writer]int // the restores that were asked of this node
 }
 
 // New returns a Service that answers other nodes.
@@ -79,7 +80,7 @@ func New(cfg Config) *Service {
 		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(files),
 		accepting: sched.NewSemaphore(files / 2), pulling: sched.NewSemaphore(files / 2), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		fromStore: newStreams(cfg.Runtime), fromPeers: newStreams(cfg.Runtime),
-		stores: map[ticket]store.Store{}, plans: map[string]*plan{},
+		stores: map[ticket]store.Store{}, plans: map[string]*plan{}, running: map[state.Writer]int{},
 	}
 	cfg.Spool.clear()
 	s.registerMetrics()
@@ -90,6 +91,7 @@ func New(cfg Config) *Service {
 	describeMethod.Handle(cfg.Net, asLeader(s.serveDescribe))
 	prepareMethod.Handle(cfg.Net, asLeader(s.servePrepare))
 	stepMethod.Handle(cfg.Net, asLeader(s.serveStep))
+	leaders.RunningMethod.Handle(cfg.Net, s.serveRunning)
 	uploadMethod.Handle(cfg.Net, s.serveUpload)
 	loadMethod.Handle(cfg.Net, s.serveLoad)
 	return s
@@ -175,7 +177,9 @@ func (s *Service) Do(ctx context.Context, req *backups.Request, report func(back
 	s.Runtime.Go(func() { a.stopWhenCutOff(ctx) })
 	if err := run(ctx); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
-		if a.changed && isFinal(err) { // it is too late to refuse
+		if req.Action == backups.Restore && cluster.Is(err, cluster.SnapshotExpired) { // a delete took this node for dead
+			err = cluster.Errorf(cluster.Unavailable, "%v", err)
+		} else if a.changed && isFinal(err) { // it is too late to refuse
 			err = cluster.Errorf(cluster.Overloaded, "%v", err)
 		}
 		return nil, err

@@ -254,3 +254,80 @@ func (r *rig) askInVain() {
 	r.Logf("backup %s is damaged", newest)
 	refuse(backups.Request{Action: backups.Prune, Keep: 1})
 }
+
+// The restore's command and node die together, and nobody hangs up, so the other nodes go on with their steps.
+// They may add points until the first delete, and must leave alone what is written after it.
+func TestARestoreWhoseNodeDiedUndoesNoDelete(t *testing.T) {
+	const quick = 40
+	totals := sim.Seeds(t, quick, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3, 4}, func(r *rig) {
+			victim, other, _ := r.pauseRestore()
+			victim.Isolate()
+			victim.Kill()
+			r.deleteAllVia(other)
+			r.Sleep(30 * time.Second)
+			if back := r.countVia(other); back != 0 {
+				r.World.Failf("%d deleted points are back", back)
+			}
+		})
+	})
+	if totals["seeds"] >= quick && totals["restores that lost a node"] == 0 {
+		t.Error("the simulation no longer strikes during a restore")
+	}
+}
+
+// A delete that takes a paused node for dead costs the restore only another try. One beside a live node costs nothing.
+func TestARestoreOutlastsDeletes(t *testing.T) {
+	sim.Seeds(t, 20, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3, 4}, func(r *rig) {
+			victim, other, outcome := r.pauseRestore()
+			paused := seed%2 == 0
+			if !paused {
+				victim.Process.Resume()
+			}
+			_, err := r.deleteVia(other, chart.Deletion{Selectors: []string{"absent"}})
+			r.Must(err)
+			victim.Process.Resume()
+			if err := outcome(); err != nil && (!paused || !cluster.Is(err, cluster.Unavailable)) {
+				r.World.Failf("the restore failed: %v", err)
+			}
+		})
+	})
+}
+
+// pauseRestore begins a restore through a node, and pauses that once the steps have begun. outcome waits for its end.
+func (r *rig) pauseRestore() (asked, other *sim.Machine, outcome func() error) {
+	r.writeAndBackUp()
+	asked = r.Any()
+	other = r.Machines[int(asked.ID)%len(r.Machines)]
+	r.deleteAllVia(other)
+	req := backups.Request{Action: backups.Restore, Store: backupPlace}
+	if r.World.Chance(0.7) {
+		req.Selectors = []string{anySeries}
+	}
+	var (
+		begun, done bool
+		err         error
+	)
+	r.World.Main().Go(func() {
+		err = r.on(asked, recoveryLimit, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Backups.Do(ctx, &req, func(p backups.Progress) { begun = begun || p.Total > 0 })
+			return err
+		})
+		done = true
+	})
+	for !begun && !done {
+		r.Sleep(time.Millisecond)
+	}
+	r.Sleep(r.World.Between(0, 20*time.Millisecond))
+	if !done {
+		r.Counts["restores that lost a node"]++
+	}
+	asked.Process.Pause()
+	return asked, other, func() error {
+		for !done {
+			r.Sleep(time.Millisecond)
+		}
+		return err
+	}
+}

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -118,7 +119,7 @@ func (s *Service) Adopt(ctx context.Context, group cluster.GroupID, by state.Wri
 		return false, err
 	}
 	if result.Stale {
-		return false, cluster.Errorf(cluster.Unavailable, "group %d changed during a step of a restore", group)
+		return false, cmp.Or[error](r.checkFence(by), cluster.Errorf(cluster.Unavailable, "group %d changed during a step of a restore", group))
 	}
 	return !result.Clash, r.cover(ctx, r.state.Stats().Applied)
 }

@@ -44,6 +44,11 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	if err := s.Host.WaitApplied(ctx, req.Group, req.Index); err != nil {
 		return nil, err
 	}
+	if !req.DryRun && !req.Check { // that index covers the opening of every epoch that has written
+		if err := r.closeOrphans(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := e.run(ctx); err != nil {
 		return nil, err
 	}

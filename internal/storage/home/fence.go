@@ -2,11 +2,17 @@ package home
 
 import (
 	"context"
+	"slices"
+	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
 )
+
+// orphanAfter is how long a delete waits for the node of a restore to answer.
+const orphanAfter = 2 * time.Second
 
 func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*leaders.FenceReply, error) {
 	r, err := s.leader(req.Group)
@@ -21,7 +27,7 @@ func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*l
 	case err != nil:
 		return nil, err
 	case result.Stale:
-		return nil, cluster.Errorf(cluster.BadRequest, "this restore has been started again, or given up")
+		return nil, r.refusalOf(state.Writer{Key: req.Fence.Key, Epoch: req.Fence.Epoch})
 	}
 	return &leaders.FenceReply{Restored: result.Restored}, nil
 }
@@ -29,7 +35,33 @@ func (s *Service) serveFence(ctx context.Context, req *leaders.FenceRequest) (*l
 // checkFence fails if the group refuses a writer.
 func (r *replica) checkFence(w state.Writer) error {
 	if w.Epoch != 0 && r.state.FencedOff(w) {
-		return cluster.Errorf(cluster.BadRequest, "group %d takes no more points from this run of the restore: run it again", r.group)
+		return r.refusalOf(w)
 	}
 	return nil
+}
+
+// refusalOf is cluster.SnapshotExpired if no other run has taken over, so that the restore may begin another.
+func (r *replica) refusalOf(w state.Writer) error {
+	for _, run := range r.state.Restores() {
+		if run.Key == w.Key && run.Epoch == w.Epoch && !run.Open {
+			return cluster.Errorf(cluster.SnapshotExpired, "group %d has ended this run of the restore, as its node did not answer", r.group)
+		}
+	}
+	return cluster.Errorf(cluster.BadRequest, "this restore has been started again, or given up")
+}
+
+// closeOrphans closes each open epoch, unless its node says that the run is going on. So no delete is undone by a
+// restore that had died before it began. A node that is only slow loses its run, and the restore begins another.
+func (r *replica) closeOrphans(ctx context.Context) error {
+	runs := slices.DeleteFunc(r.state.Restores(), func(run state.Restoring) bool { return !run.Open })
+	return sched.Each(r.svc.Runtime, len(runs), len(runs), func(i int) error {
+		run := runs[i]
+		limited, cancel := r.svc.Runtime.WithTimeout(ctx, orphanAfter)
+		defer cancel()
+		if _, err := leaders.RunningMethod.Call(limited, r.svc.Net, run.Node, &state.Writer{Key: run.Key, Epoch: run.Epoch}); err == nil {
+			return nil
+		}
+		_, _, err := r.propose(ctx, &state.Fence{Key: run.Key, Attempt: run.Attempt, Epoch: run.Epoch}, nil)
+		return err
+	})
 }

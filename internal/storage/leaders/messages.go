@@ -24,6 +24,9 @@ var (
 	SummaryMethod   = rpc.NewMethod[Question, Summary]("home.Summary")
 )
 
+// RunningMethod is a leader's question to the node of a restore. It fails unless that run is going on there.
+var RunningMethod = rpc.NewMethod[state.Writer, rpc.Empty]("home.Running")
+
 // Summary is the size and health of one group.
 type Summary struct {
 	Series, HeadPoints, SealedPoints int64
@@ -71,7 +74,7 @@ type ClaimRequest struct {
 	IDs   []state.DeleteID
 }
 
-// FenceRequest opens, renews or closes a restore's epoch in a group.
+// FenceRequest opens or closes a restore's epoch in a group.
 type FenceRequest struct {
 	Group cluster.GroupID
 	Fence state.Fence

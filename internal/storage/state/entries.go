@@ -17,6 +17,7 @@ import (
 //msgp:vartuple Audit Compare
 //msgp:vartuple Split Wean
 //msgp:replace cluster.GroupID with:uint32
+//msgp:replace cluster.NodeID with:uint32
 //msgp:ignore Entry
 
 // Entry is a change to the state. In the log it is a kind byte and the entry's fields in MessagePack.
@@ -147,10 +148,11 @@ type Claim struct {
 	Keep int
 }
 
-// Fence opens, renews or closes an epoch of a restore. See Restoring.
+// Fence opens or closes an epoch of a restore. See Restoring.
 type Fence struct {
 	Key, Attempt, Epoch uint64
 	Open                bool
+	Node                cluster.NodeID
 }
 
 // Audit has each replica hash its state.

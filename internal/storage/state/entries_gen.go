@@ -263,11 +263,7 @@ func (z *Begin) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendInt64(o, z.Present)
 	o = msgp.AppendBool(o, z.Seal)
-	o, err = z.Runner.MarshalMsg(o)
-	if err != nil {
-		err = msgp.WrapError(err, "Runner")
-		return
-	}
+	o = msgp.AppendUint32(o, uint32(z.Runner))
 	return
 }
 
@@ -317,10 +313,14 @@ func (z *Begin) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		bts, err = z.Runner.UnmarshalMsg(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Runner")
-			return
+		{
+			var zb0003 uint32
+			zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Runner")
+				return
+			}
+			z.Runner = cluster.NodeID(zb0003)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -343,7 +343,7 @@ func (z *Begin) Msgsize() (s int) {
 	for za0001 := range z.Define {
 		s += z.Define[za0001].Msgsize()
 	}
-	s += msgp.Int64Size + msgp.BoolSize + z.Runner.Msgsize()
+	s += msgp.Int64Size + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -1041,12 +1041,13 @@ func (z *Expire) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Fence) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendUint64(o, z.Key)
 	o = msgp.AppendUint64(o, z.Attempt)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendBool(o, z.Open)
+	o = msgp.AppendUint32(o, uint32(z.Node))
 	return
 }
 
@@ -1091,6 +1092,18 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = cluster.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1105,7 +1118,7 @@ func (z *Fence) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Fence) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size
 	return
 }
 
@@ -1713,11 +1726,7 @@ func (z *Split) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendInt(o, z.Modulus)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Voters)))
 	for za0001 := range z.Voters {
-		o, err = z.Voters[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Voters", za0001)
-			return
-		}
+		o = msgp.AppendUint32(o, uint32(z.Voters[za0001]))
 	}
 	return
 }
@@ -1751,10 +1760,14 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 			z.Voters = make([]cluster.NodeID, zb0002)
 		}
 		for za0001 := range z.Voters {
-			bts, err = z.Voters[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Voters", za0001)
-				return
+			{
+				var zb0003 uint32
+				zb0003, bts, err = msgp.ReadUint32Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "Voters", za0001)
+					return
+				}
+				z.Voters[za0001] = cluster.NodeID(zb0003)
 			}
 		}
 		if zb0001--; zb0001 == 0 {
@@ -1774,10 +1787,7 @@ func (z *Split) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Split) Msgsize() (s int) {
-	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Voters {
-		s += z.Voters[za0001].Msgsize()
-	}
+	s = 1 + msgp.IntSize + msgp.ArrayHeaderSize + (len(z.Voters) * (msgp.Uint32Size))
 	return
 }
 

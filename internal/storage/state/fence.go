@@ -7,8 +7,8 @@ import (
 
 // A restore writes from many nodes, and one that was cut off may go on long after the restore has ended. So each run
 // of a restore has an epoch, which its entries carry, and a group takes those only while that epoch is open. It closes
-// when the run ends, or when a later run of the same restore begins. A run that vanishes stops renewing it, and then
-// meets the rule for any late write: see MayUndoErasure.
+// when the run ends, or when a later run of the same restore begins. If a run vanishes, the leader closes its epoch
+// before the next delete.
 
 // maxRestores is how many restores a group remembers. The one that began first loses its epoch.
 const maxRestores = 64
@@ -25,7 +25,7 @@ func (e *Fence) apply(s *State, _ []byte) *Result {
 	if e.Attempt != r.Attempt {
 		r.Points = 0
 	}
-	r.Attempt, r.Epoch, r.Open, r.Renewed = e.Attempt, e.Epoch, e.Open, s.Applied
+	r.Attempt, r.Epoch, r.Open, r.Node = e.Attempt, e.Epoch, e.Open, e.Node
 	result := &Result{Restored: r.Points}
 	slices.SortStableFunc(s.restoring, func(a, b Restoring) int { return cmp.Compare(b.Epoch, a.Epoch) })
 	s.restoring = s.restoring[:min(len(s.restoring), maxRestores)]
@@ -47,7 +47,7 @@ func (s *State) fencedOff(w Writer) bool {
 		return false
 	}
 	r := s.restoreOf(w)
-	return r == nil || !r.Open || r.Renewed < min(s.Floor, s.LastErasure)
+	return r == nil || !r.Open
 }
 
 // FencedOff reports whether the group refuses a writer's entries.
@@ -55,6 +55,13 @@ func (s *State) FencedOff(w Writer) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return s.fencedOff(w)
+}
+
+// Restores returns the latest run of each restore.
+func (s *State) Restores() []Restoring {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.Clone(s.restoring)
 }
 
 // credit counts new points for their restore. Only the group can: a step that is done again finds its own points.

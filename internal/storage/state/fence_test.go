@@ -68,9 +68,6 @@ func TestARestoreWritesOnlyInItsEpoch(t *testing.T) {
 	r.want("another attempt counts anew", fence(third, 9, true).Restored == 0)
 	r.do(&Delete{Checked: r.Applied, Series: []uint32{0}, Sealed: []int64{0}, Newest: 4, Last: 50, Done: true}, nil)
 	r.want("a delete does not stop a restore", r.write(third, 60))
-	r.do(&Tidy{Floor: r.Applied}, nil)
-	r.want("a run that has long been silent undoes no delete", shut(third))
-	r.want("it goes on once it is heard from", !fence(third, 9, true).Stale && r.write(third, 61))
 }
 
 func TestAForgottenDeleteIsNotAppliedAgain(t *testing.T) {

@@ -61,11 +61,7 @@ func (s *State) dropParentsPast() {
 		d.Series, d.Points = 0, 0
 	}
 	for i := range s.restoring {
-		r := &s.restoring[i]
-		if !s.fencedOff(Writer{r.Key, r.Epoch}) {
-			r.Renewed = s.Applied // or the child's floor would make it lapse
-		}
-		r.Points = 0
+		s.restoring[i].Points = 0
 	}
 }
 

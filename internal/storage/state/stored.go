@@ -118,8 +118,8 @@ type Restoring struct {
 	Attempt uint64 // is shared by the runs of one command
 	Epoch   uint64 // the cluster.Cut.Clock at which the run began
 	Open    bool
-	Renewed uint64 // a log index
-	Points  int64  // that the attempt has written, and that were new
+	Node    cluster.NodeID // that runs it
+	Points  int64          // that the attempt has written, and that were new
 }
 
 // Arrivals is the log index of each point that one seal took out of the head.

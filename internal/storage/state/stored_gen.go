@@ -1309,7 +1309,7 @@ func (z *Restoring) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.Attempt)
 	o = msgp.AppendUint64(o, z.Epoch)
 	o = msgp.AppendBool(o, z.Open)
-	o = msgp.AppendUint64(o, z.Renewed)
+	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendInt64(o, z.Points)
 	return
 }
@@ -1355,10 +1355,14 @@ func (z *Restoring) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Renewed, bts, err = msgp.ReadUint64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Renewed")
-			return
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Node")
+				return
+			}
+			z.Node = cluster.NodeID(zb0002)
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -1385,7 +1389,7 @@ func (z *Restoring) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *Restoring) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint64Size + msgp.Int64Size
+	s = 1 + msgp.Uint64Size + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + msgp.Uint32Size + msgp.Int64Size
 	return
 }
 
