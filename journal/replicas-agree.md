@@ -22,6 +22,9 @@ A replica that differs is reported and not rebuilt. It knows only that it is unl
 The simulation audits every few seconds, and its first run found a difference. `LatePoints` rests on a count in each series that checkpoints lack, so a restored replica counts fewer.
 It only hastens seals, so the hash leaves it out.
 
+The control group uses the same hash. Its state is a few kilobytes, so one entry every 20 s both compares the previous hash and takes the next.
+That entry is an empty command with fields that older releases skip, so it needs no version.
+
 ## Rules that name a bucket
 
 0.2.0 stored `bucket=plant/long` as `_db="plant/long"`, and 0.3.0 as `_db="plant",_rp="long"`. A rule that kept the former for ever silently stopped covering its sender.

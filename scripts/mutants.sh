@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 
 names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
-  stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare bucket-rule
+  stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
   no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
@@ -76,7 +76,11 @@ choose() {
     ;;
   audit-compare)
     tests=(./internal/storage/state -run 'Audit')
-    set -- storage/state/audit.go 'own.hash == e.Hash' 'true'
+    set -- replication/audit/audit.go 'r.Hash == hash' 'true'
+    ;;
+  audit-control)
+    tests=(./internal/replication/control -run 'Audit')
+    set -- replication/control/warden.go 'now-audited >= auditEvery' 'now-audited < 0'
     ;;
   bucket-rule)
     tests=(./internal/model/series -run 'SendersRule')

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/shardline/shardline/internal/admission/gate"
 	"github.com/shardline/shardline/internal/admission/pace"
@@ -204,6 +205,9 @@ func Open(cfg Config) (*Node, error) {
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
 	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(n.troubles)
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit.",
+	}, n.countDiffering)
 	n.Sides, err = sides.Open(sides.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SideDir), Log: cfg.Log, Metrics: cfg.Metrics, Topology: n.Control.Topology,
 		Home: n.Home, Slices: n.Store, Pager: n.Store.Pager(), Disk: disk, Peers: peers, Background: n.Background, Rule: cfg.Levels,

@@ -126,12 +126,27 @@ func (n *Node) Stuck() error {
 	return nil
 }
 
+// DiffersAt returns the log index at which this node's replica of a group last differed from its leader, or zero if it agreed.
+func (n *Node) DiffersAt(group cluster.GroupID) uint64 {
+	if group == cluster.ControlGroup {
+		return n.service.DiffersAt()
+	}
+	return n.Home.DiffersAt(group)
+}
+
+func (n *Node) countDiffering() (count float64) {
+	for _, group := range n.Control.Topology().GroupIDs() {
+		count += float64(min(n.DiffersAt(group), 1))
+	}
+	return count
+}
+
 // troubles is what the cluster's status says of this node, and of its replica of a group.
 func (n *Node) troubles(group cluster.GroupID) (troubles []string) {
 	if stall := n.Host.Stall(); stall != nil {
 		troubles = append(troubles, "is stuck: "+stall.Reason)
 	}
-	if index := n.Home.DiffersAt(group); index > 0 {
+	if index := n.DiffersAt(group); index > 0 {
 		troubles = append(troubles, fmt.Sprintf("has a replica of %s that differed from its leader at entry %d", consensus.GroupName(group), index))
 	}
 	return troubles

@@ -14,6 +14,9 @@ import (
 type command struct {
 	Cover    []cluster.Position
 	Topology []byte // takes effect only if its version is the next one
+	// Audit has each replica compare its hash of the previous audit with the leader's, and then take a new one.
+	Audit           bool
+	AuditedAt, Hash uint64
 }
 
 // request is a command or a read, from a node that has the given version of the topology.

@@ -10,8 +10,8 @@ import (
 // MarshalMsg implements msgp.Marshaler
 func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 5
+	o = append(o, 0x95)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Cover)))
 	for za0001 := range z.Cover {
 		o, err = z.Cover[za0001].MarshalMsg(o)
@@ -21,6 +21,9 @@ func (z *command) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBytes(o, z.Topology)
+	o = msgp.AppendBool(o, z.Audit)
+	o = msgp.AppendUint64(o, z.AuditedAt)
+	o = msgp.AppendUint64(o, z.Hash)
 	return
 }
 
@@ -62,6 +65,30 @@ func (z *command) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Audit, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Audit")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.AuditedAt, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AuditedAt")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Hash, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Hash")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -80,7 +107,7 @@ func (z *command) Msgsize() (s int) {
 	for za0001 := range z.Cover {
 		s += z.Cover[za0001].Msgsize()
 	}
-	s += msgp.BytesPrefixSize + len(z.Topology)
+	s += msgp.BytesPrefixSize + len(z.Topology) + msgp.BoolSize + msgp.Uint64Size + msgp.Uint64Size
 	return
 }
 
@@ -312,17 +339,11 @@ func (z *request) MarshalMsg(b []byte) (o []byte, err error) {
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendUint64(o, z.Version)
-	// array header, size 2
-	o = append(o, 0x92)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Command.Cover)))
-	for za0001 := range z.Command.Cover {
-		o, err = z.Command.Cover[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Command", "Cover", za0001)
-			return
-		}
+	o, err = z.Command.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Command")
+		return
 	}
-	o = msgp.AppendBytes(o, z.Command.Topology)
 	o = msgp.AppendBool(o, z.OnTick)
 	return
 }
@@ -344,49 +365,10 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		bts, err = z.Command.UnmarshalMsg(bts)
 		if err != nil {
 			err = msgp.WrapError(err, "Command")
 			return
-		}
-		for zb0002 > 0 {
-			var zb0003 uint32
-			zb0003, bts, err = msgp.ReadArrayHeaderBytes(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "Cover")
-				return
-			}
-			if cap(z.Command.Cover) >= int(zb0003) {
-				z.Command.Cover = (z.Command.Cover)[:zb0003]
-			} else {
-				z.Command.Cover = make([]cluster.Position, zb0003)
-			}
-			for za0001 := range z.Command.Cover {
-				bts, err = z.Command.Cover[za0001].UnmarshalMsg(bts)
-				if err != nil {
-					err = msgp.WrapError(err, "Command", "Cover", za0001)
-					return
-				}
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			z.Command.Topology, bts, err = msgp.ReadBytesBytes(bts, z.Command.Topology)
-			if err != nil {
-				err = msgp.WrapError(err, "Command", "Topology")
-				return
-			}
-			if zb0002--; zb0002 == 0 {
-				break
-			}
-			for ; zb0002 > 0; zb0002-- {
-				bts, err = msgp.Skip(bts)
-				if err != nil {
-					err = msgp.WrapError(err)
-					return
-				}
-			}
 		}
 		if zb0001--; zb0001 == 0 {
 			break
@@ -413,11 +395,7 @@ func (z *request) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *request) Msgsize() (s int) {
-	s = 1 + msgp.Uint64Size + 1 + msgp.ArrayHeaderSize
-	for za0001 := range z.Command.Cover {
-		s += z.Command.Cover[za0001].Msgsize()
-	}
-	s += msgp.BytesPrefixSize + len(z.Command.Topology) + msgp.BoolSize
+	s = 1 + msgp.Uint64Size + z.Command.Msgsize() + msgp.BoolSize
 	return
 }
 

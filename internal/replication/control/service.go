@@ -56,6 +56,9 @@ func NewService(c *Client) *Service {
 // StateMachine is the replica's state, to be started on the consensus.Host.
 func (s *Service) StateMachine() consensus.StateMachine { return s.state }
 
+// DiffersAt is audit.Record.DiffersAt for the replica.
+func (s *Service) DiffersAt() uint64 { return s.state.audited.DiffersAt() }
+
 // leading returns the committed topology, or NotLeader.
 func (s *Service) leading() (*cluster.Topology, error) {
 	status := s.cfg.Host.Status(cluster.ControlGroup)

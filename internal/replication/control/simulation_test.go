@@ -145,6 +145,31 @@ func TestReadsSeeWhatOnlyTheLeaderKnewWasCommitted(t *testing.T) {
 	})
 }
 
+func TestAnAuditFindsAReplicaThatDiffers(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			for _, m := range r.Machines {
+				m.Process.Go(func() { r.services[m.ID].Run(context.Background()) })
+				m.Process.Go(func() { r.services[m.ID].client.Run(context.Background()) })
+			}
+			differing := func() (nodes []cluster.NodeID) {
+				r.Sleep(2*auditEvery + 2*time.Second)
+				return slices.DeleteFunc(slices.Clone(r.topology.Control.Replicas), func(id cluster.NodeID) bool { return r.services[id].DiffersAt() == 0 })
+			}
+			if got := differing(); len(got) > 0 {
+				r.World.Failf("the sound replicas on %v are said to differ", got)
+			}
+			replicas := r.topology.Control.Replicas
+			victim := replicas[(slices.Index(replicas, r.leader())+1)%len(replicas)]
+			s := r.services[victim].state
+			s.encoded = append(slices.Clone(s.encoded), 1)
+			if got := differing(); !slices.Equal(got, []cluster.NodeID{victim}) {
+				r.World.Failf("the replica on %d was changed, and those on %v are said to differ", victim, got)
+			}
+		})
+	})
+}
+
 func (r *rig) isReplica(id cluster.NodeID) bool {
 	return slices.Contains(r.topology.Control.Replicas, id)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/audit"
 )
 
 // state is the control group's replicated state. Its cut never decreases, and neither its cut nor its
@@ -22,6 +23,7 @@ type state struct {
 	packed   []byte            // of encoded; nil until a reply needs it
 	changed  chan struct{}     // closed when topology is replaced
 	recovery *Recovery         // set during an override
+	audited  audit.Record
 }
 
 var errStaleEdit = errors.New("the topology has changed meanwhile")
@@ -65,6 +67,10 @@ func (s *state) Apply(index, _ uint64, data []byte) any {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.raise(c.Cover)
+	if c.Audit {
+		s.audited.Compare(c.AuditedAt, c.Hash)
+		s.audited.Index, s.audited.Hash = index, audit.Add(0, must(s.whole().MarshalMsg(nil)))
+	}
 	if t == nil {
 		return nil
 	}
@@ -104,11 +110,20 @@ func (s *state) setTopology(t *cluster.Topology, encoded []byte) {
 	s.changed = make(chan struct{})
 }
 
+func (s *state) whole() *news { return &news{Cut: s.cut, Topology: s.encoded, Labeled: s.labeled} }
+
+// nextAudit is the leader's command for an audit.
+func (s *state) nextAudit() *command {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &command{Audit: true, AuditedAt: s.audited.Index, Hash: s.audited.Hash}
+}
+
 // Snapshot implements consensus.StateMachine.
 func (s *state) Snapshot() []byte {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := &news{Cut: s.cut, Topology: s.encoded, Labeled: s.labeled}
+	n := s.whole()
 	if s.recovery != nil {
 		n = s.recovered()
 	}
@@ -136,6 +151,7 @@ func (s *state) Restore(_ uint64, data []byte) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.audited.Forget()
 	s.cut, s.labeled = n.Cut, n.Labeled
 	if len(s.labeled) == 0 {
 		s.labeled = s.cut // in a new or overridden cluster, any entry may have brought a label

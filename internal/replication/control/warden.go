@@ -19,6 +19,7 @@ const (
 	wardenPeriod = 500 * time.Millisecond
 	wardenPause  = 50 * time.Millisecond // lets a burst of changes share one topology
 	surveyWidth  = 32
+	auditEvery   = 20 * time.Second
 )
 
 // Run is the warden: while this node leads the control group, it keeps the topology true to the
@@ -26,7 +27,7 @@ const (
 func (s *Service) Run(ctx context.Context) {
 	rt := s.cfg.Runtime
 	var balanced, term uint64 // the version that needed no move; the term that was last led
-	for last := rt.Now(); ctx.Err() == nil; {
+	for last, audited := rt.Now(), rt.Now(); ctx.Err() == nil; {
 		_ = rt.Wait(ctx, s.wake, sched.Beat(rt, wardenPeriod))
 		t, err := s.leading()
 		now, current := rt.Now(), s.cfg.Host.Status(cluster.ControlGroup).Term
@@ -42,6 +43,10 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		s.client.Learn(t)
 		s.remindOne(ctx, t, s.noteAbsent(t))
+		if now-audited >= auditEvery { // older releases take it for an empty command
+			audited = now
+			_ = s.commit(ctx, s.state.nextAudit()) // the next one does as well
+		}
 		next := t.Next()
 		reviewed := s.review(next, term)
 		if !reviewed && t.Version == balanced {

@@ -126,7 +126,7 @@ func (r *rig) Run(ctx context.Context, m *sim.Machine) error {
 func (r *rig) watchAudits(ctx context.Context, m *sim.Machine, n *node.Node) {
 	for p := m.Process; ctx.Err() == nil; p.Sleep(time.Second) {
 		for _, group := range n.Control.Topology().GroupIDs() {
-			if index := n.Home.DiffersAt(group); index > 0 {
+			if index := n.DiffersAt(group); index > 0 {
 				r.World.Failf("the replica of group %d on node %d differs from its leader at entry %d", group, m.ID, index)
 			}
 		}

@@ -99,14 +99,6 @@ func (m *metrics) init(s *Service) {
 	gauge("shardline_slice_unfinished_bytes", "Bytes of files that have yet to be rewritten in the newest format, with tiers, in the groups that this node leads.",
 		func(r *replica) int64 { return r.upkeep.UnfinishedBytes() })
 	with.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit.",
-	}, func() (count float64) {
-		for _, r := range s.allReplicas() {
-			count += float64(min(r.state.DiffersAt(), 1))
-		}
-		return count
-	})
-	with.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_index_fullness", Help: "Of the groups on this node, the highest share of an index's memory in use. At 1, new series are refused.",
 	}, func() (most float64) {
 		for _, r := range s.allReplicas() {

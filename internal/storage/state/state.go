@@ -17,6 +17,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/audit"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
@@ -55,8 +56,7 @@ type State struct {
 
 	progress *atomic.Uint64 // counts the series and files that steps which visit them all have come to
 
-	audited   audited
-	differsAt atomic.Uint64
+	audited audit.Record
 
 	heads head.Writer
 	scratch
@@ -79,7 +79,7 @@ func (s *State) reset() {
 	s.splits, s.origin = nil, nil
 	s.claims = map[uint64][]uint32{}
 	s.sealPlan.Store(nil)
-	s.differsAt.Store(0)
+	s.audited.Forget()
 	s.restores++
 }
 
