@@ -450,7 +450,7 @@ choose() {
     fork-cut) set -- storage/state/labels.go 'index >= s.LastSplit {' 'index >= s.LastSplit && (index == s.LastSplit || s.origin == nil) {' ;;
     fork-receipt) set -- storage/state/split.go 'first := s.receipts.find(id)' 'first := s.receipts.find(WriteID{})' ;;
     fork-bequeath) set -- storage/repair/audit.go 'if id.Job > heir.Index {' 'if true {' ;;
-    fork-meet) set -- storage/repair/audit.go 'if !meeting || a.met >= count {' 'if !meeting || a.met > 0 {' ;;
+    fork-meet) set -- storage/repair/audit.go 'if !meeting {' 'if !meeting || a.met > 0 {' ;;
     fork-follow) set -- storage/leaders/splits.go 'from < len(cut); {' 'from == 0; {' ;;
     fork-dry-run) set -- storage/leaders/delete.go 'req.DryRun && hasSplit[req.Group]' 'false' ;;
     fork-lineage) set -- storage/leaders/delete.go 'range homes.Lineage(name.Device)' 'range []cluster.GroupID{homes.Of(name.Device)}' ;;

@@ -59,6 +59,7 @@ type Auditor struct {
 
 	mu         locks.Mutex[Auditor]
 	due        map[cluster.GroupID]time.Duration
+	meeting    bool                                                 // groups may have been born since the node's topology was saved
 	unrestored map[cluster.GroupID]uint64                           // the group's log index when it first answered, or zero
 	surplus    map[cluster.GroupID]map[cluster.FileID]time.Duration // since when
 }
@@ -67,7 +68,7 @@ type Auditor struct {
 func New(cfg Config) *Auditor {
 	cfg.SurplusDelay = cmp.Or(cfg.SurplusDelay, chart.MaxTimeout)
 	a := &Auditor{
-		cfg: cfg, census: census{cfg: cfg, turn: sched.NewSemaphore(1)}, wake: sched.NewSignal(),
+		cfg: cfg, census: census{cfg: cfg, turn: sched.NewSemaphore(1)}, wake: sched.NewSignal(), meeting: true,
 		due:        map[cluster.GroupID]time.Duration{},
 		unrestored: map[cluster.GroupID]uint64{},
 		surplus:    map[cluster.GroupID]map[cluster.FileID]time.Duration{},
@@ -115,7 +116,6 @@ func (a *Auditor) stagger() time.Duration {
 
 // Run audits until ctx ends. The node must know its topology.
 func (a *Auditor) Run(ctx context.Context) {
-	a.setRestored(unmet, false)
 	unsure := a.meetGroups()
 	for sweepAt := a.cfg.Runtime.Now() + AuditEvery; ctx.Err() == nil; {
 		// Files also arrive unannounced: for a query, or from a job that was never finished.
@@ -138,21 +138,18 @@ func (a *Auditor) Run(ctx context.Context) {
 	}
 }
 
-// unmet stands, among the unrestored groups, for those that may have been born since the node's topology was saved.
-const unmet = cluster.ControlGroup
-
 // meetGroups sets out to restore the groups that are new to this node, and returns those of which it has no file.
 // That ends once it has restored all of a fresh cut, since any later group begins with the files of one of those.
 func (a *Auditor) meetGroups() (unsure []cluster.GroupID) {
 	fresh, count := a.cfg.Control.InContact(), a.cfg.Control.Homes().Count
 	a.mu.Lock()
-	_, meeting := a.unrestored[unmet]
-	others := len(a.unrestored) - 1
+	if fresh && a.met >= count && len(a.unrestored) == 0 {
+		a.meeting = false
+		a.noteRestored()
+	}
+	meeting := a.meeting
 	a.mu.Unlock()
-	if !meeting || a.met >= count {
-		if meeting && fresh && others == 0 {
-			a.setRestored(unmet, true)
-		}
+	if !meeting {
 		return nil
 	}
 	for held := a.cfg.Store.Groups(); a.met < count; a.met++ {
@@ -207,7 +204,7 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.restored.Store(len(a.unrestored) == 0)
+	a.noteRestored()
 }
 
 func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest.Listing) error {
@@ -278,8 +275,11 @@ func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {
 	} else {
 		a.unrestored[group] = 0
 	}
-	a.restored.Store(len(a.unrestored) == 0)
+	a.noteRestored()
 }
+
+// noteRestored needs the lock.
+func (a *Auditor) noteRestored() { a.restored.Store(!a.meeting && len(a.unrestored) == 0) }
 
 // dropSurplus waits for SurplusDelay first, since queries in progress may still name the old holders.
 func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, inventory *Inventory) error {
