@@ -25,20 +25,10 @@ func (gw *Gateway) Aggregate(ctx context.Context, req *chart.AggregateRequest) (
 	if err := checkAggregate(req); err != nil {
 		return nil, gw.metrics.failed(ctx, err)
 	}
-	q, err := gw.begin(&req.Scope)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	defer q.end()
-	q.class, q.spec.Aggregation = aggregateClass, &req.Aggregation
-	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
-	defer cancel()
-	answer, err := q.aggregate(limited)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	gw.metrics.answered(q)
-	return answer, nil
+	return serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*chart.Aggregates, error) {
+		q.class, q.spec.Aggregation = aggregateClass, &req.Aggregation
+		return q.aggregate(ctx)
+	})
 }
 
 func checkAggregate(req *chart.AggregateRequest) error {

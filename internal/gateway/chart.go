@@ -15,27 +15,17 @@ func (gw *Gateway) Chart(ctx context.Context, req *chart.Request) (*chart.Answer
 		return nil, gw.metrics.failed(ctx, err)
 	}
 	scope := req.Scope
-	q, err := gw.begin(&scope)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	defer q.end()
-	q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
-	if req.Grid {
-		if err := q.widen(); err != nil {
-			return nil, gw.metrics.failed(ctx, err)
+	return serve(ctx, gw, &scope, func(ctx context.Context, q *query) (*chart.Answer, error) {
+		q.spec.Method, q.spec.Points, q.spec.GapNanos = req.Method, req.Points, req.GapNanos
+		if req.Grid {
+			if err := q.widen(); err != nil {
+				return nil, err
+			}
 		}
-	}
-	q.packed, q.neighbours = req.Packed, req.Neighbours
-	q.follow(req.Held)
-	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
-	defer cancel()
-	answer, err := q.chart(limited)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	gw.metrics.answered(q)
-	return answer, nil
+		q.packed, q.neighbours = req.Packed, req.Neighbours
+		q.follow(req.Held)
+		return q.chart(ctx)
+	})
 }
 
 func check(req *chart.Request) error {

@@ -25,25 +25,14 @@ func (gw *Gateway) Fold(ctx context.Context, req *fold.Request) (*fold.Answer, e
 	case len(req.Selectors)+len(req.Exact) == 0:
 		return nil, gw.metrics.failed(ctx, cluster.Errorf(cluster.BadRequest, "series: name at least one"))
 	}
-	q, err := gw.begin(&req.Scope)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	defer q.end()
-	q.class, q.spec.Aggregation = foldClass, &chart.Aggregation{Windows: req.Windows, Functions: plan.Functions}
-	q.detail = fmt.Sprint(req.Reducers, req.By, req.Apart, req.Where)
-	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
-	defer cancel()
-	run := q.fold
-	if !q.topo.Has(cluster.Release4) {
-		run = q.foldHere
-	}
-	answer, err := run(limited, plan)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	gw.metrics.answered(q)
-	return answer, nil
+	return serve(ctx, gw, &req.Scope, func(ctx context.Context, q *query) (*fold.Answer, error) {
+		q.class, q.spec.Aggregation = foldClass, &chart.Aggregation{Windows: req.Windows, Functions: plan.Functions}
+		q.detail = fmt.Sprint(req.Reducers, req.By, req.Apart, req.Where)
+		if !q.topo.Has(cluster.Release4) {
+			return q.foldHere(ctx, plan)
+		}
+		return q.fold(ctx, plan)
+	})
 }
 
 func (q *query) fold(ctx context.Context, plan *fold.Plan) (*fold.Answer, error) {

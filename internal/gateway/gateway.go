@@ -141,6 +141,23 @@ type query struct {
 	sides      []side // where those lie
 }
 
+// serve runs a query that has one answer, within its timeout, and counts the outcome.
+func serve[Answer any](ctx context.Context, gw *Gateway, scope *chart.Scope, run func(context.Context, *query) (*Answer, error)) (*Answer, error) {
+	q, err := gw.begin(scope)
+	if err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	defer q.end()
+	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
+	defer cancel()
+	answer, err := run(limited, q)
+	if err != nil {
+		return nil, gw.metrics.failed(ctx, err)
+	}
+	gw.metrics.answered(q)
+	return answer, nil
+}
+
 // begin checks a scope and counts the query as open. The caller must call end.
 func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 	if scope.Start >= scope.End {

@@ -16,25 +16,19 @@ func (gw *Gateway) List(ctx context.Context, scope *chart.Scope, limit int) (*ch
 	if limit <= 0 {
 		return nil, cluster.Errorf(cluster.BadRequest, "limit: must be positive")
 	}
-	q, err := gw.begin(scope)
-	if err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	defer q.end()
-	q.class, q.limit = listingClass, limit
-	limited, cancel := gw.rt.WithTimeout(ctx, q.timeout())
-	defer cancel()
-	if err := q.admit(limited); err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	l := q.newLister(series.Series{}, limit)
-	if err := l.run(limited); err != nil {
-		return nil, gw.metrics.failed(ctx, err)
-	}
-	gw.costs.correct(q.kind, listCost(l.peak+l.peak/8+1), 0)
-	gw.metrics.answered(q)
-	q.permit.Finish()
-	return &chart.Listing{Snapshot: q.token(), Series: l.names(), Release: q.handOver(l.kept, 0)}, nil
+	return serve(ctx, gw, scope, func(ctx context.Context, q *query) (*chart.Listing, error) {
+		q.class, q.limit = listingClass, limit
+		if err := q.admit(ctx); err != nil {
+			return nil, err
+		}
+		l := q.newLister(series.Series{}, limit)
+		if err := l.run(ctx); err != nil {
+			return nil, err
+		}
+		gw.costs.correct(q.kind, listCost(l.peak+l.peak/8+1), 0)
+		q.permit.Finish()
+		return &chart.Listing{Snapshot: q.token(), Series: l.names(), Release: q.handOver(l.kept, 0)}, nil
+	})
 }
 
 // Series is List for a caller that soon drops the names. It returns the snapshot's token too.
