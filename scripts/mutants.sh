@@ -83,8 +83,8 @@ choose() {
     set -- replication/control/warden.go 'now-audited >= auditEvery' 'now-audited < 0'
     ;;
   bucket-rule)
-    tests=(./internal/model/series -run 'SendersRule')
-    set -- model/series/bucket.go '!strings.Contains(m.Value, "/")' '!strings.Contains(m.Value, "//")'
+    tests=(./internal/model/selector -run 'SendersRule')
+    set -- model/selector/bucket.go '!strings.Contains(m.Value, "/")' '!strings.Contains(m.Value, "//")'
     ;;
   sweep-lease | condemn* | unsettled | draft-* | backup-holes | adopt-*)
     tests=(./internal/sim/promises -run '^TestBackups$|Prune|Frozen')

@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -50,7 +51,7 @@ func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
 	}
 	// An unset variable in a script must not delete everything.
 	for _, text := range scope.Selectors {
-		if sel, _ := series.ParseSelector(text); !slices.ContainsFunc(sel, hasValue) {
+		if sel, _ := selector.Parse(text); !slices.ContainsFunc(sel, hasValue) {
 			return nil, badField("series", `%.100q has no name and no value. To delete from all series, use {__name__=~".+"}`, text)
 		}
 	}
@@ -65,7 +66,7 @@ func (in *deleteJSON) parse(now time.Time) (*chart.Deletion, error) {
 	return d, nil
 }
 
-func hasValue(m series.Matcher) bool { return !slices.Equal(m.OneOf, []string{""}) }
+func hasValue(m selector.Matcher) bool { return !slices.Equal(m.OneOf, []string{""}) }
 
 // asAsked spells a time so that it stays the same in a repeat of the request.
 func asAsked(text string, t int64) string {

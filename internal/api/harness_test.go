@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -73,7 +74,7 @@ func (s *store) lines(scope *chart.Scope) (lines []chart.Line) {
 	defer s.mu.Unlock()
 	for _, key := range slices.SortedFunc(maps.Keys(s.points), series.Compare) {
 		if !slices.Contains(scope.Exact, key) && !slices.ContainsFunc(scope.Selectors, func(text string) bool {
-			sel, _ := series.ParseSelector(text)
+			sel, _ := selector.Parse(text)
 			return sel.Matches(key)
 		}) {
 			continue

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -186,7 +187,7 @@ type selectorList struct {
 	scope  *chart.Scope
 	fields []string // where each came from
 	bytes  int
-	budget series.Budget
+	budget selector.Budget
 }
 
 func (l *selectorList) add(text, field string) error {
@@ -204,7 +205,7 @@ func (l *selectorList) add(text, field string) error {
 // compile checks the syntax of all that were added.
 func (l *selectorList) compile() error {
 	for i, text := range l.scope.Selectors {
-		if _, err := series.ParseSelector(text); err != nil {
+		if _, err := selector.Parse(text); err != nil {
 			return badField(l.fields[i], "%.100q is not a valid selector: %.300s", text, err.Error())
 		}
 	}

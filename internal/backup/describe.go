@@ -14,7 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -97,7 +97,7 @@ func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) err
 }
 
 func (d *describer) readSeries(ctx context.Context) error {
-	sel := home.Selection{Selectors: []series.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true}
+	sel := home.Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64, NamesOnly: true}
 	all, err := d.Home.Read(ctx, d.req.Group, d.req.Index, &sel)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -64,18 +64,18 @@ func (a *action) selection() (steps stepRequest, _ error) {
 	return stepRequest{Selectors: req.Selectors, First: times.Start, Last: times.Last()}, nil
 }
 
-func parseSelectors(texts []string) ([]series.Selector, error) {
+func parseSelectors(texts []string) ([]selector.Selector, error) {
 	const most = 100
 	if len(texts) > most {
 		return nil, cluster.Errorf(cluster.BadRequest, "series: there may be %d selectors", most)
 	}
-	if err := new(series.Budget).AddSelectors(texts...); err != nil {
+	if err := new(selector.Budget).AddSelectors(texts...); err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 	}
-	selectors := make([]series.Selector, len(texts))
+	selectors := make([]selector.Selector, len(texts))
 	for i, text := range texts {
 		var err error
-		selectors[i], err = series.ParseSelector(text)
+		selectors[i], err = selector.Parse(text)
 		if err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}

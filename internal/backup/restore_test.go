@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 func TestARestoresSelectorsShareOneBudget(t *testing.T) {
@@ -22,7 +22,7 @@ func TestARestoresSelectorsShareOneBudget(t *testing.T) {
 		"one more":                  {cheap, "there may be 100 selectors"},
 		"one costly":                {costly[:1], ""},
 		"many costly":               {costly[:100], "would together take over"},
-		"one too long":              {[]string{strings.Repeat("m", series.MaxSelectorBytes+1)}, "the limit is"},
+		"one too long":              {[]string{strings.Repeat("m", selector.MaxSelectorBytes+1)}, "the limit is"},
 	} {
 		selectors, err := parseSelectors(c.texts)
 		if c.refusal == "" && (err != nil || len(selectors) != len(c.texts)) || c.refusal != "" && !strings.Contains(fmt.Sprint(err), c.refusal) {

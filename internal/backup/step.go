@@ -11,6 +11,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -28,7 +29,7 @@ const (
 // plan divides the files that an action needs of one image into steps. Every node makes the same of one request.
 type plan struct {
 	image     *archive.Image
-	selectors []series.Selector
+	selectors []selector.Selector
 	steps     [][]*archive.File // those that can be adopted come first
 	adoptable int
 	defined   bool // the group has the image's series under their IDs
@@ -65,7 +66,7 @@ func newPlan(image *archive.Image, req *stepRequest) (*plan, error) {
 }
 
 func (p *plan) wants(name series.Series) bool {
-	return len(p.selectors) == 0 || slices.ContainsFunc(p.selectors, func(sel series.Selector) bool { return sel.Matches(name) })
+	return len(p.selectors) == 0 || slices.ContainsFunc(p.selectors, func(sel selector.Selector) bool { return sel.Matches(name) })
 }
 
 func (p *plan) addSteps(files []*archive.File) {

@@ -23,7 +23,7 @@ import (
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -167,7 +167,7 @@ func (gw *Gateway) begin(scope *chart.Scope) (*query, error) {
 		return nil, cluster.Errorf(cluster.BadRequest, "timeout: must be positive and at most %v", chart.MaxTimeout)
 	}
 	for _, text := range scope.Selectors {
-		if _, err := series.ParseSelector(text); err != nil {
+		if _, err := selector.Parse(text); err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}
 	}

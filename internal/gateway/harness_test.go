@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/format/slice"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
@@ -244,7 +245,7 @@ func (n *testNode) read(ctx context.Context, group cluster.GroupID, index uint64
 	for _, s := range candidates {
 		view := s.view
 		if slices.Contains(sel.IDs, view.ID) || cluster.HomeOf(view.Series.Device, len(n.w.cut)) == group &&
-			(slices.Contains(sel.Exact, view.Series) || slices.ContainsFunc(sel.Selectors, func(s series.Selector) bool { return s.Matches(view.Series) })) {
+			(slices.Contains(sel.Exact, view.Series) || slices.ContainsFunc(sel.Selectors, func(s selector.Selector) bool { return s.Matches(view.Series) })) {
 			view.First = sel.First
 			reading.Views = append(reading.Views, view)
 		}

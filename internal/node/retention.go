@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 // maxRetentionRules bounds the work for each new series.
@@ -146,7 +146,7 @@ func (l ruleList) with(change admin.RetentionChange) (ruleList, error) {
 
 // checkPrice holds the rules to the budget of one request, since every group keeps them compiled.
 func (l ruleList) checkPrice() error {
-	var budget series.Budget
+	var budget selector.Budget
 	for _, r := range l {
 		if err := budget.AddSelectors(r.Selector); err != nil {
 			return cluster.Errorf(cluster.BadRequest, "selector: %v", err)
@@ -157,13 +157,13 @@ func (l ruleList) checkPrice() error {
 
 // checkReached fails if a rule cannot be read, or if earlier rules leave it no series.
 func (l ruleList) checkReached(at int) error {
-	selectors := make([]series.Selector, at+1)
+	selectors := make([]selector.Selector, at+1)
 	for i, r := range l[:at+1] {
 		if r.Selector == "" {
 			continue
 		}
 		var err error
-		selectors[i], err = series.ParseSelector(r.Selector)
+		selectors[i], err = selector.Parse(r.Selector)
 		if err != nil {
 			return cluster.Errorf(cluster.BadRequest, "selector: %v", err)
 		}
@@ -225,14 +225,14 @@ func (l ruleList) losses(changed ruleList, selector string, now int64) (losses [
 	return losses
 }
 
-// selectors maps each rule to the selectors that pick its series: see series.RuleSelectors.
+// selectors maps each rule to the selectors that pick its series: see selector.RuleSelectors.
 func (l ruleList) selectors() map[string][]string {
 	var texts []string
 	for _, r := range l {
 		texts = append(texts, r.Selector)
 	}
 	selectors := map[string][]string{}
-	for i, parts := range series.RuleSelectors(texts) {
+	for i, parts := range selector.RuleSelectors(texts) {
 		selectors[texts[i]] = parts
 	}
 	return selectors

@@ -14,6 +14,7 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -25,7 +26,7 @@ const (
 	// maxAlternatives bounds the selectors that FROM and WHERE expand to.
 	maxAlternatives = 256
 	// maxConjuncts bounds the conditions that AND joins. Each takes two of a selector's quoted strings.
-	maxConjuncts = series.MaxMatchers / 2
+	maxConjuncts = selector.MaxMatchers / 2
 )
 
 // filter is a condition on labels as alternatives, each a list of matchers in selector syntax that must all
@@ -244,7 +245,7 @@ func (s *session) scope(sel selection) (*chart.Scope, error) {
 		return nil, nil
 	}
 	scope := &chart.Scope{Start: sel.start, End: sel.end, Timeout: chart.DefaultTimeout, Client: s.client}
-	var budget series.Budget
+	var budget selector.Budget
 	for _, matchers := range sel.labels {
 		text := "{" + strings.Join(matchers, ",") + "}"
 		if err := budget.AddSelectors(text); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 	"github.com/shardline/shardline/internal/sampling/reference"
@@ -74,7 +75,7 @@ func (s *fakeStore) Series(_ context.Context, scope *chart.Scope, limit int) (st
 	inRange, _ := reference.Clip(s.t, s.v, scope.Start, scope.End)
 	for _, one := range s.series {
 		for _, text := range scope.Selectors {
-			selector, err := series.ParseSelector(text)
+			selector, err := selector.Parse(text)
 			if err != nil {
 				return "", nil, refuse("%v", err)
 			}
@@ -377,7 +378,7 @@ func TestPatternsKeepTheirMeaning(t *testing.T) {
 		`^(a|b)$`: true, `^a$|^ab$`: true, `(^a$)`: true, `^$`: true, `^a|b$`: false, `a`: false, `^a`: false, `(?m)^a$`: false, `^a*$`: false, ``: false,
 	} {
 		re := regexp.MustCompile(pattern)
-		sel, err := series.ParseSelector("{" + matcher("x", "=~", unanchored(re))[0][0] + "}")
+		sel, err := selector.Parse("{" + matcher("x", "=~", unanchored(re))[0][0] + "}")
 		if err != nil || (sel[0].OneOf != nil) != listed {
 			t.Fatalf("/%s/ gave %v, %v", pattern, sel, err)
 		}

@@ -5,6 +5,7 @@ import (
 
 	ql "github.com/influxdata/influxql"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -24,7 +25,7 @@ const (
 func price(query string, params map[string]any) error {
 	var costliest int64
 	for _, param := range params {
-		var one series.Budget
+		var one selector.Budget
 		value := ql.BindValue(param)
 		err := one.Add(int64(len(value.Value())))
 		if err == nil && value.TokenType() == ql.REGEX {
@@ -35,7 +36,7 @@ func price(query string, params map[string]any) error {
 		}
 		costliest = max(costliest, one.Bytes())
 	}
-	var all series.Budget
+	var all selector.Budget
 	err := all.Add(costliest * int64(strings.Count(query, "$")))
 	for from, i := -1, 0; i < len(query) && err == nil; i++ {
 		if query[i] != '/' || i > 0 && query[i-1] == '\\' {

@@ -11,6 +11,7 @@ import (
 	ql "github.com/influxdata/influxql"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/sampling/fold"
 )
@@ -104,15 +105,15 @@ func (sub *subquery) choose(ctx context.Context, texts []string, start, end int6
 		}
 		sub.found[[2]int64{start, end}] = all
 	}
-	selectors := make([]series.Selector, len(texts))
+	selectors := make([]selector.Selector, len(texts))
 	for i, text := range texts {
 		var err error
-		if selectors[i], err = series.ParseSelector(text); err != nil {
+		if selectors[i], err = selector.Parse(text); err != nil {
 			return nil, refuse("WHERE: %v", err)
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(s fold.Series) bool {
-		return !slices.ContainsFunc(selectors, func(sel series.Selector) bool { return sel.Matches(s.Series) })
+		return !slices.ContainsFunc(selectors, func(sel selector.Selector) bool { return sel.Matches(s.Series) })
 	}), nil
 }
 

@@ -58,3 +58,14 @@ func (d Database) Label(device Device) (Device, error) {
 	labeled, err := AppendDevice(nil, labels)
 	return string(labeled), err
 }
+
+// BucketLabel is stored in no series. To a selector it is DB/POLICY, or DB for the default policy.
+const BucketLabel = "__bucket__"
+
+func bucketOf(d Device) string {
+	database, policy := Value(d, DatabaseLabel), Value(d, PolicyLabel)
+	if policy == "" {
+		return database
+	}
+	return database + "/" + policy
+}

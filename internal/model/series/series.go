@@ -1,4 +1,4 @@
-// Package series names series and devices, and selects them.
+// Package series names series and devices.
 package series
 
 import (
@@ -6,9 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/promql/parser"
 )
 
 //go:generate go tool msgp -file series.go -o series_gen.go -io=false -tests=false
@@ -19,6 +16,9 @@ import (
 type Device = string
 
 const separator = "\xff"
+
+// NameLabel is the label under which a selector sees a series' name.
+const NameLabel = "__name__"
 
 // Series is a name on a device.
 type Series struct {
@@ -74,8 +74,8 @@ func Value(d Device, name string) string {
 	return ""
 }
 
-// valueOf is Value, but also knows NameLabel.
-func (s Series) valueOf(label string) string {
+// ValueOf is Value, but also knows NameLabel.
+func (s Series) ValueOf(label string) string {
 	if label == NameLabel {
 		return s.Name
 	}
@@ -90,7 +90,7 @@ func (s Series) String() string {
 		terms, name = append(terms, quote(name)), ""
 	}
 	for label, value := range Labels(s.Device) {
-		if !model.LegacyValidation.IsValidLabelName(label) {
+		if !isWord(label, "_") {
 			label = quote(label)
 		}
 		terms = append(terms, label+"="+quote(value))
@@ -106,14 +106,25 @@ func quote(text string) string {
 	return strings.ReplaceAll(strconv.Quote(text), "\ufffd", `\ufffd`)
 }
 
+// keywords are the words that Prometheus' lexer does not take for names. The lexer would bring most of Prometheus into
+// the Go client, so only a test consults it.
+var keywords = strings.Fields(`and or unless atan2 sum avg count min max group stddev stdvar topk bottomk count_values quantile limitk limit_ratio
+	offset smoothed anchored by without on ignoring group_left group_right bool start end step range max_of min_of inf nan`)
+
 // isBareName reports whether a selector may begin with this name, unquoted.
 func isBareName(name string) bool {
-	if !model.LegacyValidation.IsValidMetricName(name) {
-		return false
+	return isWord(name, "_:") && !slices.Contains(keywords, strings.ToLower(name))
+}
+
+// isWord reports whether text is ASCII letters, digits and the given marks, and begins with no digit.
+func isWord(text, marks string) bool {
+	for i, c := range text {
+		letter, digit := 'a' <= c|0x20 && c|0x20 <= 'z', '0' <= c && c <= '9'
+		if !letter && (!digit || i == 0) && !strings.ContainsRune(marks, c) {
+			return false
+		}
 	}
-	var item parser.Item
-	parser.Lex(name).NextItem(&item)
-	return item.Val == name && (item.Typ == parser.IDENTIFIER || item.Typ == parser.METRIC_IDENTIFIER)
+	return text != ""
 }
 
 // Compare orders series by name, and then label by label.

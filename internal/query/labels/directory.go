@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -77,7 +78,7 @@ func current(lists []*labelList, labeled cluster.Cut, g int) *labelList {
 // Need is the labels without which a selector matches nothing: one from each of these sets.
 type Need [][]uint32
 
-func needsOf(selector series.Selector) (n Need) {
+func needsOf(selector selector.Selector) (n Need) {
 	for _, m := range selector {
 		if m.Label == series.NameLabel || m.OneOf == nil || slices.Contains(m.OneOf, "") {
 			continue
@@ -104,7 +105,7 @@ func (l *labelList) meets(n Need) bool {
 func Needs(selectors []string) []Need {
 	wanted := make([]Need, len(selectors))
 	for i, text := range selectors {
-		selector, _ := series.ParseSelector(text) // the gateway has checked it
+		selector, _ := selector.Parse(text) // the gateway has checked it
 		wanted[i] = needsOf(selector)
 	}
 	return wanted

@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 	"github.com/shardline/shardline/internal/storage/home"
@@ -42,10 +42,10 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 		sel.MaxSeries, sel.OnlyLast = wire.MaxAggregateSeries, of.Single() && of.Functions == chart.SetOf(chart.Last)
 	}
 	if req.All {
-		sel.Selectors = []series.Selector{{}}
+		sel.Selectors = []selector.Selector{{}}
 	}
 	for _, text := range req.Selectors {
-		selector, err := series.ParseSelector(text)
+		selector, err := selector.Parse(text)
 		if err != nil {
 			return nil, fmt.Errorf("decode %s: %w", wire.ResolveMethod, err)
 		}

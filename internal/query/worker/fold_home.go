@@ -7,6 +7,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/fold"
@@ -39,7 +40,7 @@ func (t *foldTask) answerHome(ask *wire.FoldAsk) ([]byte, error) {
 	w, h := t.worker, &homeFold{foldTask: t, batches: batcher{plan: t.plan}}
 	sel := home.Selection{First: t.spec.Start, Last: t.spec.Last(), Exact: ask.Exact, Layout: ask.Layout, MaxSeries: wire.MaxAggregateSeries}
 	for _, text := range t.Selectors {
-		selector, err := series.ParseSelector(text)
+		selector, err := selector.Parse(text)
 		if err != nil {
 			return nil, err
 		}

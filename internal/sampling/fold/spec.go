@@ -13,6 +13,7 @@ import (
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/formula"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -105,7 +106,7 @@ type Plan struct {
 	// Functions is what is needed of those that slices and levels store.
 	Functions chart.Functions
 
-	tests     []series.Selector // of each operand
+	tests     []selector.Selector // of each operand
 	squares   bool
 	area      Op   // the Op that needs it
 	histogram bool // of the values
@@ -133,11 +134,11 @@ func NewPlan(s *Spec) (*Plan, error) {
 	p.settles = p.histogram && !slices.Contains(s.Reducers, Reducer{Op: Distinct})
 	p.open = p.kept.Op != "" && len(s.Where) > 0 ||
 		p.histogram && !slices.ContainsFunc(s.Reducers, func(r Reducer) bool { return r.Op == Median || r.Op == Percentile })
-	p.tests = make([]series.Selector, len(s.Operands))
+	p.tests = make([]selector.Selector, len(s.Operands))
 	for i, o := range s.Operands {
 		if o.Field == "" {
 			var err error
-			if p.tests[i], err = series.ParseSelector(o.Selector); err != nil {
+			if p.tests[i], err = selector.Parse(o.Selector); err != nil {
 				return nil, err
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/leaders"
@@ -85,11 +86,11 @@ func parseRules(rules []state.Rule) (parsed []state.Rule) {
 	for i, rule := range rules {
 		texts[i] = rule.Selector
 	}
-	for i, parts := range series.RuleSelectors(texts) {
+	for i, parts := range selector.RuleSelectors(texts) {
 		for _, text := range parts {
 			rule := rules[i]
 			rule.Parsed = true
-			if selector, err := series.ParseSelector(text); err == nil {
+			if selector, err := selector.Parse(text); err == nil {
 				rule.Conditions = selector.Conditions()
 			} else if text != "" { // it might have protected anything
 				rule.KeepFrom = math.MinInt64
@@ -101,7 +102,7 @@ func parseRules(rules []state.Rule) (parsed []state.Rule) {
 }
 
 func namesBucket(rule state.Rule) bool {
-	return slices.ContainsFunc(rule.Conditions, func(c series.Condition) bool { return c.Label == series.BucketLabel })
+	return slices.ContainsFunc(rule.Conditions, func(c selector.Condition) bool { return c.Label == series.BucketLabel })
 }
 
 // serveRetention takes a version of the topology for an index.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"testing"
 
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -17,7 +17,7 @@ func TestAReadGivesUpItsCoreToFetchSealedPoints(t *testing.T) {
 		index := r.Host.Status(0).Applied
 		r.store(line{"a", 1, r.now() + 1})
 		r.must(r.Leaders.Seal(ctx))
-		sel := &home.Selection{Selectors: []series.Selector{{}}, Last: math.MaxInt64}
+		sel := &home.Selection{Selectors: []selector.Selector{{}}, Last: math.MaxInt64}
 		began, away := r.process.Now(), 0
 		reading, err := r.Home.ReadOnCore(ctx, 0, index, sel, func(_ context.Context, wait func() error) error {
 			r.require(r.process.Now() == began, "it has waited on its core")

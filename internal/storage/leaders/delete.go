@@ -10,7 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -188,13 +188,13 @@ func (c *Client) deleteSome(ctx context.Context, req DeleteRequest) (*DeleteRepl
 
 // Target parses the request's selectors.
 func (req *DeleteRequest) Target() (*state.Target, error) {
-	selectors := make([]series.Selector, len(req.Selectors)+len(req.Except)+1)
+	selectors := make([]selector.Selector, len(req.Selectors)+len(req.Except)+1)
 	for i, text := range slices.Concat(req.Selectors, req.Except, []string{req.Only}) {
 		if text == "" {
 			continue
 		}
 		var err error
-		selectors[i], err = series.ParseSelector(text)
+		selectors[i], err = selector.Parse(text)
 		if err != nil {
 			return nil, cluster.Errorf(cluster.BadRequest, "series: %v", err)
 		}

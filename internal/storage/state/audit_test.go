@@ -3,6 +3,7 @@ package state
 import (
 	"testing"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -42,7 +43,7 @@ func TestAnAuditFindsAReplicaThatDiffers(t *testing.T) {
 func TestParsedRulesIgnoreTheirText(t *testing.T) {
 	s := script{New(0)}
 	s.apply(&Write{}, fleetPart(1, 2, 5).Data)
-	conditions := []series.Condition{{Label: series.NameLabel, Values: []string{s.index.series[1].name}}}
+	conditions := []selector.Condition{{Label: series.NameLabel, Values: []string{s.index.series[1].name}}}
 	s.apply(&Retain{Rules: []Rule{{Selector: "{unreadable", KeepFrom: 9, Parsed: true, Conditions: conditions}}}, nil)
 	for range 2 {
 		if first, second := s.index.series[0], s.index.series[1]; first.keepFrom == 9 || second.keepFrom != 9 || second.rule != 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -20,15 +21,15 @@ const (
 
 // Target is the points that a delete is about.
 type Target struct {
-	Selectors   []series.Selector
+	Selectors   []selector.Selector
 	Exact       []series.Series
-	Only        series.Selector   // of those, only the series that it picks
-	Except      []series.Selector // and none of these does
-	First, Last int64             // inclusive
+	Only        selector.Selector   // of those, only the series that it picks
+	Except      []selector.Selector // and none of these does
+	First, Last int64               // inclusive
 }
 
 func (t *Target) allows(name series.Series) bool {
-	return t.Only.Matches(name) && !slices.ContainsFunc(t.Except, func(sel series.Selector) bool { return sel.Matches(name) })
+	return t.Only.Matches(name) && !slices.ContainsFunc(t.Except, func(sel selector.Selector) bool { return sel.Matches(name) })
 }
 
 // Devices returns, in order, the devices from a key on that may have points of the target.
@@ -58,7 +59,7 @@ func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries in
 		exact[name] = true
 	}
 	picks := func(name series.Series) bool {
-		return (exact[name] || slices.ContainsFunc(target.Selectors, func(sel series.Selector) bool { return sel.Matches(name) })) &&
+		return (exact[name] || slices.ContainsFunc(target.Selectors, func(sel selector.Selector) bool { return sel.Matches(name) })) &&
 			target.allows(name)
 	}
 	s.mu.RLock()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -116,7 +117,7 @@ type Rule struct {
 	KeepNanos int64 // what KeepFrom was worked out from; only leaders read it
 	// If the rule is Parsed, Conditions say which series it matches, and Selector is only its name.
 	Parsed     bool
-	Conditions []series.Condition
+	Conditions []selector.Condition
 }
 
 // Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once

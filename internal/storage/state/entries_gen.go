@@ -5,6 +5,7 @@ package state
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -1609,7 +1610,7 @@ func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if cap(z.Conditions) >= int(zb0002) {
 			z.Conditions = (z.Conditions)[:zb0002]
 		} else {
-			z.Conditions = make([]series.Condition, zb0002)
+			z.Conditions = make([]selector.Condition, zb0002)
 		}
 		for za0001 := range z.Conditions {
 			bts, err = z.Conditions[za0001].UnmarshalMsg(bts)

@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -44,13 +45,13 @@ func TestAForgottenSeriesLeavesNothingButItsID(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantLabels, _ := never.Labels(100)
-	selector, _ := series.ParseSelector(`{turbine=~"T2|T5"}`)
+	two, _ := selector.Parse(`{turbine=~"T2|T5"}`)
 	for _, s := range []script{s, restored} {
 		if labels, _ := s.Labels(100); s.IndexBytes() != never.IndexBytes() || !slices.Equal(labels, wantLabels) {
 			t.Errorf("%d bytes and %d labels are left, want %d and %d", s.IndexBytes(), len(labels), never.IndexBytes(), len(wantLabels))
 		}
 		s.apply(&Write{ID: WriteID{Low: 1}}, fleetPart(6, 1, 6).Data)
-		reading, _, err := s.Read(5, &Selection{Selectors: []series.Selector{selector}, Last: math.MaxInt64})
+		reading, _, err := s.Read(5, &Selection{Selectors: []selector.Selector{two}, Last: math.MaxInt64})
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -110,7 +111,7 @@ func TestALongScanLetsEntriesIn(t *testing.T) {
 	for s.mu.TryRLock() { // until the entry waits
 		s.mu.RUnlock()
 	}
-	rd := reading{s: s.State, index: 1, sel: &Selection{Selectors: []series.Selector{{}}, Last: math.MaxInt64}}
+	rd := reading{s: s.State, index: 1, sel: &Selection{Selectors: []selector.Selector{{}}, Last: math.MaxInt64}}
 	_, err := rd.choose()
 	s.mu.RUnlock()
 	if !cluster.Is(err, cluster.SnapshotExpired) {

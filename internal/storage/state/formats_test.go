@@ -9,7 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 // history has a write, a seal, a write with a conflict and a replay, and a bulk job. Its entries start at index 1.
@@ -49,7 +49,7 @@ func TestVersion1EntriesAndSnapshotsGiveTheSameState(t *testing.T) {
 		t.Fatal(err)
 	}
 	describe := func(s *State) []any {
-		reading, _, err := s.Read(6, &Selection{Selectors: []series.Selector{{}}, Last: math.MaxInt64})
+		reading, _, err := s.Read(6, &Selection{Selectors: []selector.Selector{{}}, Last: math.MaxInt64})
 		if err != nil || len(reading.Views) != 4 || len(reading.Views[3].Runs) != 2 || len(reading.Views[3].T) != 1 {
 			t.Fatalf("read %+v: %v", reading, err)
 		}

@@ -3,13 +3,14 @@ package state
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
 // match calls found for each series that the selector picks, perhaps twice, until found returns false.
 // It calls pause before each device that it tries, and ends if that returns false. The index may change during
 // a pause: series that come or go then may be found or not.
-func (x *index) match(sel series.Selector, pause func() bool, found func(*record) bool) {
+func (x *index) match(sel selector.Selector, pause func() bool, found func(*record) bool) {
 	byName, byLabel := x.narrowest(sel)
 	switch {
 	case byLabel != nil:
@@ -35,7 +36,7 @@ func (x *index) match(sel series.Selector, pause func() bool, found func(*record
 
 // narrowest returns the matchers whose lists in the index are shortest: one for names, and one for a label
 // unless going by names alone is less work. Either may be nil.
-func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher) {
+func (x *index) narrowest(sel selector.Selector) (byName, byLabel *selector.Matcher) {
 	nameCount, deviceCount := len(x.series), len(x.devices)
 	for i := range sel {
 		m, count := &sel[i], 0
@@ -68,7 +69,7 @@ func (x *index) narrowest(sel series.Selector) (byName, byLabel *series.Matcher)
 }
 
 // matchDevice tries the series of a device whose labels match: those that byName lists, or all.
-func matchDevice(sel series.Selector, d *device, byName *series.Matcher, found func(*record) bool) (more bool) {
+func matchDevice(sel selector.Selector, d *device, byName *selector.Matcher, found func(*record) bool) (more bool) {
 	stops := func(r *record) bool { return matchesName(sel, r) && !found(r) }
 	if byName == nil {
 		return !slices.ContainsFunc(d.series, stops)
@@ -79,7 +80,7 @@ func matchDevice(sel series.Selector, d *device, byName *series.Matcher, found f
 	})
 }
 
-func matchEach(sel series.Selector, records []*record, pause func() bool, found func(*record) bool) (more bool) {
+func matchEach(sel selector.Selector, records []*record, pause func() bool, found func(*record) bool) (more bool) {
 	var (
 		last    *device
 		matches bool
@@ -98,7 +99,7 @@ func matchEach(sel series.Selector, records []*record, pause func() bool, found 
 	return true
 }
 
-func matchesLabels(sel series.Selector, d *device) bool {
+func matchesLabels(sel selector.Selector, d *device) bool {
 	for i := range sel {
 		if m := &sel[i]; m.Label != series.NameLabel && !m.Matches(series.Value(d.key, m.Label)) {
 			return false
@@ -107,7 +108,7 @@ func matchesLabels(sel series.Selector, d *device) bool {
 	return true
 }
 
-func matchesName(sel series.Selector, r *record) bool {
+func matchesName(sel selector.Selector, r *record) bool {
 	for i := range sel {
 		if m := &sel[i]; m.Label == series.NameLabel && !m.Matches(r.name) {
 			return false

@@ -12,6 +12,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -142,7 +143,7 @@ func TestAListingAllocatesLittleForEachSeries(t *testing.T) {
 	var before, after runtime.MemStats
 	seen := 0
 	runtime.ReadMemStats(&before)
-	_, _, err := s.Read(1, &Selection{Selectors: []series.Selector{{}}, Last: 9, NamesOnly: true, Visit: func(views []View) { seen += len(views) }})
+	_, _, err := s.Read(1, &Selection{Selectors: []selector.Selector{{}}, Last: 9, NamesOnly: true, Visit: func(views []View) { seen += len(views) }})
 	runtime.ReadMemStats(&after)
 	if each := (after.TotalAlloc - before.TotalAlloc) / count; err != nil || seen != count || each > most {
 		t.Errorf("%d series took %d bytes each: %v", seen, each, err)

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
@@ -70,7 +71,7 @@ func (w *world) expire() {
 	for _, s := range testSeries {
 		old, from := w.keepFrom(s, w.index), int64(math.MinInt64)
 		for _, r := range slices.Backward(entry.Rules) {
-			if selector, _ := series.ParseSelector(r.Selector); r.Selector == "" || selector.Matches(s) {
+			if sel, _ := selector.Parse(r.Selector); r.Selector == "" || sel.Matches(s) {
 				from = r.KeepFrom
 			}
 		}
@@ -83,10 +84,10 @@ func (w *world) expire() {
 
 // delete takes one device at a time, and now and then does so twice over, as a repeated request would.
 func (w *world) delete() {
-	selector, _ := series.ParseSelector([]string{`power`, `{turbine="T2"}`, `{turbine=~".+"}`}[w.rng.IntN(3)])
+	sel, _ := selector.Parse([]string{`power`, `{turbine="T2"}`, `{turbine=~".+"}`}[w.rng.IntN(3)])
 	first := []int64{w.now - w.rng.Int64N(30), w.rng.Int64N(testSpan) - testSpan/4}[w.rng.IntN(2)]
 	target := &Target{
-		Selectors: []series.Selector{selector}, First: first, Last: first + w.rng.Int64N(1<<w.rng.IntN(9)),
+		Selectors: []selector.Selector{sel}, First: first, Last: first + w.rng.Int64N(1<<w.rng.IntN(9)),
 	}
 	if w.rng.IntN(20) == 0 {
 		target.First, target.Last = math.MinInt64, math.MaxInt64

@@ -6,22 +6,23 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/head"
 )
 
 // Selection picks series of one group, and a span of time.
 type Selection struct {
-	Selectors   []series.Selector // bring the series that may have points in the span
-	Exact       []series.Series   // those that exist come as if a selector matched them
-	IDs         []uint32          // series that an earlier Read returned
-	First, Last int64             // inclusive
-	MaxSeries   int               // more matches fail with cluster.OverBudget; zero is no limit
-	NamesOnly   bool              // leave Runs, T and V empty
-	Layout      uint64            // from an earlier Read of this index, on any replica, to get the same Runs, T and V
-	Since       uint64            // if not zero, an earlier index, for View.UnchangedBefore
-	OnlyLast    bool              // lets each View begin as late as still includes its last point
-	Room        *Room             // if not nil, the views lie in it, and last only until the next Read that is given it
+	Selectors   []selector.Selector // bring the series that may have points in the span
+	Exact       []series.Series     // those that exist come as if a selector matched them
+	IDs         []uint32            // series that an earlier Read returned
+	First, Last int64               // inclusive
+	MaxSeries   int                 // more matches fail with cluster.OverBudget; zero is no limit
+	NamesOnly   bool                // leave Runs, T and V empty
+	Layout      uint64              // from an earlier Read of this index, on any replica, to get the same Runs, T and V
+	Since       uint64              // if not zero, an earlier index, for View.UnchangedBefore
+	OnlyLast    bool                // lets each View begin as late as still includes its last point
+	Room        *Room               // if not nil, the views lie in it, and last only until the next Read that is given it
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
 }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -27,9 +28,9 @@ func parseRules(plain []Rule, known rules) rules {
 		case i < len(known) && known[i].matchesAs(r) && known[i].KeepFrom != math.MinInt64:
 			p.selector = known[i].selector
 		case r.Parsed || r.Selector == "":
-			p.selector, err = series.NewFilter(r.Conditions)
+			p.selector, err = selector.NewFilter(r.Conditions)
 		default: // it was logged before cluster.Release4
-			p.selector, err = series.ParseSelector(r.Selector)
+			p.selector, err = selector.Parse(r.Selector)
 		}
 		if err != nil {
 			// A rule that cannot be read might have protected anything: keep all that no earlier rule matches.
@@ -41,7 +42,7 @@ func parseRules(plain []Rule, known rules) rules {
 
 func (r Rule) matchesAs(other Rule) bool {
 	return r.Selector == other.Selector && r.Parsed == other.Parsed &&
-		slices.EqualFunc(r.Conditions, other.Conditions, func(a, b series.Condition) bool {
+		slices.EqualFunc(r.Conditions, other.Conditions, func(a, b selector.Condition) bool {
 			return a.Label == b.Label && a.Negated == b.Negated && a.Pattern == b.Pattern && slices.Equal(a.Values, b.Values)
 		})
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 // split returns the child, and checks that a repeat of the entry does nothing.
@@ -21,7 +21,7 @@ func (r replayed) split() replayed {
 
 // homes returns where the devices belong that the group shows at an index, once for each series.
 func (r replayed) homes(index uint64) (homes []cluster.GroupID) {
-	reading, _, err := r.Read(index, &Selection{Selectors: []series.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64})
+	reading, _, err := r.Read(index, &Selection{Selectors: []selector.Selector{{}}, First: math.MinInt64, Last: math.MaxInt64})
 	r.want("the index can be read", err == nil)
 	for _, v := range reading.Views {
 		r.want("a series has its unsealed point and its run", len(v.T) == 1 && len(v.Runs) == 1 && v.Runs[0].File.ID.Group == r.group)

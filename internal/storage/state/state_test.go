@@ -8,6 +8,7 @@ import (
 
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -30,17 +31,17 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 		`s3`, `nothing`, `s3{turbine="T4"}`, `{turbine="T4"}`, `{turbine=~"T1|T2|T1",site="S1"}`, `{__name__=~"s1|s2",site="S0"}`,
 		`{__name__=~"s1.*"}`, `s1{turbine!="T1"}`, `s1{absent=""}`, `s1{absent=~"|x"}`, `s1{turbine="none"}`, `{site!~"S0",turbine=~".+"}`,
 	} {
-		selector, err := series.ParseSelector(text)
+		sel, err := selector.Parse(text)
 		if err != nil {
 			t.Fatal(err)
 		}
 		var got, want []series.Series
 		for _, r := range s.index.series {
-			if selector.Matches(r.series()) {
+			if sel.Matches(r.series()) {
 				want = append(want, r.series())
 			}
 		}
-		reading, _, err := s.Read(1, &Selection{Selectors: []series.Selector{selector, selector}, Last: math.MaxInt64, MaxSeries: max(1, len(want))})
+		reading, _, err := s.Read(1, &Selection{Selectors: []selector.Selector{sel, sel}, Last: math.MaxInt64, MaxSeries: max(1, len(want))})
 		if err != nil {
 			t.Fatalf("%s: %v", text, err)
 		}
@@ -51,7 +52,7 @@ func TestTheIndexFindsWhatAScanFinds(t *testing.T) {
 			t.Errorf("%s: got %v, want %v", text, got, want)
 		}
 		if len(want) > 1 {
-			_, _, err := s.Read(1, &Selection{Selectors: []series.Selector{selector}, Last: math.MaxInt64, MaxSeries: len(want) - 1})
+			_, _, err := s.Read(1, &Selection{Selectors: []selector.Selector{sel}, Last: math.MaxInt64, MaxSeries: len(want) - 1})
 			if !cluster.Is(err, cluster.OverBudget) {
 				t.Errorf("%s: one match too many gave %v", text, err)
 			}
@@ -99,7 +100,7 @@ func TestAPositionIsQuietBackToTheLastNewLabel(t *testing.T) {
 func TestDeleteIsStaleOnceItsDeviceHasANewSeries(t *testing.T) {
 	s := New(0)
 	s.Apply(1, 1, Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(1, 1, 5).Data))
-	target := &Target{Selectors: []series.Selector{{}}, Last: 9}
+	target := &Target{Selectors: []selector.Selector{{}}, Last: 9}
 	devices, _ := s.Devices(target, "")
 	entry, _ := s.PlanDelete(target, devices, 1)
 	entry.Sealed = []int64{0}

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/selector"
 )
 
 func TestClassForms(t *testing.T) {
@@ -38,7 +38,7 @@ func TestPanelsSelectTheBoardOnce(t *testing.T) {
 			if rank%2 == 0 && panel.width() > 10 {
 				t.Fatalf("board %d has a panel of %d series", rank, panel.width())
 			}
-			selector, err := series.ParseSelector(panel.selector(f))
+			selector, err := selector.Parse(panel.selector(f))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -23,7 +24,7 @@ const (
 type retention []retentionRule
 
 type retentionRule struct {
-	selector series.Selector
+	selector selector.Selector
 	keep     time.Duration // zero is forever
 }
 
@@ -93,7 +94,7 @@ func parseRetention(listed []admin.RetentionRule) (rules retention, err error) {
 		}
 		rule := retentionRule{keep: r.Keep}
 		if r.Selector != "" {
-			rule.selector, err = series.ParseSelector(r.Selector)
+			rule.selector, err = selector.Parse(r.Selector)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("retention rule %s: %w", r.Selector, err)

@@ -16,6 +16,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
+	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -101,7 +102,7 @@ func (j *job) csvExport() export {
 		})
 	}
 	return exportRows(rows, func(cells []string) (series.Series, error) {
-		selector, err := series.ParseSelector(strings.Join(cells, ","))
+		selector, err := selector.Parse(strings.Join(cells, ","))
 		labels := map[string]string{}
 		for _, m := range selector {
 			if len(m.OneOf) != 1 {

@@ -1,4 +1,4 @@
-package series
+package selector
 
 import (
 	"regexp"
@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // maxShadowCases bounds how many combinations of listed values ShadowedBy tries.
@@ -46,7 +48,7 @@ func (sel Selector) shadowedBy(others []Selector, cases *int) (places []int) {
 
 // within reports whether other surely picks all that sel does.
 func (sel Selector) within(other Selector) bool {
-	known := append(slices.Clip(sel), Matcher{Label: NameLabel, noneOf: []string{""}}) // every series has a name
+	known := append(slices.Clip(sel), Matcher{Label: series.NameLabel, noneOf: []string{""}}) // every series has a name
 	return !slices.ContainsFunc(other, func(wide Matcher) bool {
 		return wide.pattern() != ".*" && !slices.ContainsFunc(known, func(m Matcher) bool { return m.Label == wide.Label && m.within(&wide) })
 	})

@@ -1,10 +1,12 @@
-package series
+package selector
 
 import (
 	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // longestPlain keeps a plain selector far from every limit on cost.
@@ -23,7 +25,7 @@ func parsePlain(text string) Selector {
 		sel = appendPlainList(sel, rest)
 	}
 	if name != "" && sel != nil {
-		sel = append(sel, Matcher{Label: NameLabel, OneOf: []string{name}})
+		sel = append(sel, Matcher{Label: series.NameLabel, OneOf: []string{name}})
 	}
 	if len(sel) == 0 || len(sel) > MaxMatchers {
 		return nil
@@ -65,7 +67,7 @@ func appendPlainList(sel Selector, text string) Selector {
 		case "!~":
 			m.noneOf = plainChoices(value)
 		}
-		if label == "" || label == BucketLabel || !closed || m.OneOf == nil && m.noneOf == nil {
+		if label == "" || label == series.BucketLabel || !closed || m.OneOf == nil && m.noneOf == nil {
 			return nil
 		}
 		sel, text = append(sel, m), strings.TrimLeft(rest, " ")

@@ -1,4 +1,4 @@
-package series
+package selector
 
 import (
 	"errors"
@@ -29,7 +29,7 @@ type Budget struct {
 func (b *Budget) Bytes() int64 { return b.bytes }
 
 // AddSelectors fails if one is past the limits of a selector, or if the budget is spent.
-// It leaves syntax errors to ParseSelector.
+// It leaves syntax errors to Parse.
 func (b *Budget) AddSelectors(texts ...string) (err error) {
 	for i := 0; i < len(texts) && err == nil; i++ {
 		if sel := parsePlain(texts[i]); sel != nil {

@@ -1,4 +1,4 @@
-package series
+package selector
 
 import (
 	"slices"
@@ -29,7 +29,7 @@ func TestShadowedBy(t *testing.T) {
 		{`power`, []string{`{site=~".+"}`}, nil},
 	} {
 		parse := func(text string) Selector {
-			sel, err := ParseSelector(text)
+			sel, err := Parse(text)
 			if err != nil {
 				t.Fatal(err)
 			}

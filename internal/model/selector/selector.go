@@ -1,4 +1,5 @@
-package series
+// Package selector picks series by Prometheus' selectors, and bounds what those may cost.
+package selector
 
 import (
 	"slices"
@@ -9,15 +10,13 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/shardline/shardline/internal/base/cache"
+	"github.com/shardline/shardline/internal/model/series"
 )
-
-// NameLabel is the label under which a Matcher sees a series' name.
-const NameLabel = "__name__"
 
 // Limits of one selector.
 const (
 	MaxSelectorBytes = 64 << 10
-	MaxMatchers      = 2 * MaxLabels
+	MaxMatchers      = 2 * series.MaxLabels
 	// MaxRegexCost bounds the repetitions in all of a selector's regular expressions. Literals and
 	// alternatives are free, a*, a+ and a? cost one, and x{n} costs n times the size of x.
 	MaxRegexCost = 2000
@@ -74,9 +73,9 @@ type parsedSelector struct {
 	bytes    int64
 }
 
-// ParseSelector reads Prometheus' selector syntax. It refuses a selector past the limits of one, but a
+// Parse reads Prometheus' selector syntax. It refuses a selector past the limits of one, but a
 // request's selectors need a Budget too. The result is shared: do not change it.
-func ParseSelector(text string) (Selector, error) {
+func Parse(text string) (Selector, error) {
 	if sel := parsePlain(strings.Clone(text)); sel != nil {
 		return sel, nil
 	}
@@ -114,7 +113,7 @@ func newMatcher(m *labels.Matcher) Matcher {
 		values = measurePattern(m.Value).values()
 	}
 	switch {
-	case values == nil || m.Name == BucketLabel: // no index has its values
+	case values == nil || m.Name == series.BucketLabel: // no index has its values
 		return Matcher{Label: m.Name, compiled: m}
 	case m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp:
 		return Matcher{Label: m.Name, OneOf: values}
@@ -124,9 +123,9 @@ func newMatcher(m *labels.Matcher) Matcher {
 }
 
 // Matches reports whether the selector picks s.
-func (sel Selector) Matches(s Series) bool {
+func (sel Selector) Matches(s series.Series) bool {
 	for i := range sel {
-		if !sel[i].Matches(s.valueOf(sel[i].Label)) {
+		if !sel[i].Matches(s.ValueOf(sel[i].Label)) {
 			return false
 		}
 	}

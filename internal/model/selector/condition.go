@@ -1,10 +1,12 @@
-package series
+package selector
 
 import (
 	"regexp"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 //go:generate go tool msgp -file condition.go -o condition_gen.go -io=false -tests=false
@@ -58,10 +60,10 @@ func NewFilter(conditions []Condition) (f Filter, err error) {
 }
 
 // Matches reports whether the filter picks s.
-func (f Filter) Matches(s Series) bool {
+func (f Filter) Matches(s series.Series) bool {
 	for i := range f.conditions {
 		c := &f.conditions[i]
-		value := s.valueOf(c.Label)
+		value := s.ValueOf(c.Label)
 		if named := listed(c.Values, value) || f.patterns[i] != nil && f.patterns[i].MatchString(value); named == c.Negated {
 			return false
 		}

@@ -1,13 +1,15 @@
-package series
+package selector
 
 import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
 
 // ruleOf returns the place of the first rule that picks a series, by text and by conditions.
-func ruleOf(t *testing.T, rules []string, s Series) int {
+func ruleOf(t *testing.T, rules []string, s series.Series) int {
 	t.Helper()
 	return slices.IndexFunc(RuleSelectors(rules), func(texts []string) bool {
 		matches := 0
@@ -15,7 +17,7 @@ func ruleOf(t *testing.T, rules []string, s Series) int {
 			if text == "" {
 				return true
 			}
-			sel, err := ParseSelector(text)
+			sel, err := Parse(text)
 			if err != nil {
 				t.Fatalf("%s: %v", text, err)
 			}
@@ -55,10 +57,10 @@ func TestASendersRuleOutlastsTheChangeOfItsLabels(t *testing.T) {
 	} {
 		rules := strings.Split(c.rules, " ")
 		for bucket, want := range c.buckets {
-			database, _ := ParseDatabase(bucket, "")
+			database, _ := series.ParseDatabase(bucket, "")
 			today, _ := database.Label("")
-			for _, device := range []Device{NewDevice(map[string]string{DatabaseLabel: bucket}), today} {
-				if s := (Series{Name: "energy", Device: device}); ruleOf(t, rules, s) != want {
+			for _, device := range []series.Device{series.NewDevice(map[string]string{series.DatabaseLabel: bucket}), today} {
+				if s := (series.Series{Name: "energy", Device: device}); ruleOf(t, rules, s) != want {
 					t.Errorf("under %s, %v has rule %d, want %d", c.rules, s, ruleOf(t, rules, s), want)
 				}
 			}
@@ -71,7 +73,7 @@ func TestRulesThatNameNoBucketStayAsTheyAre(t *testing.T) {
 	if got := slices.Concat(RuleSelectors(rules)...); !slices.Equal(got, rules) {
 		t.Errorf("got %q", got)
 	}
-	raw := Series{Name: "energy", Device: NewDevice(map[string]string{DatabaseLabel: "plant", PolicyLabel: "raw"})}
+	raw := series.Series{Name: "energy", Device: series.NewDevice(map[string]string{series.DatabaseLabel: "plant", series.PolicyLabel: "raw"})}
 	if got := ruleOf(t, []string{`{_db="plant"}`, `{_db="plant/long"}`, ""}, raw); got != 0 {
 		t.Errorf("%v has rule %d, want its database's", raw, got)
 	}

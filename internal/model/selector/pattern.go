@@ -1,4 +1,4 @@
-package series
+package selector
 
 import (
 	"math"

@@ -1,4 +1,4 @@
-package series
+package selector
 
 import (
 	"regexp"
@@ -7,18 +7,9 @@ import (
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
+
+	"github.com/shardline/shardline/internal/model/series"
 )
-
-// BucketLabel is stored in no series. To a selector it is DB/POLICY, or DB for the default policy.
-const BucketLabel = "__bucket__"
-
-func bucketOf(d Device) string {
-	database, policy := Value(d, DatabaseLabel), Value(d, PolicyLabel)
-	if policy == "" {
-		return database
-	}
-	return database + "/" + policy
-}
 
 // RuleSelectors returns, for each of a list of retention rules, selectors that between them pick its series.
 //
@@ -31,14 +22,14 @@ func RuleSelectors(rules []string) [][]string {
 	for i, text := range slices.Backward(rules) {
 		selectors[i] = []string{text}
 		rule, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
-		if err != nil || slices.ContainsFunc(rule, func(m *labels.Matcher) bool { return m.Name == PolicyLabel }) {
+		if err != nil || slices.ContainsFunc(rule, func(m *labels.Matcher) bool { return m.Name == series.PolicyLabel }) {
 			continue
 		}
 		var stored, written, picked matchers // of the two kinds of series; and the buckets that the rule names
 		for _, m := range rule {
 			stored = append(stored, m)
 			switch {
-			case m.Name != DatabaseLabel || !strings.Contains(m.Value, "/"):
+			case m.Name != series.DatabaseLabel || !strings.Contains(m.Value, "/"):
 				written = append(written, m)
 			case m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp:
 				written, picked = append(written, onBucket(m)), append(picked, m)
@@ -51,7 +42,7 @@ func RuleSelectors(rules []string) [][]string {
 			selectors[i] = []string{stored.with(), written.with(inverse(picked[0]))}
 			later = append(later, inverse(onBucket(picked[0])))
 		case len(later) > 0 && slices.ContainsFunc(rule, listsDatabases):
-			noPolicy := labels.MustNewMatcher(labels.MatchEqual, PolicyLabel, "")
+			noPolicy := labels.MustNewMatcher(labels.MatchEqual, series.PolicyLabel, "")
 			selectors[i] = []string{stored.with(noPolicy), slices.Concat(stored, later).with(inverse(noPolicy))}
 		case len(stored) > len(rule):
 			selectors[i] = []string{stored.with()}
@@ -72,7 +63,7 @@ func (list matchers) with(more ...*labels.Matcher) string {
 }
 
 func listsDatabases(m *labels.Matcher) bool {
-	return m.Name == DatabaseLabel && newMatcher(m).OneOf != nil
+	return m.Name == series.DatabaseLabel && newMatcher(m).OneOf != nil
 }
 
 // onBucket turns a matcher of DatabaseLabel into one of BucketLabel.
@@ -80,18 +71,18 @@ func onBucket(m *labels.Matcher) *labels.Matcher {
 	plain := newMatcher(m)
 	values, kind := slices.Concat(plain.OneOf, plain.noneOf), labels.MatchRegexp
 	if values == nil {
-		return labels.MustNewMatcher(m.Type, BucketLabel, m.Value)
+		return labels.MustNewMatcher(m.Type, series.BucketLabel, m.Value)
 	}
 	if plain.noneOf != nil {
 		kind = labels.MatchNotRegexp
 	}
 	for i, value := range values {
-		if database, policy, _ := strings.Cut(value, "/"); policy == "" || policy == DefaultPolicy {
+		if database, policy, _ := strings.Cut(value, "/"); policy == "" || policy == series.DefaultPolicy {
 			value = database
 		}
 		values[i] = regexp.QuoteMeta(value)
 	}
-	return labels.MustNewMatcher(kind, BucketLabel, strings.Join(values, "|"))
+	return labels.MustNewMatcher(kind, series.BucketLabel, strings.Join(values, "|"))
 }
 
 func inverse(m *labels.Matcher) *labels.Matcher {
