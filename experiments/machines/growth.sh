@@ -1,0 +1,90 @@
+#!/usr/bin/env bash
+# Grows a cluster from three nodes under load, and measures the most writes that it takes. See lib.sh.
+#
+#   growth.sh grow HOST TIME [FLAG...]   start three nodes, and the others at that Unix time; the flags are for create
+#   growth.sh born HOST                  start all nodes at once instead
+#   growth.sh peak HOST TIME             from then on, write as fast as the cluster answers
+#   growth.sh stop HOST                  end the nodes and remove their data
+. "$(dirname "$0")/lib.sh"
+nodes=${NODES:-100} port=${PORT:-8400} zero=${3:-$EPOCHSECONDS}
+
+address() { echo "${servers[$1 % ${#servers[@]}]}:$((port + 2 * $1 + ${2:-0}))"; } # NODE, and 1 for the port of other nodes
+addresses() { for ((i = 0; i < $1; i++)); do address "$i"; done; }
+urls() { addresses "$1" | paste -sd,; }
+SHARDLINE_URL=$(urls 3)
+export SHARDLINE_URL
+state() { "$shardline" status --json 2>/dev/null | jq -c '{nodes: (.nodes | length), groups, wanted_groups, moving, problems}' || true; }
+settle() {
+  until now=$(state) && say "$now" && jq -en "${now:-null} | .nodes == $nodes and .groups == .wanted_groups and .moving == 0 and .problems == []" >/dev/null; do
+    sleep 5
+  done
+}
+
+start() { # FROM TO
+  local i
+  for ((i = $1; i < $2; i++)); do
+    ((i % ${#servers[@]} == server)) || continue
+    start_node "n$i" --name "n$i" --failure-domain "n$i" --cores 1 --memory "${MEMORY:-2GiB}" --http ":$((port + 2 * i))" \
+      --listen ":$((port + 2 * i + 1))" --advertise "$(address "$i" 1)" --seed "$(address 0 1),$(address 1 1),$(address 2 1)"
+  done
+}
+create() { until "$shardline" create --nodes "$@"; do sleep 1; done; }
+
+# watch keeps dashboards and writes going to the first three nodes, with no second try, until a while after the last split.
+watch() {
+  local fleet=(--fleet wide --devices 4000 --history 2m)
+  create 3 "$@"
+  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --load-only
+  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --no-seal --no-retry --rate 10 --write-every 10s --duration 30s --windows 100 \
+    --requests "$DIR/requests.csv" >"$LOGS/bench.txt" 2>&1 &
+  settle
+  sleep 60
+  kill -INT $! && wait $! || true
+  tail -n 3 "$LOGS/bench.txt"
+  awk -F, 'NR > 1 {n++; if ($4 > most) most = $4} NR > 1 && $5 != "" {failed++; print}
+    END {printf "%d requests, %d failed, slowest %d ms\n", n, failed, most}' "$DIR/requests.csv"
+}
+
+# total prints a metric's sum over all nodes.
+total() { { for a in $(addresses "$nodes"); do metric "$a" "$1" & done; wait; } | awk '{sum += $1} END {printf "%.0f", sum}'; }
+
+# flood writes for 30 s from a time on. The first generator counts what the nodes store in the last 20.
+flood() { # TIME NAME FLAG...
+  at "$1"
+  timeout -s INT 31 "$shardline" bench --url "$(urls "$nodes")" --part "$part" --load-only --no-seal "${@:3}" >>"$LOGS/peak.txt" 2>&1 &
+  if ((generator == 0)); then
+    at $(($1 + 10))
+    local points cpu
+    points=$(total shardline_http_points_total) cpu=$(total process_cpu_seconds_total)
+    at $(($1 + 30))
+    say "$2: $((($(total shardline_http_points_total) - points) / 20000)) thousand points/s, on $((($(total process_cpu_seconds_total) - cpu) / 20)) cores"
+  fi
+  wait
+}
+
+case $1 in
+grow)
+  start 0 3
+  if ((generator == 0)); then
+    watch "${@:4}" &
+    watcher=$!
+  fi
+  at 0
+  start 3 "$nodes"
+  if ((generator == 0)); then wait "$watcher"; fi
+  ;;
+born)
+  start 0 "$nodes"
+  if ((generator == 0)); then create "$nodes" && settle; fi
+  ;;
+peak)
+  ((generator >= 0)) || exit 0
+  flood 0 "collectors, 12,000 points of 200 devices" --fleet wide --devices 4000 --end "$(rfc3339 -86400)" --history 6h --lines oldest --workers 64
+  flood 45 "5,000 points of one device" --fleet scada --devices 1000 --end "$(rfc3339 0)" --history 1d --traffic posts --write-every 67s --lines oldest --workers 128
+  flood 90 "bulk" --fleet walk --devices 4000 --end "$(rfc3339 0)" --history 90d --workers 32
+  ;;
+stop)
+  for file in "$DIR"/*.pid; do [[ ! -f $file ]] || stop_node "$(basename "$file" .pid)" KILL; done
+  rm -r "$DIR"
+  ;;
+esac
