@@ -21,6 +21,7 @@ import (
 
 const (
 	scrubBytesPerSecond = 8 << 20
+	leastScrubRead      = 32 << 10 // a shorter one costs as much
 	// The scrub rests for scrubRest between passes, and for scrubRestFactor times as long as a pass took.
 	scrubRest       = 20 * time.Second
 	scrubRestFactor = 4
@@ -143,14 +144,17 @@ func (s *Store) checksum(ctx context.Context, c *localCopy, scrubbing bool) (uin
 	for offset := int64(0); ; offset += int64(len(buf)) {
 		n, err := s.pager.ReadOnce(ctx, file, buf, offset)
 		_, _ = hash.Write(buf[:n])
-		if errors.Is(err, io.EOF) {
-			return hash.Sum64(), nil
-		}
-		if err == nil && scrubbing {
-			err = s.cfg.Background.Spend(ctx, pace.Scrub, pace.Step{Bytes: int64(n), Rate: scrubBytesPerSecond})
-		}
-		if err != nil {
+		end := errors.Is(err, io.EOF)
+		if err != nil && !end {
 			return 0, err
+		}
+		if scrubbing {
+			if err := s.cfg.Background.Spend(ctx, pace.Scrub, pace.Step{Bytes: max(int64(n), leastScrubRead), Rate: scrubBytesPerSecond}); err != nil {
+				return 0, err
+			}
+		}
+		if end {
+			return hash.Sum64(), nil
 		}
 	}
 }

@@ -67,3 +67,43 @@ func TestScrubGoesOnAfterARestart(t *testing.T) {
 		t.Fatal(result.Err)
 	}
 }
+
+// tinyFiles is a store of many files of one byte, of which the last is damaged.
+type tinyFiles struct{ scrubber }
+
+const tinyCount = 2 * scrubBytesPerSecond / leastScrubRead
+
+func (s *tinyFiles) Run(ctx context.Context, m *sim.Machine) (err error) {
+	for job := range uint64(tinyCount) {
+		sum := xxhash.Sum64([]byte{1}) + job/(tinyCount-1)
+		if err := durable.WriteFile(m.FS, fmt.Sprintf("/"+nameFormat, 0, job+1, 0, sum), []byte{1}); err != nil {
+			return err
+		}
+	}
+	s.store, err = Open(Config{Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/", Log: slog.New(slog.DiscardHandler)})
+	if err == nil {
+		s.store.Run(ctx)
+	}
+	return err
+}
+
+func TestScrubPacesTinyFiles(t *testing.T) {
+	s := new(tinyFiles)
+	result := sim.Simulate(1, s, func(f *sim.Fleet) {
+		for f.Add(); s.store == nil; {
+			f.Sleep(10 * time.Millisecond)
+		}
+		for _, want := range []struct {
+			after time.Duration
+			has   bool
+		}{{scrubRest + 1500*time.Millisecond, true}, {5 * time.Second, false}} {
+			f.Sleep(want.after)
+			if s.store.Has(cluster.FileID{Job: tinyCount}) != want.has {
+				f.World.Failf("%v on, the last file counts as sound: %v", want.after, !want.has)
+			}
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+}

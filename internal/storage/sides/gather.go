@@ -30,9 +30,9 @@ const (
 
 func eraOf(t int64) int64 { return (t - (t%eraNanos+eraNanos)%eraNanos) / eraNanos }
 
-// gatherOne rewrites the stalest of the group's overviews, if that is due.
-func (k *keeper) gatherOne(ctx context.Context) {
-	now := k.cfg.Runtime.Now()
+// gatherOne rewrites the stalest of the group's overviews, if that is due. It returns when to look again if nothing changes.
+func (k *keeper) gatherOne(ctx context.Context) (next time.Duration) {
+	now, next := k.cfg.Runtime.Now(), time.Duration(math.MaxInt64)
 	k.mu.RLock()
 	var overviews map[int64]*file
 	if g := k.groups[k.group]; g != nil {
@@ -58,7 +58,7 @@ func (k *keeper) gatherOne(ctx context.Context) {
 			if _, kept := slices.BinarySearchFunc(sources, source, side.CompareSources); kept {
 				changes -= 2
 			} else if source.Job > k.manifest.Applied { // the replica is catching up
-				return
+				return now + lookEvery
 			}
 		}
 		if changes == 0 || old == nil && len(sources) < 2 {
@@ -68,12 +68,17 @@ func (k *keeper) gatherOne(ctx context.Context) {
 		if _, noted := k.staleSince[era]; !noted {
 			k.staleSince[era] = now
 		}
-		due := changes*staleShare > len(has) && k.lacking*staleShare <= len(sources) || now-k.staleSince[era] > staleFor
-		if due && now >= k.nextGather {
-			k.rewrite(ctx, era, old, sources)
-			return
+		due := k.nextGather
+		if changes*staleShare <= len(has) || len(k.missing)*staleShare > len(sources) {
+			due = max(due, k.staleSince[era]+staleFor)
 		}
+		if now >= due {
+			k.rewrite(ctx, era, old, sources)
+			return now
+		}
+		next = min(next, due)
 	}
+	return next
 }
 
 // use has charts read an overview, which may be nil, and returns its sources.
@@ -104,12 +109,13 @@ func (k *keeper) rewrite(ctx context.Context, era int64, old *file, sources []si
 		return
 	}
 	g := gathering{Store: k.Store, sources: sources, step: k.cfg.Background.Stepper(ctx, pace.Summary)}
-	size := int64(0)
+	size, taken := int64(0), map[*file]bool{}
 	k.mu.RLock()
 	for _, source := range sources {
 		f := k.groups[k.group].find(source, true)
-		if f != nil && !slices.Contains(g.inputs, f) {
+		if f != nil && !taken[f] {
 			f.retain()
+			taken[f] = true
 			g.inputs, size = append(g.inputs, f), size+f.coarseBytes()
 		}
 		g.from = append(g.from, f)

@@ -52,10 +52,11 @@ type keeper struct {
 	group      cluster.GroupID
 	manifest   state.FileList
 	wanted     []state.FileInfo // the live slices that get a side file, latest first
+	missing    []state.FileInfo // those of them that have none yet
 	failed     map[side.Source]time.Duration
-	lacking    int
 	backfill   backfill
 	staleSince map[int64]time.Duration // by era
+	gatherAt   time.Duration           // when an overview may next be due; finding out goes through all the files
 }
 
 // Run keeps the files up to date with the local replicas' manifests, until ctx ends.
@@ -81,12 +82,8 @@ func (s *Store) Run(ctx context.Context) {
 			if s.cfg.Runtime.Now()-s.backfilledAt > s.cfg.Lull {
 				k.backfill = backfill{}
 			}
-			if changed := k.follow(); !changed && !damage && k.lacking == 0 && len(k.staleSince) == 0 {
-				continue
-			}
-			busy = k.getSome(ctx, t.Groups[g].Members()) || busy
-			k.gatherOne(ctx)
-			lacking[group], total = k.lacking, total+k.lacking
+			busy = k.turn(ctx, t.Groups[g].Members(), damage) || busy
+			lacking[group], total = len(k.missing), total+len(k.missing)
 		}
 		s.sweep()
 		s.mu.Lock()
@@ -94,6 +91,23 @@ func (s *Store) Run(ctx context.Context) {
 		s.mu.Unlock()
 		s.metrics.lacking.Set(float64(total))
 	}
+}
+
+// turn does a little of the group's work, and reports whether it got any side file. Unless something has changed, its
+// cost does not grow with the group's files.
+func (k *keeper) turn(ctx context.Context, members []cluster.NodeID, damage bool) (some bool) {
+	if k.follow() || damage {
+		k.missing, k.gatherAt = slices.DeleteFunc(slices.Clone(k.wanted), func(f state.FileInfo) bool { return k.Has(f.Ref) }), 0
+	}
+	some = k.getSome(ctx, members)
+	now := k.cfg.Runtime.Now()
+	if some { // the more there are to come, the less hurry
+		k.gatherAt = min(k.gatherAt, now+time.Duration(len(k.missing))*time.Millisecond)
+	}
+	if now >= k.gatherAt {
+		k.gatherAt = k.gatherOne(ctx)
+	}
+	return some
 }
 
 // Lacking asks a replica of a group how many side files it has yet to get. One that does not answer counts none.
@@ -159,17 +173,18 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 	now := k.cfg.Runtime.Now()
 	maps.DeleteFunc(k.failed, func(_ side.Source, at time.Duration) bool { return now-at > retryAfter })
 	var refs []cluster.FileRef
-	k.lacking = 0
-	for _, f := range k.wanted {
-		if k.Has(f.Ref) {
-			continue
-		}
-		k.lacking++
-		passing := k.backfill.holds(sourceOf(f.Ref), now-mostLulls*k.cfg.Lull)
-		if _, failed := k.failed[sourceOf(f.Ref)]; !failed && !passing && len(refs) < askedFiles {
-			refs = append(refs, *f.Ref)
+	seen := 0
+	for ; seen < len(k.missing) && len(refs) < askedFiles; seen++ {
+		ref := k.missing[seen].Ref
+		if _, failed := k.failed[sourceOf(ref)]; !failed && !k.backfill.holds(sourceOf(ref), now-mostLulls*k.cfg.Lull) {
+			refs = append(refs, *ref)
 		}
 	}
+	defer func() {
+		left := slices.DeleteFunc(k.missing[:seen], func(f state.FileInfo) bool { return k.Has(f.Ref) })
+		k.missing = k.missing[seen-len(left):]
+		copy(k.missing, left)
+	}()
 	if len(refs) == 0 {
 		return false
 	}
@@ -194,7 +209,7 @@ func (k *keeper) getSome(ctx context.Context, members []cluster.NodeID) (some bo
 			k.failed[sourceOf(ref)] = k.cfg.Runtime.Now()
 			continue
 		}
-		some, k.lacking = true, k.lacking-1
+		some = true
 	}
 	return some
 }
