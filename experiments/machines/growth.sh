@@ -30,16 +30,15 @@ start() { # FROM TO
 }
 create() { until "$shardline" create --nodes "$@"; do sleep 1; done; }
 
-# watch keeps dashboards and writes going to the first three nodes, with no second try, until a while after the last split.
+# watch keeps dashboards and writes going to the first three nodes, with no second try, for 10 minutes.
 watch() {
-  local fleet=(--fleet wide --devices 4000 --history 2m)
+  local fleet=(--fleet wide --devices "${DEVICES:-4000}" --history 2m)
   create 3 "$@"
   "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --load-only
-  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --no-seal --no-retry --rate 10 --write-every 10s --duration 30s --windows 100 \
+  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --no-seal --no-retry --rate 10 --write-every 10s --duration 30s --windows "${WINDOWS:-20}" \
     --requests "$DIR/requests.csv" >"$LOGS/bench.txt" 2>&1 &
   settle
-  sleep 60
-  kill -INT $! && wait $! || true
+  wait $! || true
   tail -n 3 "$LOGS/bench.txt"
   awk -F, 'NR > 1 {n++; if ($4 > most) most = $4} NR > 1 && $5 != "" {failed++; print}
     END {printf "%d requests, %d failed, slowest %d ms\n", n, failed, most}' "$DIR/requests.csv"
