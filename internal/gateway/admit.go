@@ -26,6 +26,9 @@ func (q *query) asking() limiter.Request {
 func (q *query) admit(ctx context.Context) error {
 	q.kind = kindOf(q)
 	q.cost = q.gw.costs.recall(q.kind)
+	if q.cost.Bytes == 0 && q.draws() {
+		q.cost.Bytes = drawnBytes
+	}
 	req := q.asking()
 	if err := q.gw.limiter.Check(req); err != nil {
 		return q.refusal(err)
@@ -53,7 +56,12 @@ func (q *query) reserve(ctx context.Context, cost admission.Cost, beforeWait fun
 			runs += len(g.Series[i].Runs)
 		}
 	}
+	entered := q.cost
 	q.cost = q.gw.costs.correct(q.kind, cost, runs)
+	if allDrawn(q.resolved) { // its work is done, so it does not queue again for that
+		entered.Bytes = q.cost.Bytes
+		q.cost = entered
+	}
 	q.nodes.Hardness = float64(q.cost.Cores) / float64(max(cost.Cores, 1))
 	return q.refusal(q.permit.Change(ctx, q.cost, beforeWait))
 }

@@ -86,7 +86,7 @@ func newWorld(seed uint64, nodes, groups int) *world {
 		endpoint, caches := wire.NewEndpoint(n.process, n.endpoint), cache.New(n.process, n.endpoint, pace.New(n.process, nil, nil), 96<<20)
 		peers := liveness.New(liveness.Config{Runtime: n.process, Net: n.endpoint, Cores: 2, Load: endpoint.Load})
 		n.worker = worker.New(worker.Config{
-			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Cores: 2,
+			Runtime: n.process, Net: n.endpoint, Endpoint: endpoint, Topology: n.Topology, Home: n, Store: testStore{n}, Sides: lostSides{w}, Caches: caches, Peers: peers, Cores: 2,
 			Bug: func(err error, stack []byte) {
 				if !n.buggy {
 					w.Failf("%v\n%s", err, stack)

@@ -11,6 +11,20 @@ import (
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
+// drawnBytes is reserved for the lines that come with the plans of a new kind of chart. Those of 200 series take a fifth
+// of it, or half by m4.
+const drawnBytes = 8 << 20
+
+// draws reports whether replicas are to draw the query's lines where they can. A refresh has cheaper ways.
+func (q *query) draws() bool { return q.holding == nil && q.spec.MayDraw() }
+
+// allDrawn reports whether the replicas have left nothing to do.
+func allDrawn(groups []*groupPlan) bool {
+	return len(groups) > 0 && !slices.ContainsFunc(groups, func(g *groupPlan) bool { return len(g.drawn) < len(g.Series) })
+}
+
+func (p *plan) isDrawn() bool { return len(p.Drawn.Line) > 0 }
+
 // hasLevels reports whether the series is to be read from stored levels, as far as it has them.
 func (p *plan) hasLevels() bool {
 	return !p.plain && p.held == nil && slices.ContainsFunc(p.Segments, func(s wire.Segment) bool { return s.Stored })
@@ -20,9 +34,8 @@ func (p *plan) hasLevels() bool {
 func (q *query) startLeveled(p *plan, shapes []stitch.Piece) {
 	segments := q.segments[:0]
 	for i := range p.pieces {
-		for _, s := range p.pieces[i].segments {
-			shape := stitch.Piece{First: s.First, Last: s.Last, Count: s.Count, Excess: s.Excess, Exact: s.Exact}
-			segments = append(segments, stitch.Segment{Piece: shape, In: i, Stored: s.Stored, Expired: s.Expired})
+		for k := range p.pieces[i].segments {
+			segments = append(segments, p.pieces[i].segments[k].Stitch(i))
 		}
 	}
 	q.segments = segments
@@ -88,6 +101,9 @@ func (p *plan) pieceOf(step *stitch.Step) *piece {
 func (q *query) countSource(p *plan) {
 	m := q.gw.metrics
 	switch job, leveled := p.jobs[0].(*stitch.Leveled); {
+	case p.isDrawn():
+		m.fromLevels.Inc()
+		m.drawn.Inc()
 	case leveled && !job.Detoured():
 		m.fromLevels.Inc()
 	case leveled:

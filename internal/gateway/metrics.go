@@ -14,7 +14,7 @@ type metrics struct {
 	failures, hedges *prometheus.CounterVec
 	requests, moved  prometheus.Counter
 
-	fromLevels, fromBoth, fromSlices prometheus.Counter
+	fromLevels, fromBoth, fromSlices, drawn prometheus.Counter
 }
 
 func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
@@ -42,6 +42,7 @@ func newMetrics(reg prometheus.Registerer, gw *Gateway) *metrics {
 	}
 	sources := with.NewCounterVec(counter("series", "Series of grid charts and of aggregates, by what answered for their sealed history."), []string{"source"})
 	m.fromLevels, m.fromBoth, m.fromSlices = sources.WithLabelValues("levels"), sources.WithLabelValues("both"), sources.WithLabelValues("slices")
+	m.drawn = with.NewCounter(counter("series_drawn", "Series of grid charts that a home replica drew in the first round."))
 	for _, code := range []cluster.Code{cluster.OverBudget, cluster.Overloaded, cluster.Unavailable} {
 		m.failures.WithLabelValues(string(code))
 	}

@@ -17,7 +17,8 @@ type groupPlan struct {
 	at          wire.GroupAt
 	replicas    *scatter.Sites
 	headsWanted bool
-	short       bool // see chooseShort
+	short       bool            // see chooseShort
+	drawn       []*stitch.Drawn // the lines of the series that have one, in order
 	mention
 	sent []mention // for each file
 }
@@ -59,8 +60,11 @@ func (q *query) plansOf(groups []*groupPlan) []plan {
 	}
 	plans := q.room.newPlans(n)[:0]
 	for _, g := range groups {
-		for i := range g.Series {
+		for i, drawn := 0, g.drawn; i < len(g.Series); i++ {
 			plans = append(plans, plan{SeriesPlan: &g.Series[i], group: g})
+			if p := &plans[len(plans)-1]; p.isDrawn() {
+				p.jobs, drawn = append(p.lists[0][:0], drawn[0]), drawn[1:]
+			}
 		}
 	}
 	return plans

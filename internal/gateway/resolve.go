@@ -11,12 +11,14 @@ import (
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/labels"
 	"github.com/shardline/shardline/internal/query/wire"
+	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
 const (
 	travelPoints      = 128 << 10             // unsealed points that a query's plans may carry
 	leastTravelPoints = 4 << 10               // for one group
 	resolveWork       = 10 * time.Microsecond // for one group
+	drawWork          = 4 * time.Millisecond  // for all groups, unless the chart is known to take more
 	listWork          = 10 * time.Millisecond
 )
 
@@ -72,6 +74,12 @@ func (q *query) askGroups(ctx context.Context, req wire.ResolveRequest, exact []
 		}
 	}
 	req.Spec, req.Travel = wire.SpecOf(&q.spec), max(leastTravelPoints, travelPoints/max(1, len(tasks)))
+	if q.draws() && len(tasks) > 0 {
+		req.Draw = int(q.cost.Bytes) / len(tasks)
+		for i := range tasks {
+			tasks[i].Work = max(q.cost.Cores, drawWork) / time.Duration(len(tasks))
+		}
+	}
 	q.resolved, q.report = nil, nil
 	r := &resolution{q: q, ctx: ctx, req: req, groups: make([]*groupPlan, len(tasks)), choices: choices}
 	err := q.runRound(ctx, r, tasks)
@@ -115,6 +123,13 @@ func (r *resolution) accept(task int32, data []byte) error {
 	}
 	for i := range g.Series {
 		r.q.gw.cfg.Caches.Heads.Restore(ask.Group, &g.Series[i])
+		if line := g.Series[i].Drawn.Line; len(line) > 0 {
+			drawn, err := stitch.NewDrawn(&r.q.spec, line)
+			if err != nil {
+				return err
+			}
+			g.drawn = append(g.drawn, drawn)
+		}
 	}
 	g.at.Layout, g.sent = g.Layout, make([]mention, len(g.Files))
 	r.groups[task] = g

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 )
@@ -103,17 +102,3 @@ func (o observer) Meets(wait time.Duration)  { o.q.permit.Meets(wait) }
 func (o observer) Stalled()                  { o.q.permit.Stall() }
 func (o observer) Crowded() bool             { return o.q.permit.Crowded() }
 func (o observer) Moved(cause string)        { o.q.gw.metrics.hedges.WithLabelValues(cause).Inc() }
-
-// idlest returns the healthy node with least work, or zero.
-func (gw *Gateway) idlest(holders []cluster.NodeID) cluster.NodeID {
-	var source cluster.NodeID
-	var least time.Duration
-	turn := int(gw.rt.Rand() >> 33)
-	for i := range holders {
-		id := holders[(turn+i)%len(holders)]
-		if s := gw.peers.Status(id); s.Health == liveness.Healthy && (source == 0 || s.Wait < least) {
-			source, least = id, s.Wait
-		}
-	}
-	return source
-}

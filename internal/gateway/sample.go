@@ -18,7 +18,7 @@ const waveSegments = 20 << 10
 func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuffers, error) {
 	defer wire.Recycle(q.replies) // the plans lie in these
 	q.replies = nil
-	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.idlest)
+	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.peers.Idlest)
 	out := &lineBuffers{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
 	s := sampler{q: q, series: len(plans), spare: int(spare)}
 	defer q.matchHeld(plans)()
@@ -56,6 +56,9 @@ type sampler struct {
 
 // start splits a plan into pieces, and replaces its jobs.
 func (s *sampler) start(p *plan) {
+	if p.isDrawn() {
+		return
+	}
 	q := s.q
 	s.here = s.here[:0]
 	if p.splits == 0 && p.held == nil && !p.hasLevels() {

@@ -220,7 +220,7 @@ func Open(cfg Config) (*Node, error) {
 	worker.New(worker.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: endpoint, Topology: n.Control.Topology, Home: n.Home, Store: n.Store, Sides: n.Sides,
 		Caches: caches, Metrics: cfg.Metrics, Cores: cfg.Cores, Tasks: int(cfg.Memory.Tasks / worker.TaskBytes), Scans: cfg.Memory.Scans,
-		Turns: n.Turns, Bug: cfg.Bug,
+		Turns: n.Turns, Bug: cfg.Bug, Peers: peers,
 	})
 	n.Activity = activity.NewTracker(cfg.Runtime)
 	n.Query = gateway.New(gateway.Config{

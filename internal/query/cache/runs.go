@@ -92,7 +92,7 @@ func newRuns(rt sched.Runtime, net rpc.Network, budget *pace.Budget, limit int64
 }
 
 // Visit notes a chart of a series, whose answer has so many picks. It appends to here whether each
-// segment's runs are all on this node.
+// segment's runs are all on this node, or have levels that stand in for them.
 //
 // The runs that are not share the answer's bytes by their sizes, and each is wished for once its credit would
 // have paid for it. So copying costs the network at most as much again as not copying.
@@ -107,7 +107,7 @@ func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, p
 	for i := range p.Segments {
 		s, before := &p.Segments[i], len(absent)
 		for _, run := range runs[:s.Runs] {
-			if ref := &files[run]; !slices.Contains(ref.Holders, c.self) {
+			if ref := &files[run]; !s.Stored && !slices.Contains(ref.Holders, c.self) {
 				if kept, ok := c.kept.Get(keyOf(ref, p.ID)); ok {
 					kept.used = c.visits
 				} else {

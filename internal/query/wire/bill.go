@@ -21,6 +21,7 @@ func (b *Bill) Add(o Bill) {
 
 // Size counts the series' points and slices.
 func (p *SeriesPlan) Size() (rawPoints int64, slices int) {
+	rawPoints, slices = p.Drawn.RawPoints, p.Drawn.Slices
 	for _, s := range p.Segments {
 		rawPoints, slices = rawPoints+s.Count, slices+max(1, int(s.Runs))
 	}

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"iter"
+
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
@@ -55,4 +57,40 @@ func FirstNames(names []series.Series, limit int) (first []series.Series, full b
 func SortedSet(all []series.Series) []series.Series {
 	slices.SortFunc(all, series.Compare)
 	return slices.Compact(all)
+}
+
+// Stitch returns a segment that lies in a piece.
+func (s *Segment) Stitch(in int) stitch.Segment {
+	shape := stitch.Piece{First: s.First, Last: s.Last, Count: s.Count, Excess: s.Excess, Exact: s.Exact}
+	return stitch.Segment{Piece: shape, In: in, Stored: s.Stored, Expired: s.Expired}
+}
+
+// AppendSegments appends the series' segments, as those of one piece.
+func (p *SeriesPlan) AppendSegments(dst []stitch.Segment) []stitch.Segment {
+	for i := range p.Segments {
+		dst = append(dst, p.Segments[i].Stitch(0))
+	}
+	return dst
+}
+
+// RunsOf yields the runs of the segments that are Stored, or of the others.
+func (p *SeriesPlan) RunsOf(stored bool) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		runs := p.Runs
+		for i := range p.Segments {
+			s := &p.Segments[i]
+			for k := 0; k < int(s.Runs) && s.Stored == stored; k++ {
+				if !yield(runs[k]) {
+					return
+				}
+			}
+			runs = runs[s.Runs:]
+		}
+	}
+}
+
+// Replace puts a series' line in place of its plan.
+func (p *SeriesPlan) Replace(line []byte) {
+	raw, slices := p.Size()
+	*p = SeriesPlan{ID: p.ID, Series: p.Series, Drawn: Drawn{line, raw, slices}}
 }

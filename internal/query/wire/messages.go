@@ -12,7 +12,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple Ticket Spec Reduction replyHeader ResolveRequest GroupAsk GroupPlan SeriesPlan Segment WorkRequest GroupAt WorkTask
-//msgp:vartuple Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
+//msgp:vartuple Drawn Aggregation HeadSpan Bill LabelsRequest LabelsReply CopyRequest CopyReply HasRequest HasReply ScoutRequest
 //msgp:replace cluster.GroupID with:uint32
 
 const (
@@ -80,6 +80,7 @@ type ResolveRequest struct {
 	Names  int
 	After  series.Series
 	Reduce Reduction // applied first
+	Draw   int       // how many bytes of finished lines each group may send in place of plans
 }
 
 type Reduction struct {
@@ -133,6 +134,15 @@ type SeriesPlan struct {
 	Holes      manifest.Holes // what has been deleted from its runs
 	// UnchangedBefore is that of a home.View, if the GroupAsk has Since.
 	UnchangedBefore int64
+	Drawn           Drawn
+}
+
+// Drawn stands for a series' segments, runs and points if its replica has drawn its line.
+type Drawn struct {
+	Line []byte `msg:",zerocopy"` // for stitch.NewDrawn
+	// These are the Size of the plan, so that what a chart is charged does not depend on who draws it.
+	RawPoints int64
+	Slices    int
 }
 
 // Segment is the shortest kind of span that holds whole runs: overlapping runs with the unsealed points

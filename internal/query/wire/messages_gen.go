@@ -330,6 +330,68 @@ func (z *CopyRequest) Msgsize() (s int) {
 }
 
 // MarshalMsg implements msgp.Marshaler
+func (z *Drawn) MarshalMsg(b []byte) (o []byte, err error) {
+	o = msgp.Require(b, z.Msgsize())
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.Line)
+	o = msgp.AppendInt64(o, z.RawPoints)
+	o = msgp.AppendInt(o, z.Slices)
+	return
+}
+
+// UnmarshalMsg implements msgp.Unmarshaler
+func (z *Drawn) UnmarshalMsg(bts []byte) (o []byte, err error) {
+	var zb0001 uint32
+	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
+	if err != nil {
+		err = msgp.WrapError(err)
+		return
+	}
+	for zb0001 > 0 {
+		z.Line, bts, err = msgp.ReadBytesZC(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Line")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.RawPoints, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "RawPoints")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Slices, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Slices")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		for ; zb0001 > 0; zb0001-- {
+			bts, err = msgp.Skip(bts)
+			if err != nil {
+				err = msgp.WrapError(err)
+				return
+			}
+		}
+	}
+	o = bts
+	return
+}
+
+// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
+func (z *Drawn) Msgsize() (s int) {
+	s = 1 + msgp.BytesPrefixSize + len(z.Line) + msgp.Int64Size + msgp.IntSize
+	return
+}
+
+// MarshalMsg implements msgp.Marshaler
 func (z *GroupAsk) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
 	// array header, size 5
@@ -1129,8 +1191,8 @@ func (z *Reduction) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	// array header, size 3
 	o = append(o, 0x93)
 	o = msgp.AppendString(o, z.Ticket.Client)
@@ -1166,6 +1228,7 @@ func (z *ResolveRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Reduce")
 		return
 	}
+	o = msgp.AppendInt(o, z.Draw)
 	return
 }
 
@@ -1310,6 +1373,14 @@ func (z *ResolveRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Draw, bts, err = msgp.ReadIntBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Draw")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1332,7 +1403,7 @@ func (z *ResolveRequest) Msgsize() (s int) {
 	for za0002 := range z.Groups {
 		s += z.Groups[za0002].Msgsize()
 	}
-	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize() + z.Reduce.Msgsize()
+	s += msgp.IntSize + msgp.IntSize + z.After.Msgsize() + z.Reduce.Msgsize() + msgp.IntSize
 	return
 }
 
@@ -1550,8 +1621,8 @@ func (z *Segment) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendUint32(o, z.ID)
 	o, err = z.Series.MarshalMsg(o)
 	if err != nil {
@@ -1579,6 +1650,11 @@ func (z *SeriesPlan) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendInt64(o, z.UnchangedBefore)
+	// array header, size 3
+	o = append(o, 0x93)
+	o = msgp.AppendBytes(o, z.Drawn.Line)
+	o = msgp.AppendInt64(o, z.Drawn.RawPoints)
+	o = msgp.AppendInt(o, z.Drawn.Slices)
 	return
 }
 
@@ -1689,6 +1765,48 @@ func (z *SeriesPlan) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Drawn")
+			return
+		}
+		for zb0004 > 0 {
+			z.Drawn.Line, bts, err = msgp.ReadBytesZC(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drawn", "Line")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Drawn.RawPoints, bts, err = msgp.ReadInt64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drawn", "RawPoints")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			z.Drawn.Slices, bts, err = msgp.ReadIntBytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Drawn", "Slices")
+				return
+			}
+			if zb0004--; zb0004 == 0 {
+				break
+			}
+			for ; zb0004 > 0; zb0004-- {
+				bts, err = msgp.Skip(bts)
+				if err != nil {
+					err = msgp.WrapError(err)
+					return
+				}
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1707,7 +1825,7 @@ func (z *SeriesPlan) Msgsize() (s int) {
 	for za0001 := range z.Segments {
 		s += z.Segments[za0001].Msgsize()
 	}
-	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize() + msgp.Int64Size
+	s += msgp.ArrayHeaderSize + (len(z.Runs) * (msgp.Uint32Size)) + msgp.BytesPrefixSize + len(z.Loose) + msgp.IntSize + msgp.Uint64Size + z.Holes.Msgsize() + msgp.Int64Size + 1 + msgp.BytesPrefixSize + len(z.Drawn.Line) + msgp.Int64Size + msgp.IntSize
 	return
 }
 

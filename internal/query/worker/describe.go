@@ -66,6 +66,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	} else {
 		sel.Room = &d.room
 	}
+	widest := min(width, len(results))
 	err := sched.Each(w.rt, len(req.Groups), width, func(i int) (err error) {
 		if results[i].Err != nil {
 			return nil
@@ -87,7 +88,16 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 			case d.spec.Aggregation != nil:
 				results[i].Data = d.describePacked(reading)
 			default:
-				results[i].Data = d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
+				d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
+				var lines [][]byte
+				if req.Draw > 0 && ask.Since == 0 && d.spec.MayDraw() {
+					d.drawing.begin(w, turn, d.spec, &d.plan, reading.Views, req.Draw)
+					core.leave() // the lines take turns of their own
+					lines = d.drawing.run(ctx, &d.plan, req.Draw)
+					widest = max(widest, d.drawing.crew.widest)
+				}
+				results[i].Data = d.encode()
+				wire.Recycle(lines)
 			}
 			return nil
 		})
@@ -95,7 +105,7 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 	if err != nil {
 		return nil, err
 	}
-	reply := turn.reply(results, min(width, len(results)))
+	reply := turn.reply(results, widest)
 	reply.Buffers = d.encoded
 	return reply, nil
 }
@@ -125,6 +135,7 @@ type describer struct {
 	wanted   wantedHeads
 	room     home.Room
 	stored   storedRuns
+	drawing  drawing
 }
 
 var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}
@@ -138,8 +149,8 @@ func (d *describer) release() {
 	}
 }
 
-// describe returns an encoded groupPlan.
-func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, replicas []cluster.NodeID) []byte {
+// describe fills in d.plan.
+func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, replicas []cluster.NodeID) {
 	d.plan = wire.GroupPlan{Layout: reading.Layout, Files: d.plan.Files[:0], Series: d.plan.Series[:0]}
 	clear(d.files)
 	d.replicas, d.segments, d.runs, d.travel = replicas, d.segments[:0], d.runs[:0], d.req.Travel
@@ -150,6 +161,9 @@ func (d *describer) describe(reading *home.Reading, heads []wire.HeadSpan, repli
 	if d.bytes > chart.BudgetBytes {
 		d.plan.Files, d.plan.Series = nil, nil
 	}
+}
+
+func (d *describer) encode() []byte {
 	data := wire.Borrow(&d.plan)
 	d.encoded = append(d.encoded, data)
 	return data

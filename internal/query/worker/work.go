@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -40,6 +41,7 @@ type workCall struct {
 	crew    crew
 	runsAt  []int // where each task's runs begin, and where the last one's end
 	results []wire.Result
+	drawing *drawing // that it is part of, if any
 }
 
 // chunk is the tasks [from, to), which are of one group.
@@ -68,6 +70,8 @@ type scratch struct {
 	values []float64
 	refs   []*cluster.FileRef
 	sides  sides.Reader
+
+	segments []stitch.Segment
 }
 
 var (
@@ -91,6 +95,18 @@ func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error
 		return nil, fmt.Errorf("decode %s: %w", wire.WorkMethod, err)
 	}
 	call.spec, call.turn = call.Spec.Stitch(), w.turnOf(call.Ticket)
+	buffers := call.run(ctx)
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	r := call.turn.reply(call.results, call.crew.widest)
+	r.Buffers = buffers
+	return r, nil
+}
+
+// run fills in the results, and returns the buffers that they lie in.
+func (call *workCall) run(ctx context.Context) (buffers [][]byte) {
+	w, used := call.worker, call.turn.used.Load()
 	call.runsAt, call.results = make([]int, len(call.Tasks)+1), make([]wire.Result, len(call.Tasks))
 	var chunks []*chunk
 	var total int64
@@ -106,15 +122,13 @@ func (w *Worker) serveWork(ctx context.Context, data []byte) (*wire.Reply, error
 	w.cfg.Endpoint.Backlog.Add(total)
 	call.crew.call, call.crew.chunks = call, chunks
 	call.crew.run(ctx, max(1, min(w.cfg.Cores, len(chunks), int(total/threadWork)+1)))
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	if ctx.Err() == nil {
+		w.cfg.Endpoint.Worked(total, time.Duration(call.turn.used.Load()-used))
 	}
-	r := call.turn.reply(call.results, call.crew.widest)
-	w.cfg.Endpoint.Worked(total, r.Used)
 	for _, c := range call.crew.chunks {
-		r.Buffers = append(r.Buffers, c.out...)
+		buffers = append(buffers, c.out...)
 	}
-	return r, nil
+	return buffers
 }
 
 // runChunk fills in a chunk's results. One bad file fails only the tasks that need it.
@@ -123,7 +137,7 @@ func (call *workCall) runChunk(ctx context.Context, c *chunk) {
 		return
 	}
 	var err error
-	if slices.ContainsFunc(call.Tasks[c.from:c.to], func(t wire.WorkTask) bool { return t.AtHome }) {
+	if call.drawing == nil && slices.ContainsFunc(call.Tasks[c.from:c.to], func(t wire.WorkTask) bool { return t.AtHome }) {
 		patience, cancel := call.worker.rt.WithTimeout(ctx, catchUpTime)
 		err = call.worker.awaitIndex(patience, call.Groups[call.Tasks[c.from].Group])
 		cancel()
@@ -157,7 +171,7 @@ func (call *workCall) answer(ctx context.Context, c *chunk) error {
 	// Files are opened before a core is taken, as they may have to be fetched.
 	err := call.worker.cfg.Store.ReadFor(ctx, sh, src.refs, func(files []*slice.File) error {
 		src.files = files
-		return sh.run(len(files) > 0 || slices.ContainsFunc(call.Tasks[c.from:c.to], isStored), func() error { return call.answerTasks(ctx, sh, src) })
+		return sh.run(len(files) > 0 || call.drawing != nil || slices.ContainsFunc(call.Tasks[c.from:c.to], isStored), func() error { return call.answerTasks(ctx, sh, src) })
 	})
 	if errors.Is(err, slice.ErrDamaged) {
 		call.worker.cfg.Caches.Runs.Drop(src.kept)
@@ -195,13 +209,8 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 	defer call.worker.contain(&err)
 	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
 		kept := src.kept[call.runsAt[sh.task]-call.runsAt[c.from]:]
-		if !call.Tasks[sh.task].Stored {
-			err = call.load(sh.task, s, src, kept, heads)
-		}
-		if err == nil {
-			err = call.answerTask(sh, s)
-			sched.Spend(call.worker.rt, wire.WorkTime(int64(call.Tasks[sh.task].Work)))
-		}
+		err = call.answerTask(sh, s, func() error { return call.load(sh.task, s, src, kept, heads) })
+		sched.Spend(call.worker.rt, wire.WorkTime(int64(call.Tasks[sh.task].Work)))
 	}
 	if err == nil && s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
 		s.Part.Reset(nil, nil, nil, 0, 0)
@@ -211,7 +220,7 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 }
 
 // answerTask writes a task's result at the end of the chunk's buffers.
-func (call *workCall) answerTask(sh *shift, s *scratch) (err error) {
+func (call *workCall) answerTask(sh *shift, s *scratch, load func() error) (err error) {
 	i, c := sh.task, sh.chunk
 	t := &call.Tasks[i]
 	if n := len(c.out); n == 0 || cap(c.out[n-1])-len(c.out[n-1]) < t.Bytes+8 {
@@ -224,10 +233,15 @@ func (call *workCall) answerTask(sh *shift, s *scratch) (err error) {
 	out := &c.out[len(c.out)-1]
 	from := wire.Aligned(len(*out), t.Bytes)
 	data := (*out)[from:from]
-	if t.Stored {
+	switch {
+	case call.drawing != nil:
+		data, err = call.drawing.answer(data, sh, s, load)
+	case t.Stored:
 		data, err = call.answerStored(data, sh, s)
-	} else {
-		data, err = s.Answer(data, call.spec, t.Question)
+	default:
+		if err = load(); err == nil {
+			data, err = s.Answer(data, call.spec, t.Question)
+		}
 	}
 	call.results[i].Data = data
 	if from+len(data) <= cap(*out) { // else the answer has moved to new memory
@@ -238,6 +252,9 @@ func (call *workCall) answerTask(sh *shift, s *scratch) (err error) {
 
 // readHeads returns the unsealed points that a chunk needs from this node's replica.
 func (call *workCall) readHeads(ctx context.Context, sh *shift, s *scratch) ([]home.View, error) {
+	if call.drawing != nil {
+		return call.drawing.views, nil
+	}
 	c := sh.chunk
 	at := call.Groups[call.Tasks[c.from].Group]
 	sel := home.Selection{IDs: s.ids[:0], First: call.spec.Last(), Last: call.spec.Start, Layout: at.Layout, Room: &s.room}
@@ -286,8 +303,8 @@ func (call *workCall) load(i int, s *scratch, src *sources, kept []*cache.Copy, 
 		s.Part.ResetCut(s.runs, s.holes, s.times, s.values, t.First, t.Last)
 		return nil
 	}
-	k := slices.IndexFunc(heads, func(v home.View) bool { return v.ID == t.ID })
-	if k < 0 {
+	k := sort.Search(len(heads), func(i int) bool { return heads[i].ID >= t.ID })
+	if k == len(heads) || heads[k].ID != t.ID {
 		return fmt.Errorf("group %d has no series %d", call.Groups[t.Group].Group, t.ID)
 	}
 	s.Part.ResetCut(s.runs, s.holes, heads[k].T, heads[k].V, t.First, t.Last)

@@ -48,6 +48,7 @@ type Config struct {
 	Store    Store
 	Sides    Sides // may be nil
 	Caches   cache.Caches
+	Peers    *liveness.Table
 	Metrics  prometheus.Registerer
 	Cores    int
 	Turns    *gate.Cores // on those, if the worker shares them

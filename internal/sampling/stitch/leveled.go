@@ -33,6 +33,7 @@ type span struct {
 	passed  bool // lttb-time leaves it to a detour
 	asked   byte // what it is being asked
 	answer  []byte
+	points  columns // in place of an answer, if they were at hand
 }
 
 // Leveled is the Job of a chart or an aggregate of a series that has stored levels. One step asks a home replica for all
@@ -267,24 +268,31 @@ func (c *Leveled) advance() {
 	}
 	s := spareLeveled.Get().(*leveledScratch)
 	defer spareLeveled.Put(s)
-	s.points = s.points.slice(0, 0)
 	if c.spec.Method == chart.M4 {
-		c.joinColumns(s)
+		c.finish(s, c.joinColumns(s), c.spec.gapsInLevels())
 	} else {
 		c.walk(s)
 	}
 	c.done = c.done || c.err != nil
 }
 
-// joinColumns makes an m4 chart.
-func (c *Leveled) joinColumns(s *leveledScratch) {
-	t, v, raw := s.points.t, s.points.v, int64(0)
+// appendPoints appends what is known of a span that is not Stored.
+func (c *Leveled) appendPoints(t []int64, v []float64, s *span) ([]int64, []float64) {
+	if s.answer == nil {
+		return append(t, s.points.t...), append(v, s.points.v...)
+	}
+	return compact.Points(s.answer).AppendTo(t, v, c.spec.origin())
+}
+
+// joinColumns puts an m4 chart in s.points, and returns the number of raw points.
+func (c *Leveled) joinColumns(s *leveledScratch) (raw int64) {
+	t, v := s.points.t[:0], s.points.v[:0]
 	for i := 0; i < len(c.spans) && c.err == nil; i++ {
 		span, n, seam := &c.spans[i], int64(0), len(t)
 		if span.Stored {
 			t, v, n, c.err = levels.AppendExtremes(t, v, c.level, span.answer, span.First, span.Last)
 		} else {
-			t, v = compact.Points(span.answer).AppendTo(t, v, c.spec.origin())
+			t, v = c.appendPoints(t, v, span)
 		}
 		if span.counted {
 			n = span.Count
@@ -301,11 +309,11 @@ func (c *Leveled) joinColumns(s *leveledScratch) {
 		c.gaps = c.spec.GapsBetween(t, v)
 	}
 	s.points = columns{t, v}
-	c.finish(s, raw, c.findsGaps())
+	return raw
 }
 
-// findsGaps reports whether gaps are wanted, and only those that a level tells of.
-func (c *Leveled) findsGaps() bool { return uint64(c.spec.GapNanos) >= c.spec.Step }
+// gapsInLevels reports whether gaps are wanted, and only those that a level tells of.
+func (s *Spec) gapsInLevels() bool { return uint64(s.GapNanos) >= s.Step }
 
 // finish takes the chart from s.points, and asks the pieces for its gaps unless those are known.
 func (c *Leveled) finish(s *leveledScratch, raw int64, gapsKnown bool) {

@@ -103,7 +103,11 @@ func (s *shelf) run(tb testing.TB, spec *Spec, expiry int64, apart, lost func() 
 	for first := range job.StoredSpans {
 		stored = append(stored, runs[slices.IndexFunc(segments, func(g Segment) bool { return g.Last >= first })])
 	}
-	cost := driveWith(tb, &s.worker, job, spec, shards, func(level levels.Level, first, last int64, visit func(int, int64, []byte)) {
+	return job, driveWith(tb, &s.worker, job, spec, shards, pagesOf(stored, lost))
+}
+
+func pagesOf(stored []*leveledRun, lost func() bool) PageSource {
+	return func(level levels.Level, first, last int64, visit func(int, int64, []byte)) {
 		for i, run := range stored {
 			for page := max(first, level.Page(run.First)); page <= min(last, level.Page(run.Last)); page++ {
 				if data, ok := run.pages[pageKey{level, page}]; ok && !lost() {
@@ -111,16 +115,52 @@ func (s *shelf) run(tb testing.TB, spec *Spec, expiry int64, apart, lost func() 
 				}
 			}
 		}
-	})
-	return job, cost
+	}
 }
 
-func (s *shelf) check(tb testing.TB, job *Leveled, spec *Spec, expiry int64) error {
+// draw returns the line that a home replica makes by itself, if it can. It has lost the pages that lost accepts.
+func (s *shelf) draw(tb testing.TB, spec *Spec, expiry int64, lost func() bool) *Drawn {
+	_, _, segments, runs := s.plan(spec, expiry, never)
+	if !spec.MayDraw() {
+		return nil
+	}
+	if work, _ := spec.DrawWork(segments); work == 0 {
+		return nil
+	}
+	var stored []*leveledRun
+	var rest shard
+	for i, run := range runs {
+		if segments[i].Stored {
+			stored = append(stored, run)
+			continue
+		}
+		rest.holes = append(append(rest.holes, run.holes...), make([]manifest.Holes, len(run.runs)-len(run.holes))...)
+		rest.runs, rest.t, rest.v = append(rest.runs, run.runs...), append(rest.t, run.t...), append(rest.v, run.v...)
+	}
+	line, err := s.worker.Draw(nil, spec, segments, pagesOf(stored, lost), func(first, last int64) error {
+		s.worker.Part.ResetCut(rest.runs, rest.holes, rest.t, rest.v, first, last)
+		return nil
+	})
+	if err != nil {
+		tb.Fatal(err)
+	}
+	if len(line) == 0 {
+		return nil
+	}
+	return noError(NewDrawn(spec, line))
+}
+
+type finished interface {
+	Liner
+	GapFinder
+}
+
+func (s *shelf) check(tb testing.TB, job finished, spec *Spec, expiry int64) error {
 	tb.Helper()
 	t, v := reference.Clip(s.t, s.v, max(expiry, spec.Start), spec.End)
 	if of := spec.Aggregation; of != nil {
 		got := chart.Aggregates{Functions: of.Functions}
-		if err := job.Windows(&got.Table); err != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, reference.Aggregate(t, v, spec.Start, spec.End, of.Every)) {
+		if err := job.(Windower).Windows(&got.Table); err != nil || !awkward.SameWindows(&got, chart.Row{To: int32(len(got.T))}, reference.Aggregate(t, v, spec.Start, spec.End, of.Every)) {
 			return fmt.Errorf("the windows of %+v differ: %v", of, err)
 		}
 		return nil
@@ -203,7 +243,7 @@ func TestLevelsNeverChangeAnAnswer(t *testing.T) {
 	if testing.Short() {
 		seeds /= 15
 	}
-	var direct, detoured int
+	var direct, detoured, drawn int
 	for seed := range uint64(seeds) {
 		rng := rand.New(rand.NewPCG(seed, 23))
 		s, step := awkwardShelf(t, rng)
@@ -216,7 +256,8 @@ func TestLevelsNeverChangeAnAnswer(t *testing.T) {
 				expiry = s.instant(rng, step)
 			}
 			lossy := []int{1 << 30, 1 << 30, 1 << 30, 4}[rng.IntN(4)]
-			job, _ := s.run(t, spec, expiry, func() bool { return rng.IntN(2) == 0 }, func() bool { return rng.IntN(lossy) == 0 })
+			lost := func() bool { return rng.IntN(lossy) == 0 }
+			job, _ := s.run(t, spec, expiry, func() bool { return rng.IntN(2) == 0 }, lost)
 			if job == nil {
 				continue
 			}
@@ -228,10 +269,16 @@ func TestLevelsNeverChangeAnAnswer(t *testing.T) {
 			} else {
 				direct++
 			}
+			if line := s.draw(t, spec, expiry, lost); line != nil {
+				drawn++
+				if err := s.check(t, line, spec, expiry); err != nil {
+					t.Fatalf("seed %d, request %d, %+v, expiry %d, drawn by a replica: %v", seed, k, spec, expiry, err)
+				}
+			}
 		}
 	}
-	if direct < seeds || detoured < seeds {
-		t.Fatalf("%d answers came from levels alone and %d with detours, want many of each", direct, detoured)
+	if direct < seeds || detoured < seeds || drawn < seeds {
+		t.Fatalf("%d answers came from levels alone, %d with detours and %d from a replica, want many of each", direct, detoured, drawn)
 	}
 }
 

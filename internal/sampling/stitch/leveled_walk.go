@@ -3,7 +3,6 @@ package stitch
 import (
 	"math"
 
-	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/sampling/levels"
 )
 
@@ -71,18 +70,8 @@ func (c *Leveled) walk(s *leveledScratch) {
 		c.sampleWhole()
 		return
 	}
-	done := c.detour != nil && c.endDetour()
-	s.points = columns{append(s.points.t[:0], c.picks.t...), append(s.points.v[:0], c.picks.v...)}
-	if !done {
-		s.points.t, s.points.v, done = s.line.Walk(s.points.t, s.points.v)
-	}
-	if done {
-		for _, gap := range s.line.Gaps() {
-			if c.findsGaps() && uint64(gap.AfterT-gap.BeforeT) > uint64(c.spec.GapNanos) {
-				c.gaps = append(c.gaps, gap)
-			}
-		}
-		c.finish(s, raw, whole && c.findsGaps())
+	if c.walkOn(s) {
+		c.finish(s, raw, whole && c.spec.gapsInLevels())
 		return
 	}
 	c.picks = columns{append(c.picks.t[:0], s.points.t...), append(c.picks.v[:0], s.points.v...)}
@@ -96,6 +85,21 @@ func (c *Leveled) walk(s *leveledScratch) {
 	}
 }
 
+// walkOn puts in s.points the picks that are sure, and all that follow from them. It reports whether that is the chart.
+func (c *Leveled) walkOn(s *leveledScratch) bool {
+	done := c.detour != nil && c.endDetour()
+	s.points = columns{append(s.points.t[:0], c.picks.t...), append(s.points.v[:0], c.picks.v...)}
+	if !done {
+		s.points.t, s.points.v, done = s.line.Walk(s.points.t, s.points.v)
+	}
+	for _, gap := range s.line.Gaps() {
+		if done && c.spec.gapsInLevels() && uint64(gap.AfterT-gap.BeforeT) > uint64(c.spec.GapNanos) {
+			c.gaps = append(c.gaps, gap)
+		}
+	}
+	return done
+}
+
 // readLine fills s.line. It returns the number of raw points, and whether none is left to a detour.
 func (c *Leveled) readLine(s *leveledScratch) (raw int64, whole bool) {
 	s.line.Reset(c.level)
@@ -106,7 +110,7 @@ func (c *Leveled) readLine(s *leveledScratch) (raw int64, whole bool) {
 		case span.Stored:
 			n, c.err = s.line.AddPages(span.answer, levels.Span{First: span.First, Last: span.Last, Expired: span.Expired})
 		case span.known:
-			s.points.t, s.points.v = compact.Points(span.answer).AppendTo(s.points.t[:0], s.points.v[:0], c.spec.origin())
+			s.points.t, s.points.v = c.appendPoints(s.points.t[:0], s.points.v[:0], span)
 			s.line.AddPoints(s.points.t, s.points.v)
 		case span.Count > 0:
 			s.line.AddUnknown(span.First, span.Last)

@@ -22,6 +22,7 @@ type Worker struct {
 	fetched columns // see sampleFetched
 	walk    walkScratch
 	stored  storedScratch
+	leveled Leveled // see Draw
 	window  chart.Window
 }
 

@@ -19,10 +19,18 @@ type storedRun struct {
 	pages       [2]levels.Pages
 }
 
+func (r *storedRun) found() bool { return r.first <= r.last }
+
 type storedScratch struct {
 	runs    []storedRun
 	data    []byte
 	windows levels.Windows
+}
+
+func (s *storedScratch) add(first, last int64) {
+	n := len(s.runs)
+	s.runs = slices.Grow(s.runs, 1)[:n+1] // which keeps their pages' memory
+	s.runs[n].first, s.runs[n].last = first, last
 }
 
 // AnswerStored appends the answer to a Stored step. For each run that says whether its level was found whole, and then
@@ -32,9 +40,7 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 	level, limit := levels.Level(min(r.int(), int(levels.NumLevels))), r.int()+len(dst)
 	s.runs = s.runs[:0]
 	for len(r.Rest) > 0 {
-		n := len(s.runs)
-		s.runs = slices.Grow(s.runs, 1)[:n+1] // which keeps their pages' memory
-		s.runs[n].first, s.runs[n].last = r.time(), r.time()
+		s.add(r.time(), r.time())
 	}
 	if r.Bad || len(s.runs) == 0 || level == levels.NumLevels {
 		return dst, errMalformed
@@ -43,7 +49,7 @@ func (w *Worker) AnswerStored(dst []byte, spec *Spec, question []byte, source Pa
 	s.collectFor(of, level, source)
 	for i := range s.runs {
 		run := &s.runs[i]
-		data, found := []byte(run.pages[0]), run.first <= run.last
+		data, found := []byte(run.pages[0]), run.found()
 		if of != nil && found {
 			found = s.aggregate(spec, level, run) == nil
 			data = s.data
@@ -62,14 +68,14 @@ func (w *Worker) EachStored(of *chart.Aggregation, level levels.Level, spans []P
 	yield func(*chart.Window, *exact.Total), end func(run int, whole bool),
 ) {
 	s := &w.stored
-	s.runs = slices.Grow(s.runs[:0], len(spans))[:len(spans)]
-	for i, span := range spans {
-		s.runs[i].first, s.runs[i].last = span.First, span.Last
+	s.runs = s.runs[:0]
+	for _, span := range spans {
+		s.add(span.First, span.Last)
 	}
 	s.collectFor(of, level, source)
 	for i := range s.runs {
 		run := &s.runs[i]
-		end(i, run.first <= run.last && s.windows.Each(level, run.pages[0], run.pages[1], run.first, run.last, of, yield) == nil)
+		end(i, run.found() && s.windows.Each(level, run.pages[0], run.pages[1], run.first, run.last, of, yield) == nil)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 func TestGrid(t *testing.T) {
 	const quick = 12
 	totals := sim.Seeds(t, quick, gridUnderFaults)
-	for _, name := range []string{"series from levels", "series from both", "series from slices", "overviews_written", "aggregates checked", "folds checked", "deletes", "retention rules"} {
+	for _, name := range []string{"series from levels", "series from both", "series from slices", "series drawn", "overviews_written", "aggregates checked", "folds checked", "deletes", "retention rules"} {
 		if totals["seeds"] >= quick && totals[name] == 0 {
 			t.Errorf("the simulation no longer reaches any %s", name)
 		}
@@ -122,6 +122,8 @@ func (r *rig) countSources() {
 			for _, m := range family.GetMetric() {
 				if family.GetName() == "shardline_query_series_total" {
 					counts["series from "+m.GetLabel()[0].GetValue()] += int(m.GetCounter().GetValue())
+				} else if family.GetName() == "shardline_query_series_drawn_total" {
+					counts["series drawn"] += int(m.GetCounter().GetValue())
 				} else if name, ok := strings.CutPrefix(family.GetName(), "shardline_side_"); ok && m.GetCounter() != nil {
 					counts[strings.TrimSuffix(name, "_total")] += int(m.GetCounter().GetValue())
 				}

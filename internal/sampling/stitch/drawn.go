@@ -1,0 +1,122 @@
+package stitch
+
+import (
+	"github.com/shardline/shardline/internal/format/compact"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/levels"
+	"github.com/shardline/shardline/internal/sampling/sample"
+)
+
+// A home replica has a series' levels and its head, and most often that is all that a chart on the grid needs. It then
+// draws the line at once, as a Leveled would, and no Job has to ask anything.
+
+// drawnAllowance is how many raw points a replica reads for each point of a line that it draws.
+const drawnAllowance = 4 * rawAllowance
+
+// MayDraw reports whether a replica may be able to draw the request's lines.
+func (s *Spec) MayDraw() bool {
+	_, leveled := s.Level()
+	return leveled && s.Aggregation == nil && chart.Past(s.Start, s.Step) == 0 && chart.Past(s.End, s.Step) == 0 && (s.GapNanos == 0 || s.gapsInLevels())
+}
+
+// DrawWork returns the Work of drawing a series of a request that MayDraw, and how many of its points are read raw. The
+// work is zero if that is not worth trying.
+func (s *Spec) DrawWork(segments []Segment) (work int, raw int64) {
+	for i := range segments {
+		switch g := &segments[i]; {
+		case g.Expired:
+			return 0, 0
+		case g.Stored:
+			work += 16
+		default:
+			raw += g.Count - g.Excess
+		}
+	}
+	if work == 0 || raw/drawnAllowance > int64(s.Points) {
+		return 0, 0
+	}
+	return work + int(min(uint64(s.End-s.Start)/s.Step, 1<<30))/2 + rawWork(raw), raw
+}
+
+// Draw appends the line of a series that has DrawWork, or nothing if its levels fall short. The source's runs are the
+// Stored segments, and load must Reset w.Part to a span of the others.
+func (w *Worker) Draw(dst []byte, spec *Spec, segments []Segment, source PageSource, load func(first, last int64) error) ([]byte, error) {
+	c, stored := &w.leveled, &w.stored
+	*c = Leveled{Chart: Chart{spec: spec}, spans: c.spans[:0], gaps: c.gaps[:0]}
+	c.level, _ = spec.Level()
+	stored.runs = stored.runs[:0]
+	for _, s := range segments {
+		if s.Stored {
+			c.addStored(s)
+			stored.add(s.First, s.Last)
+		} else {
+			c.addPlain(s)
+		}
+	}
+	stored.collect(c.level, 0, source)
+	w.times, w.values = w.times[:0], w.values[:0]
+	for i, runs := 0, stored.runs; i < len(c.spans); i++ {
+		s := &c.spans[i]
+		if s.Stored {
+			if !runs[0].found() {
+				return dst, nil
+			}
+			s.answer, runs = runs[0].pages[0], runs[1:]
+			continue
+		}
+		if err := load(s.First, s.Last); err != nil {
+			return dst, err
+		}
+		from := len(w.times)
+		w.times, w.values = w.Part.AppendPoints(w.times, w.values, 0, w.Part.Len())
+		if err := w.Part.Err(); err != nil {
+			return dst, err
+		}
+		s.Count, s.counted, s.known, s.points = int64(len(w.times)-from), true, true, columns{w.times[from:], w.values[from:]}
+		if spec.Method == chart.M4 {
+			s.points.t, s.points.v = levels.Columns(s.points.t, s.points.v, int64(spec.Step))
+		}
+	}
+	s := spareLeveled.Get().(*leveledScratch)
+	defer spareLeveled.Put(s)
+	raw, done := c.draw(s)
+	if !done {
+		return dst, nil // a Leveled will meet any error again, and report it
+	}
+	dst = appendInts(dst, raw, int64(len(c.gaps)))
+	for _, gap := range c.gaps {
+		dst = appendPoints(dst, sample.Point{T: gap.BeforeT, V: gap.BeforeV}, sample.Point{T: gap.AfterT, V: gap.AfterV})
+	}
+	return compact.AppendPoints(dst, spec.origin(), s.points.t, s.points.v), nil
+}
+
+// draw puts the chart in s.points, if that takes no detour.
+func (c *Leveled) draw(s *leveledScratch) (raw int64, done bool) {
+	if c.spec.Method == chart.M4 {
+		return c.joinColumns(s), c.err == nil
+	}
+	raw, _ = c.readLine(s)
+	return raw, c.err == nil && raw > int64(c.spec.Points) && c.walkOn(s)
+}
+
+// Drawn is a line that Worker.Draw has made, as a Job that is done.
+type Drawn struct {
+	Chart
+	piece [1]piece
+	gaps  []chart.Gap
+}
+
+// NewDrawn checks a line, and keeps it.
+func NewDrawn(spec *Spec, line []byte) (*Drawn, error) {
+	d, r := new(Drawn), read(line)
+	d.Chart, d.piece[0].Count = Chart{spec: spec, phase: gathering, pieces: d.piece[:]}, r.int64()
+	for n := r.int(); n > 0 && !r.Bad; n-- {
+		before, after := r.point(), r.point()
+		d.gaps = append(d.gaps, chart.Gap{BeforeT: before.T, AfterT: after.T, BeforeV: before.V, AfterV: after.V})
+	}
+	d.piece[0].final = r.packed()
+	return d, r.end()
+}
+
+// Gaps implements GapFinder.
+func (d *Drawn) Gaps() ([]chart.Gap, bool) { return d.gaps, len(d.gaps) <= d.spec.MaxGaps }
