@@ -34,7 +34,7 @@ func benchSeries(b *testing.B, name string, weeks int64, stride int) (all []colu
 
 // BenchmarkBuildLevels gives the price of the levels of a week: time, and bytes beside those of the points.
 func BenchmarkBuildLevels(b *testing.B) {
-	for _, name := range []string{"scada", "mixed", "plant"} {
+	for _, name := range []string{"scada", "mixed", "plant", "uneven"} {
 		b.Run(name, func(b *testing.B) {
 			all, builder := benchSeries(b, name, 1, 1), new(levels.Builder)
 			var points, sliceBytes float64
