@@ -53,7 +53,7 @@ func main() {
 			log.Fatal(err)
 		}
 		lines := dashboard(signal, shards, *series)
-		for i, wayName := range []string{"relay", "1 guess", "2 guesses", "probe"} {
+		for i, wayName := range []string{"relay", "1 guess", "2 guesses"} {
 			way := stitch.Way(i)
 			o := run(lines, shards, way, 1, 0)
 			for range 2 {

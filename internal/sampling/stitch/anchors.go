@@ -105,7 +105,7 @@ func (c *Chart) askWalks(r *Round) {
 				r.add(i, c.Work(i)/4, min(c.points(i), 4), question)
 			}
 		}
-		entries, guessing = exits, guessing && (c.way != Probe || i == 0)
+		entries = exits
 	}
 }
 

@@ -37,7 +37,7 @@ func benchmarkWeeks(b *testing.B, shape string) {
 		start, from := time.Now(), r.Int64N(8*day)
 		spec := &Spec{Method: chart.LTTB, Start: from, End: from + 90*day, Points: points}
 		shards, pieces := clipShards(all[i%len(all)], spec)
-		drive(b, &w, NewChart(spec, pieces, Strategy{Way: Probe, SpareBytes: 1 << 14}), spec, shards)
+		drive(b, &w, NewChart(spec, pieces, Strategy{Way: OneGuess, SpareBytes: 1 << 14}), spec, shards)
 		took = append(took, time.Since(start))
 	}
 	slices.Sort(took)

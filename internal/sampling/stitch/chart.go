@@ -134,8 +134,7 @@ func (c *Chart) inDoubt() bool {
 
 // Accept implements Job.
 func (c *Chart) Accept(number int, answer []byte) error {
-	piece := c.placeOf(number)
-	p, r := &c.pieces[piece], read(answer)
+	p, r := &c.pieces[c.placeOf(number)], read(answer)
 	switch c.phase {
 	case fetching, gathering:
 		p.Count, p.Excess, p.final = r.int64(), 0, r.packed()
@@ -150,14 +149,7 @@ func (c *Chart) Accept(number int, answer []byte) error {
 	default:
 		c.spare -= len(answer)
 		p.acceptWalks(c.spec, r)
-		if c.way != Probe {
-			c.zigzag = c.zigzag || p.zigzags()
-		} else if piece == 1 {
-			c.way = Relay
-			if p.walks[len(p.walks)-1].met >= 0 {
-				c.way = OneGuess
-			}
-		}
+		c.zigzag = c.zigzag || p.zigzags()
 	}
 	return r.end()
 }

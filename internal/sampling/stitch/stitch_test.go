@@ -163,7 +163,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
 
-		for way := range Probe + 1 {
+		for way := range TwoGuesses + 1 {
 			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces)})
 			cost := drive(t, &w, job, spec, shards)
 			gotT, gotV := job.Result(nil, nil)
@@ -216,7 +216,7 @@ func TestShortenedSumsAreProvedOrFetchedInFull(t *testing.T) {
 		}
 		spec := &Spec{Method: []chart.Method{chart.LTTB, chart.LTTBTime}[seed%2], End: int64(n), Points: 4 + rng.IntN(20)}
 		shards, pieces := clipShards(all, spec)
-		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(Probe) + 1))})
+		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1))})
 		drive(t, &w, job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
 		if wantT, wantV := reference.Chart(spec.Method, times, values, 0, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {

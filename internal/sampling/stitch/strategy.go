@@ -10,8 +10,6 @@ const (
 	OneGuess
 	// TwoGuesses saves a round or two more on a zig-zag, for a tenth more work.
 	TwoGuesses
-	// Probe walks the second piece from two guesses. If they meet it goes on as OneGuess, and else as Relay.
-	Probe
 )
 
 // Strategy is a Way and its means.
@@ -28,8 +26,6 @@ func WayFor(pieces, series, nodes int) Way {
 	switch cheapRounds := series >= 10*nodes; {
 	case pieces <= 2 || cheapRounds && pieces <= 3:
 		return Relay
-	case cheapRounds && pieces <= 16:
-		return Probe
 	case series <= 4:
 		return TwoGuesses
 	}
