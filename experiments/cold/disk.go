@@ -43,6 +43,8 @@ func (d *disk) Peek(from int) []byte {
 
 func (d *disk) Ahead(from, to int, _ slice.Kind) { d.read(d.pages(from, to)) }
 
+func (*disk) Lasts() bool { return !*churn }
+
 func (d *disk) Read(from, to, limit int, _ slice.Kind) ([]byte, error) {
 	a, b := d.pages(from, to)
 	if !slices.Contains(d.cached[a:b], false) {

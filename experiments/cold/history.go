@@ -37,6 +37,7 @@ func store(t []int64, v []float64) *history {
 // draw makes a chart with each week as a piece.
 func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 	var runs []slice.Run
+	var disks []*disk
 	var pieces []stitch.Piece
 	for _, data := range h.files {
 		file := must(slice.Open(data))
@@ -46,7 +47,8 @@ func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 			continue
 		}
 		if cold {
-			*file = file.With(newDisk(data, &cost))
+			disks = append(disks, newDisk(data, &cost))
+			*file = file.With(disks[len(disks)-1])
 		}
 		runs = append(runs, run)
 		pieces = append(pieces, stitch.Piece{
@@ -62,6 +64,9 @@ func (h *history) draw(spec *stitch.Spec, cold bool) (cost tally) {
 		jobs[0].Ask(&round)
 		for _, step := range round.Steps {
 			p, w := pieces[step.Piece], &h.worker
+			if cold && *churn {
+				clear(disks[step.Piece].cached)
+			}
 			w.Part.Reset(runs[step.Piece:step.Piece+1], nil, nil, p.First, p.Last)
 			must(0, jobs[0].Accept(step.Piece, must(w.Answer(nil, spec, step.Question))))
 			m := w.Part.Misses()

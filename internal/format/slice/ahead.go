@@ -60,7 +60,7 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 		from = rows
 	}
 	vector.Prefetch(r.file.peek(s.to-s.tableSize(r.n), s.to))
-	end := min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
+	end := r.leadEnd(lead)
 	switch {
 	case s.copied > 0:
 		end = s.to + min(s.copied, end-r.tier.gaps)
@@ -70,3 +70,21 @@ func (r *Run) ReadSieveAhead(s *Sieve, i, j, lead int) {
 	}
 	r.file.ahead(from, end, Summary)
 }
+
+// ReadLeadAhead is ReadSieveAhead without the sieve.
+func (r *Run) ReadLeadAhead(lead int) {
+	end := r.leadEnd(lead)
+	if r.tier.copyEnd > r.tier.gaps {
+		end = min(end, r.tier.copyEnd)
+	}
+	from, to := r.place(r.tier.gaps, end)
+	r.file.ahead(from, to, Summary)
+}
+
+// leadEnd returns about the offset after the leaves of the first so many points of a run with a tier.
+func (r *Run) leadEnd(lead int) int {
+	return min(r.tier.leavesEnd, r.tier.leaves+int(float64(lead)*r.LeafBytesPerPoint()))
+}
+
+// Lasts is Source.Lasts.
+func (r *Run) Lasts() bool { return r.file.src == nil || r.file.src.Lasts() }

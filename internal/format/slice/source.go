@@ -24,6 +24,8 @@ type Source interface {
 	Peek(from int) []byte
 	// Ahead starts reading bytes that will be needed.
 	Ahead(from, to int, kind Kind)
+	// Lasts reports whether bytes that are read now will probably still be at hand for a query's later rounds.
+	Lasts() bool
 }
 
 // With returns the same file, which asks src for its bytes.

@@ -1,15 +1,35 @@
 package sample
 
-import "github.com/shardline/shardline/internal/format/slice"
+import (
+	"math"
+
+	"github.com/shardline/shardline/internal/format/slice"
+)
 
 // fewestSifted is how many buckets it takes for part of a run to be drawn from a sieve. Those at its ends need leaves anyway.
 const fewestSifted = 4
 
+// Pass says how much of a Part one question needs. A chart asks several in turn, and a busy cache keeps little between them.
+type Pass uint8
+
+const (
+	// Walk needs all the buckets.
+	Walk Pass = iota
+	// Survey needs the exact sums of the first Aim.Lead buckets. A Walk follows.
+	Survey
+	// Rewalk will probably meet an earlier walk within a few buckets.
+	Rewalk
+)
+
+// rewalked is about how many buckets a Rewalk takes.
+const rewalked = 8
+
 // Aim describes the buckets of an LTTB chart. It lets a Part use the runs' sieves, and changes no result.
 type Aim struct {
-	Points int     // in a bucket, if the buckets have equal counts
-	Nanos  int64   // in a bucket, if they last equally long
-	Lead   float64 // how many buckets at the Part's start are to be summed exactly
+	Points int   // in a bucket, if the buckets have equal counts
+	Nanos  int64 // in a bucket, if they last equally long
+	Pass   Pass
+	Lead   float64
 }
 
 // Misses counts the times that a sieve was not enough, and leaves were read.
@@ -69,18 +89,48 @@ func (p *Part) Aim(a Aim) {
 			if (len(g.sources) == 1 || s.run.Even()) && (whole || float64(s.to-s.from) > fewestSifted*bucket) {
 				s.sieve = a.suited(&s.run)
 			}
-			if s.sieve == nil {
-				s.readAhead(s.from, s.to, bucket, s.likelyMisses(a.Nanos > 0 || len(g.sources) > 1))
-				continue
+			if s.sieve != nil {
+				s.run.Use(s.sieve)
+				s.reader.owner = nil
+				g.sifted, p.sifting.on = true, true
 			}
-			lead := 0
-			if k == 0 && s.from == 0 {
-				lead = int(min(a.Lead*bucket, 2*slice.ReadBytes/s.run.LeafBytesPerPoint())) + slice.LeafLen
-			}
-			s.run.Use(s.sieve)
-			s.reader.owner = nil
-			s.run.ReadSieveAhead(s.sieve, s.from, s.to, lead)
-			g.sifted, p.sifting.on = true, true
+			s.readFor(a, bucket, k == 0, a.Nanos > 0 || len(g.sources) > 1)
 		}
 	}
+}
+
+// readFor starts to read what a pass is sure to need of the source, which may be among the Part's first. A survey
+// reads for the walk too, in the same read, unless the cache would have lost those bytes by then.
+func (s *source) readFor(a Aim, bucket float64, first, ranked bool) {
+	end, lead := s.to, 0
+	if a.Pass == Survey && first && s.from == 0 && s.run.HasTier() {
+		lead = leadOf(a.Lead, bucket, s.run.LeafBytesPerPoint())
+	}
+	switch {
+	case a.Pass == Rewalk && !first:
+		return
+	case a.Pass == Rewalk:
+		end = s.from + int(min(rewalked*bucket, float64(s.to-s.from)))
+	case a.Pass == Survey && !s.isLoose() && !s.run.Lasts():
+		if lead > 0 {
+			s.run.ReadLeadAhead(lead)
+		}
+		return
+	}
+	if s.sieve == nil {
+		s.readAhead(s.from, end, bucket, s.likelyMisses(ranked))
+	} else {
+		s.run.ReadSieveAhead(s.sieve, s.from, end, lead)
+	}
+}
+
+// leadOf returns how many of a run's first points to read for the sums of its first buckets. Those need only the leaf
+// at each bucket's end, which is a read of its own if the leaves before it would take longer.
+func leadOf(buckets, bucket, bytesPerPoint float64) int {
+	for _, upTo := range [2]float64{buckets, buckets - 1} {
+		if upTo*bucket*bytesPerPoint <= math.Ceil(upTo)*slice.ReadBytes {
+			return int(max(upTo, 0)*bucket) + slice.LeafLen
+		}
+	}
+	return 1
 }

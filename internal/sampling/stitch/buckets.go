@@ -52,7 +52,7 @@ type buckets struct {
 }
 
 // buckets fails unless the piece fits its place.
-func (w *Worker) buckets(at place) (buckets, error) {
+func (w *Worker) buckets(at place, pass sample.Pass) (buckets, error) {
 	n := w.Part.Len()
 	b := buckets{spec: w.spec, part: &w.Part, byTime: w.spec.Method == chart.LTTBTime, offset: at.offset, to: n}
 	if at.first {
@@ -67,7 +67,7 @@ func (w *Worker) buckets(at place) (buckets, error) {
 	if b.byTime {
 		b.time = timeGrid(w.spec)
 		if at.shape == whole || uint64(w.Part.End()-w.Part.Start())/fewestAimed >= b.time.length {
-			w.aim(&b, at)
+			w.aim(&b, at, pass)
 		}
 		if at.first && at.shape == resumed {
 			w.times = append(w.times[:0], w.spec.cellStart(b.time, b.time.cell(w.spec.clamp(w.Part.At(0).T))+1))
@@ -80,13 +80,13 @@ func (w *Worker) buckets(at place) (buckets, error) {
 		return b, errMalformed
 	}
 	b.index = countGrid(at.total, w.spec.Points)
-	w.aim(&b, at)
+	w.aim(&b, at, pass)
 	return b, nil
 }
 
 // aim tells the Part of the buckets, and how far into them a survey sums.
-func (w *Worker) aim(b *buckets, at place) {
-	var a sample.Aim
+func (w *Worker) aim(b *buckets, at place, pass sample.Pass) {
+	a := sample.Aim{Pass: pass}
 	var passed float64 // the share of the first bucket that lies in earlier pieces
 	if b.byTime {
 		a.Nanos = int64(min(b.time.length, math.MaxInt64))

@@ -289,7 +289,7 @@ func (h *history) plan(spec *Spec, try int) ([]shard, []Piece) {
 		p.runs, p.holes, p.t, p.v = slices.Concat(p.runs, s.runs), slices.Concat(p.holes, s.holes), slices.Concat(p.t, s.t), slices.Concat(p.v, s.v)
 	}
 	for _, f := range h.files {
-		f.Prompt = h.rng.IntN(2) == 0
+		f.Prompt, f.Churning = h.rng.IntN(2) == 0, try%2 == 1
 		f.SetCached(try%3 == 0 || try%3 == 2 && h.rng.IntN(2) != 0)
 	}
 	shards, pieces := clipShards(all, spec)

@@ -81,7 +81,7 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 		w.appendTimeEdges(g, 0, n)
 		w.picks = w.Part.AppendM4(w.picks[:0], w.edges)
 	default:
-		b, err := w.buckets(place{first: true, last: true, shape: as, total: int64(n)})
+		b, err := w.buckets(place{first: true, last: true, shape: as, total: int64(n)}, sample.Walk)
 		if err != nil {
 			return dst, err
 		}
@@ -101,7 +101,7 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 // survey answers with the piece's count, how many buckets it touches (3 for more), the keys of its first
 // and last bucket, and its share of the sums of its first two, which it shortens unless inFull is set.
 func (w *Worker) survey(dst []byte, at place, inFull bool) ([]byte, error) {
-	b, err := w.buckets(at)
+	b, err := w.buckets(at, sample.Survey)
 	if err != nil {
 		return dst, err
 	}

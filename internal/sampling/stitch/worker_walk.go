@@ -42,14 +42,18 @@ type walkScratch struct {
 // The answer ends in 1 if the sums were too rough to decide a pick, and else in 0.
 func (w *Worker) walkFromStarts(dst []byte, r *reader) ([]byte, error) {
 	s := &w.walk
-	b, err := w.buckets(r.place())
-	if err != nil {
-		return dst, err
-	}
+	at, pass := r.place(), sample.Walk
 	r.sum(&s.rest)
 	r.sum(&s.next)
 	s.known, s.doubt = r.int(), false
 	s.marks = append(s.marks[:0], r.Take(r.int())...)
+	if s.known > 0 {
+		pass = sample.Rewalk
+	}
+	b, err := w.buckets(at, pass)
+	if err != nil {
+		return dst, err
+	}
 	w.findEdges(&b)
 	marksEach := 0
 	for k := 0; k < len(w.edges)-2; k = nextMark(k) {

@@ -51,6 +51,9 @@ func (v *View) Ahead(from, to int, kind slice.Kind) {
 	}
 }
 
+// Lasts implements slice.Source.
+func (v *View) Lasts() bool { return v.file.pager.lasts() }
+
 // Read implements slice.Source. Where misses follow each other closely, each reads twice as much as the last.
 func (v *View) Read(from, to, limit int, kind slice.Kind) ([]byte, error) {
 	b := v.Peek(from)

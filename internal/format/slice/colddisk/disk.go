@@ -13,6 +13,8 @@ import (
 type Disk struct {
 	// Prompt makes Ahead read at once. Otherwise it does nothing.
 	Prompt bool
+	// Churning is the opposite of Lasts.
+	Churning bool
 	// Reads and Bytes count what was not cached.
 	Reads, Bytes int
 
@@ -67,6 +69,9 @@ func (d *Disk) Ahead(from, to int, _ slice.Kind) {
 		d.load(from, min(to, len(d.data)))
 	}
 }
+
+// Lasts implements slice.Source.
+func (d *Disk) Lasts() bool { return !d.Churning }
 
 func (d *Disk) load(from, to int) {
 	before := d.Bytes
