@@ -29,7 +29,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
   waits-for-itself arriving-copy stray-copy one-sided
-  removal-asks removal-silent removal-all removal-disk removal-lost
+  removal-asks removal-silent removal-all removal-disk removal-lost removal-older
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
@@ -421,6 +421,7 @@ choose() {
     tests=(./internal/sim/promises -run 'Removal')
     case $1 in
     removal-asks) set -- node/operator.go 'release.Obstacle != ""' 'false' ;;
+    removal-older) set -- node/operator.go 'if short > 0 {' 'if short < 0 {' ;;
     removal-silent) set -- storage/repair/release.go 'l.Layout().DurableCopies(), "' '0, "' ;;
     removal-all) set -- storage/repair/release.go 'cluster.Copies, "it' '2, "it' ;;
     removal-disk) set -- storage/holder/present.go 'err != nil || info.Size()' 'err == nil && info.Size()' ;;

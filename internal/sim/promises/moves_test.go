@@ -19,7 +19,11 @@ import (
 
 // simulateSealed starts from six nodes at rest, with a history in files.
 func simulateSealed(seed uint64, main func(*rig)) sim.Result {
-	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 24} }, func(r *rig) {
+	return simulateSealedAs(seed, 0, main)
+}
+
+func simulateSealedAs(seed uint64, release cluster.Version, main func(*rig)) sim.Result {
+	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 24, release: release} }, func(r *rig) {
 		for range 60 {
 			r.writeSome()
 		}

@@ -102,3 +102,26 @@ func TestALostFileHoldsUpNoRemoval(t *testing.T) {
 		})
 	})
 }
+
+// Before the cluster's version allows the question to the disks, a removal heeds what the holders' audits have found.
+func TestRemovalInAnOlderClusterWaitsForShortFiles(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateSealedAs(seed, cluster.Release4-1, func(r *rig) {
+			path, _, leaver := r.oneSlice()
+			r.Must(r.changeNode(leaver, admin.Drain))
+			r.Sleep(time.Minute)
+			leaver.Kill()
+			r.strand(path, r.sliceHolders()[path], leaver)
+			r.Sleep(time.Minute) // for the scrub
+			if r.topology().Has(cluster.Release4) {
+				r.World.Failf("the version has risen")
+			}
+			r.requireKept(leaver)
+			leaver.Start()
+			op := operator{rig: r, draining: leaver}
+			r.Await(recoveryLimit, op.finish)
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,10 @@ type rig struct {
 }
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
-type shape struct{ nodes, groups, windows, filePoints int }
+type shape struct {
+	nodes, groups, windows, filePoints int
+	release                            cluster.Version // that all machines run; zero is this one
+}
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
 func simulate(seed uint64, sizes []int, main func(*rig)) sim.Result {
@@ -68,8 +72,10 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		r.ledger.oneClock = len(members) == 1
 		for i := range members {
 			members[i] = member(cluster.NodeID(i + 1))
+			r.releases[cluster.NodeID(i+1)] = size.release
 		}
 		topology := placement.NewTopology(seed, members, size.groups, history/time.Duration(size.windows))
+		topology.ClusterVersion = cmp.Or(size.release, topology.ClusterVersion)
 		if free := *topology; seed&growing != 0 {
 			if free.FixedGroups = false; placement.WantedGroups(&free) > size.groups {
 				r.Counts["clusters that can grow"]++
