@@ -11,7 +11,7 @@ so its audit was told that the copy was surplus. Thirty seconds later it asked t
 A batch that outlasted an audit and those thirty seconds lost its first slices on all new holders, and was logged all the same. Release 0.3.0 has the same code.
 The restart and the mixed releases looked like causes, but the simulation needs neither.
 
-The race deletes no last copy: the former holders keep theirs until the new ones confirm. But removing a drained node looks only at the manifest.
+The race deletes no last copy: the former holders keep theirs until the new ones confirm. But removing a drained node looked only at the manifest.
 In the simulation, draining and removing all three holders lost 9 to 12 slices for good, in each of three seeds. `TestSimulation` drains only one node at a time.
 
 ## The choice
@@ -26,7 +26,17 @@ In the simulation, draining and removing all three holders lost 9 to 12 slices f
 
 `TestSlowMoveKeepsItsCopies` and `TestStrayFilesAreFoundAgain` each failed on all three seeds before the change, and pass on 40 after it. Their mutants are `arriving-copy` and `stray-copy`.
 
+## On real processes
+
+Six nodes held 150 slices, and 75 of those lay only on three of them. The other three ran under `strace`, which delayed each `fsync` by 0.6 s, and a seal every 5 s made them audit.
+The first three were then removed at once, and their directories deleted. Each release ran once.
+
+| Release | Copies that new holders dropped during the move | Slices lost | The chart afterwards |
+|---|---|---|---|
+| 0.3.0 | 166 | 55 | 503 |
+| This one | 0 | 0 | Right |
+
 ## What is left
 
 A leader that runs 0.3.0 can still strand slices, and a node can act on an answer from before placement changed. The second rule repairs both, once the former holders
-have audited, which they do at their start and every two minutes. It cannot help after they are removed, and removal does not wait for slices that are short of copies.
+have audited, which they do at their start and every two minutes. It cannot help after they are removed, so [a removal asks the disks](removal-asks-disks.md).
