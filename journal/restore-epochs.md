@@ -48,3 +48,6 @@ half-restored cluster called whole: `status` says that a full restore is unfinis
 
 So renewals and the lapse are gone, with their special case in splits. A node that was only paused finds its epoch closed and answers `unavailable`, and the command begins another run, which keeps the counts.
 The mutants are `restore-orphan`, `restore-alive` and `restore-again`.
+
+On four real processes, a restore of 14.4 million points lost its command while its node was frozen, and everything was deleted at once. In three tries 8.6, 8.7 and 14.0 million points came back.
+After the change none did, and the delete took 2.0 to 2.3 s.
