@@ -49,7 +49,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	machine.UseCores(cfg.Cores)
+	machine.UseCores(ctx, cfg.Cores)
 	shares, braked := machine.LimitMemory(machine.Limits{Memory: cfg.Memory, WithCache: cfg.withCache, Cache: cfg.Cache})
 	buffers.Limit(int(shares.Buffers))
 	if err := durable.MkdirAll(vfs.Default, cfg.Dir); err != nil {
