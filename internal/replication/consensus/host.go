@@ -84,6 +84,8 @@ type Host struct {
 	peers          peers
 	wake           sched.Signal
 	eagerTill      atomic.Int64  // a time.Duration
+	workTill       atomic.Int64  // likewise: see noteWork
+	workedAt       atomic.Int64  // likewise
 	bracedTill     atomic.Int64  // likewise
 	regroup        atomic.Bool   // the set of peers may have changed
 	segment        atomic.Uint64 // the log's newest

@@ -106,7 +106,7 @@ func (r *replica) offer(data []byte, wait time.Duration) *Proposal {
 		r.host.spawn(func() { r.endGathering(until) })
 	}
 	r.queued, r.queuedBytes = append(r.queued, p), r.queuedBytes+len(data)
-	r.host.Rouse()
+	r.host.noteWork()
 	return p
 }
 
@@ -163,7 +163,7 @@ func (r *replica) startRead() {
 }
 
 func (r *replica) sendRead() {
-	r.host.Rouse()
+	r.host.noteWork()
 	r.readSerial++
 	r.reading.sent = r.host.rt.Now()
 	r.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, r.readSerial))

@@ -18,6 +18,8 @@ const (
 	idleLimit    = 3*idleInterval + pulseInterval
 	rousingLimit = silenceLimit - pulseInterval
 	eagerFor     = 10 * time.Second // after the last work
+	// Work is rare while it comes less often than each rareWork, give or take a workBurst.
+	rareWork, workBurst = 200 * time.Millisecond, 5
 
 	maxLeniency  = 2 * time.Second
 	starvedAfter = 40 * time.Millisecond // timers that are often this late mean too little CPU
@@ -198,12 +200,12 @@ func (ps *peers) interval() time.Duration {
 // stalled reports whether a disk is slow in itself, and not only as busy as another.
 func stalled(disk, other time.Duration) bool { return disk > 200*time.Millisecond+4*other }
 
-// due appends the peers that should get a pulse at this tick.
-func (ps *peers) due(into []peer, now time.Duration) []peer {
+// due appends the peers that should get a pulse at this tick. A node that is braced tells them all.
+func (ps *peers) due(into []peer, now time.Duration, braced bool) []peer {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.list {
-		if p.urgent || p.eager || now-p.pulsed > idleInterval-pulseInterval {
+		if p.urgent || p.eager || braced || now-p.pulsed > idleInterval-pulseInterval {
 			p.pulsed, into = now, append(into, *p)
 		}
 	}

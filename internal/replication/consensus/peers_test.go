@@ -20,7 +20,7 @@ func TestFellowFollowersPulseSlowlyUntilTheirLeaderIsLost(t *testing.T) {
 				ps.hear(fellow, pulse{Watching: true}, now)
 			}
 			ps.judge(now, 0, 0, true)
-			for _, p := range ps.due(nil, now) {
+			for _, p := range ps.due(nil, now, false) {
 				sent[p.id]++
 			}
 		}

@@ -129,8 +129,12 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 	if from == r.leader {
 		r.unheard = 0
 	}
-	if kind := m.GetType(); kind != pb.MsgHeartbeat && kind != pb.MsgHeartbeatResp || len(m.Context) > 0 {
+	switch kind := m.GetType(); {
+	case kind == pb.MsgAppResp, kind == pb.MsgHeartbeatResp: // the leader has noted what they answer
+	case kind != pb.MsgApp && kind != pb.MsgHeartbeat:
 		r.host.Rouse()
+	case len(m.Entries) > 0 || len(m.Context) > 0:
+		r.host.noteWork()
 	}
 	_ = r.raft.Step(m) // it refuses answers from nodes that are no longer members
 }

@@ -23,15 +23,18 @@ func (h *Host) Run(ctx context.Context) error {
 		if h.regroup.Swap(false) {
 			h.watchPeers()
 		}
-		disk, eager := h.writer.lag(now), now < time.Duration(h.eagerTill.Load())
-		braced := now < time.Duration(h.bracedTill.Load())
+		disk := h.writer.lag(now)
+		if disk > pulseInterval/2 { // disks are judged by each other, which needs fresh word of them
+			h.Rouse()
+		}
+		eager, braced := now < time.Duration(h.eagerTill.Load()), now < time.Duration(h.bracedTill.Load())
 		if braced {
 			h.peers.brace(now)
 		}
 		verdictAt := h.peers.judge(now, max(now-wakeAt, 0), disk, eager)
 		interval, elapsed := h.peers.interval(), time.Duration(0)
-		if now >= pulsedAt+interval {
-			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now)
+		if now >= pulsedAt-pulsedAt%interval+interval { // on a beat, with the node's other loops
+			pulsedAt, elapsed, due = now, min(now-pulsedAt, idleInterval), h.peers.due(due[:0], now, braced)
 			lag, deaf := disk, false
 			if stall := h.Stall(); stall != nil {
 				lag, deaf = max(disk, now-stall.since), stall.deaf
@@ -42,18 +45,34 @@ func (h *Host) Run(ctx context.Context) error {
 				})
 			}
 		}
-		wakeAt = min(verdictAt, pulsedAt+interval, h.tickReplicas(elapsed))
+		wakeAt = min(verdictAt, pulsedAt-pulsedAt%interval+interval, h.tickReplicas(elapsed))
+		if at := time.Duration(h.workedAt.Load()) + pulseInterval; at > now && !eager {
+			wakeAt = min(wakeAt, at)
+		}
 		_ = h.rt.Wait(ctx, h.wake, max(wakeAt-h.rt.Now(), 0))
 	}
 	return h.close()
 }
 
 // Rouse says that somebody is waiting for a group, so that a failed leader should be noticed quickly.
-// Proposals and reads do so themselves, on all replicas.
 func (h *Host) Rouse() {
 	now, till := h.rt.Now(), time.Duration(h.eagerTill.Load())
 	if till < now+eagerFor-time.Second {
 		h.eagerTill.Store(int64(now + eagerFor))
+		h.wake.Notify()
+	}
+}
+
+// noteWork rouses a node whose proposals and reads come often. Around rare ones, quick pulses would cost many times what the
+// work does. A caller whose leader does not answer asks the other replicas, and that rouses them.
+func (h *Host) noteWork() {
+	now := h.rt.Now()
+	ahead := max(time.Duration(h.workTill.Load())-now, 0) + rareWork
+	h.workTill.Store(int64(now + min(ahead, workBurst*rareWork)))
+	if ahead > workBurst*rareWork {
+		h.Rouse()
+	} else if now > time.Duration(h.workedAt.Load())+pulseInterval { // Run looks once at how the disk takes it
+		h.workedAt.Store(int64(now))
 		h.wake.Notify()
 	}
 }

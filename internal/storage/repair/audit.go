@@ -134,7 +134,7 @@ func (a *Auditor) Run(ctx context.Context) {
 		unsure = a.sortOut(ctx, unsure)
 		a.auditDue(ctx)
 		unsure = append(unsure, a.meetGroups()...)
-		_ = a.cfg.Runtime.Wait(ctx, a.wake, lookEvery)
+		_ = a.cfg.Runtime.Wait(ctx, a.wake, sched.Beat(a.cfg.Runtime, lookEvery))
 	}
 }
 
