@@ -6,6 +6,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
@@ -85,7 +86,8 @@ type stage struct {
 
 // Builder makes the levels of one run after another. Its zero value is ready, for one goroutine.
 type Builder struct {
-	Rule Rule
+	Rule   Rule
+	Window int64 // the length of the cluster's, if that is known; it changes only what the levels cost
 
 	stages   [numSteps]stage
 	active   []*stage // finest first
@@ -105,6 +107,7 @@ func (b *Builder) Start(points, first, last int64, emit func(l Level, page int64
 		s := &b.stages[i]
 		s.step, s.end, s.writers, s.feeds = levelOf(Picks, i).Step(), math.MinInt64, s.writers[:0], s.feeds[:0]
 		s.open.t, b.picks[i].picker = s.open.t[:0], &b.picker
+		b.picks[i].closed = b.closedEnds(s.step, points, first, last)
 		for kind, w := range [numKinds]writer{&b.picks[i], &b.extremes[i], &b.sums[i]} {
 			if l := levelOf(Kind(kind), i); l.exists() && b.Rule.Has(l, points, first, last) {
 				w.start(pageOut{l, emit, l.Page(first)})
@@ -116,6 +119,20 @@ func (b *Builder) Start(points, first, last int64, emit func(l Level, page int64
 		}
 	}
 	return len(b.active) > 0
+}
+
+// closedEnds finds the ends of a run that lie at an edge of both a window and a cell, but for a few points' time.
+func (b *Builder) closedEnds(step, points, first, last int64) closedEnds {
+	const few = 8
+	if b.Window <= 0 {
+		return closedEnds{}
+	}
+	near := min(uint64(last-first)/uint64(points)*few, uint64(step)/2)
+	before, after := chart.Past(first, uint64(b.Window)), uint64(b.Window)-chart.Past(last, uint64(b.Window))
+	return closedEnds{
+		start: before <= near && before == chart.Past(first, uint64(step)),
+		end:   after <= near && after == uint64(step)-chart.Past(last, uint64(step)),
+	}
 }
 
 func (b *Builder) connect(s *stage) {

@@ -20,6 +20,7 @@ type Line struct {
 	links  []int32 // for each of them, how many points later the next pick is if it is the anchor; or zero
 	spots  []spot
 	sums   []sample.Sum
+	closed []closedEnd
 
 	entry struct {
 		known  bool
@@ -49,10 +50,14 @@ type spot struct {
 	until    int64
 }
 
+// closedEnd is the end of a run whose links into its second last cell hold only if its last cell has no other points, and
+// is not the chart's last.
+type closedEnd struct{ from, end int } // the first candidate of the third last cell, and the first point after the run
+
 // Reset empties the Line, for a level of picks.
 func (l *Line) Reset(level Level) {
 	l.level, l.step, l.links, l.spots, l.sums, l.gaps = level, level.Step(), l.links[:0], l.spots[:0], l.sums[:0], l.gaps[:0]
-	l.entry.known, l.joined = false, false
+	l.entry.known, l.joined, l.closed = false, false, l.closed[:0]
 	l.points.truncate(0)
 	l.exit.ends.truncate(0)
 }
@@ -147,6 +152,7 @@ type Span struct {
 	First, Last int64 // where the run goes on beyond one, it lies at an edge of a tile
 	// Expired says that it begins at any time instead. Its first cell is then unknown, and its points are not counted.
 	Expired bool
+	Final   bool // no later point is in the range
 }
 
 // AddPages adds the picks of a run, and returns how many raw points it has in the span.
@@ -181,6 +187,7 @@ type runReader struct {
 	seamGap int   // where the gap before it belongs
 	points  int64
 	exits   int
+	closing bool // it has a closed end, which is in the span
 }
 
 func (run *runReader) page(r *reader, origin int64) {
@@ -210,6 +217,7 @@ func (run *runReader) page(r *reader, origin int64) {
 		if s.from >= kept && n > 0 && s.to <= len(l.links) {
 			s.key, s.until = floorDiv(l.points.t[from], l.step), l.points.t[from]
 			l.addSpot(s)
+			run.closing = flags&borderClosing != 0
 		}
 	}
 	if gaps := r.points(); gaps.Len() > 0 {
@@ -222,7 +230,7 @@ func (run *runReader) page(r *reader, origin int64) {
 		}
 	}
 	// Only the pages at a chart's ends have more to say.
-	if kept > 0 && (origin+span-1 < run.Last || (run.Last+1)%(chart.TileSteps*run.step) != 0) {
+	if kept > 0 && (origin+span-1 < run.Last || !run.Final) {
 		run.points, run.exits = run.points+int64(count), 0
 		return
 	}
@@ -268,7 +276,8 @@ func (run *runReader) readTiles(r *reader, origin int64, base int, opens bool) {
 }
 
 // endLinks cuts the links into the run's last two cells, which took for granted that the chart goes on. If those are
-// borders there are none. If not, the range ends there, and the last tile's exits stand in for them.
+// borders there are none, and at a closed end Walk decides. Otherwise the range ends there, and the last tile's exits stand
+// in for them.
 func (run *runReader) endLinks() {
 	starts := [4]int{3: len(run.links)}
 	for k := 2; k >= 0; k-- {
@@ -277,9 +286,13 @@ func (run *runReader) endLinks() {
 			starts[k] = max(run.start, run.cellStart(starts[k+1]-1))
 		}
 	}
-	clear(run.links[starts[0]:])
+	if run.closing {
+		run.closed = append(run.closed, closedEnd{starts[0], len(run.links)})
+	} else {
+		clear(run.links[starts[0]:])
+	}
 	run.exit.from = starts[0]
-	if run.exits == 0 || run.exits != starts[1]-starts[0] {
+	if !run.Final || run.exits == 0 || run.exits != starts[1]-starts[0] {
 		run.exit.ends.truncate(0)
 	}
 }

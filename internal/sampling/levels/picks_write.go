@@ -12,15 +12,16 @@ import (
 // A pick depends on the next cell's mean, which is known when a run is written, and on the pick before it, which is not.
 // But walks from different anchors soon make the same picks. So a page has only those few candidates, and links each to
 // the pick that follows it. Cells near a run's ends may share their step, or their next cell, with other runs. These
-// borders keep their outlines and sums, and are picked from when they are read.
+// borders keep their outlines and sums, and are picked from when they are read. An end that is closed, as at the edge of
+// a window, most probably shares its cell with no other run. It has one border, where an open end has two.
 const (
-	borderCells = 2 // at each end of a run
+	borderCells = 2 // at an open end of a run
 	// Every seedSteps, a walk starts from each point of an outline. What it picks is kept from its keptDepth-th pick on.
 	// So a chart that left the links, as at a late point, finds them again within the sum of the two.
 	seedSteps, keptDepth = 16, 4
 	mostSeeds            = 32
-	// mostBorder is the largest outline that a border keeps whole. Smooth curves have larger ones.
-	mostBorder = 256
+	// mostBorder is the largest outline that a border keeps whole. Those of smooth curves come near it.
+	mostBorder = 2048
 )
 
 // walker is a walk that has picked a point of the latest cell.
@@ -39,6 +40,8 @@ type window struct {
 type pickWriter struct {
 	out      pageOut
 	picker   *sample.Picker
+	closed   closedEnds
+	bordered bool // the latest finished cell is a border
 	ring     [2*borderCells + 1]window
 	added    int
 	finished int
@@ -48,6 +51,9 @@ type pickWriter struct {
 	picked   []int  // by each candidate of the cell before
 	page     pickPage
 }
+
+// closedEnds says which ends of a run are closed.
+type closedEnds struct{ start, end bool }
 
 // pickPage is a page in the making.
 type pickPage struct {
@@ -116,8 +122,8 @@ func (w *pickWriter) finish() {
 func (w *pickWriter) finishCell() {
 	i, c, p := w.finished, w.cell(w.finished), &w.page
 	w.finished++
-	linked := i >= borderCells && i < w.added-borderCells
 	opensTile := i == 0 || tileOf(w.cell(i-1).key) != tileOf(c.key)
+	linked := w.isLinked(i, opensTile)
 	w.depths = slices.Grow(w.depths[:0], len(c.t))[:len(c.t)]
 	entry := -1
 	if linked {
@@ -144,9 +150,11 @@ func (w *pickWriter) finishCell() {
 		p.tile.entry = 1 + len(p.links) + w.candidateAt(entry)
 		p.ends.add(c.at(0))
 	}
+	closes := i == w.added-1 && i > 0 && !w.bordered
 	if !linked {
-		w.addBorder(i)
+		w.addBorder(i, closes)
 	}
+	w.bordered = !linked
 	for _, point := range c.candidates {
 		p.candidates.add(point)
 		p.links = append(p.links, 0)
@@ -159,11 +167,22 @@ func (w *pickWriter) finishCell() {
 	}
 	p.points, p.tile.points = p.points+c.sum.Count(), p.tile.points+c.sum.Count()
 	if last := i == w.added-1; last || tileOf(w.cell(i+1).key) != tileOf(c.key) {
-		if !last && i >= borderCells {
+		if (!last || closes) && i >= borderCells {
 			w.addExits(i)
 		}
 		p.tiles = appendInts(p.tiles, p.tile.place, int(p.tile.points), p.tile.entry, p.tile.exits)
 	}
+}
+
+// isLinked reports whether links are to lead into cell i. Beside a closed end they do, unless a chart may end or start there.
+func (w *pickWriter) isLinked(i int, opensTile bool) bool {
+	switch {
+	case i == 0 || i == w.added-1:
+		return false
+	case i == 1 && (!w.closed.start || tileOf(w.cell(1).key) != tileOf(w.cell(2).key)):
+		return false
+	}
+	return i < w.added-borderCells || w.closed.end && !opensTile
 }
 
 // walk moves the walkers into cell i, and starts new ones. If the cell opens a tile, it returns the point from which a
@@ -235,15 +254,19 @@ func (w *pickWriter) candidateAt(k int) (n int) {
 const (
 	borderWhole   = 1 << iota // its candidates are its outline
 	borderLeading             // the next cell is linked, so its sum comes too
+	borderClosing             // it ends the run, and links lead into the cell before it
 )
 
-func (w *pickWriter) addBorder(i int) {
+func (w *pickWriter) addBorder(i int, closes bool) {
 	c, p, flags := w.cell(i), &w.page, 0
 	if len(c.candidates) == len(c.t) {
 		flags |= borderWhole
 	}
-	// A run has linked cells if it has a fifth. The second is finished before that is known, and a spare sum does no harm.
-	if i == borderCells-1 && w.added > 2*borderCells-1 {
+	if closes {
+		flags |= borderClosing
+	}
+	// Whether the next cell is linked is not known yet, and a spare sum does no harm.
+	if (i == 1 || i == 0 && w.closed.start) && w.added > i+borderCells {
 		flags |= borderLeading
 	}
 	p.borders = c.sum.Append(appendInts(p.borders, len(p.links), len(c.candidates), flags))

@@ -10,6 +10,11 @@ import (
 // Walk goes on with a chart of the Line as far as it can, and reports whether the chart is then whole. The chart so far
 // is empty, or has the first point and at least one pick, and so is what Walk returns. The series must have over two points.
 func (l *Line) Walk(t []int64, v []float64) (_ []int64, _ []float64, done bool) {
+	for _, c := range l.closed {
+		if times := l.points.t; c.end == len(times) || times[c.end] < l.nextEdge(times[c.end-1]) {
+			clear(l.links[c.from:c.end])
+		}
+	}
 	w := walk{Line: l, out: columns{slices.Grow(t, len(l.links)+2), slices.Grow(v, len(l.links)+2)}}
 	if len(t) == 0 {
 		done = w.begin()

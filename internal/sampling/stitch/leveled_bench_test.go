@@ -36,7 +36,7 @@ func benchSeries(b *testing.B, name string, weeks int64, stride int) (all []colu
 func BenchmarkBuildLevels(b *testing.B) {
 	for _, name := range []string{"scada", "mixed", "plant", "uneven"} {
 		b.Run(name, func(b *testing.B) {
-			all, builder := benchSeries(b, name, 1, 1), new(levels.Builder)
+			all, builder := benchSeries(b, name, 1, 1), &levels.Builder{Window: week}
 			var points, sliceBytes float64
 			for _, c := range all {
 				var file slice.Builder
@@ -62,6 +62,29 @@ func BenchmarkBuildLevels(b *testing.B) {
 	}
 }
 
+// BenchmarkDraw gives what a replica takes to draw a line of 90 days, with no I/O.
+func BenchmarkDraw(b *testing.B) {
+	for _, name := range []string{"scada", "mixed", "plant"} {
+		var shelves []*shelf
+		for _, method := range []chart.Method{chart.LTTBTime, chart.M4} {
+			b.Run(fmt.Sprint(name, "/", method), func(b *testing.B) {
+				if shelves == nil {
+					for _, all := range benchSeries(b, name, 14, 3) {
+						shelves = append(shelves, weeklyShelf(b, all))
+					}
+				}
+				spec, drawn, i := gridSpec(method, 2861*week-week/3, 2874*week-week/2, 1500), 0.0, 0
+				for ; b.Loop(); i++ {
+					if shelves[i%len(shelves)].draw(b, spec, math.MinInt64, never) != nil {
+						drawn++
+					}
+				}
+				b.ReportMetric(drawn/float64(i), "drawn")
+			})
+		}
+	}
+}
+
 // BenchmarkLeveled gives what one series of a grid chart takes at its gateway and its home replica together, with no I/O.
 func BenchmarkLeveled(b *testing.B) {
 	for _, name := range []string{"scada", "mixed", "plant", "real"} {
@@ -73,7 +96,7 @@ func BenchmarkLeveled(b *testing.B) {
 		}{{chart.LTTBTime, 1, false}, {chart.LTTBTime, 7, false}, {chart.LTTBTime, 90, false}, {chart.LTTBTime, 90, true}, {chart.M4, 1, false}, {chart.M4, 90, false}} {
 			b.Run(fmt.Sprintf("%s/%s/%dd/expired=%v", name, c.method, c.days, c.expired), func(b *testing.B) {
 				if shelves == nil {
-					for _, all := range benchSeries(b, name, 15, 4) {
+					for _, all := range benchSeries(b, name, 15, 3) {
 						shelves = append(shelves, weeklyShelf(b, all))
 					}
 				}

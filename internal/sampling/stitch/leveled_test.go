@@ -34,12 +34,13 @@ type leveledRun struct {
 type shelf struct {
 	columns // what is left after the deletes
 	rule    levels.Rule
+	window  int64
 	runs    []leveledRun
 	worker  Worker
 }
 
-func buildPages(rule levels.Rule, c columns, chunk int) map[pageKey][]byte {
-	pages, b := map[pageKey][]byte{}, levels.Builder{Rule: rule}
+func buildPages(rule levels.Rule, window int64, c columns, chunk int) map[pageKey][]byte {
+	pages, b := map[pageKey][]byte{}, levels.Builder{Rule: rule, Window: window}
 	emit := func(l levels.Level, page int64, data []byte) { pages[pageKey{l, page}] = slices.Clone(data) }
 	if b.Start(int64(c.len()), c.t[0], c.t[c.len()-1], emit) {
 		for i := 0; i < c.len(); i += chunk {
@@ -51,7 +52,7 @@ func buildPages(rule levels.Rule, c columns, chunk int) map[pageKey][]byte {
 }
 
 func (s *shelf) addRun(tb testing.TB, c columns) {
-	s.runs = append(s.runs, leveledRun{newShard(tb, c.t, c.v, 1, nil), buildPages(s.rule, c, 1+c.len()/3)})
+	s.runs = append(s.runs, leveledRun{newShard(tb, c.t, c.v, 1, nil), buildPages(s.rule, s.window, c, 1+c.len()/3)})
 	s.t, s.v = append(s.t, c.t...), append(s.v, c.v...)
 }
 
@@ -202,9 +203,14 @@ func awkwardShelf(tb testing.TB, rng *rand.Rand) (s *shelf, step int64) {
 			next += step * int64(upTo(rng, silences/4%400))
 		}
 	}
+	s.window = step * int64(rng.IntN(3)) // so that many ends are closed, and some of those share their cell after all
+	aligned := rng.IntN(2) == 0
 	untidy := []int{1 << 30, 1 << 30, 12, 3}[rng.IntN(4)]
 	for i, usual := 0, 1+all.len()/upTo(rng, 40); i < all.len(); {
 		j := min(all.len(), i+[]int{usual, usual, upTo(rng, 2*usual)}[rng.IntN(3)])
+		for aligned && j < all.len() && chart.Past(all.t[j], uint64(step)) > chart.Past(all.t[j-1], uint64(step)) && rng.IntN(30) > 0 {
+			j++
+		}
 		if rng.IntN(untidy) == 0 {
 			s.addUntidy(tb, rng, all.slice(i, j))
 		} else {
@@ -286,7 +292,7 @@ const week = int64(7 * 24 * time.Hour)
 
 // weeklyShelf has a run for each week, as a settled cluster does.
 func weeklyShelf(tb testing.TB, all columns) *shelf {
-	s := new(shelf)
+	s := &shelf{window: week}
 	for all.len() > 0 {
 		n, _ := slices.BinarySearch(all.t, (all.t[0]/week+1)*week)
 		s.addRun(tb, all.slice(0, n))

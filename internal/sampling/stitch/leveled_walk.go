@@ -104,11 +104,15 @@ func (c *Leveled) walkOn(s *leveledScratch) bool {
 func (c *Leveled) readLine(s *leveledScratch) (raw int64, whole bool) {
 	s.line.Reset(c.level)
 	whole = true
+	final := len(c.spans) - 1
+	for final > 0 && c.spans[final].Count == 0 {
+		final--
+	}
 	for i := 0; i < len(c.spans) && c.err == nil; i++ {
 		span, n := &c.spans[i], int64(0)
 		switch {
 		case span.Stored:
-			n, c.err = s.line.AddPages(span.answer, levels.Span{First: span.First, Last: span.Last, Expired: span.Expired})
+			n, c.err = s.line.AddPages(span.answer, levels.Span{First: span.First, Last: span.Last, Expired: span.Expired, Final: i == final})
 		case span.known:
 			s.points.t, s.points.v = c.appendPoints(s.points.t[:0], s.points.v[:0], span)
 			s.line.AddPoints(s.points.t, s.points.v)

@@ -30,7 +30,7 @@ func (s *Store) serveBuild(ctx context.Context, ref *cluster.FileRef) (*rpc.Empt
 	defer s.building.Release()
 	var data []byte
 	err := s.cfg.Slices.Read(ctx, []cluster.FileRef{*ref}, func(files []*slice.File) (err error) {
-		data, err = Build(files[0], ref, s.cfg.Rule, s.cfg.Background.Stepper(ctx, pace.Summary))
+		data, err = Build(files[0], ref, &levels.Builder{Rule: s.cfg.Rule, Window: s.cfg.Topology().SliceNanos}, s.cfg.Background.Stepper(ctx, pace.Summary))
 		return err
 	})
 	if err != nil {
@@ -82,14 +82,13 @@ func (p *pile) moveTo(w *side.Writer) {
 }
 
 // Build returns the side file of a slice. It calls step between short stretches of work, and stops at its error.
-func Build(f *slice.File, ref *cluster.FileRef, rule levels.Rule, step func() error) ([]byte, error) {
+func Build(f *slice.File, ref *cluster.FileRef, builder *levels.Builder, step func() error) ([]byte, error) {
 	var (
-		builder = &levels.Builder{Rule: rule}
-		reader  slice.Reader
-		piles   [levels.NumLevels]pile
-		series  uint32
-		t       []int64
-		v       []float64
+		reader slice.Reader
+		piles  [levels.NumLevels]pile
+		series uint32
+		t      []int64
+		v      []float64
 	)
 	emit := func(l levels.Level, page int64, data []byte) {
 		piles[l].add(side.Key{Section: uint8(l), Series: series, Page: page}, 0, data)

@@ -24,7 +24,7 @@ func BenchmarkBuild(b *testing.B) {
 				}
 				var built []byte
 				for b.Loop() {
-					built, err = Build(file, new(cluster.FileRef), levels.Rule{}, func() error { return nil })
+					built, err = Build(file, new(cluster.FileRef), new(levels.Builder), func() error { return nil })
 					if err != nil {
 						b.Fatal(err)
 					}
