@@ -120,9 +120,6 @@ func (r *reader) column(dst []int64, n int, from int64) {
 	rest := dst[1:n]
 	vector.Unpack(rest, fields, &p)
 	if head&stepwise != 0 {
-		for i, step := range rest {
-			first += step
-			rest[i] = first
-		}
+		vector.Accumulate(dst[:n])
 	}
 }

@@ -61,12 +61,21 @@ func (p Points) Len() int {
 
 // AppendTo decodes the points.
 func (p Points) AppendTo(t []int64, v []float64, origin int64) ([]int64, []float64) {
-	r := reader{Cursor: cursor.At(p)}
+	t, v, _, _ = CutColumns(t, v, origin, p)
+	return t, v
+}
+
+// CutColumns is CutPoints and AppendTo in one pass. After an error, what it has appended is arbitrary.
+func CutColumns(t []int64, v []float64, origin int64, data []byte) (_ []int64, _ []float64, rest []byte, err error) {
+	r := reader{Cursor: cursor.At(data)}
 	left := r.count(densest)
+	if left == 0 {
+		return t, v, r.Rest, r.err()
+	}
 	t, v = slices.Grow(t, left), slices.Grow(v, left)
 	b := blocks.Get().(*block)
 	r.block = b
-	for ; left > 0; left -= blockLen {
+	for ; left > 0 && !r.Bad; left -= blockLen {
 		n := min(left, blockLen)
 		r.column(b.integers[:], n, origin)
 		t, origin = append(t, b.integers[:n]...), b.integers[n-1]
@@ -74,5 +83,5 @@ func (p Points) AppendTo(t []int64, v []float64, origin int64) ([]int64, []float
 		v = v[:len(v)+n]
 	}
 	blocks.Put(b)
-	return t, v
+	return t, v, r.Rest, r.err()
 }

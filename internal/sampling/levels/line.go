@@ -141,7 +141,7 @@ func (l *Line) nextEdge(t int64) int64 {
 
 // cellStart returns the index of the first point in the cell of point i.
 func (l *Line) cellStart(i int) int {
-	for key := floorDiv(l.points.t[i], l.step); i > 0 && floorDiv(l.points.t[i-1], l.step) == key; {
+	for t, start := l.points.t, floorDiv(l.points.t[i], l.step)*l.step; i > 0 && t[i-1] >= start; {
 		i--
 	}
 	return i
@@ -197,8 +197,11 @@ func (run *runReader) page(r *reader, origin int64) {
 	run.readLinks(r, len(l.points.t)-base)
 	// Drop the candidates outside the span. Indexes in the page then count from base.
 	t := l.points.t[base:]
-	low, high := base+slice.Search(t, run.from), base+slice.Search(t, run.Last+1)
-	high = max(low, high)
+	low, high := base, base+len(t)
+	if len(t) > 0 && (t[0] < run.from || t[len(t)-1] > run.Last) {
+		low = base + slice.Search(t, run.from)
+		high = max(low, base+slice.Search(t, run.Last+1))
+	}
 	l.points.t, l.points.v, l.links = slices.Delete(l.points.t[:high], base, low), slices.Delete(l.points.v[:high], base, low), slices.Delete(l.links[:high], base, low)
 	kept := base
 	base -= low - base
@@ -220,13 +223,12 @@ func (run *runReader) page(r *reader, origin int64) {
 			run.closing = flags&borderClosing != 0
 		}
 	}
-	if gaps := r.points(); gaps.Len() > 0 {
-		g := &l.scratch
-		g.t, g.v = gaps.AppendTo(g.t[:0], g.v[:0], origin)
-		for i := 1; i < len(g.t); i += 2 {
-			if g.t[i-1] >= run.First && g.t[i] <= run.Last {
-				l.addGap(g.at(i-1), g.at(i))
-			}
+	g := &l.scratch
+	g.truncate(0)
+	r.points(g, origin)
+	for i := 1; i < len(g.t); i += 2 {
+		if g.t[i-1] >= run.First && g.t[i] <= run.Last {
+			l.addGap(g.at(i-1), g.at(i))
 		}
 	}
 	// Only the pages at a chart's ends have more to say.
@@ -237,13 +239,21 @@ func (run *runReader) page(r *reader, origin int64) {
 	run.readTiles(r, origin, base, kept == 0)
 }
 
+// shortLinks is what each byte of codes stands for, where none is a longLink.
+var shortLinks = func() (all [256][4]int32) {
+	for code := range int32(len(all)) {
+		all[code] = [4]int32{code&3 + 1, code>>2&3 + 1, code>>4&3 + 1, code>>6 + 1}
+	}
+	return all
+}()
+
 func (run *runReader) readLinks(r *reader, n int) {
 	from := len(run.links)
 	run.links = slices.Grow(run.links, n+3)[:from+n]
 	codes, links := r.Take((n+3)/4), run.links[from:from+n+3]
 	for i, code := range codes {
 		four := (*[4]int32)(links[4*i:])
-		*four = [4]int32{int32(code&3) + 1, int32(code>>2&3) + 1, int32(code>>4&3) + 1, int32(code>>6) + 1}
+		*four = shortLinks[code]
 		for long := code & (code >> 1) & 0x55; long != 0; long &= long - 1 {
 			four[bits.TrailingZeros8(long)/2%4] = int32(r.int())
 		}
@@ -251,11 +261,9 @@ func (run *runReader) readLinks(r *reader, n int) {
 }
 
 func (run *runReader) readTiles(r *reader, origin int64, base int, opens bool) {
-	ends, packed := &run.scratch, r.points()
-	if r.Bad {
-		return
-	}
-	ends.t, ends.v = packed.AppendTo(ends.t[:0], ends.v[:0], origin)
+	ends := &run.scratch
+	ends.truncate(0)
+	r.points(ends, origin)
 	for at := 0; len(r.Rest) > 0; {
 		t := tile{place: r.int(), points: int64(r.int()), entry: r.int(), exits: r.int()}
 		exit := at + min(t.entry, 1)

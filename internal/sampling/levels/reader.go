@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/base/cursor"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
@@ -35,28 +36,39 @@ func (p Pages) each(l Level, first, last int64, f func(r *reader, origin int64))
 // reader decodes a page. After a failure it returns zeros.
 type reader struct{ cursor.Cursor }
 
-func (r *reader) int() int { return int(r.UpTo(math.MaxInt32)) }
-
-func (r *reader) points() compact.Points {
-	p, rest, err := compact.CutPoints(r.Rest)
-	r.Resume(rest, err)
-	return p
+func (r *reader) int() int {
+	if len(r.Rest) > 0 && r.Rest[0] < 0x80 { // as nearly all are
+		n := r.Rest[0]
+		r.Rest = r.Rest[1:]
+		return int(n)
+	}
+	return int(r.UpTo(math.MaxInt32))
 }
 
-// rising appends a page's points, which must be finite, lie in its span of time and come in order.
+// points appends some points of a page.
+func (r *reader) points(to *columns, origin int64) {
+	from, rest, err := len(to.t), []byte(nil), error(nil)
+	to.t, to.v, rest, err = compact.CutColumns(to.t, to.v, origin, r.Rest)
+	if r.Resume(rest, err); r.Bad {
+		to.truncate(from)
+	}
+}
+
+// rising is points, for those that must be finite, lie in the page's span of time and come in order.
 func (r *reader) rising(to *columns, origin, span int64) {
 	from := len(to.t)
-	if p := r.points(); !r.Bad {
-		to.t, to.v = p.AppendTo(to.t, to.v, origin)
+	r.points(to, origin)
+	t, v := to.t[from:], to.v[from:]
+	if len(t) == 0 {
+		return
 	}
-	before, ordered, zero := origin-1, true, 0.0
-	for _, t := range to.t[from:] {
-		ordered, before = ordered && t > before, t
+	_, _, size := vector.Moments(t, v)
+	sound := size < math.Inf(1) && uint64(t[0]-origin) < uint64(span)
+	if len(t) > 1 {
+		offsets, steps := vector.Spreads(t)
+		sound = sound && steps.Low > 0 && offsets.Low > 0 && offsets.High < origin+span-t[0]
 	}
-	for _, v := range to.v[from:] {
-		zero += v * 0
-	}
-	if !ordered || before >= origin+span || zero != 0 {
+	if !sound {
 		to.truncate(from)
 		r.Fail()
 	}

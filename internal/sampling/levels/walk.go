@@ -83,27 +83,15 @@ func (w *walk) begin() (done bool) {
 // follow follows the links from the latest pick, and reports whether they led to an exit.
 func (w *walk) follow() bool {
 	t, v, links := w.points.t, w.points.v[:len(w.points.t)], w.links[:len(w.points.t)]
-	i, outT, outV := w.at, w.out.t, w.out.v
-	for i < len(t)-1 {
-		// Nearly every link is to the next point, and a stretch of those is copied at once.
-		from := i + 1
-		for i < len(t)-1 && links[i] == 1 {
-			i++
-		}
-		if i-from >= 4 {
-			outT, outV = append(outT, t[from:i+1]...), append(outV, v[from:i+1]...)
-			from = i + 1
-		}
-		for ; from <= i; from++ {
-			outT, outV = append(outT, t[from]), append(outV, v[from])
-		}
-		if links[i] <= 0 || int(links[i]) >= len(t)-i {
-			break
-		}
-		i += int(links[i])
-		outT, outV = append(outT, t[i]), append(outV, v[i])
+	i, n := w.at, len(w.out.t)
+	outT, outV := slices.Grow(w.out.t, len(t)-i)[:n+len(t)-i], slices.Grow(w.out.v, len(t)-i)[:n+len(t)-i]
+	// Each link is a load that waits for the one before, which is still quicker than guessing which are to the next point.
+	for link := int(links[i]); uint(link-1) < uint(len(t)-1-i); link = int(links[i]) {
+		i += link
+		outT[n], outV[n] = t[i], v[i]
+		n++
 	}
-	w.at, w.out = i, columns{outT, outV}
+	w.at, w.out = i, columns{outT[:n], outV[:n]}
 	ends, k := &w.exit.ends, i-w.exit.from
 	if k < 0 || k >= len(ends.t)/2 {
 		return false

@@ -37,6 +37,7 @@ type shelf struct {
 	window  int64
 	runs    []leveledRun
 	worker  Worker
+	line    []byte // the latest that was drawn
 }
 
 func buildPages(rule levels.Rule, window int64, c columns, chunk int) map[pageKey][]byte {
@@ -138,14 +139,14 @@ func (s *shelf) draw(tb testing.TB, spec *Spec, expiry int64, lost func() bool) 
 		rest.holes = append(append(rest.holes, run.holes...), make([]manifest.Holes, len(run.runs)-len(run.holes))...)
 		rest.runs, rest.t, rest.v = append(rest.runs, run.runs...), append(rest.t, run.t...), append(rest.v, run.v...)
 	}
-	line, err := s.worker.Draw(nil, spec, segments, pagesOf(stored, lost), func(first, last int64) error {
+	line, err := s.worker.Draw(s.line[:0], spec, segments, pagesOf(stored, lost), func(first, last int64) error {
 		s.worker.Part.ResetCut(rest.runs, rest.holes, rest.t, rest.v, first, last)
 		return nil
 	})
 	if err != nil {
 		tb.Fatal(err)
 	}
-	if len(line) == 0 {
+	if s.line = line; len(line) == 0 {
 		return nil
 	}
 	return noError(NewDrawn(spec, line))
