@@ -27,7 +27,7 @@ func (q *query) admit(ctx context.Context) error {
 	q.kind = kindOf(q)
 	q.cost = q.gw.costs.recall(q.kind)
 	if q.cost.Bytes == 0 && q.draws() {
-		q.cost.Bytes = drawnBytes
+		q.cost.Bytes = q.drawnBytes()
 	}
 	req := q.asking()
 	if err := q.gw.limiter.Check(req); err != nil {

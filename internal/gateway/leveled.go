@@ -6,14 +6,20 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
 )
 
-// drawnBytes is reserved for the lines that come with the plans of a new kind of chart. Those of 200 series take a fifth
-// of it, or half by m4.
-const drawnBytes = 8 << 20
+// drawnBytes is reserved for the lines that come with the plans of a new kind of chart. Each group gets an equal share.
+// A dashboard of 200 series takes a quarter of it or less, so its series may lie unevenly.
+func (q *query) drawnBytes() int64 {
+	if q.spec.Method == chart.M4 {
+		return 20 << 20
+	}
+	return 8 << 20
+}
 
 // draws reports whether replicas are to draw the query's lines where they can. A refresh has cheaper ways.
 func (q *query) draws() bool { return q.holding == nil && q.spec.MayDraw() }

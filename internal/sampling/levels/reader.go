@@ -47,10 +47,9 @@ func (r *reader) int() int {
 
 // points appends some points of a page.
 func (r *reader) points(to *columns, origin int64) {
-	from, rest, err := len(to.t), []byte(nil), error(nil)
-	to.t, to.v, rest, err = compact.CutColumns(to.t, to.v, origin, r.Rest)
-	if r.Resume(rest, err); r.Bad {
-		to.truncate(from)
+	t, v, rest, err := compact.CutColumns(to.t, to.v, origin, r.Rest)
+	if r.Resume(rest, err); !r.Bad {
+		to.t, to.v = t, v
 	}
 }
 
