@@ -54,7 +54,7 @@ type SievePage struct {
 	places    []int32               // how far each candidate's index in its block is from that guess
 
 	code       detailCode
-	keys, ends []int64
+	keys, ends []int32
 	details    []byte
 }
 
@@ -109,17 +109,16 @@ func (p *SievePage) LevelAt(a, b int, v float64) bool {
 // found is false if the page has none of that kind.
 func (p *SievePage) Detail(dst *Detail, m *Mark, kind DetailKind) (found bool, err error) {
 	b, candidate := m.Block, m.First
-	key := int64(b*detailKinds + int(kind))
-	k := Search(p.keys, key)
-	if k == len(p.keys) || p.keys[k] != key {
+	k, found := slices.BinarySearch(p.keys, int32(b*detailKinds+int(kind)))
+	if !found {
 		return false, nil
 	}
-	from, to := int64(0), p.ends[k]
+	from, to := int32(0), p.ends[k]
 	if k > 0 {
 		from = p.ends[k-1]
 	}
 	start := blockStart{index: int32(b << p.bits), t: p.firstOf(b)}
-	if from < 0 || from > to || to > int64(len(p.details)) || candidate >= len(p.T) {
+	if from < 0 || from > to || int(to) > len(p.details) || candidate >= len(p.T) {
 		return false, damaged("detail", p.first)
 	}
 	start.v = p.V[candidate]
@@ -160,7 +159,7 @@ func (p *SievePage) decode(c *cursor) bool {
 	}
 	clear(p.level[:])
 	copy(p.level[:], c.take(int(head[len(head)-1])))
-	p.T = resized(p.T, PageBlocks) // spare until the candidates come
+	p.T = resized(p.T, PageBlocks*detailKinds) // spare until the candidates come
 	if p.step < 0 || !p.values.decode(c, p.blocks, p.T) {
 		return false
 	}
@@ -187,7 +186,7 @@ func (p *SievePage) decodeDetails(c *cursor) bool {
 		return true
 	}
 	code := c.take(detailCodeSize)
-	if code == nil || !c.column(p.keys, 0) || !c.column(p.ends, 0) || uint64(p.ends[n-1]) > uint64(c.end-c.at) {
+	if code == nil || !c.smallColumn(p.keys, p.T) || !c.smallColumn(p.ends, p.T) || uint(p.ends[n-1]) > uint(c.end-c.at) {
 		return false
 	}
 	p.code.decode(code, p.step)

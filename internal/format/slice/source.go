@@ -1,6 +1,9 @@
 package slice
 
-import "github.com/shardline/shardline/internal/base/vector"
+import (
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/vector"
+)
 
 // Kind tells a cache what some bytes are worth.
 type Kind uint8
@@ -53,12 +56,22 @@ func (f *File) bytes(from, to, limit int, kind Kind) ([]byte, error) {
 
 // join is bytes for some that the source has in pieces.
 func (f *File) join(from, to int, kind Kind) ([]byte, error) {
+	const usualJoin = 16 << 10 // the first and last pages of a sieve often lie partly in their neighbours' reads
 	size := to - from + vector.Overread
 	if cap(f.joined) < size {
-		f.joined = make([]byte, size)
+		f.Recycle()
+		f.joined = buffers.Get(max(size, usualJoin))
 	}
 	b := f.joined[:0]
 	return b[:size], f.each(from, to, 0, kind, func(piece []byte) { b = append(b, piece...) })
+}
+
+// Recycle gives back the memory that reading from a Source has taken.
+func (f *File) Recycle() {
+	if f.joined != nil {
+		buffers.Put(f.joined)
+		f.joined = nil
+	}
 }
 
 // each passes the bytes [from, to) to take, piece by piece.

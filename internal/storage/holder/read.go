@@ -170,6 +170,7 @@ func (h *heldFile) openSlice() error {
 
 func (h *heldFile) release() {
 	if h.cached != nil {
+		h.slice.Recycle()
 		h.pages.Release()
 		h.cached = nil
 	}

@@ -84,7 +84,9 @@ func (f *File) pin(offset int) (*extent, *read) {
 		return nil, e.loading
 	}
 	e.pins.Add(1)
-	e.used.Store(true)
+	if !e.used.Load() {
+		e.used.Store(true)
+	}
 	return e, nil
 }
 
