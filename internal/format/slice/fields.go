@@ -65,6 +65,19 @@ func (f *FieldRing) EstimateTimes(coarse []vector.Coarse, first int, origin int6
 	return math.Float64frombits(most)
 }
 
+// Spacing returns the step between the times of the leaves [first, end), and where a run with that step would begin.
+// The step is zero unless it is plain from their heads that all are evenly spaced.
+func (f *FieldRing) Spacing(first, end int) (start int64, step uint64) {
+	each := f.At(first).step
+	start = f.At(first).base - each*int64(first*LeafLen)
+	for leaf := first; leaf < end; leaf++ {
+		if t := f.At(leaf); t.fields != &noFields || t.step != each || t.base != start+each*int64(leaf*LeafLen) {
+			return 0, 0
+		}
+	}
+	return start, uint64(each)
+}
+
 // Trend returns about how much the values rise from point to point in the leaves [first, end), or zero unless all are decimals.
 func (f *FieldRing) Trend(first, end int) float64 {
 	for leaf := first; leaf < end; leaf++ {

@@ -36,8 +36,8 @@ type skimmer struct {
 	source     *source
 	first, end int    // the leaves held
 	shift      int    // from an index in the Part to that in the run
-	start      int64  // of the run
-	step       uint64 // between its points, if even
+	step       uint64 // between the points held, if even
+	start      int64  // and then the time that the run's first point would have on their line
 	estimated  bool   // x, y and the fields below are for the leaves held
 	originT    int64
 	originV    float64
@@ -158,8 +158,7 @@ func (p *Part) loadSkim(edges []int) (buckets int) {
 	shift := src.from - g.start
 	first := (edges[0] + shift) / slice.LeafLen
 	if s.source != src || first < s.first || first > s.end {
-		s.source, s.shift, s.first, s.end, s.step = src, shift, first, first, src.run.Step()
-		s.start, _ = src.run.Span()
+		s.source, s.shift, s.first, s.end = src, shift, first, first
 	}
 	if edges[2]+shift <= s.end*slice.LeafLen {
 		return s.fit(edges, min(g.end, s.end*slice.LeafLen-shift))
@@ -201,12 +200,16 @@ func newSkimmer() *skimmer {
 // decode moves on to the leaves [first, end), but stops at one that has no fields.
 func (s *skimmer) decode(first, end int) {
 	t := &s.t
-	if s.step != 0 {
+	s.start, _ = s.source.run.Span()
+	if s.step = s.source.run.Step(); s.step != 0 {
 		t = nil
 	}
 	stop, err := s.source.open().Fields(s.end, end, t, &s.v)
 	must(err)
 	s.first, s.end, s.estimated = first, stop, false
+	if t != nil && first < stop { // one dropout makes a run uneven, but only one of its leaves
+		s.start, s.step = t.Spacing(first, stop)
+	}
 }
 
 // estimate measures the leaves' points from the first time, and from about the anchor's value.
