@@ -12,7 +12,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
-  no-patience fickle-reader busy-unreachable no-modesty least-share endless-brake outage-backlog starved-peer fair-allowance
+  no-patience blind-start fickle-reader busy-unreachable no-modesty least-share outwait-brake outage-backlog starved-peer fair-allowance
   delete-id delete-cut-wait delete-holes erased-replay erased-bulk merge-as-of merge-cut lasting-disks merge-holders copied-damage buried-seal buried-reads lookup-doubt
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt rule-in-force
@@ -202,7 +202,7 @@ choose() {
     ;;
   stall)
     tests=(./internal/admission -run Outage)
-    set -- admission/limiter/permit.go 'if p.running && !p.resting {' 'if false {'
+    set -- admission/limiter/permit.go 'p.stalled, p.since = true, p.l.rt.Now()' 'p.setRunning(true); p.stalled = true'
     ;;
   waits-for-itself)
     tests=(./internal/api/influxql -run OneAnswerAtATime)
@@ -226,7 +226,7 @@ choose() {
     ;;
   fair-allowance)
     tests=(./internal/admission -run HoldsLittle)
-    set -- admission/memory/allowance.go 'a.owed > 0 &&' 'a.owed < 0 &&'
+    set -- admission/limiter/memory.go 'Capacity(p.l.bytes)/2,' 'Capacity(p.l.bytes)*2,'
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)
@@ -240,13 +240,17 @@ choose() {
     tests=(./internal/admission -run RoomInTheHeap)
     set -- admission/memory/share.go ' && held+more > m.Most/tuning.LeastShare' ''
     ;;
-  endless-brake)
+  outwait-brake)
     tests=(./internal/admission -run Outwait)
-    set -- admission/memory/allowance.go 'if halted && !released {' 'if halted {'
+    set -- admission/limiter/limiter.go ' || l.memory.Halted())' ')'
     ;;
   stream-rest)
     tests=(./internal/admission -run Streams)
-    set -- admission/limiter/permit.go '|| p.req.Cost.Stream ||' '||'
+    set -- admission/limiter/permit.go 'c.met, c.lateAt = queued, now' 'c.lateAt = now'
+    ;;
+  blind-start)
+    tests=(./internal/gateway -run NoWorkDearer)
+    set -- net/liveness/queues.go 'if len(busy) < busiest {' 'if len(busy) < 1000*busiest {'
     ;;
   fickle-reader)
     tests=(./internal/gateway -run NoWorkDearer)
@@ -266,7 +270,7 @@ choose() {
     ;;
   still-queue)
     tests=(./internal/admission -run NotShrunk)
-    set -- admission/limiter/limiter.go 'c.waiters < before ||' 'c.waiters < 0*before ||'
+    set -- admission/limiter/limiter.go 'c.waiters < before &&' 'c.waiters < 0*before &&'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)

@@ -74,17 +74,19 @@ func TestOutageIsNoOverload(t *testing.T) {
 func TestMemoryFollowsTheHeap(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		spare, behind := int64(-1), false
-		a := memory.NewAllowance(p, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) { return spare, behind }})
-		large, second, small := a.Lease("", func() {}), a.Lease("", func() {}), a.Lease("", func() {})
-		if !large.TryResize(60<<20) || second.TryResize(20<<20) || !small.TryResize(1<<20) {
+		l := limiter.New(p, opening, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) { return spare, behind }})
+		large, _ := take(p, l, "a", 1)
+		second, _ := take(p, l, "b", 1)
+		small, _ := take(p, l, "c", 1)
+		if !large.TryGrow(60<<20) || second.TryGrow(20<<20) || !small.TryGrow(1<<20) {
 			t.Error("a full heap should take one large request, and small ones beside it")
 		}
 		spare, behind = 1<<30, true
-		if second.TryResize(20 << 20) {
+		if second.TryGrow(20 << 20) {
 			t.Error("a large request grew while the collector was behind")
 		}
 		behind = false
-		if !second.TryResize(20 << 20) {
+		if !second.TryGrow(20 << 20) {
 			t.Error("the room did not come back")
 		}
 	})

@@ -1,28 +1,55 @@
 package admission_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/admission/gate"
+	"github.com/shardline/shardline/internal/admission/limiter"
+	"github.com/shardline/shardline/internal/admission/memory"
 	"github.com/shardline/shardline/internal/sim"
 )
 
-func TestOnlyALongAndLastingQueueOfWritesIsAJam(t *testing.T) {
-	for steps, want := range map[int]bool{100: false, 200: true} {
+func TestOnlyALastingQueueAtTheCoresRefusesALargeWrite(t *testing.T) {
+	for steps, refuses := range map[int]bool{200: false, 400: true} {
 		simulate(t, func(p *sim.Process) {
-			g := gate.NewCores(p, 2)
+			g, l := gate.NewCores(p, 2), limiter.New(p, opening, memory.Share{})
+			l.Queue = func(admission.Class) time.Duration { return g.ParseQueue() }
 			for range steps {
 				p.Go(func() { g.Parse("agent", true, func() { p.Sleep(20 * time.Millisecond) }) })
 			}
-			p.Sleep(700 * time.Millisecond)
-			early := g.WritesJam()
-			p.Sleep(100 * time.Millisecond)
-			late := g.WritesJam()
-			p.Sleep(3 * time.Second)
-			if early || late != want || g.WritesJam() {
-				t.Errorf("%d steps: a jam at first is %v, later %v, and at the end %v", steps, early, late, g.WritesJam())
+			p.Sleep(1500 * time.Millisecond)
+			began := p.Now()
+			if _, err := enter(p, l, "agent", admission.Cost{}); err != nil || p.Now() > began {
+				t.Errorf("behind %d steps, a small write waited %v: %v", steps, p.Now()-began, err)
+			}
+			_, err := enter(p, l, "agent", admission.Cost{Cores: time.Second})
+			if waited := p.Now() - began; errors.Is(err, limiter.ErrOverloaded) != refuses || waited < 400*time.Millisecond || waited > time.Second {
+				t.Errorf("behind %d steps, a large one waited %v: %v", steps, waited, err)
 			}
 		})
 	}
+}
+
+func TestAGateKnowsWhoseItsQueueIs(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		g, small, large := gate.New(p, 1), admission.Flow{Class: 1}, admission.Flow{Class: 7}
+		for _, flow := range []admission.Flow{small, large, large, large, small} {
+			p.Go(func() {
+				_ = g.Acquire(context.Background(), flow, 0, 1)
+				p.Sleep(time.Second)
+				g.Release(flow, 1)
+			})
+			p.Sleep(time.Microsecond)
+		}
+		during := g.Commonest()
+		p.Sleep(10 * time.Second)
+		_ = g.Acquire(context.Background(), small, 0, 1)
+		if during != large.Class || g.Commonest() != small.Class {
+			t.Errorf("class %d in the flood, and %d after it", during, g.Commonest())
+		}
+	})
 }

@@ -13,25 +13,28 @@ import (
 	"github.com/shardline/shardline/internal/sim"
 )
 
-func TestALeaseOutwaitsACollection(t *testing.T) {
+// take enters with so much memory, as a request's body does.
+func take(p *sim.Process, l *limiter.Limiter, client string, bytes int64) (*limiter.Permit, error) {
+	return enter(p, l, client, admission.Cost{Bytes: bytes})
+}
+
+func TestARequestOutwaitsACollection(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		ends := p.Now() + time.Second
-		a := memory.NewAllowance(p, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) { return 1 << 30, p.Now() < ends }})
-		if err := a.Lease("", func() {}).Resize(context.Background(), 1<<20, 100*time.Millisecond); err != nil || p.Now() < ends {
+		ends := p.Now() + 2*time.Second
+		l := limiter.New(p, opening, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) { return 1 << 30, p.Now() < ends }})
+		if _, err := take(p, l, "", 1<<20); err != nil || p.Now() < ends {
 			t.Errorf("%v before the collection's end: %v", ends-p.Now(), err)
 		}
 	})
 }
 
-func TestALeaseDoesNotOutwaitOneCollectionAfterAnother(t *testing.T) {
+func TestARequestDoesNotOutwaitOneCollectionAfterAnother(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		began := p.Now()
-		a := memory.NewAllowance(p, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) {
+		l := limiter.New(p, opening, memory.Share{Most: 128 << 20, Spare: func() (int64, bool) {
 			return -1 << 30, (p.Now()-began)%(400*time.Millisecond) < 300*time.Millisecond
 		}})
-		ctx, cancel := p.WithTimeout(context.Background(), time.Minute)
-		defer cancel()
-		if err := a.Lease("", func() {}).Resize(ctx, 64<<20, 200*time.Millisecond); err == nil || p.Now()-began > time.Second {
+		if _, err := take(p, l, "", 64<<20); err == nil || p.Now()-began > 1200*time.Millisecond {
 			t.Errorf("after %v: %v", p.Now()-began, err)
 		}
 	})
@@ -41,15 +44,14 @@ func TestALoneRequestNeedsRoomInTheHeap(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
 		spare := int64(-20 << 20)
 		share := memory.Share{Most: 64 << 20, Spare: func() (int64, bool) { return spare, false }}
-		a, l := memory.NewAllowance(p, share), limiter.New(p, time.Second, share)
+		l := limiter.New(p, time.Second, share)
 		fit := func(bytes int64) (write, query bool) {
-			lease := a.Lease("", func() {})
-			defer lease.TryResize(0)
-			ctx, cancel := p.WithTimeout(context.Background(), time.Second)
-			defer cancel()
-			permit, err := l.Enter(ctx, limiter.Request{Cost: admission.Cost{Bytes: bytes}, Began: p.Now(), Timeout: time.Second})
+			body, _ := take(p, l, "", 1)
+			write = body.TryGrow(min(bytes, share.Most/4*3))
+			body.Release()
+			permit, err := take(p, l, "", bytes)
 			permit.Release()
-			return lease.TryResize(min(bytes, a.Largest(bytes))), err == nil
+			return write, err == nil
 		}
 		if write, query := fit(40 << 20); write || query {
 			t.Errorf("a full heap took a large write: %t; a large query: %t", write, query)
@@ -87,26 +89,54 @@ func TestNoTurnBeginsWhileTheBrakeIsOn(t *testing.T) {
 
 func TestAClientThatHoldsLittleGetsMemoryInAnothersFlood(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		a := memory.NewAllowance(p, memory.Share{Most: 64 << 20})
-		ctx, ends := context.Background(), p.Now()+5*time.Second
+		l, ends := limiter.New(p, opening, memory.Share{Most: 64 << 20}), p.Now()+5*time.Second
 		for range 80 {
 			p.Go(func() {
-				for lease := a.Lease("flood", func() {}); p.Now() < ends; lease.TryResize(0) {
-					if lease.Resize(ctx, 1<<20, 100*time.Millisecond) == nil {
+				for p.Now() < ends {
+					permit, err := take(p, l, "flood", 1<<20)
+					p.Sleep(time.Millisecond)
+					if err == nil {
 						p.Sleep(400 * time.Millisecond)
 					}
+					permit.Release()
 				}
 			})
 			p.Sleep(5 * time.Millisecond)
 		}
 		for range 10 {
-			lease := a.Lease("other", func() {})
-			if err := lease.Resize(ctx, 4<<20, 100*time.Millisecond); err != nil {
-				t.Errorf("at %v: %v", p.Now(), err)
+			began := p.Now()
+			permit, err := take(p, l, "other", 4<<20)
+			if err != nil || p.Now() > began {
+				t.Errorf("after %v: %v", p.Now()-began, err)
 			}
-			lease.TryResize(0)
+			permit.Release()
 			p.Sleep(130 * time.Millisecond)
 		}
 		p.Sleep(5 * time.Second)
+	})
+}
+
+// Each holds what the other needs to go on.
+func TestOfTwoBodiesThatOutgrowTheMemoryOneIsRefused(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, grown, began := limiter.New(p, opening, memory.Share{Most: 64 << 20}), 0, p.Now()
+		for i, client := range []string{"a", "b"} {
+			permit, _ := take(p, l, client, 30<<20)
+			p.Go(func() {
+				defer permit.Release()
+				p.Sleep(time.Duration(i) * time.Millisecond)
+				if permit.Grow(context.Background(), 40<<20, p.Now()) == nil {
+					grown++
+				}
+			})
+		}
+		p.Sleep(500 * time.Millisecond)
+		if held := l.State().Bytes; held != 60<<20 {
+			t.Errorf("they hold %d bytes while they wait", held)
+		}
+		p.Sleep(began + time.Second - p.Now())
+		if s := l.State(); grown != 1 || !s.Idle {
+			t.Errorf("%d have grown within a second: %+v", grown, s)
+		}
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/shardline/shardline/internal/admission/gate"
-	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/api/activity"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -105,7 +106,7 @@ func New(cfg Config) http.Handler {
 	cfg.Guard = cmp.Or(cfg.Guard, NewGuard(Tokens{}, nil))
 	cfg.Activity = cmp.Or(cfg.Activity, activity.NewTracker(cfg.Runtime))
 	s := &server{Config: cfg, mux: http.NewServeMux(), refusals: refusalLog{log: cfg.Log, period: cmp.Or(cfg.RefusalsEvery, 10*time.Second)}}
-	s.memory = memory.NewAllowance(cfg.Runtime, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare})
+	s.intake = newIntake(&s.Config)
 	s.metrics = newMetrics(s)
 	s.workspaces = newWorkspaces(cfg.MemoryBytes / 8)
 
@@ -141,7 +142,8 @@ type server struct {
 	Config
 
 	mux        *http.ServeMux
-	memory     *memory.Allowance
+	intake     *limiter.Limiter
+	bodies     sync.Map // the *body of each open input
 	metrics    *metrics
 	workspaces workspaces
 	exports    exports

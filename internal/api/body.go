@@ -14,6 +14,7 @@ import (
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/shardline/shardline/internal/admission/limiter"
 	recycled "github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
@@ -103,6 +104,7 @@ type input struct {
 	io.Reader
 	lease
 
+	body *body
 	gzip *gzip.Reader
 }
 
@@ -116,7 +118,8 @@ func (s *server) openRaw(w *response, r *http.Request, limit int64) (*input, err
 		return nil, tooLarge(limit)
 	}
 	b := &body{w: w, r: r.Body}
-	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{s.memory.Lease(w.client, b.evictIfSlow), s.memory}}, nil
+	s.bodies.Store(b, nil)
+	return &input{Reader: &capped{r: b, limit: limit}, lease: lease{server: s, req: limiter.Request{Client: w.client}}, body: b}, nil
 }
 
 // open is openRaw for a body that may be gzipped. The limit applies before and after.
@@ -131,6 +134,7 @@ func (s *server) open(w *response, r *http.Request, limit int64) (*input, error)
 		}
 		in.gzip = gzipReaders.get()
 		if err := in.gzip.Reset(in.Reader); err != nil {
+			in.close()
 			return nil, orBadRequest(err, "gzip body")
 		}
 		in.Reader = &capped{r: in.gzip, limit: limit}
@@ -141,7 +145,8 @@ func (s *server) open(w *response, r *http.Request, limit int64) (*input, error)
 }
 
 func (in *input) close() {
-	in.TryResize(0)
+	in.permit.Release()
+	in.server.bodies.Delete(in.body)
 	if in.gzip != nil {
 		gzipReaders.Put(in.gzip)
 	}

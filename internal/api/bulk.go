@@ -36,7 +36,7 @@ type loader struct {
 	server   *server
 	ctx      context.Context
 	sender   write.Sender
-	lease    lease
+	lease    *lease
 	database series.Database
 
 	waiting  []*load // by group; nil if it has no points
@@ -71,9 +71,10 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
+	in.req.Cost.Stream, in.req.Patient = true, true
 	groups := s.Groups()
 	l := &loader{
-		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true}, lease: in.lease, database: database,
+		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true}, lease: &in.lease, database: database,
 		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
 	err = l.read(in)
@@ -190,17 +191,23 @@ func (l *loader) makeRoom(more int64) error {
 	for l.err == nil {
 		need := l.readerBytes + l.waitingBytes + l.flyingBytes + more
 		switch {
-		case need <= l.lease.Held() || l.lease.TryResize(need+1<<20):
+		case need <= l.lease.held || l.lease.tryGrow(need+1<<20):
 			return nil
 		case l.inFlight > 0:
 			l.land()
 		case maySend && l.waitingBytes > 0:
 			l.send(l.largest())
 		default:
-			return l.lease.resize(l.ctx, need, bulkMemoryWait)
+			return l.awaitMemory(need)
 		}
 	}
 	return l.err
+}
+
+func (l *loader) awaitMemory(bytes int64) error {
+	ctx, cancel := l.server.Runtime.WithTimeout(l.ctx, bulkMemoryWait)
+	defer cancel()
+	return l.lease.grow(ctx, bytes)
 }
 
 func (l *loader) largest() *load {
@@ -242,7 +249,7 @@ func (l *loader) send(next *load) {
 func (l *loader) land() {
 	done := <-l.landed
 	l.flying[done.group], l.flyingBytes, l.inFlight = false, l.flyingBytes-done.builder.Bytes(), l.inFlight-1
-	l.lease.TryResize(min(l.lease.Held(), l.readerBytes+l.waitingBytes+l.flyingBytes))
+	l.lease.keep(l.readerBytes + l.waitingBytes + l.flyingBytes)
 	l.err = cmp.Or(l.err, done.err)
 	l.report.Merge(&done.report)
 	done.builder.Reset()

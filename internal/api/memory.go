@@ -2,41 +2,95 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"sync"
 	"time"
 
+	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/admission/limiter"
 	"github.com/shardline/shardline/internal/admission/memory"
+	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// memoryWait is how long a request waits for others to finish, or to be evicted, before its 503.
-const memoryWait = 100 * time.Millisecond
-
-// lease is the memory that one request holds, with HTTP's errors.
-type lease struct {
-	*memory.Lease
-	from *memory.Allowance
+// newIntake returns the limiter for requests that are still arriving. They need memory, and large ones a turn to be parsed.
+func newIntake(cfg *Config) *limiter.Limiter {
+	const anyWork = 1000 * time.Hour // a sender may be slow, so bodies have no limit of their own
+	l := limiter.New(cfg.Runtime, anyWork, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare})
+	l.Queue = func(admission.Class) time.Duration { return cfg.Turns.ParseQueue() }
+	return l
 }
 
-func (l lease) resize(ctx context.Context, bytes int64, limit time.Duration) error {
-	switch err := l.Resize(ctx, bytes, limit); {
-	case errors.Is(err, memory.ErrTooLarge):
-		return failf(http.StatusRequestEntityTooLarge,
-			"the request needs more than the %d bytes of memory that this node allows one: send it in smaller pieces", l.from.Largest(bytes))
-	case err != nil:
-		return cluster.Errorf(cluster.Overloaded, "%v: try again", err)
+// writeCost sorts a write by its probable length. Those that need no turn on the cores are of the smallest class, with the queries.
+func writeCost(r *http.Request) admission.Cost {
+	const compression = 16 // the most that is usual
+	bytes := min(r.ContentLength, maxWriteBytes)
+	if bytes < 0 {
+		bytes = maxWriteBytes
+	} else if r.Header.Get("Content-Encoding") != "" {
+		bytes *= compression
 	}
-	return nil
+	return admission.Cost{Cores: admission.Smallest * time.Duration(bytes) / largeText}
+}
+
+// lease is the memory that one request holds. It takes that as its bytes come, never on the strength of a header.
+type lease struct {
+	server *server
+	req    limiter.Request
+	permit *limiter.Permit
+	held   int64
+	waited time.Duration // in all, since a request has one deadline however often it queues
 }
 
 // atLeast grows the lease in steps, so that it is cheap to call often.
-func (l lease) atLeast(ctx context.Context, bytes int64) error {
-	if bytes <= l.Held() {
+func (l *lease) atLeast(ctx context.Context, bytes int64) error {
+	if bytes <= l.held {
 		return nil
 	}
-	return l.resize(ctx, bytes+bytes/8, memoryWait)
+	return l.grow(ctx, bytes+bytes/8)
+}
+
+// largest leaves room for small requests.
+func (l *lease) largest() int64 { return l.server.MemoryBytes / 4 * 3 }
+
+func (l *lease) grow(ctx context.Context, bytes int64) (err error) {
+	if bytes > l.largest() {
+		return failf(http.StatusRequestEntityTooLarge,
+			"the request needs more than the %d bytes of memory that this node allows one: send it in smaller pieces", l.largest())
+	}
+	rt := l.server.Runtime
+	began := rt.Now() - l.waited
+	if l.permit == nil {
+		l.req.Cost.Bytes, l.req.Began, l.req.Timeout, l.req.Meanwhile = bytes, began, chart.DefaultTimeout, l.server.evictSlowSenders
+		l.permit, err = l.server.intake.Enter(ctx, l.req)
+	} else {
+		err = l.permit.Grow(ctx, bytes, began)
+	}
+	if err != nil {
+		return cluster.Errorf(cluster.Overloaded, "requests are coming faster than this node can take them in: try again")
+	}
+	l.held, l.waited = bytes, rt.Now()-began
+	return nil
+}
+
+// tryGrow is grow without waiting.
+func (l *lease) tryGrow(bytes int64) bool {
+	if bytes > l.largest() || !l.permit.TryGrow(bytes) {
+		return false
+	}
+	l.held = bytes
+	return true
+}
+
+func (l *lease) keep(bytes int64) {
+	l.held = min(l.held, bytes)
+	l.permit.Keep(bytes)
+}
+
+func (s *server) evictSlowSenders() {
+	for b := range s.bodies.Range {
+		b.(*body).evictIfSlow()
+	}
 }
 
 // pool is a typed sync.Pool of values whose zero is ready for use.

@@ -26,7 +26,7 @@ func newMetrics(s *server) *metrics {
 	gauge := func(name, help string, read func() int64) {
 		with.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
 	}
-	gauge("shardline_http_request_memory_bytes", "Memory held by request bodies in progress.", s.memory.InUse)
+	gauge("shardline_http_request_memory_bytes", "Memory held by request bodies in progress.", func() int64 { return s.intake.State().Bytes })
 	gauge("shardline_http_spooled_bytes", "Answers on disk, waiting for slow readers.", s.spooledBytes.Load)
 	gauge("shardline_http_exports", "Exports in progress.", s.exports.count)
 	points := with.NewCounterVec(prometheus.CounterOpts{

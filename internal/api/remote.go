@@ -34,6 +34,7 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
+	in.req.Cost = writeCost(r)
 	ws := s.workspaces.get()
 	defer s.workspaces.put(ws)
 
@@ -68,7 +69,9 @@ func (s *server) writeRemote(w *response, r *http.Request) error {
 	if err := decoder.Decode(message); err != nil {
 		return orBadRequest(err, "body")
 	}
-	stored, err := s.store(ctx, senderOf(r), &ws.builder, &report)
+	from := senderOf(r)
+	from.Waited = in.waited
+	stored, err := s.store(ctx, from, &ws.builder, &report)
 	if err != nil {
 		return err
 	}

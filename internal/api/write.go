@@ -31,6 +31,7 @@ func (s *server) writeLines(w *response, r *http.Request) error {
 		return err
 	}
 	defer in.close()
+	in.req.Cost = writeCost(r)
 	ws := s.workspaces.get()
 	defer s.workspaces.put(ws)
 
@@ -68,7 +69,9 @@ func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from 
 	for first, ended := true, false; ; first = false {
 		// The chunk grows with a long line, so that the line is not scanned again and again.
 		size := len(buffer) + max(chunkBytes, len(buffer))
-		if err := in.atLeast(ctx, int64(size)+ws.builder.Bytes()); err != nil || ended {
+		err := in.atLeast(ctx, int64(size)+ws.builder.Bytes())
+		from.Waited = in.waited
+		if err != nil || ended {
 			return err
 		}
 		data := slices.Grow(buffer, size-len(buffer))
@@ -93,9 +96,6 @@ func (s *server) parseLines(ctx context.Context, ws *workspace, in *input, from 
 // costs less than the sender's next connection.
 func (s *server) shed(w *response, r *http.Request) error {
 	refusal := s.Writer.Check(senderOf(r))
-	if mayBeLarge(r) && s.Turns.WritesJam() {
-		refusal = write.ErrOverloaded
-	}
 	if refusal == nil {
 		return nil
 	}
@@ -104,12 +104,6 @@ func (s *server) shed(w *response, r *http.Request) error {
 		in.close()
 	}
 	return refusal
-}
-
-// mayBeLarge reports whether a write may need a turn on the cores to be parsed.
-func mayBeLarge(r *http.Request) bool {
-	const compression = 16 // the most that is usual
-	return r.ContentLength < 0 || r.ContentLength >= largeText || r.Header.Get("Content-Encoding") != "" && r.ContentLength >= largeText/compression
 }
 
 func senderOf(r *http.Request) write.Sender {

@@ -95,13 +95,13 @@ func TestInfluxClient(t *testing.T) {
 
 func TestStalledSendersGiveWay(t *testing.T) {
 	h := start(t, Config{MemoryBytes: 2 << 20})
-	for range 20 {
+	for i := range 20 {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(h.url, "http://"))
 		if err != nil {
 			t.Fatal(err)
 		}
 		defer conn.Close()
-		fmt.Fprint(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1000000\r\n\r\nstalled v=1 1\n")
+		fmt.Fprintf(conn, "POST /write HTTP/1.1\r\nHost: localhost\r\nX-Shardline-Client: %d\r\nContent-Length: 1000000\r\n\r\nstalled v=1 1\n", i)
 	}
 	eventually(t, "memory fills", func() bool {
 		return strings.Contains(h.do("GET /metrics", "").body, "shardline_http_request_memory_bytes 2.0")

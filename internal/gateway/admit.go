@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -16,6 +17,12 @@ import (
 
 func (q *query) asking() limiter.Request {
 	return limiter.Request{Client: q.client, Cost: q.cost, Began: q.began, Timeout: q.timeout()}
+}
+
+// queue returns how long a query of some class would now wait at the nodes, in all its rounds.
+func (gw *Gateway) queue(class admission.Class) time.Duration {
+	const usualRounds = 4
+	return gw.peers.Queue(uint8(class), int(cmp.Or(gw.rounds[class].Load(), usualRounds)))
 }
 
 // admit opens the snapshot and waits for the query's turn, or refuses it.
@@ -117,7 +124,8 @@ func (q *query) encoderTurns() func(step func()) {
 
 // learn is for a query that has done its work.
 func (q *query) learn() {
-	if q.gw.peers.Starved() { // time on a core was then mostly time in the kernel's queue
+	q.gw.rounds[q.cost.Class()].Store(int64(max(1, q.nodes.Rounds-1))) // the plan passes the queues
+	if q.gw.peers.Starved() {                                          // time on a core was then mostly time in the kernel's queue
 		q.used = min(q.used, q.cost.Cores)
 	}
 	if q.kind != 0 {

@@ -76,7 +76,8 @@ type Gateway struct {
 	labels  *labels.Directory
 	costs   *costs
 	limiter *limiter.Limiter
-	queries atomic.Int64 // open at this gateway
+	queries atomic.Int64                    // open at this gateway
+	rounds  [admission.Classes]atomic.Int64 // of the latest query of each class
 
 	scoutings atomic.Int64 // since it last fetched lists of its own
 }
@@ -96,6 +97,7 @@ func New(cfg Config) *Gateway {
 		costs:   newCosts(),
 		limiter: limiter.New(cfg.Runtime, time.Duration(cfg.Cores)*tuning.OpeningLimit, memory.Share{Most: cfg.MemoryBytes, Spare: cfg.Spare}),
 	}
+	gw.limiter.Queue = gw.queue
 	gw.metrics = newMetrics(cfg.Metrics, gw)
 	gw.labels = labels.New(labels.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, Endpoint: cfg.Endpoint, Topology: cfg.Control.Topology,

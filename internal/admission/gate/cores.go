@@ -6,7 +6,6 @@ import (
 
 	"github.com/shardline/shardline/internal/admission"
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // Cores shares out a node's cores in turns. It runs no more steps than there are cores, so that the process's spare
@@ -74,18 +73,19 @@ func (c *Cores) run(flow admission.Flow, large bool, step func()) {
 	step()
 }
 
-// WritesJam reports whether many large writes are waiting to be parsed, the first for as long as a Limiter
-// lets a stall last. No Limiter sees that queue.
-func (c *Cores) WritesJam() bool {
+// ParseQueue returns for how long the first of the writes that wait to be parsed has done so. c may be nil.
+func (c *Cores) ParseQueue() time.Duration {
 	if c == nil {
-		return false
+		return 0
 	}
-	waiters, longest := c.turns.queue(admission.Parses)
-	return waiters >= 64 && longest > tuning.LongestRetry*3/4
+	return c.turns.longestWait(admission.Parses)
 }
 
 // Wait returns how long the latest waiters have waited, or zero if a core is free. It takes no lock.
 func (c *Cores) Wait() time.Duration { return c.turns.Wait() }
+
+// Commonest returns the class that has most steps running or waiting, or had last. It takes no lock.
+func (c *Cores) Commonest() admission.Class { return c.turns.Commonest() }
 
 // Waiters returns how many steps wait for a turn.
 func (c *Cores) Waiters() int {

@@ -22,7 +22,8 @@ import (
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
 	rt   sched.Runtime
-	wait atomic.Int64 // see Wait
+	wait atomic.Int64  // see Wait
+	top  atomic.Uint32 // see Commonest
 
 	mu       locks.Mutex[Gate]
 	capacity int64
@@ -38,6 +39,7 @@ type Gate struct {
 type share struct {
 	held     int64
 	lastTurn int
+	askers   int // that hold or wait
 }
 
 type flow struct {
@@ -78,17 +80,16 @@ func (g *Gate) Acquire(ctx context.Context, key admission.Flow, born time.Durati
 	return err
 }
 
-// queue returns how many of a class wait, and for how long the first has.
-func (g *Gate) queue(class admission.Class) (waiters int, longest time.Duration) {
+func (g *Gate) longestWait(class admission.Class) (longest time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.rt.Now()
 	for _, f := range g.waiting {
 		if f.key.Class == class {
-			waiters, longest = waiters+len(f.waiters), max(longest, now-f.waiters[0].came)
+			longest = max(longest, now-f.waiters[0].came)
 		}
 	}
-	return waiters, longest
+	return longest
 }
 
 // join returns no waiter if it could take size at once.
@@ -99,6 +100,11 @@ func (g *Gate) join(key admission.Flow, born time.Duration, size int64) (*flow, 
 	if f == nil {
 		f = &flow{key: key}
 		g.flows[key] = f
+	}
+	s := g.shareOf(f)
+	s.askers++
+	if s.askers > g.classes[g.Commonest()].askers {
+		g.top.Store(uint32(min(key.Class, admission.Classes-1)))
 	}
 	if size <= g.free && g.waiters == 0 {
 		g.take(f, size, now)
@@ -150,7 +156,8 @@ func (g *Gate) take(f *flow, size int64, now time.Duration) {
 }
 
 func (g *Gate) giveBack(f *flow, size int64) {
-	g.shareOf(f).held -= size
+	s := g.shareOf(f)
+	s.held, s.askers = s.held-size, s.askers-1
 	f.held, g.free = f.held-size, g.free+size
 	if f.held == 0 && len(f.waiters) == 0 {
 		delete(g.flows, f.key)
@@ -198,6 +205,9 @@ func (g *Gate) shareOf(f *flow) *share { return &g.classes[min(f.key.Class, admi
 
 // Wait returns how long the latest waiters have waited, or zero if some is free. It takes no lock.
 func (g *Gate) Wait() time.Duration { return time.Duration(g.wait.Load()) }
+
+// Commonest returns the class that has most holders and waiters, or had last. It takes no lock.
+func (g *Gate) Commonest() admission.Class { return admission.Class(g.top.Load()) }
 
 // State returns how much is held, and how many wait.
 func (g *Gate) State() (held int64, waiters int) {

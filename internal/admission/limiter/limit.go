@@ -10,7 +10,8 @@ import (
 
 // A gateway cannot know the cluster's capacity, nor what other gateways ask of it. So, as in delay-based congestion
 // control, a class's limit grows while its requests meet short queues and shrinks while they meet long ones. Distant
-// nodes and fail-overs make a request long without making it queue.
+// nodes and fail-overs make a request long without making it queue. A limit lets at least one request run. Where one
+// at each gateway is too many, Limiter.Queue holds them back.
 
 // target returns how long a request may wait behind others.
 func (c *class) target(cost admission.Cost) time.Duration {
@@ -31,25 +32,14 @@ func (c *class) trim(work, queued, now time.Duration) (least time.Duration) {
 
 // adapt is for a request that has ended, and still counts as in flight. One that met no queue adds its own work to the
 // limit, and one that was a Jam over its target takes as much off.
-//
-// Where gateways outnumber what the cluster can run at once, one request each is too many. So adapt returns how long
-// the place of a request that ran alone should stay empty. The class remembers that, and adds half of each excess wait to it.
-func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) (rest time.Duration) {
+func (c *class) adapt(cost admission.Cost, queued, runTime, now time.Duration) {
 	work, target := cost.Work(), c.target(cost)
-	if queued <= target {
+	c.met = queued
+	if queued > target {
+		least, step := c.trim(work, queued, now), min(float64(queued-target)/float64(tuning.Jam), 2)
+		c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))
+	} else if 2*c.work >= c.limit { // a limit that is not used has proved nothing
 		room := min(float64(target-queued)/float64(target+runTime), 1)
-		c.rest = time.Duration(float64(c.rest) * (1 - room))
-		if c.rest < target && 2*c.work >= c.limit { // a limit that is not used has proved nothing
-			c.limit, c.rest = max(c.limit, work)+time.Duration(room*room*float64(work)), 0
-		}
-		return c.rest
+		c.limit = max(c.limit, work) + time.Duration(room*room*float64(work))
 	}
-	least := c.trim(work, queued, now)
-	if c.limit <= work {
-		c.rest = min(c.rest+(queued-target)/2, tuning.LongestRest)
-		return min(c.rest+(queued-target)*3/2, tuning.LongestRest)
-	}
-	step := min(float64(queued-target)/float64(tuning.Jam), 2)
-	c.limit = max(c.limit-time.Duration(step*float64(work)), min(c.limit, max(work, least)))
-	return 0
 }

@@ -31,12 +31,15 @@ type Request struct {
 	Timeout time.Duration
 	// Patient requests are never refused, as they have begun to answer.
 	Patient bool
+	// Meanwhile, if set, is called now and then while the request waits.
+	Meanwhile func()
 }
 
 // Limiter lets requests into the cluster, by one rule.
 //
-// A request starts when its class has less work in flight than its limit, and its memory is free. It waits for that
-// a sixth of its timeout, and is then refused, unless the queue has shrunk since it came or an outage explains it.
+// A request starts when its class has less work in flight than its limit, its memory is free, and the queues that it
+// would join are short. It waits for that a sixth of its timeout, and is then refused, unless the queue has shrunk since
+// it came, or an outage or a collection explains it.
 // A refusal makes the class overloaded: until refusals become rare, its queue is kept short, and the rest are refused
 // as they come. Modest clients, who have lately asked for far less than another, go first, may pass the limit,
 // and always get the whole wait.
@@ -46,6 +49,9 @@ type Limiter struct {
 	// RunTime is for requests that get no report of the queues that they meet. Whatever they take beyond it and their
 	// cost counts as queueing. Set it before the first request.
 	RunTime time.Duration
+	// Queue, if set, returns how long a request of some class would wait behind others of its size if it started now. The
+	// smallest class is never held back by it. Set it before the first request.
+	Queue func(admission.Class) time.Duration
 
 	rt sched.Runtime
 
@@ -137,26 +143,27 @@ func (p *Permit) deadline(now time.Duration) time.Duration {
 	return p.req.Began + longest/tuning.OverloadShare
 }
 
-// wait queues a Permit that holds nothing. After an error it still holds nothing.
+// wait queues a Permit that has no place. After an error it holds what it held before.
 // If the request has to wait behind more than a few, it calls beforeLongWait first, unless that is nil.
 func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
-	const look = 50 * time.Millisecond // nothing wakes a waiter when the heap has room again, or an outage ends
+	const look = 50 * time.Millisecond // nothing wakes a waiter when the heap or the nodes have room again, or an outage ends
 	l, c := p.l, p.class()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := l.rt.Now()
 	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
 	p.modest = l.demand.modest(p.req.Client, now)
+	p.bears = tuning.Jam + time.Duration(l.rt.Rand()%uint64(tuning.Jam)) // by lot, or all gateways would start theirs at once
 	deadline, before := p.deadline(now), c.waiters
 	l.join(p)
 	for l.grant(); !p.running; l.grant() {
 		l.heldUp(now) // a waiter that oversleeps was paused with its node
 		now = l.rt.Now()
-		passing := !c.overloaded(now) && (c.waiters < before || l.outage(now))
+		shrinks := c.waiters < before && now < p.req.Began+p.req.Timeout
+		passing := !c.overloaded(now) && (shrinks || l.outage(now) || l.memory.Halted())
 		if refused := now >= deadline && !passing && !p.req.Patient; refused || ctx.Err() != nil {
 			c.dequeue(p)
-			l.forget(p)
-			l.grant()
+			l.tidy(p)
 			if !refused && (now < deadline || l.outage(now)) {
 				return ErrStalled
 			}
@@ -176,6 +183,9 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 				beforeLongWait()
 			}
 			beforeLongWait = nil
+			if p.req.Meanwhile != nil {
+				p.req.Meanwhile()
+			}
 			_ = l.rt.Wait(ctx, granted, sleep)
 		})
 	}
@@ -191,27 +201,33 @@ func (l *Limiter) unlocked(f func()) {
 
 // join puts a Permit in line.
 func (l *Limiter) join(p *Permit) {
-	key := admission.Flow{Client: p.req.Client, Class: p.Class()}
-	if l.flows[key] == nil {
-		l.flows[key] = &line{key: key}
+	if p.line == nil {
+		key := admission.Flow{Client: p.req.Client, Class: p.Class()}
+		if l.flows[key] == nil {
+			l.flows[key] = &line{key: key}
+		}
+		p.line = l.flows[key]
+		p.line.permits++
 	}
-	p.line, p.granted = l.flows[key], nil
-	p.line.permits++
+	p.granted = nil
 	p.class().enqueue(p, l.rt.Now())
 }
 
-// forget is for a Permit that holds nothing any more.
-func (l *Limiter) forget(p *Permit) {
-	p.line.permits--
-	if p.line.permits == 0 {
-		delete(l.flows, p.line.key)
+// tidy forgets a Permit if it holds nothing any more, and starts those who can use what it gave back.
+func (l *Limiter) tidy(p *Permit) {
+	if !p.running && !p.stalled && p.bytes == 0 {
+		p.line.permits--
+		if p.line.permits == 0 {
+			delete(l.flows, p.line.key)
+		}
+		p.line = nil
 	}
-	p.line = nil
+	l.grant()
 }
 
 // grant starts waiters until the next does not fit in memory. Only slight ones pass that one, so large ones do not starve.
 func (l *Limiter) grant() {
-	for p := l.next(); p != nil && l.fits(p.req.Cost.Bytes); p = l.next() {
+	for p := l.next(); p != nil && p.fits(p.req.Cost.Bytes); p = l.next() {
 		p.class().dequeue(p)
 		p.start()
 		if p.granted != nil {
@@ -227,10 +243,14 @@ func (l *Limiter) next() (next *Permit) {
 		if c.waiters == 0 {
 			continue
 		}
-		p := c.next(l.rt.Now(), l.fitsClient)
+		now := l.rt.Now()
+		if l.Queue != nil && i > 0 && now-c.askedAt > tuning.PingAfter/2 {
+			c.queue, c.askedAt = l.Queue(admission.Class(i)), now
+		}
+		p := c.next(now)
 		switch {
 		case p == nil:
-		case l.slight(p.req.Cost.Bytes) && l.fits(p.req.Cost.Bytes):
+		case l.slight(p.req.Cost.Bytes) && p.fits(p.req.Cost.Bytes):
 			return p
 		case next == nil || c.bytes < next.class().bytes:
 			next = p
@@ -238,23 +258,3 @@ func (l *Limiter) next() (next *Permit) {
 	}
 	return next
 }
-
-// fits leaves out what one client holds beyond its half, as it may after the capacity has shrunk.
-func (l *Limiter) fits(bytes int64) bool {
-	capacity := l.memory.Capacity(l.bytes)
-	if l.memory.Bars(l.bytes, bytes) && !l.slight(bytes) {
-		return false
-	}
-	return fitsIn(capacity, l.bytes-max(0, l.holders[l.top]-capacity/2), bytes) && fitsIn(l.memory.Most, l.bytes, bytes)
-}
-
-// slight reports whether so much memory is too little to matter to others.
-func (l *Limiter) slight(bytes int64) bool { return bytes <= l.memory.Most/256 }
-
-// fitsClient keeps half of the memory from any one client.
-func (l *Limiter) fitsClient(r *Request) bool {
-	return r.Cost.Bytes == 0 || fitsIn(l.memory.Capacity(l.bytes)/2, l.holders[r.Client], r.Cost.Bytes)
-}
-
-// fitsIn lets a request of any size run when it is nearly alone.
-func fitsIn(capacity, held, bytes int64) bool { return held <= capacity/8 || held+bytes <= capacity }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
-	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/base/tuning"
 )
 
 // Permit is a running request's place and memory. Its methods are safe for concurrent use, and those that give
@@ -17,10 +15,10 @@ type Permit struct {
 
 	line    *line // nil once it holds nothing
 	granted chan struct{}
-	modest  bool // its client was when it came
+	modest  bool          // its client was when it came
+	bears   time.Duration // the longest queue that it may join in an overload; otherwise twice that
 
 	running bool // it has a place
-	resting bool // it has ended, and its place stays empty for a while
 	stalled bool
 	since   time.Duration // when it started, or stalled
 	bytes   int64
@@ -50,23 +48,10 @@ func (p *Permit) setRunning(running bool) {
 	}
 	work := time.Duration(n) * p.req.Cost.Work()
 	p.running, p.l.running, p.line.work = running, p.l.running+n, p.line.work+work
+	if p.modest {
+		c.modest += n
+	}
 	c.running, c.work, c.starts = c.running+n, c.work+work, c.starts+time.Duration(n)*p.since
-}
-
-func (p *Permit) setBytes(bytes int64) {
-	l, client, more := p.l, p.req.Client, bytes-p.bytes
-	if more == 0 {
-		return
-	}
-	p.bytes, l.bytes = bytes, l.bytes+more
-	p.class().bytes += more
-	l.holders[client] += more
-	if l.holders[client] > l.holders[l.top] {
-		l.top = client
-	}
-	if l.holders[client] == 0 {
-		delete(l.holders, client)
-	}
 }
 
 // update runs f if the Permit holds anything, and then starts those who can use what it gave back.
@@ -80,10 +65,7 @@ func (p *Permit) update(f func()) {
 		return
 	}
 	f()
-	if !p.running && !p.stalled && p.bytes == 0 {
-		p.l.forget(p)
-	}
-	p.l.grant()
+	p.l.tidy(p)
 }
 
 // Change is for a request that has found out what it costs. If it has become of another class or its memory does not
@@ -91,17 +73,15 @@ func (p *Permit) update(f func()) {
 func (p *Permit) Change(ctx context.Context, cost admission.Cost, beforeLongWait func()) error {
 	kept := false
 	p.update(func() {
-		next := p.req
-		next.Cost = cost
 		p.setBytes(0)
-		kept = p.running && cost.Class() == p.Class() && p.l.fits(cost.Bytes) && p.l.fitsClient(&next)
+		kept = p.running && cost.Class() == p.Class() && p.fits(cost.Bytes) && p.fitsClient(cost.Bytes)
 		p.setRunning(false)
 		if p.stalled {
 			p.req.Began = p.l.rt.Now()
 			p.unstall()
 		}
 		if kept {
-			p.req = next
+			p.req.Cost = cost
 			p.setRunning(true)
 			p.setBytes(cost.Bytes)
 		}
@@ -140,7 +120,7 @@ func (p *Permit) queued() time.Duration {
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.
 func (p *Permit) yields() bool {
 	for larger := p.Class() + 1; larger < admission.Sizes; larger++ {
-		if c := &p.l.classes[larger]; c.work-c.resting.work >= p.class().work {
+		if p.l.classes[larger].work >= p.class().work {
 			return false
 		}
 	}
@@ -169,7 +149,7 @@ func (p *Permit) Crowded() bool {
 // nothing of its queues, so an outage never looks like an overload.
 func (p *Permit) Stall() {
 	p.update(func() {
-		if p.running && !p.resting {
+		if p.running {
 			p.setRunning(false)
 			p.stalled, p.since = true, p.l.rt.Now()
 			p.l.stalls++
@@ -185,9 +165,6 @@ func (p *Permit) unstall() {
 	}
 }
 
-// Keep gives back all memory but so many bytes.
-func (p *Permit) Keep(bytes int64) { p.update(func() { p.setBytes(min(bytes, p.bytes)) }) }
-
 // Finish gives back the place of a request that has done all its work.
 func (p *Permit) Finish() { p.update(func() { p.settle(true) }) }
 
@@ -202,30 +179,14 @@ func (p *Permit) Release() {
 // settle adapts the limit to a request that has ended. One that did not finish might have queued for longer.
 func (p *Permit) settle(finished bool) {
 	p.unstall()
-	if !p.running || p.resting {
+	if !p.running {
 		return
 	}
-	rt, c, queued := p.l.rt, p.class(), p.queued()
-	if c.limit <= p.req.Cost.Work() && !p.req.Cost.Stream { // fewer than one is only for requests that are slow, however their waits are weighed
-		queued = min(queued, rt.Now()-p.since-tuning.Jam)
-	}
-	var rest time.Duration
+	c, queued, now := p.class(), p.queued(), p.l.rt.Now()
 	if p.req.Cost.Stream { // one step meets one queue, where a chart or a write meets many
-		rest = tuning.RestFactor * min(queued-tuning.StreamTarget, tuning.Jam)
+		c.met, c.lateAt = queued, now
 	} else if late := queued > c.target(p.req.Cost); late && p.yields() || !late && finished {
-		c.met, rest = queued, c.adapt(p.req.Cost, queued, p.l.RunTime, rt.Now())
+		c.adapt(p.req.Cost, queued, p.l.RunTime, now)
 	}
-	if pressed := c.overloaded(rt.Now()) || p.req.Cost.Stream || p.req.Patient && c.waiters > 0; rest <= 0 || !pressed {
-		p.setRunning(false)
-		return
-	}
-	p.resting, c.resting.places, c.resting.work = true, c.resting.places+1, c.resting.work+p.req.Cost.Work()
-	rest = rest/2 + time.Duration(rt.Rand()%uint64(rest)) // or the gateways would come back in waves
-	rt.Go(func() {
-		_ = sched.Sleep(context.Background(), rt, rest)
-		p.update(func() {
-			c.resting.places, c.resting.work = c.resting.places-1, c.resting.work-p.req.Cost.Work()
-			p.setRunning(false)
-		})
-	})
+	p.setRunning(false)
 }

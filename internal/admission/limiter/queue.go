@@ -17,18 +17,15 @@ type class struct {
 	waiters int
 
 	running int
+	modest  int           // of those
 	work    time.Duration // in flight
-	resting struct {      // the part of those whose requests have ended
-		places int
-		work   time.Duration
-	}
-	bytes  int64
-	starts time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
+	bytes   int64
+	starts  time.Duration // the sum of when the running requests started; only differences matter, so it may wrap
 
 	limit, opening time.Duration // of work
 	met            time.Duration // the queue that a request has last met
-	rest           time.Duration // how long a place must stay empty, as far as is known: see adapt
 	lateAt         time.Duration // when one was last over its target
+	queue, askedAt time.Duration // see Limiter.Queue
 
 	overloadEnds     time.Duration // zero if there is none
 	started, refused int           // since that was set
@@ -48,7 +45,7 @@ func (f *line) waits() bool { return f != nil && len(f.waiters) > 0 }
 // A short queue refuses some requests by chance, and that must not keep it short.
 func (c *class) overloaded(now time.Duration) bool {
 	for c.overloadEnds != 0 && now >= c.overloadEnds {
-		if 10*c.refused > c.started || c.resting.places > 0 || c.started > 0 && c.met > tuning.Jam {
+		if 10*c.refused > c.started || c.started > 0 && c.met > tuning.Jam {
 			c.overloadEnds += tuning.Calm
 		} else {
 			c.overloadEnds = 0
@@ -68,19 +65,25 @@ func (c *class) refuse(now time.Duration) {
 // full reports whether an overloaded class has as many waiters as it needs to keep its places taken.
 func (c *class) full(now time.Duration) bool { return c.overloaded(now) && 2*c.waiters > c.running }
 
-// hasRoom reports whether the work in flight lets a request start.
+// hasRoom reports whether the work in flight and the queues let a request start.
 func (c *class) hasRoom(p *Permit, now time.Duration) bool {
-	if p.modest {
-		return c.work-c.resting.work < 2*c.limit || c.running-c.resting.places <= few
+	switch {
+	case p.req.Cost.Stream: // it takes only what others leave
+		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
+	case p.modest:
+		return c.work < 2*c.limit || c.modest <= few
+	}
+	if c.overloaded(now) {
+		return c.work < c.limit && c.queue <= p.bears
 	}
 	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
-	byChance := c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam && c.met < 2*tuning.Jam && !c.overloaded(now)
-	return c.work < c.limit || byChance
+	byChance := c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam/2 && c.met < 2*tuning.Jam
+	return (c.work < c.limit || byChance) && c.queue <= 2*p.bears
 }
 
 func (c *class) enqueue(p *Permit, now time.Duration) {
 	if c.waiters == 0 && now-c.lateAt > tuning.Calm && !c.overloaded(now) {
-		c.limit, c.met, c.rest = max(c.limit, c.opening), 0, 0
+		c.limit, c.met = max(c.limit, c.opening), 0
 	}
 	f := p.line
 	if !f.waits() {
@@ -107,9 +110,9 @@ func (c *class) dequeue(p *Permit) {
 
 // next returns the waiter that may start first, if any: a modest client's, then that of the flow with least in flight,
 // then the oldest.
-func (c *class) next(now time.Duration, fits func(*Request) bool) (next *Permit) {
+func (c *class) next(now time.Duration) (next *Permit) {
 	for _, f := range c.lines {
-		if p := f.waiters[0]; (next == nil || p.precedes(next)) && c.hasRoom(p, now) && fits(&p.req) {
+		if p := f.waiters[0]; (next == nil || p.precedes(next)) && c.hasRoom(p, now) && p.fitsClient(p.req.Cost.Bytes) {
 			next = p
 		}
 	}

@@ -28,6 +28,9 @@ func (m *Share) Capacity(held int64) int64 {
 	return m.size
 }
 
+// Halted reports whether the node was waiting for a collection, as of the latest call of Capacity.
+func (m *Share) Halted() bool { return m.halted }
+
 // Bars reports whether the heap cannot take more than is held, as of the latest call of Capacity. A large request may pass
 // its share while it is nearly alone there, and this keeps one of each share from doing so at once. The least of a share
 // waits only for the brake, since what fills the heap may never go.

@@ -67,11 +67,10 @@ const (
 	// small requests. If a few times this much does not move, the cause is a fault and no overload.
 	LeastLimit = 25 * time.Millisecond
 	// Jam is a wait that no slow sync or distance explains. Work is then far costlier than it seems.
+	// In an overload a request joins no queue that is over one to two times this.
 	Jam = 300 * time.Millisecond
 	// RestFactor is how many times its excess wait an export rests after a step.
 	RestFactor = 3
-	// LongestRest is about the longest that a place stays empty, and so that a gateway goes on refusing after an overload.
-	LongestRest = 6 * time.Second
 	// WaitShare divides a request's timeout into the longest that it may queue: by default five sixths of a second, which
 	// leaves time to send the refusal within one. In an overload OverloadShare divides that again, since a standing queue
 	// delays every answer and adds none.

@@ -39,6 +39,8 @@ type Sender struct {
 	Bytes  int64 // of its request as it is sent, or -1 if that is not known
 	// Patient is for the later parts of a stream, which waits for its turn as long as that takes.
 	Patient bool
+	// Waited is how long it has queued already, for the memory of its body.
+	Waited time.Duration
 
 	place *place // see Door.Enter
 }
@@ -94,7 +96,7 @@ func NewDoor(rt sched.Runtime, cores int, metrics prometheus.Registerer,
 
 func (d *Door) request(from Sender, points int) limiter.Request {
 	cost := admission.Cost{Cores: requestTime + time.Duration(points)*home.PointTime}
-	return limiter.Request{Client: from.Client, Cost: cost, Began: d.rt.Now(), Timeout: chart.DefaultTimeout, Patient: from.Patient}
+	return limiter.Request{Client: from.Client, Cost: cost, Began: d.rt.Now() - from.Waited, Timeout: chart.DefaultTimeout, Patient: from.Patient}
 }
 
 // guess returns how many points a write that has not been parsed probably has.

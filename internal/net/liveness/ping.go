@@ -16,14 +16,16 @@ const PingMethod = "liveness.Ping"
 
 func (t *Table) servePing(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 	load := t.cfg.Load()
-	return msgp.AppendBool(msgp.AppendDuration(msgp.AppendDuration(nil, load.Work), load.Disk), load.Cold), nil
+	reply := msgp.AppendDuration(msgp.AppendDuration(nil, load.Work), load.Disk)
+	return msgp.AppendUint8(msgp.AppendBool(reply, load.Cold), load.Class), nil
 }
 
 // decodeLoad leaves the fields that a reply lacks at zero, and passes over those that it does not know.
 func decodeLoad(reply []byte) (load Load) {
 	load.Work, reply, _ = msgp.ReadDurationBytes(reply)
 	load.Disk, reply, _ = msgp.ReadDurationBytes(reply)
-	load.Cold, _, _ = msgp.ReadBoolBytes(reply)
+	load.Cold, reply, _ = msgp.ReadBoolBytes(reply)
+	load.Class, _, _ = msgp.ReadUint8Bytes(reply)
 	return load
 }
 

@@ -31,9 +31,10 @@ const (
 
 // Load is what a node says of itself in every reply and ping.
 type Load struct {
-	Work time.Duration // of one core: taken on and not finished
-	Disk time.Duration // until the reads that are queued now will be done
-	Cold bool          // its files exceed its cache
+	Work  time.Duration // of one core: taken on and not finished
+	Disk  time.Duration // until the reads that are queued now will be done
+	Cold  bool          // its files exceed its cache
+	Class uint8         // of the queries that make up most of those queues
 }
 
 // Config is what a Table runs on. Only Runtime and Net are required.
@@ -58,6 +59,8 @@ type Table struct {
 
 	mu       locks.Mutex[Table]
 	peers    map[cluster.NodeID]*peer
+	known    []*peer // the same, in a fixed order
+	surveyed time.Duration
 	farthest horizon
 	transit  spread        // of the time that messages spend on their way
 	delay    spread        // of the part of transit that is not distance
@@ -68,6 +71,7 @@ type Table struct {
 const longAgo = time.Duration(math.MinInt64 / 2)
 
 type peer struct {
+	id      cluster.NodeID
 	verdict Health // of pings: Healthy, Quiet or Down
 	heard   time.Duration
 	pinging bool
@@ -111,8 +115,8 @@ func (t *Table) PerCore(work time.Duration) time.Duration { return work / time.D
 func (t *Table) peer(id cluster.NodeID) *peer {
 	p := t.peers[id]
 	if p == nil {
-		p = &peer{heard: longAgo, pinged: longAgo, back: longAgo, shunnedTil: longAgo, reported: longAgo, distance: time.Hour}
-		t.peers[id] = p
+		p = &peer{id: id, heard: longAgo, pinged: longAgo, back: longAgo, shunnedTil: longAgo, reported: longAgo, distance: time.Hour}
+		t.peers[id], t.known = p, append(t.known, p)
 	}
 	return p
 }

@@ -67,6 +67,7 @@ type replyHeader struct {
 	DiskUsed time.Duration
 	Disk     time.Duration
 	Cold     bool
+	Class    uint8
 }
 
 type ResolveRequest struct {

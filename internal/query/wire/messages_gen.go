@@ -2425,8 +2425,8 @@ func (z *WorkTask) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 9
-	o = append(o, 0x99)
+	// array header, size 10
+	o = append(o, 0x9a)
 	o = msgp.AppendDuration(o, z.Backlog)
 	o = msgp.AppendDuration(o, z.Took)
 	o = msgp.AppendDuration(o, z.Waited)
@@ -2446,6 +2446,7 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.DiskUsed)
 	o = msgp.AppendDuration(o, z.Disk)
 	o = msgp.AppendBool(o, z.Cold)
+	o = msgp.AppendUint8(o, z.Class)
 	return
 }
 
@@ -2556,6 +2557,14 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Class, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Class")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -2574,6 +2583,6 @@ func (z *replyHeader) Msgsize() (s int) {
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size
 	return
 }
