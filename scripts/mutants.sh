@@ -534,14 +534,17 @@ if (($# > 1)); then
   exit
 fi
 
+passes() { SHARDLINE_SEEDS=$1 go test -overlay "$work/overlay.json" -vet=off -failfast "${tests[@]}" >"$work/out" 2>&1; }
+
 (($# == 0)) || names=("$1")
 survivors=0
 for name in "${names[@]}"; do
   mutate "$name"
   go build -overlay "$work/overlay.json" ./internal/...
   go test -overlay "$work/overlay.json" -vet=off -run '^$' "${tests[0]}" >/dev/null # tests that do not build catch nothing
-  if SHARDLINE_SEEDS=${SHARDLINE_SEEDS:-1-5000} go test -overlay "$work/overlay.json" -vet=off -failfast "${tests[@]}" >"$work/out" 2>&1; then
-    printf '%-18s SURVIVED\n' "$name"
+  # Each test's own few seeds come first, or one that cannot notice the mutant would run thousands before the next began.
+  if passes "" && passes "${SHARDLINE_SEEDS:-1-5000}" || grep -q '^panic: test timed out' "$work/out"; then
+    printf '%-18s SURVIVED %s\n' "$name" "$(grep -m1 '^panic: test timed out' "$work/out")"
     survivors=$((survivors + 1))
   else
     printf '%-18s caught by %s\n' "$name" "$(grep -m2 -E '^--- FAIL|seed [0-9]+:' "$work/out" | tr -s ' \n' ' ' | cut -c1-220)"

@@ -301,30 +301,70 @@ func (r *rig) pauseRestore() (asked, other *sim.Machine, outcome func() error) {
 	asked = r.Any()
 	other = r.Machines[int(asked.ID)%len(r.Machines)]
 	r.deleteAllVia(other)
-	req := backups.Request{Action: backups.Restore, Store: backupPlace}
+	var selectors []string
 	if r.World.Chance(0.7) {
-		req.Selectors = []string{anySeries}
+		selectors = []string{anySeries}
 	}
+	var latest backups.Progress
+	outcome = r.startRestore(asked, selectors, func(p backups.Progress) { latest = p })
+	for latest.Total == 0 {
+		r.Sleep(time.Millisecond)
+	}
+	r.Sleep(r.World.Between(0, 20*time.Millisecond))
+	if latest.Done < latest.Total {
+		r.Counts["restores that lost a node"]++
+	}
+	asked.Process.Pause()
+	return asked, other, outcome
+}
+
+// A second run has the later epoch, but is held up before it opens that. The first succeeds, and its points are deleted.
+func TestARestoreThatSucceedsEndsTheRunsBesideIt(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.writeAndBackUp()
+			first, firstEnds := r.holdRestore(r.Machines[0])
+			r.deleteAllVia(r.Any())
+			second, secondEnds := r.holdRestore(r.Machines[1])
+			first()
+			r.Must(firstEnds())
+			r.deleteAllVia(r.Any())
+			second()
+			if err := secondEnds(); err == nil || r.countVia(r.Any()) != 0 {
+				r.World.Failf("the second run went on, and got %v", err)
+			}
+		})
+	})
+}
+
+// holdRestore begins a restore, and holds it up once it has its epoch.
+func (r *rig) holdRestore(m *sim.Machine) (release func(), outcome func() error) {
+	var held, released bool
+	outcome = r.startRestore(m, []string{anySeries}, func(p backups.Progress) {
+		for held = held || p.Attempt != ""; held && !released; {
+			m.Process.Sleep(time.Millisecond)
+		}
+	})
+	for !held {
+		r.Sleep(time.Millisecond)
+	}
+	return func() { released = true }, outcome
+}
+
+// startRestore returns at once. outcome waits for the restore's end.
+func (r *rig) startRestore(m *sim.Machine, selectors []string, report func(backups.Progress)) (outcome func() error) {
 	var (
-		begun, done bool
-		err         error
+		done bool
+		err  error
 	)
 	r.World.Main().Go(func() {
-		err = r.on(asked, recoveryLimit, func(ctx context.Context, n *node.Node) error {
-			_, err := n.Backups.Do(ctx, &req, func(p backups.Progress) { begun = begun || p.Total > 0 })
+		err = r.on(m, recoveryLimit, func(ctx context.Context, n *node.Node) error {
+			_, err := n.Backups.Do(ctx, &backups.Request{Action: backups.Restore, Store: backupPlace, Selectors: selectors}, report)
 			return err
 		})
 		done = true
 	})
-	for !begun && !done {
-		r.Sleep(time.Millisecond)
-	}
-	r.Sleep(r.World.Between(0, 20*time.Millisecond))
-	if !done {
-		r.Counts["restores that lost a node"]++
-	}
-	asked.Process.Pause()
-	return asked, other, func() error {
+	return func() error {
 		for !done {
 			r.Sleep(time.Millisecond)
 		}
