@@ -281,7 +281,7 @@ choose() {
     set -- replication/consensus/peers.go 'if m.Braced {' 'if false {'
     ;;
   no-place)
-    tests=(./internal/sim/overload -run WaitForNoDisk)
+    tests=(./internal/query/worker -run WaitForAPlace)
     set -- query/worker/crew.go 'if !readsFiles {' 'if false {'
     ;;
   fair-gate)
