@@ -47,8 +47,7 @@ func (r *rig) sliceHolders() map[string][]*sim.Machine {
 	return holders
 }
 
-// A copy is on its new holder long before the manifest says so. Audits in between must leave it there,
-// or the last copies leave with the drained nodes.
+// A copy is on its new holder long before the manifest says so. Audits in between must leave it there.
 func TestSlowMoveKeepsItsCopies(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealed(seed, func(r *rig) {
@@ -57,7 +56,17 @@ func TestSlowMoveKeepsItsCopies(t *testing.T) {
 			for _, m := range leavers {
 				m.Disk.Reads.Latency = 400 * time.Millisecond
 			}
+			arrived := map[string][]*sim.Machine{}
 			r.every(time.Second, func() {
+				now := r.sliceHolders()
+				for _, path := range slices.Sorted(maps.Keys(arrived)) {
+					for _, m := range arrived[path] {
+						if !slices.Contains(leavers, m) && !slices.Contains(now[path], m) {
+							r.World.Failf("node %d has dropped its copy of %s", m.ID, path)
+						}
+					}
+				}
+				arrived = now
 				for _, m := range r.InService() {
 					_ = r.on(m, requestLimit, func(ctx context.Context, _ *node.Node) error {
 						_, err := repair.AuditMethod.Call(ctx, m.Net, m.ID, &repair.Group{})
