@@ -35,17 +35,20 @@ func (r *Run) ReadWholeAhead(share float64) bool {
 }
 
 // ReadTimesAhead starts reading the leaves between two times, if those take about one read and can be found without
-// the pyramid. Ranking the times would otherwise read the two ends first, each on its own.
-func (r *Reader) ReadTimesAhead(first, last int64) {
+// the pyramid. Ranking the times would otherwise read the two ends first, each on its own. It reports whether it did.
+func (r *Reader) ReadTimesAhead(first, last int64) bool {
 	const most = 16 * ReadBytes
 	run := &r.run
 	if !run.HasTier() || run.even || run.file.src == nil ||
 		share(run.first, run.first+(last-first), run.last)*float64(run.tier.leavesEnd-run.from) > most {
-		return
+		return false
 	}
-	if a, b := r.guessLeaf(first), r.guessLeaf(last); a <= b && float64((b-a)*LeafLen)*run.BytesPerPoint() < 2*most {
-		r.ReadAhead(0, max(a-1, 0)*LeafLen, min((b+2)*LeafLen, run.n))
+	a, b := r.guessLeaf(first), r.guessLeaf(last)
+	if a > b || float64((b-a)*LeafLen)*run.BytesPerPoint() >= 2*most {
+		return false
 	}
+	r.ReadAhead(0, max(a-1, 0)*LeafLen, min((b+2)*LeafLen, run.n))
+	return true
 }
 
 // ReadSieveAhead starts reading the pages of a sieve for the points [i, j), the rest of the tier, and the leaves of

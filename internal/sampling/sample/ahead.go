@@ -30,7 +30,7 @@ func (s *source) readAhead(i, j int, bucket, misses float64) {
 	if s.isLoose() || s.streamed || s.sieve != nil {
 		return
 	}
-	scanned := bucket <= maxScan
+	scanned := bucket <= maxScan || !s.tall
 	s.streamed = scanned || bucket*s.run.BytesPerPoint() <= misses*missBytes
 	share := 0.95 * float64(j-i) / float64(s.size) // the exact sums are of little use
 	if scanned && s.tall {

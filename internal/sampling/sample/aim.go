@@ -71,6 +71,9 @@ func (p *Part) AimColumns(nanos int64) {
 		g := &p.groups[k]
 		for i := range g.sources {
 			s := &g.sources[i]
+			if s.atHand && uint64(s.last-s.first) < uint64(nanos) { // as where expiry cuts a column; the pyramid would take two more reads
+				s.tall = false
+			}
 			s.readAhead(s.from, s.to, Aim{Nanos: nanos}.pointsIn(g.end-g.start, g.first, g.last), 1)
 		}
 	}

@@ -130,7 +130,7 @@ func (p *Part) addSource(s source, first, last int64) {
 	added := &p.sources[len(p.sources)-1]
 	added.reader = p.reader(0)
 	if !s.isLoose() && !s.run.ReadWholeAhead(0) && first > s.first && last < s.last {
-		added.open().ReadTimesAhead(first, last)
+		s.atHand = added.open().ReadTimesAhead(first, last)
 	}
 	if first > s.first {
 		s.from, s.first = added.rank(first), first

@@ -16,6 +16,7 @@ type source struct {
 	size             int
 	missed, missedTo int   // how often its sieve has needed leaves, and the last point that it did
 	streamed         bool  // its leaves have been asked for
+	atHand           bool  // its leaves were read to find its ends
 	tall             bool  // whether it has a pyramid
 	from, to         int   // the points that are in the Part
 	first, last      int64 // bounds on their times
