@@ -24,6 +24,7 @@ names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
   prune-flawed prune-one-listing prune-witness prune-own-lease prune-named-key s3-answers export-moved
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
   level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
+  level-closed-shared level-closed-last level-closed-entry level-closed-exit level-drawn-expired level-drawn-few
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
@@ -174,6 +175,12 @@ choose() {
     level-outline) set -- $levels/build.go 'c.keep(h.Corners(c.t[1:last], c.v[1:last]), 1)' 'c.keep(h.Corners(c.t, c.v), 0)' ;;
     level-shared-sum) set -- $levels/line.go 'l.sums[into.sum].Merge(&l.sums[s.sum])' '' ;;
     level-end-links) set -- $levels/line.go 'clear(run.links[starts[0]:])' '' ;;
+    level-closed-shared) set -- $levels/walk.go ' || times[c.end] < l.nextEdge(times[c.end-1])' '' ;;
+    level-closed-last) set -- $levels/walk.go 'c.end == len(times) || times' 'c.end < len(times) && times' ;;
+    level-closed-entry) set -- $levels/picks_write.go 'w.closed.end && !opensTile' 'w.closed.end' ;;
+    level-closed-exit) set -- $levels/line.go '!run.Final || run.exits == 0' 'run.exits == 0' ;;
+    level-drawn-expired) set -- sampling/stitch/drawn.go 'case g.Expired:' 'case false:' ;;
+    level-drawn-few) set -- sampling/stitch/drawn.go 'raw > int64(c.spec.Points)' 'raw > 2' ;;
     level-exit-mean) set -- $levels/picks_write.go 'rest.Remove(last)' '' ;;
     level-last-mean) set -- $levels/walk.go 'w.rest.Remove(last)' '' ;;
     level-entry) set -- $levels/walk.go 'second < len(t) && w.cellEnd(t, second) < len(t)' 'second <= len(t)' ;;
