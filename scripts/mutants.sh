@@ -8,7 +8,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-names=(fsync cut-wait restart-rule duplicate-check slice-fsync sealed-duplicates
+names=(fsync cut-wait hub-cut silent-hub restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
@@ -42,8 +42,16 @@ choose() {
   tests=("${cluster[@]}")
   case $1 in
   fsync) set -- replication/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
-  cut-wait) set -- gateway/write/client.go 'err = c.cfg.Control.Cover(ctx, positions)' \
-    'c.cfg.Runtime.Go(func() { _ = c.cfg.Control.Cover(context.Background(), positions) })' ;;
+  cut-wait) set -- gateway/write/bundle.go 'return c.cfg.Control.Cover(ctx, positions)' \
+    'c.cfg.Runtime.Go(func() { _ = c.cfg.Control.Cover(context.Background(), positions) }); return nil' ;;
+  hub-cut)
+    tests=(./internal/sim/promises -run '^TestHubsKeep')
+    set -- gateway/write/hub.go 'c.cover(ctx, parcels) == nil' 'true'
+    ;;
+  silent-hub)
+    tests=(./internal/sim/promises -run 'AtAHub')
+    set -- gateway/write/hub.go ' && peers.Await(hub, began) == liveness.Healthy' ' && began >= 0'
+    ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.AppendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;

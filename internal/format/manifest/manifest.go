@@ -72,8 +72,15 @@ type Grid struct {
 	Step        uint64 // never zero
 }
 
-// TimeSet is the times at which any series of a file has a point. With no grids it is unknown.
-type TimeSet struct{ Grids []Grid }
+// TimeSet holds the times at which any series of a file has a point. It has grids or edges, and with neither it is unknown.
+type TimeSet struct {
+	Grids []Grid // exactly those times
+
+	// Where they are irregular, the first and last cell of each span that has some. A cell is 1<<Shift ns, counted from Base.
+	Edges []uint32
+	Base  int64
+	Shift uint8
+}
 
 // MergeSeries is one series of a Merge.
 type MergeSeries struct {

@@ -781,8 +781,8 @@ func (z *RunInfo) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *TimeSet) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Grids)))
 	for za0001 := range z.Grids {
 		// array header, size 3
@@ -791,6 +791,12 @@ func (z *TimeSet) MarshalMsg(b []byte) (o []byte, err error) {
 		o = msgp.AppendInt64(o, z.Grids[za0001].Last)
 		o = msgp.AppendUint64(o, z.Grids[za0001].Step)
 	}
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Edges)))
+	for za0002 := range z.Edges {
+		o = msgp.AppendUint32(o, z.Edges[za0002])
+	}
+	o = msgp.AppendInt64(o, z.Base)
+	o = msgp.AppendUint8(o, z.Shift)
 	return
 }
 
@@ -858,6 +864,43 @@ func (z *TimeSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0004 uint32
+		zb0004, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Edges")
+			return
+		}
+		if cap(z.Edges) >= int(zb0004) {
+			z.Edges = (z.Edges)[:zb0004]
+		} else {
+			z.Edges = make([]uint32, zb0004)
+		}
+		for za0002 := range z.Edges {
+			z.Edges[za0002], bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Edges", za0002)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Base, bts, err = msgp.ReadInt64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Base")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		z.Shift, bts, err = msgp.ReadUint8Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Shift")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -872,6 +915,6 @@ func (z *TimeSet) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *TimeSet) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Grids) * (17 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Grids) * (17 + msgp.Int64Size + msgp.Int64Size + msgp.Uint64Size)) + msgp.ArrayHeaderSize + (len(z.Edges) * (msgp.Uint32Size)) + msgp.Int64Size + msgp.Uint8Size
 	return
 }

@@ -1,15 +1,29 @@
 package manifest
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 	"sort"
 )
 
-const maxGrids = 4 << 10
+const (
+	maxGrids, maxSpans = 4 << 10, 8 << 10
+	// spanPoints is how many times a span has at least, on average. One request seldom has fewer for a group.
+	spanPoints = 6
+	gridBytes  = 24
+)
 
-// NewTimeSet returns the set of some ascending times, or an unknown set if they take too many grids.
+// NewTimeSet returns a set that holds some ascending times.
 func NewTimeSet(times []int64) *TimeSet {
-	var grids []Grid
+	if grids := gridsOf(times); len(grids) <= max(64, min(maxGrids, len(times)/spanPoints)) {
+		return &TimeSet{Grids: grids}
+	}
+	return spansOf(times)
+}
+
+// gridsOf stops once it has more than maxGrids.
+func gridsOf(times []int64) (grids []Grid) {
 	for _, t := range times {
 		if n := len(grids); n > 0 {
 			g := &grids[n-1]
@@ -18,20 +32,62 @@ func NewTimeSet(times []int64) *TimeSet {
 				continue
 			}
 		}
-		if len(grids) == maxGrids {
-			return new(TimeSet)
+		if grids = append(grids, Grid{t, t, 1}); len(grids) > maxGrids {
+			break
 		}
-		grids = append(grids, Grid{t, t, 1})
 	}
-	return &TimeSet{grids}
+	return grids
 }
+
+// spansOf leaves the widest gaps between the times open. A backfill's next requests lie in those.
+func spansOf(times []int64) *TimeSet {
+	s := &TimeSet{Base: times[0]}
+	s.Shift = uint8(max(bits.Len64(uint64(times[len(times)-1]-s.Base))-32, 0))
+	gaps := make([]uint32, len(times)-1)
+	for i := range gaps {
+		gaps[i] = uint32(s.cell(times[i+1]) - s.cell(times[i]))
+	}
+	sorted := slices.Clone(gaps)
+	slices.Sort(sorted)
+	closed := sorted[len(sorted)-min(maxSpans, len(times)/spanPoints)]
+	s.Edges = []uint32{0}
+	for i, gap := range gaps {
+		if gap > closed {
+			s.Edges = append(s.Edges, uint32(s.cell(times[i])), uint32(s.cell(times[i+1])))
+		}
+	}
+	s.Edges = append(s.Edges, uint32(s.cell(times[len(times)-1])))
+	return s
+}
+
+// cell takes a time from Base on.
+func (s *TimeSet) cell(t int64) uint64 { return uint64(t-s.Base) >> s.Shift }
+
+// Bytes returns the memory that the set takes.
+func (s *TimeSet) Bytes() int64 { return int64(cap(s.Grids)*gridBytes + cap(s.Edges)*4) }
 
 // Lacks reports whether the file surely has none of the times. A nil TimeSet is unknown.
 func (s *TimeSet) Lacks(times []int64) bool {
-	return s != nil && len(s.Grids) > 0 && !slices.ContainsFunc(times, func(t int64) bool {
-		i := sort.Search(len(s.Grids), func(i int) bool { return s.Grids[i].Last >= t })
-		return i < len(s.Grids) && s.Grids[i].First <= t && (uint64(t)-uint64(s.Grids[i].First))%s.Grids[i].Step == 0
-	})
+	switch {
+	case s == nil:
+		return false
+	case len(s.Edges) > 0:
+		return !slices.ContainsFunc(times, s.inSpan)
+	}
+	return len(s.Grids) > 0 && !slices.ContainsFunc(times, s.onGrid)
+}
+
+func (s *TimeSet) onGrid(t int64) bool {
+	i := sort.Search(len(s.Grids), func(i int) bool { return s.Grids[i].Last >= t })
+	return i < len(s.Grids) && s.Grids[i].First <= t && (uint64(t)-uint64(s.Grids[i].First))%s.Grids[i].Step == 0
+}
+
+func (s *TimeSet) inSpan(t int64) bool {
+	if t < s.Base || s.cell(t) > math.MaxUint32 {
+		return false
+	}
+	i, onEdge := slices.BinarySearch(s.Edges, uint32(s.cell(t)))
+	return onEdge || i%2 == 1
 }
 
 // Includes reports whether all has each of some. Both ascend.

@@ -3,126 +3,182 @@ package write
 import (
 	"context"
 	"slices"
-
-	"github.com/tinylib/msgp/msgp"
+	"sync/atomic"
 
 	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/home"
-	"github.com/shardline/shardline/internal/storage/state"
 )
 
 // parcel is a part on its way to its group's leader.
 type parcel struct {
-	header  home.WriteHeader
-	part    []byte
+	home.Parcel
 	bundle  *bundle            // nil if it travels alone
-	receipt *home.WriteReceipt // from the bundle, once that is done
+	place   int                // in the bundle
+	receipt *home.WriteReceipt // once it is stored
+	covered bool               // a cut is known to cover the receipt
 }
 
-// bundle is one call that carries small parts for the groups that a node seems to lead, of one request or of all that
-// leave on a tick. It is only a first try: a part that it fails to store goes again alone, under the same ID, and so learns why.
+// bundle is one call that carries small parts to a hub, or for the groups that a node seems to lead. They are of one
+// request, or of all that leave on a tick. It is only a first try: a part that it fails to store goes again alone,
+// under the same ID, and so learns why.
 type bundle struct {
 	to      cluster.NodeID
-	parcels []*parcel
+	groups  []cluster.GroupID // that the node seems to lead
 	request []byte
-	ctx     context.Context //nolint:containedctx // any parcel that stops waiting for the call ends it
+	parts   int
+	ctx     context.Context //nolint:containedctx // the call ends once no write waits for it
 	cancel  context.CancelFunc
-	done    chan struct{}
+	waiting atomic.Int64 // parcels
+
+	done     chan struct{} // after which these are set
+	receipts []*home.WriteReceipt
+	covered  bool
 }
 
-// post wraps the parts, and sends off those that can travel together, now or on the next tick.
-func (c *Client) post(by state.Writer, parts []batch.Part, known cluster.Cut, pace pace, at *platform) []parcel {
-	parcels := make([]parcel, len(parts))
-	for i, part := range parts {
-		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
-		parcels[i] = parcel{header: home.WriteHeader{Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by}, part: part.Data}
-		parcels[i].header.Modulus = part.Modulus
-		if pace == straggling {
-			parcels[i].header.TickNanos = int64(tick)
-		}
-	}
+func newBundle(to cluster.NodeID) *bundle {
+	b := &bundle{to: to, done: make(chan struct{})}
+	b.ctx, b.cancel = context.WithCancel(context.Background())
+	return b
+}
+
+// post sends off the parcels that can travel together, now or on the next tick.
+func (c *Client) post(parcels []parcel, pace pace, at *platform) {
 	if pace == unhurried || pace == behind {
 		c.board(at, parcels)
-		return parcels
-	}
-	if len(parts) == 1 {
-		return parcels
+		return
 	}
 	var bundles []*bundle
 	for i := range parcels {
-		if parcels[i].header.Points < c.cfg.BulkPoints {
-			c.bundleFor(&bundles, &parcels[i]).add(&parcels[i])
+		p := &parcels[i]
+		if pace == straggling {
+			p.Header.TickNanos = int64(tick)
+		}
+		if len(parcels) > 1 && p.bundle == nil && p.Header.Points < c.cfg.BulkPoints {
+			c.bundleFor(&bundles, p.Header.Group).add(p)
 		}
 	}
 	for _, b := range bundles {
 		c.cfg.Runtime.Go(func() { c.sendBundle(b, b.done) })
 	}
-	return parcels
 }
 
 // bundleBytes is the size from which a bundle takes no more parts.
 const bundleBytes = 1 << 20
 
-// bundleFor returns the bundle for a parcel's leader, which it adds to the list if need be.
-func (c *Client) bundleFor(bundles *[]*bundle, p *parcel) *bundle {
-	to := c.cfg.Router.Leader(p.header.Group)
-	if k := slices.IndexFunc(*bundles, func(b *bundle) bool { return b.to == to && len(b.request) < bundleBytes }); k >= 0 {
-		return (*bundles)[k]
+// bundleFor returns the bundle for a group's leader, which it adds to the list if need be.
+func (c *Client) bundleFor(bundles *[]*bundle, group cluster.GroupID) *bundle {
+	to := c.cfg.Router.Leader(group)
+	k := slices.IndexFunc(*bundles, func(b *bundle) bool { return b.to == to && len(b.request) < bundleBytes })
+	if k < 0 {
+		k, *bundles = len(*bundles), append(*bundles, newBundle(to))
 	}
-	b := &bundle{to: to, done: make(chan struct{})}
-	b.ctx, b.cancel = context.WithCancel(context.Background())
-	*bundles = append(*bundles, b)
+	b := (*bundles)[k]
+	if !slices.Contains(b.groups, group) {
+		b.groups = append(b.groups, group)
+	}
 	return b
 }
 
 // add copies the part, since the caller may reuse it before the call begins.
 func (b *bundle) add(p *parcel) {
-	size := p.header.Msgsize() + msgp.BytesPrefixSize + len(p.part)
-	if len(b.request)+size > cap(b.request) {
+	if size := p.Size(); len(b.request)+size > cap(b.request) {
 		b.request = buffers.Grow(b.request, size+len(b.request))
 	}
-	b.request, _ = p.header.MarshalMsg(b.request)
-	b.request, b.parcels, p.bundle = msgp.AppendBytes(b.request, p.part), append(b.parcels, p), b
+	b.request, p.bundle, p.place = p.Append(b.request), b, b.parts
+	b.parts++
+	b.waiting.Add(1)
 }
 
+// sendBundle gives up once any of the bundle's groups has another leader.
 func (c *Client) sendBundle(b *bundle, replied chan<- struct{}) {
 	defer close(replied)
-	defer b.cancel()
+	ends := make([]func(answered bool), len(b.groups))
+	for i, group := range b.groups {
+		ends[i] = c.cfg.Router.Attend(group, b.to, b.cancel)
+	}
 	reply, err := c.cfg.Net.Call(b.ctx, b.to, home.BundleMethod, b.request)
-	for i := 0; i < len(b.parcels) && err == nil; i++ {
-		receipt := new(home.WriteReceipt)
-		if msgp.IsNil(reply) {
-			reply, err = msgp.ReadNilBytes(reply)
-			continue
-		}
-		reply, err = receipt.UnmarshalMsg(reply)
-		if err == nil {
-			b.parcels[i].receipt = receipt
-		}
+	if err == nil {
+		b.receipts = home.ReadReceipts(reply, b.parts)
+	}
+	for _, end := range ends {
+		end(err == nil && !slices.Contains(b.receipts, nil))
 	}
 }
 
-// deliver returns a parcel's receipt, following its group's leader through any change.
-func (c *Client) deliver(ctx context.Context, p *parcel) (*home.WriteReceipt, error) {
-	return route.ToLeader(ctx, c.cfg.Router, p.header.Group, func(ctx context.Context, leader cluster.NodeID) (*home.WriteReceipt, error) {
-		if b := p.bundle; b != nil {
-			p.bundle = nil
-			if b.to == leader && c.cfg.Runtime.Wait(ctx, b.done, sched.Forever) == nil && p.receipt != nil {
-				return p.receipt, nil
-			}
-			b.cancel() // it may be stuck on this part, which must not hold up the others
+// collect gets a receipt for each parcel that has been posted. After an error some may have one.
+func (c *Client) collect(ctx context.Context, parcels []parcel) error {
+	var alone, bundled []*parcel
+	for i := range parcels {
+		if p := &parcels[i]; p.bundle == nil {
+			alone = append(alone, p)
+		} else {
+			bundled = append(bundled, p)
 		}
-		request, _ := p.header.MarshalMsg(nil)
-		reply, err := c.cfg.Net.Call(ctx, leader, home.WriteMethod, append(request, p.part...))
+	}
+	ways := len(alone) + min(len(bundled), 1)
+	return sched.Each(c.cfg.Runtime, ways, ways, func(i int) error {
+		if i < len(alone) {
+			return c.deliver(ctx, alone[i])
+		}
+		failed := slices.DeleteFunc(bundled, func(p *parcel) bool { return c.awaitBundle(ctx, p) })
+		return sched.Each(c.cfg.Runtime, len(failed), len(failed), func(i int) error { return c.deliver(ctx, failed[i]) })
+	})
+}
+
+// awaitBundle reports whether a parcel's bundle has stored it.
+func (c *Client) awaitBundle(ctx context.Context, p *parcel) bool {
+	b := p.bundle
+	if !b.isDone() && c.cfg.Runtime.Wait(ctx, b.done, sched.Forever) != nil {
+		if b.waiting.Add(-1) == 0 {
+			b.cancel()
+		}
+		return false
+	}
+	if p.place < len(b.receipts) && b.receipts[p.place] != nil {
+		p.receipt, p.covered = b.receipts[p.place], b.covered
+	}
+	return p.receipt != nil
+}
+
+func (b *bundle) isDone() bool {
+	select {
+	case <-b.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// deliver sends a parcel alone, following its group's leader through any change.
+func (c *Client) deliver(ctx context.Context, p *parcel) (err error) {
+	p.receipt, err = route.ToLeader(ctx, c.cfg.Router, p.Header.Group, func(ctx context.Context, leader cluster.NodeID) (*home.WriteReceipt, error) {
+		request, _ := p.Header.MarshalMsg(nil)
+		reply, err := c.cfg.Net.Call(ctx, leader, home.WriteMethod, append(request, p.Part...))
 		if err != nil {
 			return nil, err
 		}
 		receipt := new(home.WriteReceipt)
-		_, err = receipt.UnmarshalMsg(reply)
-		return receipt, err
+		if _, err := receipt.UnmarshalMsg(reply); err != nil {
+			return nil, err
+		}
+		return receipt, nil
 	})
+	return err
+}
+
+// cover returns once a cut covers the receipts that the parcels have.
+func (c *Client) cover(ctx context.Context, parcels []parcel) error {
+	var positions []cluster.Position
+	for i := range parcels {
+		if p := &parcels[i]; p.receipt != nil && !p.covered {
+			positions = append(positions, p.receipt.Position)
+		}
+	}
+	if len(positions) == 0 {
+		return nil
+	}
+	return c.cfg.Control.Cover(ctx, positions)
 }

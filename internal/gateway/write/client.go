@@ -13,6 +13,7 @@ import (
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
+	"github.com/shardline/shardline/internal/storage/home"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -23,18 +24,26 @@ type Config struct {
 	Router     *route.Router
 	Control    *control.Client
 	BulkPoints int // a part this large may take long to store, and so travels alone
+	HubParts   int // so many small parts for one block of groups go by way of its hub
 }
 
 // Client is a node's way to write to any group.
 type Client struct {
-	cfg            Config
-	live, backfill platform
-	took           atomic.Int64 // by the last write that ended, for each of its parts
+	cfg                 Config
+	live, backfill, hub platform
+	took                atomic.Int64 // by the last write that ended, for each of its parts
 }
 
-// New returns a Client.
+// New returns a Client, which also serves other nodes as a hub.
 func New(cfg Config) *Client {
-	return &Client{cfg: cfg, live: platform{crowd: liveCrowd, shortest: tick}, backfill: platform{crowd: backfillCrowd, shortest: shortestTick}}
+	c := &Client{
+		cfg:      cfg,
+		live:     platform{crowd: liveCrowd, shortest: tick},
+		backfill: platform{crowd: backfillCrowd, shortest: shortestTick},
+		hub:      platform{crowd: liveCrowd, shortest: shortestTick},
+	}
+	cfg.Net.Handle(hubMethod, c.serveHub)
+	return c
 }
 
 // Write stores the parts and returns their outcomes once a cut covers them. After an error any part
@@ -55,36 +64,44 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	if slices.ContainsFunc(parts, func(p batch.Part) bool { return isOutdated(p, known) }) {
 		return c.writeHalved(ctx, by, parts, known)
 	}
-	outcomes := make([]batch.Outcome, len(parts))
-	positions := make([]cluster.Position, len(parts))
 	began := c.cfg.Runtime.Now()
 	defer func() { c.took.Store(int64(c.cfg.Runtime.Now()-began) / int64(max(1, len(parts)))) }()
 	pace, at := c.inCompany(c.paceOf(parts), began)
 	if at != nil {
 		defer at.leave()
 	}
-	parcels := c.post(by, parts, known, pace, at)
-	err = sched.Each(c.cfg.Runtime, len(parts), len(parts), func(i int) error {
-		receipt, err := c.deliver(ctx, &parcels[i])
-		if err != nil {
-			return err
-		}
-		positions[i] = receipt.Position
-		if receipt.Moved {
-			outcomes[i], err = c.followSplit(ctx, by, parts[i], receipt.Position)
-			return err
-		}
-		o := &receipt.Outcome
-		outcomes[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
-		return nil
-	})
-	if err == nil && len(parts) > 0 {
-		err = c.cfg.Control.Cover(ctx, positions)
+	parcels := c.wrap(by, parts, known)
+	c.postToHubs(parcels)
+	c.post(parcels, pace, at)
+	err = c.collect(ctx, parcels)
+	if err == nil {
+		err = c.cover(ctx, parcels)
 	}
 	if err != nil {
 		return nil, cluster.AsError(err)
 	}
+	outcomes := make([]batch.Outcome, len(parts))
+	for i := range parcels {
+		receipt := parcels[i].receipt
+		o := &receipt.Outcome
+		outcomes[i] = batch.Outcome{Replays: o.Replays, Conflicts: o.Conflicts, TooOld: o.TooOld, NoRoom: o.NoRoom}
+		if receipt.Moved {
+			if outcomes[i], err = c.followSplit(ctx, by, parts[i], receipt.Position); err != nil {
+				return nil, cluster.AsError(err)
+			}
+		}
+	}
 	return outcomes, nil
+}
+
+func (c *Client) wrap(by state.Writer, parts []batch.Part, known cluster.Cut) []parcel {
+	parcels := make([]parcel, len(parts))
+	for i, part := range parts {
+		id := state.WriteID{High: c.cfg.Runtime.Rand(), Low: c.cfg.Runtime.Rand()}
+		parcels[i].Header = home.WriteHeader{Group: part.Group, ID: id, Points: part.Points, Sent: known[part.Group] + 1, By: by, Modulus: part.Modulus}
+		parcels[i].Part = part.Data
+	}
+	return parcels
 }
 
 // recentCut returns a cut from before the present, and seldom more than a heartbeat before.

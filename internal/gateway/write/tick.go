@@ -118,17 +118,25 @@ func (p *platform) crowded(now time.Duration) bool { return now < time.Duration(
 func (c *Client) board(p *platform, parcels []parcel) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.bundles) == 0 {
+	idle := len(p.bundles) == 0
+	if idle {
 		every := p.shortest
 		for every < min(p.trip, tick) {
 			every *= 2
 		}
 		p.tick = every
-		c.cfg.Runtime.Go(func() { c.depart(p, every) })
 	}
 	for i := range parcels {
-		parcels[i].header.TickNanos = int64(p.tick / 4) // one that comes too late does not wait for the whole next tick
-		c.bundleFor(&p.bundles, &parcels[i]).add(&parcels[i])
+		if parcel := &parcels[i]; parcel.bundle == nil {
+			parcel.Header.TickNanos = int64(p.tick / 4) // one that comes too late does not wait for the whole next tick
+			if p == &c.hub {
+				parcel.Header.TickNanos = 0 // no other node sends that leader such parts
+			}
+			c.bundleFor(&p.bundles, parcel.Header.Group).add(parcel)
+		}
+	}
+	if every := p.tick; idle && len(p.bundles) > 0 {
+		c.cfg.Runtime.Go(func() { c.depart(p, every) })
 	}
 }
 
@@ -166,9 +174,9 @@ func (c *Client) convoy(bundles []*bundle, by time.Duration) {
 			continue
 		}
 		defer close(b.done)
-		for _, p := range b.parcels {
-			if p.receipt != nil {
-				positions = append(positions, p.receipt.Position)
+		for _, receipt := range b.receipts {
+			if receipt != nil {
+				positions = append(positions, receipt.Position)
 			}
 		}
 	}

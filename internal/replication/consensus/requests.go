@@ -33,10 +33,16 @@ func (h *Host) ProposeWithin(ctx context.Context, group cluster.GroupID, data []
 	return h.Await(ctx, p)
 }
 
-// Offer begins ProposeWithin, and never waits. It returns nil unless this replica takes proposals at present.
-func (h *Host) Offer(group cluster.GroupID, data []byte, wait time.Duration) (p *Proposal) {
-	_ = h.with(group, func(r *replica) { p = r.offer(data, wait) })
-	return p
+// Offer begins ProposeWithin for several entries, and never waits. Each proposal is nil unless this replica takes
+// proposals at present.
+func (h *Host) Offer(group cluster.GroupID, entries [][]byte, wait time.Duration) []*Proposal {
+	proposals := make([]*Proposal, len(entries))
+	_ = h.with(group, func(r *replica) {
+		for i, data := range entries {
+			proposals[i] = r.offer(data, wait)
+		}
+	})
+	return proposals
 }
 
 // Await ends what Offer began.

@@ -42,8 +42,8 @@ type rig struct {
 
 // shape is a cluster's size. The history takes so many windows. Files are tiny, unless it gives their points.
 type shape struct {
-	nodes, groups, windows, filePoints int
-	release                            cluster.Version // that all machines run; zero is this one
+	nodes, groups, windows, filePoints, hubParts int
+	release                                      cluster.Version // that all machines run; zero is this one
 }
 
 // simulate creates a cluster of one of the sizes, with a few groups and windows.
@@ -67,6 +67,7 @@ func simulateShape(seed uint64, draw func(*sim.World) shape, main func(*rig)) si
 		}
 		size := draw(w)
 		r.homeTuning.FilePoints = max(r.homeTuning.FilePoints, size.filePoints)
+		r.homeTuning.HubParts = size.hubParts
 		r.backups = w.NewDisk()
 		members := make([]cluster.Node, size.nodes)
 		r.ledger.oneClock = len(members) == 1

@@ -22,7 +22,7 @@ type Head struct {
 	// Heads of one shape have the same fragments but for their values, so what is worked out for one series of a
 	// device holds for the next. An empty head has the shape zero, and no other shape is given out twice.
 	shape uint64
-	marks *[]mark // only in a long head
+	guide *guide // only in a long head
 }
 
 // Empty reports whether it has no point.
@@ -94,6 +94,7 @@ type walk struct {
 	marks       []mark
 	first, last int64
 	walkState
+	skipped int // bytes, by marks
 
 	// The fragment at hand.
 	start    int
@@ -111,6 +112,7 @@ func (h *Head) walk(first, last int64) walk {
 func (w *walk) next() bool {
 	for {
 		for len(w.marks) > 0 && (w.at >= w.marks[0].at || w.marks[0].latest < w.first || w.marks[0].first > w.last) {
+			w.skipped += w.marks[0].at - w.at
 			w.walkState, w.marks = w.marks[0].walkState, w.marks[1:]
 		}
 		if w.at >= len(w.data) {
@@ -170,15 +172,17 @@ func (h *Head) AppendStored(found []Point, times []int64) []Point {
 	if h.EndsBefore(times[0]) {
 		return found
 	}
-	return h.search(found, times)
+	w := h.walk(times[0], times[len(times)-1])
+	return inOrder(w.search(found, times))
 }
 
-func (h *Head) search(found []Point, times []int64) []Point {
+// search appends the points of the walk's fragments at any of the ascending times.
+func (w *walk) search(found []Point, times []int64) []Point {
 	var (
 		tBlock [packed.BlockLen]int64
 		vBlock [packed.BlockLen]float64
 	)
-	for w := h.walk(times[0], times[len(times)-1]); w.next(); {
+	for w.next() {
 		rest, v := times, vBlock[:0]
 		for i, t := range w.times.Append(tBlock[:0]) {
 			skip, ok := slices.BinarySearch(rest, t)
@@ -192,7 +196,6 @@ func (h *Head) search(found []Point, times []int64) []Point {
 			found = append(found, Point{t, v[i]})
 		}
 	}
-	SortByTime(found)
 	return found
 }
 
@@ -239,7 +242,7 @@ func (hw *Writer) lead(h *Head, values []byte, last int64, index uint64) (bytes 
 	bytes, hw.marks = h.extend(hw.start, values, last, index), nil
 	if h.crossed(bytes) {
 		h.addMarks()
-		hw.marks = *h.marks
+		hw.marks = h.guide.marks
 	}
 	return bytes
 }

@@ -44,7 +44,7 @@ func TestLongHeadsAgreeWithAMap(t *testing.T) {
 					model[at] = stored{fresh[len(fresh)-1].V, index}
 				}
 			}
-			if got := h.AppendStored(nil, times); !slices.Equal(got, known) {
+			if got := hw.AppendStored(nil, &h, times); !slices.Equal(got, known) {
 				t.Fatalf("seed %d: found %v, want %v", seed, got, known)
 			}
 			if times, values := AppendColumns(nil, nil, fresh); len(fresh) > 0 {
@@ -64,7 +64,7 @@ func TestLongHeadsAgreeWithAMap(t *testing.T) {
 				checkSelection(t, &h, model, &Selection{first: first, last: last, upTo: 1 + rng.Uint64N(2*index), indexed: true}, rng.Uint64N(index))
 			}
 		}
-		if h.marks == nil {
+		if h.guide == nil {
 			t.Errorf("seed %d: the head never grew long", seed)
 		}
 	}

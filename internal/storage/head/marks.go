@@ -22,31 +22,31 @@ func (h *Head) crossed(bytes int) bool {
 }
 
 func (h *Head) allMarks() []mark {
-	if h.marks == nil {
+	if h.guide == nil {
 		return nil
 	}
-	return *h.marks
+	return h.guide.marks
 }
 
 // lastMark is zero if there is none.
 func (h *Head) lastMark() mark {
-	if h.marks == nil {
+	if h.guide == nil {
 		return mark{}
 	}
-	return (*h.marks)[len(*h.marks)-1]
+	return h.guide.marks[len(h.guide.marks)-1]
 }
 
 func (h *Head) addMark(m mark) {
-	if h.marks == nil {
-		h.marks = new(make([]mark, 0, 4))
+	if h.guide == nil {
+		h.guide = &guide{marks: make([]mark, 0, 4)}
 	}
-	*h.marks = append(*h.marks, m)
+	h.guide.marks = append(h.guide.marks, m)
 }
 
 // addMarks marks the fragments that follow the last mark.
 func (h *Head) addMarks() {
 	last := h.lastMark()
-	w := walk{data: h.data, first: math.MinInt64, last: math.MaxInt64, walkState: last.walkState}
+	w := h.walkFrom(last.walkState)
 	for first, points := int64(math.MaxInt64), 0; w.next(); {
 		first, points = min(first, w.times.First), points+w.times.N
 		if w.at-last.at >= markBytes || w.at == len(h.data) {

@@ -11,8 +11,8 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-// maxUnionWork bounds the times that are sorted for a file whose series differ in their times.
-const maxUnionWork = 2 << 20
+// maxUnion bounds the times that are sorted for a file whose series differ in their times.
+const maxUnion = 1 << 20
 
 var errIrregular = errors.New("the file's times are too irregular to list")
 
@@ -31,29 +31,33 @@ func (s *Store) Times(ctx context.Context, file cluster.FileRef, runs []manifest
 
 func (s *Store) serveTimes(ctx context.Context, req *findRequest) (*manifest.TimeSet, error) {
 	var (
-		union, t []int64
-		v        []float64
-		work     int
+		union, more, t []int64 // more is unsorted
+		v              []float64
 	)
+	unite := func() {
+		union, more = append(union, more...), more[:0]
+		slices.Sort(union)
+		union = slices.Compact(union)
+	}
 	err := s.eachRun(ctx, req, func(_ int, run *slice.Run) (err error) {
-		if run.Len() > maxUnionWork {
+		if run.Len() > maxUnion {
 			return errIrregular
 		}
 		t, v, err = run.AppendPoints(t[:0], v[:0], 0, run.Len())
 		if err != nil || manifest.Includes(union, t) {
 			return cmp.Or(err, ctx.Err())
 		}
-		work += len(union) + len(t)
-		if work > maxUnionWork {
+		if len(union)+len(more)+len(t) > maxUnion {
 			return errIrregular
 		}
-		union = append(union, t...)
-		slices.Sort(union)
-		union = slices.Compact(union)
+		if more = append(more, t...); len(more) > 8*len(union) {
+			unite()
+		}
 		return nil
 	})
 	if errors.Is(err, errIrregular) {
 		return new(manifest.TimeSet), nil
 	}
+	unite()
 	return manifest.NewTimeSet(union), err
 }

@@ -1,10 +1,10 @@
 package home
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
-
-	"github.com/tinylib/msgp/msgp"
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -13,86 +13,121 @@ import (
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
-// parcel is one part of a bundle.
-type parcel struct {
-	header WriteHeader
-	part   []byte
-
+// delivery is a parcel at its leader.
+type delivery struct {
+	*Parcel
 	replica  *replica
-	entry    []byte
+	lookups  *state.Lookups
 	proposal *consensus.Proposal
 	receipt  *WriteReceipt // nil if it failed, and the gateway must send it alone to learn why
 }
 
-// inlinePoints is the size up to which a part is checked in less time than a goroutine of its own would cost.
-const inlinePoints = 1024
+const (
+	// inlinePoints is the size up to which a part is checked in less time than a goroutine of its own would cost.
+	inlinePoints = 1024
+	// togetherTries is how often a bundle's parts are checked together. A seal makes all of them stale at once.
+	togetherTries = 2
+)
 
-// serveBundle logs parts one after another while they need no waiting. From the first that does, each gets a goroutine:
-// the rest are probably like it, and would be checked twice.
+// serveBundle stores small parts together: they share one look into the files, and each group's share one round of its
+// log. Any other part, and one that fails so, gets a goroutine.
 func (s *Service) serveBundle(ctx context.Context, _ cluster.NodeID, request []byte) (reply []byte, err error) {
-	parcels, err := unbundle(request)
+	parcels, err := ReadParcels(request)
 	if err != nil {
 		return nil, err
 	}
-	others := parcels
-	for len(others) > 0 && s.prepare(&others[0]) {
-		others = others[1:]
-	}
-	prepared := parcels[:len(parcels)-len(others)]
-	for i := range prepared { // together, so that one sync takes them all
-		p := &prepared[i]
-		p.proposal = s.Host.Offer(p.header.Group, p.entry, p.replica.gatherTime(&p.header))
-	}
-	_ = sched.Each(s.Runtime, len(others), len(others), func(i int) (err error) {
-		others[i].receipt, err = s.writeAsLeader(ctx, &others[i].header, others[i].part)
-		return err
-	})
-	for i := range parcels {
-		p := &parcels[i]
-		if p.proposal != nil {
-			s.await(ctx, p)
-		}
-		if p.receipt == nil {
-			reply = msgp.AppendNil(reply)
+	var small, large []*delivery
+	all := make([]delivery, len(parcels))
+	for i := range all {
+		all[i].Parcel = &parcels[i]
+		if parcels[i].Header.Points <= min(inlinePoints, s.Tuning.BulkPoints-1) {
+			small = append(small, &all[i])
 		} else {
-			reply, _ = p.receipt.MarshalMsg(reply)
+			large = append(large, &all[i])
 		}
+	}
+	ways := len(large) + min(len(small), 1)
+	_ = sched.Each(s.Runtime, ways, ways, func(i int) error {
+		if i < len(large) {
+			return s.writeAlone(ctx, large[i])
+		}
+		slices.SortStableFunc(small, func(a, b *delivery) int { return cmp.Compare(a.Header.Group, b.Header.Group) })
+		for try := 0; try < togetherTries && len(small) > 0 && ctx.Err() == nil; try++ {
+			s.writeTogether(ctx, small)
+			small = slices.DeleteFunc(small, func(d *delivery) bool { return d.receipt != nil })
+		}
+		return sched.Each(s.Runtime, len(small), len(small), func(i int) error { return s.writeAlone(ctx, small[i]) })
+	})
+	for i := range all {
+		reply = AppendReceipt(reply, all[i].receipt)
 	}
 	return reply, nil
 }
 
-func unbundle(request []byte) (parcels []parcel, err error) {
-	for len(request) > 0 && err == nil {
-		var p parcel
-		request, err = p.header.UnmarshalMsg(request)
-		if err == nil {
-			p.part, request, err = msgp.ReadBytesZC(request)
+func (s *Service) writeAlone(ctx context.Context, d *delivery) (err error) {
+	d.receipt, err = s.writeAsLeader(ctx, &d.Header, d.Part)
+	return err
+}
+
+// writeTogether takes parts in the order of their groups. It leaves out those that need room made, or must be refused.
+func (s *Service) writeTogether(ctx context.Context, parts []*delivery) {
+	parts = slices.DeleteFunc(slices.Clone(parts), func(d *delivery) bool { return !s.lookUp(d) })
+	lookups := make([]*state.Lookups, len(parts))
+	for i, d := range parts {
+		lookups[i] = d.lookups
+	}
+	hits, err := s.find(ctx, lookups...)
+	if err != nil {
+		return
+	}
+	var (
+		ready   []*delivery
+		entries [][]byte
+	)
+	for i, d := range parts {
+		r := d.replica
+		if spread := r.spreadOf(d.Part, d.lookups); r.reserve(&spread) {
+			ready, entries = append(ready, d), append(entries, d.lookups.Encode(r.entryFor(&d.Header, d.lookups, hits[i], &spread), d.Part))
 		}
-		parcels = append(parcels, p)
 	}
-	return parcels, err
+	s.logTogether(ctx, ready, entries)
 }
 
-// prepare makes the log entry of a small part, unless it may need files read or room made, or must be refused.
-func (s *Service) prepare(p *parcel) bool {
-	r, err := s.leader(p.header.Group)
-	if err != nil || p.header.Points > min(inlinePoints, s.Tuning.BulkPoints-1) ||
-		r.checkDisks(space.Full) != nil || r.state.Stats().HeadBytes >= r.headLimit() {
-		return false
+func (s *Service) logTogether(ctx context.Context, parts []*delivery, entries [][]byte) {
+	for from, to := 0, 0; from < len(parts); from = to {
+		first := parts[from]
+		for to < len(parts) && parts[to].replica == first.replica {
+			to++
+		}
+		for i, p := range s.Host.Offer(first.Header.Group, entries[from:to], first.replica.gatherTime(&first.Header)) {
+			parts[from+i].proposal = p
+		}
 	}
-	lookups, err := r.state.Lookups(p.part, s.times.files)
-	if err != nil || len(lookups.Probes) > 0 || !r.isNearPresent(lookups) || r.state.Stats().Misroutes(p.header.Modulus) {
-		return false
+	for _, d := range parts {
+		s.await(ctx, d)
 	}
-	sched.Spend(s.Runtime, time.Duration(p.header.Points)*PointTime)
-	p.replica, p.entry = r, lookups.Encode(r.entryFor(&p.header, lookups, nil), p.part)
-	return true
 }
 
-func (s *Service) await(ctx context.Context, p *parcel) {
-	_, applied, err := s.Host.Await(ctx, p.proposal)
-	p.replica.noteWrite()
+// lookUp begins the duplicate check of a part, if its group takes it at once.
+func (s *Service) lookUp(d *delivery) bool {
+	r, err := s.leader(d.Header.Group)
+	if err != nil || r.checkDisks(space.Full) != nil {
+		return false
+	}
+	sched.Spend(s.Runtime, time.Duration(d.Header.Points)*PointTime)
+	d.replica, d.proposal = r, nil
+	d.lookups, err = r.state.Lookups(d.Part, s.times.files)
+	stats := r.state.Stats()
+	return err == nil && stats.HeadBytes < r.headLimit() && !stats.Misroutes(d.Header.Modulus)
+}
+
+func (s *Service) await(ctx context.Context, d *delivery) {
+	if d.proposal == nil {
+		return
+	}
+	_, applied, err := s.Host.Await(ctx, d.proposal)
+	d.replica.noteWrite()
 	if result, ok := applied.(*state.Result); ok && err == nil && !result.Stale {
-		p.receipt, _ = p.replica.receiptOf(&p.header, result.Receipt)
+		d.receipt, _ = d.replica.receiptOf(&d.Header, result.Receipt)
 	}
 }

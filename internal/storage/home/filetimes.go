@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/shardline/shardline/internal/base/cache"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/holder"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -11,7 +12,6 @@ import (
 
 const (
 	fileTimesBytes = 8 << 20
-	gridBytes      = 24
 	// pointsPerProbe is about how many points can be decoded in a row for the cost of one probe.
 	pointsPerProbe = 256
 )
@@ -29,25 +29,26 @@ func newFileTimes() fileTimes {
 	return fileTimes{cache.New[cluster.FileID, *state.ProbedFile](fileTimesBytes)}
 }
 
-// learn counts a part's probes, and fetches the sets that they have paid for. It reports whether it got any.
-func (ft fileTimes) learn(ctx context.Context, store *holder.Store, lookups *state.Lookups) (learnt bool) {
+// learn counts a part's probes, and begins to fetch the sets that they have paid for.
+func (ft fileTimes) learn(ctx context.Context, rt sched.Runtime, store *holder.Store, lookups *state.Lookups) {
 	for i, cost := range lookups.Costs {
-		f, ok := ft.files.Get(lookups.Files[i].ID)
+		file := lookups.Files[i]
+		f, ok := ft.files.Get(file.ID)
 		if !ok {
 			f = new(state.ProbedFile)
-			ft.files.Put(lookups.Files[i].ID, f, 0)
+			ft.files.Put(file.ID, f, 0)
 		}
 		if f.Probes.Add(int64(cost.Probes))*pointsPerProbe < cost.Points || f.Fetching.Swap(true) {
 			continue
 		}
-		times, err := store.Times(ctx, lookups.Files[i], cost.Runs())
-		if err != nil { // the probes still give the answer, or the error
-			ft.files.Remove(lookups.Files[i].ID)
-			break
-		}
-		f.Times.Store(times)
-		ft.files.Put(lookups.Files[i].ID, f, int64(len(times.Grids))*gridBytes)
-		learnt = true
+		rt.Go(func() {
+			times, err := store.Times(context.WithoutCancel(ctx), file, cost.Runs())
+			if err != nil { // the probes still give the answer, or the error
+				ft.files.Remove(file.ID)
+				return
+			}
+			f.Times.Store(times)
+			ft.files.Put(file.ID, f, times.Bytes())
+		})
 	}
-	return learnt
 }

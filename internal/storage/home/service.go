@@ -57,6 +57,7 @@ type Tuning struct {
 	QuietAfter   time.Duration // an old window that has not changed for this long is compacted in full
 	FloorDelay   time.Duration // how long an index stays readable after a cut has passed it
 	BulkJobs     int           // how many bulk parts a node builds at once
+	HubParts     int           // a request with so many small parts for one block of groups sends them by way of a hub
 	DeleteSeries int           // about how many series one entry of a delete has
 }
 
@@ -69,6 +70,7 @@ func (t Tuning) withDefaults(headBytes int64, cores int) Tuning {
 		FilePoints:   cmp.Or(t.FilePoints, int(min(16<<20, max(1<<20, headBytes/64)))),
 		QuietAfter:   cmp.Or(t.QuietAfter, 5*time.Second),
 		FloorDelay:   cmp.Or(t.FloorDelay, chart.MaxTimeout+chart.SnapshotLife+5*time.Second),
+		HubParts:     cmp.Or(t.HubParts, 8),
 		DeleteSeries: cmp.Or(t.DeleteSeries, 1024),
 		BulkJobs:     cmp.Or(t.BulkJobs, max(2, min(cores, int(headBytes>>26)))),
 	}

@@ -96,25 +96,18 @@ func (r *replica) receiptOf(header *WriteHeader, receipt *state.Receipt) (*Write
 // write checks a part against the sealed points, and logs it.
 func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, mayBulk bool) (*state.Result, error) {
 	lookups, err := r.state.Lookups(part, r.svc.times.files)
-	if err == nil && r.svc.times.learn(ctx, r.svc.Store, lookups) {
-		lookups, err = r.state.Lookups(part, r.svc.times.files)
-	}
 	if err != nil {
 		return nil, cluster.Errorf(cluster.BadRequest, "group %d: %v", r.group, err)
 	}
 	if r.state.Stats().Misroutes(header.Modulus) { // a split that comes after this makes the entry stale
 		return r.state.Misrouted(header.ID), nil
 	}
-	var hits []manifest.Hit
-	if len(lookups.Probes) > 0 {
-		hits, err = r.svc.Store.Find(ctx, lookups.Files, lookups.Probes)
-		if err != nil {
-			return nil, err
-		}
+	hits, err := r.svc.find(ctx, lookups)
+	if err != nil {
+		return nil, err
 	}
 	spread := r.spreadOf(part, lookups)
-	entry := r.entryFor(header, lookups, hits)
-	entry.NoRoom = spread.NoRoom
+	entry := r.entryFor(header, lookups, hits[0], &spread)
 	if mayBulk && header.Points >= r.svc.Tuning.BulkPoints && header.Points >= lookups.Columns*min(bulkColumnPoints, r.svc.Tuning.BulkPoints/4) {
 		begin := beginBulk(part, r.svc.currentLayout().SliceNanos, max(bulkWindows, header.Points/bulkWindowPoints))
 		if begin != nil && r.state.Fits(begin.Define, entry) {
@@ -130,10 +123,10 @@ func (r *replica) write(ctx context.Context, header *WriteHeader, part []byte, m
 	return result, err
 }
 
-func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit) *state.Write {
+func (r *replica) entryFor(header *WriteHeader, lookups *state.Lookups, hits []manifest.Hit, spread *state.Spread) *state.Write {
 	entry := lookups.Write(header.ID, hits)
 	entry.Sent, entry.Fair = header.Sent, true
-	entry.By = header.By
+	entry.By, entry.NoRoom = header.By, spread.NoRoom
 	entry.MaxSeries = r.state.MaxSeries(lookups, r.indexLimit()-r.scatter.claimed())
 	return entry
 }

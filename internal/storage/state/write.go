@@ -134,7 +134,7 @@ func (w *Write) apply(s *State, part []byte) *Result {
 // addColumn adds the new points of the reader's column to a head, and reports whether that is all of them.
 func (s *State) addColumn(r *record, sv *sieve) (whole bool) {
 	col := &s.reader.Column
-	s.stored = r.head.AppendStored(s.stored[:0], col.T)
+	s.stored = s.heads.AppendStored(s.stored[:0], &r.head, col.T)
 	if len(s.stored) == 0 && sv.passes(r, col) {
 		s.HeadBytes += int64(s.heads.AddPacked(&r.head, col.T, s.reader.PackedTimes(), s.reader.PackedValues(), s.Applied))
 		s.countInHead(r, col.T)

@@ -30,9 +30,23 @@ func newOwnClock(s *sensor, key uint64) ownClock {
 	}
 }
 
-// ticks returns the ticks that may fall in [start, end).
-func (c ownClock) ticks(start, end int64) (first, stop int64) {
-	return max(0, start-c.phase-c.jitter) / c.period, (end-c.phase)/c.period + 2
+// ticks returns the ticks that fall in [start, end). A signal may be dear for even one, and most short ranges have none.
+func (c ownClock) ticks(key uint64, start, end int64) (first, stop int64) {
+	first, stop = max(0, start-c.phase-c.jitter)/c.period, (end-c.phase)/c.period+2
+	for first < stop && c.timeOf(hash(key, first), first) < start {
+		first++
+	}
+	for first < stop && c.timeOf(hash(key, stop-1), stop-1) >= end {
+		stop--
+	}
+	return first, stop
+}
+
+// timeOf returns the time of a tick, whose hash is h.
+func (c ownClock) timeOf(h uint64, tick int64) int64 {
+	late := int64((h >> 48) * (h >> 32 & math.MaxUint16) * uint64(c.jitter) >> 32)
+	at := tick*c.period + c.phase + late
+	return at - at%c.resolution
 }
 
 // stamp is like sensor.stamp.
@@ -40,9 +54,7 @@ func (c ownClock) stamp(key uint64, tick int64, t []int64, v []float64, start, e
 	kept := 0
 	for i, value := range v {
 		h := hash(key, tick+int64(i))
-		late := int64((h >> 48) * (h >> 32 & math.MaxUint16) * uint64(c.jitter) >> 32)
-		at := (tick+int64(i))*c.period + c.phase + late
-		at -= at % c.resolution
+		at := c.timeOf(h, tick+int64(i))
 		if h&math.MaxUint32 <= c.keepUpTo && at >= start && at < end {
 			t[kept], v[kept] = at, value
 			kept++

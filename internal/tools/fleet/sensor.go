@@ -48,7 +48,7 @@ func (s *sensor) appendPoints(t []int64, v []float64, key uint64, start, end int
 	stamp := s.stamp
 	if s.resolution > 0 {
 		c := newOwnClock(s, timeKey)
-		tick, stop = c.ticks(start, end)
+		tick, stop = c.ticks(timeKey, start, end)
 		stamp = c.stamp
 	}
 	for tick < stop {

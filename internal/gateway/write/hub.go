@@ -1,0 +1,119 @@
+package write
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/tinylib/msgp/msgp"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/storage/home"
+)
+
+// On a large cluster, a request of many devices has a few points for each of hundreds of leaders, and a gateway has too
+// few requests to fill a bundle for each. So all gateways send such parts for one block of groups to the same node, the
+// block's hub. That sends each leader one bundle a tick, and gets the cut. It keeps nothing, so any node can stand in.
+const (
+	// hubMethod takes what home.BundleMethod does. Its reply begins with whether a cut covers all the receipts.
+	hubMethod = "write.Hub"
+
+	blockGroups = 32
+	// hubPartPoints is the size up to which a part costs less than a call of its own.
+	hubPartPoints = 256
+	// With fewer nodes than so many for each of Config.HubParts, a request has few leaders to call anyway.
+	hubNodes = 4
+	// A hub answers after hubTime with the receipts that it has. Meanwhile the gateway asks every hubCheck whether it is alive.
+	hubTime, hubCheck = time.Second, 100 * time.Millisecond
+)
+
+// postToHubs sends off the parcels that go by way of hubs.
+func (c *Client) postToHubs(parcels []parcel) {
+	t := c.cfg.Control.Topology()
+	if len(parcels) < c.cfg.HubParts || len(t.Nodes) < hubNodes*c.cfg.HubParts || !t.Has(cluster.Release4) {
+		return
+	}
+	blocks := make([][]*parcel, (len(t.Groups)+blockGroups-1)/blockGroups)
+	for i := range parcels {
+		if p := &parcels[i]; p.Header.Points <= min(hubPartPoints, c.cfg.BulkPoints-1) {
+			blocks[p.Header.Group/blockGroups] = append(blocks[p.Header.Group/blockGroups], p)
+		}
+	}
+	for block, small := range blocks {
+		if len(small) < c.cfg.HubParts {
+			continue
+		}
+		b := newBundle(0)
+		for _, p := range small {
+			b.add(p)
+		}
+		c.cfg.Runtime.Go(func() { c.sendToHub(b, t.Group(cluster.GroupID(block*blockGroups)).Replicas) })
+	}
+}
+
+// sendToHub tries the replicas of the block's first group, beginning with the last, as the first usually leads.
+func (c *Client) sendToHub(b *bundle, replicas []cluster.NodeID) {
+	defer close(b.done)
+	defer b.cancel()
+	ctx, cancel := c.cfg.Runtime.WithTimeout(b.ctx, 2*hubTime)
+	defer cancel()
+	for _, hub := range slices.Backward(replicas) {
+		if ctx.Err() != nil || c.cfg.Router.Peers().Status(hub).Health >= liveness.Quiet {
+			continue
+		}
+		if reply, err := c.callHub(ctx, hub, b.request); err == nil {
+			if b.covered, reply, err = msgp.ReadBoolBytes(reply); err == nil {
+				b.receipts = home.ReadReceipts(reply, b.parts)
+			}
+			return
+		}
+	}
+}
+
+// callHub gives up on a hub that falls silent.
+func (c *Client) callHub(ctx context.Context, hub cluster.NodeID, request []byte) ([]byte, error) {
+	rt, peers, began := c.cfg.Runtime, c.cfg.Router.Peers(), c.cfg.Runtime.Now()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	rt.Go(func() {
+		defer cancel()
+		for sched.Sleep(ctx, rt, hubCheck) == nil && peers.Await(hub, began) == liveness.Healthy {
+		}
+	})
+	reply, err := c.cfg.Net.Call(ctx, hub, hubMethod, request)
+	if err == nil {
+		peers.Heard(hub)
+	}
+	return reply, err
+}
+
+func (c *Client) serveHub(ctx context.Context, _ cluster.NodeID, request []byte) ([]byte, error) {
+	sent, err := home.ReadParcels(request)
+	if err != nil {
+		return nil, err
+	}
+	parcels, groups := make([]parcel, len(sent)), len(c.cfg.Control.Topology().Groups)
+	for i, p := range sent {
+		if int(p.Header.Group) >= groups {
+			return nil, cluster.Errorf(cluster.Unavailable, "this node has not yet heard of group %d", p.Header.Group)
+		}
+		parcels[i].Parcel = p
+	}
+	ctx, cancel := c.cfg.Runtime.WithTimeout(ctx, hubTime)
+	defer cancel()
+	now, pace := c.cfg.Runtime.Now(), hurried
+	c.hub.enter(now)
+	defer c.hub.leave()
+	if c.hub.crowded(now) {
+		pace = unhurried
+	}
+	c.post(parcels, pace, &c.hub)
+	_ = c.collect(ctx, parcels) // the gateway sends the rest alone
+	reply := msgp.AppendBool(nil, c.cover(ctx, parcels) == nil)
+	for i := range parcels {
+		reply = home.AppendReceipt(reply, parcels[i].receipt)
+	}
+	return reply, nil
+}
