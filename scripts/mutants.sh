@@ -8,7 +8,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-names=(fsync cut-wait hub-cut silent-hub restart-rule duplicate-check slice-fsync sealed-duplicates
+names=(fsync cut-wait hub-cut silent-hub vacancy finder-page restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
@@ -50,7 +50,15 @@ choose() {
     ;;
   silent-hub)
     tests=(./internal/sim/promises -run 'AtAHub')
-    set -- gateway/write/hub.go ' && peers.Await(hub, began) == liveness.Healthy' ' && began >= 0'
+    set -- gateway/write/hub.go ' && peers.Await(hub, began) != liveness.Down' ' && began >= 0'
+    ;;
+  vacancy)
+    tests=(./internal/storage/state)
+    set -- storage/state/late.go 'max(v.first, first), min(v.last, last)' 'max(v.first, first), max(v.last, last)'
+    ;;
+  finder-page)
+    tests=(./internal/storage/head)
+    set -- storage/head/finder.go 'page += 256' 'page += 512'
     ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
   duplicate-check) set -- storage/state/write.go 's.stored = r.head.AppendStored(s.stored[:0], col.T)' 's.stored = nil' ;;

@@ -23,6 +23,7 @@ type Permit struct {
 	since   time.Duration // when it started, or stalled
 	bytes   int64
 	waited  time.Duration // see Queued
+	allowed time.Duration // see Allow
 }
 
 // Class returns the class that the request runs in.
@@ -101,6 +102,9 @@ func (p *Permit) Queued(wait time.Duration) {
 	})
 }
 
+// Allow adds to the Limiter's RunTime for this request.
+func (p *Permit) Allow(more time.Duration) { p.update(func() { p.allowed = more }) }
+
 // Meets says that the nodes which the request is waiting for have so long a queue. A small request passes most of that.
 func (p *Permit) Meets(wait time.Duration) {
 	p.update(func() { p.heed(p.waited + min(wait, p.req.Cost.Work()+p.l.rt.Now()-p.since)) })
@@ -114,7 +118,7 @@ func (p *Permit) queued() time.Duration {
 	}
 	c, now := p.class(), p.l.rt.Now()
 	meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
-	return max(now-p.since, meanAge) - p.l.RunTime - p.req.Cost.Cores
+	return max(now-p.since, meanAge) - p.l.RunTime - p.allowed - p.req.Cost.Cores
 }
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.

@@ -1,7 +1,6 @@
 package manifest
 
 import (
-	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -83,12 +82,26 @@ func (s *TimeSet) onGrid(t int64) bool {
 }
 
 func (s *TimeSet) inSpan(t int64) bool {
-	if t < s.Base || s.cell(t) > math.MaxUint32 {
-		return false
+	_, _, vacant := s.Gap(t)
+	return !vacant
+}
+
+// Gap returns a span around t in which the file surely has no time. It knows only the gaps between Edges.
+func (s *TimeSet) Gap(t int64) (first, last int64, ok bool) {
+	switch {
+	case s == nil || len(s.Edges) == 0:
+		return 0, 0, false
+	case t < s.Base || s.cell(t) > uint64(s.Edges[len(s.Edges)-1]):
+		return t, t, true
 	}
 	i, onEdge := slices.BinarySearch(s.Edges, uint32(s.cell(t)))
-	return onEdge || i%2 == 1
+	if onEdge || i%2 == 1 {
+		return 0, 0, false
+	}
+	return s.start(s.Edges[i-1] + 1), s.start(s.Edges[i]) - 1, true
 }
+
+func (s *TimeSet) start(cell uint32) int64 { return s.Base + int64(cell)<<s.Shift }
 
 // Includes reports whether all has each of some. Both ascend.
 func Includes(all, some []int64) bool {

@@ -50,6 +50,12 @@ func TestIrregularTimesLeaveTheGapsOfABackfillOpen(t *testing.T) {
 		if i := slices.IndexFunc(have, func(at int64) bool { return set.Lacks([]int64{at}) }); i >= 0 {
 			t.Fatalf("seed %d: the set lacks %d", seed, have[i])
 		}
+		for _, at := range absent {
+			first, last, _ := set.Gap(at)
+			if i, _ := slices.BinarySearch(have, first); first > at || last < at || i < len(have) && have[i] <= last {
+				t.Fatalf("seed %d: the gap at %d is [%d, %d]", seed, at, first, last)
+			}
+		}
 		if !set.Lacks(absent) || !set.Lacks([]int64{math.MinInt64, math.MaxInt64}) || set.Bytes() > 4*int64(len(have)) {
 			t.Fatalf("seed %d: a set of %d bytes does not rule out the other requests", seed, set.Bytes())
 		}

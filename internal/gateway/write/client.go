@@ -38,9 +38,9 @@ type Client struct {
 func New(cfg Config) *Client {
 	c := &Client{
 		cfg:      cfg,
-		live:     platform{crowd: liveCrowd, shortest: tick},
-		backfill: platform{crowd: backfillCrowd, shortest: shortestTick},
-		hub:      platform{crowd: liveCrowd, shortest: shortestTick},
+		live:     platform{crowd: liveCrowd, shortest: tick, longest: tick, patience: tick / 2},
+		backfill: platform{crowd: backfillCrowd, shortest: shortestTick, longest: tick, patience: tick / 2},
+		hub:      platform{crowd: liveCrowd, shortest: shortestTick, longest: hubTick, patience: hubTick},
 	}
 	cfg.Net.Handle(hubMethod, c.serveHub)
 	return c

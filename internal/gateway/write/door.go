@@ -28,6 +28,8 @@ const (
 	timeout, timeoutPerPoint = 4 * time.Second, 20 * time.Microsecond
 	// requestTime is what a write takes of the cluster's cores beyond its points.
 	requestTime = 100 * time.Microsecond
+	// wideTime is what a write to very many groups takes beyond others, with no queue: a hub's tick, and its slowest leader.
+	wideTime = 2 * hubTick
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.
@@ -164,6 +166,9 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 		return nil, refusal(err)
 	}
 	defer permit.Release()
+	if len(parts) > blockGroups {
+		permit.Allow(wideTime)
+	}
 
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)

@@ -10,6 +10,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
+	"github.com/shardline/shardline/internal/replication/route"
 	"github.com/shardline/shardline/internal/storage/home"
 )
 
@@ -25,8 +26,12 @@ const (
 	hubPartPoints = 256
 	// With fewer nodes than so many for each of Config.HubParts, a request has few leaders to call anyway.
 	hubNodes = 4
-	// A hub answers after hubTime with the receipts that it has. Meanwhile the gateway asks every hubCheck whether it is alive.
-	hubTime, hubCheck = time.Second, 100 * time.Millisecond
+	// hubTick is the longest tick of a hub. A round of a log costs a small node as much as a hundred parts, so busy leaders
+	// should get fewer and fuller bundles.
+	hubTick = 4 * tick
+	// A hub answers with the receipts that it has after hubTime, or once a group seems to have no leader. Meanwhile the
+	// gateway asks every hubCheck whether it is alive. Neither gives up soon, as parts that go alone cost many times more.
+	hubTime, hubCheck = 2500 * time.Millisecond, 100 * time.Millisecond
 )
 
 // postToHubs sends off the parcels that go by way of hubs.
@@ -57,10 +62,10 @@ func (c *Client) postToHubs(parcels []parcel) {
 func (c *Client) sendToHub(b *bundle, replicas []cluster.NodeID) {
 	defer close(b.done)
 	defer b.cancel()
-	ctx, cancel := c.cfg.Runtime.WithTimeout(b.ctx, 2*hubTime)
+	ctx, cancel := c.cfg.Runtime.WithTimeout(b.ctx, hubTime+hubTick)
 	defer cancel()
 	for _, hub := range slices.Backward(replicas) {
-		if ctx.Err() != nil || c.cfg.Router.Peers().Status(hub).Health >= liveness.Quiet {
+		if ctx.Err() != nil || c.cfg.Router.Peers().Status(hub).Health == liveness.Down {
 			continue
 		}
 		if reply, err := c.callHub(ctx, hub, b.request); err == nil {
@@ -79,7 +84,7 @@ func (c *Client) callHub(ctx context.Context, hub cluster.NodeID, request []byte
 	defer cancel()
 	rt.Go(func() {
 		defer cancel()
-		for sched.Sleep(ctx, rt, hubCheck) == nil && peers.Await(hub, began) == liveness.Healthy {
+		for sched.Sleep(ctx, rt, hubCheck) == nil && peers.Await(hub, began) != liveness.Down {
 		}
 	})
 	reply, err := c.cfg.Net.Call(ctx, hub, hubMethod, request)
@@ -110,7 +115,9 @@ func (c *Client) serveHub(ctx context.Context, _ cluster.NodeID, request []byte)
 		pace = unhurried
 	}
 	c.post(parcels, pace, &c.hub)
-	_ = c.collect(ctx, parcels) // the gateway sends the rest alone
+	collecting, stop := context.WithCancel(ctx)
+	defer stop()
+	_ = c.collect(route.WhenLeaderless(collecting, stop), parcels) // the gateway sends the rest alone
 	reply := msgp.AppendBool(nil, c.cover(ctx, parcels) == nil)
 	for i := range parcels {
 		reply = home.AppendReceipt(reply, parcels[i].receipt)

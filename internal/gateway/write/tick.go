@@ -90,8 +90,9 @@ func (c *Client) inCompany(alone pace, now time.Duration) (pace, *platform) {
 
 // platform is where bundles wait for the next tick.
 type platform struct {
-	crowd    int64
-	shortest time.Duration // of its ticks
+	crowd             int64
+	shortest, longest time.Duration // of its ticks
+	patience          time.Duration // for which a tick's writes wait for each other's leaders
 
 	writes       atomic.Int64 // of its kind that are under way, on a tick or not
 	crowdedUntil atomic.Int64 // a time.Duration
@@ -121,7 +122,7 @@ func (c *Client) board(p *platform, parcels []parcel) {
 	idle := len(p.bundles) == 0
 	if idle {
 		every := p.shortest
-		for every < min(p.trip, tick) {
+		for every < min(p.trip, p.longest) {
 			every *= 2
 		}
 		p.tick = every
@@ -149,11 +150,11 @@ func (c *Client) depart(p *platform, every time.Duration) {
 	p.mu.Unlock()
 
 	left := rt.Now()
-	c.convoy(bundles, left+tick/2)
+	c.convoy(bundles, left+p.patience)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.trip += (min(rt.Now()-left, tick) - p.trip) / 8
+	p.trip += (min(rt.Now()-left, p.longest) - p.trip) / 8
 }
 
 // convoy sends bundles, and asks for one cut that covers all those which are back by a time. Their writes then wake

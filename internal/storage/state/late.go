@@ -33,6 +33,13 @@ type Lookups struct {
 
 	known  *ProbedFiles
 	absent []*file // by the place of a file in a device's list: that file, if it lacks all times of the column at hand
+	vacant vacancy
+}
+
+// vacancy is a span of time in which a device's files have no point.
+type vacancy struct {
+	device      *device
+	first, last int64
 }
 
 // FileCost says what it takes to read all of a file, and how many probes that might have saved.
@@ -94,7 +101,7 @@ func (s *State) lateLookups(part []byte, since uint64, known *ProbedFiles, numbe
 		if numbering {
 			at.warm(&s.index, r, use{byName: true})
 		}
-		if late && r != nil && col.T[0] <= r.device.sealedLast {
+		if late && r != nil && col.T[0] <= r.device.sealedLast && !l.isVacant(r.device, col.T, since) {
 			l.addColumn(r, reader, since)
 		}
 	}
@@ -125,6 +132,46 @@ func (l *Lookups) Encode(w *Write, part []byte) []byte {
 		part = short
 	}
 	return Encode(w, part)
+}
+
+// isVacant reports whether some times lie in the vacancy around the device's first in this part. A backfill's request
+// usually does as a whole, however many files and series it meets.
+func (l *Lookups) isVacant(d *device, t []int64, since uint64) bool {
+	if l.vacant.device != d {
+		l.vacant = l.vacancyAt(d, t[0], since)
+	}
+	return l.vacant.first <= t[0] && t[len(t)-1] <= l.vacant.last
+}
+
+func (l *Lookups) vacancyAt(d *device, t int64, since uint64) vacancy {
+	v := vacancy{d, math.MinInt64, math.MaxInt64}
+	for _, f := range d.files {
+		switch {
+		case f.runs.First > t:
+			v.last = min(v.last, f.runs.First-1)
+			return v
+		case f.last < t:
+			v.first = max(v.first, f.last+1)
+		case f.live() && f.Added > since:
+			first, last, ok := l.timesOf(f).Gap(t)
+			if !ok {
+				return vacancy{d, math.MaxInt64, math.MinInt64}
+			}
+			v.first, v.last = max(v.first, first), min(v.last, last)
+		}
+	}
+	return v
+}
+
+// timesOf returns nil if they are unknown.
+func (l *Lookups) timesOf(f *file) *manifest.TimeSet {
+	if l.known == nil {
+		return nil
+	}
+	if probed, ok := l.known.Get(f.ref.ID); ok {
+		return probed.Times.Load()
+	}
+	return nil
 }
 
 func (l *Lookups) addColumn(r *record, col *batch.Reader, since uint64) {
@@ -165,10 +212,7 @@ func (l *Lookups) rulesOut(k int, f *file, times []int64) bool {
 	if k < len(l.absent) && l.absent[k] == f {
 		return true
 	}
-	if l.known == nil {
-		return false
-	}
-	if probed, ok := l.known.Get(f.ref.ID); !ok || !probed.Times.Load().Lacks(times) {
+	if !l.timesOf(f).Lacks(times) {
 		return false
 	}
 	l.absent = append(l.absent, make([]*file, max(0, k+1-len(l.absent)))...)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -116,6 +117,16 @@ func (w *world) newPart() batch.Part {
 	return b.Split(1)[0]
 }
 
+// asSpans returns a set of the kind that irregular times get, with a span for each.
+func asSpans(times []int64) *manifest.TimeSet {
+	set := &manifest.TimeSet{Base: times[0], Shift: uint8(max(bits.Len64(uint64(times[len(times)-1]-times[0]))-32, 0))}
+	for _, t := range times {
+		cell := uint32(uint64(t-set.Base) >> set.Shift)
+		set.Edges = append(set.Edges, cell, cell)
+	}
+	return set
+}
+
 // check does the leader's look-up in files.
 func (w *world) check(part batch.Part) *Write {
 	known := cache.New[cluster.FileID, *ProbedFile](1 << 30)
@@ -125,8 +136,12 @@ func (w *world) check(part batch.Part) *Write {
 			times = append(times, run.T...)
 		}
 		slices.Sort(times)
+		times = slices.Compact(times)
 		probed := new(ProbedFile)
-		probed.Times.Store(manifest.NewTimeSet(slices.Compact(times[:len(times)*int(w.index%2)]))) // unknown half of the time
+		probed.Times.Store(manifest.NewTimeSet(times[:len(times)*int(w.index%2)])) // unknown half of the time
+		if w.index%4 == 1 && len(times) > 0 {
+			probed.Times.Store(asSpans(times))
+		}
 		known.Put(f.Ref.ID, probed, 0)
 	}
 	l, err := w.s.Lookups(part.Data, known)
