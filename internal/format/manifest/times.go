@@ -1,6 +1,7 @@
 package manifest
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sort"
@@ -42,16 +43,19 @@ func gridsOf(times []int64) (grids []Grid) {
 func spansOf(times []int64) *TimeSet {
 	s := &TimeSet{Base: times[0]}
 	s.Shift = uint8(max(bits.Len64(uint64(times[len(times)-1]-s.Base))-32, 0))
-	gaps := make([]uint32, len(times)-1)
-	for i := range gaps {
-		gaps[i] = uint32(s.cell(times[i+1]) - s.cell(times[i]))
+	// A gap's class is its length, rounded down to four bits.
+	classOf := func(i int) uint32 { return math.Float32bits(float32(s.cell(times[i+1])-s.cell(times[i]))) >> 20 }
+	var counts [1 << 11]int
+	for i := range len(times) - 1 {
+		counts[classOf(i)]++
 	}
-	sorted := slices.Clone(gaps)
-	slices.Sort(sorted)
-	closed := sorted[len(sorted)-min(maxSpans, len(times)/spanPoints)]
-	s.Edges = []uint32{0}
-	for i, gap := range gaps {
-		if gap > closed {
+	closed, open := uint32(len(counts)-1), 0
+	for most := min(maxSpans, len(times)/spanPoints); closed > 0 && open+counts[closed] < most; closed-- {
+		open += counts[closed]
+	}
+	s.Edges = make([]uint32, 1, 2*open+2)
+	for i := range len(times) - 1 {
+		if classOf(i) > closed {
 			s.Edges = append(s.Edges, uint32(s.cell(times[i])), uint32(s.cell(times[i+1])))
 		}
 	}

@@ -29,7 +29,7 @@ const (
 	// requestTime is what a write takes of the cluster's cores beyond its points.
 	requestTime = 100 * time.Microsecond
 	// wideTime is what a write to very many groups takes beyond others, with no queue: a hub's tick, and its slowest leader.
-	wideTime = 2 * hubTick
+	wideTime = 3 * hubTick
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.

@@ -8,13 +8,18 @@ import (
 	"github.com/shardline/shardline/internal/format/packed"
 )
 
-// guide is what a long head keeps to spare its walks.
+// guide is what a long or shuffled head keeps to spare its walks.
 type guide struct {
-	marks []mark
-	// Marks rule out little once times have come in no order, and each search would walk the whole head. So a head gets a
-	// finder once its searches have cost as much as making one.
-	searched int // bytes
-	finder   finder
+	marks  []mark
+	finder *finder // once times have come in no order, as marks then rule out little
+}
+
+// guided returns the head's guide, which it adds if need be.
+func (h *Head) guided() *guide {
+	if h.guide == nil {
+		h.guide = new(guide)
+	}
+	return h.guide
 }
 
 // finder is a hash table, with linear probing, of the times in a head's first fragments. A slot has eight bits of the
@@ -28,8 +33,8 @@ type finder struct {
 
 const (
 	pageBytes = 1 << 10
-	// finderWalks is how many walks through a head cost as much as making its finder.
-	finderWalks = 4
+	// A head gets a finder when one search passes so many late fragments.
+	shuffledAfter = 16
 	// A head with fewer bytes for each point has long fragments. Those are quickly walked, and a finder would outweigh them.
 	finderPointBytes = 4
 )
@@ -54,7 +59,7 @@ func (f *finder) catchUp(h *Head) {
 	for w := h.walkFrom(f.end); w.next(); f.end = w.walkState {
 		f.points += w.times.N
 		if 4*f.points > 3*len(f.slots) {
-			*f = finder{slots: make([]uint16, max(f.points, h.lastMark().total)*8/3)}
+			*f = finder{slots: make([]uint16, max(f.points, h.lastMark().total, 32)*8/3)}
 			w = h.walkFrom(f.end)
 			continue
 		}
@@ -102,14 +107,17 @@ func (h *Head) walkPage(page int, first, last int64) walk {
 
 // AppendStored is Head.AppendStored for the one who writes the head, and may give it a finder.
 func (*Writer) AppendStored(found []Point, h *Head, times []int64) []Point {
-	g, first, last := h.guide, times[0], times[len(times)-1]
-	if g == nil || h.EndsBefore(first) || len(times) > packed.BlockLen {
-		return h.AppendStored(found, times)
+	first, last := times[0], times[len(times)-1]
+	if h.EndsBefore(first) {
+		return found
 	}
-	if g.searched < finderWalks*len(h.data) && g.finder.slots == nil || len(h.data) < finderPointBytes*h.lastMark().total {
+	g := h.guide
+	if g == nil || g.finder == nil || len(times) > packed.BlockLen || len(h.data) < finderPointBytes*g.finder.points {
 		w := h.walk(first, last)
 		found = w.search(found, times)
-		g.searched += len(h.data) - w.skipped
+		if w.lates >= shuffledAfter && len(h.data) >= finderPointBytes*h.lastMark().total && h.guided().finder == nil {
+			h.guide.finder = new(finder)
+		}
 		return inOrder(found)
 	}
 	g.finder.catchUp(h)

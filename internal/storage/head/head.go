@@ -22,7 +22,7 @@ type Head struct {
 	// Heads of one shape have the same fragments but for their values, so what is worked out for one series of a
 	// device holds for the next. An empty head has the shape zero, and no other shape is given out twice.
 	shape uint64
-	guide *guide // only in a long head
+	guide *guide // only in a long or shuffled head
 }
 
 // Empty reports whether it has no point.
@@ -94,7 +94,7 @@ type walk struct {
 	marks       []mark
 	first, last int64
 	walkState
-	skipped int // bytes, by marks
+	lates int // fragments so far
 
 	// The fragment at hand.
 	start    int
@@ -112,7 +112,6 @@ func (h *Head) walk(first, last int64) walk {
 func (w *walk) next() bool {
 	for {
 		for len(w.marks) > 0 && (w.at >= w.marks[0].at || w.marks[0].latest < w.first || w.marks[0].first > w.last) {
-			w.skipped += w.marks[0].at - w.at
 			w.walkState, w.marks = w.marks[0].walkState, w.marks[1:]
 		}
 		if w.at >= len(w.data) {
@@ -137,6 +136,8 @@ func (w *walk) next() bool {
 		w.lastTime, w.late = w.times.Last(), w.at > 0 && w.times.First < w.latest
 		if w.at == 0 || w.lastTime > w.latest {
 			w.latest = w.lastTime
+		} else {
+			w.lates++
 		}
 		w.start = w.at
 		w.at, w.index = w.at+indexSize+timesSize+valuesSize, w.index+step

@@ -30,17 +30,18 @@ func (h *Head) allMarks() []mark {
 
 // lastMark is zero if there is none.
 func (h *Head) lastMark() mark {
-	if h.guide == nil {
-		return mark{}
+	if marks := h.allMarks(); len(marks) > 0 {
+		return marks[len(marks)-1]
 	}
-	return h.guide.marks[len(h.guide.marks)-1]
+	return mark{}
 }
 
 func (h *Head) addMark(m mark) {
-	if h.guide == nil {
-		h.guide = &guide{marks: make([]mark, 0, 4)}
+	g := h.guided()
+	if g.marks == nil {
+		g.marks = make([]mark, 0, 4)
 	}
-	h.guide.marks = append(h.guide.marks, m)
+	g.marks = append(g.marks, m)
 }
 
 // addMarks marks the fragments that follow the last mark.

@@ -20,6 +20,9 @@ type scatter struct {
 	crowded        bool // a seal is wanted
 }
 
+// scatteredWindows far from the present in one head mean a backfill in no order.
+const scatteredWindows = 3
+
 // claims is the bytes of devices' new windows.
 type claims struct {
 	total    int64
@@ -57,6 +60,9 @@ func (r *replica) reserve(spread *state.Spread) bool {
 		s.windows = map[int64]struct{}{}
 	}
 	maps.Copy(s.windows, spread.Windows)
+	if len(s.windows) >= scatteredWindows { // they are not quiet, although their points come to files only with each seal
+		r.svc.upkeep.NoteLoad()
+	}
 	s.runs += spread.Runs
 	s.inHead.add(spread.Taken)
 	s.crowded = s.crowded || s.inHead.total > max(spread.Free, 0)/4
@@ -87,6 +93,12 @@ func (s *scatter) bytes(series int) int64 {
 		return 0
 	}
 	return sealBytes(len(s.windows), min(s.runs, series*(len(s.windows)-1)))
+}
+
+func (s *scatter) isScattered() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.windows) >= scatteredWindows
 }
 
 func (s *scatter) askForSeal() {

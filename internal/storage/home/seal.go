@@ -66,11 +66,14 @@ func (r *replica) sealDue() bool {
 	if r.floorBehind() {
 		return false
 	}
-	series := int64(r.state.SeriesCount())
+	series, late := int64(r.state.SeriesCount()), stats.LatePoints
+	if r.scatter.isScattered() { // a seal then makes a file in each window, and most queries meet only some of the points
+		late, age = late/scatteredWindows, age/scatteredWindows
+	}
 	return r.headIsLarge(stats) || r.scatter.wantsSeal() ||
 		stats.HeadPoints >= burstPoints && now-s.changedAt >= burstQuiet && stats.HeadPoints >= runPoints*series/4 ||
-		stats.LatePoints >= max(latePoints, 8*series) ||
-		stats.LatePoints >= max(lateAgedPoints, series) && age >= lateAge
+		late >= max(latePoints, 8*series) ||
+		late >= max(lateAgedPoints, series) && age >= lateAge
 }
 
 func (r *replica) sealAll(ctx context.Context) error {

@@ -40,7 +40,7 @@ func (n *Node) NoteRead() {
 	}
 }
 
-// NoteLoad notes that a bulk write is under way.
+// NoteLoad notes that a bulk write or a scattered backfill is under way.
 func (n *Node) NoteLoad() { n.loadingUntil.Store(int64(n.Runtime.Now() + n.QuietAfter)) }
 
 func (n *Node) idle() bool    { return int64(n.Runtime.Now()) >= n.busyUntil.Load() }
