@@ -34,7 +34,7 @@ type finder struct {
 const (
 	pageBytes = 1 << 10
 	// A head gets a finder when one search passes so many late fragments.
-	shuffledAfter = 16
+	shuffledAfter = 32
 	// A head with fewer bytes for each point has long fragments. Those are quickly walked, and a finder would outweigh them.
 	finderPointBytes = 4
 )
