@@ -61,7 +61,7 @@ choose() {
     set -- storage/head/finder.go 'page += 256' 'page += 512'
     ;;
   restart-rule) set -- replication/consensus/lifecycle.go 'h.run(r, peers, created)' 'h.run(r, peers, created || true)' ;;
-  duplicate-check) set -- storage/state/write.go 's.stored = r.head.AppendStored(s.stored[:0], col.T)' 's.stored = nil' ;;
+  duplicate-check) set -- storage/state/write.go 's.stored = s.heads.AppendStored(s.stored[:0], &r.head, col.T)' 's.stored = nil' ;;
   slice-fsync) set -- base/durable/durable.go 'err = f.Sync()' 'err = nil' ;;
   sealed-duplicates) set -- storage/state/write.go 'case sv.conflicts.has(ordinal):' 'case false:' ;;
   stuck-lead | stuck-pulse)

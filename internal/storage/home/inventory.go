@@ -18,6 +18,14 @@ func (s *Service) LocalFiles(group cluster.GroupID, unless uint64) (list state.F
 	return list, false
 }
 
+// LocalStats returns the counters of this node's replica of a group, or zero if it has none.
+func (s *Service) LocalStats(group cluster.GroupID) (stats state.Counters) {
+	if r := s.replica(group); r != nil {
+		return r.state.Stats()
+	}
+	return stats
+}
+
 // serveInventory compares a node's files with the manifest.
 func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryRequest) (*repair.Inventory, error) {
 	r, err := s.leader(req.Group)

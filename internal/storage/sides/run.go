@@ -79,6 +79,9 @@ func (s *Store) Run(ctx context.Context) {
 				keepers[group] = &keeper{Store: s, group: group, failed: map[side.Source]time.Duration{}, staleSince: map[int64]time.Duration{}}
 			}
 			k := keepers[group]
+			if k.backfill.fills(s.cfg.Home.LocalStats(group)) {
+				s.backfilledAt = s.cfg.Runtime.Now()
+			}
 			if s.cfg.Runtime.Now()-s.backfilledAt > s.cfg.Lull {
 				k.backfill = backfill{}
 			}

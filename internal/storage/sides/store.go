@@ -36,6 +36,7 @@ import (
 // Home is what a Store needs of a home.Service.
 type Home interface {
 	LocalFiles(group cluster.GroupID, unless uint64) (state.FileList, bool)
+	LocalStats(group cluster.GroupID) state.Counters
 	Leads(group cluster.GroupID) error
 }
 
@@ -60,7 +61,7 @@ type Config struct {
 	Peers      *liveness.Table
 	Background *pace.Budget
 	Rule       levels.Rule
-	Lull       time.Duration // a backfill has ended when it has made no slice for so long
+	Lull       time.Duration // a backfill has ended when it has brought no points for so long
 }
 
 // Store is one node's side files.
@@ -68,7 +69,7 @@ type Store struct {
 	cfg          Config
 	metrics      *metrics
 	building     sched.Semaphore
-	backfilledAt time.Duration // when a backfill last made a slice, in any group; belongs to Run
+	backfilledAt time.Duration // when a backfill last brought points, in any group; belongs to Run
 	damage       atomic.Bool   // since Run last looked
 	// Only the goroutine of Run uses this.
 	nextGather time.Duration
