@@ -146,18 +146,19 @@ func (c *Cluster) waitFinished(ctx context.Context) error {
 	}
 }
 
-// warm opens dashboards until the nodes have stopped reading, since they fill their caches only so. By m4, a week
-// takes all of its leaves. Releases before 0.4.0 use the page cache.
+// warm opens dashboards until the nodes have stopped reading and growing, since they fill their caches only so, whether from
+// the disk or from the page cache. By m4, a week takes all of its leaves. Releases before 0.4.0 use the page cache.
 func (c *Cluster) warm(ctx context.Context, f *Flags) error {
-	const mostPasses, fewBytes = 30, 8 << 20
+	const mostPasses, fewBytes = 90, 8 << 20
 	if err := c.Warm(); err != nil {
 		return err
 	}
 	week := bench.Class{Range: min(f.History, bench.Length(7*24*time.Hour)), Series: Series, Weight: 1}
+	var largest int64
 	for i, class := range append([]bench.Class{week}, f.Classes()...) {
-		for pass, read := 0, int64(fewBytes); pass < mostPasses && read >= fewBytes; pass++ {
+		for pass, taken := 0, int64(fewBytes); pass < mostPasses && taken >= fewBytes; pass++ {
 			before := c.bytesRead()
-			_, err := c.Measure(ctx, class, func(o *bench.Options) {
+			windows, err := c.Measure(ctx, class, func(o *bench.Options) {
 				o.Duration, o.WarmUp, o.Checks = time.Second, 0, 0
 				if i == 0 {
 					o.Method = chart.M4
@@ -166,7 +167,8 @@ func (c *Cluster) warm(ctx context.Context, f *Flags) error {
 			if err != nil {
 				return err
 			}
-			read = c.bytesRead() - before
+			grown := max(0, int64(windows[0].Usage.ResidentBytes)-largest)
+			taken, largest = c.bytesRead()-before+grown, largest+grown
 		}
 	}
 	return nil
