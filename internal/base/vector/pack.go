@@ -76,8 +76,8 @@ func Spreads(x []int64) (offsets, steps Spread) {
 
 // Divisor divides exactly, with no division. It takes a number that is no multiple to more than any multiple's quotient.
 type Divisor struct {
-	inverse uint64 // of the odd part, modulo 2^64
-	twos    int
+	odd, inverse uint64 // the unit's odd part, and its inverse modulo 2^64
+	twos         int
 }
 
 // NewDivisor takes any unit but zero.
@@ -88,7 +88,7 @@ func NewDivisor(unit uint64) Divisor {
 	for range 5 { // Newton's method doubles the correct bits at each step
 		inverse *= 2 - odd*inverse
 	}
-	return Divisor{inverse, twos}
+	return Divisor{odd, inverse, twos}
 }
 
 // Divide returns the quotient of a multiple.
@@ -103,7 +103,7 @@ type Fields struct {
 }
 
 // Pack writes a field (difference - Low) / unit for each of two or more numbers but the first, as Unpack reads
-// them. It returns the greatest field. If that is wider than Width, what it wrote is arbitrary.
+// them. It returns the greatest field. If that is wider than Width, so is the result, and what it wrote is arbitrary.
 func Pack(dst []byte, x []int64, f *Fields) (greatest uint64) {
 	_, _ = x[1], dst[((len(x)-1)*f.Width+7)/8+Overwrite-1]
 	if tier > Portable && len(x) >= shortest && f.Width < 64 {

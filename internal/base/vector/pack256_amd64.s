@@ -119,75 +119,137 @@ loop:
 	VZEROUPPER
 	RET
 
-// FIELD makes the field of the number at offset in r, and raises R15 to it. R8 is what the number differs from, plus Low.
-#define FIELD(offset, r) \
-	MOVQ    offset(SI), r \
-	MOVQ    r, AX         \
-	SUBQ    R8, r         \
-	ADDQ    R9, AX        \
-	TESTQ   R14, R14      \
-	CMOVQNE AX, R8        \
-	IMULQ   R10, r        \
-	RORQ    CX, r         \
-	CMPQ    r, R15        \
-	CMOVQHI r, R15
+// FOUR makes four fields in the low halves of y, raises Y6 to them, and sets bits of Y7 unless they are right. Y9 is
+// all ones if the differences are from the number before, Y8 is what else they are from plus Low, and Y10 to Y12 divide.
+#define FOUR(at, y) \
+	VPAND    at(SI), Y9, Y2 \
+	VMOVDQU  (at+8)(SI), Y3 \
+	VPADDQ   Y8, Y2, Y2     \
+	VPSUBQ   Y2, Y3, Y3     \
+	VPSRLVQ  Y10, Y3, y     \
+	VPMULUDQ Y11, y, y      \
+	VPMULUDQ Y12, y, Y2     \
+	VPSLLVQ  Y10, Y2, Y2    \
+	VPXOR    Y3, Y2, Y2     \
+	VPOR     Y2, Y7, Y7     \
+	VPMAXUD  y, Y6, Y6
 
-// EMIT adds the bits in BX to the R13 that are pending in R12, stores them, and moves on past the whole bytes.
-#define EMIT(width) \
-	SHLXQ R13, BX, BX  \
-	ORQ   BX, R12      \
-	MOVQ  R12, (DI)    \
-	ADDQ  width, R13   \
-	MOVQ  R13, AX      \
-	ANDQ  $56, AX      \
-	ANDQ  $7, R13      \
-	SHRXQ AX, R12, R12 \
-	SHRQ  $3, AX       \
-	ADDQ  AX, DI
+// It takes a positive multiple of eight fields. AVX2 has no 64-bit product, so it divides modulo 2^32 and multiplies back.
+TEXT ·pack256(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), DI
+	MOVQ         x+8(FP), SI
+	MOVQ         n+16(FP), CX
+	MOVQ         f+24(FP), AX
+	MOVQ         p+32(FP), BX
+	MOVBQZX      Fields_Stepwise(AX), DX
+	NEGQ         DX
+	VMOVQ        DX, X9
+	VPBROADCASTQ X9, Y9
+	ANDNQ        (SI), DX, DX
+	ADDQ         Fields_Low(AX), DX
+	VMOVQ        DX, X8
+	VPBROADCASTQ X8, Y8
+	VPBROADCASTQ (Fields_Divisor+Divisor_twos)(AX), Y10
+	VPBROADCASTQ (Fields_Divisor+Divisor_inverse)(AX), Y11
+	VPBROADCASTQ (Fields_Divisor+Divisor_odd)(AX), Y12
+	VPBROADCASTQ Fields_Width(AX), Y13
+	MOVQ         Fields_Width(AX), R11
+	MOVQ         (pairing_offset+8)(BX), R8
+	MOVQ         (pairing_offset+16)(BX), R9
+	MOVQ         (pairing_offset+24)(BX), R10
+	VPXOR        X5, X5, X5
+	VPXOR        X6, X6, X6
+	VPXOR        X7, X7, X7
 
-// AVX2 has no 64-bit product, so this uses none of it. Fields are at most 56 bits wide, and go in pairs if two are.
-TEXT ·packBMI(SB), NOSPLIT, $16-40
+eight:
+	FOUR(0, Y0)
+	FOUR(32, Y1)
+	VSHUFPS  $0x88, Y1, Y0, Y0
+	VPERMQ   $0xd8, Y0, Y0
+	VPSRLQ   $32, Y0, Y1
+	VPBLENDD $0xaa, Y5, Y0, Y0
+	VPSLLVQ  Y13, Y1, Y1
+	VPOR     Y1, Y0, Y0
+	VPSLLVQ  pairing_shift(BX), Y0, Y0
+	TESTQ    R10, R10
+	JNZ      pairs
+	VEXTRACTI128 $1, Y0, X1
+	VPOR     X1, X0, X0
+	VPSHUFD  $0x4e, X0, X1
+	VPOR     X1, X0, X0
+	VMOVQ    X0, (DI)
+	JMP      next
+
+pairs:
+	VPSRLVQ      pairing_spill(BX), Y0, Y1
+	VPERMQ       $0x90, Y1, Y1
+	VPBLENDD     $0x03, Y5, Y1, Y1
+	VPOR         Y1, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VMOVQ        X0, (DI)
+	VMOVHPS      X0, (DI)(R8*1)
+	VMOVQ        X1, (DI)(R9*1)
+	VMOVHPS      X1, (DI)(R10*1)
+
+next:
+	ADDQ         $64, SI
+	ADDQ         R11, DI
+	SUBQ         $8, CX
+	JG           eight
+	VEXTRACTI128 $1, Y6, X0
+	VPMAXUD      X0, X6, X6
+	VPSHUFD      $0x4e, X6, X0
+	VPMAXUD      X0, X6, X6
+	VMOVD        X6, AX
+	MOVQ         $-1, DX
+	VPTEST       Y7, Y7
+	CMOVQNE      DX, AX
+	MOVQ         AX, greatest+40(FP)
+	VZEROUPPER
+	RET
+
+// It takes any number of fields of up to 56 bits. R8 is what a number differs from, plus Low. R13 bits are pending in R12.
+TEXT ·packBMI(SB), NOSPLIT, $0-48
 	MOVQ    dst+0(FP), DI
 	MOVQ    x+8(FP), SI
-	MOVQ    n+16(FP), CX
-	LEAQ    (SI)(CX*8), CX
-	MOVQ    CX, last-8(SP)
-	MOVQ    f+24(FP), AX
+	MOVQ    n+16(FP), DX
+	MOVQ    from+24(FP), R8
+	MOVQ    f+32(FP), AX
 	MOVQ    Fields_Low(AX), R9
 	MOVQ    (Fields_Divisor+Divisor_inverse)(AX), R10
 	MOVQ    (Fields_Divisor+Divisor_twos)(AX), CX
 	MOVQ    Fields_Width(AX), R11
 	MOVBQZX Fields_Stepwise(AX), R14
-	LEAQ    (R11)(R11*1), AX
-	MOVQ    AX, twice-16(SP)
-	MOVQ    (SI), R8
 	ADDQ    R9, R8
 	XORQ    R12, R12
 	XORQ    R13, R13
 	XORQ    R15, R15
-	CMPQ    R11, $28
-	JGT     single
+	JMP     more
 
-pair:
-	LEAQ  16(SI), AX
-	CMPQ  AX, last-8(SP)
-	JHI   single
-	FIELD(8, BX)
-	FIELD(16, DX)
-	SHLXQ R11, DX, DX
-	ORQ   DX, BX
-	EMIT(twice-16(SP))
-	ADDQ  $16, SI
-	JMP   pair
+field:
+	ADDQ    $8, SI
+	MOVQ    (SI), BX
+	LEAQ    (BX)(R9*1), AX
+	SUBQ    R8, BX
+	TESTQ   R14, R14
+	CMOVQNE AX, R8
+	IMULQ   R10, BX
+	RORQ    CX, BX
+	CMPQ    BX, R15
+	CMOVQHI BX, R15
+	SHLXQ   R13, BX, BX
+	ORQ     BX, R12
+	MOVQ    R12, (DI)
+	ADDQ    R11, R13
+	MOVQ    R13, AX
+	ANDQ    $56, AX
+	ANDQ    $7, R13
+	SHRXQ   AX, R12, R12
+	SHRQ    $3, AX
+	ADDQ    AX, DI
 
-single:
-	CMPQ SI, last-8(SP)
-	JEQ  done
-	FIELD(8, BX)
-	EMIT(R11)
-	ADDQ $8, SI
-	JMP  single
-
-done:
-	MOVQ R15, greatest+32(FP)
+more:
+	DECQ DX
+	JGE  field
+	MOVQ R15, greatest+40(FP)
 	RET
