@@ -49,8 +49,6 @@ const widestPair = 56
 
 // pairing says where the four pairs of eight fields go: each is shifted left and stored at an offset. Its bits from
 // spill on belong in the next one's first byte too. Fields that fit in one word together have only shifts.
-//
-//nolint:unused // by assembly
 type pairing struct{ shift, spill, offset [4]uint64 }
 
 var pairings = func() (all [widestPair/2 + 1]pairing) {
