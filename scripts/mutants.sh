@@ -17,7 +17,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy finder-page restart-rule duplic
   claim-digest claim-finish claim-restore restore-write restore-bulk restore-adopt restore-close restore-count restore-orphan restore-alive restore-again lost-delete purge-share
   delete-cursor delete-new-series relaxed-rule late-copy early-receipt rule-in-force
   sieve-hemmed sieve-window sieve-blocks sieve-sharpen sieve-miss sieve-warp sieve-slopes sieve-short sieve-level sieve-guess sieve-leads sieve-rival sieve-timed
-  fields-range fields-size fields-flat fields-trend fields-window split-rest split-room
+  fields-range fields-size fields-flat fields-trend fields-dropout fields-step fields-window split-rest split-room
   shared-window hidden-end hidden-latest
   fold-lone fold-inner fold-overlap fold-holes fold-old-node fold-cut-cell fold-lost-level fold-quote fold-quotes
   sweep-lease condemned condemn-first unsettled draft-root draft-renew draft-void backup-holes adopt-twice adopt-clash pin reserve
@@ -386,12 +386,14 @@ choose() {
     esac
     ;;
   fields-*)
-    tests=(./internal/format/slice ./internal/sampling/sample -run 'TestOutlines|TestPartEquals|TestRivals')
+    tests=(./internal/format/slice ./internal/sampling/sample -run 'TestOutlines|TestPartEquals|TestRivals|TestEvenStretches')
     case $1 in
     fields-range) set -- format/slice/outline.go ' && o.largest < keyBias/2' '' ;;
     fields-size) set -- format/slice/outline.go '+v.unit*o.largest' '' ;;
     fields-flat) set -- sampling/sample/search.go ' || v[i+1] != v[i]' '' ;;
     fields-window) set -- sampling/sample/summary.go 'selects && step == 0' 'false' ;;
+    fields-dropout) set -- format/slice/fields.go ' || t.base != start+each*int64(leaf*LeafLen)' '' ;;
+    fields-step) set -- format/slice/fields.go 't.fields != &noFields || t.step != each ||' '' ;;
     fields-trend) set -- sampling/sample/skim.go ' - s.trend*x' '' ;;
     esac
     ;;

@@ -66,6 +66,33 @@ func TestRivalsThatEstimatesBlur(t *testing.T) {
 	})
 }
 
+// A leaf's head shows only its own spacing, so the run changes between leaves too.
+func TestEvenStretchesOfUnevenRuns(t *testing.T) {
+	eachTier(t, func(t *testing.T, _ vector.Tier) {
+		var part sample.Part
+		for seed := range uint64(10 * *seeds) {
+			r := rand.New(rand.NewPCG(seed, 12))
+			ts, vs := make([]int64, 20_000+r.IntN(1000)), []float64{}
+			at, step, level := r.Int64N(1<<60)-1<<59, int64(1e9), 0
+			for i := range ts {
+				at += step
+				switch odds := 8 + 8000*min(i%slice.LeafLen, 1); r.IntN(2 * odds) {
+				case 0:
+					at += 1 + r.Int64N(100*step)
+				case 1:
+					step = 1e8 * (1 + r.Int64N(20))
+				}
+				level += r.IntN(201) - 100 + int(seed%2)*1000
+				ts[i], vs = at, append(vs, float64(level)/100)
+			}
+			m := 40 + r.IntN(300)
+			part.Reset([]slice.Run{buildRun(t, ts, vs)}, nil, nil, math.MinInt64, math.MaxInt64)
+			wantT, wantV := reference.Chart(chart.LTTB, ts, vs, math.MinInt64, math.MaxInt64, m)
+			wantPoints(t, fmt.Sprint("seed ", seed), lttb(nil, &part, lttbEdges(len(ts), m)), wantT, wantV)
+		}
+	})
+}
+
 func FuzzRivals(f *testing.F) {
 	f.Add(uint64(1))
 	f.Fuzz(func(t *testing.T, seed uint64) {
