@@ -91,10 +91,10 @@ func (w *Worker) serveResolve(ctx context.Context, data []byte) (*wire.Reply, er
 				d.describe(reading, ask.Heads, w.cfg.Topology().Group(ask.Group).Replicas)
 				var lines [][]byte
 				if req.Draw > 0 && ask.Since == 0 && d.spec.MayDraw() {
-					d.drawing.begin(w, turn, d.spec, &d.plan, reading.Views, req.Draw)
+					drawing := w.newDrawing(turn, d.spec, &d.plan, reading.Views, req.Draw)
 					core.leave() // the lines take turns of their own
-					lines = d.drawing.run(ctx, &d.plan, req.Draw)
-					widest = max(widest, d.drawing.crew.widest)
+					lines = drawing.run(ctx, &d.plan, req.Draw)
+					widest = max(widest, drawing.crew.widest)
 				}
 				results[i].Data = d.encode()
 				wire.Recycle(lines)
@@ -135,7 +135,6 @@ type describer struct {
 	wanted   wantedHeads
 	room     home.Room
 	stored   storedRuns
-	drawing  drawing
 }
 
 var describers = sync.Pool{New: func() any { return &describer{files: map[cluster.FileID]uint32{}} }}

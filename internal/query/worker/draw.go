@@ -14,27 +14,26 @@ import (
 // series that needs nothing from another node. The line then goes to the gateway in place of the series' plan.
 type drawing struct {
 	workCall
-	views    []home.View
-	series   []*wire.SeriesPlan // of each task
-	segments []stitch.Segment   // reused, like here
-	here     []bool
+	views  []home.View
+	series []*wire.SeriesPlan // of each task
 }
 
-// begin makes the tasks for a group's plan, as far as their lines should fit in so many bytes.
-func (d *drawing) begin(w *Worker, t *turn, spec *stitch.Spec, plan *wire.GroupPlan, views []home.View, room int) {
-	d.workCall = workCall{
-		WorkRequest: wire.WorkRequest{Files: plan.Files, Runs: d.Runs[:0], Tasks: d.Tasks[:0]},
-		worker:      w, turn: t, spec: spec, drawing: d,
-	}
-	d.views, d.series = views, d.series[:0]
+// newDrawing makes the tasks for a group's plan, as far as their lines should fit in so many bytes. A drawing is never
+// reused, since the goroutines of its crew may still be ending when it has run.
+func (w *Worker) newDrawing(t *turn, spec *stitch.Spec, plan *wire.GroupPlan, views []home.View, room int) *drawing {
+	d := &drawing{views: views}
+	d.workCall = workCall{WorkRequest: wire.WorkRequest{Files: plan.Files}, worker: w, turn: t, spec: spec, drawing: d}
+	var segments []stitch.Segment
+	var here []bool
 	bytes := min(spec.Points, chart.BudgetBytes) * stitch.PointBytes / 2
 	if spec.Method == chart.M4 {
 		bytes *= 3
 	}
-	for i := 0; i < len(plan.Series) && len(d.Tasks) < 2*room/bytes; i++ {
+	d.Tasks = make([]wire.WorkTask, 0, min(len(plan.Series), 2*room/bytes))
+	for i := 0; i < len(plan.Series) && len(d.Tasks) < cap(d.Tasks); i++ {
 		p := &plan.Series[i]
-		d.segments = p.AppendSegments(d.segments[:0])
-		work, raw := spec.DrawWork(d.segments)
+		segments = p.AppendSegments(segments[:0])
+		work, raw := spec.DrawWork(segments)
 		if work == 0 {
 			continue
 		}
@@ -42,8 +41,8 @@ func (d *drawing) begin(w *Worker, t *turn, spec *stitch.Spec, plan *wire.GroupP
 		d.Runs = slices.AppendSeq(d.Runs, p.RunsOf(false))
 		if len(d.Runs) > before {
 			// Short runs have no levels. A replica that is often asked for them keeps copies.
-			d.here = w.cfg.Caches.Runs.Visit(d.here[:0], p, plan.Files, raw)
-			if slices.Contains(d.here, false) || !d.hasCopies(p.ID, d.Runs[before:]) {
+			here = w.cfg.Caches.Runs.Visit(here[:0], p, plan.Files, raw)
+			if slices.Contains(here, false) || !d.hasCopies(p.ID, d.Runs[before:]) {
 				d.Runs = d.Runs[:before]
 				continue
 			}
@@ -52,6 +51,7 @@ func (d *drawing) begin(w *Worker, t *turn, spec *stitch.Spec, plan *wire.GroupP
 		d.Tasks = append(d.Tasks, wire.WorkTask{ID: p.ID, Runs: len(d.Runs) - before, AtHome: true, Holes: p.Holes, Work: work, Bytes: bytes})
 	}
 	w.cfg.Caches.Runs.Fetch(w.cfg.Peers.Idlest)
+	return d
 }
 
 // hasCopies reports whether no file would have to be fetched, as for a holder that has lost its own.
