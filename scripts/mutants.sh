@@ -29,7 +29,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy finder-page restart-rule duplic
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
-  waits-for-itself arriving-copy stray-copy one-sided
+  waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole
   removal-asks removal-silent removal-all removal-disk removal-lost removal-older
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
@@ -441,6 +441,13 @@ choose() {
   arriving-copy)
     tests=(./internal/sim/promises -run '^TestSlowMoveKeepsItsCopies$')
     set -- storage/home/inventory.go 'f.Window), req.Node) {' 'f.Window), req.Node) || true {'
+    ;;
+  sketch-met | sketch-whole)
+    tests=(./internal/sampling/stitch -run '^TestAnyCutEqualsReference$')
+    case $1 in
+    sketch-met) set -- sampling/stitch/sketch.go 'if w.picks[k].T == p.walks[0].picks.t[k] {' 'if true {' ;;
+    sketch-whole) set -- sampling/stitch/sketch.go 'w.walk.rest = sample.Rounded{}' '' ;;
+    esac
     ;;
   one-sided)
     tests=(./internal/sim/promises -run '^TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow$')

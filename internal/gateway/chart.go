@@ -74,8 +74,8 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		return nil, err
 	}
 	spare := spareBytes(bill, q.spec.Method)
-	fetched := q.chooseShort(groups, min(mostFetchedBytes, chart.BudgetBytes-bill.Bytes-spare))
-	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare+fetched, wire.SeriesBytes))
+	margins := q.chooseSketches(groups, min(mostMarginBytes, chart.BudgetBytes-bill.Bytes-spare))
+	cost := chartCost(likely(bill, groups), q.spec.Points, max(bill.Bytes+spare+margins, wire.SeriesBytes))
 	if q.holding != nil {
 		cost = q.refreshCost(cost, bill)
 	} else {
@@ -92,7 +92,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		if err != nil {
 			return nil, err
 		}
-		q.chooseShort(groups, fetched)
+		q.chooseSketches(groups, margins)
 	}
 
 	held, err := q.sample(ctx, q.plansOf(groups), spare)

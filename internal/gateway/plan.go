@@ -17,7 +17,7 @@ type groupPlan struct {
 	at          wire.GroupAt
 	replicas    *scatter.Sites
 	headsWanted bool
-	short       bool            // see chooseShort
+	sketched    bool            // see chooseSketches
 	drawn       []*stitch.Drawn // the lines of the series that have one, in order
 	mention
 	sent []mention // for each file

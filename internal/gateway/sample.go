@@ -75,9 +75,11 @@ func (s *sampler) start(p *plan) {
 		q.startLeveled(p, s.shapes)
 		return
 	}
-	job := stitch.NewChart(&q.spec, s.shapes, stitch.Strategy{
-		Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series, Fetch: p.group.short,
-	})
+	how := stitch.Strategy{Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series}
+	if p.group.sketched {
+		how.Margins = int(q.marginPoints(p.SeriesPlan))
+	}
+	job := stitch.NewChart(&q.spec, s.shapes, how)
 	for i := range p.pieces {
 		pc := &p.pieces[i]
 		pc.Weight = wire.WorkTime(int64(job.Work(i)))

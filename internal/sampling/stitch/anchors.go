@@ -46,6 +46,7 @@ type walked struct {
 	open              bool    // the last bucket goes on in the next piece
 	doubt             bool    // the sums were too rough to decide one of its picks
 	sums              []byte  // from the survey, and after lookAhead for the walks
+	sketch            *sketch // from the survey too, until joinSketches
 	walks             []walk  // those without picks have been asked for
 	picks, more       columns // the true picks, in two parts, once it is settled
 }
@@ -235,6 +236,11 @@ func (p *walked) appendStart(question []byte, e entry) []byte {
 		e.kind = startAnchor
 	}
 	p.walks = append(p.walks, walk{kind: e.kind, met: -1, anchor: e.anchor.T})
+	return e.append(question)
+}
+
+// append appends what Worker.pickFirst reads.
+func (e entry) append(question []byte) []byte {
 	question = append(question, e.kind)
 	switch e.kind {
 	case startAnchor:

@@ -26,7 +26,7 @@ type shape uint8
 const (
 	whole   shape = iota
 	sampled       // however few points there are
-	resumed       // likewise, and the first point is the pick of its cell
+	resumed       // see Strategy, and the first point is the pick of its cell
 	allRaw        // unless there are more than Spec.Points
 )
 
@@ -39,7 +39,7 @@ type Chart struct {
 	way     Way
 	zigzag  bool  // so one guess is not enough
 	inFull  bool  // shortened sums left a pick in doubt, so the walks began again with exact ones
-	fetch   bool  // see Strategy
+	margins int   // likewise
 	settled int   // the pieces whose true picks are known
 	entry   entry // into the first piece that is not settled
 	spare   int   // the bytes that may still be spent on guesses
@@ -60,7 +60,7 @@ func NewChart(spec *Spec, pieces []Piece, how Strategy) *Chart {
 }
 
 func (c *Chart) init(spec *Spec, pieces []Piece, how Strategy, as shape) {
-	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, fetch: how.Fetch}
+	*c = Chart{spec: spec, pieces: slices.Grow(c.pieces[:0], len(pieces)), shape: as, way: how.Way, spare: how.SpareBytes, margins: how.Margins}
 	for i, p := range pieces {
 		if p.Count > 0 {
 			c.pieces = append(c.pieces, piece{Piece: p, number: i})
@@ -111,6 +111,7 @@ func (c *Chart) Ask(r *Round) {
 			c.askSurveys(r)
 		default:
 			c.lookAhead()
+			c.joinSketches()
 			c.askWalks(r)
 		}
 	}
@@ -146,6 +147,9 @@ func (c *Chart) Accept(number int, answer []byte) error {
 		p.sums, p.Excess = r.Rest, 0
 		r.sum(&sum)
 		r.sum(&sum)
+		if len(r.Rest) > 0 {
+			p.sketch = r.sketch(p.touched)
+		}
 	default:
 		c.spare -= len(answer)
 		p.acceptWalks(c.spec, r)
@@ -212,6 +216,7 @@ func (c *Chart) askSurveys(r *Round) {
 	c.phase = surveying
 	all := make([]walked, len(c.pieces))
 	offset, total := int64(0), c.RawPoints()
+	sketches := c.margins > 0 && !c.inFull
 	for i := range c.pieces {
 		p := &c.pieces[i]
 		p.walked = &all[i]
@@ -219,7 +224,7 @@ func (c *Chart) askSurveys(r *Round) {
 		if c.spec.Method == chart.LTTB {
 			p.place.offset, p.place.total = offset, total
 			offset += p.Count
-			if i == 0 { // nobody needs its sums, and the counts tell the rest
+			if i == 0 && !sketches { // nobody needs its sums, and the counts tell the rest
 				p.touched = 1
 				if p.Count > 1 {
 					p.touched, p.lastKey = 3, 1+countGrid(total, c.spec.Points).cell(p.Count-1)
@@ -227,7 +232,11 @@ func (c *Chart) askSurveys(r *Round) {
 				continue
 			}
 		}
-		r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), c.inFull))
+		if sketches {
+			r.add(i, c.Work(i)+rawWork(int64(c.margins)), c.points(i)+c.margins/4, appendInts(p.place.append(r.begin(opSketch)), c.margins))
+		} else {
+			r.add(i, 40, 0, appendFlag(p.place.append(r.begin(opSurvey)), c.inFull))
+		}
 	}
 }
 

@@ -44,6 +44,14 @@ func (c *columns) at(i int) sample.Point { return sample.Point{T: c.t[i], V: c.v
 
 func (c *columns) slice(i, j int) columns { return columns{c.t[i:j], c.v[i:j]} }
 
+func (c *columns) with(points []sample.Point) columns {
+	t, v := c.t, c.v
+	for _, p := range points {
+		t, v = append(t, p.T), append(v, p.V)
+	}
+	return columns{t, v}
+}
+
 func (s *Spec) origin() int64 { return compact.Origin(s.Start) }
 
 func (s *Spec) decode(p compact.Points) (c columns) {

@@ -4,22 +4,14 @@ import (
 	"sync"
 )
 
-// The ends of a Refresh often have only a few hundred points, and a sparse series a few thousand. Fetching those and
-// sampling them at the gateway takes one round, where surveying and walking take three.
+// The ends of a Refresh often have only a few hundred points. Fetching those and sampling them at the gateway takes one
+// round, where surveying and walking take three.
 
 var spareWorkers = sync.Pool{New: func() any { return new(Worker) }}
 
-// FetchPoints returns the most that a piece sends under Strategy.Fetch. That is all of it, unless its Excess is far off.
-func (p *Piece) FetchPoints(chartPoints int) int64 {
-	return min(p.Count, max(2*(p.Count-p.Excess), int64(chartPoints)))
-}
-
 // rawShare returns how many raw points a piece may send.
 func (c *Chart) rawShare(p *Piece) int64 {
-	switch {
-	case c.fetch:
-		return p.FetchPoints(c.spec.Points)
-	case c.shape == whole:
+	if c.shape == whole {
 		return int64(c.spec.Points)
 	}
 	return int64((c.spec.Points-1)/len(c.pieces) + 1)
@@ -32,7 +24,7 @@ func (c *Chart) probablyFew() bool {
 			return false
 		}
 	}
-	return c.shape != whole || c.fetch
+	return c.shape != whole
 }
 
 // sampleFetched ends the Job if the pieces have sent all their points. If not, they have at least been counted.

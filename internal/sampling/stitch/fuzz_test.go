@@ -63,3 +63,31 @@ func FuzzFront(f *testing.F) {
 		}
 	})
 }
+
+// FuzzSketch gives the gateway any bytes as the sketch of a series' second piece.
+func FuzzSketch(f *testing.F) {
+	s, spec := zigzag(f), &Spec{Method: chart.LTTBTime, End: 90, Points: 30}
+	pieces := []Piece{{First: 0, Last: 39, Count: 40, Exact: true}, {First: 40, Last: 89, Count: 50, Exact: true}}
+	begin := func(tb testing.TB) (job *Chart, answers [2][]byte) {
+		var r Round
+		job = NewChart(spec, pieces, Strategy{Way: OneGuess, Margins: 100})
+		job.Ask(&r)
+		for i, step := range r.Steps {
+			var w Worker
+			w.Part.Reset(s.runs, s.t, s.v, pieces[i].First, pieces[i].Last)
+			answer, err := w.Answer(nil, spec, step.Question)
+			if err != nil {
+				tb.Fatal(err)
+			}
+			answers[i] = answer
+		}
+		return job, answers
+	}
+	_, sound := begin(f)
+	f.Add(sound[1])
+	f.Fuzz(func(t *testing.T, second []byte) {
+		if job, answers := begin(t); job.Accept(0, answers[0]) == nil && job.Accept(1, second) == nil {
+			job.Ask(new(Round))
+		}
+	})
+}

@@ -113,6 +113,7 @@ const (
 	opGaps                  // find the gaps
 	opFront                 // sample the start of the series, for a refresh
 	opAggregate             // sum up each window
+	opSketch                // survey, and walk as far as that needs no other piece
 )
 
 // begin returns the start of a question, to be extended and passed to add.

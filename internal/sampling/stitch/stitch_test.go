@@ -164,7 +164,7 @@ func TestAnyCutEqualsReference(t *testing.T) {
 		raw, _ := reference.Clip(times, values, spec.Start, spec.End)
 
 		for way := range TwoGuesses + 1 {
-			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces)})
+			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 300 * (rng.IntN(3) - 1) * len(pieces), Margins: rng.IntN(2) << rng.IntN(11)})
 			cost := drive(t, &w, job, spec, shards)
 			gotT, gotV := job.Result(nil, nil)
 			if !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(raw)) || len(pieces) > 1 && job.Len() < len(wantT) {

@@ -16,8 +16,8 @@ const (
 type Strategy struct {
 	Way        Way
 	SpareBytes int // what guesses may move, beyond what Spec.Bytes counts
-	// Fetch has the pieces send their raw points, which takes one round for three or more. They send at most FetchPoints.
-	Fetch bool
+	// Margins is how many raw points each piece may send with a sketch, which takes one round for three.
+	Margins int
 }
 
 // WayFor returns the best Way for a series in so many pieces, in a request of so many series on so many nodes.

@@ -44,6 +44,8 @@ func (w *Worker) Answer(dst []byte, spec *Spec, question []byte) ([]byte, error)
 		dst = appendInts(dst, w.Part.Len())
 	case opSurvey:
 		dst, err = w.survey(dst, r.place(), r.flag())
+	case opSketch:
+		dst, err = w.sketch(dst, r.place(), r.int())
 	case opWalk:
 		dst, err = w.walkFromStarts(dst, r)
 	case opAggregate:
@@ -105,10 +107,14 @@ func (w *Worker) survey(dst []byte, at place, inFull bool) ([]byte, error) {
 	if err != nil {
 		return dst, err
 	}
+	return w.appendSurvey(dst, &b, at, inFull), nil
+}
+
+func (w *Worker) appendSurvey(dst []byte, b *buckets, at place, inFull bool) []byte {
 	n := w.Part.Len()
-	ends, touched := [3]int{0, w.end(&b, 0), n}, 1
+	ends, touched := [3]int{0, w.end(b, 0), n}, 1
 	if ends[1] < n {
-		ends[2], touched = w.end(&b, ends[1]), 2
+		ends[2], touched = w.end(b, ends[1]), 2
 		if ends[2] < n {
 			touched = 3
 		}
@@ -124,7 +130,7 @@ func (w *Worker) survey(dst []byte, at place, inFull bool) ([]byte, error) {
 		}
 		dst = w.walk.after.Append(dst)
 	}
-	return dst, nil
+	return dst
 }
 
 // gaps answers with the number of gaps, the first and last point if there are any points, and the points

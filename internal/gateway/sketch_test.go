@@ -7,16 +7,17 @@ import (
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
-func TestShortSeriesTakeOneRoundToTheirHolders(t *testing.T) {
-	for perSlice, short := range map[int]bool{1000: true, 5000: false} {
+func TestSparseSeriesTakeOneRoundToWalk(t *testing.T) {
+	for perSlice, sparse := range map[int]bool{1000: true, 10_000: false} {
 		w := newWorld(1, 40, 1)
 		w.addWalks("a", 2, 13, perSlice, 200)
 		w.run(t, func() {
-			for _, method := range []chart.Method{chart.LTTB, chart.LTTBTime} {
+			// Both resolve, and lttb counts.
+			for method, rounds := range []int{3, 2} {
 				req := request("a", 300)
-				req.Method, req.Start, req.End = method, int64(perSlice/3), int64(13*perSlice+100)
-				if cost, _ := w.nodes[0].mustChart(req); short != (cost.Rounds == 2) || cost.MovedBytes > cost.ReservedBytes {
-					w.Failf("%s of %d points a slice cost %+v", method, perSlice, cost)
+				req.Method, req.Start, req.End = []chart.Method{chart.LTTB, chart.LTTBTime}[method], int64(perSlice/3), int64(13*perSlice+200)
+				if cost, _ := w.nodes[0].mustChart(req); sparse != (cost.Rounds == rounds) || cost.MovedBytes > cost.ReservedBytes {
+					w.Failf("%s of %d points a slice cost %+v", req.Method, perSlice, cost)
 				}
 			}
 			w.checkIdle()
@@ -25,7 +26,7 @@ func TestShortSeriesTakeOneRoundToTheirHolders(t *testing.T) {
 }
 
 // A plan takes a run's points to be evenly spread, so a range may hold far more of them than it expects.
-func TestASeriesThatOnlySeemsShortIsSampledWhereItLies(t *testing.T) {
+func TestASeriesThatOnlySeemsSparseIsSampledWhereItLies(t *testing.T) {
 	w := newWorld(1, 40, 1)
 	const dense = 20_000
 	times, values := []int64{0}, []float64{0}
