@@ -171,14 +171,18 @@ func (c *Client) deliver(ctx context.Context, p *parcel) (err error) {
 
 // cover returns once a cut covers the receipts that the parcels have.
 func (c *Client) cover(ctx context.Context, parcels []parcel) error {
-	var positions []cluster.Position
+	positions := uncovered(parcels)
+	if len(positions) == 0 {
+		return nil
+	}
+	return c.cfg.Control.Cover(ctx, positions)
+}
+
+func uncovered(parcels []parcel) (positions []cluster.Position) {
 	for i := range parcels {
 		if p := &parcels[i]; p.receipt != nil && !p.covered {
 			positions = append(positions, p.receipt.Position)
 		}
 	}
-	if len(positions) == 0 {
-		return nil
-	}
-	return c.cfg.Control.Cover(ctx, positions)
+	return positions
 }

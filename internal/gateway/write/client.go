@@ -74,6 +74,9 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 	c.postToHubs(parcels)
 	c.post(parcels, pace, at)
 	err = c.collect(ctx, parcels)
+	if err == nil && pace == straggling { // it was logged with a tick's writes, and can share their cut
+		c.coverTick(uncovered(parcels))
+	}
 	if err == nil {
 		err = c.cover(ctx, parcels)
 	}

@@ -181,7 +181,12 @@ func (c *Client) convoy(bundles []*bundle, by time.Duration) {
 			}
 		}
 	}
-	ctx, cancel := rt.WithTimeout(context.Background(), 2*tick)
+	c.coverTick(positions)
+}
+
+// coverTick is only a first try.
+func (c *Client) coverTick(positions []cluster.Position) {
+	ctx, cancel := c.cfg.Runtime.WithTimeout(context.Background(), 2*tick)
 	defer cancel()
 	c.cfg.Control.CoverTick(ctx, positions)
 }

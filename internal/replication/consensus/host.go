@@ -81,6 +81,7 @@ type Host struct {
 	stop context.CancelCauseFunc
 
 	writer         writer
+	gatherings     gatherings
 	peers          peers
 	wake           sched.Signal
 	eagerTill      atomic.Int64  // a time.Duration

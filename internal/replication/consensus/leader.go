@@ -9,7 +9,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -17,7 +16,6 @@ const (
 	transferLimit = 300 * time.Millisecond // proposals wait this long for a hand-over at most
 	batchBytes    = 1 << 20                // of proposals, which then wait no longer for the entries before them
 	gatherBytes   = 256 << 10              // of proposals, which then gain nothing by waiting for more
-	gatherSpread  = time.Millisecond       // by which the entries of all leaders that gathered for one moment have come
 	readRetry     = 500 * time.Millisecond
 )
 
@@ -97,27 +95,15 @@ func (r *replica) offer(data []byte, wait time.Duration) *Proposal {
 		return nil
 	}
 	p := &Proposal{data: data, done: make(chan struct{})}
-	const slack = time.Millisecond // by which two proposals that wait for the same moment may differ
 	switch until := r.host.rt.Now() + wait; {
 	case wait == 0 || r.queuedBytes+len(data) >= gatherBytes:
 		r.gatherUntil = 0
-	case len(r.queued) == 0 || until+slack < r.gatherUntil:
-		r.gatherUntil = until
-		r.host.spawn(func() { r.endGathering(until) })
+	case len(r.queued) == 0 || until+gatherSlack < r.gatherUntil:
+		r.gatherUntil = r.host.gather(r, until)
 	}
 	r.queued, r.queuedBytes = append(r.queued, p), r.queuedBytes+len(data)
 	r.host.noteWork()
 	return p
-}
-
-func (r *replica) endGathering(at time.Duration) {
-	_ = sched.Sleep(r.host.ctx, r.host.rt, at-r.host.rt.Now())
-	r.host.writer.holdUntil.Store(int64(at + gatherSpread))
-	r.do(func() {
-		if r.gatherUntil == at {
-			r.gatherUntil = 0
-		}
-	})
 }
 
 // flushProposals appends the queued proposals together, once the entries before them are committed. They
