@@ -85,7 +85,7 @@ func (c *Client) bundleFor(bundles *[]*bundle, group cluster.GroupID) *bundle {
 // add copies the part, since the caller may reuse it before the call begins.
 func (b *bundle) add(p *parcel) {
 	if size := p.Size(); len(b.request)+size > cap(b.request) {
-		b.request = buffers.Grow(b.request, size+len(b.request))
+		b.request = buffers.Grow(b.request, size+3*len(b.request))
 	}
 	b.request, p.bundle, p.place = p.Append(b.request), b, b.parts
 	b.parts++
@@ -110,6 +110,12 @@ func (c *Client) sendBundle(b *bundle, replied chan<- struct{}) {
 
 // collect gets a receipt for each parcel that has been posted. After an error some may have one.
 func (c *Client) collect(ctx context.Context, parcels []parcel) error {
+	if len(parcels) == 1 { // a device's own post, which needs no lists
+		if p := &parcels[0]; p.bundle == nil || !c.awaitBundle(ctx, p) {
+			return c.deliver(ctx, p)
+		}
+		return nil
+	}
 	var alone, bundled []*parcel
 	for i := range parcels {
 		if p := &parcels[i]; p.bundle == nil {

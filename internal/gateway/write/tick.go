@@ -17,7 +17,7 @@ import (
 // writes that are in no hurry leave all gateways together, on a tick of the control leader's clock, and the leaders
 // log them together a moment later. The whole cluster then syncs a few times a tick.
 const (
-	tick = 50 * time.Millisecond
+	tick = 64 * time.Millisecond
 	// A write is in no hurry if its sender has itself kept a point for buffered, and is not behind by more than onTime.
 	// One that sends as fast as it is answered is soon behind, and from then on is not slowed.
 	buffered = 400 * time.Millisecond

@@ -28,14 +28,13 @@ type brake struct {
 	line int64
 }
 
-// lookEvery is a few megabytes of allocation.
-const lookEvery = 2 * time.Millisecond
+// lookEvery is a few megabytes of allocation. Far below the line it is longer, by as much for each lookBytes of room.
+const lookEvery, lookBytes = 2 * time.Millisecond, 64 << 20
 
 // check returns nil if work may go on, and otherwise a channel that is closed once it may.
 func (b *brake) check() <-chan struct{} {
 	if now := int64(b.now()); now >= b.due.Load() && b.mu.TryLock() {
-		b.due.Store(now + int64(lookEvery))
-		b.look()
+		b.look(now)
 	}
 	if released := b.engaged.Load(); released != nil {
 		return *released
@@ -44,9 +43,10 @@ func (b *brake) check() <-chan struct{} {
 }
 
 // look unlocks b.mu, now or after the collection that it starts.
-func (b *brake) look() {
+func (b *brake) look(now int64) {
 	used := b.used()
 	b.line = max(b.least, min(b.line, used+b.step))
+	b.due.Store(now + int64(lookEvery)*min(max((b.line-used)/lookBytes, 1), 32))
 	if used <= b.line {
 		b.mu.Unlock()
 		return

@@ -11,10 +11,11 @@ type Cutter struct {
 	selected *Selection
 
 	// These are of the last head that was walked.
-	shape uint64
-	end   walkState
-	late  bool
-	known layout
+	shape   uint64
+	end     walkState
+	late    bool
+	known   layout
+	indexes []uint64 // of its fragments
 }
 
 // NewCutter returns one for an index.
@@ -31,9 +32,11 @@ func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
 	}
 	c.shape, c.end, c.late = h.shape, walkState{}, false
 	c.known.reset()
+	c.indexes = c.indexes[:0]
 	for w := h.walk(math.MinInt64, math.MaxInt64); w.next() && w.index <= c.upTo; {
 		c.end, c.late = w.walkState, c.late || w.late
 		c.known.note(&w)
+		c.indexes = append(c.indexes, w.index)
 	}
 	return Place{c.end}, c.end.at > 0
 }
@@ -47,8 +50,8 @@ func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
 		}
 		return
 	}
-	for w := h.walk(math.MinInt64, math.MaxInt64); w.next() && w.index <= c.upTo; {
-		note(w.index, w.times.N)
+	for i, f := range c.known.fragments {
+		note(c.indexes[i], int(f.points))
 	}
 }
 
