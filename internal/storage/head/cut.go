@@ -11,11 +11,17 @@ type Cutter struct {
 	selected *Selection
 
 	// These are of the last head that was walked.
-	shape   uint64
-	end     walkState
-	late    bool
-	known   layout
-	indexes []uint64 // of its fragments
+	shape     uint64
+	end       walkState
+	known     layout
+	fragments sorter[arrival] // by their first times
+}
+
+// arrival is a fragment of so many points up to a time, and the index that wrote it.
+type arrival struct {
+	last   int64
+	index  uint64
+	points int
 }
 
 // NewCutter returns one for an index.
@@ -30,13 +36,13 @@ func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
 	if h.shape == c.shape {
 		return Place{walkState{c.known.endIn(h), c.end.index, c.end.latest}}, false
 	}
-	c.shape, c.end, c.late = h.shape, walkState{}, false
+	c.shape, c.end = h.shape, walkState{}
 	c.known.reset()
-	c.indexes = c.indexes[:0]
+	c.fragments.reset()
 	for w := h.walk(math.MinInt64, math.MaxInt64); w.next() && w.index <= c.upTo; {
-		c.end, c.late = w.walkState, c.late || w.late
+		c.end = w.walkState
 		c.known.note(&w)
-		c.indexes = append(c.indexes, w.index)
+		c.fragments.add(w.times.First, arrival{w.lastTime, w.index, w.times.N})
 	}
 	return Place{c.end}, c.end.at > 0
 }
@@ -44,14 +50,17 @@ func (c *Cutter) Cut(h *Head) (_ Place, novel bool) {
 // EachIndex tells note the indexes that wrote the points of the head that was just cut, in time order, each with how
 // many in a row it wrote.
 func (c *Cutter) EachIndex(h *Head, note func(index uint64, count int)) {
-	if c.late {
-		for _, index := range c.selected.Of(h).Index {
-			note(index, 1)
+	fragments := c.fragments.sorted()
+	for i := 1; i < len(fragments); i++ {
+		if fragments[i].T < fragments[i-1].V.last { // they interleave, so the points must be read
+			for _, index := range c.selected.Of(h).Index {
+				note(index, 1)
+			}
+			return
 		}
-		return
 	}
-	for i, f := range c.known.fragments {
-		note(c.indexes[i], int(f.points))
+	for _, f := range fragments {
+		note(f.V.index, f.V.points)
 	}
 }
 
