@@ -128,16 +128,19 @@ func (c *cache) vacate(e *extent, desperate bool) bool {
 	return !e.used.Swap(false) && c.evict(e)
 }
 
-// evict makes a hole of an extent, unless it is pinned.
+// evict makes a hole of an extent, unless it is pinned. It looks at the pins only once, since they fall with no lock.
 func (c *cache) evict(e *extent) bool {
-	if f := e.file; f != nil {
-		f.mu.Lock()
-		defer f.mu.Unlock()
-		if e.pins.Load() == 0 {
-			f.remove(e.span())
-		}
+	f := e.file
+	if f == nil {
+		return e.pins.Load() == 0
 	}
-	return e.pins.Load() == 0
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if e.pins.Load() > 0 {
+		return false
+	}
+	f.remove(e.span())
+	return true
 }
 
 // shrink gives back blocks that have no pins until the size is at most so much. It begins ahead of the hand.

@@ -3,6 +3,7 @@ package paged
 import (
 	"math/rand/v2"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,6 +77,37 @@ func TestTheCacheFollowsItsLimitAndSparesWhatIsPinned(t *testing.T) {
 			t.Errorf("a reader's bytes have changed, with error %v", err)
 		}
 	})
+}
+
+func TestAnExtentWhoseReaderIsLeavingIsNoHoleWhileItsFileHasIt(t *testing.T) {
+	f := open(t, sched.Real, vfs.NewMem(), "f")
+	c := &f.pager.cache
+	var done atomic.Bool
+	var reader sync.WaitGroup
+	defer reader.Wait()
+	defer done.Store(true)
+	reader.Go(func() {
+		for !done.Load() {
+			if e, _ := f.pin(0); e != nil {
+				e.pins.Add(-1)
+			}
+		}
+	})
+	for range 100_000 {
+		pieces := f.claim(&read{span: span{0, pageBytes}})
+		f.publish(pieces)
+		e := pieces[0]
+		e.pins.Add(-1)
+		c.mu.Lock()
+		for !c.evict(e) {
+			runtime.Gosched()
+		}
+		listed := e.file != nil
+		c.mu.Unlock()
+		if listed {
+			t.Fatal("the hand may reuse an extent that readers can still find")
+		}
+	}
 }
 
 func TestTheRoomOfClosedFilesIsUsedFirst(t *testing.T) {
