@@ -70,7 +70,7 @@ func TestABackfillSharesSyncsAndOutlastsAnyOneNode(t *testing.T) {
 			postedBefore, syncsBefore := posted, r.syncs()
 			r.Sleep(time.Second / 2)
 			if posts, syncs := posted-postedBefore, r.syncs()-syncsBefore; posts < 2*senders*10 || 2*syncs > posts {
-				r.World.Failf("%d posts took %d syncs; ticks of 50 ms would allow %d posts", posts, syncs, senders*10)
+				r.World.Failf("%d posts took %d syncs; ticks of 64 ms would allow %d posts", posts, syncs, senders*8)
 			}
 			if seed%2 == 0 {
 				victim.Process.Pause()
