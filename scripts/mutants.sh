@@ -8,7 +8,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-names=(fsync cut-wait hub-cut silent-hub vacancy finder-page restart-rule duplicate-check slice-fsync sealed-duplicates
+names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page restart-rule duplicate-check slice-fsync sealed-duplicates
   absent-version stepped-back
   stuck-lead stuck-pulse halted-leader dead-control own-pause slow-step jam-at-work audit-compare audit-control bucket-rule
   stall held-up late-refusal never-refuse never-refuse-writes fair-gate stream-rest still-queue shared-failure braced-peer no-place
@@ -55,6 +55,10 @@ choose() {
   vacancy)
     tests=(./internal/storage/state)
     set -- storage/state/late.go 'max(v.first, first), min(v.last, last)' 'max(v.first, first), max(v.last, last)'
+    ;;
+  joined-probes)
+    tests=(./internal/storage/home -run Shuffled)
+    set -- storage/home/find.go 'p.File = places[p.File]' ''
     ;;
   finder-page)
     tests=(./internal/storage/head)

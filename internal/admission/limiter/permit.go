@@ -32,7 +32,7 @@ func (p *Permit) Class() admission.Class { return p.req.Cost.Class() }
 func (p *Permit) class() *class { return &p.l.classes[p.Class()] }
 
 func (p *Permit) start() {
-	p.since, p.waited = p.l.rt.Now(), 0
+	p.since, p.waited, p.allowed = p.l.rt.Now(), 0, 0
 	p.class().started++
 	p.setRunning(true)
 	p.setBytes(p.req.Cost.Bytes)
@@ -102,8 +102,16 @@ func (p *Permit) Queued(wait time.Duration) {
 	})
 }
 
-// Allow adds to the Limiter's RunTime for this request.
-func (p *Permit) Allow(more time.Duration) { p.update(func() { p.allowed = more }) }
+// Allow lets a running request take so much longer than the Limiter's RunTime. It counts as if it had started later.
+func (p *Permit) Allow(more time.Duration) {
+	p.update(func() {
+		if p.running {
+			p.setRunning(false)
+			p.since, p.allowed = p.since+more-p.allowed, more
+			p.setRunning(true)
+		}
+	})
+}
 
 // Meets says that the nodes which the request is waiting for have so long a queue. A small request passes most of that.
 func (p *Permit) Meets(wait time.Duration) {
@@ -118,7 +126,7 @@ func (p *Permit) queued() time.Duration {
 	}
 	c, now := p.class(), p.l.rt.Now()
 	meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
-	return max(now-p.since, meanAge) - p.l.RunTime - p.allowed - p.req.Cost.Cores
+	return max(now-p.since, meanAge) - p.l.RunTime - p.req.Cost.Cores
 }
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.

@@ -71,7 +71,7 @@ func (c *Client) WriteAs(ctx context.Context, by state.Writer, parts []batch.Par
 		defer at.leave()
 	}
 	parcels := c.wrap(by, parts, known)
-	c.postToHubs(parcels)
+	c.postToHubs(ctx, parcels)
 	c.post(parcels, pace, at)
 	err = c.collect(ctx, parcels)
 	if err == nil && pace == straggling { // it was logged with a tick's writes, and can share their cut

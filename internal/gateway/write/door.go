@@ -28,8 +28,8 @@ const (
 	timeout, timeoutPerPoint = 4 * time.Second, 20 * time.Microsecond
 	// requestTime is what a write takes of the cluster's cores beyond its points.
 	requestTime = 100 * time.Microsecond
-	// wideTime is what a write to very many groups takes beyond others, with no queue: a hub's tick, and its slowest leader.
-	wideTime = 3 * hubTick
+	// hubsTime is what a write by way of hubs takes beyond others, with no queue: their ticks, and its slowest leader.
+	hubsTime = 3 * hubTick
 )
 
 // ErrOverloaded refuses a write of which nothing is stored.
@@ -166,14 +166,12 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 		return nil, refusal(err)
 	}
 	defer permit.Release()
-	if len(parts) > blockGroups {
-		permit.Allow(wideTime)
-	}
 
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)
 	defer cancel()
 	defer d.track(entry{permit, d.rt.Now()})()
+	ctx = context.WithValue(ctx, viaHubsKey{}, func() { permit.Allow(hubsTime) })
 	outcomes, err := d.write(route.WhenLeaderless(ctx, permit.Stall), parts)
 	if err == nil {
 		permit.Finish()

@@ -140,3 +140,24 @@ func TestSmallWritesAreNotTakenForTheirClientsBulkParts(t *testing.T) {
 		all.Wait()
 	})
 }
+
+// The wait for a hub's tick is no queue. Letting fewer in would not shorten it, and only leave the bundles emptier.
+func TestOnlyWritesByWayOfHubsMayTakeTheirTicks(t *testing.T) {
+	for _, viaHubs := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			r := new(doorRun)
+			r.door = NewDoor(bubble{sched.Real, time.Now()}, 2, prometheus.NewRegistry(), func(ctx context.Context, _ []batch.Part) ([]batch.Outcome, error) {
+				if viaHubs {
+					tellViaHubs(ctx)
+				}
+				time.Sleep(3 * hubTick)
+				return nil, nil
+			})
+			const writes = 600
+			r.offer(t, writes, 60*time.Millisecond)
+			if (r.stored == writes) != viaHubs {
+				t.Errorf("by way of hubs %v: %d of %d were stored", viaHubs, r.stored, writes)
+			}
+		})
+	}
+}

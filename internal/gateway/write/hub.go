@@ -34,8 +34,17 @@ const (
 	hubTime, hubCheck = 2500 * time.Millisecond, 100 * time.Millisecond
 )
 
+// viaHubsKey is for a context's func(), which is told that its write goes by way of hubs.
+type viaHubsKey struct{}
+
+func tellViaHubs(ctx context.Context) {
+	if f, ok := ctx.Value(viaHubsKey{}).(func()); ok {
+		f()
+	}
+}
+
 // postToHubs sends off the parcels that go by way of hubs.
-func (c *Client) postToHubs(parcels []parcel) {
+func (c *Client) postToHubs(ctx context.Context, parcels []parcel) {
 	t := c.cfg.Control.Topology()
 	if len(parcels) < c.cfg.HubParts || len(t.Nodes) < hubNodes*c.cfg.HubParts || !t.Has(cluster.Release4) {
 		return
@@ -50,6 +59,7 @@ func (c *Client) postToHubs(parcels []parcel) {
 		if len(small) < c.cfg.HubParts {
 			continue
 		}
+		tellViaHubs(ctx)
 		b := newBundle(0)
 		for _, p := range small {
 			b.add(p)

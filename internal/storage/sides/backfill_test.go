@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/format/side"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
@@ -41,6 +42,24 @@ func TestOnlyTheSlicesOfABackfillWait(t *testing.T) {
 		}
 		if b.holds(source, now) {
 			t.Errorf("%s still waits when it has lasted", step.name)
+		}
+	}
+}
+
+func TestAHeadThatFillsWithLatePointsProlongsABackfill(t *testing.T) {
+	b := backfill{since: map[side.Source]time.Duration{}}
+	for _, step := range []struct {
+		name       string
+		late, head int64
+		fills      bool
+	}{
+		{"late points", 5000, 5000, true},
+		{"no more", 5000, 5000, false},
+		{"a seal", 0, 0, false},
+		{"a live fleet's stragglers", 1000, 100_000, false},
+	} {
+		if fills := b.fills(state.Counters{LatePoints: step.late, HeadPoints: step.head}); fills != step.fills {
+			t.Errorf("%s: fills is %v", step.name, fills)
 		}
 	}
 }
