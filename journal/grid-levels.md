@@ -1,5 +1,5 @@
 # Stored levels for the grid
-Status: current.
+Status: current. [drawn-at-home](drawn-at-home.md) changes who walks, and the borders.
 
 ## The problem
 
