@@ -176,3 +176,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [overload-control](overload-control.md) | A window for each class, sized by queueing, and spare threads for writes |
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [removal-asks-disks](removal-asks-disks.md) | A removal asks the disks |
+| [drawn-at-home](drawn-at-home.md) | Draw a line of the grid at its replica |
