@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	fileTimesBytes = 8 << 20
-	// pointsPerProbe is about how many points can be decoded in a row for the cost of one probe.
-	pointsPerProbe = 256
+	// The sets take so many bytes, or such a share of the heads' memory if that is more.
+	fileTimesBytes, fileTimesShare = 8 << 20, 16
+	// pointsPerProbe is about how many points can be decoded and sorted for the cost of one probe.
+	pointsPerProbe = 32
 )
 
 // fileTimes lets a leader skip the duplicate check in files that a backfill keeps missing. A backfill asks every
@@ -25,8 +26,8 @@ type fileTimes struct {
 	files *state.ProbedFiles
 }
 
-func newFileTimes() fileTimes {
-	return fileTimes{cache.New[cluster.FileID, *state.ProbedFile](fileTimesBytes)}
+func newFileTimes(headBytes int64) fileTimes {
+	return fileTimes{cache.New[cluster.FileID, *state.ProbedFile](max(fileTimesBytes, headBytes/fileTimesShare))}
 }
 
 // learn counts a part's probes, and begins to fetch the sets that they have paid for.

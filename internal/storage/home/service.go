@@ -100,7 +100,7 @@ func New(cfg Config) *Service {
 		building: sched.NewSemaphore(cfg.Tuning.BulkJobs),
 		sealing:  sched.NewSemaphore(max(1, cfg.Cores/2)),
 		deleting: sched.NewSemaphore(deleteBatches),
-		times:    newFileTimes(),
+		times:    newFileTimes(cfg.HeadBytes),
 		wake:     sched.NewSignal(),
 		replicas: map[cluster.GroupID]*replica{},
 	}
