@@ -1,5 +1,5 @@
 # Checking a backfill for duplicates
-Status: current.
+Status: current. Files of jittered clocks are now ruled out by their gaps: see [hubs](hubs.md#files).
 
 ## The problem
 

@@ -1,5 +1,5 @@
 # What a backfill costs, and what it need not
-Status: current.
+Status: current. [cost-of-a-post](cost-of-a-post.md) has later figures.
 
 ## The problem
 

@@ -120,7 +120,7 @@ All 1,600 series that were checked were exact.
 | Each 30 s of all devices (`--lines shuffled`), 64 in flight | Not run | Under 0.45 million: it did not finish in 15 s |
 
 So we did not reproduce the 1.3 million that began this, and cannot claim to have mended it. The newer build also makes side files, which were over half the size of these slices. A request of the second kind
-makes an entry in each of 150 or more groups, of about 20 points. Sorting late points took 7% of the CPU of a jumbled load, and is now a merge of their ascending stretches.
+makes an entry in each of 150 or more groups, of about 20 points, which [hubs](hubs.md) has since taken up. Sorting late points took 7% of the CPU of a jumbled load, and is now a merge of their ascending stretches.
 
 ## Many files
 
