@@ -73,4 +73,32 @@ The price is that a long chart of such a series meanwhile carries more late poin
 - **Syncs.** Writing the log over zeros, so that a sync needs no journal entry, cut the median sync of 12 writers from 1.3 to 0.3 ms, and saved no CPU. Rounds took 20 ms and more, so we left it.
 - **The generator** took 6 ms for each of these small requests, as it computed 8,192 steps of a random walk for sensors that had no point in it. Starved, it took nodes for silent and sent requests twice.
 
-FULLSIZE
+## On 1,000 nodes
+
+60 virtual machines of 2 cores, with 16 or 17 nodes each (`--cores 1 --memory 256MiB`), 256 groups and 60 gateways, on `f4be87a`, in one run. Two generators each sent 45 of the 90 days.
+
+```sh
+bench --fleet uneven --history 45d --end END --lines shuffled --batch-points 5000 --workers 640 --load-only --no-seal
+```
+
+| | Million points a second | Nodes' cores | Notes of a missed ping, on all nodes | Changes of leader |
+|---|---|---|---|---|
+| All devices in each request, for 140 s and a third of the history | **2.9**, from 2.6 to 3.2 | 35 | 923 | 4 |
+| Then one device in each (`--lines jumbled --workers 128`), for 20 s | **11.9** | 34 | 27 | 70, whose cause we did not find |
+
+So the first **misses 6 million**, although it is over six times as quick as before, and nodes still miss pings. Admission refused three requests in five, which the generators sent again.
+We did not run the load to its end, and merges were still growing.
+
+The median machine used 1.0 of its 2 cores, tunnel included. The busiest used 1.55, and its host took another 0.3. Twice the rate needs about half the cost of a part.
+At a quarter of the size, applying took 10% of all the machines' time, planning and building seals 6%, and look-ups 4%, beside 14% for the tunnels and the kernel's workers. All of the first three is by the column.
+The next step is one log entry for a whole bundle, with 47 columns of some 100 points in place of 4,000 columns of one. That needs a new kind of entry with a receipt for each part, and is not built.
+
+## On three nodes
+
+There five groups share one cache of the files' gaps. At 8 MiB it thrashed, and fetching sets again took 22% of the CPU. It now grows with the node's memory, and a set is fetched only after eight times as many probes.
+50 million shuffled points of 37 devices then took 574 CPU-seconds, against 845 at the same moment.
+
+## Under faults
+
+48 nodes on one machine took 75 million shuffled points by way of hubs, while three nodes were paused for 2 s in turn and a fourth was killed. No write failed, the slowest took 1 s, and the 18 series that were checked were exact.
+The simulation pauses and kills the hub itself.
