@@ -177,3 +177,5 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [removal-asks-disks](removal-asks-disks.md) | A removal asks the disks |
 | [drawn-at-home](drawn-at-home.md) | Draw a line of the grid at its replica |
+| [cost-of-a-post](cost-of-a-post.md) | What a post still costs, and what the levels add |
+| [hubs](hubs.md) | Shuffled requests of all devices, on 1,000 nodes |
