@@ -11,6 +11,9 @@ import (
 	"github.com/shardline/shardline/internal/base/tuning"
 )
 
+// readersPerCore bounds a crew. That keeps a disk busy, and each further task would only take a stack and scratch memory.
+const readersPerCore = 4
+
 // crew is the goroutines that run a call's chunks. It starts with no more than the cores can use. A chunk
 // that has to wait for the disk gives its later tasks back, and adds a goroutine. So a call in memory pays for no
 // concurrency, and one on disk soon has many reads in flight.
@@ -68,7 +71,7 @@ func (c *crew) relieve(ctx context.Context, slow *chunk, from int) {
 		c.chunks, slow.work = append(c.chunks, one), slow.work-one.work
 	}
 	slow.to = from
-	if w := c.call.worker; c.taken < len(c.chunks) && c.running < w.cfg.Tasks {
+	if w := c.call.worker; c.taken < len(c.chunks) && c.running < min(w.cfg.Tasks, readersPerCore*max(w.cfg.Cores, 4)) {
 		c.running++
 		c.widest = max(c.widest, c.running)
 		w.rt.Go(func() { c.work(ctx) })
