@@ -167,7 +167,7 @@ func (s *Session) ownerBut(at *Sites, without cluster.NodeID) cluster.NodeID {
 // work dearer, and so the queues longer. So loyalty grows with the queues of the whole cluster. It also differs from key
 // to key, so that a busy owner always sheds the same few, and those get cached at their deputies.
 func (s *Session) loyalty(key uint64) time.Duration {
-	return 4*s.backlog + tuning.CacheCost/2 + time.Duration(mix(key, 0)%uint64(2*tuning.CacheCost))
+	return 2*s.backlog + tuning.CacheCost/10 + time.Duration(mix(key, 0)%uint64(tuning.CacheCost/2))
 }
 
 // mix is the finalizer of SplitMix64.
