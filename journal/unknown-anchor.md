@@ -1,5 +1,5 @@
 # Settling a shard's unknown anchor
-Status: current.
+Status: current, but [reading-once](reading-once.md) removed the probe.
 
 ## The problem
 

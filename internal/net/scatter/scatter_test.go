@@ -63,6 +63,12 @@ func TestColdSeriesKeepToTheirOwners(t *testing.T) {
 		if min(idle[2], idle[3], idle[4]) < 10 {
 			w.Failf("the series are not spread: %v", idle)
 		}
+		if sent, _ := read(150*ms, 0, 0); sent[2] > 0 {
+			w.Failf("with one busy beside idle ones: %v", sent)
+		}
+		for range 20 { // the cluster's backlog is a moving mean
+			read(150*ms, 100*ms, 80*ms)
+		}
 		if busy, hedges := read(150*ms, 100*ms, 80*ms); busy != idle || hedges > 0 || peers.CountDown() > 0 {
 			w.Failf("on busy disks: %v with %d hedges, want %v", busy, hedges, idle)
 		}
