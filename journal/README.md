@@ -179,3 +179,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [drawn-at-home](drawn-at-home.md) | Draw a line of the grid at its replica |
 | [cost-of-a-post](cost-of-a-post.md) | What a post still costs, and what the levels add |
 | [hubs](hubs.md) | Shuffled requests of all devices, on 1,000 nodes |
+| [reading-once](reading-once.md) | Read each summary once, and spread the reads |
