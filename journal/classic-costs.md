@@ -1,6 +1,6 @@
 # What a classic dashboard still costs, and what serves smooth signals
 
-Status: current.
+Status: current. [warm-regression](warm-regression.md) goes on from it.
 
 ## The problem
 
