@@ -180,3 +180,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [cost-of-a-post](cost-of-a-post.md) | What a post still costs, and what the levels add |
 | [hubs](hubs.md) | Shuffled requests of all devices, on 1,000 nodes |
 | [reading-once](reading-once.md) | Read each summary once, and spread the reads |
+| [warm-regression](warm-regression.md) | Why a warm classic dashboard costs more than in 0.3.0 |
