@@ -149,7 +149,7 @@ func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 	return opened, nil
 }
 
-// Do runs an action to its end, or until ctx ends, and calls report as it goes. If it fails with
+// Do runs an action to its end, or until ctx ends, and calls report as it goes, from many goroutines. If it fails with
 // cluster.Unavailable, another node may succeed.
 func (s *Service) Do(ctx context.Context, req *backups.Request, report func(backups.Progress)) (*backups.Result, error) {
 	if req.BusyRate < 0 {
@@ -205,9 +205,10 @@ type action struct {
 // update changes the progress or the result.
 func (a *action) update(change func(*backups.Progress, *backups.Result)) {
 	a.mu.Lock()
-	defer a.mu.Unlock()
 	change(&a.progress, &a.result)
-	a.report(a.progress)
+	progress := a.progress
+	a.mu.Unlock()
+	a.report(progress)
 }
 
 func (a *action) begin(phase string) {
