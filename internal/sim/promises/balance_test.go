@@ -62,12 +62,12 @@ func TestSharedHoldersKeepThePromisesUnderFaults(t *testing.T) {
 // Shared holders take every other window, which is all that some series have.
 func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 	const windows = 24
-	for _, every := range []time.Duration{1, 2} {
+	for _, every := range []int{1, 2} {
 		sim.Seeds(t, 2, func(seed uint64) sim.Result {
 			return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 20, groups: 1, windows: windows} }, func(r *rig) {
 				var points []point
 				for w := range windows / every {
-					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-(every*w + 1) * history / windows).UnixNano()}, 1})
+					points = append(points, point{key{r.ledger.series[0], sim.Epoch.Add(-time.Duration(every*w+1) * history / windows).UnixNano()}, 1})
 				}
 				r.Must(r.write(r.Any(), points))
 				r.Must(r.on(r.Any(), requestLimit, func(ctx context.Context, n *node.Node) error { return n.Leaders.Seal(ctx) }))
