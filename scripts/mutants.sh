@@ -29,7 +29,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
-  waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole
+  waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
   removal-asks removal-silent removal-all removal-disk removal-lost removal-older
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
@@ -451,6 +451,13 @@ choose() {
     case $1 in
     sketch-met) set -- sampling/stitch/sketch.go 'if w.picks[k].T == p.walks[0].picks.t[k] {' 'if true {' ;;
     sketch-whole) set -- sampling/stitch/sketch.go 'w.walk.rest = sample.Rounded{}' '' ;;
+    esac
+    ;;
+  sketch-tail | sketch-head)
+    tests=(./internal/sampling/stitch -run '^TestSievesChangeNoPick$')
+    case $1 in
+    sketch-tail) set -- sampling/stitch/sketch.go 'w.Part.Rank(w.edges[n-2:]); ' '' ;;
+    sketch-head) set -- sampling/stitch/sketch.go 'w.Part.Rank(w.edges[:lead+1]); ' '' ;;
     esac
     ;;
   one-sided)

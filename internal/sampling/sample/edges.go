@@ -95,6 +95,14 @@ func (p *Part) appendTimed(edges []int, group int, times []int64) []int {
 	return edges
 }
 
+// Rank replaces edges by their ranks, which may take a leaf each.
+func (p *Part) Rank(edges []int) {
+	defer p.catch()
+	for i := 0; i < len(edges) && p.err == nil; i++ {
+		edges[i] = p.rankOf(edges[i])
+	}
+}
+
 // rankOf returns how many points are before an edge.
 func (p *Part) rankOf(edge int) int {
 	if edge >= 0 {

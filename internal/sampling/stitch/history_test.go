@@ -308,9 +308,13 @@ func (h *history) check(t *testing.T, name string, spec *Spec) {
 		}
 	}()
 	want := freshLine(spec, h.columns)
-	for try := range 6 {
+	for try := range 9 {
 		shards, pieces := h.plan(spec, try)
-		job := NewChart(spec, pieces, Strategy{Way: Way(h.rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 1 << (8 + h.rng.IntN(10))})
+		how := Strategy{Way: Way(h.rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 1 << (8 + h.rng.IntN(10))}
+		if try >= 6 {
+			how.Margins = int(spec.MarginPoints(want.RawPoints))
+		}
+		job := NewChart(spec, pieces, how)
 		drive(t, &h.worker, job, spec, shards)
 		gotT, gotV := job.Result(nil, nil)
 		if !awkward.Same(gotT, gotV, want.T, want.V) || job.RawPoints() != want.RawPoints {

@@ -202,11 +202,14 @@ func checkSifted(t *testing.T, name string, w *Worker, rng *rand.Rand, times []i
 		spec.Points = max(4, int(share*float64(n/points)/(0.95+2*rng.Float64()*rng.Float64())))
 		spec.GapNanos = int64(min(uint64(last-first)/uint64(n), 1<<50))<<rng.IntN(8) + 1
 		shards, pieces := clipShards(all, spec)
-		job := NewChart(spec, pieces, Strategy{Way: Way(rng.IntN(int(TwoGuesses) + 1)), SpareBytes: 1 << 16})
-		drive(t, w, job, spec, shards)
-		gotT, gotV := job.Result(nil, nil)
-		if wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points); !awkward.Same(gotT, gotV, wantT, wantV) {
-			t.Fatalf("%s, %+v:\n got %v\nwant %v", name, spec, gotT, wantT)
+		wantT, wantV := reference.Chart(spec.Method, times, values, spec.Start, spec.End, spec.Points)
+		way := Way(rng.IntN(int(TwoGuesses) + 1))
+		for _, margins := range []int{0, int(spec.MarginPoints(int64(n)))} {
+			job := NewChart(spec, pieces, Strategy{Way: way, SpareBytes: 1 << 16, Margins: margins})
+			drive(t, w, job, spec, shards)
+			if gotT, gotV := job.Result(nil, nil); !awkward.Same(gotT, gotV, wantT, wantV) {
+				t.Fatalf("%s, %+v, margins of %d:\n got %v\nwant %v", name, spec, margins, gotT, wantT)
+			}
 		}
 		gaps := NewGaps(spec, pieces)
 		drive(t, w, gaps, spec, shards)

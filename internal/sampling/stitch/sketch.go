@@ -50,7 +50,10 @@ func (w *Worker) sketch(dst []byte, at place, most int) ([]byte, error) {
 	dst = w.appendSurvey(dst, &b, at, false)
 	w.findEdges(&b)
 	n := len(w.edges) - 1
-	if n < fewestLeading || w.edges[n]-w.edges[n-2] > most {
+	if n < fewestLeading {
+		return dst, nil
+	}
+	if w.Part.Rank(w.edges[n-2:]); w.edges[n]-w.edges[n-2] > most {
 		return dst, nil
 	}
 	surveyed, limit := len(dst), len(dst)+MarginBytes*most+marginFraming
@@ -62,7 +65,7 @@ func (w *Worker) sketch(dst []byte, at place, most int) ([]byte, error) {
 		if at.first || lead < fewestLeading {
 			lead = 0
 		}
-		if w.edges[lead] <= most {
+		if w.Part.Rank(w.edges[:lead+1]); w.edges[lead] <= most {
 			if dst = w.appendMargin(dst[:tail], w.edges[:lead+1]); len(dst) <= limit || lead == 0 {
 				break
 			}
@@ -81,7 +84,7 @@ func firstGuess(at place) byte {
 	return startHigh
 }
 
-// appendMargin appends the number of buckets, the size of each, and their points.
+// appendMargin appends the number of buckets, the size of each, and their points. The edges must be ranks.
 func (w *Worker) appendMargin(dst []byte, edges []int) []byte {
 	n := len(edges) - 1
 	dst = appendInts(dst, n)
