@@ -16,17 +16,32 @@ func TestTimeSetLacksExactlyTheAbsentTimes(t *testing.T) {
 	for seed := range uint64(300) {
 		rng := rand.New(rand.NewPCG(seed, 0))
 		times := slices.DeleteFunc(slices.Clone(all), func(int64) bool { return rng.Uint64N(300) < seed })
-		set := NewTimeSet(times)
+		grids, chosen := &TimeSet{Grids: gridsOf(times)}, NewTimeSet(times)
 		for _, at := range all {
 			for _, at := range []int64{at - 1, at, at + 1} {
-				if want := len(times) > 0 && !slices.Contains(times, at); set.Lacks([]int64{at}) != want && (set.Edges == nil || !want) {
-					t.Fatalf("seed %d: Lacks(%d) is not %v in %v", seed, at, want, set.Grids)
+				want := len(times) > 0 && !slices.Contains(times, at)
+				if grids.Lacks([]int64{at}) != want {
+					t.Fatalf("seed %d: Lacks(%d) is not %v in %v", seed, at, want, grids.Grids)
+				}
+				if got := chosen.Lacks([]int64{at}); got != want && (got || len(grids.Grids) <= 64) { // only spans may be in doubt
+					t.Fatalf("seed %d: Lacks(%d) is %v in %+v", seed, at, got, chosen)
 				}
 			}
 		}
 		if !Includes(all, times) || Includes(times, all) != (len(times) == len(all)) {
 			t.Fatalf("seed %d: Includes is wrong on %v", seed, times)
 		}
+	}
+}
+
+func TestTimesThatTakeTooManyGridsAreAllHeld(t *testing.T) {
+	var squares []int64
+	for k := range int64(3 * spanPoints * maxGrids) {
+		squares = append(squares, k*k)
+	}
+	set := NewTimeSet(squares)
+	if i := slices.IndexFunc(squares, func(at int64) bool { return set.Lacks([]int64{at}) }); i >= 0 {
+		t.Fatalf("the set lacks %d", squares[i])
 	}
 }
 

@@ -66,8 +66,10 @@ func TestColdSeriesKeepToTheirOwners(t *testing.T) {
 		if sent, _ := read(150*ms, 0, 0); sent[2] > 0 {
 			w.Failf("with one busy beside idle ones: %v", sent)
 		}
-		for range 20 { // the cluster's backlog is a moving mean
-			read(150*ms, 100*ms, 80*ms)
+		for range 5 { // the cluster's backlog is a moving mean, so the busiest owner sheds a few at first
+			if sent, hedges := read(150*ms, 100*ms, 80*ms); 2*sent[2] < idle[2] || hedges > 0 {
+				w.Failf("as the disks get busy: %v with %d hedges, and before %v", sent, hedges, idle)
+			}
 		}
 		if busy, hedges := read(150*ms, 100*ms, 80*ms); busy != idle || hedges > 0 || peers.CountDown() > 0 {
 			w.Failf("on busy disks: %v with %d hedges, want %v", busy, hedges, idle)
