@@ -46,7 +46,7 @@ func (c *localCmd) Run(ctx context.Context) error {
 	others.Dir, others.Fault = filepath.Join(c.Dir, "faults"), c.Faults()
 	others.CoreEach = false
 	overloads.Dir, overloads.From, overloads.Direct = filepath.Join(c.Dir, "overloads"), "", true
-	overloads.Long, overloads.Cold = false, false
+	overloads.Long, overloads.Cold, overloads.Wide = false, false, false
 	overloads.Fault = slices.DeleteFunc(overloads.Faults(), func(name string) bool { return !rig.IsOverload(name) })
 	if len(overloads.Fault) == 0 {
 		return others.Run(ctx)
@@ -90,7 +90,7 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 	return c.tellSources(ctx, &cluster)
 }
 
-// tellSources says how much of the answers came from stored levels and from the disks.
+// tellSources says how much of the answers came from stored levels and from the disks, and how many writes took a hub.
 func (c *localCmd) tellSources(ctx context.Context, cluster *rig.Cluster) error {
 	if c.Long && cluster.Client.Grid.Load() {
 		for _, source := range []string{"levels", "both", "slices"} {
@@ -100,6 +100,13 @@ func (c *localCmd) tellSources(ctx context.Context, cluster *rig.Cluster) error 
 			}
 			fmt.Fprintln(os.Stderr, lines, "series were answered by", source, "since the nodes last started")
 		}
+	}
+	if c.Wide {
+		parts, err := cluster.Total(ctx, "shardline_hub_parts_total")
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(os.Stderr, parts, "parts were stored by way of hubs since the nodes last started")
 	}
 	if !c.Cold {
 		return nil

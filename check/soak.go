@@ -98,7 +98,7 @@ func (c *soakCmd) round(ctx context.Context, cluster *rig.Cluster, number int) e
 	defer cancel()
 	loading, stop := context.WithTimeout(ctx, c.Round)
 	defer stop()
-	errs := make([]error, len(benches)+2)
+	errs := make([]error, len(benches)+3)
 	var jobs sync.WaitGroup
 	for i, flags := range benches {
 		args := fmt.Sprintf("bench %s --seed %d --slice %v --duration %v --workers 1 --no-seal", flags, number, c.Slice, c.Round/2)
@@ -107,7 +107,7 @@ func (c *soakCmd) round(ctx context.Context, cluster *rig.Cluster, number int) e
 	jobs.Go(func() { errs[len(benches)] = c.backUpWhile(ctx, loading, cluster) })
 	jobs.Go(func() { errs[len(benches)+1] = c.checkWhile(ctx, loading, cluster.Client, number) })
 	jobs.Wait()
-	errs = append(errs, cluster.Operate(ctx, "admin", "delete", `{__name__!=""}`, "--yes"))
+	errs[len(benches)+2] = cluster.Operate(ctx, "admin", "delete", `{__name__!=""}`, "--yes")
 	time.Sleep(settle)
 	return errors.Join(errs...)
 }

@@ -1,6 +1,6 @@
 // Package history is the record of a check: every request, its answer, and the faults around them.
 //
-// Series come in boards. No request touches two boards, so each board can be judged by itself: an order
+// Series come in boards. No Op touches two boards, so each board can be judged by itself: an order
 // that respects real time exists for the whole history if one exists for each board.
 package history
 

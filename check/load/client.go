@@ -38,6 +38,8 @@ type Client struct {
 	Grid atomic.Bool
 	// Upgraded is set if the run begins on another release, which need not refuse what this one does.
 	Upgraded bool
+	// Wide makes each write in line protocol cover dozens of devices.
+	Wide bool
 	// Command runs the shardline program, and Backups is a store for it. With both, the load has long series.
 	Command func(ctx context.Context, args ...string) error
 	Backups string

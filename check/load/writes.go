@@ -26,6 +26,15 @@ type request struct {
 
 // prepare makes a batch of some points, and of rivals for the contested ones.
 func (l *Load) prepare(b *board, kind history.Kind, points, contested []history.Point) request {
+	r := l.encode(b, kind, points, contested)
+	if !r.Old {
+		b.remember(&b.made, r.Batch)
+	}
+	return r
+}
+
+// encode is prepare, but no other batch will contest these points.
+func (l *Load) encode(b *board, kind history.Kind, points, contested []history.Point) request {
 	batch := &history.Batch{ID: int(l.lastBatch.Add(1)), Board: b.id}
 	batch.Points = append(points, rival(contested, batch.ID)...)
 	batch.Old = history.Aging(b.id) && batch.Points[0].T < history.Horizon
@@ -43,9 +52,6 @@ func (l *Load) prepare(b *board, kind history.Kind, points, contested []history.
 		r.body = b.lineProtocol(batch.Points)
 	}
 	l.client.Record.Batch(batch)
-	if !batch.Old {
-		b.remember(&b.made, batch)
-	}
 	return r
 }
 
@@ -61,7 +67,12 @@ func (l *Load) attempt(r request) bool {
 		header.Set("Content-Type", "application/x-protobuf")
 		header.Set("Content-Encoding", "snappy")
 	}
-	l.client.send(l.client.pick(), r.board.naming, op, path, header, r.body)
+	var escorts []request
+	if l.client.Wide && r.kind == history.Write {
+		escorts = l.escorts()
+	}
+	l.client.send(l.client.pick(), r.board.naming, op, path, header, withEscorts(r.body, escorts))
+	l.recordEscorts(escorts, op)
 	return op.Acknowledged()
 }
 

@@ -38,6 +38,7 @@ type Options struct {
 	Tmpfs    bool          `help:"Give each node an ext4 disk in memory, which can fill up, fail and lose power. Only for root on Linux."`
 	Long     bool          `help:"Add series that are long enough for tiers, with deletes, expiry and restores. They need a --slice of 24h or more."`
 	Cold     bool          `help:"Give the nodes next to no cache for their slice files."`
+	Wide     bool          `help:"Make writes cover dozens of devices. From 32 nodes on, those go by way of hubs."`
 	CoreEach bool          `help:"In overloads, give each node a core of its own, in place of two for all."`
 	// Direct leaves out the relay that cuts need. It runs in this process, where a flood would delay heartbeats.
 	Direct bool   `kong:"-"`
@@ -71,7 +72,7 @@ type node struct {
 
 // Start creates a cluster. Even if it fails, the caller must call Stop.
 func (c *Cluster) Start(ctx context.Context, opts Options, record *history.Recorder) error {
-	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record}, map[int]attachment{}
+	c.opts, c.Client, c.network.running = opts, &load.Client{Record: record, Wide: opts.Wide}, map[int]attachment{}
 	c.Client.Earlier.Store(opts.From != "")
 	c.Client.Grid.Store(opts.From == "" && opts.Previous == "")
 	c.Client.Upgraded = opts.From != "" || opts.Previous != ""

@@ -196,7 +196,7 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Leaders = &leaders.Client{Runtime: cfg.Runtime, Control: n.Control, Router: router, Log: cfg.Log, FloorDelay: n.Home.Tuning.FloorDelay}
 	n.Writer = write.New(write.Config{
-		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control,
+		Runtime: cfg.Runtime, Net: router.Network(), Router: router, Control: n.Control, Metrics: cfg.Metrics,
 		BulkPoints: n.Home.Tuning.BulkPoints, HubParts: n.Home.Tuning.HubParts,
 	})
 	n.Repair = repair.New(repair.Config{

@@ -6,6 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -23,6 +26,7 @@ type Config struct {
 	Net        rpc.Network
 	Router     *route.Router
 	Control    *control.Client
+	Metrics    prometheus.Registerer
 	BulkPoints int // a part this large may take long to store, and so travels alone
 	HubParts   int // so many small parts for one block of groups go by way of its hub
 }
@@ -32,6 +36,7 @@ type Client struct {
 	cfg                 Config
 	live, backfill, hub platform
 	took                atomic.Int64 // by the last write that ended, for each of its parts
+	hubParts            prometheus.Counter
 }
 
 // New returns a Client, which also serves other nodes as a hub.
@@ -42,6 +47,9 @@ func New(cfg Config) *Client {
 		backfill: platform{crowd: backfillCrowd, shortest: shortestTick, longest: tick, patience: tick / 2},
 		hub:      platform{crowd: liveCrowd, shortest: shortestTick, longest: hubTick, patience: hubTick},
 	}
+	c.hubParts = promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+		Name: "shardline_hub_parts_total", Help: "Parts of writes that this node has stored as a hub.",
+	})
 	cfg.Net.Handle(hubMethod, c.serveHub)
 	return c
 }

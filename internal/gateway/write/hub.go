@@ -131,6 +131,9 @@ func (c *Client) serveHub(ctx context.Context, _ cluster.NodeID, request []byte)
 	reply := msgp.AppendBool(nil, c.cover(ctx, parcels) == nil)
 	for i := range parcels {
 		reply = home.AppendReceipt(reply, parcels[i].receipt)
+		if parcels[i].receipt != nil {
+			c.hubParts.Inc()
+		}
 	}
 	return reply, nil
 }
