@@ -83,7 +83,8 @@ peak)
   flood 90 "bulk" --fleet walk --devices 4000 --end "$(rfc3339 0)" --history 90d --workers 32
   ;;
 stop)
-  for file in "$DIR"/*.pid; do [[ ! -f $file ]] || stop_node "$(basename "$file" .pid)" KILL; done
+  for file in "$DIR"/*.pid; do [[ ! -f $file ]] || stop_node "$(basename "$file" .pid)" KILL & done
+  wait
   rm -r "$DIR"
   ;;
 esac

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -17,8 +18,8 @@ import (
 // What a device allows a node, which is Telegraf's default, and how long it goes on before it reports a failure.
 const uplinkTimeout, uplinkPatience = 5 * time.Second, 30 * time.Second
 
-// uplink is a device's own connection to one node. Like a simple sender it checks nobody's health: it goes on to the
-// next node when a request fails.
+// uplink is a device's own connection to one node. Like a simple sender it checks nobody's health: it goes on to any
+// other node when a request fails. If all took the next in order, a rolling restart would herd the whole fleet onto one.
 type uplink struct {
 	target    *Target
 	transport *http.Transport
@@ -39,7 +40,7 @@ func (u *uplink) write(ctx context.Context, lines []byte) (client.WriteResult, e
 		if !again || ctx.Err() != nil || time.Since(began) > uplinkPatience {
 			return result, err
 		}
-		u.node.CompareAndSwap(node, node+1)
+		u.node.CompareAndSwap(node, node+1+rand.Int64N(int64(max(1, len(u.target.urls)-1))))
 		u.transport.CloseIdleConnections()
 		if failures > 0 {
 			sleepUntil(ctx, time.Now().Add(time.Second))
