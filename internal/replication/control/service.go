@@ -29,6 +29,7 @@ type Service struct {
 
 	mu     locks.Mutex[Service]
 	heard  map[cluster.NodeID]sighting
+	met    []time.Duration  // when each node was first seen in the topology
 	absent []cluster.NodeID // as the warden last found them; replaced, never changed
 	since  time.Duration    // silence before this moment does not count, as this node was not listening
 }
@@ -155,7 +156,16 @@ func (s *Service) silences(context.Context, *rpc.Empty) (*silences, error) {
 	defer s.mu.Unlock()
 	reply, now := new(silences), s.cfg.Runtime.Now()
 	for _, n := range t.Nodes {
-		reply.Nanos = append(reply.Nanos, int64(now-max(s.heard[n.ID].at, s.since)))
+		reply.Nanos = append(reply.Nanos, int64(s.silence(n.ID, now)))
 	}
 	return reply, nil
+}
+
+// silence returns how long this leader has waited for a member's heartbeat. A newcomer owes none from before it joined.
+// It needs s.mu.
+func (s *Service) silence(id cluster.NodeID, now time.Duration) time.Duration {
+	for len(s.met) < int(id) {
+		s.met = append(s.met, now)
+	}
+	return now - max(s.heard[id].at, s.met[id-1], s.since)
 }

@@ -255,6 +255,34 @@ func TestAllLearnWhoseHeartbeatsAreOverdue(t *testing.T) {
 	})
 }
 
+// The warden can look between a node's joining and its first heartbeat.
+func TestANewcomerIsDeadOnlyAfterASilenceOfItsOwn(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, func(r *rig) {
+			for _, m := range r.Machines {
+				s := r.services[m.ID]
+				m.Process.Go(func() { s.Run(context.Background()) })
+				m.Process.Go(func() { s.client.Run(context.Background()) })
+			}
+			r.Sleep(DefaultDeadAfter + 5*time.Second)
+			m := r.Any()
+			c := r.services[m.ID].client
+			m.Process.Go(func() {
+				r.Must(c.Edit(context.Background(), func(t *cluster.Topology) error {
+					Join(t, cluster.Node{Name: "new", Domain: "0"})
+					return nil
+				}))
+			})
+			for _, want := range []cluster.NodeState{cluster.Active, cluster.Dead} {
+				r.Sleep(DefaultDeadAfter * 2 / 3)
+				if n, _ := c.Topology().Named("new"); n.State != want {
+					r.Must(fmt.Errorf("the newcomer is %v, want %v", n.State, want))
+				}
+			}
+		})
+	})
+}
+
 // raise returns the least cut that covers both arguments.
 func raise(cut cluster.Cut, positions []cluster.Position) cluster.Cut {
 	s := state{cut: cut, labeled: cut}

@@ -74,7 +74,7 @@ func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
 	s.absent = nil
 	now := s.cfg.Runtime.Now()
 	for _, n := range t.Nodes {
-		if n.State != cluster.Removed && now-max(s.heard[n.ID].at, s.since) > 2*heartbeatPeriod(t) {
+		if n.State != cluster.Removed && s.silence(n.ID, now) > 2*heartbeatPeriod(t) {
 			s.absent = append(s.absent, n.ID)
 		}
 	}
@@ -140,7 +140,7 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 			if seen.term != term { // it may have told another leader of an older release since
 				t.Nodes[i].Newest = n.Newest
 			}
-		} else if n.State == cluster.Active && now-max(seen.at, s.since) > limit {
+		} else if n.State == cluster.Active && s.silence(n.ID, now) > limit {
 			t.Nodes[i].State = cluster.Dead
 		}
 		changed = changed || t.Nodes[i] != n
