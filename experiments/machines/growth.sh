@@ -5,30 +5,23 @@
 #   growth.sh born HOST                  start all nodes at once instead
 #   growth.sh peak HOST TIME             from then on, write as fast as the cluster answers
 #   growth.sh stop HOST                  end the nodes and remove their data
+# shellcheck source=experiments/machines/lib.sh
 . "$(dirname "$0")/lib.sh"
-nodes=${NODES:-100} port=${PORT:-8400} zero=${3:-$EPOCHSECONDS}
-
-address() { echo "${servers[$1 % ${#servers[@]}]}:$((port + 2 * $1 + ${2:-0}))"; } # NODE, and 1 for the port of other nodes
-addresses() { for ((i = 0; i < $1; i++)); do address "$i"; done; }
-urls() { addresses "$1" | paste -sd,; }
+nodes=${NODES:-100}
 SHARDLINE_URL=$(urls 3)
 export SHARDLINE_URL
-state() { "$shardline" status --json 2>/dev/null | jq -c '{nodes: (.nodes | length), groups, wanted_groups, moving, problems}' || true; }
+
 settle() {
-  until now=$(state) && say "$now" && jq -en "${now:-null} | .nodes == $nodes and .groups == .wanted_groups and .moving == 0 and .problems == []" >/dev/null; do
+  until now=$(status) && say "$(jq -c '{nodes: (.nodes | length), groups, moving, problems}' <<<"$now")" &&
+    holds "(.nodes | length) == $nodes and .groups == .wanted_groups and .moving == 0 and .problems == []" <<<"$now"; do
     sleep 5
   done
 }
 
 start() { # FROM TO
-  local i
-  for ((i = $1; i < $2; i++)); do
-    ((i % ${#servers[@]} == server)) || continue
-    start_node "n$i" --name "n$i" --failure-domain "n$i" --cores 1 --memory "${MEMORY:-2GiB}" --http ":$((port + 2 * i))" \
-      --listen ":$((port + 2 * i + 1))" --advertise "$(address "$i" 1)" --seed "$(address 0 1),$(address 1 1),$(address 2 1)"
-  done
+  local node
+  for ((node = $1; node < $2; node++)); do start_node "$node" --cores 1 --memory "${MEMORY:-2GiB}"; done
 }
-create() { until "$shardline" create --nodes "$@"; do sleep 1; done; }
 
 # watch keeps dashboards and writes going to the first three nodes, with no second try, for 10 minutes.
 watch() {
@@ -40,7 +33,7 @@ watch() {
   settle
   wait $! || true
   tail -n 3 "$LOGS/bench.txt"
-  awk -F, 'NR > 1 {n++; if ($4 > most) most = $4} NR > 1 && $5 != "" {failed++; print}
+  awk -F, '$1 !~ /^healthy/ {next} {n++; if ($4 > most) most = $4} $5 != "" {failed++; print}
     END {printf "%d requests, %d failed, slowest %d ms\n", n, failed, most}' "$DIR/requests.csv"
 }
 
@@ -82,9 +75,5 @@ peak)
   flood 45 "5,000 points of one device" --fleet scada --devices 1000 --end "$(rfc3339 0)" --history 1d --traffic posts --write-every 67s --lines oldest --workers 128
   flood 90 "bulk" --fleet walk --devices 4000 --end "$(rfc3339 0)" --history 90d --workers 32
   ;;
-stop)
-  for file in "$DIR"/*.pid; do [[ ! -f $file ]] || stop_node "$(basename "$file" .pid)" KILL & done
-  wait
-  rm -r "$DIR"
-  ;;
+stop) stop_all ;;
 esac

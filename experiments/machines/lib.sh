@@ -1,10 +1,11 @@
-# What the scripts of this folder share. Each runs on every machine at once, as SCRIPT STEP HOST ..., and docs/benchmarks.md
+# shellcheck shell=bash
+# What the scripts of this folder share. Each runs on every machine at once, as SCRIPT STEP HOST [TIME], and docs/benchmarks.md
 # says how. HOST is the machine's own name in SERVERS or GENERATORS, which list names with spaces between them.
 set -euo pipefail
 : "${SHARDLINE_SECRET:?}" "${SHARDLINE_WRITE_TOKEN:?}" "${DIR:?}" "${LOGS:?}"
-shardline=${SHARDLINE:-shardline} host=$2
-read -ra servers <<<"$SERVERS"
-read -ra generators <<<"$GENERATORS"
+shardline=${SHARDLINE:-shardline} port=${PORT:-8400} host=$2 zero=${3:-$EPOCHSECONDS}
+read -ra servers <<<"${SERVERS:?}"
+read -ra generators <<<"${GENERATORS:?}"
 mkdir -p "$DIR" "$LOGS"
 ulimit -n "$(ulimit -Hn)"
 
@@ -16,22 +17,39 @@ place() { # NAME... prints this machine's index among them, or -1
 server=$(place "${servers[@]}") generator=$(place "${generators[@]}")
 part=$generator/${#generators[@]}
 
+# Nodes are numbered, and dealt out to the servers in turn.
+address() { echo "${servers[$1 % ${#servers[@]}]}:$((port + 2 * $1 + ${2:-0}))"; } # NODE, and 1 for the port of other nodes
+addresses() { for ((i = 0; i < $1; i++)); do address "$i"; done; }
+urls() { addresses "$1" | paste -sd,; }
+
 get() { curl -sfm 5 -H "Authorization: Bearer $SHARDLINE_WRITE_TOKEN" "$@"; }
 metric() { get "$1/metrics" | awk -v name="$2" 'index($1, name) == 1 {sum += $NF} END {printf "%.0f\n", sum}'; } # ADDRESS NAME
+status() { "$shardline" status --json 2>/dev/null || true; }
+holds() { jq -en "input | $1" >/dev/null 2>&1; } # CONDITION, of a status
+create() { until "$shardline" create --nodes "$@"; do sleep 1; done; }
+bench() { "$shardline" bench --part "$part" "$@"; }
 
-# Times count in seconds from $zero, a Unix time.
+# Times count in seconds from TIME, a Unix time.
 at() { sleep $((zero + $1 > EPOCHSECONDS ? zero + $1 - EPOCHSECONDS : 0)); }
 rfc3339() { date -u -d "@$((zero + $1))" +%FT%TZ; }
 say() { echo "$((EPOCHSECONDS - zero)) s: $*"; }
 
-# start_node NAME FLAG... runs a node in the background. Its log is kept across restarts.
+# start_node NODE FLAG... runs a node in the background, if it belongs on this machine. Its log is kept across restarts.
 start_node() {
-  "$shardline" node --dir "$DIR/$1" "${@:2}" >>"$LOGS/$1.log" 2>&1 &
-  echo $! >"$DIR/$1.pid"
+  (($1 % ${#servers[@]} == server)) || return 0
+  "$shardline" node --dir "$DIR/n$1" --name "n$1" --failure-domain "n$1" --http "$(address "$1")" --listen "$(address "$1" 1)" \
+    --seed "$(address 0 1),$(address 1 1),$(address 2 1)" "${@:2}" >>"$LOGS/n$1.log" 2>&1 &
+  echo $! >"$DIR/n$1.pid"
 }
-stop_node() { # NAME SIGNAL
+stop_node() { # NODE SIGNAL
   local pid
-  pid=$(<"$DIR/$1.pid")
-  rm "$DIR/$1.pid"
-  if kill -s "$2" "$pid"; then tail --pid "$pid" -s 0.1 -f /dev/null; else echo "$1 had ended by itself"; fi
+  pid=$(<"$DIR/n$1.pid")
+  rm "$DIR/n$1.pid"
+  if kill -s "$2" "$pid"; then tail --pid "$pid" -s 0.1 -f /dev/null; else echo "node $1 had ended by itself"; fi
+}
+stop_all() {
+  local file
+  for file in "$DIR"/n*.pid; do [[ ! -f $file ]] || stop_node "$(basename "${file##*/n}" .pid)" KILL & done
+  wait
+  rm -r "$DIR"
 }

@@ -1,81 +1,96 @@
 #!/usr/bin/env bash
-# Runs the whole job across the close of a window. See lib.sh.
+# Runs the whole job across the close of a window, with one node on each server. See lib.sh.
 #
-#   whole-job.sh load HOST         start the cluster, and load the history
-#   whole-job.sh job HOST TIME     the job, around the Unix time at which a window closes
+#   whole-job.sh load HOST TIME    start a cluster of which a window closes at that Unix time, and load the history
+#   whole-job.sh job HOST TIME     the job, around that time
+#   whole-job.sh stop HOST         end the node and remove its data
 #   whole-job.sh report FILE...    on any one machine: pool the generators' files named "waits"
 
-# report prints each class's p99 for each minute and for the whole run, and then the errors.
+# report prints each class's p99 for each period and for the whole run, and then the errors.
 report() {
   awk '$1 == "wait" {print; $2 = "all"; print}' "$@" | sort -k2,2 -k3,3 -k4,4nr | awk '
     function flush(  i, above) {
-      for (i = 1; (above += count[i]) <= total / 100; i++);
-      printf "%-6s %-8s %9d requests, p99 %5d ms, slowest %5d\n", minute, class, total, ms[i], ms[1]
+      for (i = 1; i < n && (above += count[i]) <= total / 100; i++);
+      printf "%-9s %-8s %9d requests, p99 %5d ms, slowest %5d\n", period, class, total, ms[i], ms[1]
       n = total = 0
     }
-    n && ($2 != minute || $3 != class) {flush()}
-    {minute = $2; class = $3; ms[++n] = $4; total += count[n] = $5}
+    n && ($2 != period || $3 != class) {flush()}
+    {period = $2; class = $3; ms[++n] = $4; total += count[n] = $5}
     END {flush()}'
   grep -h ^error "$@" || echo "no request failed"
 }
 [[ $1 != report ]] || { report "${@:2}"; exit; }
 
+# shellcheck source=experiments/machines/lib.sh
 . "$(dirname "$0")/lib.sh"
-zero=${3:-$EPOCHSECONDS} slice=${SLICE:-168h} last=$((${#servers[@]} - 1))
-SHARDLINE_URL=$(printf '%s:8400\n' "${servers[@]}" | paste -sd,)
+days=${DAYS:-90} before=${BEFORE:-240} after=${AFTER:-360} period=${PERIOD:-60} last=$((${#servers[@]} - 1))
+SHARDLINE_URL=$(urls ${#servers[@]})
 export SHARDLINE_URL
-bench=("$shardline" bench --url "$SHARDLINE_URL" --slice "$slice" --no-seal)
+
+# Windows count from 1970. These are a few minutes over a week long, so that one ends within 3 ms of TIME.
+slice=$((zero * 1000000 / (zero / (7 * 86400))))us
+common=(--url "$SHARDLINE_URL" --slice "$slice" --no-seal)
 history=(--fleet scada --devices "${TURBINES:-40}")
 live=(--fleet mixed --devices "${POSTERS:-40000}" --traffic posts --history 0)
 
-ready() { until get "$1:8400/ready" >/dev/null; do sleep 0.5; done; }
-start() {
-  start_node node --http :8400 --listen :8401 --advertise "$host:8401" --failure-domain "$host" \
-    --seed "${servers[0]}:8401,${servers[1]}:8401,${servers[2]}:8401" --memory 4GiB --cache "${CACHE:-100MiB}"
-}
+ready() { until get "$(address "$1")/ready" >/dev/null; do sleep 0.2; done; }
+start() { start_node "$server" --memory "${MEMORY:-4GiB}" --cache "${CACHE:-100MiB}" --cores "${CORES:-$(nproc)}"; }
 
 load() {
-  local machines=("${servers[@]}" "${generators[@]}")
   if ((server >= 0)); then start; fi
-  if ((generator == 0)); then until "$shardline" create --nodes ${#servers[@]} --slice "$slice"; do sleep 1; done; fi
-  for name in "${servers[@]}"; do ready "$name"; done
-  "${bench[@]}" "${history[@]}" --history 102d --part "$(place "${machines[@]}")/${#machines[@]}" --workers 3 --load-only
+  ((generator >= 0)) || return 0
+  if ((generator == 0)); then create ${#servers[@]} --slice "$slice"; fi
+  for ((node = 0; node <= last; node++)); do ready "$node"; done
+  bench "${common[@]}" "${history[@]}" --history "$((days + 12))d" --workers "${WORKERS:-8}" --load-only >"$LOGS/load.txt" 2>&1
+  say loaded
 }
 
-# serve loses the last server with its disk just before the close. While its copies are rebuilt, the others restart in turn.
+# serve loses the last server with its disk, so that it is declared dead just before the close. As soon as every group
+# has three replicas again, and while the files are still being copied, the others restart in turn.
 serve() {
   if ((server == last)); then
-    at -20 && stop_node node KILL && say lost && rm -r "$DIR/node"
+    at -35 && stop_node "$server" KILL && say lost && rm -r "$DIR/n$server"
     return
   fi
-  at 45
-  if ((server > 0)); then
-    until (($(metric "${servers[server - 1]}:8400" process_start_time_seconds) > zero)); do sleep 0.5; done
-    ready "${servers[server - 1]}"
+  at 0
+  if ((server == 0)); then
+    until status | holds 'all(.group_list[]; .running >= 3)'; do sleep 1; done
+  else
+    until (($(metric "$(address $((server - 1)))" process_start_time_seconds) >= zero)); do sleep 0.5; done
+    ready $((server - 1))
   fi
-  say restarting && stop_node node TERM && start && ready "$host" && say ready
+  say restarting && stop_node "$server" TERM && start && ready "$server" && say ready
 }
 
-# offer runs one generator from BEFORE seconds before the close until AFTER seconds after it.
+# offer runs one generator from BEFORE seconds before the close until AFTER seconds after it. Its first period warms up.
 offer() { # NAME FLAG...
-  local before=${BEFORE:-240} after=${AFTER:-360}
-  "${bench[@]}" "${@:2}" --part "$part" --start-at "$(rfc3339 "-$before")" --warm-up 1m --duration 1m \
-    --windows $(((before + after) / 60 - 1)) --requests "$DIR/$1.csv" >"$LOGS/$1.txt" 2>&1 || say "$1 failed"
+  bench "${common[@]}" "${@:2}" --start-at "$(rfc3339 "-$before")" --warm-up "${period}s" --duration "${period}s" \
+    --windows $(((before + after) / period - 1)) --requests "$DIR/$1.csv" >"$LOGS/$1.txt" 2>&1 || say "$1 failed: $(tail -n 1 "$LOGS/$1.txt")"
+}
+
+# direct starts the expiry at the close, and notes the background work that is left.
+direct() {
+  local t
+  for ((t = -before; t < after; t += period)); do
+    at "$t"
+    if ((t <= 0 && t + period > 0)); then at 0 && "$shardline" admin retention --yes --keep "$((days + 1))d" >/dev/null && say "11 days expire"; fi
+    say "$(status | jq -c '{unfinished_bytes, unsummed_files, short: ([.group_list[].short_files] | add), files: ([.group_list[].files] | add)}')"
+  done
 }
 
 generate() {
-  if ((generator == 0)); then "$shardline" admin retention --keep forever; fi
-  offer history "${history[@]}" --history 90d --uniform --rate "$(awk "BEGIN {print 70 / ${#generators[@]}}")" &
+  offer history "${history[@]}" --history "${days}d" --uniform --rate "$(awk "BEGIN {print ${RATE:-70} / ${#generators[@]}}")" &
   offer live "${live[@]}" --class 2m:97,2mx200:3 --rate 2 &
-  if ((generator == 0)); then at 0 && "$shardline" admin retention --keep 91d && say "11 days expire"; fi
+  if ((generator == 0)); then direct; fi
   wait
-  awk -F, 'FNR > 1 {
+  awk -F, -v before="$before" -v period="$period" '$1 ~ /^healthy/ {
     if ($5 != "") print "error", $0
-    n[substr($3, 12, 5) " " ($2 == "writes" && FILENAME ~ /live.csv$/ ? "posts" : $2) " " int($4 / 10 + 1) * 10]++
+    n[sprintf("%02d:%+ds", substr($1, 9), substr($1, 9) * period - before) " " ($2 == "writes" && FILENAME ~ /live.csv$/ ? "posts" : $2) " " int($4 / 10 + 1) * 10]++
   } END {for (key in n) print "wait", key, n[key]}' "$DIR"/{history,live}.csv >"$LOGS/waits"
 }
 
 case $1 in
 load) load ;;
 job) if ((server >= 0)); then serve; else generate; fi ;;
+stop) stop_all ;;
 esac
