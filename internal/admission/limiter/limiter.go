@@ -23,6 +23,9 @@ var (
 
 const longAgo = time.Duration(math.MinInt64 / 2)
 
+// look is how often a waiter looks. Nothing wakes it when the heap or the nodes have room again, or an outage ends.
+const look = 50 * time.Millisecond
+
 // Request asks a Limiter for a turn.
 type Request struct {
 	Client  string
@@ -146,7 +149,6 @@ func (p *Permit) deadline(now time.Duration) time.Duration {
 // wait queues a Permit that has no place. After an error it holds what it held before.
 // If the request has to wait behind more than a few, it calls beforeLongWait first, unless that is nil.
 func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
-	const look = 50 * time.Millisecond // nothing wakes a waiter when the heap or the nodes have room again, or an outage ends
 	l, c := p.l, p.class()
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -34,6 +34,9 @@ func (p *Permit) class() *class { return &p.l.classes[p.Class()] }
 func (p *Permit) start() {
 	p.since, p.waited, p.allowed = p.l.rt.Now(), 0, 0
 	p.class().started++
+	if p.l.RunTime > 0 {
+		p.class().habit.note(p, p.since)
+	}
 	p.setRunning(true)
 	p.setBytes(p.req.Cost.Bytes)
 	p.heed(p.queued()) // with a RunTime, those that run may be late before any has ended

@@ -26,6 +26,7 @@ type class struct {
 	met            time.Duration // the queue that a request has last met
 	lateAt         time.Duration // when one was last over its target
 	queue, askedAt time.Duration // see Limiter.Queue
+	habit          habit
 
 	overloadEnds     time.Duration // zero if there is none
 	started, refused int           // since that was set
@@ -59,7 +60,7 @@ func (c *class) refuse(now time.Duration) {
 	if !c.overloaded(now) {
 		c.overloadEnds, c.started = now+tuning.Calm, 0
 	}
-	c.refused++
+	c.refused, c.habit = c.refused+1, habit{}
 }
 
 // full reports whether an overloaded class has as many waiters as it needs to keep its places taken.
@@ -70,6 +71,8 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	switch {
 	case p.req.Cost.Stream: // it takes only what others leave
 		return c.work < c.limit && now-p.req.Began >= tuning.RestFactor*min(c.met-tuning.StreamTarget, tuning.Jam)
+	case c.work >= c.limit && c.habit.allows(c.work, now):
+		return true
 	case p.modest:
 		return c.work < 2*c.limit || c.modest <= few
 	}

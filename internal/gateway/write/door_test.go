@@ -113,6 +113,47 @@ func TestABurstAndATakeOverRefuseNoWrite(t *testing.T) {
 	})
 }
 
+// Writes take 1.5 s for a while, however many are in flight. Refusing some would make none of the others quicker.
+func TestASlowdownRefusesNoneOfTheUsualWrites(t *testing.T) {
+	for _, every := range []time.Duration{120 * time.Millisecond, 5 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			r, takes := new(doorRun), 20*time.Millisecond
+			r.door = NewDoor(bubble{sched.Real, time.Now()}, 1, prometheus.NewRegistry(), func(context.Context, []batch.Part) ([]batch.Outcome, error) {
+				time.Sleep(takes)
+				return nil, nil
+			})
+			writes := int(30 * time.Second / every)
+			r.offer(t, writes, every)
+			takes = 1500 * time.Millisecond
+			r.offer(t, writes, every)
+			if r.stored != 2*writes {
+				t.Errorf("at one every %v, %d of %d were stored", every, r.stored, 2*writes)
+			}
+		})
+	}
+}
+
+// A habit of four fifths of the capacity must not let an excess queue in the cluster for long.
+func TestAnExcessAfterAHabitIsShed(t *testing.T) {
+	const each = 10 * time.Millisecond
+	for _, c := range []struct{ every, firstQueue time.Duration }{{each / 3, time.Second}, {each * 5 / 6, 2200 * time.Millisecond}} {
+		synctest.Test(t, func(t *testing.T) {
+			r := newDoorRun(each)
+			r.offer(t, 4000, each*5/4)
+			var first time.Duration
+			time.AfterFunc(20*time.Second, func() {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				first, r.longestQueue = r.longestQueue, 0
+			})
+			r.offer(t, int(time.Minute/c.every), c.every)
+			if first > c.firstQueue || r.longestQueue > time.Second || r.stored < 4000+5900 {
+				t.Errorf("at one every %v, the cluster's queue was %v and later %v, and %d were stored", c.every, first, r.longestQueue, r.stored)
+			}
+		})
+	}
+}
+
 // Whatever the door has let in stands before other clients' requests.
 func TestAFloodsFirstWaveWaitsAtTheDoor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
