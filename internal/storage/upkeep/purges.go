@@ -37,6 +37,10 @@ func (p *purges) allowed(now time.Duration, floor uint64) bool {
 	return int64(now) >= p.notBefore.Load() && kept < max(p.limit, purgeAnyway)
 }
 
-func (p *purges) note(st *state.State, points int64) {
+func (p *purges) note(st *state.State, points, filePoints int64) {
 	p.recent, p.limit = append(p.recent, purged{st.Stats().LastChange, points}), st.SealedPoints()/purgeShare
+	// Groups split in order, so all wait for this one. A few small files should not take a minute each.
+	if p.limit < filePoints && st.KeepsForeignRuns() {
+		p.limit = filePoints
+	}
 }

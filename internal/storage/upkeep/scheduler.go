@@ -188,7 +188,7 @@ func (s *Scheduler) collect(l *lane) {
 	w.stale, w.running = true, slices.DeleteFunc(w.running, func(other *task) bool { return other == t })
 	switch {
 	case err == nil && t.kind == purge:
-		s.purges.note(s.state, pointsOf(t.files))
+		s.purges.note(s.state, pointsOf(t.files), int64(s.FilePoints))
 	case err == nil:
 		w.done(t)
 	default:
