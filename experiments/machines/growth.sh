@@ -37,9 +37,6 @@ watch() {
     END {printf "%d requests, %d failed, slowest %d ms\n", n, failed, most}' "$DIR/requests.csv"
 }
 
-# total prints a metric's sum over all nodes.
-total() { { for a in $(addresses "$nodes"); do metric "$a" "$1" & done; wait; } | awk '{sum += $1} END {printf "%.0f", sum}'; }
-
 # flood writes for 30 s from a time on. The first generator counts what the nodes store in the last 20.
 flood() { # TIME NAME FLAG...
   at "$1"
@@ -47,9 +44,9 @@ flood() { # TIME NAME FLAG...
   if ((generator == 0)); then
     at $(($1 + 10))
     local points cpu
-    points=$(total shardline_http_points_total) cpu=$(total process_cpu_seconds_total)
+    points=$(total "$nodes" shardline_http_points_total) cpu=$(total "$nodes" process_cpu_seconds_total)
     at $(($1 + 30))
-    say "$2: $((($(total shardline_http_points_total) - points) / 20000)) thousand points/s, on $((($(total process_cpu_seconds_total) - cpu) / 20)) cores"
+    say "$2: $((($(total "$nodes" shardline_http_points_total) - points) / 20000)) thousand points/s, on $((($(total "$nodes" process_cpu_seconds_total) - cpu) / 20)) cores"
   fi
   wait
 }

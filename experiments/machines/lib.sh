@@ -24,6 +24,8 @@ urls() { addresses "$1" | paste -sd,; }
 
 get() { curl -sfm 5 -H "Authorization: Bearer $SHARDLINE_WRITE_TOKEN" "$@"; }
 metric() { get "$1/metrics" | awk -v name="$2" 'index($1, name) == 1 {sum += $NF} END {printf "%.0f\n", sum}'; } # ADDRESS NAME
+total() { { for a in $(addresses "$1"); do metric "$a" "$2" & done; wait; } | awk '{sum += $1} END {printf "%.0f", sum}'; } # NODES NAME
+ready() { until get "$(address "$1")/ready" >/dev/null; do sleep 0.2; done; }
 status() { "$shardline" status --json 2>/dev/null || true; }
 holds() { jq -en "input | $1" >/dev/null 2>&1; } # CONDITION, of a status
 create() { until "$shardline" create --nodes "$@"; do sleep 1; done; }

@@ -33,7 +33,6 @@ common=(--url "$SHARDLINE_URL" --slice "$slice" --no-seal)
 history=(--fleet scada --devices "${TURBINES:-40}")
 live=(--fleet mixed --devices "${POSTERS:-40000}" --traffic posts --history 0)
 
-ready() { until get "$(address "$1")/ready" >/dev/null; do sleep 0.2; done; }
 start() { start_node "$server" --memory "${MEMORY:-4GiB}" --cache "${CACHE:-100MiB}" --cores "${CORES:-$(nproc)}"; }
 
 load() {
