@@ -87,7 +87,7 @@ func (c *localCmd) record(ctx context.Context) (err error) {
 	if err := finish(ctx, l); err != nil {
 		return err
 	}
-	return c.tellSources(ctx, &cluster)
+	return errors.Join(c.tellSources(ctx, &cluster), cluster.Inspect(ctx))
 }
 
 // tellSources says how much of the answers came from stored levels and from the disks, and how many writes took a hub.

@@ -69,7 +69,7 @@ func (c *soakCmd) Run(ctx context.Context) (err error) {
 		fmt.Printf("BROKEN: %s\n", leak)
 		err = errBroken
 	}
-	return errors.Join(err, ctx.Err())
+	return errors.Join(err, ctx.Err(), cluster.Inspect(ctx))
 }
 
 // watch reads the nodes' gauges while a round runs.
