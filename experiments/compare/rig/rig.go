@@ -120,7 +120,7 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	load.LoadOnly, load.Progress = true, bench.ProgressBar("loading "+shape)
 	_, err = bench.Run(ctx, c.Target, load)
 	if err == nil {
-		err = c.waitFinished(ctx)
+		err = WaitFinished(ctx, c.Target)
 	}
 	o.NoLoad = true
 	if err == nil {
@@ -133,8 +133,8 @@ func (f *Flags) Start(ctx context.Context, shape string) (*Cluster, error) {
 	return c, nil
 }
 
-// waitFinished waits until the files have their tiers and side files, and the nodes are idle.
-func (c *Cluster) waitFinished(ctx context.Context) error {
+// WaitFinished waits until the files have their tiers and side files, and the nodes are idle.
+func WaitFinished(ctx context.Context, c *bench.Target) error {
 	node := admin.Client{URL: c.Local.URLs()[0]}
 	for {
 		if _, err := c.WaitIdle(ctx); err != nil {

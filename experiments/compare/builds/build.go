@@ -1,0 +1,136 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/experiments/compare/rig"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/tools/bench"
+)
+
+// build is the running cluster of one program.
+type build struct {
+	*bench.Target
+	gateways []*client.Client
+	asked    int
+}
+
+// spent is what some dashboards took.
+type spent struct {
+	cpu, wall                        time.Duration
+	dashboards, rounds, calls, moved int64
+}
+
+func (s *spent) add(o spent) {
+	*s = spent{s.cpu + o.cpu, s.wall + o.wall, s.dashboards + o.dashboards, s.rounds + o.rounds, s.calls + o.calls, s.moved + o.moved}
+}
+
+func (s *spent) each(total int64) float64 { return float64(total) / float64(s.dashboards) }
+
+// startAll returns the builds that must be closed, also with an error.
+func (c *command) startAll(ctx context.Context) ([]*build, error) {
+	builds := make([]*build, len(c.Binaries))
+	var group errgroup.Group
+	for i, binary := range c.Binaries {
+		opts := local.Options{Binary: binary, Nodes: c.Nodes, Dir: filepath.Join(c.Dir, filepath.Base(binary)), Memory: c.Memory << 30}
+		if c.Port > 0 {
+			opts.Port = c.Port + 2*c.Nodes*i
+		}
+		if len(c.Pin) > 0 {
+			opts.Args = []string{"--cores", "1"}
+		}
+		target, err := bench.Start(ctx, opts)
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		builds[i] = &build{Target: target}
+		group.Go(func() error { return c.prepare(ctx, builds[i]) })
+	}
+	err := group.Wait()
+	return slices.DeleteFunc(builds, func(b *build) bool { return b == nil }), err
+}
+
+func (c *command) prepare(ctx context.Context, b *build) error {
+	load := bench.DefaultOptions()
+	load.Fleet, load.History, load.End, load.LoadOnly = c.fleet, c.History, rig.End, true
+	if _, err := bench.Run(ctx, b.Target, load); err != nil {
+		return err
+	}
+	err := errors.Join(rig.WaitFinished(ctx, b.Target), b.Warm())
+	for i, node := range b.Local.Nodes() {
+		gateway, failed := client.New(client.Config{URLs: []string{node.URL()}})
+		b.gateways, err = append(b.gateways, gateway), errors.Join(err, failed)
+		if len(c.Pin) > 0 {
+			err = errors.Join(err, pin(node.PID, c.Pin[i]))
+		}
+	}
+	return err
+}
+
+// pin keeps a process's threads on one core. Later ones inherit that.
+func pin(pid, cpu int) error {
+	var set unix.CPUSet
+	set.Set(cpu)
+	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+	for _, thread := range threads {
+		id, _ := strconv.Atoi(thread.Name())
+		err = errors.Join(err, unix.SchedSetaffinity(id, &set))
+	}
+	return err
+}
+
+// answer sends the requests to the nodes in turn.
+func (b *build) answer(ctx context.Context, requests []client.ChartRequest, atOnce int) (spent, error) {
+	var all spent
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	before, err := b.cpuTime()
+	began := time.Now()
+	for _, req := range requests {
+		gateway := b.gateways[b.asked%len(b.gateways)]
+		b.asked++
+		group.Go(func() error {
+			chart, err := gateway.Chart(ctx, &req)
+			if err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				all.add(spent{dashboards: 1, rounds: chart.Cost.Rounds, calls: chart.Cost.Requests, moved: chart.Cost.MovedBytes})
+			}
+			return err
+		})
+	}
+	err = errors.Join(err, group.Wait())
+	all.wall = time.Since(began)
+	after, failed := b.cpuTime()
+	all.cpu = after - before
+	return all, errors.Join(err, failed)
+}
+
+// cpuTime is exact, where the nodes' metrics count in steps of 10 ms.
+func (b *build) cpuTime() (total time.Duration, err error) {
+	const scheduled = 2 // the kind of clock that clock_getcpuclockid returns
+	for _, node := range b.Local.Nodes() {
+		var used unix.Timespec
+		if err := unix.ClockGettime(int32(^node.PID<<3|scheduled), &used); err != nil {
+			return 0, fmt.Errorf("CPU time of %s: %w", node.HTTP, err)
+		}
+		total += time.Duration(used.Nano())
+	}
+	return total, nil
+}

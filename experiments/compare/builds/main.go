@@ -1,0 +1,132 @@
+//go:build linux
+
+// Command builds compares the CPU time of a dashboard between builds of Shardline. All their clusters run at once, and
+// answer the same requests in short turns, so that whatever else the machine does weighs on each alike.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/experiments/compare/rig"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+type command struct {
+	Binaries []string       `arg:"" type:"existingfile" help:"The shardline programs. Each keeps its data in a folder of its own name, and is compared with the first."`
+	Dir      string         `required:"" type:"path" help:"Where to keep the data."`
+	Fleet    string         `default:"scada" help:"The fleet, or a shape."`
+	Devices  int            `default:"4" help:"How many devices to load. A dashboard has all their series, or the first 200."`
+	History  bench.Length   `default:"90d" help:"How much history to load."`
+	Ranges   []bench.Length `default:"1h,1d,7d,30d,90d" help:"The dashboards' ranges."`
+	Nodes    int            `default:"6" help:"The nodes of each cluster."`
+	Pin      []int          `placeholder:"CPU" help:"Give each node one core: the first node of each cluster the first of these, and so on."`
+	Memory   int64          `default:"8" placeholder:"GIB" help:"Each node's memory in GiB."`
+	Port     int            `help:"The first port of all (default: any that are free)."`
+	AtOnce   int            `default:"1" help:"How many dashboards are open at once."`
+	Turn     int            `default:"6" help:"How many a cluster answers before the next has its turn."`
+	WarmUp   int            `default:"100" help:"How many dashboards of each range come before those that count."`
+	Count    int            `default:"60" help:"How many dashboards make a round."`
+	Rounds   int            `default:"5" help:"How many rounds to measure."`
+
+	fleet *fleet.Fleet
+}
+
+func main() {
+	rig.Main("Compare what a warm dashboard costs in several builds.", &command{})
+}
+
+func (c *command) Run(ctx context.Context) (err error) {
+	if len(c.Pin) > 0 && len(c.Pin) != c.Nodes || min(c.AtOnce, c.Turn, c.Count, c.Rounds) < 1 {
+		return errors.New("--pin needs a core for each node, and the counts must be positive")
+	}
+	c.fleet, err = fleet.New(c.Fleet, c.Devices, bench.DefaultOptions().Seed)
+	if err != nil {
+		return err
+	}
+	builds, err := c.startAll(ctx)
+	defer func() {
+		for _, b := range builds {
+			b.Close()
+		}
+	}()
+	if err != nil {
+		return err
+	}
+	fmt.Print("Median (lowest-highest) of the rounds.\n\n| Range | Build | CPU ms | Percent of the first's | Wall ms | Rounds | Calls | KB moved |\n|---|---|---|---|---|---|---|---|\n")
+	for _, length := range c.Ranges {
+		if err := c.compare(ctx, builds, length); err != nil {
+			return fmt.Errorf("%s: %w", length, err)
+		}
+	}
+	return nil
+}
+
+func (c *command) compare(ctx context.Context, builds []*build, length bench.Length) error {
+	if _, err := c.round(ctx, builds, length, c.WarmUp); err != nil {
+		return err
+	}
+	rows := make([]struct {
+		cpu, percent, wall rig.Rounds
+		all                spent
+	}, len(builds))
+	for range c.Rounds {
+		round, err := c.round(ctx, builds, length, c.Count)
+		if err != nil {
+			return err
+		}
+		for i, s := range round {
+			r := &rows[i]
+			r.cpu, r.wall = append(r.cpu, s.each(s.cpu.Microseconds())/1e3), append(r.wall, s.each(s.wall.Microseconds())/1e3)
+			r.percent = append(r.percent, 100*s.cpu.Seconds()/round[0].cpu.Seconds())
+			r.all.add(s)
+		}
+	}
+	for i, r := range rows {
+		fmt.Printf("| %s | %s | %s | %s | %.1f | %.1f | %.1f | %.0f |\n", length, filepath.Base(c.Binaries[i]), r.cpu, r.percent, r.wall.Median(),
+			r.all.each(r.all.rounds), r.all.each(r.all.calls), r.all.each(r.all.moved)/1e3)
+	}
+	return nil
+}
+
+// round has each build answer the same dashboards.
+func (c *command) round(ctx context.Context, builds []*build, length bench.Length, count int) ([]spent, error) {
+	round := make([]spent, len(builds))
+	for ; count > 0; count -= c.Turn {
+		requests := make([]client.ChartRequest, min(count, c.Turn))
+		for k := range requests {
+			requests[k] = c.request(length)
+		}
+		for _, i := range rand.Perm(len(builds)) {
+			s, err := builds[i].answer(ctx, requests, c.AtOnce)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", c.Binaries[i], err)
+			}
+			round[i].add(s)
+		}
+	}
+	return round, nil
+}
+
+// request returns a dashboard of a range that no other has.
+func (c *command) request(length bench.Length) (req client.ChartRequest) {
+	var names, turbines []string
+	devices := min(c.fleet.Devices(), rig.Series)
+	for device := range devices {
+		turbines = append(turbines, fleet.Turbine(device))
+	}
+	for field := range min(c.fleet.Fields(), rig.Series/devices) {
+		names = append(names, c.fleet.Series(field*c.fleet.Fields()/min(c.fleet.Fields(), rig.Series/devices)).Name)
+	}
+	req.Selectors = []string{fmt.Sprintf(`{__name__=~%q,turbine=~%q}`, strings.Join(names, "|"), strings.Join(turbines, "|"))}
+	start, end := bench.Class{Range: length}.DrawRange(rig.End.Add(-time.Duration(c.History)).UnixNano(), rig.End.UnixNano())
+	req.Start, req.End, req.Discard = client.Nanos(start), client.Nanos(end), true
+	return req
+}
