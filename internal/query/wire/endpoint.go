@@ -56,7 +56,7 @@ func NewEndpoint(rt sched.Runtime, net rpc.Network) *Endpoint {
 // Handle lets all nodes call a method.
 func (e *Endpoint) Handle(method string, serve Handler) {
 	h := func(ctx context.Context, request []byte) (*Reply, error) {
-		growStack()
+		GrowStack()
 		arrived := e.rt.Now()
 		r, err := serve(ctx, request)
 		if err == nil {
@@ -82,7 +82,7 @@ func (e *Endpoint) Call(ctx context.Context, to cluster.NodeID, method string, r
 		r, err := e.handlers[method](ctx, request)
 		return r, 0, err
 	}
-	growStack()
+	GrowStack()
 	data, err := e.net.Call(ctx, to, method, request)
 	if err != nil {
 		return nil, 0, err

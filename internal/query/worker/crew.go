@@ -9,6 +9,7 @@ import (
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/query/wire"
 )
 
 // readersPerCore bounds a crew. That keeps a disk busy, and each further task would only take a stack and scratch memory.
@@ -34,10 +35,16 @@ func (c *crew) run(ctx context.Context, width int) {
 	rt := c.call.worker.rt
 	c.done, c.running, c.widest = make(chan struct{}), width, width
 	for range width - 1 {
-		rt.Go(func() { c.work(ctx) })
+		rt.Go(func() { c.join(ctx) })
 	}
 	c.work(ctx)
 	_ = rt.Wait(context.Background(), c.done, sched.Forever) // that context never ends
+}
+
+// join is work for a new goroutine.
+func (c *crew) join(ctx context.Context) {
+	wire.GrowStack()
+	c.work(ctx)
 }
 
 func (c *crew) work(ctx context.Context) {
@@ -74,7 +81,7 @@ func (c *crew) relieve(ctx context.Context, slow *chunk, from int) {
 	if w := c.call.worker; c.taken < len(c.chunks) && c.running < min(w.cfg.Tasks, readersPerCore*max(w.cfg.Cores, 4)) {
 		c.running++
 		c.widest = max(c.widest, c.running)
-		w.rt.Go(func() { c.work(ctx) })
+		w.rt.Go(func() { c.join(ctx) })
 	}
 }
 

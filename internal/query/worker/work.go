@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -29,6 +30,7 @@ const (
 	TaskBytes = 512 << 10
 	// keptScratchBytes is the most scratch memory that is worth reusing.
 	keptScratchBytes = 1 << 20
+	keptScratchFor   = 2 * time.Second
 	keptTasks        = 1024
 )
 
@@ -77,7 +79,8 @@ type scratch struct {
 var (
 	sourcesPool = sync.Pool{New: func() any { return new(sources) }}
 	tasksPool   = sync.Pool{New: func() any { return new([]wire.WorkTask) }}
-	scratchPool = sync.Pool{New: func() any { return new(scratch) }}
+	// The scratch memory that was used last is the likeliest to be in a cache of the processor.
+	scratchPool = buffers.NewPool[*scratch](1, 2*runtime.GOMAXPROCS(0)*TaskBytes, keptScratchFor)
 )
 
 // serveWork answers steps, on as many cores as are free.
@@ -204,7 +207,10 @@ func (call *workCall) findSources(c *chunk, src *sources) {
 }
 
 func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) (err error) {
-	s, c := scratchPool.Get().(*scratch), sh.chunk
+	s, c := scratchPool.Take(0), sh.chunk
+	if s == nil {
+		s = new(scratch)
+	}
 	heads, err := call.readHeads(ctx, sh, s)
 	defer call.worker.contain(&err)
 	for ; sh.task < c.to && err == nil; sh.task++ { // the chunk shrinks if it is parked
@@ -214,7 +220,7 @@ func (call *workCall) answerTasks(ctx context.Context, sh *shift, src *sources) 
 	}
 	if err == nil && s.ScratchBytes()+s.room.Bytes()+s.sides.Bytes() <= keptScratchBytes {
 		s.Part.Reset(nil, nil, nil, 0, 0)
-		scratchPool.Put(s)
+		scratchPool.Keep(0, s, TaskBytes)
 	}
 	return err
 }
