@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
@@ -20,7 +21,7 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 	q.replies = nil
 	defer q.gw.cfg.Caches.Runs.Fetch(q.gw.peers.Idlest)
 	out := &lineBuffers{lines: make([]chart.Line, 0, len(plans)+len(q.scope.Exact))}
-	s := sampler{q: q, series: len(plans), spare: int(spare)}
+	s := sampler{q: q, series: len(plans), spare: int(spare), memory: q.borrow}
 	defer q.matchHeld(plans)()
 	for from, to := 0, 0; from < len(plans); from = to {
 		q.nodes.Refresh()
@@ -44,11 +45,18 @@ func (q *query) sample(ctx context.Context, plans []plan, spare int64) (*lineBuf
 	return out, nil
 }
 
+// borrow returns memory that is given back with the workers' replies.
+func (q *query) borrow(size int) []byte {
+	q.replies = append(q.replies, buffers.Get(size))
+	return q.replies[len(q.replies)-1]
+}
+
 // sampler gives a query's plans their jobs.
 type sampler struct {
 	q      *query
 	series int
 	spare  int // bytes
+	memory func(size int) []byte
 
 	shapes []stitch.Piece // reused, like here
 	here   []bool
@@ -76,6 +84,9 @@ func (s *sampler) start(p *plan) {
 		return
 	}
 	how := stitch.Strategy{Way: stitch.WayFor(len(s.shapes), s.series, len(q.topo.Nodes)), SpareBytes: s.spare / s.series}
+	if p.splits == 1 { // what a replaced job has borrowed stays to the end
+		how.Memory = s.memory
+	}
 	if p.group.sketched {
 		how.Margins = int(q.marginPoints(p.SeriesPlan))
 	}

@@ -48,6 +48,7 @@ type Part struct {
 	gaps      slice.GapList
 	triangle  triangle
 	next      Sum
+	open      Rounded // see WalkOpen
 	farthest  *vector.Farthest
 }
 

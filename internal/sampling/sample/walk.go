@@ -19,10 +19,9 @@ func (p *Part) WalkOpen(dst []Point, edges []int, anchor Point, rest *Rounded) (
 	if rest.slack == 0 && p.sifting.on && p.siftsBetween(edges[n-2], edges[n]) {
 		return p.walk(dst, edges, anchor, ending{rest: &rest.sum}), true
 	}
-	var after Rounded
-	p.Sum(after.Reset(), edges[n-1], edges[n])
-	after.Merge(rest)
-	return p.WalkRounded(dst, edges[:n], anchor, &after)
+	p.Sum(p.open.Reset(), edges[n-1], edges[n])
+	p.open.Merge(rest)
+	return p.WalkRounded(dst, edges[:n], anchor, &p.open)
 }
 
 // Contest returns the pick of a bucket that begins in an earlier Part, where its best point is rival. The three edges bound

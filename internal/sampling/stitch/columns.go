@@ -3,6 +3,7 @@ package stitch
 import (
 	"slices"
 
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -54,8 +55,31 @@ func (c *columns) with(points []sample.Point) columns {
 
 func (s *Spec) origin() int64 { return compact.Origin(s.Start) }
 
-func (s *Spec) decode(p compact.Points) (c columns) {
-	c.t, c.v = emptyColumns(p.Len())
+// sparePicks is about how many picks a piece sends twice, from a guess and then from its true anchor.
+const sparePicks = 8
+
+// pickRoom is where a Chart's walks lie. Once it is full, or if it has no memory, they go to the heap.
+type pickRoom struct {
+	memory func(size int) []byte // until it has been called
+	points int
+	free   []float64
+}
+
+func (r *pickRoom) take(n int) ([]int64, []float64) {
+	if r.memory != nil {
+		r.free, _ = buffers.As[float64](r.memory(r.points * PointBytes))
+		r.memory = nil
+	}
+	if n == 0 || 2*n > len(r.free) {
+		return emptyColumns(n)
+	}
+	both := r.free[: 2*n : 2*n]
+	r.free = r.free[2*n:]
+	return vector.Bits(both)[:0:n], both[n:n]
+}
+
+func (s *Spec) decode(p compact.Points, room *pickRoom) (c columns) {
+	c.t, c.v = room.take(p.Len())
 	c.t, c.v = p.AppendTo(c.t, c.v, s.origin())
 	return c
 }

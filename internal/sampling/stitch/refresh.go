@@ -300,7 +300,7 @@ func (f *front) Accept(piece int, answer []byte) error {
 		if f.ended {
 			f.packed = picks
 		} else {
-			f.columns = f.spec.decode(picks)
+			f.columns = f.spec.decode(picks, new(pickRoom))
 		}
 	}
 	return r.end()

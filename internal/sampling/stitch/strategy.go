@@ -18,6 +18,8 @@ type Strategy struct {
 	SpareBytes int // what guesses may move, beyond what Spec.Bytes counts
 	// Margins is how many raw points each piece may send with a sketch, which takes one round for three.
 	Margins int
+	// Memory, if set, returns bytes that last until the Result has been taken, and hold the picks of several pieces.
+	Memory func(size int) []byte
 }
 
 // WayFor returns the best Way for a series in so many pieces, in a request of so many series on so many nodes.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,28 @@ type heldFile struct {
 	slice slice.File
 }
 
+// reading is the memory of one call of ReadFor.
+type reading struct {
+	session paged.Session
+	held    []heldFile
+	files   []*slice.File
+}
+
+var readings = sync.Pool{New: func() any { return new(reading) }}
+
+func (r *reading) end() {
+	const mostKept = 64
+	r.session.End()
+	for i := range r.held {
+		r.held[i].release()
+	}
+	if len(r.held) <= mostKept {
+		clear(r.held)
+		*r = reading{held: r.held[:0], files: r.files[:0]}
+		readings.Put(r)
+	}
+}
+
 // Read is ReadFor a chore.
 func (s *Store) Read(ctx context.Context, refs []cluster.FileRef, f func(files []*slice.File) error) error {
 	return s.ReadFor(ctx, paged.Chore{Born: s.cfg.Runtime.Now()}, refs, f)
@@ -35,14 +58,10 @@ func (s *Store) Read(ctx context.Context, refs []cluster.FileRef, f func(files [
 // runs taken from them, are valid only inside f and only on its goroutine, which is parked while they
 // wait for the disk. If f fails because a copy is damaged or unreadable, that copy is replaced.
 func (s *Store) ReadFor(ctx context.Context, task paged.Task, refs []cluster.FileRef, f func(files []*slice.File) error) error {
-	held, files := make([]heldFile, len(refs)), make([]*slice.File, len(refs))
-	session := s.pager.Begin(ctx, task)
-	defer func() {
-		session.End()
-		for i := range held {
-			held[i].release()
-		}
-	}()
+	r := readings.Get().(*reading)
+	defer r.end()
+	r.session, r.held, r.files = *s.pager.Begin(ctx, task), slices.Grow(r.held, len(refs))[:len(refs)], slices.Grow(r.files, len(refs))[:len(refs)]
+	session, held, files := &r.session, r.held, r.files
 	s.mu.Lock()
 	for i := range refs {
 		if c := s.copies[refs[i].ID]; c != nil && !c.damaged {
