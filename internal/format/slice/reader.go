@@ -173,8 +173,12 @@ func (r *Reader) toPrefetch(u unitID) []byte {
 // ReadAhead starts reading from disk the pages of a level that cover the points [i, j), or for level 0
 // their leaves. It waits only for their offsets, and leaves any error to the reads that follow.
 func (r *Reader) ReadAhead(level, i, j int) {
-	r.readUnitsAhead(unitID{level: level, index: i >> NodeBits(level+1)}, j)
+	u := unitID{level: level, index: i >> NodeBits(level+1)}
+	r.readUnitsAhead(u, j, u.kind())
 }
+
+// ReadStrayAhead is ReadAhead for leaves that are Stray.
+func (r *Reader) ReadStrayAhead(i, j int) { r.readUnitsAhead(unitID{index: i / LeafLen}, j, Stray) }
 
 // ReadSumsAhead is ReadAhead for the exact sums of a level's pages. Those in a tier's head are left out.
 func (r *Reader) ReadSumsAhead(level, i, j int) {
@@ -182,15 +186,15 @@ func (r *Reader) ReadSumsAhead(level, i, j int) {
 	if level == 1 {
 		first = max(first, r.run.tier.headPages)
 	}
-	r.readUnitsAhead(unitID{level, first, true}, j)
+	r.readUnitsAhead(unitID{level, first, true}, j, Summary)
 }
 
 // readUnitsAhead reads from a unit up to the one of its kind that covers point j-1.
-func (r *Reader) readUnitsAhead(u unitID, j int) {
+func (r *Reader) readUnitsAhead(u unitID, j int, kind Kind) {
 	if count := unitsAt(u.level, j) - u.index; count > 0 && u.level <= r.top && r.run.file.src != nil {
 		if from, to, _ := r.locate(u, count); from < to && to <= r.run.table {
 			from, to = r.run.place(from, to)
-			r.run.file.ahead(from, to, u.kind())
+			r.run.file.ahead(from, to, kind)
 		}
 	}
 }

@@ -13,13 +13,15 @@ const (
 	Points Kind = iota
 	// Summary is all that leads to leaves or stands in for them. Every long chart of a series needs the same.
 	Summary
+	// Stray is a few leaves where a sieve was not enough. They are needed at once, and hardly ever again.
+	Stray
 )
 
 // Source supplies a file's bytes. It is for one goroutine.
 //
 // What it returns is the file from an offset on, for as far as that lies in one piece, which may be more or less than
 // was asked for. The capacity goes on for vector.Overread bytes of no meaning. All of it is valid until the next call of
-// Read or Peek.
+// Read or Peek, or of Ahead for Stray bytes.
 type Source interface {
 	// Read starts reading the bytes [from, to), and waits for the first. If it must read, it may read on as far as limit.
 	Read(from, to, limit int, kind Kind) ([]byte, error)

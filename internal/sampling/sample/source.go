@@ -151,9 +151,10 @@ func (s *source) readLeaves(i, j int) bool {
 	// The writer's trial charts may have been unlike this one.
 	s.missedTo = j
 	if float64(s.missed-patientMisses)*missBytes > float64(j-s.from)*s.run.LeafBytesPerPoint() {
-		j = max(j, s.to)
+		s.open().ReadAhead(0, i, max(j, s.to))
+	} else {
+		s.open().ReadStrayAhead(i, j)
 	}
-	s.open().ReadAhead(0, i, j)
 	return true
 }
 

@@ -76,16 +76,25 @@ func (s *Session) queue(f *File, pages span, kind slice.Kind) *read {
 	return r
 }
 
-// loadAtOnce is load from the page cache, which needs no turn. It reports whether that had the pages.
-func (f *File) loadAtOnce(pages span, kind slice.Kind) (ok bool) {
+// atOnce calls read if the page cache probably has some bytes, which then need no turn. It reports whether that had them.
+func (f *File) atOnce(s span, read func(vfs.File) bool) bool {
+	if f.pager.bypasses() {
+		return false
+	}
 	h := f.pager.disk.find(handleKey{f, false})
 	if h == nil {
 		return false
 	}
 	defer h.release()
-	if !f.pager.throughPageCache(h.file, pages, f.size) {
-		return false
-	}
+	return f.pager.throughPageCache(h.file, s, f.size) && read(h.file)
+}
+
+// loadAtOnce is load from the page cache. It reports whether that had the pages.
+func (f *File) loadAtOnce(pages span, kind slice.Kind) bool {
+	return f.atOnce(pages, func(file vfs.File) bool { return f.copyIn(file, pages, kind) })
+}
+
+func (f *File) copyIn(file vfs.File, pages span, kind slice.Kind) (ok bool) {
 	r := &read{span: pages, kind: kind, done: make(chan struct{})}
 	r.holders.Store(1)
 	defer r.letGo()
@@ -96,7 +105,7 @@ func (f *File) loadAtOnce(pages span, kind slice.Kind) (ok bool) {
 	}
 	defer f.publish(r.pieces)
 	s, rooms, size := f.roomsOf(r.pieces)
-	if readIfCached(h.file, rooms, s.from) < size {
+	if readIfCached(file, rooms, s.from) < size {
 		f.forget(s)
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/admission"
+	"github.com/shardline/shardline/internal/base/buffers"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -41,7 +42,7 @@ type Session struct {
 	turn   int
 }
 
-// slot is a pinned extent, without what it has past its file's end.
+// slot is a pinned extent, without what it has past its file's end, or else borrowed bytes.
 type slot struct {
 	file   *File
 	from   int
@@ -56,8 +57,10 @@ func (s *slot) has(f *File, offset int) bool {
 func (s *slot) unpin() {
 	if s.extent != nil {
 		s.extent.pins.Add(-1)
-		*s = slot{}
+	} else if s.data != nil {
+		buffers.Put(s.data)
 	}
+	*s = slot{}
 }
 
 // Begin starts a session, which the caller must End.
@@ -89,11 +92,11 @@ func (s *Session) ReadSummary(f *File, dst []byte, offset int64) error {
 	return nil
 }
 
-// keep takes over a pin in place of the oldest, and returns its slot.
-func (s *Session) keep(f *File, e *extent) int {
+// keep takes over a slot in place of the oldest, and returns its place.
+func (s *Session) keep(taken slot) int {
 	s.turn = (s.turn + 1) % pinnedExtents
 	s.slots[s.turn].unpin()
-	s.slots[s.turn] = slot{f, e.from, e.data[:min(len(e.data), f.size-e.from)], e}
+	s.slots[s.turn] = taken
 	return s.turn
 }
 

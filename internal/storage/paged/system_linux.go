@@ -2,6 +2,7 @@ package paged
 
 import (
 	"errors"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -26,18 +27,31 @@ func readAt(file vfs.File, buffers [][]byte, offset, size int) (int, error) {
 func inPageCache(file vfs.File, offset, length int) bool {
 	var found unix.Cachestat_t
 	page := unix.Getpagesize()
-	return file.Fd() != vfs.InvalidFd &&
-		unix.Cachestat(uint(file.Fd()), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &found, 0) == nil &&
-		int(found.Cache) > (offset+length-1)/page-offset/page
+	if file.Fd() == vfs.InvalidFd {
+		return false
+	}
+	asked := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
+	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, file.Fd(), uintptr(unsafe.Pointer(&asked)), uintptr(unsafe.Pointer(&found)), 0, 0, 0) //nolint:gosec // as unix.Cachestat
+	return errno == 0 && int(found.Cache) > (offset+length-1)/page-offset/page
 }
 
-// readIfCached returns how many bytes it could read with no wait for the disk.
+// readIfCached returns how many bytes it could read with no wait for the disk. Neither this nor inPageCache tells Go of its
+// system call, which would wake the runtime's monitor and have it poll every 20 us for a while.
 func readIfCached(file vfs.File, buffers [][]byte, offset int) int {
 	if file.Fd() == vfs.InvalidFd {
 		return 0
 	}
-	n, _ := unix.Preadv2(int(file.Fd()), buffers, int64(offset), unix.RWF_NOWAIT)
-	return n
+	var few [4]unix.Iovec
+	rooms := few[:0]
+	for _, b := range buffers {
+		rooms = append(rooms, unix.Iovec{Base: &b[0]})
+		rooms[len(rooms)-1].SetLen(len(b))
+	}
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, file.Fd(), uintptr(unsafe.Pointer(&rooms[0])), uintptr(len(rooms)), uintptr(offset), 0, unix.RWF_NOWAIT) //nolint:gosec // as unix.Preadv2
+	if errno != 0 {
+		return 0
+	}
+	return int(n)
 }
 
 // useHugePages makes memory cheaper to touch first, to read into and to search.

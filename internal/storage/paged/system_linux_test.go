@@ -9,6 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
+	"github.com/shardline/shardline/internal/format/slice"
 )
 
 func TestThePageCacheIsFilledOnlyByAFullCacheOnAnIdleMachine(t *testing.T) {
@@ -64,6 +65,32 @@ func TestWhatThePageCacheHasIsNotReadFromTheDiskUnlessTheCacheIsBounded(t *testi
 		if direct := f.pager.disk.handles.Contains(handleKey{f, true}); direct == consulted || consulted && reader.parks > 0 {
 			t.Errorf("mode %d: direct is %v, with %d parks", pageCache, direct, reader.parks)
 		}
+		f.Release()
+	}
+}
+
+func TestStrayBytesThatThePageCacheHasDoNotGrowTheCache(t *testing.T) {
+	for pageCache, borrowed := range map[tuning.PageCache]bool{tuning.Consult: true, tuning.Bypass: false} {
+		f := open(t, sched.Real, vfs.Default, filepath.Join(t.TempDir(), "f"))
+		_ = f.pager.disk.use(handleKey{f, false}, func(file vfs.File) error {
+			if !inPageCache(file, 0, f.size) {
+				t.Skip("this system cannot say what it has cached")
+			}
+			return nil
+		})
+		f.pager.Fit(smallCache, pageCache)
+		v := f.viewFor(new(task))
+		for k := 1; k < 3*pinnedExtents; k++ {
+			from := f.size - k*100_003
+			v.Ahead(from, from+k*700, slice.Stray)
+			need(t, v, from, from+k*700, 0)
+		}
+		if kept := f.pager.Size() > 0; kept == borrowed {
+			t.Errorf("mode %d: the cache has %d bytes", pageCache, f.pager.Size())
+		}
+		v.Ahead(5000, 6000, slice.Stray)
+		need(t, v, 5500, 20_000, 0) // across their end
+		v.session.End()
 		f.Release()
 	}
 }

@@ -3,6 +3,10 @@ package paged
 import (
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/vector"
 	"github.com/shardline/shardline/internal/format/slice"
 )
 
@@ -40,15 +44,41 @@ func (v *View) find(from int) ([]byte, *read) {
 	if e == nil {
 		return nil, loading
 	}
-	v.last = s.keep(v.file, e)
+	v.last = s.keep(slot{v.file, e.from, e.data[:min(len(e.data), v.file.size-e.from)], e})
 	return s.slots[v.last].data[from-e.from:], nil
 }
 
 // Ahead implements slice.Source.
 func (v *View) Ahead(from, to int, kind slice.Kind) {
-	if slot := &v.session.slots[v.last%pinnedExtents]; !slot.has(v.file, from) || !slot.has(v.file, to-1) {
-		v.start(v.file.spanOf(from, to), kind)
+	if slot := &v.session.slots[v.last%pinnedExtents]; slot.has(v.file, from) && slot.has(v.file, to-1) {
+		return
 	}
+	pages := v.file.spanOf(from, to)
+	if kind == slice.Stray {
+		if v.missing(pages).len() <= 0 || v.borrow(from, to) {
+			return
+		}
+		kind = slice.Points
+	}
+	v.start(pages, kind)
+}
+
+// borrow copies some bytes from the page cache for this session alone, and reports whether they were there. Keeping them
+// would grow the cache, and the first touch of that memory costs as much as dozens of such copies.
+func (v *View) borrow(from, to int) (ok bool) {
+	f := v.file
+	if to > f.size || to-from > longestRead {
+		return false
+	}
+	return f.atOnce(span{from, to}, func(file vfs.File) bool {
+		data := buffers.Get(to - from + vector.Overread)[:to-from]
+		if readIfCached(file, [][]byte{data}, from) < len(data) {
+			buffers.Put(data)
+			return false
+		}
+		v.last = v.session.keep(slot{file: f, from: from, data: data})
+		return true
+	})
 }
 
 // Lasts implements slice.Source.
@@ -150,7 +180,7 @@ func (v *View) widen(s span, limit int) span {
 func (v *View) start(s span, kind slice.Kind) {
 	for s = v.missing(s); s.len() > 0; s = v.missing(s) {
 		part := span{s.from, min(s.from+longestRead, s.to)}
-		if v.file.pager.bypasses() || !v.file.loadAtOnce(part, kind) {
+		if !v.file.loadAtOnce(part, kind) {
 			v.pending = append(v.pending, v.session.queue(v.file, part, kind))
 		}
 		s.from = part.to
