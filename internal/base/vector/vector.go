@@ -57,8 +57,8 @@ func ValidWidth(width int) int {
 }
 
 // IsModest reports whether no number of a short column with 32-bit fields can wrap.
-func (p *Packing) IsModest() bool {
-	return uint64(p.Base+1<<50)>>51|uint64(p.Step+1<<50)>>51|uint64(p.Unit-1)>>30 == 0
+func IsModest(base, step, unit int64) bool {
+	return uint64(base+1<<50)>>51|uint64(step+1<<50)>>51|uint64(unit-1)>>30 == 0
 }
 
 // Size returns the bytes that n fields take.

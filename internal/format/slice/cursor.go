@@ -38,20 +38,33 @@ var lowBytes = [16]uint64{0, 1<<8 - 1, 1<<16 - 1, 1<<24 - 1, 1<<32 - 1, 1<<40 - 
 // columnHeadRoom is how many bytes head may load.
 const columnHeadRoom = 64
 
+// columnHead begins with what comes before a column's fields.
+type columnHead [columnHeadRoom]byte
+
+func (h *columnHead) size() int { return 3 + int(h[1]&15+h[1]>>4+h[2]&15) }
+
+// line returns a grouped column's step in units.
+func (h *columnHead) line() (base, step, unit int64) {
+	a, b := uint(h[1]&15), uint(h[1]>>4)
+	return vector.Unzigzag(le.Uint64(h[3:]) & lowBytes[a]), vector.Unzigzag(le.Uint64(h[3+a:]) & lowBytes[b]),
+		int64(le.Uint64(h[3+a+b:])&lowBytes[h[2]&15]) + 1
+}
+
+func (h *columnHead) setGroups(g *vector.Groups) {
+	g.Least, g.CodeBits, g.Stepwise = h[0]&^(flagGrouped|flagStepwise), h[2]>>4, h[0]&flagStepwise != 0
+}
+
 // head reads what comes before a column's fields. A plain column is described by p alone.
 func (c *cursor) head(p *vector.Packing, g *vector.Groups) (isGrouped bool) {
-	head := (*[columnHeadRoom]byte)(c.b[c.at:])
-	base, step, unit := uint(head[1]&15), uint(head[1]>>4), uint(head[2]&15)
-	p.Base = vector.Unzigzag(le.Uint64(head[3:]) & lowBytes[base])
-	p.Step = vector.Unzigzag(le.Uint64(head[3+base:]) & lowBytes[step])
-	p.Unit = int64(le.Uint64(head[3+base+step:])&lowBytes[unit]) + 1
-	c.at += int(3 + base + step + unit)
+	head := (*columnHead)(c.b[c.at:])
+	p.Base, p.Step, p.Unit = head.line()
+	c.at += head.size()
 	if head[0]&flagGrouped == 0 {
 		p.Width = int(head[0])
 		return false
 	}
 	p.Step *= p.Unit
-	g.Least, g.CodeBits, g.Stepwise = head[0]&^(flagGrouped|flagStepwise), head[2]>>4, head[0]&flagStepwise != 0
+	head.setGroups(g)
 	return true
 }
 

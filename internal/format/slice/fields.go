@@ -155,6 +155,9 @@ func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
 	var c cursor
 	r.openLeaves(&leaves, first, end)
 	for index := first; index < end; index++ {
+		if index = r.usualFields(&leaves, t, v); index == end {
+			break
+		}
 		u, n := r.next(&leaves, &c), r.leafLen(index)
 		if t == nil && !c.skip(n) || t != nil && !c.fields(t.At(index), 0, n) {
 			return index, r.err // damage too is found when the leaf is decoded whole
@@ -171,6 +174,52 @@ func (r *Reader) Fields(first, end int, t, v *FieldRing) (stop int, err error) {
 	return end, nil
 }
 
+// usualFields is a short cut for Fields, which goes on while the leaves are full, evenly spaced, at hand and sound. It
+// returns the next leaf. The calls that it spares were a quarter of a leaf's time.
+func (r *Reader) usualFields(s *leafStream, t, v *FieldRing) int {
+	if s.end == 0 {
+		return s.index
+	}
+	var g vector.Groups
+	for whole := min(s.last, r.run.n/LeafLen); s.index < whole; s.index++ {
+		if s.index == s.known {
+			r.findEnds(s)
+		}
+		to := s.ends[uint(s.index)%PageLen]
+		size := to - s.from
+		if size <= crcSize || size > maxUnitSize || to > s.end || len(s.b) < size+2*columnHeadRoom && !r.peekLeaves(s, size+2*columnHeadRoom) {
+			break
+		}
+		b := s.b
+		times := (*columnHead)(b)
+		at := times.size()
+		m, values := mode(b[at]), (*columnHead)(b[at+1:])
+		at += 1 + values.size()
+		if times[0] != 0 || m&(modeDecimal|modePatched) != modeDecimal || values[0]&flagGrouped == 0 || at > size-crcSize {
+			break
+		}
+		f := v.At(s.index)
+		f.base, f.step, f.unit = values.line()
+		f.step, f.mode, f.fields = f.step*f.unit, m, f.room
+		values.setGroups(&g)
+		g.Ahead = nil
+		if lookAhead+size < len(b) {
+			g.Ahead = b[lookAhead : lookAhead+size]
+		}
+		if !vector.IsModest(f.base, f.step, f.unit) || at+g.Decode(f.room[:], b[at:], size-crcSize-at) != size-crcSize ||
+			!checksumOK(b[:size], unitID{index: s.index}.seed(r.run.id)) {
+			break
+		}
+		if t != nil {
+			f = t.At(s.index)
+			f.base, f.step, f.unit = times.line()
+			f.mode, f.fields = 0, &noFields
+		}
+		s.b, s.from = b[size:], to
+	}
+	return s.index
+}
+
 func (c *cursor) fields(f *Fields, m mode, n int) bool {
 	var p vector.Packing
 	var g vector.Groups
@@ -180,7 +229,7 @@ func (c *cursor) fields(f *Fields, m mode, n int) bool {
 		g.Ahead = c.ahead
 	}
 	switch {
-	case m&modeDecimal != 0 && !p.IsModest():
+	case m&modeDecimal != 0 && !vector.IsModest(p.Base, p.Step, p.Unit):
 		return false
 	case !isGrouped:
 		vector.Prefetch(g.Ahead)

@@ -63,6 +63,14 @@ func (r *Reader) findEnds(s *leafStream) {
 	}
 }
 
+// peekLeaves reports whether the stream has so many bytes at hand.
+func (r *Reader) peekLeaves(s *leafStream, size int) bool {
+	if s.b == nil {
+		s.b = r.run.file.peek(s.from+s.shift, r.run.file.size)
+	}
+	return len(s.b) >= size
+}
+
 // next sets c to the stream's next leaf, and returns its name.
 func (r *Reader) next(s *leafStream, c *cursor) unitID {
 	if s.index == s.known && s.end > 0 {

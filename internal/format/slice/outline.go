@@ -243,7 +243,7 @@ func (o *Outline) planKeys(c *cursor, g *vector.Groups, n int) bool {
 		g.Start, g.Step, s.base, s.unit = int32(p.Base), int32(p.Step), 0, 1
 		return p.Unit == 1
 	}
-	if !p.IsModest() || p.Unit > largestUnit {
+	if !vector.IsModest(p.Base, p.Step, p.Unit) || p.Unit > largestUnit {
 		return false
 	}
 	if !isGrouped {
