@@ -97,9 +97,14 @@ func momentsGo(t []int64, v []float64) (sumT int64, sumV, sumAbs float64) {
 	return sumT, sumV, sumAbs
 }
 
+// extremesGo has no branch on a value, since in a few of them the extremes may lie anywhere. Inlined, it would get some.
+//
+//go:noinline
 func extremesGo(v []float64) (low, high int) {
-	least, most := v[0], v[0]
-	for i, x := range v {
+	least, most := int64(math.MaxInt64), int64(math.MinInt64)
+	for i, value := range v {
+		bits := int64(math.Float64bits(value))
+		x := (bits&math.MaxInt64 ^ bits>>63) - bits>>63 // in the values' order, and the same for both zeros
 		if x < least {
 			least, low = x, i
 		}

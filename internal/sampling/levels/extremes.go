@@ -38,7 +38,7 @@ func (w *extremeWriter) finish() {
 	w.points.truncate(0)
 }
 
-// appendFour appends what m4 keeps of one column. The column may lie at or after the end of what it is appended to.
+// appendFour appends what m4 keeps of one column.
 func appendFour(toT []int64, toV []float64, t []int64, v []float64) ([]int64, []float64) {
 	low, high := vector.Extremes(v)
 	before := -1
@@ -67,14 +67,28 @@ func AppendExtremes(t []int64, v []float64, l Level, pages Pages, first, last in
 }
 
 // Columns reduces points, in place, to what m4 keeps of them in columns of a step.
-func Columns(t []int64, v []float64, step int64) ([]int64, []float64) {
-	toT, toV := t[:0], v[:0]
-	for i, j := 0, 0; i < len(t); i = j {
-		left := uint64(step) - chart.Past(t[i], uint64(step))
-		for j < len(t) && uint64(t[j]-t[i]) < left {
-			j++
+func Columns(t []int64, v []float64, step uint64) ([]int64, []float64) {
+	v, n := v[:len(t)], 0
+	var start int64 // of the latest column; like the differences from it, this may wrap
+	for first := 0; first < len(t); {
+		if start += int64(step); first == 0 || uint64(t[first]-start) >= step {
+			start = t[first] - int64(chart.Past(t[first], step))
 		}
-		toT, toV = appendFour(toT, toV, t[i:j], v[i:j])
+		end := first + 1
+		for end < len(t) && uint64(t[end]-start) < step {
+			end++
+		}
+		low, high := vector.Extremes(v[first:end])
+		// A point that is kept for two reasons is written twice, in one place.
+		a, b, last := first+min(low, high), first+max(low, high), end-1
+		t[n], v[n], n = t[first], v[first], n+below(first, a)
+		t[n], v[n], n = t[a], v[a], n+below(a, b)
+		t[n], v[n], n = t[b], v[b], n+below(b, last)
+		t[n], v[n], n = t[last], v[last], n+1
+		first = end
 	}
-	return toT, toV
+	return t[:n], v[:n]
 }
+
+// below returns 1 if a < b, and otherwise 0.
+func below(a, b int) int { return int(uint64(a-b) >> 63) }

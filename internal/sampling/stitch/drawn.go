@@ -74,7 +74,7 @@ func (w *Worker) Draw(dst []byte, spec *Spec, segments []Segment, source PageSou
 		}
 		s.Count, s.counted, s.known, s.points = int64(len(w.times)-from), true, true, columns{w.times[from:], w.values[from:]}
 		if spec.Method == chart.M4 {
-			s.points.t, s.points.v = levels.Columns(s.points.t, s.points.v, int64(spec.Step))
+			s.points.t, s.points.v = levels.Columns(s.points.t, s.points.v, spec.Step)
 		}
 	}
 	s := spareLeveled.Get().(*leveledScratch)

@@ -303,7 +303,7 @@ func (c *Leveled) joinColumns(s *leveledScratch) (raw int64) {
 		}
 	}
 	if uint64(c.level.Step()) < c.spec.Step {
-		t, v = levels.Columns(t, v, int64(c.spec.Step))
+		t, v = levels.Columns(t, v, c.spec.Step)
 	}
 	if c.spec.GapsInPicks() {
 		c.gaps = c.spec.GapsBetween(t, v)

@@ -2,9 +2,11 @@ package stitch
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +119,32 @@ func BenchmarkLeveled(b *testing.B) {
 				b.ReportMetric(detours/charts, "detoured")
 				b.ReportMetric(float64(total.rounds)/charts, "rounds")
 				b.ReportMetric(float64(total.bytes)/charts, "moved-B")
+			})
+		}
+	}
+}
+
+// BenchmarkColumns gives what m4 on the grid takes for a day of a series that is too slow to have a level.
+func BenchmarkColumns(b *testing.B) {
+	for _, name := range []string{"scada", "mixed"} {
+		spec := gridSpec(chart.M4, 2860*week+week/7, 2860*week+2*week/7, 1500)
+		level, _ := spec.Level()
+		slow := map[int][]shard{}
+		for _, c := range benchSeries(b, name, 1, 1) {
+			if !(levels.Rule{}).Has(level, int64(c.len()), c.t[0], c.t[c.len()-1]) {
+				each := (c.len() + 5040) / 10080
+				slow[each] = append(slow[each], newShard(b, c.t, c.v, 1, nil))
+			}
+		}
+		for _, each := range slices.Sorted(maps.Keys(slow)) {
+			b.Run(fmt.Sprintf("%s/%d-a-column", name, each), func(b *testing.B) {
+				var w Worker
+				var line []byte
+				for i := 0; b.Loop(); i++ {
+					w.Part.ResetCut(slow[each][i%len(slow[each])].runs, nil, nil, nil, spec.Start, spec.Last())
+					line = noError(w.Answer(line[:0], spec, []byte{opChart, byte(whole)}))
+				}
+				b.ReportMetric(float64(len(slow[each])), "series")
 			})
 		}
 	}

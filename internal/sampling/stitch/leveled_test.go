@@ -365,7 +365,7 @@ func FuzzLevels(f *testing.F) {
 			}
 		}
 		times, values, _, _ := levels.AppendExtremes(nil, nil, level, pages, first, last)
-		if times, _ = levels.Columns(times, values, level.Step()); !slices.IsSorted(times) {
+		if times, _ = levels.Columns(times, values, uint64(level.Step())); !slices.IsSorted(times) {
 			t.Fatal("the columns are out of order")
 		}
 		spec := &Spec{Start: first, End: last + 1, Aggregation: &chart.Aggregation{Functions: chart.AllFunctions}}

@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/sample"
 )
 
@@ -77,9 +78,13 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 	case n <= 1 || w.spec.Method != chart.M4 && as == whole && n <= w.spec.Points:
 		return w.raw(dst, 0, n), nil
 	case w.spec.Method == chart.M4:
-		w.edges = append(w.edges[:0], 0)
 		g := timeGrid(w.spec)
 		w.Part.AimColumns(int64(min(g.length/g.cells, math.MaxInt64)))
+		if w.spec.Step != 0 && uint64(n/shortColumn) <= uint64(w.Part.At(n-1).T-w.Part.At(0).T)/w.spec.Step {
+			w.times, w.values = w.appendColumns(w.times[:0], w.values[:0])
+			return w.appendFinal(dst), nil
+		}
+		w.edges = append(w.edges[:0], 0)
 		w.appendTimeEdges(g, 0, n)
 		w.picks = w.Part.AppendM4(w.picks[:0], w.edges)
 	default:
@@ -98,6 +103,21 @@ func (w *Worker) chart(dst []byte, as shape) ([]byte, error) {
 	}
 	w.setColumns()
 	return w.appendFinal(dst), nil
+}
+
+// shortColumn is the most points in the columns of a grid for which decoding all is quicker than finding each one's edge.
+const shortColumn = 40
+
+// appendColumns appends the Part's m4 chart on the grid, from all of its points.
+func (w *Worker) appendColumns(t []int64, v []float64) ([]int64, []float64) {
+	const atOnce = 1024 // points, which stay in the nearest cache
+	for i, n, open := 0, w.Part.Len(), len(t); i < n && w.Part.Err() == nil; i += atOnce {
+		t, v = w.Part.AppendPoints(t, v, i, min(i+atOnce, n))
+		kept, _ := levels.Columns(t[open:], v[open:], w.spec.Step)
+		t, v = t[:open+len(kept)], v[:open+len(kept)]
+		open = max(open, len(t)-4) // the last column may go on; of those before it, m4 keeps what it kept
+	}
+	return t, v
 }
 
 // survey answers with the piece's count, how many buckets it touches (3 for more), the keys of its first
