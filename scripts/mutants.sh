@@ -25,6 +25,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   level-outline level-shared-sum level-end-links level-exit-mean level-last-mean level-entry level-expired level-unknown level-vague level-seam-gap
   level-detour-end level-lost-page level-few-points level-cut-cell level-seam-column level-late level-holes level-damage level-dead
   level-closed-shared level-closed-last level-closed-entry level-closed-exit level-drawn-expired level-drawn-few
+  level-part-range level-part-expired level-part-week level-part-before level-part-after
   refresh-late refresh-files refresh-merged refresh-delete refresh-old-delete refresh-buried
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
@@ -200,7 +201,7 @@ choose() {
     level-closed-entry) set -- $levels/picks_write.go 'w.closed.end && !opensTile' 'w.closed.end' ;;
     level-closed-exit) set -- $levels/line.go '!run.Final || run.exits == 0' 'run.exits == 0' ;;
     level-drawn-expired) set -- sampling/stitch/drawn.go 'case g.Expired:' 'case false:' ;;
-    level-drawn-few) set -- sampling/stitch/drawn.go 'raw > int64(c.spec.Points)' 'raw > 2' ;;
+    level-drawn-few) set -- sampling/stitch/drawn.go 'raw <= int64(c.spec.Points)' 'raw <= 2' ;;
     level-exit-mean) set -- $levels/picks_write.go 'rest.Remove(last)' '' ;;
     level-last-mean) set -- $levels/walk.go 'w.rest.Remove(last)' '' ;;
     level-entry) set -- $levels/walk.go 'second < len(t) && w.cellEnd(t, second) < len(t)' 'second <= len(t)' ;;
@@ -212,7 +213,12 @@ choose() {
     level-lost-page) set -- sampling/stitch/worker_stored.go 'page == run.next &&' 'page >= run.next &&' ;;
     level-few-points) set -- sampling/stitch/leveled_walk.go 'raw <= int64(c.spec.Points)' 'raw <= 2' ;;
     level-cut-cell) set -- sampling/stitch/leveled.go 'if last == c.spec.Last() {' 'if false {' ;;
-    level-seam-column) set -- sampling/stitch/leveled.go 'if seam > 0 && seam < len(t) {' 'if seam < 0 {' ;;
+    level-seam-column) set -- sampling/stitch/leveled_columns.go 'if seam > written && seam < len(t) {' 'if seam < 0 {' ;;
+    level-part-range) set -- sampling/stitch/leveled_columns.go 'page.Within(from, c.spec.Last())' 'from <= c.spec.Last()' ;;
+    level-part-expired) set -- sampling/stitch/leveled_columns.go 'if span.Expired {' 'if false {' ;;
+    level-part-week) set -- sampling/stitch/leveled_columns.go 'cuts.Together(first, last) &&' '' ;;
+    level-part-before) set -- sampling/stitch/leveled_columns.go '(i == 0 || !cuts' '(i >= 0 || !cuts' ;;
+    level-part-after) set -- sampling/stitch/leveled_columns.go '(i == len(c.spans)-1 || !cuts' '(i < len(c.spans) || !cuts' ;;
     esac
     ;;
   refresh-*)

@@ -56,6 +56,7 @@ func (r *reader) basis() chart.Basis {
 // Encoder writes an answer a line at a time.
 type Encoder struct {
 	origin  int64
+	cuts    Cuts
 	gaps    bool
 	patched int // one more than the held line that was patched last
 	t       []int64
@@ -64,7 +65,7 @@ type Encoder struct {
 
 // AppendHeader begins an answer of so many lines.
 func (e *Encoder) AppendHeader(dst []byte, b *chart.Basis, lines int) []byte {
-	*e = Encoder{origin: Origin(b.Start), gaps: b.GapNanos != 0}
+	*e = Encoder{origin: Origin(b.Start), cuts: CutsOf(b.Method, b.Step), gaps: b.GapNanos != 0}
 	return appendCount(appendBasis(dst, b), lines)
 }
 
@@ -79,7 +80,7 @@ func (e *Encoder) AppendLine(dst []byte, l *chart.Line) []byte {
 	if l.Packed != nil {
 		dst = append(dst, l.Packed...)
 	} else {
-		dst = AppendPoints(dst, e.origin, l.T, l.V)
+		dst = e.cuts.AppendLine(dst, e.origin, l.T, l.V)
 	}
 	if p := l.Patch; p != nil {
 		dst = AppendPoints(appendNumber(dst, p.Until-e.origin), p.Until, p.T, p.V)

@@ -42,10 +42,12 @@ func CutPoints(data []byte) (p Points, rest []byte, err error) {
 
 func (r *reader) points() Points {
 	all := r.Rest
-	for left := r.count(densest); left > 0 && !r.Bad; left -= blockLen {
-		r.column(nil, min(left, blockLen), 0)
-		r.values(nil, min(left, blockLen))
-	}
+	r.eachPart(func(left int) {
+		for ; left > 0 && !r.Bad; left -= blockLen {
+			r.column(nil, min(left, blockLen), 0)
+			r.values(nil, min(left, blockLen))
+		}
+	})
 	if r.Bad {
 		return nil
 	}
@@ -61,27 +63,24 @@ func (p Points) Len() int {
 
 // AppendTo decodes the points.
 func (p Points) AppendTo(t []int64, v []float64, origin int64) ([]int64, []float64) {
-	t, v, _, _ = CutColumns(t, v, origin, p)
+	t, v, _, _ = CutColumns(slices.Grow(t, p.Len()), slices.Grow(v, p.Len()), origin, p)
 	return t, v
 }
 
 // CutColumns is CutPoints and AppendTo in one pass. After an error, what it has appended is arbitrary.
 func CutColumns(t []int64, v []float64, origin int64, data []byte) (_ []int64, _ []float64, rest []byte, err error) {
-	r := reader{Cursor: cursor.At(data)}
-	left := r.count(densest)
-	if left == 0 {
-		return t, v, r.Rest, r.err()
-	}
-	t, v = slices.Grow(t, left), slices.Grow(v, left)
 	b := blocks.Get().(*block)
-	r.block = b
-	for ; left > 0 && !r.Bad; left -= blockLen {
-		n := min(left, blockLen)
-		r.column(b.integers[:], n, origin)
-		t, origin = append(t, b.integers[:n]...), b.integers[n-1]
-		r.values(v[len(v):len(v)+n], n)
-		v = v[:len(v)+n]
-	}
+	r := reader{Cursor: cursor.At(data), block: b}
+	r.eachPart(func(left int) {
+		t, v = slices.Grow(t, left), slices.Grow(v, left)
+		for from := origin; left > 0 && !r.Bad; left -= blockLen {
+			n := min(left, blockLen)
+			r.column(b.integers[:], n, from)
+			t, from = append(t, b.integers[:n]...), b.integers[n-1]
+			r.values(v[len(v):len(v)+n], n)
+			v = v[:len(v)+n]
+		}
+	})
 	blocks.Put(b)
 	return t, v, r.Rest, r.err()
 }

@@ -87,6 +87,7 @@ func FuzzPoints(f *testing.F) {
 		rng := rand.New(rand.NewPCG(seed, 1))
 		times := awkward.Times(rng, 1+rng.IntN(300))
 		f.Add([]byte(AppendPoints(nil, 0, times, sensorValues(rng, len(times)))))
+		f.Add([]byte(minuteCuts.AppendLine(nil, 0, times, sensorValues(rng, len(times)))))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, _, err := CutPoints(data); err == nil {

@@ -10,6 +10,8 @@ import (
 const (
 	// TileSteps is how many steps make a tile. Tiles, like steps, count from the epoch.
 	TileSteps = 32
+	// PageSteps is how many steps a page of a stored level covers. Pages too count from the epoch.
+	PageSteps = 8 * TileSteps
 	// TiledPoints is the fewest points of a chart that is widened to whole tiles, and not only to whole steps.
 	TiledPoints = 200
 )

@@ -50,20 +50,62 @@ func appendFour(toT []int64, toV []float64, t []int64, v []float64) ([]int64, []
 	return toT, toV
 }
 
-// AppendExtremes appends the extremes of a run in [first, last], which cuts none of the run's cells. It also returns how
-// many raw points the run has there, which is right if that cuts none of its tiles either.
-func AppendExtremes(t []int64, v []float64, l Level, pages Pages, first, last int64) (_ []int64, _ []float64, points int64, err error) {
-	out, tile := columns{t, v}, chart.TileSteps*l.Step()
+// ExtremesPage is a page of extremes whose points are still encoded.
+type ExtremesPage struct {
+	Origin, Last int64 // of the time that it covers
+	counts       [pageTiles]int
+	r            *reader
+}
+
+// EachExtremes visits the pages of a run in [first, last]. It returns how many raw points the run has there, which is right
+// if that cuts none of its tiles.
+func EachExtremes(l Level, pages Pages, first, last int64, visit func(ExtremesPage)) (points int64, err error) {
+	tile := chart.TileSteps * l.Step()
 	err = pages.each(l, first, last, func(r *reader, origin int64) {
-		for start := origin; start < origin+pageTiles*tile; start += tile {
-			if n := r.int(); start+tile > first && start <= last {
-				points += int64(n)
+		p := ExtremesPage{Origin: origin, Last: origin + pageTiles*tile - 1, r: r}
+		for i := range p.counts {
+			p.counts[i] = r.int()
+			if start := origin + int64(i)*tile; start+tile > first && start <= last {
+				points += int64(p.counts[i])
 			}
 		}
-		r.rising(&out, origin, pageTiles*tile)
+		visit(p)
 	})
+	return points, err
+}
+
+// Within reports whether the tiles in which the page has points lie in [first, last].
+func (p *ExtremesPage) Within(first, last int64) bool {
+	tile := (p.Last + 1 - p.Origin) / pageTiles
+	for i, n := range p.counts {
+		if start := p.Origin + int64(i)*tile; n > 0 && (start < first || start+tile-1 > last) {
+			return false
+		}
+	}
+	return true
+}
+
+// Encoded returns the points, whose times count from Origin. Only their form is checked.
+func (p *ExtremesPage) Encoded() compact.Points {
+	points, _, err := compact.CutPoints(p.r.Rest)
+	if err != nil {
+		p.r.Fail()
+	}
+	return points
+}
+
+// AppendTo decodes the points in [first, last].
+func (p *ExtremesPage) AppendTo(t []int64, v []float64, first, last int64) ([]int64, []float64) {
+	out := columns{t, v}
+	p.r.rising(&out, p.Origin, p.Last+1-p.Origin)
 	low, high := len(t)+slice.Search(out.t[len(t):], first), len(t)+slice.Search(out.t[len(t):], last+1)
-	return slices.Delete(out.t[:high], len(t), low), slices.Delete(out.v[:high], len(t), low), points, err
+	return slices.Delete(out.t[:high], len(t), low), slices.Delete(out.v[:high], len(t), low)
+}
+
+// AppendExtremes appends the extremes of a run in [first, last], which cuts none of the run's cells.
+func AppendExtremes(t []int64, v []float64, l Level, pages Pages, first, last int64) (_ []int64, _ []float64, err error) {
+	_, err = EachExtremes(l, pages, first, last, func(p ExtremesPage) { t, v = p.AppendTo(t, v, first, last) })
+	return t, v, err
 }
 
 // Columns reduces points, in place, to what m4 keeps of them in columns of a step.

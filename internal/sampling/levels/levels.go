@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// PageSteps is how many steps a page covers. Pages, like tiles, count from the epoch.
-	PageSteps = 8 * chart.TileSteps
+	// PageSteps is how many steps a page covers.
+	PageSteps = chart.PageSteps
 	// maxTime bounds the magnitude of the times in a run with levels, so that no edge of a page overflows.
 	maxTime = 1 << 62
 )

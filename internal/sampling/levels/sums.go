@@ -91,7 +91,7 @@ func (w *Windows) Each(l Level, sums, extremes Pages, first, last int64, of *cha
 	e, selects := &w.extremes, NeedExtremes(of.Functions)
 	e.truncate(0)
 	if selects {
-		e.t, e.v, _, err = AppendExtremes(e.t, e.v, l.As(Extremes), extremes, first, last)
+		e.t, e.v, err = AppendExtremes(e.t, e.v, l.As(Extremes), extremes, first, last)
 		if err != nil {
 			return err
 		}

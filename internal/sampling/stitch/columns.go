@@ -14,7 +14,7 @@ import (
 
 // appendFinal writes a final answer of w.times and w.values.
 func (w *Worker) appendFinal(dst []byte) []byte {
-	return compact.AppendPoints(appendInts(dst, w.Part.Len()), w.spec.origin(), w.times, w.values)
+	return w.spec.appendLine(appendInts(dst, w.Part.Len()), w.times, w.values)
 }
 
 // setColumns copies w.picks to w.times and w.values.
@@ -54,6 +54,10 @@ func (c *columns) with(points []sample.Point) columns {
 }
 
 func (s *Spec) origin() int64 { return compact.Origin(s.Start) }
+
+func (s *Spec) appendLine(dst []byte, t []int64, v []float64) []byte {
+	return compact.CutsOf(s.Method, s.Step).AppendLine(dst, s.origin(), t, v)
+}
 
 // sparePicks is about how many picks a piece sends twice, from a guess and then from its true anchor.
 const sparePicks = 8

@@ -1,7 +1,6 @@
 package stitch
 
 import (
-	"github.com/shardline/shardline/internal/format/compact"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/sampling/levels"
 	"github.com/shardline/shardline/internal/sampling/sample"
@@ -79,24 +78,28 @@ func (w *Worker) Draw(dst []byte, spec *Spec, segments []Segment, source PageSou
 	}
 	s := spareLeveled.Get().(*leveledScratch)
 	defer spareLeveled.Put(s)
-	raw, done := c.draw(s)
+	line, raw, done := c.draw(dst, s)
 	if !done {
 		return dst, nil // a Leveled will meet any error again, and report it
 	}
-	dst = appendInts(dst, raw, int64(len(c.gaps)))
+	dst = appendInts(line, raw, int64(len(c.gaps)))
 	for _, gap := range c.gaps {
 		dst = appendPoints(dst, sample.Point{T: gap.BeforeT, V: gap.BeforeV}, sample.Point{T: gap.AfterT, V: gap.AfterV})
 	}
-	return compact.AppendPoints(dst, spec.origin(), s.points.t, s.points.v), nil
+	return dst, nil
 }
 
-// draw puts the chart in s.points, if that takes no detour.
-func (c *Leveled) draw(s *leveledScratch) (raw int64, done bool) {
+// draw appends the chart's points, if that takes no detour.
+func (c *Leveled) draw(dst []byte, s *leveledScratch) (line []byte, raw int64, done bool) {
 	if c.spec.Method == chart.M4 {
-		return c.joinColumns(s), c.err == nil
+		line, raw = c.appendColumns(dst, s)
+		return line, raw, c.err == nil
 	}
 	raw, _ = c.readLine(s)
-	return raw, c.err == nil && raw > int64(c.spec.Points) && c.walkOn(s)
+	if c.err != nil || raw <= int64(c.spec.Points) || !c.walkOn(s) {
+		return dst, raw, false
+	}
+	return c.spec.appendLine(dst, s.points.t, s.points.v), raw, true
 }
 
 // Drawn is a line that Worker.Draw has made, as a Job that is done.
@@ -109,12 +112,12 @@ type Drawn struct {
 // NewDrawn checks a line, and keeps it.
 func NewDrawn(spec *Spec, line []byte) (*Drawn, error) {
 	d, r := new(Drawn), read(line)
-	d.Chart, d.piece[0].Count = Chart{spec: spec, phase: gathering, pieces: d.piece[:]}, r.int64()
+	d.Chart, d.piece[0].final = Chart{spec: spec, phase: gathering, pieces: d.piece[:]}, r.packed()
+	d.piece[0].Count = r.int64()
 	for n := r.int(); n > 0 && !r.Bad; n-- {
 		before, after := r.point(), r.point()
 		d.gaps = append(d.gaps, chart.Gap{BeforeT: before.T, AfterT: after.T, BeforeV: before.V, AfterV: after.V})
 	}
-	d.piece[0].final = r.packed()
 	return d, r.end()
 }
 

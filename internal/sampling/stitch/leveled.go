@@ -269,7 +269,9 @@ func (c *Leveled) advance() {
 	s := spareLeveled.Get().(*leveledScratch)
 	defer spareLeveled.Put(s)
 	if c.spec.Method == chart.M4 {
-		c.finish(s, c.joinColumns(s), c.spec.gapsInLevels())
+		var raw int64
+		s.packed, raw = c.appendColumns(s.packed[:0], s)
+		c.finish(s, raw, c.spec.gapsInLevels())
 	} else {
 		c.walk(s)
 	}
@@ -284,40 +286,11 @@ func (c *Leveled) appendPoints(t []int64, v []float64, s *span) ([]int64, []floa
 	return compact.Points(s.answer).AppendTo(t, v, c.spec.origin())
 }
 
-// joinColumns puts an m4 chart in s.points, and returns the number of raw points.
-func (c *Leveled) joinColumns(s *leveledScratch) (raw int64) {
-	t, v := s.points.t[:0], s.points.v[:0]
-	for i := 0; i < len(c.spans) && c.err == nil; i++ {
-		span, n, seam := &c.spans[i], int64(0), len(t)
-		if span.Stored {
-			t, v, n, c.err = levels.AppendExtremes(t, v, c.level, span.answer, span.First, span.Last)
-		} else {
-			t, v = c.appendPoints(t, v, span)
-		}
-		if span.counted {
-			n = span.Count
-		}
-		raw += n
-		if seam > 0 && seam < len(t) {
-			t, v = mergeColumn(timeGrid(c.spec), t, v, seam)
-		}
-	}
-	if uint64(c.level.Step()) < c.spec.Step {
-		t, v = levels.Columns(t, v, c.spec.Step)
-	}
-	if c.spec.GapsInPicks() {
-		c.gaps = c.spec.GapsBetween(t, v)
-	}
-	s.points = columns{t, v}
-	return raw
-}
-
 // gapsInLevels reports whether gaps are wanted, and only those that a level tells of.
 func (s *Spec) gapsInLevels() bool { return uint64(s.GapNanos) >= s.Step }
 
-// finish takes the chart from s.points, and asks the pieces for its gaps unless those are known.
+// finish takes the chart from s.packed, and asks the pieces for its gaps unless those are known.
 func (c *Leveled) finish(s *leveledScratch, raw int64, gapsKnown bool) {
-	s.packed = compact.AppendPoints(s.packed[:0], c.spec.origin(), s.points.t, s.points.v)
 	c.phase, c.pieces, c.done = gathering, []piece{{Piece: Piece{Count: raw}, final: slices.Clone(s.packed)}}, true
 	if !gapsKnown {
 		c.askGaps()

@@ -1,6 +1,8 @@
 package stitch
 
 import (
+	"bytes"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -172,6 +174,9 @@ func (s *shelf) check(tb testing.TB, job finished, spec *Spec, expiry int64) err
 	if job.Err() != nil || !awkward.Same(gotT, gotV, wantT, wantV) || job.RawPoints() != int64(len(t)) {
 		return fmt.Errorf("got %d points of %d, %v; want %d of %d", len(gotT), job.RawPoints(), job.Err(), len(wantT), len(t))
 	}
+	if packed := job.Packed(); packed != nil && !bytes.Equal(packed, spec.appendLine(nil, wantT, wantV)) {
+		return errors.New("the line has other bytes than if it were made from its points")
+	}
 	if spec.GapNanos > 0 {
 		want := reference.Gaps(t, v, spec.Start, spec.End, spec.GapNanos)
 		if got, ok := job.Gaps(); ok != (len(want) <= spec.MaxGaps) || ok && !slices.Equal(got, want) {
@@ -342,6 +347,22 @@ func TestSettledSensorsTakeOneRound(t *testing.T) {
 	}
 }
 
+// No raw points then come before the run's first page, which still has the cells that have expired.
+func TestLevelsOfARunThatExpiresAtTheEdgeOfACell(t *testing.T) {
+	const step = int64(time.Minute)
+	var all columns
+	for i := range 600 * 40 {
+		all.t, all.v = append(all.t, int64(i)*step/40), append(all.v, float64(i*i%1009))
+	}
+	s, spec := weeklyShelf(t, all), gridSpec(chart.M4, 0, 1440*step, 1500)
+	for _, expiry := range []int64{5 * step, chart.TileSteps * step, chart.PageSteps * step} {
+		job, _ := s.run(t, spec, expiry, always, never)
+		if err := s.check(t, job, spec, expiry); err != nil {
+			t.Errorf("expiry at %d: %v", expiry, err)
+		}
+	}
+}
+
 func FuzzLevels(f *testing.F) {
 	s, step := awkwardShelf(f, rand.New(rand.NewPCG(4, 23)))
 	for _, run := range s.runs[:1] {
@@ -364,7 +385,7 @@ func FuzzLevels(f *testing.F) {
 				t.Fatal("the detour goes backwards")
 			}
 		}
-		times, values, _, _ := levels.AppendExtremes(nil, nil, level, pages, first, last)
+		times, values, _ := levels.AppendExtremes(nil, nil, level, pages, first, last)
 		if times, _ = levels.Columns(times, values, uint64(level.Step())); !slices.IsSorted(times) {
 			t.Fatal("the columns are out of order")
 		}

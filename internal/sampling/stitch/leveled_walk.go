@@ -71,6 +71,7 @@ func (c *Leveled) walk(s *leveledScratch) {
 		return
 	}
 	if c.walkOn(s) {
+		s.packed = c.spec.appendLine(s.packed[:0], s.points.t, s.points.v)
 		c.finish(s, raw, whole && c.spec.gapsInLevels())
 		return
 	}

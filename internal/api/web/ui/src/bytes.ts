@@ -56,14 +56,23 @@ export class Reader {
 
   points(origin: bigint): Points {
     const count = this.count();
+    const inParts = count > 0 && this.bytes[this.at - 1] === 0;
     const [t, v] = [new BigInt64Array(count), new Float64Array(count)];
-    for (let at = 0; at < count; at += BLOCK) {
-      const n = Math.min(BLOCK, count - at);
+    for (let at = 0, n = 0; at < count; at += n) {
+      n = inParts ? this.count() : count;
+      if (n === 0 || n > count - at) throw new RangeError("The parts of a line do not add up");
+      this.blocks(t.subarray(at, at + n), v.subarray(at, at + n), origin);
+    }
+    return { t, v };
+  }
+
+  private blocks(t: BigInt64Array, v: Float64Array, origin: bigint): void {
+    for (let at = 0; at < t.length; at += BLOCK) {
+      const n = Math.min(BLOCK, t.length - at);
       this.column(n, at > 0 ? t[at - 1]! : origin);
       t.set(integers.subarray(0, n), at);
       this.values(v.subarray(at, at + n));
     }
-    return { t, v };
   }
 
   /** Reads n integers into the shared block, which wraps them to 64 bits. */

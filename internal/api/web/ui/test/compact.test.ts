@@ -1,6 +1,7 @@
 // The reader of compact answers, on damaged input.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { Reader } from "../src/bytes";
 import { type Chart, readChart } from "../src/compact";
 
 // The bytes that the Go package pins: a basis, a whole line with a gap, and a patch of the second held line.
@@ -37,4 +38,17 @@ test("a damaged answer is an error or a well-formed chart, and spares the held o
   }
   assert.ok(accepted > 250);
   assert.deepEqual(held, before);
+});
+
+test("the parts of a line are joined, and must add up", () => {
+  const pinned = "85808080000203a3bc072008080183c007201801a3a4a70220200183a8a7022028";
+  const read = (hex: string) => new Reader(new Uint8Array(Buffer.from(hex, "hex"))).points(0n);
+  const { t, v } = read(pinned);
+  assert.deepEqual(
+    [...t],
+    [0n, 255n, 256n, 10079n, 10080n].map((minutes) => minutes * 60_000_000_000n),
+  );
+  assert.deepEqual([...v], [1, 2, 3, 4, 5]);
+  assert.throws(() => read(`81${pinned.slice(2)}`), RangeError);
+  assert.throws(() => read(`86${pinned.slice(2)}00`), RangeError);
 });
