@@ -51,7 +51,7 @@ serve() {
     at -35 && stop_node "$server" KILL && say lost && rm -r "$DIR/n$server"
     return
   fi
-  at 0
+  at 2
   if ((server == 0)); then
     until status | holds 'all(.group_list[]; .running >= 3)'; do sleep 1; done
   else
