@@ -143,6 +143,7 @@ type Reader struct {
 	scanner side.Scanner
 	sources []side.Source
 	files   []*file
+	order   []int // of those, by source
 }
 
 // Bytes returns the memory that the Reader keeps.
@@ -153,10 +154,10 @@ func (r *Reader) Bytes() int { return r.scanner.Bytes() }
 func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cluster.FileRef, series uint32, level levels.Level, first, last int64,
 	visit func(ref int, page int64, data []byte),
 ) {
-	r.sources, r.files = r.sources[:0], r.files[:0]
+	r.sources, r.files, r.order = r.sources[:0], r.files[:0], r.order[:0]
 	s.mu.RLock()
-	for _, ref := range refs {
-		r.sources = append(r.sources, sourceOf(ref))
+	for i, ref := range refs {
+		r.sources, r.order = append(r.sources, sourceOf(ref)), append(r.order, i)
 		r.files = append(r.files, s.groups[ref.ID.Group].find(sourceOf(ref), level.Coarse()))
 	}
 	for _, f := range r.files {
@@ -172,18 +173,21 @@ func (s *Store) Read(ctx context.Context, task paged.Task, r *Reader, refs []*cl
 		clear(r.files)
 	}()
 	from, to := side.Key{Section: uint8(level), Series: series, Page: first}, side.Key{Section: uint8(level), Series: series, Page: last}
-	at := 0
-	for i, f := range r.files {
-		if f == nil || slices.Contains(r.files[:i], f) {
+	slices.SortFunc(r.order, func(a, b int) int { return side.CompareSources(r.sources[a], r.sources[b]) })
+	r.order = slices.CompactFunc(r.order, func(a, b int) bool { return r.sources[a] == r.sources[b] })
+	overviews := make([]*file, 0, 4) // that have been read; any other file has one slice
+	for _, i := range r.order {
+		f := r.files[i]
+		if f == nil || slices.Contains(overviews, f) {
 			continue
 		}
+		if f.overview {
+			overviews = append(overviews, f)
+		}
 		_ = s.scan(session, &r.scanner, f, from, to, func(key side.Key, source side.Source, data []byte) {
-			for range r.sources { // pages mostly come in the order of the slices
-				if r.sources[at] == source && r.files[at] == f {
-					visit(at, key.Page, data)
-					return
-				}
-				at = (at + 1) % len(r.sources)
+			at, asked := slices.BinarySearchFunc(r.order, source, func(i int, source side.Source) int { return side.CompareSources(r.sources[i], source) })
+			if asked && r.files[r.order[at]] == f {
+				visit(r.order[at], key.Page, data)
 			}
 		})
 	}
