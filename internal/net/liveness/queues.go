@@ -19,6 +19,9 @@ func (t *Table) Queue(class uint8, rounds int) time.Duration {
 	now, reports := t.rt.Now(), 0
 	var busy []*peer
 	for _, p := range t.known {
+		if now-p.reported > tuning.ReportLife { // one hiccup delays all the calls of a wide query, and a survey renews only a few
+			p.delay = 0
+		}
 		if now-p.reported < tuning.Calm {
 			reports++
 			// A flood's requests may straddle two classes.
