@@ -35,10 +35,12 @@ measure() { # WINDOWS
   local grid all=$((minutes * $1))m
   say "$(status | jq '[.group_list[].files] | add') files, and $(find "$DIR/n$victim" -type f | wc -l) of any kind on one node"
   timed "30 s at rest" sleep 30
-  say "anonymous MB of each node: $(for file in "$DIR"/*.pid; do awk '/^RssAnon/ {print int($2 / 1024)}' "/proc/$(<"$file")/status"; done | sort -n | paste -sd' ')"
+  say "live MB of each node's heap: $(for a in $(addresses "$nodes"); do
+    get "$a/debug/pprof/heap?gc=1" >/dev/null && echo $(($(metric "$a" go_memstats_heap_alloc_bytes) / 1000000))
+  done | sort -n | paste -sd' ')"
   for grid in false true; do
     bench "${fleet[@]}" --no-load --end "$(rfc3339 "$end")" --history "$all" --grid="$grid" --serial --class "1hx1,1hx40,${all}x1" \
-      --warm-up 3s --duration 3s 2>/dev/null | grep -E '^ +[0-9a-z]+x[0-9]|checked' | sed "s/^/grid=$grid /"
+      --warm-up 3s --duration 5s 2>/dev/null | grep -E '^ +[0-9a-z]+x[0-9]|checked' | sed "s/^/grid=$grid /"
   done
 }
 
