@@ -1,0 +1,169 @@
+//go:build linux
+
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/shardline/shardline/client"
+	"github.com/shardline/shardline/experiments/compare/rig"
+	"github.com/shardline/shardline/internal/node/local"
+	"github.com/shardline/shardline/internal/tools/bench"
+	"github.com/shardline/shardline/internal/tools/fleet"
+)
+
+// cluster is a set-up that runs, with its history loaded.
+type cluster struct {
+	setup
+	*bench.Target // its gateways
+
+	gatewayURLs []string
+	backlog     bool
+	dir         string
+	pids        []int
+	cores       int // of all nodes
+	loaded      bench.Options
+	stopEvict   func()
+}
+
+func (c *command) start(ctx context.Context) (*cluster, error) {
+	s := setups[c.Setup]
+	s.nodes, s.devices, s.writers, s.cacheMiB = cmp.Or(c.Nodes, s.nodes), cmp.Or(c.Devices, s.devices), cmp.Or(c.Writers, s.writers), cmp.Or(c.Cache, s.cacheMiB)
+	cores := allowedCores()
+	shared := len(cores) - c.OwnCores
+	if shared < 1 || s.pinned && shared < s.nodes {
+		return nil, fmt.Errorf("%d cores are too few", len(cores))
+	}
+	flags := []string{"--cores", "1"}
+	if s.cacheMiB > 0 && !c.PageCache {
+		flags = append(flags, "--cache", fmt.Sprint(s.cacheMiB, "MiB"))
+	}
+	nodes, err := local.Start(ctx, local.Options{
+		Binary: c.Binary, Nodes: s.nodes, Dir: filepath.Join(c.Dir, "nodes"), Port: c.Port, Groups: s.groups, Memory: s.memoryMiB << 20, Args: flags,
+	})
+	if err != nil {
+		return nil, err
+	}
+	cl := &cluster{setup: s, gatewayURLs: nodes.URLs()[max(0, s.nodes-s.gateways):], backlog: c.Backlog, dir: c.Dir, cores: shared, stopEvict: func() {}}
+	if cl.Target, err = bench.Connect(client.Config{URLs: cl.gatewayURLs}); err != nil {
+		nodes.Stop()
+		return nil, err
+	}
+	cl.Local = nodes
+	err = cl.load(ctx)
+	for i, n := range nodes.Nodes() {
+		cl.pids = append(cl.pids, n.PID)
+		if s.pinned {
+			cl.cores, err = s.nodes, errors.Join(err, pin(n.PID, cores[i:i+1]))
+		} else {
+			err = errors.Join(err, pin(n.PID, cores[:shared]))
+		}
+	}
+	if err = errors.Join(err, pin(os.Getpid(), cores[shared:])); err != nil {
+		cl.Close()
+		return nil, err
+	}
+	runtime.GOMAXPROCS(c.OwnCores)
+	if c.PageCache {
+		cl.stopEvict = limitPageCache(ctx, cl.pids, 2*s.cacheMiB<<20)
+	}
+	return cl, nil
+}
+
+func (c *cluster) Close() {
+	c.stopEvict()
+	c.Target.Close()
+}
+
+// load returns once the history's files have their tiers and side files.
+func (c *cluster) load(ctx context.Context) (err error) {
+	c.loaded = bench.DefaultOptions()
+	o := &c.loaded
+	o.History, o.End, o.Uniform, o.Checks = length(c.history), rig.End, true, 1
+	if o.Fleet, err = fleet.New(c.fleet, c.devices, o.Seed); err != nil {
+		return err
+	}
+	load := *o
+	load.LoadOnly, o.NoLoad = true, true
+	if _, err := bench.Run(ctx, c.Target, load); err != nil {
+		return err
+	}
+	for {
+		status, err := c.Local.Admin(0).Status(ctx)
+		if err != nil || status.UnfinishedBytes+status.UnsummedFiles == 0 {
+			return err
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+// signal reaches all nodes but one gateway.
+func (c *cluster) signal(signal os.Signal) (err error) {
+	for i := range c.nodes - 1 {
+		err = errors.Join(err, c.Local.Signal(i, signal))
+	}
+	return err
+}
+
+// use is what some processes have taken.
+type use struct {
+	cpu  time.Duration
+	disk bench.DiskReads
+}
+
+func (c *cluster) used(pids ...int) (u use) {
+	const tick = 10 * time.Millisecond
+	for _, pid := range pids {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // a node that has ended shows in the failures
+		_, after, _ := strings.Cut(string(stat), ") ")
+		if fields := strings.Fields(after); len(fields) > 12 {
+			user, _ := strconv.Atoi(fields[11])
+			system, _ := strconv.Atoi(fields[12])
+			u.cpu += time.Duration(user+system) * tick
+		}
+	}
+	u.disk, _ = bench.ReadsOf(c.dir, pids...)
+	return u
+}
+
+func allowedCores() (list []int) {
+	var set unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &set) // it cannot fail for the caller
+	for core := 0; len(list) < set.Count(); core++ {
+		if set.IsSet(core) {
+			list = append(list, core)
+		}
+	}
+	return list
+}
+
+func pin(pid int, cores []int) error {
+	var set unix.CPUSet
+	for _, core := range cores {
+		set.Set(core)
+	}
+	for range 2 { // a thread that began during the first pass may have the old cores
+		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name())
+			if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
+}
