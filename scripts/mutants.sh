@@ -263,7 +263,7 @@ choose() {
     ;;
   never-refuse)
     tests=(./internal/admission -run FullFlow)
-    set -- admission/limiter/limiter.go 'now >= deadline &&' 'now >= 100*deadline &&'
+    set -- admission/limiter/limiter.go 'refused := now >= deadline &&' 'refused := now >= 100*deadline &&'
     ;;
   never-refuse-writes)
     tests=(./internal/gateway/write -run ShedEarly)
@@ -295,7 +295,7 @@ choose() {
     ;;
   no-modesty)
     tests=(./internal/admission -run FullFlow)
-    set -- admission/limiter/demand.go '< most/2*' '< 0*most*'
+    set -- admission/limiter/demand.go '/2*share' '*0*share'
     ;;
   no-patience)
     tests=(./internal/net/scatter -run LatePings)
@@ -303,7 +303,7 @@ choose() {
     ;;
   still-queue)
     tests=(./internal/admission -run NotShrunk)
-    set -- admission/limiter/limiter.go 'c.waiters < before &&' 'c.waiters < 0*before &&'
+    set -- admission/limiter/limiter.go 'c.waiters < before' 'c.waiters < 0*before'
     ;;
   shared-failure)
     tests=(./internal/storage/holder -run ShareOneFailure)

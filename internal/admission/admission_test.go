@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -198,14 +199,90 @@ func TestNoStreamBeginsBehindItsClientsOthersInAnOverload(t *testing.T) {
 			p.Go(func() { _, _ = l.Enter(ctx, step) })
 		}
 		p.Sleep(time.Millisecond)
-		if err := l.CheckStream("a"); err != nil {
+		if err := l.CheckStream("a", "a"); err != nil {
 			t.Errorf("with nothing refused: %v", err)
 		}
 		for err := error(nil); err == nil; {
 			_, err = enter(p, l, "a", admission.Cost{Cores: time.Second})
 		}
-		if own, other := l.CheckStream("a"), l.CheckStream("b"); own == nil || other != nil {
+		if own, other := l.CheckStream("a", "a"), l.CheckStream("b", "b"); own == nil || other != nil {
 			t.Errorf("its client got %v, and another %v", own, other)
+		}
+		p.Sleep(500 * time.Millisecond)
+		if err := l.CheckStream("a", "a"); err != nil {
+			t.Errorf("once the refusals have ended: %v", err)
+		}
+	})
+}
+
+func TestModestClientBeginsStreamsInAnOverload(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l := limiter.New(p, opening, memory.Share{Most: 128 << 20})
+		ctx, cancel := p.WithTimeout(context.Background(), 10*time.Second)
+		defer cancel()
+		for _, client := range []string{"flood", "flood", "other"} {
+			p.Go(func() {
+				_, _ = l.Enter(ctx, limiter.Request{Client: client + " exports", Cost: admission.Cost{Cores: opening, Stream: true}, Patient: true})
+			})
+			p.Sleep(time.Millisecond)
+		}
+		for err := error(nil); err == nil; {
+			_, err = enter(p, l, "flood", admission.Cost{Cores: time.Second})
+		}
+		if own, other := l.CheckStream("flood", "flood exports"), l.CheckStream("other", "other exports"); own == nil || other != nil {
+			t.Errorf("the flood's client got %v, and the other %v", own, other)
+		}
+	})
+}
+
+// One of many gateways sees a few requests a second of a flood that five clients make alike.
+func TestFewOfEqualClientsAreModestByChance(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		const requests = 2000
+		l, passed := limiter.New(p, opening, memory.Share{}), 0
+		l.Queue = func(admission.Class) time.Duration { return time.Minute }
+		for range requests {
+			p.Go(func() {
+				if permit, err := enter(p, l, strconv.Itoa(int(p.Rand()%5)), admission.Cost{Cores: time.Second}); err == nil {
+					passed++
+					permit.Release()
+				}
+			})
+			p.Sleep(250 * time.Millisecond)
+		}
+		if passed > 3*requests/100 {
+			t.Errorf("%d of %d passed the nodes' queues", passed, requests)
+		}
+	})
+}
+
+// A burst is being worked off when a flood comes.
+func TestNoRefusalComesLate(t *testing.T) {
+	simulate(t, func(p *sim.Process) {
+		l, refused := limiter.New(p, time.Second, memory.Share{}), 0
+		ask := func(count int) {
+			for range count {
+				p.Go(func() {
+					began := p.Now()
+					permit, err := enter(p, l, "a", admission.Cost{Cores: time.Second})
+					if err != nil {
+						refused++
+						if wait := p.Now() - began; wait > time.Second {
+							t.Errorf("refused after %v", wait)
+						}
+					}
+					p.Sleep(10 * time.Millisecond)
+					permit.Release()
+				})
+				p.Sleep(time.Microsecond)
+			}
+		}
+		ask(150)
+		p.Sleep(1100 * time.Millisecond)
+		ask(300)
+		p.Sleep(5 * time.Second)
+		if refused == 0 {
+			t.Error("none was refused")
 		}
 	})
 }

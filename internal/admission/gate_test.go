@@ -36,8 +36,8 @@ func TestOnlyALastingQueueAtTheCoresRefusesALargeWrite(t *testing.T) {
 
 func TestAGateKnowsWhoseItsQueueIs(t *testing.T) {
 	simulate(t, func(p *sim.Process) {
-		g, small, large := gate.New(p, 1), admission.Flow{Class: 1}, admission.Flow{Class: 7}
-		for _, flow := range []admission.Flow{small, large, large, large, small} {
+		g, small, large, larger := gate.New(p, 1), admission.Flow{Class: 1}, admission.Flow{Class: 6}, admission.Flow{Class: 7}
+		for _, flow := range []admission.Flow{small, larger, larger, large, larger, larger, large} {
 			p.Go(func() {
 				_ = g.Acquire(context.Background(), flow, 0, 1)
 				p.Sleep(time.Second)
@@ -45,11 +45,11 @@ func TestAGateKnowsWhoseItsQueueIs(t *testing.T) {
 			})
 			p.Sleep(time.Microsecond)
 		}
-		during := g.Commonest()
+		during := g.Common()
 		p.Sleep(10 * time.Second)
 		_ = g.Acquire(context.Background(), small, 0, 1)
-		if during != large.Class || g.Commonest() != small.Class {
-			t.Errorf("class %d in the flood, and %d after it", during, g.Commonest())
+		if during != 1<<large.Class|1<<larger.Class || g.Common() != 1<<small.Class {
+			t.Errorf("classes %b in the flood, and %b after it", during, g.Common())
 		}
 	})
 }

@@ -84,8 +84,8 @@ func (c *Cores) ParseQueue() time.Duration {
 // Wait returns how long the latest waiters have waited, or zero if a core is free. It takes no lock.
 func (c *Cores) Wait() time.Duration { return c.turns.Wait() }
 
-// Commonest returns the class that has most steps running or waiting, or had last. It takes no lock.
-func (c *Cores) Commonest() admission.Class { return c.turns.Commonest() }
+// Common is Gate.Common, of the steps that run or wait.
+func (c *Cores) Common() uint16 { return c.turns.Common() }
 
 // Waiters returns how many steps wait for a turn.
 func (c *Cores) Waiters() int {

@@ -21,9 +21,9 @@ import (
 //
 // A turn cannot be interrupted. So while all turns are long ones, a class that has none may take one beyond the capacity.
 type Gate struct {
-	rt   sched.Runtime
-	wait atomic.Int64  // see Wait
-	top  atomic.Uint32 // see Commonest
+	rt     sched.Runtime
+	wait   atomic.Int64  // see Wait
+	common atomic.Uint32 // see Common
 
 	mu       locks.Mutex[Gate]
 	capacity int64
@@ -101,11 +101,8 @@ func (g *Gate) join(key admission.Flow, born time.Duration, size int64) (*flow, 
 		f = &flow{key: key}
 		g.flows[key] = f
 	}
-	s := g.shareOf(f)
-	s.askers++
-	if s.askers > g.classes[g.Commonest()].askers {
-		g.top.Store(uint32(min(key.Class, admission.Classes-1)))
-	}
+	g.shareOf(f).askers++
+	g.noteCommon()
 	if size <= g.free && g.waiters == 0 {
 		g.take(f, size, now)
 		return f, nil
@@ -206,8 +203,22 @@ func (g *Gate) shareOf(f *flow) *share { return &g.classes[min(f.key.Class, admi
 // Wait returns how long the latest waiters have waited, or zero if some is free. It takes no lock.
 func (g *Gate) Wait() time.Duration { return time.Duration(g.wait.Load()) }
 
-// Commonest returns the class that has most holders and waiters, or had last. It takes no lock.
-func (g *Gate) Commonest() admission.Class { return admission.Class(g.top.Load()) }
+// Common returns a bit for each class that had a good part of the holders and waiters when the latest came. A flood's
+// requests may fall in several. It takes no lock.
+func (g *Gate) Common() uint16 { return uint16(g.common.Load()) }
+
+func (g *Gate) noteCommon() {
+	most, common := 0, uint32(0)
+	for c := range g.classes {
+		most = max(most, g.classes[c].askers)
+	}
+	for c := range g.classes {
+		if 3*g.classes[c].askers > most {
+			common |= 1 << c
+		}
+	}
+	g.common.Store(common)
+}
 
 // State returns how much is held, and how many wait.
 func (g *Gate) State() (held int64, waiters int) {

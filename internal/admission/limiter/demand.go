@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"math"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/tuning"
@@ -33,10 +34,12 @@ func (d *demand) add(client string, work, now time.Duration) {
 }
 
 // modest reports whether a client has asked for far less than the most demanding one: under half as much if that one
-// makes up all demand, and less the more it is one among many, where such differences arise by chance.
-func (d *demand) modest(client string, now time.Duration) bool {
+// makes up all demand, and less the more it is one among many, where such differences arise by chance. Each of many
+// gateways sees only a few requests of a flood, so the most counts less its standard deviation, in requests of some work.
+func (d *demand) modest(client string, work, now time.Duration) bool {
 	d.roll(now)
 	a, b := &d.periods[0], &d.periods[1]
 	most := float64(a.most + b.most)
-	return float64(a.asked[client]+b.asked[client]) < most/2*(most/float64(a.total+b.total+1))
+	share := most / float64(a.total+b.total+1)
+	return float64(a.asked[client]+b.asked[client]) < (most-math.Sqrt(most*float64(work)*(1-share)))/2*share
 }

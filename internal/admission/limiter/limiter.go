@@ -69,11 +69,13 @@ type Limiter struct {
 	running  int
 	stalls   int           // requests that wait for a lost node or file
 	outageAt time.Duration // see HeldUp
+
+	refusedAt time.Duration
 }
 
 // New returns a Limiter that lets in so much work while it is calm, and whose requests may hold so much memory.
 func New(rt sched.Runtime, opening time.Duration, share memory.Share) *Limiter {
-	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo}
+	l := &Limiter{rt: rt, memory: share, flows: map[admission.Flow]*line{}, holders: map[string]int64{}, outageAt: longAgo, refusedAt: longAgo}
 	for c := range l.classes {
 		l.classes[c] = class{limit: opening, opening: opening, lateAt: longAgo}
 	}
@@ -85,25 +87,31 @@ func (l *Limiter) Check(r Request) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	c, now := &l.classes[r.Cost.Class()], l.rt.Now()
-	if r.Patient || !c.full(now) || l.demand.modest(r.Client, now) {
+	if r.Patient || !c.full(now) || l.demand.modest(r.Client, r.Cost.Work(), now) {
 		return nil
 	}
 	l.demand.add(r.Client, r.Cost.Work(), now)
-	c.refuse(now)
-	return ErrOverloaded
+	return l.refuse(c, now)
 }
 
-// CheckStream returns ErrOverloaded if a client may not begin another stream: some class is overloaded, and its
-// streams wait for turns. One that has begun is never refused, and one more would slow them all.
-func (l *Limiter) CheckStream(client string) error {
+// CheckStream returns ErrOverloaded if a client may not begin another stream: requests are being refused, the client is
+// not modest, and its streams, which have a name of their own, wait for turns. One that has begun is never refused, and
+// one more would slow them all.
+func (l *Limiter) CheckStream(client, streams string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for c := range l.classes {
-		if l.flows[admission.Flow{Client: client, Class: admission.Streams}].waits() && l.classes[c].overloaded(l.rt.Now()) {
-			return ErrOverloaded
-		}
+	now := l.rt.Now()
+	modest := l.demand.modest(client, 0, now) && l.demand.modest(streams, 0, now)
+	if !modest && now-l.refusedAt < tuning.Jam && l.flows[admission.Flow{Client: streams, Class: admission.Streams}].waits() {
+		return ErrOverloaded
 	}
 	return nil
+}
+
+func (l *Limiter) refuse(c *class, now time.Duration) error {
+	c.refuse(now)
+	l.refusedAt = now
+	return ErrOverloaded
 }
 
 // Enter waits for the request's turn. The caller must release the Permit.
@@ -154,23 +162,22 @@ func (p *Permit) wait(ctx context.Context, beforeLongWait func()) error {
 	defer l.mu.Unlock()
 	now := l.rt.Now()
 	l.demand.add(p.req.Client, p.req.Cost.Work(), now)
-	p.modest = l.demand.modest(p.req.Client, now)
-	p.bears = tuning.Jam + time.Duration(l.rt.Rand()%uint64(tuning.Jam)) // by lot, or all gateways would start theirs at once
-	deadline, before := p.deadline(now), c.waiters
+	p.modest = l.demand.modest(p.req.Client, p.req.Cost.Work(), now)
+	deadline, before, spared := p.deadline(now), c.waiters, false
 	l.join(p)
 	for l.grant(); !p.running; l.grant() {
 		l.heldUp(now) // a waiter that oversleeps was paused with its node
 		now = l.rt.Now()
-		shrinks := c.waiters < before && now < p.req.Began+p.req.Timeout
-		passing := !c.overloaded(now) && (shrinks || l.outage(now) || l.memory.Halted())
+		// One that is spared stays so, since a refusal would now come late.
+		spared = spared || now >= deadline && !c.overloaded(now) && c.waiters < before
+		passing := spared && now < p.req.Began+p.req.Timeout || !c.overloaded(now) && (l.outage(now) || l.memory.Halted())
 		if refused := now >= deadline && !passing && !p.req.Patient; refused || ctx.Err() != nil {
 			c.dequeue(p)
 			l.tidy(p)
 			if !refused && (now < deadline || l.outage(now)) {
 				return ErrStalled
 			}
-			c.refuse(now)
-			return ErrOverloaded
+			return l.refuse(c, now)
 		}
 		sleep := look
 		if now < deadline {

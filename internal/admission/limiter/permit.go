@@ -15,8 +15,7 @@ type Permit struct {
 
 	line    *line // nil once it holds nothing
 	granted chan struct{}
-	modest  bool          // its client was when it came
-	bears   time.Duration // the longest queue that it may join in an overload; otherwise twice that
+	modest  bool // its client was when it came
 
 	running bool // it has a place
 	stalled bool
@@ -121,15 +120,16 @@ func (p *Permit) Meets(wait time.Duration) {
 	p.update(func() { p.heed(p.waited + min(wait, p.req.Cost.Work()+p.l.rt.Now()-p.since)) })
 }
 
-// queued returns how long the request has waited behind others. With a RunTime it may be negative, and goes by the mean
-// age of its class if that is greater, or quick requests would go on making room for ones that pile up at the busiest node.
+// queued returns how long the request has waited behind others. With a RunTime it may be negative, and goes by what
+// those in flight will take if that is more, or quick requests would go on making room for ones that pile up at the busiest
+// node. On average they are half way.
 func (p *Permit) queued() time.Duration {
 	if p.l.RunTime == 0 || !p.running {
 		return p.waited
 	}
 	c, now := p.class(), p.l.rt.Now()
 	meanAge := (now*time.Duration(c.running) - c.starts) / time.Duration(c.running)
-	return max(now-p.since, meanAge) - p.l.RunTime - p.req.Cost.Cores
+	return max(now-p.since, 2*meanAge) - p.l.RunTime - p.req.Cost.Cores
 }
 
 // yields reports whether the request's class is the one to back off from a queue: no larger one has as much in flight.

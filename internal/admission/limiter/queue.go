@@ -1,6 +1,7 @@
 package limiter
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -76,12 +77,20 @@ func (c *class) hasRoom(p *Permit, now time.Duration) bool {
 	case p.modest:
 		return c.work < 2*c.limit || c.modest <= few
 	}
-	if c.overloaded(now) {
-		return c.work < c.limit && c.queue <= p.bears
+	if c.queue > c.bearable(now-p.req.Began) {
+		return false
 	}
 	// A few large requests may meet by chance. By the time that one has waited a little, a flood has shown itself.
-	byChance := c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam/2 && c.met < 2*tuning.Jam
-	return (c.work < c.limit || byChance) && c.queue <= 2*p.bears
+	byChance := !c.overloaded(now) && c.running+c.waiters <= few && now-p.req.Began >= tuning.Jam/2 && c.met < 2*tuning.Jam
+	return c.work < c.limit || byChance
+}
+
+// bearable returns the longest queue that a request of some age may join. It grows with age, so gateways do not all start
+// theirs at once, and the oldest go first. Nodes report too little where they share cores or disks, so it also shrinks
+// steeply once the class's requests really meet more.
+func (c *class) bearable(age time.Duration) time.Duration {
+	const most = 2 * tuning.Jam
+	return time.Duration(float64(min(tuning.Jam+age, most)) / max(1, math.Pow(float64(c.met)/float64(most), 2)))
 }
 
 func (c *class) enqueue(p *Permit, now time.Duration) {

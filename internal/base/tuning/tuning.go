@@ -67,7 +67,7 @@ const (
 	// small requests. If a few times this much does not move, the cause is a fault and no overload.
 	LeastLimit = 25 * time.Millisecond
 	// Jam is a wait that no slow sync or distance explains. Work is then far costlier than it seems.
-	// In an overload a request joins no queue that is over one to two times this.
+	// A request joins no queue that is over this, or up to twice this as it waits.
 	Jam = 300 * time.Millisecond
 	// RestFactor is how many times its excess wait an export rests after a step.
 	RestFactor = 3

@@ -17,7 +17,7 @@ const PingMethod = "liveness.Ping"
 func (t *Table) servePing(context.Context, cluster.NodeID, []byte) ([]byte, error) {
 	load := t.cfg.Load()
 	reply := msgp.AppendDuration(msgp.AppendDuration(nil, load.Work), load.Disk)
-	return msgp.AppendUint8(msgp.AppendBool(reply, load.Cold), load.Class), nil
+	return msgp.AppendUint16(msgp.AppendBool(reply, load.Cold), load.Classes), nil
 }
 
 // decodeLoad leaves the fields that a reply lacks at zero, and passes over those that it does not know.
@@ -25,7 +25,7 @@ func decodeLoad(reply []byte) (load Load) {
 	load.Work, reply, _ = msgp.ReadDurationBytes(reply)
 	load.Disk, reply, _ = msgp.ReadDurationBytes(reply)
 	load.Cold, reply, _ = msgp.ReadBoolBytes(reply)
-	load.Class, _, _ = msgp.ReadUint8Bytes(reply)
+	load.Classes, _, _ = msgp.ReadUint16Bytes(reply)
 	return load
 }
 

@@ -24,8 +24,7 @@ func (t *Table) Queue(class uint8, rounds int) time.Duration {
 		}
 		if now-p.reported < tuning.Calm {
 			reports++
-			// A flood's requests may straddle two classes.
-			if (class == p.load.Class || class == p.load.Class+1) && p.load.Class > 0 && t.queue(p)*time.Duration(rounds) > tuning.Jam/2 {
+			if p.load.Classes>>class&1 != 0 && t.queue(p)*time.Duration(rounds) > tuning.Jam/2 {
 				busy = append(busy, p)
 			}
 		}

@@ -20,7 +20,7 @@ func TestOneHiccupIsSoonNoQueue(t *testing.T) {
 			sent := p.Now()
 			p.Sleep(late)
 			for id := range cluster.NodeID(nodes) {
-				table.Answered(id+2, sent, time.Microsecond, Load{Class: class})
+				table.Answered(id+2, sent, time.Microsecond, Load{Classes: 1 << class})
 			}
 		}
 		fresh := table.Queue(class, rounds)

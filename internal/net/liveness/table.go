@@ -31,10 +31,10 @@ const (
 
 // Load is what a node says of itself in every reply and ping.
 type Load struct {
-	Work  time.Duration // of one core: taken on and not finished
-	Disk  time.Duration // until the reads that are queued now will be done
-	Cold  bool          // its files exceed its cache
-	Class uint8         // of the queries that make up most of those queues
+	Work    time.Duration // of one core: taken on and not finished
+	Disk    time.Duration // until the reads that are queued now will be done
+	Cold    bool          // its files exceed its cache
+	Classes uint16        // a bit for each class of queries that makes up a good part of those queues
 }
 
 // Config is what a Table runs on. Only Runtime and Net are required.

@@ -67,7 +67,7 @@ type replyHeader struct {
 	DiskUsed time.Duration
 	Disk     time.Duration
 	Cold     bool
-	Class    uint8
+	Classes  uint16
 }
 
 type ResolveRequest struct {

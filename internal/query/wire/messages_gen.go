@@ -2446,7 +2446,7 @@ func (z *replyHeader) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendDuration(o, z.DiskUsed)
 	o = msgp.AppendDuration(o, z.Disk)
 	o = msgp.AppendBool(o, z.Cold)
-	o = msgp.AppendUint8(o, z.Class)
+	o = msgp.AppendUint16(o, z.Classes)
 	return
 }
 
@@ -2557,9 +2557,9 @@ func (z *replyHeader) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
-		z.Class, bts, err = msgp.ReadUint8Bytes(bts)
+		z.Classes, bts, err = msgp.ReadUint16Bytes(bts)
 		if err != nil {
-			err = msgp.WrapError(err, "Class")
+			err = msgp.WrapError(err, "Classes")
 			return
 		}
 		if zb0001--; zb0001 == 0 {
@@ -2583,6 +2583,6 @@ func (z *replyHeader) Msgsize() (s int) {
 	for za0002 := range z.Errors {
 		s += z.Errors[za0002].Msgsize()
 	}
-	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint8Size
+	s += msgp.DurationSize + msgp.DurationSize + msgp.DurationSize + msgp.BoolSize + msgp.Uint16Size
 	return
 }

@@ -40,7 +40,7 @@ func Aligned(offset, size int) int {
 
 func (r *Reply) encode() []byte {
 	header := replyHeader{
-		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Class: r.Load.Class,
+		Backlog: r.Load.Work, Disk: r.Load.Disk, Cold: r.Load.Cold, Classes: r.Load.Classes,
 		Took: r.Took, Waited: r.Waited, Used: r.Used, DiskUsed: r.DiskUsed, Sizes: make([]int, len(r.Results)),
 	}
 	size := 0
@@ -70,7 +70,7 @@ func decodeReply(data []byte) (*Reply, error) {
 		return nil, fmt.Errorf("decode a reply: %w", err)
 	}
 	r := &Reply{
-		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Class: header.Class},
+		Load: liveness.Load{Work: header.Backlog, Disk: header.Disk, Cold: header.Cold, Classes: header.Classes},
 		Took: header.Took, Waited: header.Waited, Used: header.Used, DiskUsed: header.DiskUsed,
 		Results: make([]Result, len(header.Sizes)), Buffers: [][]byte{data},
 	}

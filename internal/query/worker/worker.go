@@ -94,9 +94,9 @@ func New(cfg Config) *Worker {
 // queue for the disk is of tasks.
 func (w *Worker) queues() liveness.Load {
 	load := liveness.Load{Work: w.cores.Wait() * time.Duration(w.cfg.Cores), Disk: w.cfg.Store.Backlog(), Cold: w.cfg.Store.Cold()}
-	load.Class = uint8(w.cores.Commonest())
+	load.Classes = w.cores.Common()
 	if w.diskBound() {
-		load.Disk, load.Class = load.Disk+w.open.Wait(), uint8(w.open.Commonest())
+		load.Disk, load.Classes = load.Disk+w.open.Wait(), w.open.Common()
 	}
 	return load
 }
