@@ -30,7 +30,7 @@ A client is modest if it has lately asked for far less than another. That one te
 |---|---|
 | Under half of the average | Among five equal clients, chance makes about a tenth of the requests modest, and in a flood of ten times that is the whole capacity. With this and the faults below, answers on 48 machines took 3.2 s |
 | Under an eighth of the most | A gateway that sees three requests of a flood cannot tell it from a bystander |
-| **Under half of the most, times that client's share of all demand** | Both cases work |
+| **Under half of the most, times that client's share of all demand** | Both cases work. With many gateways it also needs [a margin](#the-nodes-queues) |
 
 ## Classes
 
@@ -49,16 +49,48 @@ With 48 gateways, one large query each is more than the cluster should run. But 
 | **A second starts after 300 ms, if no flood has shown itself** | About 100, and 2.3 s |
 | A place rests for three times its query's excess wait, up to 3 s | Where the cluster answered 14 a second, the median stayed at 2.2 s |
 | Add each excess wait to the rest | 300 simulated gateways answered 81% of their capacity: the first wave was remembered for too long |
-| **Add half** | 89% |
-
-Time in transit counts four times, so on starved machines quick requests made gateways rest. `crowd` then lost half of its throughput on three runs of twenty. A place now rests only after a request that really took over half a second.
+| Add half | 89%. But a rest begins only when a query ends, too late for a flood's first wave. From disk the p99 was 2.0, 2.4 and 3.9 s at 1.5, 3 and 10 times the capacity |
+| **Nodes report their queues, and gateways hold back the classes that fill them** (`45c8f5f`) | It replaced the rests. Its own measurements were lost; the next section has it on one host |
 
 A round used to count with its usual wait, passing over the worst third of its calls. So a few full disks went unnoticed, while they held every query for seconds. The longest waits now count too, beyond 300 ms.
+
+## The nodes' queues
+
+We offered 48 gateways on eight cores about 180 dashboards a second from disk, where they can answer about 24, and logged every start and end. Each row is one flood of 15 s, with the changes of the rows above it, on a host that others used too.
+"Bound" is the longest reported queue that a query may join.
+
+| Build | Answered a second | Their p99 | Timed out | What the log showed |
+|---|---|---|---|---|
+| `45c8f5f`'s rule: a bound of 600 to 1,200 ms by lot, and half that in an overload | 15 | 4.9 s | 126 | The flood fell in two classes. Nodes named the larger, so the smaller saw no queue. All that the larger started meanwhile passed as modest, into queues of up to 6.8 s |
+| Nodes name every class with over a third of the commonest's steps. The bound is 300 to 600 ms, and 1,200 for the modest | 23 | 4.7 s | 0 | A third of the starts were still modest, and held the queues at their bound |
+| The most demanding client counts less its standard deviation, and the modest have no bound again. The bound is 150 to 300 ms | 21 | 2.4 s | 0 | Hardly any was modest. But some were refused at 14 a second: a waiter that drew a low bound lost to newcomers at other gateways |
+| The bound is 150 ms and a third of the request's age | | | | Not run here. In the simulation, whose nodes have disks of their own, a load that fits was refused |
+| The bound is 300 ms and the age, up to 600 | 20 | 4.1 s | 1 | It suits the simulation. Here the median stayed over 2 s |
+| **That, divided by the square of how far the last query's real wait exceeded 600 ms** | 25 | 3.3 s | 0 | The median was 1.2 s from the third second on. The p99 is the first wave's |
+
+No fixed bound suited both, since nodes that share cores wait mostly in the kernel and report too little. So the bound follows what queries really meet.
+Of five equal clients at four requests a second, 129 requests of 2,000 were modest by chance, and now 41 are. A margin that left out the client's share of the demand failed to spare one bystander among four requests of a flood.
+
+Request bodies get their memory from the same kind of limiter since `45c8f5f`, and its queue is the one for parsing.
+
+## Exports, and late refusals
+
+A client could not begin an export while its other exports waited and any class was overloaded. In the history check that refused a bystander's exports in four runs of six. Sparing the modest left two of ten, both in the calm second after a flood, while the mark lasted.
+Now it also takes a refusal within the last 300 ms.
+
+A request that a shrinking queue had carried past its deadline was still refused if its class became overloaded later. That is our guess for a refusal after 1.14 s in `slow-readers`, which we did not trace. It is now judged once.
 
 ## Writes
 
 A flood of writes was parsed before the door saw it. That took the cores from storing, and the wait for them came on top of the door's. A large write whose body has come now gets its turn first.
 With a core for each node, the p99 of its refusals had been over 1 s on four seeds of ten. It was then 847 to 868 ms on all.
+
+A write learns of no queue, so the door goes by its time, and by the mean age of those in flight. After a simulated leader was paused in a flood, its heir built a queue of over a second while that mean stayed near 200 ms, and another client's write waited in it.
+That failed 2 seeds of 16, and 4 of 16 after an unrelated change. Writes in flight are on average half way, so the door now goes by twice their age. On 12 seeds the slowest such write then took 765 ms, and the flood got 92 to 108% of the capacity.
+
+The router tells the door of an outage. We tried to let the door judge that itself: late writes gave up their places once the oldest was older than 300 ms and twice the slowest that had lately been stored.
+That passed the three simulated outages. But a flood looks the same from the door, and `TestLateMessagesAreNoOutage` collapsed to one write a second, of a capacity of 60.
+[The patch](../experiments/overload/door-judges-outages.patch) applies to `337003f`.
 
 ## Resting on starved nodes
 
