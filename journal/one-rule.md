@@ -90,7 +90,7 @@ That failed 2 seeds of 16, and 4 of 16 after an unrelated change. Writes in flig
 
 The router tells the door of an outage. We tried to let the door judge that itself: late writes gave up their places once the oldest was older than 300 ms and twice the slowest that had lately been stored.
 That passed the three simulated outages. But a flood looks the same from the door, and `TestLateMessagesAreNoOutage` collapsed to one write a second, of a capacity of 60.
-[The patch](../experiments/overload/door-judges-outages.patch) applies to `337003f`.
+The patch, `experiments/overload/door-judges-outages.patch`, applies to `337003f`.
 
 ## Resting on starved nodes
 
