@@ -62,6 +62,7 @@ func (e *HeldEncoder) AppendLine(dst []byte, l *chart.HeldLine) []byte {
 		unit = gcd(uint64(t-l.Marks[i]), unit)
 	}
 	dst = appendNumber(appendNumber(dst, l.Marks[0]-e.origin), int64(unit))
+	unit = max(unit, 1) // a malformed answer may have repeated one time, and ParseHeld will refuse that
 	for i, t := range l.Marks[1:] {
 		step := uint64(t - l.Marks[i])
 		dst, e.steps[i] = binary.AppendVarint(dst, int64(step/unit-e.steps[i]/unit)), step
