@@ -425,6 +425,34 @@ func TestLevelsOfAConvexCurve(t *testing.T) {
 	}
 }
 
+// The pick of an arch lies between the four points that a cell keeps of too large an outline.
+func TestLevelsOfOneCellWhoseOutlineIsTooLarge(t *testing.T) {
+	const minute = int64(time.Minute)
+	var all columns
+	for cell := range int64(300) {
+		points := int64(40)
+		if cell == 150 {
+			points = 20_000
+		}
+		for i := range points {
+			value := float64((cell*40 + i) * (cell*40 + i) % 1009)
+			switch cell {
+			case 150:
+				value = float64(i * (points - i))
+			case 151:
+				value += 1e8
+			}
+			all.t, all.v = append(all.t, cell*minute+i*minute/points), append(all.v, value)
+		}
+	}
+	s, spec := &shelf{rule: levels.Rule{RunPoints: 1, CellPoints: 1}}, gridSpec(chart.LTTBTime, 0, 300*minute, 400)
+	s.addRun(t, all)
+	job, _ := s.run(t, spec, math.MinInt64, never, never)
+	if err := s.check(t, job, spec, math.MinInt64); err != nil {
+		t.Error(err)
+	}
+}
+
 // A few crowded cells lie far apart, so that charts have only one, two or three of them, and expiry cuts each in turn.
 func TestLevelsOfChartsWithFewCells(t *testing.T) {
 	const minute = int64(time.Minute)
