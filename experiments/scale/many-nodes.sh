@@ -6,7 +6,7 @@
 # The first run loads the history into DIR/loaded. Each run works on a copy of that, so builds that share a DIR meet the
 # same placement. In the second of three periods one node stutters, and in the third another is killed.
 set -euo pipefail
-shardline=$1 dir=$2
+shardline=$1 dir=$(realpath -m "$2")
 nodes=${NODES:-1000} port=${PORT:-17000} period=${PERIOD:-30}
 gateways=${GATEWAYS:-$(((nodes * 64 + 999) / 1000))}
 panels=1hx20:5,1hx200:3,1dx60:12,1dx120:6,7dx100:8,30dx40:4,30dx120:4,90dx40:4,90dx200:4
@@ -61,19 +61,19 @@ victim() { between healthy stuttering | awk -v g="$gateways" '$1 >= g' | sort -k
 
 # follow reads the generator's stages, and causes the faults.
 follow() {
-  local stage pid
-  while read -r stage; do
-    [[ $stage == loading* ]] || say "${stage#* }"
+  local time stage pid
+  while read -r time stage; do
+    [[ $time == loading: ]] || say "$stage"
     case $stage in
-    *healthy*) usage >"$logs/healthy.usage" ;;
-    *after*) usage >"$logs/killed.usage" && { ((nodes == gateways)) || kill -KILL "${pids[$(victim 2)]}"; } ;;
-    *external*)
+    healthy) usage >"$logs/healthy.usage" ;;
+    "after external fault") usage >"$logs/killed.usage" && { ((nodes == gateways)) || kill -KILL "${pids[$(victim 2)]}"; } ;;
+    "external fault")
       usage >"$logs/stuttering.usage"
       ((nodes > gateways)) || continue
       pid=${pids[$(victim 1)]}
-      for ((i = 0; i < period * 10 / 12; i++)); do kill -STOP "$pid" && sleep 0.6 && kill -CONT "$pid" && sleep 0.6; done &
+      for ((i = 0; i < period * 10 / 12; i++)); do kill -STOP "$pid" && sleep 0.6 && kill -CONT "$pid" && sleep 0.6; done 2>/dev/null &
       ;;
-    *check*) usage >"$logs/end.usage" ;;
+    check) usage >"$logs/end.usage" ;;
     esac
   done
 }
@@ -111,10 +111,11 @@ if [[ ! -d $dir/loaded ]]; then
   bench --load-only --workers 16 2>&1 | grep 'points written' >&2
   sleep "${SETTLE:-45}" # for merges and side files
   stop TERM
+  rm "$dir"/loading/*/LOCK
   mv "$dir/loading" "$dir/loaded"
 fi
-cp -al "$dir/loaded" "$dir/run" # only logs change in place
-(cd "$dir/loaded" && cp -a --parents --remove-destination ./*/log ../run)
+cp -al "$dir/loaded/." "$dir/run" # only logs change in place
+(cd "$dir/loaded" && cp -a --parents --remove-destination ./*/log "$dir/run")
 start "$dir/run"
 ready && say ready
 status=0
