@@ -56,6 +56,14 @@ usage() {
 }
 # between prints the same for the time between two such files.
 between() { awk 'NR == FNR {ms[$1] = $2; w[$1] = $3; s[$1] = $4; next} $2 >= ms[$1] {print $1, $2 - ms[$1], $3 - w[$1], $4 - s[$1], $5}' "$logs/$1.usage" "$logs/$2.usage"; }
+# settle waits for merges and side files, until no node uses a tenth of a core.
+settle() {
+  sleep 20
+  until
+    usage >"$logs/before.usage" && sleep 15 && usage >"$logs/after.usage"
+    between before after | awk '$2 > 1500 {exit 1}'
+  do :; done
+}
 # victim picks a node that is no gateway, and busier than about nine in ten of those.
 victim() { between healthy stuttering | awk -v g="$gateways" '$1 >= g' | sort -k2,2nr | sed -n "$(((nodes - gateways) / 10 + $1))s/ .*//p"; }
 
@@ -109,7 +117,7 @@ if [[ ! -d $dir/loaded ]]; then
   for _ in {1..30}; do "$shardline" create --url "$urls" --nodes "$nodes" ${GROUP_COUNT:+--groups "$GROUP_COUNT"} >&2 && break || sleep 1; done
   ready && say created
   bench --load-only --workers 16 2>&1 | grep 'points written' >&2
-  sleep "${SETTLE:-45}" # for merges and side files
+  settle
   stop TERM
   rm "$dir"/loading/*/LOCK
   mv "$dir/loading" "$dir/loaded"
