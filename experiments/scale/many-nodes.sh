@@ -114,7 +114,10 @@ rm -rf "$logs" "$dir/run" "$dir/loading"
 mkdir -p "$logs"
 if [[ ! -d $dir/loaded ]]; then
   start "$dir/loading"
-  for _ in {1..30}; do "$shardline" create --url "$urls" --nodes "$nodes" ${GROUP_COUNT:+--groups "$GROUP_COUNT"} >&2 && break || sleep 1; done
+  until "$shardline" create --url "$urls" --nodes "$nodes" ${GROUP_COUNT:+--groups "$GROUP_COUNT"} >&2; do
+    ((SECONDS < 180)) || exit 1
+    sleep 1
+  done
   ready && say created
   bench --load-only --workers 16 2>&1 | grep 'points written' >&2
   settle
