@@ -78,6 +78,23 @@ func TestNoGatewayOfALargeClusterAsksEveryGroup(t *testing.T) {
 	})
 }
 
+func TestScoutsFetchTheirListsOnceBeforeAnyQuery(t *testing.T) {
+	w := labeledWorld(100)
+	w.run(t, func() {
+		for _, n := range w.nodes {
+			n.process.Go(func() { n.gateway.Run(context.Background()) })
+		}
+		w.Main().Sleep(time.Minute)
+		want := len(w.topo.Groups[0].Replicas) * len(w.topo.Groups)
+		if w.labelReads != want {
+			w.Failf("%d lists were fetched, want each by each scout: %d", w.labelReads, want)
+		}
+		if requests, _ := w.nodes[0].finds(`power{id="3"}`, 1); requests > 3 || w.labelReads != want {
+			w.Failf("the first query took %d requests, and %d more lists", requests, w.labelReads-want)
+		}
+	})
+}
+
 func TestABusyGatewayNeedsNoScout(t *testing.T) {
 	w := labeledWorld(100)
 	w.run(t, func() {

@@ -48,6 +48,7 @@ type world struct {
 	byName              map[series.Series]*stored // if set, speeds up reads of exact series
 	leaderlessTil       time.Duration             // no cut can be read before this
 	sliceReads, fetches int
+	labelReads          int
 	claimsLevels        bool // see lostSides
 }
 
@@ -191,6 +192,7 @@ func (n *testNode) ReadCut(context.Context) (cluster.Cut, error) {
 func (n *testNode) Labeled() cluster.Cut { return n.w.labeled }
 
 func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint32, _ error) {
+	n.w.labelReads++
 	for _, s := range n.w.stored {
 		if device := s.view.Series.Device; cluster.HomeOf(device, len(n.w.cut)) == group {
 			for name, value := range series.Labels(device) {

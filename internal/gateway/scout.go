@@ -3,7 +3,9 @@ package gateway
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/scatter"
 	"github.com/shardline/shardline/internal/query/labels"
@@ -22,6 +24,28 @@ const (
 	listsPerScouting = 8
 )
 
+func scoutGroups(t *cluster.Topology) int {
+	return min(1+len(t.Nodes)/nodesPerScoutGroup, len(t.Groups))
+}
+
+func isScout(t *cluster.Topology, node cluster.NodeID) bool {
+	return t != nil && len(t.Nodes) > mostNodesUnscouted &&
+		slices.ContainsFunc(t.Groups[:scoutGroups(t)], func(g cluster.Group) bool { return slices.Contains(g.Replicas, node) })
+}
+
+// Run has a new scout fetch its first lists before a query waits for them, as that takes a hundred handshakes. It ends with ctx.
+func (gw *Gateway) Run(ctx context.Context) {
+	for sched.Sleep(ctx, gw.rt, sched.Beat(gw.rt, time.Second)) == nil {
+		if t := gw.cfg.Control.Topology(); isScout(t, gw.cfg.Net.Self()) && gw.labels.Unlisted(len(t.Groups)) {
+			patience, cancel := gw.rt.WithTimeout(ctx, time.Second)
+			if _, err := gw.cfg.Control.ReadCut(patience); err == nil {
+				gw.labels.RefreshAsScout(gw.cfg.Control.Labeled())
+			}
+			cancel()
+		}
+	}
+}
+
 // scouting is the round that asks a scout.
 type scouting struct {
 	req     wire.ScoutRequest
@@ -32,7 +56,7 @@ type scouting struct {
 func (q *query) askScout(ctx context.Context, req wire.ScoutRequest) []labels.Choice {
 	ctx, cancel := q.gw.rt.WithTimeout(ctx, q.timeout()/2)
 	defer cancel()
-	groups := min(1+len(q.topo.Nodes)/nodesPerScoutGroup, len(q.cut))
+	groups := min(scoutGroups(q.topo), len(q.cut))
 	scouts, s := q.topo.Groups[int(q.gw.cfg.Net.Self())%groups].Replicas, &scouting{req: req}
 	_ = q.runRound(ctx, s, []scatter.Task{{Sites: scatter.AnyOf(scouts), Work: resolveWork}})
 	return s.choices

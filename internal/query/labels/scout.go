@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/query/wire"
 )
 
@@ -17,6 +19,18 @@ const (
 	scoutPatience = 50 * time.Millisecond
 	fewStale      = 16
 )
+
+// Unlisted reports whether any of the first so many groups has no list, not even an old one.
+func (d *Directory) Unlisted(groups int) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.lists) < groups || slices.Contains(d.lists, nil)
+}
+
+// RefreshAsScout is RefreshFromAny for a node whose lists queries wait for.
+func (d *Directory) RefreshAsScout(labeled cluster.Cut) {
+	d.refreshLabels(labeled, scoutWidth, d.replicas(d.cfg.Topology()))
+}
 
 // serveScout says which groups may match, for a gateway that keeps no lists of its own.
 func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, error) {
