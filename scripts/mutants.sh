@@ -30,6 +30,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   refresh-grid refresh-look-ahead refresh-last refresh-whole-bucket refresh-count refresh-override
   fork-stale fork-stale-bulk fork-counts fork-tied fork-trust fork-distrust fork-empty fork-cut fork-receipt fork-bequeath fork-meet
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
+  no-habit newcomer-silence old-delay
   waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
   removal-asks removal-silent removal-all removal-disk removal-lost removal-older
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
@@ -465,6 +466,18 @@ choose() {
     sketch-tail) set -- sampling/stitch/sketch.go 'w.Part.Rank(w.edges[n-2:]); ' '' ;;
     sketch-head) set -- sampling/stitch/sketch.go 'w.Part.Rank(w.edges[:lead+1]); ' '' ;;
     esac
+    ;;
+  no-habit)
+    tests=(./internal/gateway/write -run 'Slowdown')
+    set -- admission/limiter/queue.go 'c.work >= c.limit && c.habit.allows(c.work, now)' 'false'
+    ;;
+  newcomer-silence)
+    tests=(./internal/replication/control -run 'Newcomer')
+    set -- replication/control/service.go ' s.met[id-1],' ''
+    ;;
+  old-delay)
+    tests=(./internal/net/liveness -run 'Hiccup')
+    set -- net/liveness/queues.go 'p.delay = 0' ''
     ;;
   one-sided)
     tests=(./internal/sim/promises -run '^TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow$')
