@@ -38,11 +38,11 @@ func TestPopularChartIsSampledAtItsGateway(t *testing.T) {
 		if first := gateway.watch(req, 1); first.Nodes < 3 || gateway.gateway.cfg.Caches.Runs.Size() > 0 {
 			w.Failf("one look cost %+v and copied %d bytes", first, gateway.gateway.cfg.Caches.Runs.Size())
 		}
-		// A look moves about a fourteenth of the runs' bytes.
-		if gateway.watch(req, 10); gateway.gateway.cfg.Caches.Runs.Size() > 0 {
+		// A look costs a little over a third of the runs' price.
+		if gateway.watch(req, 1); gateway.gateway.cfg.Caches.Runs.Size() > 0 {
 			w.Failf("%d bytes were copied before that had paid", gateway.gateway.cfg.Caches.Runs.Size())
 		}
-		gateway.watch(req, 4)
+		gateway.watch(req, 2)
 		reads := w.sliceReads
 		// One call fetches the plan with the heads, and the other is to the gateway itself.
 		if cost := gateway.watch(req, 1); cost.Requests != 2 || w.sliceReads > reads || w.fetches > 0 {

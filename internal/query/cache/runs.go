@@ -19,8 +19,9 @@ import (
 const (
 	// runBytes guesses a run's size from its points, before it is fetched.
 	runBytesPerPoint, leastRunBytes = 2, 512
-	// A pick takes about pickBytes between nodes, and the questions about a run and their answers take stepBytes more.
-	pickBytes, stepBytes = 4, 256
+	// What a chart pays for a run that lies elsewhere, in bytes that the same CPU time would copy. A pick is packed, moved and
+	// unpacked, and a piece is opened for up to three questions, and walked twice at its start.
+	pickBytes, stepBytes = 8, 4096
 	// A run is copied once its shares add up to one. A chart earns at most mostShare, so that one look copies
 	// nothing, and shares under leastShare are not worth remembering.
 	mostShare, leastShare = 1.0 / 2, 1.0 / 1024
@@ -94,8 +95,8 @@ func newRuns(rt sched.Runtime, net rpc.Network, budget *pace.Budget, limit int64
 // Visit notes a chart of a series, whose answer has so many picks. It appends to here whether each
 // segment's runs are all on this node, or have levels that stand in for them.
 //
-// The runs that are not share the answer's bytes by their sizes, and each is wished for once its credit would
-// have paid for it. So copying costs the network at most as much again as not copying.
+// The runs that are not share what their absence costs by their sizes, and each is wished for once its credit would
+// have paid for it. So copying costs at most about as much again as not copying.
 func (c *Runs) Visit(here []bool, p *wire.SeriesPlan, files []cluster.FileRef, picks int64) []bool {
 	var buffer [32]wish
 	absent, absentBytes := buffer[:0], int64(0)
