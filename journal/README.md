@@ -154,6 +154,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | What was run |
 |---|---|
 | [overload](runs/overload.md) | Floods from memory, from disk and on 1,000 nodes, before release 0.4.0 |
+| [warm-builds](runs/warm-builds.md) | Warm dashboards of several builds beside release 0.3.0 |
 | [figures-0.4.0](runs/figures-0.4.0.md) | The runs on 16 machines that did not count, and a test that failed by chance |
 | [promises-0.4.0](runs/promises-0.4.0.md) | Each promise of release 0.4.0, how it was checked, and the six faults that this found |
 | [figures-0.3.0](runs/figures-0.3.0.md) | Release 0.3.0 from disk, against ClickHouse and VictoriaMetrics, and under faults |
@@ -181,3 +182,4 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [hubs](hubs.md) | Shuffled requests of all devices, on 1,000 nodes |
 | [reading-once](reading-once.md) | Read each summary once, and spread the reads |
 | [warm-regression](warm-regression.md) | Why a warm classic dashboard costs more than in 0.3.0 |
+| [warm-causes](warm-causes.md) | What made it dearer, found by running builds side by side, and what each cure gained |

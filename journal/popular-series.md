@@ -18,7 +18,7 @@ of 48 it holds a sixteenth, so nearly every result crosses the network twice.
 | **The gateway copies single runs into memory** | A run never changes, and the plan says which runs a snapshot has. So nothing needs invalidating |
 
 **When to copy** is the choice between renting and buying. Each chart credits the runs that it lacked with the bytes of its answer, and they are fetched once that would have paid for them. So the
-network carries at most about twice what it would anyway, whatever the traffic, and no popularity threshold needs tuning. A day at 1 Hz paid after 8 charts, and 90 days after 650; [since answers are compact](warm-regression.md), it takes about four times as many.
+network carries at most about twice what it would anyway, whatever the traffic, and no popularity threshold needs tuning. A day at 1 Hz paid after 8 charts, and 90 days after 650; since answers are compact, [the credit is for CPU time](warm-causes.md) and not for bytes.
 One chart earns at most half, or every look at a short range would copy it.
 
 **The unsealed points** must come too, or the series is two pieces and takes four rounds. At first they travelled whole with each plan. On one machine, 48 nodes then moved 0.63 MB a dashboard

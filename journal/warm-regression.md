@@ -1,6 +1,6 @@
 # Why a warm classic dashboard costs more than in 0.3.0
 
-Status: current. It goes on from [classic-costs](classic-costs.md).
+Status: current. It goes on from [classic-costs](classic-costs.md). [warm-causes](warm-causes.md) finds the rest of the gap, and changes when a run is copied.
 
 ## The problem
 
