@@ -32,7 +32,7 @@ That, and changing one line back, found the causes, so we did not bisect. [The r
 |---|---|---|
 | Scratch memory in a stack and stacks grown at once (`f0eb46e`), reused memory for open files and walks (`d9d72bd`), and borrowed leaves (`85a5f70`) | 60 series of 90 days | From 120% of 0.3.0 to 107%. We ran them only together. In the profile the runtime fell by 5.3%, for the first two, and the kernel by 5.2%, mostly for the third |
 | One loop for a skim's usual leaves (`de1ea44`) | The sampler alone, both builds on one core | 0.92 of `scada`'s time at a day and 0.95 at a week; 0.93 and 0.87 of the `walk`'s |
-| A missing run earns 8 bytes a pick and 4,096 a piece, not 4 and 256 | 60 series, three runs | At 90 days from 133, 123 and 119% of 0.3.0 to 116, 112 and 105%. At 30 days from 124 and 113% to 112 and 109% |
+| A missing run earns 8 bytes a pick and 4,096 a piece, not 4 and 256 (`f35bf5a`) | 60 series, three runs | At 90 days from 133, 123 and 119% of 0.3.0 to 116, 112 and 105%. At 30 days from 124 and 113% to 112 and 109% |
 | The price of 0.3.0, 16 bytes a pick, which lost | 90 days, one run | From 121% to 114%, and the profile showed no gain. It does not tell a chart of 13 pieces from one of a single piece |
 
 **The price of a piece.** With the same files, the sampler draws 90 days in 771 us as one piece and in 987 us as 13, and each piece also takes three tasks. We reckon that a copy costs about 5 ns a byte, which would make a piece worth over 20 KB.
@@ -51,7 +51,15 @@ An idle 32-core AMD EPYC with AVX2, at `de1ea44`, which is **before the new pric
 | 90 days | 284 (259-290) | 345 (302-349) | 120 (117-122) |
 | 1 day on three nodes of one core, six at once | 34.6 (32.8-37.2) | 31.4 (30.4-35.5) | **92** (91-95) |
 
-The new price was measured only on the busy host. We did not run ClickHouse or 0.2.0 again. Nothing here is aimed at the five shapes that are slower than in 0.2.0 at 90 days.
+The new price was measured only on the busy host. We did not run ClickHouse again, nor anything from disk. With the build tag `checked`, 216 series of all five ranges were exact.
+
+**Five shapes are still slower than in 0.2.0 at 90 days**, and nothing here is aimed at them. Cells are percentages of the CPU time of `b1aef2a`, for one node with six series at `f35bf5a`, from one run on the busy host.
+
+| | `counter` | `bits` | `ramp` | `sentinel` | `arc` |
+|---|---|---|---|---|---|
+| 1 day | 81 | 87 | 83 | 84 | 82 |
+| 7 days | 90 | 102 | 95 | 106 | 98 |
+| 90 days | 120 | 128 | 129 | 130 | 139 |
 
 ## What is left
 
