@@ -155,6 +155,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 |---|---|
 | [overload](runs/overload.md) | Floods from memory, from disk and on 1,000 nodes, before release 0.4.0 |
 | [warm-builds](runs/warm-builds.md) | Warm dashboards of several builds beside release 0.3.0 |
+| [grid-checks](runs/grid-checks.md) | The grid held to raw points on a live cluster, under pauses, deletes and retention |
 | [figures-0.4.0](runs/figures-0.4.0.md) | The runs on 16 machines that did not count, and a test that failed by chance |
 | [promises-0.4.0](runs/promises-0.4.0.md) | Each promise of release 0.4.0, how it was checked, and the six faults that this found |
 | [figures-0.3.0](runs/figures-0.3.0.md) | Release 0.3.0 from disk, against ClickHouse and VictoriaMetrics, and under faults |
@@ -178,6 +179,9 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [write-overload](write-overload.md) | The gateway lets in what the cluster stores in 0.6 s |
 | [removal-asks-disks](removal-asks-disks.md) | A removal asks the disks |
 | [drawn-at-home](drawn-at-home.md) | Draw a line of the grid at its replica |
+| [m4-in-parts](m4-in-parts.md) | Send stored pages as parts of an m4 line |
+| [price-of-levels](price-of-levels.md) | Keep the rule for which runs get levels |
+| [scouts-start-early](scouts-start-early.md) | A scout fetches its lists as it starts |
 | [cost-of-a-post](cost-of-a-post.md) | What a post still costs, and what the levels add |
 | [hubs](hubs.md) | Shuffled requests of all devices, on 1,000 nodes |
 | [reading-once](reading-once.md) | Read each summary once, and spread the reads |

@@ -1,5 +1,5 @@
 # Draw a line of the grid at its replica
-Status: current.
+Status: current. [m4-in-parts](m4-in-parts.md), [scouts-start-early](scouts-start-early.md) and [price-of-levels](price-of-levels.md) follow up its misses, and [later runs](runs/grid-checks.md) checked its answers.
 
 ## The problem
 
