@@ -1,5 +1,5 @@
 # What a dashboard costs on 1,000 small nodes
-Status: current.
+Status: current, but sketches have replaced the fetching of short series. [quiet-nodes](quiet-nodes.md) has later figures.
 
 ## The problem
 

@@ -46,3 +46,21 @@ We ran no separate control. Instead each machine counted its busy time, and that
 
 A grid chart asks each group twice, for the plan and then for levels that the same replica has. One call would do. A group for each turbine also gives no call more than one turbine's series, so fewer groups would help
 wide boards. A repeat should use one fleet for all sizes, and warm up for a minute.
+
+## Later, on one host
+
+This shows only how a dashboard's cost grows with the nodes. It is no measure of throughput, and has no network. `experiments/scale/network` is a control for that share, and has no recorded run.
+
+`experiments/scale/many-nodes.sh` ran with every node a gateway of `--cores 1 --memory 512MiB`. All sizes had the same 32 turbines with 4 days of history, about 830 million points, and `--class 1d:4,4d:6`.
+Each figure is one run of under 30 s, on a host that other work overloaded. CPU includes the idle nodes.
+
+| `fe3264d`, then `7f5d394` | 6 nodes | 48 | 200, at half the rate |
+|---|---|---|---|
+| `lttb` at 30 a second: calls | 5.7, 5.8 | 17, 16 | 16, 18 |
+| CPU, ms | 36, 29 | 67, 55 | 118, 89 |
+| Grid at 60 a second: calls | 3.9, 3.4 | 14, 9 | 19, 13 |
+| CPU, ms | 15, 9 | 30, 22 | 66, 54 |
+
+- **The newer build is a fifth to a third cheaper at each size, and grows no less.** From 6 to 48 nodes its cost rises 1.9 times for `lttb`, and 2.4 times on the grid.
+- **At 200 nodes much of the cost is idleness.** At one dashboard a second they took 1.3 and 0.8 cores. With only 32 turbines, the calls also stop growing. The side files of that cluster were not all built.
+- **A first try at 200 nodes failed.** It ran both builds at once at the full rates, when the host had no cores to give. By `lttb` 553 of 796 and 821 of 836 dashboards failed, and on the grid 0 of 1,235 and 666 of 1,302. We did not find why the newer build fared worse.
