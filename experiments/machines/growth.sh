@@ -23,12 +23,15 @@ start() { # FROM TO
   for ((node = $1; node < $2; node++)); do start_node "$node" --cores 1 --memory "${MEMORY:-2GiB}"; done
 }
 
-# watch keeps dashboards and writes going to the first three nodes, with no second try, for 10 minutes.
+# Both clusters get these points. The first flood's are older, and so cost more than those of new series would.
+fleet=(--fleet wide --devices "${DEVICES:-4000}" --history 2m)
+load() { "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --load-only; }
+
+# watch keeps dashboards and writes going to the first three nodes, with no second try, for WINDOWS times 30 s.
 watch() {
-  local fleet=(--fleet wide --devices "${DEVICES:-4000}" --history 2m)
   create 3 "$@"
-  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --load-only
-  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --no-seal --no-retry --rate 10 --write-every 10s --duration 30s --windows "${WINDOWS:-20}" \
+  load
+  "$shardline" bench --url "$SHARDLINE_URL" "${fleet[@]}" --no-seal --no-retry --rate 10 --write-every 10s --duration 30s --windows "${WINDOWS:-9}" \
     --requests "$DIR/requests.csv" >"$LOGS/bench.txt" 2>&1 &
   settle
   wait $! || true
@@ -64,7 +67,7 @@ grow)
   ;;
 born)
   start 0 "$nodes"
-  if ((generator == 0)); then create "$nodes" && settle; fi
+  if ((generator == 0)); then create "$nodes" && settle && load; fi
   ;;
 peak)
   ((generator >= 0)) || exit 0

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # Runs the whole job across the close of a window, with one node on each server. See lib.sh.
 #
-#   whole-job.sh load HOST TIME    start a cluster of which a window closes at that Unix time, and load the history
+#   whole-job.sh load HOST TIME    start a cluster of which a window closes at that Unix time, and load the history.
+#                                  Leave time for its tiers, until shardline status shows no work left.
 #   whole-job.sh job HOST TIME     the job, around that time
 #   whole-job.sh stop HOST         end the node and remove its data
 #   whole-job.sh report FILE...    on any one machine: pool the generators' files named "waits"
