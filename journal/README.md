@@ -111,6 +111,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | Entry | Decision |
 |---|---|
 | [one-rule](one-rule.md) | Refuse by a deadline, keep the queue short, and spare modest clients |
+| [usual-rate](usual-rate.md) | A gateway's usual writes pass its limit, since a slow cluster is not always an overloaded one |
 | [never-collapse](never-collapse.md) | The loops in which load made each request dearer |
 | [wide-dashboards](wide-dashboards.md) | 200 series of 90 days on 48 machines: judge a round by most of its calls |
 | [overload-on-small-nodes](overload-on-small-nodes.md) | File sizes and encoders that respect 512 MiB and 2 cores |
@@ -157,6 +158,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [overload](runs/overload.md) | Floods from memory, from disk and on 1,000 nodes, before release 0.4.0 |
 | [warm-builds](runs/warm-builds.md) | Warm dashboards of several builds beside release 0.3.0 |
 | [grid-checks](runs/grid-checks.md) | The grid held to raw points on a live cluster, under pauses, deletes and retention |
+| [growth-0.4.0](runs/growth-0.4.0.md) | Growing to 100 nodes, 90,000 slices on a node, and the whole job across a window's close |
 | [figures-0.4.0](runs/figures-0.4.0.md) | The runs on 16 machines that did not count, and a test that failed by chance |
 | [promises-0.4.0](runs/promises-0.4.0.md) | Each promise of release 0.4.0, how it was checked, and the six faults that this found |
 | [figures-0.3.0](runs/figures-0.3.0.md) | Release 0.3.0 from disk, against ClickHouse and VictoriaMetrics, and under faults |

@@ -64,11 +64,15 @@ About 4,100 seeds of the random tests have passed, with some 24,000 splits, all 
 
 ## Measurements
 
-`experiments/growth/run.sh` ran 100 nodes of one core on one machine of 32, with 240,000 series of 4,000 devices. Other work kept that machine's load between 60 and 350, so these are rough.
+[The runs](runs/growth-0.4.0.md) have 100 nodes on one host. The 240 splits take about three minutes, and on cores of their own no request has failed since [two faults of admission](usual-rate.md) were mended. They found two more things.
 
-**Growing.** Once 97 nodes had joined 3, the 240 splits took 6.5 to 7.5 minutes, under 10 dashboards and 25 writes a second that were never retried. Every checked chart was exact. In two runs no request failed.
-In the other two, 32 and 116 writes got `overloaded` during the last doubling, at loads of about 200 and 330. All clients still used the first three nodes, where each request now made some 150 parts.
-The run whose logs we kept had a split every 0.4 to 1.7 s throughout, so no split had stalled. We have not repeated this on a quiet machine.
+- **A newcomer could be declared dead as it joined.** Its silence was counted from when the control leader began to listen, so it was dead if the warden looked before its first heartbeat.
+- **Small groups held up all later splits.** A group rewrites a quarter of its points a minute, which bounds the disk that a delete needs. Groups split in order, so one of 3 MB stopped the growth for two minutes.
+  After a split a group may now rewrite a full file's worth at once, and the growth fell from 670 s to 212 s. That run also had more memory, and so larger files. The same allowance for deletes tripled a small group's disk, so they do not get it.
+
+### An earlier estimate
+
+This is from before hubs, with the script `experiments/growth/run.sh` that `999c943` removed. It had 240,000 series of 4,000 devices, and other work kept the host's load between 60 and 350. In two of its four growths, 32 and 116 writes were refused.
 
 **Writes afterwards.** The figure is the points written over the CPU time of the busiest node, in millions a second, which would be the limit if each node had a machine. It is an estimate, and no such rate was run.
 
