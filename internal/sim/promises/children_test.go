@@ -86,6 +86,12 @@ func TestAChildOnAnOldDiskWaitsForItsPeers(t *testing.T) {
 		absent.Wedge(func(g cluster.GroupID) bool { return g == 0 }) // so the split cannot end, and it has no child
 		r.announceSplit(keeper)
 		r.Sleep(time.Second)
+		r.Await(time.Minute, func() error { // a wedged leader delays the split, and the write would go to the parent
+			if len(r.nodes[keeper.Process].Control.KnownCut()) < 2 {
+				return errors.New("the group has not split")
+			}
+			return nil
+		})
 		moved := slices.DeleteFunc(slices.Clone(names), func(s series.Series) bool { return cluster.HomeOf(s.Device, 2) == 0 })
 		r.Await(time.Minute, func() error { return r.writeAll(keeper, moved, 1) })
 
