@@ -86,7 +86,7 @@ A flood of writes was parsed before the door saw it. That took the cores from st
 With a core for each node, the p99 of its refusals had been over 1 s on four seeds of ten. It was then 847 to 868 ms on all.
 
 A write learns of no queue, so the door goes by its time, and by the mean age of those in flight. After a simulated leader was paused in a flood, its heir built a queue of over a second while that mean stayed near 200 ms, and another client's write waited in it.
-That failed 2 seeds of 16, and 4 of 16 after an unrelated change. Writes in flight are on average half way, so the door now goes by twice their age. On 12 seeds the slowest such write then took 765 ms, and the flood got 92 to 108% of the capacity.
+That failed 2 seeds of 16, and 4 of 16 with the changes above. Writes in flight are on average half way, so the door now goes by twice their age. On 12 seeds the slowest such write then took 765 ms, and the flood got 92 to 108% of the capacity.
 
 The router tells the door of an outage. We tried to let the door judge that itself: late writes gave up their places once the oldest was older than 300 ms and twice the slowest that had lately been stored.
 That passed the three simulated outages. But a flood looks the same from the door, and `TestLateMessagesAreNoOutage` collapsed to one write a second, of a capacity of 60.
@@ -100,8 +100,7 @@ On the last build we put it back once more: six seeds of ten passed with it, and
 
 ## Not solved
 
-- **A flood's first wave is one or two queries for each gateway.** Where that is over 2 s of the whole cluster's work, the first answers take that long, and the p99 of a minute can pass 2 s.
-  From disk it was 2.0, 2.4 and 3.9 s at 1.5, 3 and 10 times the capacity.
-- In memory, two runs of three refused at a lower rate than 0.3.0. We did not separate the rule from the dearer warm charts of this release, or from noise.
-- A request's body has its own short wait for memory, since its cost is not known when it needs that.
-- A body that is compressed and long, or over 512 KiB, is still parsed before its turn. Such writes are refused while many have waited long for the cores.
+- **A flood's first wave is about one query for each gateway.** Where that is 2 s of the whole cluster's work, the first answers take longer. 48 gateways kept a p99 of 1.9 s at 10 times on 24 cores, but on eight the first answers took up to 3.6 s.
+  The 174 gateways that once timed out at twice their capacity were not run again.
+- With five nodes on two cores, a bystander's dashboard was refused in `slow-readers` on one seed of ten, as once before. Slow readers ask for little once they have begun, so the bystander may not count as modest. We did not trace it.
+- A query reads its snapshot before it queues, so the rule does not bound those reads: see [never-collapse](never-collapse.md#not-solved).

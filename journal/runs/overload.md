@@ -1,7 +1,78 @@
 # Runs under overload
 Status: a record of runs before release 0.4.0.
 
-These steered [one-rule](../one-rule.md) and [never-collapse](../never-collapse.md). All ran on virtual machines that share hosts, and whose processors differ by up to two times.
+These steered [one-rule](../one-rule.md) and [never-collapse](../never-collapse.md). The latest are on one host, and the others on separate machines.
+
+## On one host, at `1e2c984`
+
+[`experiments/overload`](../../docs/benchmarks.md#overload) ran on an idle host of 32 cores, in turn with 0.3.0 (`2325941`), three times each. Both set-ups ran at once, on separate cores.
+
+| Set-up | Nodes | Flood | Beside it, from the same clients |
+|---|---|---|---|
+| Memory | 3, with a core each | `1dx200` of 4 `scada` devices | 10 a second of `1hx12`, and 40 writes |
+| Disk | 48 gateways on 24 cores and one disk, with 8.3 GiB of files and `--cache 24MiB` each | `7dx200u` of 16 `mixed` devices | 28 a second of `1h:35,1d:45`, and 40 writes |
+
+| Must, three runs | Memory | Disk |
+|---|---|---|
+| Capacity no lower than 0.3.0's | 70, 73, 66 against 63, 57, 63 | 70, 66, 73 against 63, 50, 57 |
+| 1.5 times: 85% answered | 97, 112, 111% | 104, 125, 104% |
+| Their p99 under 2 s | 0.87, 0.88, 0.87 | 1.31, 1.24, 1.32 |
+| 3 times: answered | 100, 115, 118% | 108, 126, 105% |
+| Their p99 | 0.94, 0.94, 0.94 | 1.19, 1.18, 1.24 |
+| 10 times: answered | 104, 105, 112% | 103, 116, 108% |
+| Their p99 | 0.98, 1.00, 1.00 | 1.88, 1.33, 1.40 |
+| The rest refused within 1 s | p99 at most 838 ms, and the slowest 914 | p99 at most 895 ms. The slowest took **1.03, 1.04 and 1.43 s** in three floods of nine |
+| None times out | None | None |
+| Small dashboards and writes: none fails, p99 under 1 s | None; at most 80 and 137 ms | None; at most 403 and 248 ms |
+| Back at 0.8, usual within 10 s: after each flood | 0, 2, 1; 4, **11**, 1; 1, 1, 1 | 1, 1, 2; 0, 1, 2; 1, 2, 2 |
+| The same through the Go client, after 10 s at 3 times | 1, 2, 0 | 1, 1, 1 |
+| Its callers see a refusal within about 3 s: p99 | 1.5, 1.6, 1.7 | 1.9, 1.9, 1.9 |
+| Usual within 15 s of a pause of 20 s | 4, 2, 2 | 4, 4, 4 |
+| A burst of 700, of the usual mix or of `1hx200`, loses none | None in either release | None in either release |
+
+A second is usual if no request fails, and each kind's median is within its earlier p99 and 100 ms. The 11 s are one second with no failure, whose median was above that.
+The generator offered 1.45 to 1.55, 2.97 to 3.03 and 9.93 to 9.99 times the capacity, and was at most 158 ms late.
+
+**The disk set-up is limited by its cores**, of which floods used 23.1 to 23.5. The nodes then read 1.0 to 1.2 GB a second in about 60,000 reads. So it does not show slow disks, which only the simulation and the older runs below have.
+0.3.0 has no cache of its own, so its files were evicted from the page cache beyond 48 MiB a node, on the generator's cores. That favours it: at its capacity it read 235 to 562 MB a second, and the new build 754 to 876.
+Offered 71 to 82 a second, it answered 27 to 31.
+
+The bursts' p99 from memory was higher than 0.3.0's in every pair: 157 to 228 ms against 88 to 116 for the usual mix. From disk it was 89 to 181 against 54 to 91.
+
+**48 gateways on eight cores still miss the 2 s at 10 times**, in the first wave. [one-rule](../one-rule.md#the-nodes-queues) has those floods. Before the changes, floods of 20 s there had a p99 of 2.1, 2.4 and 4.9 s, and 120 requests timed out.
+On a busy host, one earlier pair from memory gave a capacity of 93 against 0.3.0's 81.
+
+### 1,000 nodes miss, and can collapse
+
+These ran on eight cores of a busy host, of which the nodes took about five at a light load. They had `--devices 20 --writers 1000`, so each of the 40 writes a second has 25 devices. 0.3.0 was not run.
+
+| Nodes | Capacity | Usual after a pause of 20 s |
+|---|---|---|
+| 1,000 | 45 | 10 s; **not within 25 s**; 13 s |
+| 1,000, a new cluster | 66 | **Not within 25 s**, in which hardly any dashboard was answered. The program could not begin the next pause |
+| 300, just before `1e2c984` | 85 | 8 s |
+| 300, a little earlier, with `--backlog` | 85 | **20 s**. The writers sent their missed seconds one by one, at 1.6 times their usual rate |
+
+Both clusters of 1,000 also fell in the search for the capacity. After 4 s at 98 a second, one answered 5 of 70 a second. The other answered 18 to 53 a second for over a minute, of 50 to 70.
+After the last pause, 913 of about 1,090 failures were `unavailable`, as the control group did not answer in time. [never-collapse](../never-collapse.md#not-solved) has what we know of that.
+
+### The history check's overloads
+
+Each run has all nine overloads, with `--tls --tmpfs` and the tag `checked`. The variants ran at once on separate cores, and their generators shared three. Others used the rest of the host.
+
+| Build | A core each | Five nodes on two cores |
+|---|---|---|
+| `feef609`, seeds 1 to 3 | Only seed 3 passed. Both others refused a bystander's exports, and seed 2 had a refusal after 1.14 s | Only seed 3 passed. Both others refused those exports, and seed 1, which shared its cores with another test, had waits of up to 1.13 s in `write-flood` |
+| Modest clients' exports spared, seeds 1 to 5 | All passed | Seeds 1 and 2 refused exports just after `crowd` |
+| **`1e2c984`, seeds 1 to 10** | **All passed** | **Seven passed** |
+
+Seed 1 had five requests and a dashboard of 1.01 to 1.18 s, and seed 6 a write of 1.43 s, all in `write-flood`. We read the kernel's counters for each node's threads ten times a second.
+During the slowest write of each, every node ran for 0.4 to 0.6 s, and its threads together waited 6.0 to 6.8 s for a core. That is no trace of the request itself.
+**Seed 7 did not miss on time:** in `slow-readers`, a bystander's dashboard was refused at once.
+
+## On separate machines
+
+These ran on virtual machines that share hosts, and whose processors differ by up to two times.
 Load is open-loop, from five clients, with no retries. Each cell of a flood is: answered a second, and the p99 of answers.
 
 ```sh
@@ -16,7 +87,7 @@ A second generator asks for smaller dashboards under the same five names, and a 
 | Disk | 48 machines of 2 cores, `--memory 1GiB`, about 1 GiB of files each, 700 reads and 30 MiB a second | `--fleet mixed --history 21d`, `21dx200` | 56 a second of `1h:35,1d:45` |
 | 1,000 nodes | 50 machines of 2 cores, `--cores 1 --memory 256MiB`, 256 groups, 50 gateways | `--history 1d`, `1hx200,1dx200` | `--fleet wide` as said |
 
-## The last builds
+### The builds before `45c8f5f`
 
 The memory and disk rows ran one commit before the last change, which makes gateways rest only after slow requests. Each run has its own cluster, and 0.3.0 ran first on the same machines.
 Capacity is the highest step of 8 s with no refusal and a p99 under 2 s. Such short steps are noisy. From disk, 0.3.0 had 260 MiB left free, and the new build `--cache 260MiB`.
@@ -61,7 +132,7 @@ The history check's overloads, by seeds of ten that kept every rule:
 - The last build's three misses: writes of 1.08 and 1.14 s in `backfill`; dashboards of 1.01 and 1.15 s and writes of up to 1.08 s in `huge` and `write-flood`; and writes of up to 1.58 s in `write-flood`, with one dashboard of another client refused in `slow-readers`. We took no trace of them.
 - Before the last change, three runs answered under half of the capacity in `crowd`. In another, a killed node ended by itself when it was started again. Its log was lost, so we do not know why.
 
-## Earlier builds
+### Earlier builds
 
 | Set-up, build | Offered a second | Result |
 |---|---|---|
