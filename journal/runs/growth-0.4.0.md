@@ -76,10 +76,23 @@ The builds took turns: `0b4663a`, from before [the usual rate](../usual-rate.md)
 No checked series was wrong, of over 500 in each run. A class of 90 days has 60 to 220 requests, so its p99 is nearly its slowest.
 
 - **The job began too soon after the load.** That had ended 45 s before, and its merges and tiers were only partly done: 1.3 to 1.8 GB were left. At the full rate they never ended, and the host read 0.9 to 1.6 GB a second.
-  So these runs are harder than the job, and do not show whether a rested cluster takes the full rate.
+  So these runs are harder than the job.
 - **At two thirds, the tiers were done by the close.** From 20 s before it, no class of dashboards of the new build had a p99 over 950 ms in any 20 s.
 - **At the full rate the writes collapsed** from the first period on, and a sixth to a quarter of the posts were sent. Each node refused up to 4,000 a second, and a refused device opens a new connection, on the same cores. We have no profile of it.
 - **Posts have a p99 of about 1,050 ms in the 20 s with most restarts.** A device whose node stops tries another at random, and pauses for 1 s if that is the lost one.
 - **A node that is told to stop does not hand over its leads**, so each restart costs an election of about 300 ms.
+
+### The full rate on a rested cluster
+
+One more run, of `f149a90`, had all its tiers, files in memory and 26 cores of a shared host. It counted from 120 s before the close until 150 s after it. **It failed too**: 235,577 requests failed, posts fell up to 227 s behind,
+and the dashboards' p99 ran from 2.8 s for an hour to 10 s for 90 days. None of 4,237 checked series was wrong.
+
+- After 40 s of warm-up the nodes used 8.2 cores and the generators 3.5, with no refusal.
+- The trouble began over a minute before the close, and before any node was lost. For those 90 s the machine's own host took 15 to 24% of its time.
+- **It did not recover** when that fell to 1 to 5%, although by then a node was lost and the others were restarting, in over 20 s each. The nodes used 8 to 12 cores, and the four posting generators about 3.3 each, against 1.0 at first.
+
+Devices that have fallen behind send without a pause, and open a new connection after each refusal. On one host that takes the nodes' cores, so we cannot say whether nodes on machines of their own would recover. That is the run to make next.
+
+### At a small size
 
 A first run, of `9b48daa` on six shared cores, had six nodes, 375,000 points and 15 dashboards a second, and 30 days. No request failed, and the worst class's p99 was 1,250 ms. Its expiry did not start, as the script sent it to the node that was restarting.
