@@ -93,6 +93,12 @@ and the dashboards' p99 ran from 2.8 s for an hour to 10 s for 90 days. None of 
 
 Devices that have fallen behind send without a pause, and open a new connection after each refusal. On one host that takes the nodes' cores, so we cannot say whether nodes on machines of their own would recover. That is the run to make next.
 
+### Whether that is new
+
+16,000 devices posted to six nodes that shared five cores with their generator, and all nodes were paused for 4 s. Three builds ran at once, one time each, and **all three fell 39 to 42 s behind**.
+0.3.0 failed one request, `fe3264d` seven, and `2a37c9a` none. Their nodes and generator then filled the five cores. So posts that have fallen behind on a full host do no worse than before. That run had no dashboards.
+A first try with 30,000 devices did not count, as the generator ran out of descriptors.
+
 ### At a small size
 
 A first run, of `9b48daa` on six shared cores, had six nodes, 375,000 points and 15 dashboards a second, and 30 days. No request failed, and the worst class's p99 was 1,250 ms. Its expiry did not start, as the script sent it to the node that was restarting.
