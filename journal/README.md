@@ -160,7 +160,7 @@ Its figures are from the day of the decision, often on a busy machine. Today's f
 | [grid-checks](runs/grid-checks.md) | The grid held to raw points on a live cluster, under pauses, deletes and retention |
 | [growth-0.4.0](runs/growth-0.4.0.md) | Growing to 100 nodes, 90,000 slices on a node, and the whole job across a window's close |
 | [figures-0.4.0](runs/figures-0.4.0.md) | The runs on 16 machines that did not count, and a test that failed by chance |
-| [promises-0.4.0](runs/promises-0.4.0.md) | Each promise of release 0.4.0, how it was checked, and the six faults that this found |
+| [promises-0.4.0](runs/promises-0.4.0.md) | Each promise of release 0.4.0, how it was checked, and the nine faults that this found |
 | [figures-0.3.0](runs/figures-0.3.0.md) | Release 0.3.0 from disk, against ClickHouse and VictoriaMetrics, and under faults |
 | [promises-0.3.0](runs/promises-0.3.0.md) | Every run of the checks on release 0.3.0, and the rules that some broke |
 | [figures-before-0.3.0](runs/figures-before-0.3.0.md) | The runs that steered release 0.3.0, up to 48 machines and 1,000 nodes |
