@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/shardline/shardline/check/affinity"
 	"github.com/shardline/shardline/check/load"
 )
 
@@ -20,7 +21,7 @@ func overload(flood func(*load.Flood)) func(*strike) error {
 				return err
 			}
 		}
-		all := cores()
+		all := affinity.Cores()
 		few := min(2, max(1, len(all)/2))
 		coresOf := func(int) []int { return all[:few] }
 		if s.opts.CoreEach {
@@ -69,7 +70,7 @@ func overloadWithout(flood func(*load.Flood), signal syscall.Signal) func(*strik
 }
 
 // CoreEachFits reports whether this program has a core for each node, and two for itself.
-func (o *Options) CoreEachFits() bool { return len(cores()) >= o.Nodes+2 }
+func (o *Options) CoreEachFits() bool { return len(affinity.Cores()) >= o.Nodes+2 }
 
 func (o *Options) nodeCores() string {
 	if o.CoreEach {
@@ -80,10 +81,10 @@ func (o *Options) nodeCores() string {
 
 // confine gives the kth member some cores, and this program others.
 func (c *Cluster) confine(coresOf func(k int) []int, own []int) error {
-	err := pin(os.Getpid(), own)
+	err := affinity.Pin(os.Getpid(), own)
 	for k, i := range c.members {
 		if c.nodes[i].process.Running() {
-			err = errors.Join(err, pin(c.nodes[i].process.Pid, coresOf(k)))
+			err = errors.Join(err, affinity.Pin(c.nodes[i].process.Pid, coresOf(k)))
 		}
 	}
 	return err

@@ -14,8 +14,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/shardline/shardline/check/affinity"
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/experiments/compare/rig"
 	"github.com/shardline/shardline/internal/node/local"
@@ -40,7 +39,7 @@ type cluster struct {
 func (c *command) start(ctx context.Context) (*cluster, error) {
 	s := setups[c.Setup]
 	s.nodes, s.devices, s.writers, s.cacheMiB = cmp.Or(c.Nodes, s.nodes), cmp.Or(c.Devices, s.devices), cmp.Or(c.Writers, s.writers), cmp.Or(c.Cache, s.cacheMiB)
-	cores := allowedCores()
+	cores := affinity.Cores()
 	shared := len(cores) - c.OwnCores
 	if shared < 1 || s.pinned && shared < s.nodes {
 		return nil, fmt.Errorf("%d cores are too few", len(cores))
@@ -65,12 +64,12 @@ func (c *command) start(ctx context.Context) (*cluster, error) {
 	for i, n := range nodes.Nodes() {
 		cl.pids = append(cl.pids, n.PID)
 		if s.pinned {
-			cl.cores, err = s.nodes, errors.Join(err, pin(n.PID, cores[i:i+1]))
+			cl.cores, err = s.nodes, errors.Join(err, affinity.Pin(n.PID, cores[i:i+1]))
 		} else {
-			err = errors.Join(err, pin(n.PID, cores[:shared]))
+			err = errors.Join(err, affinity.Pin(n.PID, cores[:shared]))
 		}
 	}
-	if err = errors.Join(err, pin(os.Getpid(), cores[shared:])); err != nil {
+	if err = errors.Join(err, affinity.Pin(os.Getpid(), cores[shared:])); err != nil {
 		cl.Close()
 		return nil, err
 	}
@@ -135,35 +134,4 @@ func (c *cluster) used(pids ...int) (u use) {
 	}
 	u.disk, _ = bench.ReadsOf(c.dir, pids...)
 	return u
-}
-
-func allowedCores() (list []int) {
-	var set unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &set) // it cannot fail for the caller
-	for core := 0; len(list) < set.Count(); core++ {
-		if set.IsSet(core) {
-			list = append(list, core)
-		}
-	}
-	return list
-}
-
-func pin(pid int, cores []int) error {
-	var set unix.CPUSet
-	for _, core := range cores {
-		set.Set(core)
-	}
-	for range 2 { // a thread that began during the first pass may have the old cores
-		threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-		if err != nil {
-			return err
-		}
-		for _, thread := range threads {
-			id, _ := strconv.Atoi(thread.Name())
-			if err := unix.SchedSetaffinity(id, &set); err != nil && !errors.Is(err, unix.ESRCH) {
-				return err
-			}
-		}
-	}
-	return nil
 }

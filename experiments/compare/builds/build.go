@@ -6,16 +6,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/shardline/shardline/check/affinity"
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/experiments/compare/rig"
 	"github.com/shardline/shardline/internal/node/local"
@@ -76,20 +75,8 @@ func (c *command) prepare(ctx context.Context, b *build) error {
 		gateway, failed := client.New(client.Config{URLs: []string{node.URL()}})
 		b.gateways, err = append(b.gateways, gateway), errors.Join(err, failed)
 		if len(c.Pin) > 0 {
-			err = errors.Join(err, pin(node.PID, c.Pin[i]))
+			err = errors.Join(err, affinity.Pin(node.PID, c.Pin[i:i+1]))
 		}
-	}
-	return err
-}
-
-// pin keeps a process's threads on one core. Later ones inherit that.
-func pin(pid, cpu int) error {
-	var set unix.CPUSet
-	set.Set(cpu)
-	threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		err = errors.Join(err, unix.SchedSetaffinity(id, &set))
 	}
 	return err
 }

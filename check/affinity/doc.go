@@ -1,0 +1,2 @@
+// Package affinity keeps processes to some cores, on Linux.
+package affinity
