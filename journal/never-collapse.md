@@ -66,7 +66,7 @@ In `TestLateMessagesAreNoOutage`, 0.3.0 stores nothing under a flood of three ti
 ## Not solved
 
 - A write's cost is estimated by its points. One that touches 140 groups costs a hundred times that, so a flood's first wave is too large. The limit falls to three such writes within about a second.
-- **1,000 nodes that are short of cores can still collapse.** On eight cores, two pauses of four were [not over after 25 s](runs/overload.md#1000-nodes-miss-and-can-collapse). Most queries then timed out on their read of a snapshot from the control group.
+- **1,000 nodes that are short of cores can still collapse.** On eight cores, two pauses of four were [not over after 25 s](runs/overload.md#1000-nodes-on-eight-cores-can-collapse). Most queries then timed out on their read of a snapshot from the control group.
   That read comes before admission, and its timeout counts as an outage, so few were refused and the answer was `unavailable`. We have no trace of why the control group stayed slow, nor of what took the cores.
 - Writers that send their backlog a second at a time took 20 s to catch up after a pause of 20 s, on 300 nodes and on 1,000.
 - We did not count handshakes, and did not run 1,000 nodes with every node a gateway.

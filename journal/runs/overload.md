@@ -42,7 +42,12 @@ The bursts' p99 from memory was higher than 0.3.0's in every pair: 157 to 228 ms
 **48 gateways on eight cores still miss the 2 s at 10 times**, in the first wave. [one-rule](../one-rule.md#the-nodes-queues) has those floods. Before the changes, floods of 20 s there had a p99 of 2.1, 2.4 and 4.9 s, and 120 requests timed out.
 On a busy host, one earlier pair from memory gave a capacity of 93 against 0.3.0's 81.
 
-### 1,000 nodes miss, and can collapse
+### 1,000 nodes on 28 cores
+
+One cluster of `fe70d09`'s product ran on an idle host, with `thousand --own-cores 4 --guess 100 --rows pause,pause,pause`. Its capacity was 424 dashboards a second, and it answered 463 of 753. 0.3.0 was not run.
+At 0.7 of that capacity, waits were usual **5, 9 and 3 s** after the three pauses, and no request failed from 15 s on.
+
+### 1,000 nodes on eight cores can collapse
 
 These ran on eight cores of a busy host, of which the nodes took about five at a light load. They had `--devices 20 --writers 1000`, so each of the 40 writes a second has 25 devices. 0.3.0 was not run.
 
