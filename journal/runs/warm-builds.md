@@ -16,6 +16,11 @@ go run -C experiments ./compare/builds --dir DIR3 --history 1d --nodes 3 --pin 2
 | 3 | 106 | 99 | 88 | 121 | 122 | 91 |
 | Each range alone after a start, under `perf` | | 99 | | | 103 | |
 
+## The same kind of host, `67aa5d1`
+
+This build has the new price of copies. Six runs with `--ranges 30d,90d` gave 105, 104, 110, 107, 107 and 102 for 30 days, and 110, 107, 109, 109, 105 and 107 for 90.
+`bench --serial` on the same product, for 2 s after a warm-up of 15, had given 166, 102 and 211 for 90 days on a noisier host. We did not find out whether that was the noise, a cache that still grew, or copies under way.
+
 ## A host with AVX-512 at a load of 70 to 400, 60 series
 
 Runs with the same number ran at once. Those with one range were under `perf`.
