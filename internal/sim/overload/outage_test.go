@@ -87,15 +87,8 @@ func TestWritesThatWaitForADeadControlGroupAreNoOverload(t *testing.T) {
 func TestAWedgedLeaderGetsNoWriteRefused(t *testing.T) {
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
-			w, victim, sent := r.World, r.Machines[seed%nodes], 0
-			next := func() request {
-				var body strings.Builder
-				sent++
-				for i := range 1000 {
-					fmt.Fprintf(&body, "m,id=%d a=1,b=2,c=3,d=4,e=5 %d\n", i%40, sent*1000+i)
-				}
-				return request{"agent", "/write", body.String()}
-			}
+			w, victim := r.World, r.Machines[seed%nodes]
+			next := agentWrites(1000)
 			r.gateways = []*sim.Machine{r.Machines[(seed+1)%nodes]}
 			before := &stream{rate: 60, next: next}
 			r.offer(time.Second, before)
@@ -198,4 +191,17 @@ func TestANodeTakesItsOwnPauseForNoOverload(t *testing.T) {
 			}
 		})
 	})
+}
+
+// agentWrites makes requests of so many new lines, of 40 devices. It takes at most 1,000.
+func agentWrites(lines int) func() request {
+	sent := 0
+	return func() request {
+		var body strings.Builder
+		sent++
+		for i := range lines {
+			fmt.Fprintf(&body, "m,id=%d a=1,b=2,c=3,d=4,e=5 %d\n", i%40, sent*1000+i)
+		}
+		return request{"agent", "/write", body.String()}
+	}
 }

@@ -1,8 +1,6 @@
 package overload
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,15 +12,7 @@ func TestASlowClusterRefusesNoneOfItsUsualWrites(t *testing.T) {
 	t.Parallel()
 	sim.Seeds(t, 2, func(seed uint64) sim.Result {
 		return simulate(seed, func(r *rig) {
-			sent := 0
-			next := func() request {
-				var body strings.Builder
-				sent++
-				for i := range 400 {
-					fmt.Fprintf(&body, "m,id=%d a=1,b=2,c=3,d=4,e=5 %d\n", i%40, sent*1000+i)
-				}
-				return request{"agent", "/write", body.String()}
-			}
+			next := agentWrites(400)
 			r.gateways = r.gateways[:1]
 			r.offer(15*time.Second, &stream{rate: 20, next: next})
 			r.Network.MinDelay, r.Network.MaxDelay = 100*time.Millisecond, 110*time.Millisecond
