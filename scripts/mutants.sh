@@ -39,8 +39,29 @@ cluster=(./internal/sim/promises -run '^TestSimulation$')
 deletes=(./internal/sim/promises -run '^TestDeletes$')
 consensus=(./internal/replication/consensus)
 
+# mutant NAME FILE OLD NEW TEST_ARGS... declares a mutant, in the files of scripts/mutants. FILE is under internal/.
+declared=() declared_at=()
+mutant() {
+  names+=("$1")
+  declared_at+=("$1 ${#declared[@]} $(($# - 1))")
+  declared+=("${@:2}")
+}
+for topic in scripts/mutants/*.sh; do
+  # shellcheck source=/dev/null
+  source "$topic"
+done
+
 # choose NAME sets the file, the text to replace, its replacement, and the tests that must then fail.
 choose() {
+  local entry named at count
+  for entry in "${declared_at[@]}"; do
+    read -r named at count <<<"$entry"
+    if [[ $named == "$1" ]]; then
+      file=internal/${declared[at]} old=${declared[at + 1]} new=${declared[at + 2]}
+      tests=("${declared[@]:at+3:count-3}")
+      return
+    fi
+  done
   tests=("${cluster[@]}")
   case $1 in
   fsync) set -- replication/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
