@@ -63,12 +63,13 @@ func (list matchers) with(more ...*labels.Matcher) string {
 }
 
 func listsDatabases(m *labels.Matcher) bool {
-	return m.Name == series.DatabaseLabel && newMatcher(m).OneOf != nil
+	list, _ := asList(m)
+	return m.Name == series.DatabaseLabel && list.OneOf != nil
 }
 
 // onBucket turns a matcher of DatabaseLabel into one of BucketLabel.
 func onBucket(m *labels.Matcher) *labels.Matcher {
-	plain := newMatcher(m)
+	plain, _ := asList(m)
 	values, kind := slices.Concat(plain.OneOf, plain.noneOf), labels.MatchRegexp
 	if values == nil {
 		return labels.MustNewMatcher(m.Type, series.BucketLabel, m.Value)

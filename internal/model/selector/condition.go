@@ -4,8 +4,6 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -28,11 +26,7 @@ func (sel Selector) Conditions() []Condition {
 	for i, m := range sel {
 		c := Condition{Label: m.Label, Negated: m.noneOf != nil, Values: slices.Concat(m.OneOf, m.noneOf)}
 		if m.compiled != nil {
-			kind, pattern := m.compiled.Type, m.compiled.Value
-			if kind == labels.MatchEqual || kind == labels.MatchNotEqual {
-				pattern = regexp.QuoteMeta(pattern)
-			}
-			c.Negated, c.Pattern = kind == labels.MatchNotEqual || kind == labels.MatchNotRegexp, "^(?s:"+pattern+")$"
+			c.Negated, c.Pattern = m.compiled.negated, anchored(m.compiled.text)
 		}
 		conditions[i] = c
 	}

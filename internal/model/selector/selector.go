@@ -30,14 +30,14 @@ type Matcher struct {
 	OneOf []string
 
 	noneOf   []string // sorted
-	compiled *labels.Matcher
+	compiled *expression
 }
 
 // Matches reports whether the label may have this value.
 func (m *Matcher) Matches(value string) bool {
 	switch {
 	case m.compiled != nil:
-		return m.compiled.Matches(value)
+		return m.compiled.matches(value)
 	case m.noneOf != nil:
 		return !listed(m.noneOf, value)
 	default:
@@ -101,24 +101,37 @@ func compileSelector(text string) (Selector, error) {
 	}
 	sel := make(Selector, len(matchers))
 	for i, m := range matchers {
-		sel[i] = newMatcher(m)
+		sel[i], err = newMatcher(m)
+		if err != nil {
+			return nil, err
+		}
 	}
 	parsed.Put(text, parsedSelector{sel, price.bytes}, price.bytes)
 	return sel, nil
 }
 
-func newMatcher(m *labels.Matcher) Matcher {
+// newMatcher takes only the label, the operator and the text from Prometheus, whose own matching is not always RE2's.
+func newMatcher(m *labels.Matcher) (Matcher, error) {
+	if list, ok := asList(m); ok {
+		return list, nil
+	}
+	compiled, err := compileExpression(m)
+	return Matcher{Label: m.Name, compiled: compiled}, err
+}
+
+// asList returns a matcher that lists its values, if it has few enough.
+func asList(m *labels.Matcher) (Matcher, bool) {
 	values := []string{m.Value}
 	if m.Type == labels.MatchRegexp || m.Type == labels.MatchNotRegexp {
 		values = measurePattern(m.Value).values()
 	}
 	switch {
 	case values == nil || m.Name == series.BucketLabel: // no index has its values
-		return Matcher{Label: m.Name, compiled: m}
+		return Matcher{}, false
 	case m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp:
-		return Matcher{Label: m.Name, OneOf: values}
+		return Matcher{Label: m.Name, OneOf: values}, true
 	default:
-		return Matcher{Label: m.Name, noneOf: values}
+		return Matcher{Label: m.Name, noneOf: values}, true
 	}
 }
 

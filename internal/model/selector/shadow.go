@@ -5,8 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/prometheus/prometheus/model/labels"
-
 	"github.com/shardline/shardline/internal/model/series"
 )
 
@@ -64,7 +62,7 @@ func (m *Matcher) within(wide *Matcher) bool {
 		return !m.Matches("")
 	case m.compiled == nil || wide.compiled == nil:
 		return false
-	case m.compiled.Type == wide.compiled.Type && m.compiled.Value == wide.compiled.Value:
+	case m.compiled.negated == wide.compiled.negated && m.compiled.text == wide.compiled.text:
 		return true
 	}
 	prefix := literalPrefix(wide.pattern())
@@ -73,10 +71,10 @@ func (m *Matcher) within(wide *Matcher) bool {
 
 // pattern returns the regular expression that values must match, if there is one.
 func (m *Matcher) pattern() string {
-	if m.compiled == nil || m.compiled.Type != labels.MatchRegexp {
+	if m.compiled == nil || m.compiled.negated {
 		return ""
 	}
-	return m.compiled.Value
+	return m.compiled.text
 }
 
 func literalPrefix(pattern string) string {

@@ -30,7 +30,7 @@ func parseRules(plain []Rule, known rules) rules {
 		case r.Parsed || r.Selector == "":
 			p.selector, err = selector.NewFilter(r.Conditions)
 		default: // it was logged before cluster.Release4
-			p.selector, err = selector.Parse(r.Selector)
+			p.selector, err = selector.ParseLogged(r.Selector)
 		}
 		if err != nil {
 			// A rule that cannot be read might have protected anything: keep all that no earlier rule matches.
