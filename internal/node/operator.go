@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,6 +41,7 @@ func (n *Node) ChangeNode(ctx context.Context, change admin.NodeChange) error {
 		edit = control.Drain
 	case admin.Undrain:
 		edit = control.Undrain
+		n.Repair.Removals.Forget(member.ID)
 	case admin.Remove:
 		if err := n.checkDrained(ctx, t, member); err != nil {
 			return err
@@ -74,13 +76,13 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 	if count := control.ReplicasOn(t, member.ID); count > 0 {
 		return fmt.Errorf("%s %w: it has %d replicas", member.Name, ErrNotDrained, count)
 	}
-	var size, short int64
-	for _, g := range n.survey(ctx, t, true)[1:] {
+	var size int64
+	groups := n.survey(ctx, t, true)[1:]
+	for _, g := range groups {
 		// A leader with an older topology could still give the node a file.
 		if g.summary == nil || g.views[g.leader].TopologyVersion < t.Version {
 			return fmt.Errorf("%s %w: %s has not counted its files", member.Name, ErrNotDrained, consensus.GroupName(g.id))
 		}
-		short += g.summary.ShortFiles
 		if int(member.ID) < len(g.summary.BytesByNode) {
 			size += g.summary.BytesByNode[member.ID]
 		}
@@ -88,22 +90,22 @@ func (n *Node) checkDrained(ctx context.Context, t *cluster.Topology, member clu
 	if size > 0 {
 		return fmt.Errorf("%s %w: it has %d bytes of slices", member.Name, ErrNotDrained, size)
 	}
-	if t.Has(cluster.Release4) {
-		return n.checkCopies(ctx, t, member)
+	for _, g := range groups {
+		if leader := t.Node(g.members[g.leader]); leader.Newest < cluster.Release5 {
+			return fmt.Errorf("%s %w: %s must be upgraded first, to check the copies of %s", member.Name, ErrNotDrained, leader.Name, consensus.GroupName(g.id))
+		}
 	}
-	if short > 0 { // older nodes can only tell what their audits have found
-		return fmt.Errorf("%s %w: %d files are short of copies", member.Name, ErrNotDrained, short)
-	}
-	return nil
+	return n.checkCopies(ctx, t, member)
 }
 
 // checkCopies has every group make sure that its files are really on other disks.
 func (n *Node) checkCopies(ctx context.Context, t *cluster.Topology, member cluster.Node) error {
+	began := n.Repair.Removals.Ask(member.ID, n.cfg.Runtime.Now())
 	return sched.Each(n.cfg.Runtime, len(t.Groups), len(t.Groups), func(g int) error {
-		group := cluster.GroupID(g)
-		release, err := route.Call(ctx, n.Control.Router(), group, repair.ReleaseMethod, &repair.ReleaseRequest{Group: group, Node: member.ID})
-		if err == nil && release.Obstacle != "" {
-			err = fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, release.Obstacle)
+		request := &repair.ReleaseRequest{Group: cluster.GroupID(g), Node: member.ID, Within: n.cfg.Runtime.Now() - began}
+		release, err := route.Call(ctx, n.Control.Router(), request.Group, repair.ReleaseMethod, request)
+		if err == nil && !release.Checked {
+			err = fmt.Errorf("%s %w: %s", member.Name, ErrNotDrained, cmp.Or(release.Obstacle, "a leader must be upgraded first"))
 		}
 		return err
 	})

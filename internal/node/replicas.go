@@ -186,7 +186,7 @@ func (n *Node) CaughtUp() error {
 	return nil
 }
 
-// Ready returns nil once the node has caught up and restored its slices, or else the reason. It then stays
+// Ready returns nil once the node has caught up, and checked and restored its slices, or else the reason. It then stays
 // ready while it is healthy and knows of no damaged file: a replica that it gains later is not yet counted on.
 func (n *Node) Ready() error {
 	n.mu.Lock()
@@ -194,6 +194,9 @@ func (n *Node) Ready() error {
 	n.mu.Unlock()
 	if err := n.Stuck(); err != nil {
 		return err
+	}
+	if left := n.Store.Unchecked(); left > 0 {
+		return fmt.Errorf("%d slices have yet to be checked", left)
 	}
 	if !n.Repair.Restored() {
 		return errors.New("the slices are being restored")

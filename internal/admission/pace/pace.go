@@ -30,6 +30,7 @@ type Kind int
 // The kinds.
 const (
 	Backup  Kind = iota // restores too; it is free while the node serves no queries
+	Check               // of slices at a start, or before a copy is given up; like Backup, it is free while the node serves no queries
 	Copying             // of popular runs to a gateway
 	Repair
 	Rewrite // of files that no chart or write needs rewritten soon
@@ -38,7 +39,7 @@ const (
 	kinds
 )
 
-var names = [kinds]string{"backup", "copying", "repair", "rewrite", "scrub", "summary"}
+var names = [kinds]string{"backup", "check", "copying", "repair", "rewrite", "scrub", "summary"}
 
 // Step is what a step of work has used. The dearest of its parts is its price.
 type Step struct {
@@ -89,7 +90,7 @@ func New(rt sched.Runtime, busy func() bool, metrics prometheus.Registerer) *Bud
 
 // Spend waits until a step has been paid for, with the earlier ones of its kind. It fails only when ctx ends.
 func (b *Budget) Spend(ctx context.Context, kind Kind, step Step) error {
-	if (kind == Backup || kind == Summary) && !b.servesQueries() {
+	if (kind == Backup || kind == Check || kind == Summary) && !b.servesQueries() {
 		return nil
 	}
 	owed, notBefore := b.charge(kind, step)

@@ -75,7 +75,8 @@ func TestNoNodeKeepsASeriesThatSkipsEveryOtherWindow(t *testing.T) {
 				r.Await(recoveryLimit, r.settled)
 				copies, most := 0, 0
 				for _, m := range r.Machines {
-					held := len(r.nodes[m.Process].Store.List(0).Sound)
+					_, checksums := r.nodes[m.Process].Store.List(0)
+					held := len(checksums)
 					copies, most = copies+held, max(most, held)
 				}
 				if copies != 3*len(points) || most == len(points) {

@@ -103,20 +103,26 @@ func TestALostFileHoldsUpNoRemoval(t *testing.T) {
 	})
 }
 
-// Before the cluster's version allows the question to the disks, a removal heeds what the holders' audits have found.
-func TestRemovalInAnOlderClusterWaitsForShortFiles(t *testing.T) {
+// A dead member holds the cluster's version back. Its removal waits for the others' upgrade, and then asks their disks.
+func TestRemovalInAnOlderClusterAsksTheDisks(t *testing.T) {
 	sim.Seeds(t, 3, func(seed uint64) sim.Result {
 		return simulateSealedAs(seed, cluster.Release4-1, func(r *rig) {
 			path, _, leaver := r.oneSlice()
 			r.Must(r.changeNode(leaver, admin.Drain))
 			r.Sleep(time.Minute)
 			leaver.Kill()
+			r.requireKept(leaver) // older leaders cannot tell, though nothing is amiss
+			for _, m := range r.Machines {
+				if m != leaver {
+					r.restartAs(m, cluster.NewestVersion)
+					r.Await(recoveryLimit, func() error { return r.readyNode(m) })
+				}
+			}
 			r.strand(path, r.sliceHolders()[path], leaver)
-			r.Sleep(time.Minute) // for the scrub
+			r.requireKept(leaver)
 			if r.topology().Has(cluster.Release4) {
 				r.World.Failf("the version has risen")
 			}
-			r.requireKept(leaver)
 			leaver.Start()
 			op := operator{rig: r, draining: leaver}
 			r.Await(recoveryLimit, op.finish)

@@ -1,13 +1,13 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 // Delete removes a file that its group's log has declared dead.
@@ -15,40 +15,38 @@ func (s *Store) Delete(ctx context.Context, id cluster.FileID) error {
 	return s.deleteIf(ctx, id, func(*localCopy) bool { return true })
 }
 
-// DropSurplus removes this node's copy of a live file that belongs elsewhere, once all its holders confirm theirs.
-// A copy that is being read stays, as its reader may have to open it again.
+// DropSurplus removes this node's copies of live files that belong elsewhere, if all their holders have checked their own.
+// It calls before for each that it is about to remove. A copy that is being read stays, as its reader may
+// have to open it again.
 //
-// ref may be out of date, so two sets of nodes may each take the other for the holders. A node that
+// The holders may be out of date, so two sets of nodes may each take the other for the holders. A node that
 // confirms its copy therefore gives up any drop that it has begun: the last drop to begin leaves the
 // copies that it counted on.
-func (s *Store) DropSurplus(ctx context.Context, ref *cluster.FileRef) error {
+func (s *Store) DropSurplus(ctx context.Context, files []Question, before func(cluster.FileID) error) (failure error) {
+	copies, promises := make([]*localCopy, len(files)), make([]uint64, len(files))
 	s.mu.Lock()
-	before := s.copies[ref.ID]
-	if before == nil {
-		s.mu.Unlock()
-		return nil
-	}
-	promises := before.promises
-	s.mu.Unlock()
-	for _, node := range ref.Holders {
-		if _, err := confirmMethod.Call(ctx, s.cfg.Net, node, &ref.ID); err != nil {
-			return fmt.Errorf("%s: %w", s.cfg.Scatter.Peers.Name(node), err)
+	for i, q := range files {
+		if copies[i] = s.copies[q.File.ID]; copies[i] != nil {
+			promises[i] = copies[i].promises
 		}
 	}
-	return s.deleteIf(ctx, ref.ID, func(c *localCopy) bool {
-		return c == before && c.promises == promises && (c.cached == nil || !c.cached.pages.Shared())
-	})
-}
-
-func (s *Store) serveConfirm(_ context.Context, id *cluster.FileID) (*rpc.Empty, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	c := s.copies[*id]
-	if c == nil || c.damaged {
-		return nil, fmt.Errorf("this node has no sound copy of slice %v", *id)
+	s.mu.Unlock()
+	tallies := s.Confirm(ctx, files)
+	for i, q := range files {
+		ref := q.File
+		if sound := tallies[ref.ID].Sound; sound < len(ref.Holders) {
+			failure = fmt.Errorf("only %d holders confirm slice %v", sound, ref.ID)
+			continue
+		}
+		err := before(ref.ID)
+		if err == nil {
+			err = s.deleteIf(ctx, ref.ID, func(c *localCopy) bool {
+				return c == copies[i] && c.promises == promises[i] && (c.cached == nil || !c.cached.pages.Shared())
+			})
+		}
+		failure = cmp.Or(err, failure)
 	}
-	c.promises++
-	return &rpc.Empty{}, nil
+	return failure
 }
 
 func (s *Store) deleteIf(ctx context.Context, id cluster.FileID, unwanted func(*localCopy) bool) error {
@@ -64,7 +62,6 @@ func (s *Store) deleteIf(ctx context.Context, id cluster.FileID, unwanted func(*
 		return nil
 	}
 	s.strike(id)
-	c.uncache()
 	s.mu.Unlock()
 	if err := s.cfg.FS.Remove(s.path(c)); !errors.Is(err, fs.ErrNotExist) {
 		return err

@@ -58,13 +58,20 @@ func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, er
 	if err := s.fetch(ctx, &req.File, req.Use, g); err != nil {
 		return nil, err
 	}
-	return s.serveConfirm(ctx, &req.File.ID)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.copies[req.File.ID]
+	if !c.serves(&req.File) {
+		return nil, errNoCopy(req.File.ID)
+	}
+	c.promises++
+	return &rpc.Empty{}, nil
 }
 
 // fetchForRead tries only so often, as thousands of queries may be waiting for a lost file. Those that waited while
 // a try failed share its result: if each tried in turn, the last would hold its place at its gateway for seconds.
 func (s *Store) fetchForRead(ctx context.Context, ref *cluster.FileRef) error {
-	if s.Has(ref.ID) || s.inherit(ctx, ref) {
+	if s.inherit(ctx, ref); s.holds(ref) {
 		return nil
 	}
 	came := s.cfg.Runtime.Now()
@@ -107,7 +114,7 @@ var errUnfetched = errors.New("no holder could supply a copy a moment ago")
 
 // fetch pulls a file from the nodes that ref names, unless a sound copy is here.
 func (s *Store) fetch(ctx context.Context, ref *cluster.FileRef, use space.Use, g gait) error {
-	if s.Has(ref.ID) || s.inherit(ctx, ref) {
+	if s.inherit(ctx, ref); s.vouches(ctx, ref) {
 		return nil
 	}
 	if g.repair {
@@ -126,7 +133,7 @@ func (s *Store) ifAbsent(ctx context.Context, ref *cluster.FileRef, use space.Us
 		return err
 	}
 	defer release()
-	if s.Has(ref.ID) {
+	if s.vouches(ctx, ref) {
 		return nil
 	}
 	giveBack, err := s.cfg.Space.Take(ref.Size, use)
@@ -206,7 +213,7 @@ func (s *Store) serveChunk(ctx context.Context, _ cluster.NodeID, data []byte) (
 		return slices.Clone(offered[req.Offset:][:req.Bytes]), nil
 	}
 	if !sound {
-		return nil, fmt.Errorf("this node has no sound copy of slice %v", req.ID)
+		return nil, errNoCopy(req.ID)
 	}
 	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {

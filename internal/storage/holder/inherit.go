@@ -11,30 +11,43 @@ import (
 // So every name still has one group that decides its fate. A copy that seems damaged is passed on as such: it may be
 // the only one, and the fault may pass.
 
-// inherit stores a file as a second name of an ancestor's copy, and reports whether that is sound.
-func (s *Store) inherit(ctx context.Context, ref *cluster.FileRef) bool {
+// inherit stores a file as a second name of an ancestor's copy, unless it has a copy already.
+func (s *Store) inherit(ctx context.Context, ref *cluster.FileRef) {
 	var source *localCopy
 	s.mu.Lock()
-	for id := ref.ID; id.Group > 0 && source == nil && s.copies[ref.ID] == nil; {
+	for id := ref.ID; id.Group > 0 && source == nil && !s.named(ref); {
 		id.Group--
-		if c := s.copies[id]; c != nil && c.checksum == ref.Checksum && c.size == ref.Size {
+		if c := s.copies[id]; c != nil && c.is(ref) {
 			source = c
 		}
 	}
 	s.mu.Unlock()
-	return source != nil && s.link(ctx, ref, source) == nil && s.Has(ref.ID)
+	if source != nil {
+		_ = s.link(ctx, ref, source) // or it is fetched
+	}
+}
+
+// named reports whether the file's name is taken by a copy, in whatever state. It needs s.mu.
+func (s *Store) named(ref *cluster.FileRef) bool {
+	c := s.copies[ref.ID]
+	return c != nil && c.checksum == ref.Checksum
 }
 
 // Bequeath gives a child its own name for this node's copy of a file, if there is one.
 func (s *Store) Bequeath(ctx context.Context, id cluster.FileID, child cluster.GroupID) error {
 	s.mu.Lock()
 	c := s.copies[id]
-	s.mu.Unlock()
 	if c == nil {
+		s.mu.Unlock()
 		return nil
 	}
 	id.Group = child
-	return s.link(ctx, &cluster.FileRef{ID: id, Size: c.size, Checksum: c.checksum}, c)
+	ref, has := cluster.FileRef{ID: id, Size: c.size, Checksum: c.checksum}, s.copies[id] != nil
+	s.mu.Unlock()
+	if has { // only a manifest can say which of two is right
+		return nil
+	}
+	return s.link(ctx, &ref, c)
 }
 
 // link takes no room, and so works on a disk that is short of it.
@@ -45,7 +58,7 @@ func (s *Store) link(ctx context.Context, ref *cluster.FileRef, source *localCop
 	}
 	defer release()
 	s.mu.Lock()
-	known := s.copies[ref.ID] != nil
+	known := s.named(ref)
 	s.mu.Unlock()
 	if known {
 		return nil

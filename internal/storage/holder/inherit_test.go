@@ -19,10 +19,10 @@ func TestAChildGetsEvenACopyThatSeemsDamaged(t *testing.T) {
 	if err := s.Delete(t.Context(), ref.ID); err != nil {
 		t.Fatal(err)
 	}
-	if listing := s.List(child.Group); len(listing.Damaged) != 1 || s.Has(child) {
+	if listing, _ := s.List(child.Group); len(listing.Damaged) != 1 || s.Has(child) {
 		t.Fatalf("the child has %+v, want one copy that is marked as damaged", listing)
 	}
-	s.verify(t.Context(), s.copies[child], true)
+	_ = s.verify(t.Context(), s.copies[child], inScrub)
 	if !s.Has(child) {
 		t.Error("the scrub does not find the child's copy sound")
 	}

@@ -1,6 +1,8 @@
 package holder
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -8,7 +10,7 @@ import (
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
-//msgp:vartuple chunkRequest pullRequest
+//msgp:vartuple chunkRequest pullRequest Question checkRequest checkReply
 //msgp:vartuple findRequest findReply pointsReply ranksReply mergeReply
 //msgp:replace space.Use with:uint8
 //msgp:replace cluster.NodeID with:uint32
@@ -20,6 +22,7 @@ const chunkMethod = "holder.Chunk"
 var (
 	pullMethod    = rpc.NewMethod[pullRequest, rpc.Empty]("holder.Pull")
 	confirmMethod = rpc.NewMethod[cluster.FileID, rpc.Empty]("holder.Confirm")
+	checkMethod   = rpc.NewMethod[checkRequest, checkReply]("holder.Check")
 	findMethod    = rpc.NewMethod[findRequest, findReply]("holder.Find")
 	pointsMethod  = rpc.NewMethod[findRequest, pointsReply]("holder.Points")
 	ranksMethod   = rpc.NewMethod[findRequest, ranksReply]("holder.Ranks")
@@ -36,6 +39,18 @@ type pullRequest struct {
 	File cluster.FileRef // its Holders are the nodes to pull from
 	Use  space.Use
 }
+
+// Question asks for a sound copy of a file.
+type Question struct {
+	File  cluster.FileRef
+	Since time.Duration // a check that began earlier does not count
+}
+
+type checkRequest struct {
+	Questions []Question // on a clock that reads zero when they are sent
+}
+
+type checkReply struct{ Sound, Damaged, Unread []cluster.FileID }
 
 type findRequest struct {
 	Files  []cluster.FileRef

@@ -2,30 +2,162 @@ package holder
 
 import (
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
 
-	"github.com/shardline/shardline/internal/format/manifest"
+	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
 )
 
-// Present returns which of the files this node has, in their order. Unlike List, it looks for each on the disk.
-// It reads none: a copy's checksum is checked when it arrives, and then by the scrub.
-func (s *Store) Present(ctx context.Context, refs []cluster.FileRef) (l manifest.Listing) {
+const (
+	// presentWait is how long an answer waits for checks. They go on after it, so the asker asks again.
+	presentWait    = time.Second
+	presentTimeout = 5 * time.Second
+	// Ever is a time before all checks.
+	Ever time.Duration = -1 << 62
+)
+
+// Presence is what a node has of some files. Those that it lacks are left out.
+type Presence struct {
+	Sound   []cluster.FileID // read in full since the time that was asked, with the manifest's checksum
+	Damaged []cluster.FileID
+	Unread  []cluster.FileID // still being checked
+}
+
+// Ask returns the same question about each file.
+func Ask(refs []cluster.FileRef, since time.Duration) []Question {
+	questions := make([]Question, len(refs))
 	for i, ref := range refs {
-		s.inherit(ctx, &ref)
+		questions[i] = Question{ref, since}
+	}
+	return questions
+}
+
+// Present returns what this node has of the files. It has each copy checked whose last check is too old.
+// To call a copy sound is a promise: see DropSurplus.
+func (s *Store) Present(ctx context.Context, questions []Question) *Presence {
+	for _, q := range questions {
+		s.inherit(ctx, &q.File)
 		s.mu.Lock()
-		c := s.copies[ref.ID]
+		s.demandCheck(&q.File, q.Since)
+		s.mu.Unlock()
+	}
+	patience, cancel := s.cfg.Runtime.WithTimeout(ctx, presentWait)
+	defer cancel()
+	has := new(Presence)
+	for _, q := range questions {
+		ref, since := &q.File, q.Since
+		s.mu.Lock()
+		c, done := s.copies[ref.ID], s.demandCheck(ref, since)
 		s.mu.Unlock()
 		if c == nil {
 			continue
 		}
-		info, err := s.cfg.FS.Stat(s.path(c))
-		if err != nil || info.Size() != ref.Size {
-			s.suspect(refs[i : i+1])
-		} else if _, err := s.serveConfirm(ctx, &ref.ID); err == nil {
-			l.Sound = append(l.Sound, ref.ID)
-			continue
+		onDisk := true
+		if done != nil {
+			_ = s.cfg.Runtime.Wait(patience, done, sched.Forever)
+		} else if info, err := s.cfg.FS.Stat(s.path(c)); err != nil || info.Size() != ref.Size {
+			onDisk = false
+			s.Doubt(ref)
 		}
-		l.Damaged = append(l.Damaged, ref.ID)
+		s.mu.Lock()
+		switch c = s.copies[ref.ID]; {
+		case !onDisk || !c.serves(ref):
+			has.Damaged = append(has.Damaged, ref.ID)
+		case !c.checkedSince(since):
+			has.Unread = append(has.Unread, ref.ID)
+		default:
+			c.promises++
+			has.Sound = append(has.Sound, ref.ID)
+		}
+		s.mu.Unlock()
 	}
-	return l
+	return has
+}
+
+// demandCheck returns what is closed after a copy's check, or nil if it needs none. It needs s.mu.
+func (s *Store) demandCheck(ref *cluster.FileRef, since time.Duration) <-chan struct{} {
+	c := s.copies[ref.ID]
+	if !c.serves(ref) || c.checkedSince(since) {
+		return nil
+	}
+	s.enqueue(c)
+	return c.queued
+}
+
+func (c *localCopy) checkedSince(since time.Duration) bool { return c.checked && c.checkedAt >= since }
+
+// PresentOn is Present on any node. One of a release that checks nothing does not answer.
+func (s *Store) PresentOn(ctx context.Context, node cluster.NodeID, questions []Question) (*Presence, error) {
+	ctx, cancel := s.cfg.Runtime.WithTimeout(ctx, presentTimeout)
+	defer cancel()
+	ctx, stop := s.cfg.Scatter.Peers.While(ctx, node)
+	defer stop()
+	reply, err := checkMethod.Call(ctx, s.cfg.Net, node, &checkRequest{shift(questions, -s.cfg.Runtime.Now())})
+	return (*Presence)(reply), err
+}
+
+func (s *Store) serveCheck(ctx context.Context, req *checkRequest) (*checkReply, error) {
+	return (*checkReply)(s.Present(ctx, shift(req.Questions, s.cfg.Runtime.Now()))), nil
+}
+
+// shift takes questions from one clock to another. Their time on the way only makes them stricter.
+func shift(questions []Question, by time.Duration) []Question {
+	shifted := slices.Clone(questions)
+	for i := range shifted {
+		shifted[i].Since += by
+	}
+	return shifted
+}
+
+// Tally counts the holders of a file.
+type Tally struct{ Sound, Unread int }
+
+// Confirm asks the holders of each file. A silent holder has none.
+func (s *Store) Confirm(ctx context.Context, questions []Question) map[cluster.FileID]Tally {
+	named := map[cluster.NodeID][]Question{}
+	for _, q := range questions {
+		for _, node := range q.File.Holders {
+			named[node] = append(named[node], q)
+		}
+	}
+	nodes := slices.Sorted(maps.Keys(named))
+	answers := make([]Presence, len(nodes))
+	_ = sched.Each(s.cfg.Runtime, len(nodes), len(nodes), func(i int) error {
+		if has, err := s.PresentOn(ctx, nodes[i], named[nodes[i]]); err == nil {
+			answers[i] = *has
+		}
+		return nil
+	})
+	tallies := map[cluster.FileID]Tally{}
+	for _, has := range answers {
+		for _, id := range has.Sound {
+			tallies[id] = Tally{tallies[id].Sound + 1, tallies[id].Unread}
+		}
+		for _, id := range has.Unread {
+			tallies[id] = Tally{tallies[id].Sound, tallies[id].Unread + 1}
+		}
+	}
+	return tallies
+}
+
+// serveConfirm answers releases before 0.5.0, which name a file only by its ID.
+func (s *Store) serveConfirm(ctx context.Context, id *cluster.FileID) (*rpc.Empty, error) {
+	ref := cluster.FileRef{ID: *id}
+	s.mu.Lock()
+	if c := s.copies[*id]; c != nil {
+		ref.Size, ref.Checksum = c.size, c.checksum
+	}
+	s.mu.Unlock()
+	if len(s.Present(ctx, []Question{{ref, s.cfg.Runtime.Now()}}).Sound) == 0 {
+		return nil, errNoCopy(*id)
+	}
+	return &rpc.Empty{}, nil
+}
+
+func errNoCopy(id cluster.FileID) error {
+	return fmt.Errorf("this node has no sound copy of slice %v", id)
 }

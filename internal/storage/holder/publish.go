@@ -41,6 +41,7 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 		return err
 	}
 	s.fetchedBytes.Add(float64(ref.Size))
+	c.checked, c.checkedAt = true, s.cfg.Runtime.Now()
 	s.addCopy(c)
 	return nil
 }
@@ -48,7 +49,7 @@ func (s *Store) publish(ref *cluster.FileRef, write func(io.Writer) error) error
 // publishAs is publish for the bytes of a copy that is here. It writes none of them.
 func (s *Store) publishAs(ref *cluster.FileRef, twin *localCopy) error {
 	s.mu.Lock()
-	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size, damaged: twin.damaged}
+	c := &localCopy{id: ref.ID, checksum: ref.Checksum, size: ref.Size, damaged: twin.damaged, checked: twin.checked, checkedAt: twin.checkedAt}
 	s.mu.Unlock()
 	if err := s.cfg.FS.Link(s.path(twin), s.path(c)); err != nil {
 		return err
@@ -61,13 +62,16 @@ func (s *Store) publishAs(ref *cluster.FileRef, twin *localCopy) error {
 	return nil
 }
 
+// addCopy also removes any other file that had the ID.
 func (s *Store) addCopy(c *localCopy) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if old := s.copies[c.id]; old != nil {
-		old.uncache()
-	}
+	old := s.copies[c.id]
 	s.enter(c)
+	s.mu.Unlock()
+	if old != nil && old.checksum != c.checksum {
+		err := s.cfg.FS.Remove(s.path(old))
+		s.cfg.Log.Warn("replaced a slice file that the manifest does not know", "path", s.path(old), "error", err)
+	}
 }
 
 // steadyFile syncs each chunk, in its turn. If whole files were synced at once, the log would wait behind them:

@@ -121,7 +121,7 @@ func (s *Store) Cold() bool { return s.pager.Cold() }
 
 // open has h read the footer of a copy, which it fetches if it must.
 func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.FileRef, h *heldFile) error {
-	if !s.Has(ref.ID) && s.stalled() { // another holder will answer sooner
+	if !s.holds(ref) && s.stalled() { // another holder will answer sooner
 		return cluster.Errorf(cluster.Unavailable, "slice %v is not here, and the disk has stalled", ref.ID)
 	}
 	var err error
@@ -149,7 +149,7 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 		s.mu.Lock()
 		c.uncache()
 		s.mu.Unlock()
-		s.verify(ctx, c, false)
+		_ = s.verify(ctx, c, atOnce)
 	}
 	if err != nil {
 		return fmt.Errorf("open slice %v: %w", ref.ID, err)
@@ -159,7 +159,7 @@ func (s *Store) open(ctx context.Context, session *paged.Session, ref *cluster.F
 
 // retain returns what is cached of a copy, which the caller must release. The caller has s.mu.
 func (s *Store) retain(c *localCopy, ref *cluster.FileRef) (*cached, error) {
-	if c.size != ref.Size || c.checksum != ref.Checksum {
+	if !c.is(ref) {
 		return nil, fmt.Errorf("%w: it has %d bytes and is named for checksum %x, want %d and %x",
 			slice.ErrDamaged, c.size, c.checksum, ref.Size, ref.Checksum)
 	}

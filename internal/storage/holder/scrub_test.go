@@ -32,7 +32,7 @@ func (s *scrubber) Run(ctx context.Context, m *sim.Machine) (err error) {
 	}
 	s.store, err = Open(Config{Runtime: slow{m.Process}, Net: m.Net, FS: m.FS, Dir: "/", Log: slog.New(slog.DiscardHandler)})
 	if err == nil {
-		s.store.Run(ctx)
+		s.store.runScrub(ctx)
 	}
 	return err
 }
@@ -82,7 +82,7 @@ func (s *tinyFiles) Run(ctx context.Context, m *sim.Machine) (err error) {
 	}
 	s.store, err = Open(Config{Runtime: m.Process, Net: m.Net, FS: m.FS, Dir: "/", Log: slog.New(slog.DiscardHandler)})
 	if err == nil {
-		s.store.Run(ctx)
+		s.store.runScrub(ctx)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,7 +54,8 @@ type Store struct {
 	finding     sched.Semaphore // of many times
 	repairing   sched.Semaphore
 	steady      sched.Semaphore // see steadyFile
-	damage      sched.Signal
+	enqueued    sched.Signal
+	findings    atomic.Uint64
 
 	fetchedBytes prometheus.Counter
 	damagedFiles prometheus.Counter
@@ -64,6 +66,9 @@ type Store struct {
 	busy    map[cluster.FileID]chan struct{}                  // being fetched or deleted; closed when that ends
 	offers  map[cluster.FileID][]byte                         // built here, and not yet pulled by their holders
 	syncing map[cluster.FileID]time.Duration                  // since when
+
+	queue     []*localCopy // to be checked
+	unchecked int
 
 	unfetched    map[cluster.FileID]failures // forgotten at unfetchedTil
 	unfetchedTil time.Duration
@@ -77,7 +82,19 @@ type localCopy struct {
 	damaged  bool
 	promises uint64  // counts the times that another node was told that this copy exists
 	cached   *cached // nil until it is read
+
+	checked   bool          // this process has written it, or read all of it and synced it
+	checkedAt time.Duration // when that last began
+	queued    chan struct{} // closed when the check that it waits for has ended, or nil
 }
+
+// is reports whether the copy is named for the file. IDs recur, as in a directory that another cluster has used.
+func (c *localCopy) is(ref *cluster.FileRef) bool {
+	return c.checksum == ref.Checksum && c.size == ref.Size
+}
+
+// serves reports whether c, which may be nil, is a copy of the file with no known damage.
+func (c *localCopy) serves(ref *cluster.FileRef) bool { return c != nil && !c.damaged && c.is(ref) }
 
 const nameFormat = "%d-%d-%d-%x.slice"
 
@@ -94,7 +111,7 @@ func Open(cfg Config) (*Store, error) {
 		finding:     sched.NewSemaphore(2),
 		repairing:   sched.NewSemaphore(1),
 		steady:      sched.NewSemaphore(steadyWrites),
-		damage:      sched.NewSignal(),
+		enqueued:    sched.NewSignal(),
 		copies:      map[cluster.FileID]*localCopy{},
 		byGroup:     map[cluster.GroupID]map[cluster.FileID]*localCopy{},
 		busy:        map[cluster.FileID]chan struct{}{},
@@ -108,6 +125,7 @@ func Open(cfg Config) (*Store, error) {
 	cfg.Net.Handle(chunkMethod, s.serveChunk)
 	pullMethod.Handle(cfg.Net, s.servePull)
 	confirmMethod.Handle(cfg.Net, s.serveConfirm)
+	checkMethod.Handle(cfg.Net, s.serveCheck)
 	findMethod.Handle(cfg.Net, s.serveFind)
 	ranksMethod.Handle(cfg.Net, s.serveRanks)
 	pointsMethod.Handle(cfg.Net, s.servePoints)
@@ -142,11 +160,9 @@ func (s *Store) list() error {
 		if _, err := fmt.Sscanf(name, nameFormat, &c.id.Group, &c.id.Job, &c.id.Seq, &c.checksum); err != nil || s.path(c) != path {
 			continue
 		}
-		info, err := fs.Stat(path)
-		if err != nil {
-			return err
+		if info, err := fs.Stat(path); err == nil { // or its check finds out what is wrong
+			c.size = info.Size()
 		}
-		c.size = info.Size()
 		s.enter(c)
 	}
 	return nil
@@ -187,8 +203,20 @@ func (s *Store) Has(id cluster.FileID) bool {
 	return c != nil && !c.damaged
 }
 
+// holds is Has for the very file that ref describes.
+func (s *Store) holds(ref *cluster.FileRef) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.copies[ref.ID].serves(ref)
+}
+
 // enter and strike need s.mu.
 func (s *Store) enter(c *localCopy) {
+	s.strike(c.id)
+	if !c.checked {
+		s.unchecked++
+		s.enqueue(c)
+	}
 	if s.byGroup[c.id.Group] == nil {
 		s.byGroup[c.id.Group] = map[cluster.FileID]*localCopy{}
 	}
@@ -196,6 +224,14 @@ func (s *Store) enter(c *localCopy) {
 }
 
 func (s *Store) strike(id cluster.FileID) {
+	c := s.copies[id]
+	if c == nil {
+		return
+	}
+	if !c.checked {
+		s.unchecked--
+	}
+	c.uncache()
 	delete(s.copies, id)
 	delete(s.byGroup[id.Group], id)
 	if len(s.byGroup[id.Group]) == 0 {
@@ -210,29 +246,45 @@ func (s *Store) Groups() []cluster.GroupID {
 	return slices.Sorted(maps.Keys(s.byGroup))
 }
 
-// List returns a group's files that are here.
-func (s *Store) List(group cluster.GroupID) (l manifest.Listing) {
+// List returns a group's files that are here, and the checksums of the sound ones.
+func (s *Store) List(group cluster.GroupID) (l manifest.Listing, checksums []uint64) {
+	var sound []*localCopy
 	s.mu.Lock()
 	for id, c := range s.byGroup[group] {
 		if c.damaged {
 			l.Damaged = append(l.Damaged, id)
 		} else {
-			l.Sound = append(l.Sound, id)
+			sound = append(sound, c)
 		}
 	}
 	s.mu.Unlock() // every read needs it
-	slices.SortFunc(l.Sound, cluster.CompareFileIDs)
 	slices.SortFunc(l.Damaged, cluster.CompareFileIDs)
-	return l
+	slices.SortFunc(sound, compareCopies)
+	for _, c := range sound {
+		l.Sound, checksums = append(l.Sound, c.id), append(checksums, c.checksum)
+	}
+	return l, checksums
 }
 
-// Damage is notified when a copy is found damaged, so that the owner of the manifest can have it replaced.
-func (s *Store) Damage() <-chan struct{} { return s.damage }
+// DamagedGroups returns those that have a damaged copy here, in order.
+func (s *Store) DamagedGroups() (groups []cluster.GroupID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id, c := range s.copies {
+		if c.damaged {
+			groups = append(groups, id.Group)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+func compareCopies(a, b *localCopy) int { return cluster.CompareFileIDs(a.id, b.id) }
 
 func (s *Store) sortedCopies() []*localCopy {
 	s.mu.Lock()
 	all := slices.AppendSeq(make([]*localCopy, 0, len(s.copies)), maps.Values(s.copies))
 	s.mu.Unlock()
-	slices.SortFunc(all, func(a, b *localCopy) int { return cluster.CompareFileIDs(a.id, b.id) })
+	slices.SortFunc(all, compareCopies)
 	return all
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -74,6 +73,7 @@ func newTestCluster(t *testing.T) *testCluster {
 			t.Fatal(err)
 		}
 		c.stores[node] = store
+		running.Go(func() { store.runChecks(t.Context()) })
 	}
 	t.Cleanup(running.all.Wait) // before the directories go: a last copy may still be on its way
 	return c
@@ -159,9 +159,7 @@ func TestDamageIsAnErrorAndIsRepaired(t *testing.T) {
 			if _, _, err := readAll(s, ref); !errors.Is(err, slice.ErrDamaged) && (!cut || !errors.Is(err, paged.ErrUnreadable)) {
 				t.Fatalf("reading the damaged file gave %v", err)
 			}
-			if err := sched.Real.Wait(t.Context(), s.Damage(), time.Minute); err != nil {
-				t.Fatal("the damage was not reported")
-			}
+			await(t, "the damage to be reported", func() bool { return s.Findings() > 0 })
 			if _, got, err := readAll(s, ref); err != nil || !slices.Equal(got, want) || !s.Has(ref.ID) {
 				t.Fatalf("after the repair: %v", err)
 			}
@@ -211,23 +209,18 @@ func TestMergeInterleavesAndFindFailsOver(t *testing.T) {
 func TestCrossedDropsLeaveACopy(t *testing.T) {
 	c := newTestCluster(t)
 	ref := c.mustBuild(t, 1, 0, 1)
-	on := func(node cluster.NodeID) *cluster.FileRef {
-		return &cluster.FileRef{ID: ref.ID, Holders: []cluster.NodeID{node, 4}}
+	on := func(node cluster.NodeID) cluster.FileRef {
+		moved := ref
+		moved.Holders = []cluster.NodeID{node}
+		return moved
 	}
-	if err := c.stores[4].Restore(t.Context(), &ref); err != nil {
-		t.Fatal(err)
-	}
-	c.before = func(to cluster.NodeID, _ string) {
-		if to == 4 { // node 2 has confirmed its copy to node 1, and now drops it
-			c.before = nil
-			if err := c.stores[2].DropSurplus(t.Context(), on(1)); err != nil {
-				t.Error(err)
-			}
-		}
-	}
-	if err := c.stores[1].DropSurplus(t.Context(), on(2)); err != nil {
-		t.Fatal(err)
-	}
+	c.stores[2].cfg.Net.Handle("holder.Check", func(ctx context.Context, _ cluster.NodeID, _ []byte) ([]byte, error) {
+		// Node 2 confirms its copy to node 1, and drops it before that answer arrives.
+		reply := (*checkReply)(c.stores[2].Present(ctx, Ask([]cluster.FileRef{ref}, Ever)))
+		c.mustDrop(t, 2, on(1))
+		return reply.MarshalMsg(nil)
+	})
+	c.mustDrop(t, 1, on(2))
 	if !c.stores[1].Has(ref.ID) || c.stores[2].Has(ref.ID) {
 		t.Fatal("want node 1 to keep the copy that node 2 counted on, and node 2 to drop its own")
 	}

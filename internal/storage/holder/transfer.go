@@ -2,7 +2,6 @@ package holder
 
 import (
 	"context"
-	"fmt"
 	"io"
 
 	"github.com/shardline/shardline/internal/base/uncached"
@@ -18,7 +17,7 @@ func (s *Store) OpenUncached(ctx context.Context, id cluster.FileID) (io.ReadClo
 	sound := c != nil && !c.damaged
 	s.mu.Unlock()
 	if !sound {
-		return nil, fmt.Errorf("this node has no sound copy of slice %v", id)
+		return nil, errNoCopy(id)
 	}
 	file, err := s.cfg.FS.Open(s.path(c))
 	if err != nil {
@@ -40,7 +39,7 @@ func (s *Store) Accept(ctx context.Context, ref *cluster.FileRef, fill func(io.W
 
 // Fetch pulls a file of an open job from the nodes that ref names, and returns how many bytes that moved.
 func (s *Store) Fetch(ctx context.Context, ref *cluster.FileRef) (int64, error) {
-	if s.Has(ref.ID) || s.linkTwin(ctx, ref) {
+	if s.vouches(ctx, ref) || s.linkTwin(ctx, ref) {
 		return 0, nil
 	}
 	return ref.Size, s.fetch(ctx, ref, space.Backfill, bulk)
@@ -52,13 +51,13 @@ func (s *Store) linkTwin(ctx context.Context, ref *cluster.FileRef) bool {
 	var twin *localCopy
 	s.mu.Lock()
 	for id, c := range s.copies {
-		if id.Group == ref.ID.Group && c.checksum == ref.Checksum && c.size == ref.Size && !c.damaged && (twin == nil || id.Job > twin.id.Job) {
+		if id.Group == ref.ID.Group && c.serves(ref) && (twin == nil || id.Job > twin.id.Job) {
 			twin = c
 		}
 	}
 	s.mu.Unlock()
-	if twin == nil {
+	if twin == nil || s.verify(ctx, twin, atOnce) != nil || !s.Has(twin.id) {
 		return false
 	}
-	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publishAs(ref, twin) }) == nil
+	return s.ifAbsent(ctx, ref, space.Backfill, func() error { return s.publishAs(ref, twin) }) == nil && s.holds(ref)
 }

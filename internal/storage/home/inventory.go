@@ -39,7 +39,7 @@ func (s *Service) serveInventory(ctx context.Context, req *repair.InventoryReque
 	if jobs := r.liveJobs(); len(jobs) > 0 {
 		reply.OldestJob = slices.Min(jobs)
 	}
-	layout, has := s.currentLayout(), manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}
+	layout, has := s.currentLayout(), r.state.Judge(manifest.Listing{Sound: req.Sound, Damaged: req.Damaged}, req.Checksums)
 	var elsewhere []state.FileInfo
 	reply.Missing, elsewhere, reply.Dead = r.state.Inventory(req.Node, has)
 	for _, f := range elsewhere {
@@ -83,5 +83,5 @@ func (s *Service) serveRelease(ctx context.Context, req *repair.ReleaseRequest) 
 	if err != nil {
 		return nil, err
 	}
-	return r.mover.Release(ctx, req.Node), nil
+	return r.mover.Release(ctx, req), nil
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/shardline/shardline/internal/base/locks"
 	"github.com/shardline/shardline/internal/base/sched"
-	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -50,10 +49,13 @@ type Config struct {
 
 // Auditor fetches the files that are missing or damaged, and deletes those that are dead or have moved away.
 type Auditor struct {
+	Removals Removals
+
 	cfg      Config
 	census   census
 	wake     sched.Signal
 	restored atomic.Bool
+	heeded   atomic.Uint64 // the store's findings that restored takes into account
 	missing  atomic.Int64
 	met      int // groups; belongs to Run
 
@@ -75,8 +77,8 @@ func New(cfg Config) *Auditor {
 	}
 	censusMethod.Handle(cfg.Net, a.census.serve)
 	presentMethod.Handle(cfg.Net, func(ctx context.Context, req *presentRequest) (*presentReply, error) {
-		has := cfg.Store.Present(ctx, req.Files)
-		return &presentReply{has.Sound, has.Damaged}, nil
+		has := cfg.Store.Present(ctx, holder.Ask(req.Files, cfg.Runtime.Now()))
+		return &presentReply{has.Sound, slices.Concat(has.Damaged, has.Unread)}, nil
 	})
 	AuditMethod.Handle(cfg.Net, func(_ context.Context, group *Group) (*rpc.Empty, error) {
 		a.schedule(group.ID, 0)
@@ -91,7 +93,9 @@ func New(cfg Config) *Auditor {
 
 // Restored reports whether this node has fetched every file that it should have held when it started,
 // and has replaced each that it has since found damaged.
-func (a *Auditor) Restored() bool { return a.restored.Load() }
+func (a *Auditor) Restored() bool {
+	return a.cfg.Store.Findings() == a.heeded.Load() && a.restored.Load()
+}
 
 // schedule has a group audited after the delay at the latest.
 func (a *Auditor) schedule(group cluster.GroupID, delay time.Duration) {
@@ -119,23 +123,33 @@ func (a *Auditor) Run(ctx context.Context) {
 	unsure := a.meetGroups()
 	for sweepAt := a.cfg.Runtime.Now() + AuditEvery; ctx.Err() == nil; {
 		// Files also arrive unannounced: for a query, or from a job that was never finished.
-		sweep, delay := a.cfg.Runtime.Now() >= sweepAt, a.stagger
-		select {
-		case <-a.cfg.Store.Damage():
-			sweep, delay = true, func() time.Duration { return 0 }
-		default:
-		}
-		if sweep {
+		if a.cfg.Runtime.Now() >= sweepAt {
 			sweepAt = a.cfg.Runtime.Now() + AuditEvery
 			for _, group := range a.cfg.Store.Groups() {
-				a.schedule(group, delay())
+				a.schedule(group, a.stagger())
 			}
 		}
 		unsure = a.sortOut(ctx, unsure)
+		a.heedDamage()
 		a.auditDue(ctx)
 		unsure = append(unsure, a.meetGroups()...)
 		_ = a.cfg.Runtime.Wait(ctx, a.wake, sched.Beat(a.cfg.Runtime, lookEvery))
 	}
+}
+
+// heedDamage sets out to restore the groups that have damaged copies here, if more were found.
+func (a *Auditor) heedDamage() {
+	findings := a.cfg.Store.Findings()
+	if findings == a.heeded.Load() {
+		return
+	}
+	for _, group := range a.cfg.Store.DamagedGroups() {
+		if int(group) < len(a.cfg.Control.Topology().Groups) { // else no manifest names it yet
+			a.setRestored(group, false)
+		}
+		a.schedule(group, 0)
+	}
+	a.heeded.Store(findings)
 }
 
 // meetGroups sets out to restore the groups that are new to this node, and returns those of which it has no file.
@@ -195,7 +209,7 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	a.mu.Unlock()
 	if len(groups) > 0 {
 		_ = sched.Each(a.cfg.Runtime, len(groups), auditWidth, func(i int) error {
-			if err := a.audit(ctx, groups[i], a.cfg.Store.List(groups[i])); err != nil && ctx.Err() == nil {
+			if err := a.audit(ctx, groups[i]); err != nil && ctx.Err() == nil {
 				a.cfg.Log.Debug("audit failed and will be tried again", "group", groups[i], "error", err)
 				a.schedule(groups[i], auditRetry+a.stagger())
 			}
@@ -207,7 +221,7 @@ func (a *Auditor) auditDue(ctx context.Context) {
 	a.noteRestored()
 }
 
-func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest.Listing) error {
+func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	if int(group) >= len(a.cfg.Control.Topology().Groups) {
 		return errors.New("the group is newer than this node's topology")
 	}
@@ -216,15 +230,23 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest
 	a.mu.Unlock()
 	askCtx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
 	defer cancel()
-	request := &InventoryRequest{group, a.cfg.Net.Self(), has.Sound, has.Damaged, restoring}
+	has, checksums := a.cfg.Store.List(group)
+	request := &InventoryRequest{group, a.cfg.Net.Self(), has.Sound, has.Damaged, restoring, checksums}
 	inventory, err := route.Call(askCtx, a.cfg.Control.Router(), group, InventoryMethod, request)
 	if err != nil {
 		return err
 	}
 	for _, id := range inventory.Dead {
-		err = cmp.Or(err, a.drop(ctx, id, inventory.Heirs, func() error { return a.cfg.Store.Delete(ctx, id) }))
+		failure := a.bequeath(ctx, id, inventory.Heirs)
+		if failure == nil {
+			failure = a.cfg.Store.Delete(ctx, id)
+		}
+		err = cmp.Or(err, failure)
 	}
-	if len(has.Damaged) > 0 && len(inventory.Missing) > 0 {
+	if slices.ContainsFunc(inventory.Missing, func(ref cluster.FileRef) bool { // in its place is a damaged file, or another
+		_, listed := slices.BinarySearchFunc(has.Sound, ref.ID, cluster.CompareFileIDs)
+		return listed || len(has.Damaged) > 0
+	}) {
 		a.setRestored(group, false)
 	}
 	a.missing.Add(int64(len(inventory.Missing)))
@@ -235,7 +257,7 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest
 	}
 	if restoreErr != nil {
 		a.cfg.Log.Warn("a slice file cannot be restored yet", "group", group, "error", restoreErr)
-		return restoreErr
+		return errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory)) // which may make the room
 	}
 	// A job that began before this start may still count on a copy that the disk has lost.
 	since = cmp.Or(since, inventory.Applied)
@@ -253,8 +275,8 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID, has manifest
 	return cmp.Or(err, a.dropSurplus(ctx, group, inventory))
 }
 
-// drop removes a copy, once the children that were born since its job have names of their own for it. Their audits do the rest.
-func (a *Auditor) drop(ctx context.Context, id cluster.FileID, heirs []cluster.Split, remove func() error) error {
+// bequeath gives the children that were born since a file's job their own names for its copy, before that is removed. Their audits do the rest.
+func (a *Auditor) bequeath(ctx context.Context, id cluster.FileID, heirs []cluster.Split) error {
 	for _, heir := range heirs {
 		if id.Job > heir.Index {
 			continue
@@ -264,7 +286,7 @@ func (a *Auditor) drop(ctx context.Context, id cluster.FileID, heirs []cluster.S
 		}
 		a.schedule(heir.Child, 0)
 	}
-	return remove()
+	return nil
 }
 
 func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {
@@ -282,6 +304,7 @@ func (a *Auditor) setRestored(group cluster.GroupID, restored bool) {
 func (a *Auditor) noteRestored() { a.restored.Store(!a.meeting && len(a.unrestored) == 0) }
 
 // dropSurplus waits for SurplusDelay first, since queries in progress may still name the old holders.
+// The holders' copies count only if they were read after that.
 func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, inventory *Inventory) error {
 	now, files := a.cfg.Runtime.Now(), inventory.Surplus
 	since := map[cluster.FileID]time.Duration{}
@@ -295,17 +318,16 @@ func (a *Auditor) dropSurplus(ctx context.Context, group cluster.GroupID, invent
 	}
 	a.surplus[group] = since
 	a.mu.Unlock()
-	for i, ref := range files {
-		if wait := since[ref.ID] + a.cfg.SurplusDelay - now; wait > 0 {
-			a.schedule(group, wait)
-			continue
-		}
-		ctx, cancel := a.cfg.Runtime.WithTimeout(ctx, auditTimeout)
-		err := a.drop(ctx, ref.ID, inventory.Heirs, func() error { return a.cfg.Store.DropSurplus(ctx, &files[i]) })
-		cancel()
-		if err != nil {
-			return err
+	var due []holder.Question
+	for _, ref := range files {
+		if at := since[ref.ID] + a.cfg.SurplusDelay; at > now {
+			a.schedule(group, at-now)
+		} else {
+			due = append(due, holder.Question{File: ref, Since: at})
 		}
 	}
-	return nil
+	if len(due) == 0 {
+		return nil
+	}
+	return a.cfg.Store.DropSurplus(ctx, due, func(id cluster.FileID) error { return a.bequeath(ctx, id, inventory.Heirs) })
 }

@@ -1,6 +1,8 @@
 package repair
 
 import (
+	"time"
+
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
@@ -17,7 +19,7 @@ var (
 	WeighMethod     = rpc.NewMethod[Group, Weights]("repair.Weigh")
 	AuditMethod     = rpc.NewMethod[Group, rpc.Empty]("repair.Audit")
 	censusMethod    = rpc.NewMethod[censusRequest, censusReply]("repair.Census")
-	// These two need cluster.Release4.
+	// Releases before 0.4.0 lack these two, and only 0.4.0 calls the second.
 	ReleaseMethod = rpc.NewMethod[ReleaseRequest, Release]("repair.Release")
 	presentMethod = rpc.NewMethod[presentRequest, presentReply]("repair.Present")
 )
@@ -30,7 +32,8 @@ type InventoryRequest struct {
 	Group          cluster.GroupID
 	Node           cluster.NodeID
 	Sound, Damaged []cluster.FileID
-	Restoring      bool // the node becomes ready by the answer, so that must not come from a deposed leader
+	Restoring      bool     // the node becomes ready by the answer, so that must not come from a deposed leader
+	Checksums      []uint64 // of Sound
 }
 
 // Inventory is how those files differ from the manifest.
@@ -68,11 +71,14 @@ type censusReply struct{ Involved, Clear []cluster.GroupID }
 type ReleaseRequest struct {
 	Group cluster.GroupID
 	Node  cluster.NodeID
+	// Within is how long the removal has been asked for. Copies count only if they were read in that time.
+	Within time.Duration
 }
 
 // Release is the answer.
 type Release struct {
 	Obstacle string // empty if it can
+	Checked  bool   // the copies were read, which releases before 0.5.0 do not do
 }
 
 type presentRequest struct{ Files []cluster.FileRef }

@@ -315,8 +315,8 @@ func (z *Inventory) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *InventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 6
+	o = append(o, 0x96)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Node))
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Sound)))
@@ -336,6 +336,10 @@ func (z *InventoryRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		}
 	}
 	o = msgp.AppendBool(o, z.Restoring)
+	o = msgp.AppendArrayHeader(o, uint32(len(z.Checksums)))
+	for za0003 := range z.Checksums {
+		o = msgp.AppendUint64(o, z.Checksums[za0003])
+	}
 	return
 }
 
@@ -422,6 +426,27 @@ func (z *InventoryRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		var zb0006 uint32
+		zb0006, bts, err = msgp.ReadArrayHeaderBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checksums")
+			return
+		}
+		if cap(z.Checksums) >= int(zb0006) {
+			z.Checksums = (z.Checksums)[:zb0006]
+		} else {
+			z.Checksums = make([]uint64, zb0006)
+		}
+		for za0003 := range z.Checksums {
+			z.Checksums[za0003], bts, err = msgp.ReadUint64Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Checksums", za0003)
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -444,16 +469,17 @@ func (z *InventoryRequest) Msgsize() (s int) {
 	for za0002 := range z.Damaged {
 		s += z.Damaged[za0002].Msgsize()
 	}
-	s += msgp.BoolSize
+	s += msgp.BoolSize + msgp.ArrayHeaderSize + (len(z.Checksums) * (msgp.Uint64Size))
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z Release) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendString(o, z.Obstacle)
+	o = msgp.AppendBool(o, z.Checked)
 	return
 }
 
@@ -474,6 +500,14 @@ func (z *Release) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Checked, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Checked")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -488,17 +522,18 @@ func (z *Release) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z Release) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Obstacle)
+	s = 1 + msgp.StringPrefixSize + len(z.Obstacle) + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z ReleaseRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 2
-	o = append(o, 0x92)
+	// array header, size 3
+	o = append(o, 0x93)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint32(o, uint32(z.Node))
+	o = msgp.AppendDuration(o, z.Within)
 	return
 }
 
@@ -535,6 +570,14 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Within, bts, err = msgp.ReadDurationBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Within")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -549,7 +592,7 @@ func (z *ReleaseRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z ReleaseRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint32Size
+	s = 1 + msgp.Uint32Size + msgp.Uint32Size + msgp.DurationSize
 	return
 }
 

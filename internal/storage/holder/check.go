@@ -1,0 +1,193 @@
+package holder
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/shardline/shardline/internal/admission/pace"
+	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// A check reads a whole copy, and compares it with the checksum in its name. Anything may have happened to the files
+// that a store finds at its start, so it checks and syncs them all. It also checks those that another node will count on.
+const (
+	checkWidth = 4
+	checkRetry = time.Second
+	// checkBytesPerSecond is above the budget's own rate, since a check uses no link.
+	checkBytesPerSecond = 1 << 30
+	leastCheckRead      = 4 << 10
+	mostCheckRead       = 256 << 10
+)
+
+// occasion is why a copy is checked, which sets the pace.
+type occasion int
+
+const (
+	atOnce occasion = iota
+	inQueue
+	inScrub
+)
+
+// Unchecked counts the copies that were found at the start, and have yet to be read.
+func (s *Store) Unchecked() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unchecked
+}
+
+// Findings counts the times that a copy was found damaged. It rises before Unchecked falls.
+func (s *Store) Findings() uint64 { return s.findings.Load() }
+
+// enqueue has a copy checked soon. It needs s.mu.
+func (s *Store) enqueue(c *localCopy) {
+	if c.queued == nil {
+		c.queued, s.queue = make(chan struct{}), append(s.queue, c)
+		s.enqueued.Notify()
+	}
+}
+
+// runChecks works through the queue until ctx ends.
+func (s *Store) runChecks(ctx context.Context) {
+	_ = sched.Each(s.cfg.Runtime, checkWidth, checkWidth, func(int) error {
+		for s.cfg.Runtime.Wait(ctx, s.enqueued, sched.Forever) == nil && ctx.Err() == nil {
+			s.checkNext(ctx)
+		}
+		return nil
+	})
+}
+
+func (s *Store) checkNext(ctx context.Context) {
+	s.mu.Lock()
+	if len(s.queue) == 0 {
+		s.queue = nil
+		s.mu.Unlock()
+		return
+	}
+	c := s.queue[0]
+	s.queue = s.queue[1:]
+	s.enqueued.Notify()
+	s.mu.Unlock()
+	for s.verify(ctx, c, inQueue) != nil && sched.Sleep(ctx, s.cfg.Runtime, checkRetry) == nil {
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(c.queued)
+	c.queued = nil
+}
+
+// vouches reports whether a sound copy of the file is here, and durable. It checks one that has not been since the start.
+func (s *Store) vouches(ctx context.Context, ref *cluster.FileRef) bool {
+	s.mu.Lock()
+	c := s.copies[ref.ID]
+	sound, checked := c.serves(ref), c != nil && c.checked
+	s.mu.Unlock()
+	return sound && (checked || s.verify(ctx, c, atOnce) == nil && s.holds(ref))
+}
+
+// suspect finds out in the background which of the files made a read fail.
+func (s *Store) suspect(refs []cluster.FileRef) {
+	for _, ref := range refs {
+		release := s.tryClaim(ref.ID)
+		if release == nil {
+			continue
+		}
+		s.cfg.Runtime.Go(func() {
+			defer release()
+			s.mu.Lock()
+			c := s.copies[ref.ID]
+			if c != nil {
+				c.uncache()
+			}
+			s.mu.Unlock()
+			if c != nil {
+				_ = s.verify(context.Background(), c, atOnce)
+			}
+		})
+	}
+}
+
+// verify checks a copy, and marks it if it is damaged. It stays on disk until a good one replaces it, or until the
+// scrub, which has a pace, finds that the error has passed. An error means that nothing was learnt.
+func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
+	began := s.cfg.Runtime.Now()
+	moot := func() bool { return s.copies[c.id] != c || c.damaged && why != inScrub }
+	s.mu.Lock()
+	needless, unsynced, size := moot(), !c.checked || c.damaged, c.size
+	s.mu.Unlock()
+	if needless || ctx.Err() != nil {
+		return ctx.Err()
+	}
+	sum, size, err := s.checksum(ctx, s.path(c), size, unsynced, why)
+	if err != nil && (ctx.Err() != nil || durable.Scarce(err)) {
+		return err
+	}
+	damaged := err != nil || sum != c.checksum
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if moot() {
+		return nil
+	}
+	switch {
+	case damaged && !c.damaged:
+		c.uncache()
+		s.damagedFiles.Inc()
+		s.findings.Add(1)
+		s.cfg.Log.Error("slice file is damaged", "path", s.path(c), "checksum", sum, "want", c.checksum, "error", err)
+	case c.damaged && !damaged:
+		s.cfg.Log.Info("slice file can be read again", "path", s.path(c))
+	}
+	if !c.checked {
+		s.unchecked--
+	}
+	if !damaged {
+		c.size = size
+	}
+	c.damaged, c.checked, c.checkedAt = damaged, true, began
+	return nil
+}
+
+// checksum returns the checksum and the true size of a file.
+func (s *Store) checksum(ctx context.Context, path string, likelySize int64, sync bool, why occasion) (sum uint64, size int64, err error) {
+	file, err := s.cfg.FS.Open(path)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer func() { _ = file.Close() }()
+	if sync {
+		if err := file.Sync(); err != nil {
+			return 0, 0, err
+		}
+	}
+	hash := xxhash.New()
+	buf := make([]byte, min(max(likelySize+1, leastCheckRead), mostCheckRead))
+	for end := false; !end; {
+		began := s.cfg.Runtime.Now()
+		n, err := s.pager.ReadOnce(ctx, file, buf, size)
+		if end = errors.Is(err, io.EOF); err != nil && !end {
+			return 0, 0, err
+		}
+		_, _ = hash.Write(buf[:n])
+		size += int64(n)
+		if err := s.payForRead(ctx, why, int64(n), s.cfg.Runtime.Now()-began); err != nil {
+			return 0, 0, err
+		}
+	}
+	return hash.Sum64(), size, nil
+}
+
+func (s *Store) payForRead(ctx context.Context, why occasion, bytes int64, took time.Duration) error {
+	switch why {
+	case inScrub:
+		return s.cfg.Background.Spend(ctx, pace.Scrub, pace.Step{Bytes: max(bytes, leastScrubRead), Rate: scrubBytesPerSecond})
+	case inQueue:
+		return s.cfg.Background.Spend(ctx, pace.Check, pace.Step{Bytes: bytes, Device: took / checkWidth, Rate: checkBytesPerSecond})
+	default:
+		return nil
+	}
+}

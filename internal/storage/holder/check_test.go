@@ -1,0 +1,164 @@
+package holder
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for began := time.Now(); !done(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatal("waited in vain for", what)
+		}
+	}
+}
+
+func (c *testCluster) drop(ctx context.Context, node cluster.NodeID, ref cluster.FileRef, since time.Duration) error {
+	return c.stores[node].DropSurplus(ctx, []Question{{ref, since}}, func(cluster.FileID) error { return nil })
+}
+
+func (c *testCluster) mustDrop(t *testing.T, node cluster.NodeID, ref cluster.FileRef) {
+	t.Helper()
+	if err := c.drop(t.Context(), node, ref, Ever); err != nil {
+		t.Error(err)
+	}
+}
+
+// rot changes a node's copy, and keeps its size.
+func (c *testCluster) rot(t *testing.T, node cluster.NodeID, ref cluster.FileRef) {
+	t.Helper()
+	if err := os.WriteFile(c.stores[node].path(&localCopy{id: ref.ID, checksum: ref.Checksum}), make([]byte, ref.Size), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// reopen gives a node a new store on its directory, whose queue of checks does not run.
+func (c *testCluster) reopen(t *testing.T, node cluster.NodeID, fs vfs.FS) *Store {
+	t.Helper()
+	cfg := c.stores[node].cfg
+	cfg.FS = fs
+	s, err := Open(cfg)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.stores[node] = s
+	return s
+}
+
+func TestAFileWithTheSameIDIsNoCopy(t *testing.T) {
+	for name, store := range map[string]func(*Store, cluster.FileRef) error{
+		"pulled": func(s *Store, ref cluster.FileRef) error { return s.CopyTo(t.Context(), 3, &ref) },
+		"loaded": func(s *Store, ref cluster.FileRef) error { _, err := s.Fetch(t.Context(), &ref); return err },
+		"read":   func(s *Store, ref cluster.FileRef) error { _, _, err := readAll(s, ref); return err },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			ref, s := c.mustBuild(t, 1, 0, 1), c.stores[3]
+			if _, err := c.build(1, 5, 3, 3, 4); err != nil {
+				t.Fatal(err)
+			}
+			if has := s.Present(t.Context(), []Question{{ref, Ever}}); len(has.Sound) > 0 {
+				t.Error("another file is confirmed")
+			}
+			if err := store(s, ref); err != nil {
+				t.Fatal(err)
+			}
+			want := []string{s.path(&localCopy{id: ref.ID, checksum: ref.Checksum})}
+			if got, _ := filepath.Glob(s.cfg.Dir + "/*.slice"); !slices.Equal(got, want) {
+				t.Errorf("the disk has %v, want %v", got, want)
+			}
+		})
+	}
+}
+
+func TestADropWaitsForCopiesThatWereRead(t *testing.T) {
+	c := newTestCluster(t)
+	ref := c.mustBuild(t, 1, 0, 1)
+	if err := c.stores[3].Restore(t.Context(), &ref); err != nil {
+		t.Fatal(err)
+	}
+	c.rot(t, 1, ref)
+	c.rot(t, 2, ref)
+	if _, err := confirmMethod.Call(t.Context(), c.stores[3].cfg.Net, 2, &ref.ID); err == nil {
+		t.Error("a rotten copy is confirmed to an older release")
+	}
+	since := sched.Real.Now()
+	if err := c.drop(t.Context(), 3, ref, since); err == nil || !c.stores[3].Has(ref.ID) {
+		t.Fatalf("the last sound copy was dropped: %v", err)
+	}
+	stray := ref
+	stray.Holders = []cluster.NodeID{3}
+	for _, node := range ref.Holders {
+		await(t, "the damage to be found", func() bool { return !c.stores[node].Has(ref.ID) })
+		if err := c.stores[node].Restore(t.Context(), &stray); err != nil {
+			t.Fatal(err)
+		}
+	}
+	await(t, "the drop", func() bool { return c.drop(t.Context(), 3, ref, since) == nil && !c.stores[3].Has(ref.ID) })
+}
+
+func TestAnUnreadCopyIsCheckedBeforeItCounts(t *testing.T) {
+	for name, job := range map[string]uint64{"under its own name": 1, "as a twin": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			ref := c.mustBuild(t, 1, 0, 1)
+			c.rot(t, 1, ref)
+			ref.ID.Job = job
+			if _, err := c.stores[2].Fetch(t.Context(), &ref); err != nil {
+				t.Fatal(err)
+			}
+			if moved, err := c.reopen(t, 1, vfs.Default).Fetch(t.Context(), &ref); err != nil || moved != ref.Size {
+				t.Errorf("%d bytes were fetched in place of a rotten copy: %v", moved, err)
+			}
+		})
+	}
+}
+
+// failingFS fails the first Stat and the first Open of a slice.
+type failingFS struct {
+	vfs.FS
+	err            error
+	statted, tried *atomic.Bool
+}
+
+func (f failingFS) Stat(name string) (vfs.FileInfo, error) {
+	if filepath.Ext(name) == ".slice" && !f.statted.Swap(true) {
+		return nil, f.err
+	}
+	return f.FS.Stat(name)
+}
+
+func (f failingFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	if !f.tried.Swap(true) {
+		return nil, f.err
+	}
+	return f.FS.Open(name, opts...)
+}
+
+func TestOnlyAShortageLeavesAnUnreadableCopySound(t *testing.T) {
+	for errno, sound := range map[syscall.Errno]bool{syscall.EMFILE: true, syscall.ENOMEM: true, syscall.EIO: false, syscall.EBADMSG: false, syscall.EACCES: false} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			t.Parallel()
+			c := newTestCluster(t)
+			ref := c.mustBuild(t, 1, 0, 1)
+			s := c.reopen(t, 1, failingFS{vfs.Default, errno, new(atomic.Bool), new(atomic.Bool)})
+			s.cfg.Runtime.Go(func() { s.runChecks(t.Context()) })
+			await(t, "the check", func() bool { return s.Unchecked() == 0 })
+			if s.holds(&ref) != sound {
+				t.Errorf("the copy counts as sound: %v", !sound)
+			}
+		})
+	}
+}
