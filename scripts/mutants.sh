@@ -41,6 +41,7 @@ consensus=(./internal/replication/consensus)
 
 # mutant NAME FILE OLD NEW TEST_ARGS... declares a mutant, in the files of scripts/mutants. FILE is under internal/.
 declared=() declared_at=()
+# shellcheck disable=SC2317 # those files call it
 mutant() {
   names+=("$1")
   declared_at+=("$1 ${#declared[@]} $(($# - 1))")

@@ -67,6 +67,30 @@ func TestSelectorSkipsOnlyGroupsKnownToLackItsLabels(t *testing.T) {
 	}
 }
 
+// A list that is fetched after a series was forgotten lacks its labels, although an older snapshot had it.
+func TestAnExpiredTokenIsNotAnsweredFromNewerLabels(t *testing.T) {
+	for _, nodes := range []int{3, mostNodesUnscouted + 1} {
+		w := labeledWorld(nodes)
+		token := encodeToken(w.topo.ClusterID, w.cut)
+		w.stored = slices.Delete(w.stored, 3, 4)
+		for g := range w.cut {
+			w.cut[g] += 1000
+		}
+		w.floor = slices.Min(w.cut)
+		w.run(t, func() {
+			w.nodes[0].finds(`power{id="3"}`, 0)
+			w.Main().Sleep(labels.RefreshSpacing)
+			w.nodes[0].do(func() {
+				scope := chart.Scope{Selectors: []string{`power{id="3"}`}, End: 10, Snapshot: token}
+				answer, err := w.nodes[0].gateway.Chart(context.Background(), &chart.Request{Scope: scope, Method: chart.LTTB, Points: 5})
+				if !cluster.Is(err, cluster.SnapshotExpired) {
+					w.Failf("on %d nodes got %+v and %v, want an expired snapshot", nodes, answer, err)
+				}
+			})
+		})
+	}
+}
+
 func TestNoGatewayOfALargeClusterAsksEveryGroup(t *testing.T) {
 	w := labeledWorld(300)
 	w.run(t, func() {

@@ -191,7 +191,7 @@ func (n *testNode) ReadCut(context.Context) (cluster.Cut, error) {
 
 func (n *testNode) Labeled() cluster.Cut { return n.w.labeled }
 
-func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint32, _ error) {
+func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint32, floor uint64, _ error) {
 	n.w.labelReads++
 	for _, s := range n.w.stored {
 		if device := s.view.Series.Device; cluster.HomeOf(device, len(n.w.cut)) == group {
@@ -201,7 +201,7 @@ func (n *testNode) Labels(group cluster.GroupID, _ uint64, _ int) (hashes []uint
 		}
 	}
 	slices.Sort(hashes)
-	return hashes, nil
+	return hashes, n.w.floor, nil
 }
 
 func (n *testNode) ReadOnCore(ctx context.Context, group cluster.GroupID, index uint64, sel *home.Selection,

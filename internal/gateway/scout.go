@@ -85,15 +85,16 @@ func (q *query) selectGroups(ctx context.Context, selectors []string) (choices [
 	if labeled == nil || !slices.ContainsFunc(wanted, func(n labels.Need) bool { return n != nil }) {
 		return slices.Repeat([]labels.Choice{labels.Every(len(selectors))}, len(q.cut)), false
 	}
-	choices, lacking := gw.labels.Match(wanted, labeled)
-	if lacking <= 1 || len(q.topo.Nodes) <= mostNodesUnscouted {
+	choices, lacking := gw.labels.Match(wanted, q.cut, labeled)
+	scoutsMayErr := q.scope.Snapshot != "" && !q.topo.Has(cluster.Release5) // older ones take every cut for a recent one
+	if lacking <= 1 || len(q.topo.Nodes) <= mostNodesUnscouted || scoutsMayErr {
 		return choices, lacking > 0
 	}
 	if gw.scoutings.Add(1)*listsPerScouting > int64(max(lacking, 4*listsPerScouting)) {
 		gw.scoutings.Store(0)
 		gw.labels.RefreshFromAny(labeled)
 	}
-	if scouted := q.askScout(ctx, wire.ScoutRequest{Selectors: selectors, Labeled: labeled, Choices: true}); scouted != nil {
+	if scouted := q.askScout(ctx, wire.ScoutRequest{Selectors: selectors, Labeled: labeled, Choices: true, Cut: q.cut}); scouted != nil {
 		return scouted, false
 	}
 	return choices, false

@@ -30,7 +30,8 @@ const (
 // Directory is what a node knows of each group's labels, so that a selector need not ask every group.
 //
 // The control group says, with each cut, when each group last gained a label. A list that is older than
-// that rules nothing out, so the directory never changes an answer.
+// that rules nothing out. Nor does one for a cut whose labels its replica may have forgotten, since only the group
+// can say that a snapshot has expired. So the directory never changes an answer.
 type Directory struct {
 	cfg Config
 
@@ -46,8 +47,8 @@ type Config struct {
 	Net      rpc.Network
 	Endpoint *wire.Endpoint
 	Topology func() *cluster.Topology
-	// Local lists the labels that a replica on this node had at an index, unless they are more than limit.
-	Local func(group cluster.GroupID, index uint64, limit int) ([]uint32, error)
+	// Local lists the labels that a replica on this node had from floor up to an index, unless they are more than limit.
+	Local func(group cluster.GroupID, index uint64, limit int) (hashes []uint32, floor uint64, _ error)
 	// Rank returns nodes with the healthiest first.
 	Rank func([]cluster.NodeID) []cluster.NodeID
 }
@@ -60,11 +61,11 @@ func New(cfg Config) *Directory {
 	return d
 }
 
-// labelList holds every label that a group had at an index.
+// labelList holds every label that a group had from floor up to index.
 type labelList struct {
-	index   uint64
-	hashes  []uint32 // sorted
-	tooMany bool
+	floor, index uint64
+	hashes       []uint32 // sorted
+	tooMany      bool
 }
 
 // current returns a group's list, if the group has gained no label since.
@@ -120,8 +121,8 @@ func Every(selectors int) Choice { return bytes.Repeat([]byte{0xff}, (selectors+
 // Has reports whether selector i may match.
 func (c Choice) Has(i int) bool { return c != nil && c[i/8]>>(i%8)&1 != 0 }
 
-// Match returns each group's Choice among the needs, which may be shared, and how many groups lack a fresh list.
-func (d *Directory) Match(wanted []Need, labeled cluster.Cut) (choices []Choice, stale int) {
+// Match returns each group's Choice among the needs at a cut, which may be shared, and how many groups lack a fresh list.
+func (d *Directory) Match(wanted []Need, cut, labeled cluster.Cut) (choices []Choice, stale int) {
 	d.mu.Lock()
 	lists := d.lists
 	d.mu.Unlock()
@@ -131,6 +132,10 @@ func (d *Directory) Match(wanted []Need, labeled cluster.Cut) (choices []Choice,
 		if list == nil {
 			choices[g] = all
 			stale++
+			continue
+		}
+		if g < len(cut) && cut[g] < list.floor {
+			choices[g] = all
 			continue
 		}
 		for i, need := range wanted {
@@ -202,14 +207,14 @@ func (d *Directory) fetchLabels(sources []cluster.NodeID, req *wire.LabelsReques
 		switch {
 		case cluster.Is(err, cluster.OverBudget):
 			return &labelList{index: req.Index, tooMany: true}
-		case err == nil:
-			return &labelList{index: req.Index, hashes: reply.Hashes}
+		case err == nil && reply.AfterFloor > 0:
+			return &labelList{floor: reply.AfterFloor - 1, index: req.Index, hashes: reply.Hashes}
 		}
 	}
 	return nil
 }
 
 func (d *Directory) serveLabels(_ context.Context, req *wire.LabelsRequest) (*wire.LabelsReply, error) {
-	hashes, err := d.cfg.Local(req.Group, req.Index, req.Limit)
-	return &wire.LabelsReply{Hashes: hashes}, err
+	hashes, floor, err := d.cfg.Local(req.Group, req.Index, req.Limit)
+	return &wire.LabelsReply{Hashes: hashes, AfterFloor: floor + 1}, err
 }

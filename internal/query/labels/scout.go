@@ -43,14 +43,14 @@ func (d *Directory) serveScout(ctx context.Context, data []byte) (*wire.Reply, e
 		return nil, fmt.Errorf("decode %s: it has %d groups, want at most %d", wire.ScoutMethod, len(req.Labeled), len(topo.Groups))
 	}
 	wanted := Needs(req.Selectors)
-	choices, stale := d.Match(wanted, req.Labeled)
+	choices, stale := d.Match(wanted, req.Cut, req.Labeled)
 	if stale > 0 {
 		done, began := d.refreshLabels(req.Labeled, scoutWidth, d.replicas(topo))
 		for done != nil && (stale > fewStale || d.cfg.Runtime.Now()-began < scoutPatience) {
 			if !errors.Is(d.cfg.Runtime.Wait(ctx, done, scoutPatience), sched.ErrTimeout) {
 				done = nil
 			}
-			choices, stale = d.Match(wanted, req.Labeled)
+			choices, stale = d.Match(wanted, req.Cut, req.Labeled)
 		}
 	}
 	answer := make([]byte, 0, len(choices))

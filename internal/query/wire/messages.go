@@ -29,7 +29,11 @@ type LabelsRequest struct {
 	Limit int
 }
 
-type LabelsReply struct{ Hashes []uint32 }
+type LabelsReply struct {
+	Hashes []uint32
+	// AfterFloor is one more than the earliest index whose labels are all there. A node of an older release leaves it zero.
+	AfterFloor uint64
+}
 
 // Ticket is a query's place in a worker's queue.
 type Ticket struct {
@@ -211,6 +215,7 @@ type ScoutRequest struct {
 	Selectors []string
 	Labeled   cluster.Cut // the gateway's, as the scout may not have seen the query's cut
 	Choices   bool        // also say which selectors may match in each group
+	Cut       cluster.Cut // that the query reads
 }
 
 // ChunkWork is how much of WorkTask.Work a core does in one turn: about half a millisecond.

@@ -983,12 +983,13 @@ func (z HeadSpan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *LabelsReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 1
-	o = append(o, 0x91)
+	// array header, size 2
+	o = append(o, 0x92)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Hashes)))
 	for za0001 := range z.Hashes {
 		o = msgp.AppendUint32(o, z.Hashes[za0001])
 	}
+	o = msgp.AppendUint64(o, z.AfterFloor)
 	return
 }
 
@@ -1022,6 +1023,14 @@ func (z *LabelsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.AfterFloor, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "AfterFloor")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1036,7 +1045,7 @@ func (z *LabelsReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *LabelsReply) Msgsize() (s int) {
-	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint32Size))
+	s = 1 + msgp.ArrayHeaderSize + (len(z.Hashes) * (msgp.Uint32Size)) + msgp.Uint64Size
 	return
 }
 
@@ -1410,8 +1419,8 @@ func (z *ResolveRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *ScoutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 3
-	o = append(o, 0x93)
+	// array header, size 4
+	o = append(o, 0x94)
 	o = msgp.AppendArrayHeader(o, uint32(len(z.Selectors)))
 	for za0001 := range z.Selectors {
 		o = msgp.AppendString(o, z.Selectors[za0001])
@@ -1422,6 +1431,11 @@ func (z *ScoutRequest) MarshalMsg(b []byte) (o []byte, err error) {
 		return
 	}
 	o = msgp.AppendBool(o, z.Choices)
+	o, err = z.Cut.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Cut")
+		return
+	}
 	return
 }
 
@@ -1471,6 +1485,14 @@ func (z *ScoutRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Cut.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Cut")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1489,7 +1511,7 @@ func (z *ScoutRequest) Msgsize() (s int) {
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
-	s += z.Labeled.Msgsize() + msgp.BoolSize
+	s += z.Labeled.Msgsize() + msgp.BoolSize + z.Cut.Msgsize()
 	return
 }
 

@@ -45,8 +45,9 @@ func (w *Worker) list(ctx context.Context, turn *turn, req *wire.ResolveRequest,
 	l := newListing(req)
 	sel.Visit = l.add
 	var failure error
-	err := turn.run(ctx, func() error {
-		_, failure = w.cfg.Home.Read(ctx, ask.Group, ask.Index, sel)
+	core := core{turn: turn}
+	err := core.run(ctx, func() error {
+		_, failure = w.cfg.Home.ReadOnCore(ctx, ask.Group, ask.Index, sel, core.without)
 		l.sort()
 		return nil
 	})

@@ -71,8 +71,6 @@ func (c *core) without(ctx context.Context, wait func() error) error {
 	return c.take(ctx)
 }
 
-func (t *turn) run(ctx context.Context, f func() error) error { return (&core{turn: t}).run(ctx, f) }
-
 // reply is for a request that ran in width goroutines.
 func (t *turn) reply(results []wire.Result, width int) *wire.Reply {
 	return &wire.Reply{

@@ -96,20 +96,32 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 	}
 	defer e.svc.deleting.Release()
 	if !e.listed {
-		e.devices, err = e.state.Devices(e.target, e.done.Next)
+		e.devices, err = e.state.Devices(e.target, e.done.Next, ctx.Err)
 		if err != nil {
 			return err
 		}
 		e.listed = true
 	}
-	entry, views := e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+	var (
+		entry *state.Delete
+		views []View
+	)
+	plan := func() (err error) {
+		entry, views, err = e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries, ctx.Err)
+		return err
+	}
+	if err := plan(); err != nil {
+		return err
+	}
 	if !e.req.DryRun {
 		sealed, err := e.makeRoom(ctx, views)
 		if err != nil {
 			return err
 		}
 		if sealed {
-			entry, views = e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+			if err := plan(); err != nil {
+				return err
+			}
 		}
 	}
 	if !e.req.DryRun && slices.ContainsFunc(views, func(v View) bool { return len(v.T) > 0 }) {
@@ -119,7 +131,9 @@ func (e *erasure) batch(ctx context.Context) (err error) {
 		}
 		defer e.sealer.turn.Release()
 		if e.state.Stats().LastSeal > entry.Checked {
-			entry, views = e.state.PlanDelete(e.target, e.devices, e.svc.Tuning.DeleteSeries)
+			if err := plan(); err != nil {
+				return err
+			}
 		}
 	}
 	entry.Sealed, err = e.svc.countSealed(ctx, views, e.target.Last)

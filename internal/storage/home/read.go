@@ -3,6 +3,7 @@ package home
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -39,7 +40,9 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 			return nil, err
 		}
 	}
-	reading, unsealing, err := r.state.Read(index, sel)
+	paced := *sel
+	paced.Pause = s.pauses(ctx, offCore)
+	reading, unsealing, err := r.state.Read(index, &paced)
 	if err != nil || len(unsealing.Probes) == 0 {
 		return reading, err
 	}
@@ -55,6 +58,22 @@ func (s *Service) ReadOnCore(ctx context.Context, group cluster.GroupID, index u
 		part.Finish(reading, runs, sel.Last)
 	}
 	return reading, nil
+}
+
+// scanTurn is how long a scan keeps its core while others wait for one.
+const scanTurn = 2 * time.Millisecond
+
+// pauses makes a scan end with its request, and take turns on its core.
+func (s *Service) pauses(ctx context.Context, offCore func(ctx context.Context, wait func() error) error) state.Pause {
+	began := s.Runtime.Now()
+	return func() error {
+		if err := ctx.Err(); err != nil || s.Runtime.Now()-began < scanTurn {
+			return err
+		}
+		err := offCore(ctx, ctx.Err)
+		began = s.Runtime.Now()
+		return err
+	}
 }
 
 // reader returns the local replica, unless readers would only pile up at its lock.
@@ -102,14 +121,14 @@ func (s *Service) countSealed(ctx context.Context, views []View, last int64) ([]
 }
 
 // Labels returns the sorted hashes of a group's labels, from this node's replica. They include all that it had
-// at the index. If there are more than limit, it fails with cluster.OverBudget.
-func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) ([]uint32, error) {
+// from floor up to the index. If there are more than limit, it fails with cluster.OverBudget.
+func (s *Service) Labels(group cluster.GroupID, index uint64, limit int) (hashes []uint32, floor uint64, _ error) {
 	r, err := s.reader(group)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if r.state.Stats().Applied < index {
-		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d at index %d", group, index)
+		return nil, 0, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d at index %d", group, index)
 	}
 	return r.state.Labels(limit)
 }

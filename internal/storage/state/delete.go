@@ -32,58 +32,6 @@ func (t *Target) allows(name series.Series) bool {
 	return t.Only.Matches(name) && !slices.ContainsFunc(t.Except, func(sel selector.Selector) bool { return sel.Matches(name) })
 }
 
-// Devices returns, in order, the devices from a key on that may have points of the target.
-func (s *State) Devices(target *Target, from series.Device) ([]series.Device, error) {
-	s.mu.RLock()
-	rd := s.newReading(s.Applied, &Selection{Selectors: target.Selectors, Exact: target.Exact, First: target.First, Last: target.Last})
-	records, err := rd.choose()
-	s.mu.RUnlock() // a record's name never changes
-	if err != nil {
-		return nil, err
-	}
-	var devices []series.Device
-	for _, r := range records {
-		if n := len(devices); r.device.key >= from && (n == 0 || devices[n-1] != r.device.key) && target.allows(r.series()) {
-			devices = append(devices, r.device.key)
-		}
-	}
-	slices.Sort(devices)
-	return slices.Compact(devices), nil
-}
-
-// PlanDelete takes devices from the start of a list until it has looked at about maxSeries. It returns the entry
-// for them, with the views of its series. The caller must fill in the entry's ID, Digest, Began, Keep, From and Sealed.
-func (s *State) PlanDelete(target *Target, devices []series.Device, maxSeries int) (*Delete, []View) {
-	exact := make(map[series.Series]bool, len(target.Exact))
-	for _, name := range target.Exact {
-		exact[name] = true
-	}
-	picks := func(name series.Series) bool {
-		return (exact[name] || slices.ContainsFunc(target.Selectors, func(sel selector.Selector) bool { return sel.Matches(name) })) &&
-			target.allows(name)
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	entry := &Delete{Checked: s.Applied, First: target.First, Last: target.Last}
-	var records []*record
-	for seen := 0; len(devices) > 0 && len(records) < maxSeries && seen < 16*maxSeries; devices = devices[1:] {
-		entry.Next = devices[0] + "\x00"
-		d := s.index.devices[devices[0]]
-		for i := 0; d != nil && i < len(d.series); i, seen = i+1, seen+1 {
-			entry.Newest = max(entry.Newest, d.series[i].id)
-			if picks(d.series[i].series()) {
-				records = append(records, d.series[i])
-			}
-		}
-	}
-	rd := s.newReading(s.Applied, &Selection{First: target.First, Last: target.Last})
-	for _, r := range records {
-		entry.Series = append(entry.Series, r.id)
-	}
-	entry.Done = len(devices) == 0
-	return entry, rd.views(nil, records)
-}
-
 func (e *Delete) apply(s *State, _ []byte) *Result {
 	done := s.deletions.byID[e.ID]
 	if done == nil {

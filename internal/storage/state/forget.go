@@ -44,8 +44,8 @@ func (s *State) Vacancies() (vacant []uint32, leaving int) {
 	for id, more := uint32(0), true; more; {
 		s.mu.RLock()
 		rest := s.index.from(id)
-		more = len(rest) > devicesPerPause
-		for _, r := range rest[:min(len(rest), devicesPerPause)] {
+		more = len(rest) > seriesPerPause
+		for _, r := range rest[:min(len(rest), seriesPerPause)] {
 			id = r.id + 1
 			switch {
 			case !r.leaving() || s.claimed(r.id):

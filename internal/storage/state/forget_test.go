@@ -44,10 +44,10 @@ func TestAForgottenSeriesLeavesNothingButItsID(t *testing.T) {
 	if err := restored.Restore(4, s.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
-	wantLabels, _ := never.Labels(100)
+	wantLabels, _, _ := never.Labels(100)
 	two, _ := selector.Parse(`{turbine=~"T2|T5"}`)
 	for _, s := range []script{s, restored} {
-		if labels, _ := s.Labels(100); s.IndexBytes() != never.IndexBytes() || !slices.Equal(labels, wantLabels) {
+		if labels, _, _ := s.Labels(100); s.IndexBytes() != never.IndexBytes() || !slices.Equal(labels, wantLabels) {
 			t.Errorf("%d bytes and %d labels are left, want %d and %d", s.IndexBytes(), len(labels), never.IndexBytes(), len(wantLabels))
 		}
 		s.apply(&Write{ID: WriteID{Low: 1}}, fleetPart(6, 1, 6).Data)
@@ -105,7 +105,7 @@ func TestChoresNeedNoWriteLock(t *testing.T) {
 
 func TestALongScanLetsEntriesIn(t *testing.T) {
 	s := script{New(0)}
-	s.apply(&Write{}, fleetPart(3*devicesPerPause, 1, 5).Data)
+	s.apply(&Write{}, fleetPart(3*seriesPerPause, 1, 5).Data)
 	s.mu.RLock()
 	go s.apply(&Tidy{Floor: 2}, nil)
 	for s.mu.TryRLock() { // until the entry waits

@@ -17,18 +17,19 @@ func (s *State) Position(index uint64) cluster.Position {
 	return p
 }
 
-// Labels returns the sorted hashes of all labels, or cluster.OverBudget if there are more than limit.
-func (s *State) Labels(limit int) ([]uint32, error) {
+// Labels returns the sorted hashes of all labels, or cluster.OverBudget if there are more than limit. They include
+// those of every applied index from floor on. The labels of earlier ones may have been forgotten.
+func (s *State) Labels(limit int) (hashes []uint32, floor uint64, _ error) {
 	s.mu.RLock()
 	if len(s.index.byLabel) > limit {
 		s.mu.RUnlock()
-		return nil, cluster.Errorf(cluster.OverBudget, "group %d has more than %d labels", s.group, limit)
+		return nil, 0, cluster.Errorf(cluster.OverBudget, "group %d has more than %d labels", s.group, limit)
 	}
-	hashes := make([]uint32, 0, len(s.index.byLabel))
+	hashes, floor = make([]uint32, 0, len(s.index.byLabel)), s.Floor
 	for hash := range s.index.byLabel {
 		hashes = append(hashes, hash)
 	}
 	s.mu.RUnlock()
 	slices.Sort(hashes)
-	return hashes, nil
+	return hashes, floor, nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // match calls found for each series that the selector picks, perhaps twice, until found returns false.
-// It calls pause before each device that it tries, and ends if that returns false. The index may change during
+// It calls pause before each device and series that it tries, and ends if that returns false. The index may change during
 // a pause: series that come or go then may be found or not.
 func (x *index) match(sel selector.Selector, pause func() bool, found func(*record) bool) {
 	byName, byLabel := x.narrowest(sel)
@@ -17,7 +17,7 @@ func (x *index) match(sel selector.Selector, pause func() bool, found func(*reco
 		for _, value := range byLabel.OneOf {
 			for list, postings := x.labelled(byLabel.Label, value), x.postings; list.count > 0; list.count-- {
 				p := postings[list.last]
-				if !pause() || matchesLabels(sel, p.device) && !matchDevice(sel, p.device, byName, found) {
+				if !pause() || matchesLabels(sel, p.device) && !matchDevice(sel, p.device, byName, pause, found) {
 					return
 				}
 				list.last = p.previous
@@ -69,8 +69,8 @@ func (x *index) narrowest(sel selector.Selector) (byName, byLabel *selector.Matc
 }
 
 // matchDevice tries the series of a device whose labels match: those that byName lists, or all.
-func matchDevice(sel selector.Selector, d *device, byName *selector.Matcher, found func(*record) bool) (more bool) {
-	stops := func(r *record) bool { return matchesName(sel, r) && !found(r) }
+func matchDevice(sel selector.Selector, d *device, byName *selector.Matcher, pause func() bool, found func(*record) bool) (more bool) {
+	stops := func(r *record) bool { return !pause() || matchesName(sel, r) && !found(r) }
 	if byName == nil {
 		return !slices.ContainsFunc(d.series, stops)
 	}
@@ -86,10 +86,10 @@ func matchEach(sel selector.Selector, records []*record, pause func() bool, foun
 		matches bool
 	)
 	for _, r := range records {
+		if !pause() {
+			return false
+		}
 		if r.device != last {
-			if !pause() {
-				return false
-			}
 			last, matches = r.device, matchesLabels(sel, r.device)
 		}
 		if matches && matchesName(sel, r) && !found(r) {

@@ -100,11 +100,14 @@ func (w *world) delete() {
 
 func (w *world) deleteSome(id WriteID, target *Target, visited map[series.Series]bool) {
 	from, _ := w.s.Deletion(id, 0)
-	devices, err := w.s.Devices(target, from.Next)
+	devices, err := w.s.Devices(target, from.Next, nil)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	entry, views := w.s.PlanDelete(target, devices, 1)
+	entry, views, err := w.s.PlanDelete(target, devices, 1, nil)
+	if err != nil {
+		w.t.Fatal(err)
+	}
 	entry.ID, entry.From, entry.Sealed = id, from.Next, w.count(views, target.Last)
 	for _, s := range testSeries {
 		passedOver := s.Device >= from.Next && !slices.Contains(devices, s.Device)

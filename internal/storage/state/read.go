@@ -23,6 +23,7 @@ type Selection struct {
 	Since       uint64              // if not zero, an earlier index, for View.UnchangedBefore
 	OnlyLast    bool                // lets each View begin as late as still includes its last point
 	Room        *Room               // if not nil, the views lie in it, and last only until the next Read that is given it
+	Pause       Pause
 	// Visit, with NamesOnly, is given the views a few at a time, and the Reading has none. They last until it returns.
 	Visit func([]View)
 }
@@ -100,9 +101,9 @@ func (s *State) newReading(index uint64, sel *Selection) *reading {
 // visit lets go of the lock for each call of Selection.Visit.
 func (rd *reading) visit(records []*record) error {
 	var views []View
-	for some := range slices.Chunk(records, devicesPerPause) {
+	for some := range slices.Chunk(records, seriesPerPause) {
 		views = rd.views(views, some)
-		if !rd.unlocked(func() { rd.sel.Visit(views) }) {
+		if !rd.unlocked(func() error { rd.sel.Visit(views); return nil }) {
 			break
 		}
 	}
@@ -133,36 +134,8 @@ type reading struct {
 	masked    *record          // the series that masks are about
 	masks     map[*file][]bool // see visible
 
-	tried int   // devices, by selectors
+	tried int   // series and devices, by selectors
 	err   error // why a pause ended the read
-}
-
-// devicesPerPause keeps a scan with a slow pattern from holding up entries for more than about a millisecond.
-const devicesPerPause = 1024
-
-// pause lets waiting entries in now and then, and reports whether the read can go on. They change nothing that
-// is visible at its index, unless they make that unreadable.
-func (rd *reading) pause() bool {
-	rd.tried++
-	return rd.tried%devicesPerPause != 0 || rd.unlocked(func() {})
-}
-
-// unlocked is a pause, during which it calls f.
-func (rd *reading) unlocked(f func()) bool {
-	s, restores := rd.s, rd.s.restores
-	func() {
-		s.mu.RUnlock()
-		defer s.mu.RLock()
-		f()
-	}()
-	rd.cutoffs = s.cutoffsAt(rd.index)
-	switch {
-	case s.restores != restores:
-		rd.err = cluster.Errorf(cluster.Unavailable, "this replica of group %d was replaced during the read", s.group)
-	case !s.readable(rd.index, rd.index+1):
-		rd.err = cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
-	}
-	return rd.err == nil
 }
 
 func (rd *reading) first(r *record) int64 { return max(rd.sel.First, rd.cutoffs.of(r)) }
@@ -174,52 +147,6 @@ func (rd *reading) inHead(f *file) bool {
 
 func (rd *reading) inManifest(f *file) bool {
 	return f.From <= rd.index && (f.live() || rd.index < f.Until) && !rd.inHead(f)
-}
-
-func (rd *reading) choose() ([]*record, error) {
-	x, sel := &rd.s.index, rd.sel
-	var records []*record
-	dedupe := func() {
-		slices.SortFunc(records, compareRecords)
-		records = slices.Compact(records)
-	}
-	tooMany := func() bool { return sel.MaxSeries > 0 && len(records) > sel.MaxSeries }
-	add := func(r *record) bool {
-		if r != nil && rd.mayHavePoints(r) {
-			if len(records) == cap(records) {
-				records = slices.Grow(records, len(records)) // append would copy a long list five times over
-			}
-			records = append(records, r)
-		}
-		if sel.MaxSeries > 0 && len(records) > 2*sel.MaxSeries {
-			dedupe()
-			return !tooMany()
-		}
-		return true
-	}
-	for _, selector := range sel.Selectors {
-		if rd.err == nil {
-			x.match(selector, rd.pause, add)
-		}
-	}
-	if rd.err != nil {
-		return nil, rd.err
-	}
-	for _, name := range sel.Exact {
-		add(x.find(name))
-	}
-	for _, id := range sel.IDs {
-		r := x.byID(id)
-		if r == nil {
-			return nil, cluster.Errorf(cluster.Unavailable, "this replica of group %d has no series %d", rd.s.group, id)
-		}
-		records = append(records, r)
-	}
-	dedupe()
-	if tooMany() {
-		return nil, cluster.Errorf(cluster.OverBudget, "more than %d series match", sel.MaxSeries)
-	}
-	return records, nil
 }
 
 // mayHavePoints errs only where the span lies inside a run, between two of its visible points.

@@ -86,11 +86,11 @@ func TestAPositionIsQuietBackToTheLastNewLabel(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, replica := range []*State{s, restored} {
-		hashes, err := replica.Labels(7)
+		hashes, _, err := replica.Labels(7)
 		if replica.Position(3).Quiet != 0 || err != nil || !slices.IsSorted(hashes) || !slices.Contains(hashes, newcomer.Hash()) {
 			t.Errorf("got %+v, %v and %v", replica.Position(3), hashes, err)
 		}
-		if _, err := replica.Labels(6); !cluster.Is(err, cluster.OverBudget) {
+		if _, _, err := replica.Labels(6); !cluster.Is(err, cluster.OverBudget) {
 			t.Errorf("one label too many gave %v", err)
 		}
 	}
@@ -101,8 +101,8 @@ func TestDeleteIsStaleOnceItsDeviceHasANewSeries(t *testing.T) {
 	s := New(0)
 	s.Apply(1, 1, Encode(&Write{ID: WriteID{Low: 1}}, fleetPart(1, 1, 5).Data))
 	target := &Target{Selectors: []selector.Selector{{}}, Last: 9}
-	devices, _ := s.Devices(target, "")
-	entry, _ := s.PlanDelete(target, devices, 1)
+	devices, _ := s.Devices(target, "", nil)
+	entry, _, _ := s.PlanDelete(target, devices, 1, nil)
 	entry.Sealed = []int64{0}
 	s.Apply(2, 1, Encode(&Write{ID: WriteID{Low: 2}}, fleetPart(1, 2, 6).Data))
 	if !s.Apply(3, 1, Encode(entry, nil)).(*Result).Stale {

@@ -1,0 +1,139 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/selector"
+)
+
+// A request decides how long its selectors take, and applying the log needs the lock. So a read lets go of the lock
+// after a fixed number of series, and runs no pattern under it.
+
+// seriesPerPause keeps a scan from holding up entries for more than about a millisecond.
+const seriesPerPause = 1024
+
+// pause lets waiting entries in now and then, and reports whether the read can go on. They change nothing that
+// is visible at its index, unless they make that unreadable.
+func (rd *reading) pause() bool {
+	rd.tried++
+	return rd.tried%seriesPerPause != 0 || rd.unlocked(func() error { return nil })
+}
+
+// unlocked is a pause, during which it calls f.
+func (rd *reading) unlocked(f func() error) bool {
+	s, restores := rd.s, rd.s.restores
+	err := func() error {
+		s.mu.RUnlock()
+		defer s.mu.RLock()
+		if err := rd.sel.Pause.call(); err != nil {
+			return err
+		}
+		return f()
+	}()
+	rd.cutoffs = s.cutoffsAt(rd.index)
+	switch {
+	case err != nil:
+		rd.err = err
+	case s.restores != restores:
+		rd.err = errReplaced(s.group)
+	case !s.readable(rd.index, rd.index+1):
+		rd.err = cluster.Errorf(cluster.SnapshotExpired, "the snapshot has expired")
+	}
+	return rd.err == nil
+}
+
+func errReplaced(group cluster.GroupID) error {
+	return cluster.Errorf(cluster.Unavailable, "this replica of group %d was replaced during the read", group)
+}
+
+// choice collects the series of a read.
+type choice struct {
+	*reading
+	records  []*record
+	distinct int // how many there were when repeats were last removed
+}
+
+// choose returns the selected series, sorted by ID.
+func (rd *reading) choose() ([]*record, error) {
+	x, c := &rd.s.index, choice{reading: rd}
+	for _, sel := range rd.sel.Selectors {
+		if c.addMatches(sel); rd.err != nil {
+			return nil, rd.err
+		}
+	}
+	for _, name := range rd.sel.Exact {
+		if r := x.find(name); r != nil && !c.add(r) {
+			return nil, rd.err
+		}
+	}
+	for _, id := range rd.sel.IDs {
+		r := x.byID(id)
+		if r == nil {
+			return nil, cluster.Errorf(cluster.Unavailable, "this replica of group %d has no series %d", rd.s.group, id)
+		}
+		c.records = append(c.records, r)
+	}
+	if !c.removeRepeats() {
+		return nil, rd.err
+	}
+	return c.records, nil
+}
+
+func (c *choice) addMatches(sel selector.Selector) {
+	lists, patterns := sel.Split()
+	if patterns == nil {
+		c.s.index.match(lists, c.pause, c.add)
+		return
+	}
+	var candidates []*record
+	sieve := patternSieve{patterns: patterns, pause: c.sel.Pause}
+	settle := func() bool {
+		matches := candidates
+		candidates = candidates[:0]
+		return c.unlocked(func() (err error) {
+			matches, err = sieve.keep(matches)
+			return err
+		}) && !slices.ContainsFunc(matches, func(r *record) bool { return !c.add(r) })
+	}
+	c.s.index.match(lists, c.pause, func(r *record) bool {
+		candidates = append(candidates, r)
+		return len(candidates) < seriesPerPause || settle()
+	})
+	if c.err == nil && len(candidates) > 0 {
+		settle()
+	}
+}
+
+// add reports whether the read can go on. Selectors may overlap, so repeats never get to be most of a long list.
+func (c *choice) add(r *record) bool {
+	if !c.mayHavePoints(r) {
+		return true
+	}
+	if len(c.records) == cap(c.records) {
+		c.records = slices.Grow(c.records, len(c.records)) // append would copy a long list five times over
+	}
+	c.records = append(c.records, r)
+	if c.sel.MaxSeries > 0 {
+		return len(c.records) <= 2*c.sel.MaxSeries || c.removeRepeats()
+	}
+	return len(c.sel.Selectors) <= 1 || len(c.records) <= 2*max(c.distinct, seriesPerPause) || c.removeRepeats()
+}
+
+// removeRepeats reports whether the read can go on.
+func (c *choice) removeRepeats() bool {
+	sort := func() error {
+		slices.SortFunc(c.records, compareRecords) // an ID never changes
+		c.records = slices.Compact(c.records)
+		return nil
+	}
+	if len(c.records) <= seriesPerPause {
+		_ = sort()
+	} else if !c.unlocked(sort) {
+		return false
+	}
+	if c.distinct = len(c.records); c.sel.MaxSeries > 0 && c.distinct > c.sel.MaxSeries {
+		c.err = cluster.Errorf(cluster.OverBudget, "more than %d series match", c.sel.MaxSeries)
+	}
+	return c.err == nil
+}
