@@ -1,13 +1,41 @@
 package machine
 
 import (
+	"context"
 	"regexp"
 	"slices"
 	"strings"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
 )
 
-// jamSamples is how many dumps a verdict rests on.
-const jamSamples = 5
+const (
+	// jamSamples is how many dumps a verdict rests on.
+	jamSamples = 5
+	// sampleEvery separates the dumps. A deadlock then lasts long enough to be scraped.
+	sampleEvery = 6 * time.Second
+	// moveCheckEvery is far shorter than a node that has moved takes to count as stuck again.
+	moveCheckEvery = 250 * time.Millisecond
+)
+
+// AwaitDeadlock watches a stuck node, and returns false as soon as it moves or ctx ends. Only dumps of one unbroken
+// standstill count: a goroutine that waits for the same lock in each of them may have had it in between.
+func AwaitDeadlock(ctx context.Context, rt sched.Runtime, stuck func() bool, dump func() string) bool {
+	var jam Jam
+	for due := rt.Now(); stuck(); {
+		if rt.Now() >= due {
+			if jam.Deadlocked(dump()) {
+				return stuck()
+			}
+			due = rt.Now() + sampleEvery
+		}
+		if sched.Sleep(ctx, rt, moveCheckEvery) != nil {
+			break
+		}
+	}
+	return false
+}
 
 // Jam tells a deadlock from slow work and from a stalled disk, by dumps of all goroutines that are seconds apart.
 //

@@ -14,9 +14,7 @@ import (
 const (
 	// stopLimit is how long the node's parts get to end, once its requests have. A crash loses nothing either.
 	stopLimit = 5 * time.Second
-	// sampleEvery separates the looks at a stuck node's goroutines. A deadlock then lasts long enough to be scraped.
-	sampleEvery = 6 * time.Second
-	pollEvery   = 500 * time.Millisecond
+	pollEvery = 500 * time.Millisecond
 )
 
 var errDeadlock = errors.New("the node is deadlocked, and must be started again; please report the stacks in its log")
@@ -54,13 +52,11 @@ func (s *server) awaitDeadlock(ctx context.Context) bool {
 			continue
 		}
 		s.cfg.Log.Error("giving up all leads", "error", reason, "stacks", stacks(grouped))
-		for jam := new(machine.Jam); s.stuck() != nil; {
-			if jam.Deadlocked(stacks(oneByOne)) {
-				return true
-			}
-			if sched.Sleep(ctx, sched.Real, sampleEvery) != nil {
-				return false
-			}
+		if machine.AwaitDeadlock(ctx, sched.Real, func() bool { return s.stuck() != nil }, func() string { return stacks(oneByOne) }) {
+			return true
+		}
+		if ctx.Err() != nil {
+			return false
 		}
 		s.cfg.Log.Info("the node is no longer stuck")
 	}

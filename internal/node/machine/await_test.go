@@ -1,0 +1,30 @@
+package machine
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// Every dump shows the same goroutine at a lock and nobody at work, as a run of readers can make it look.
+func TestANodeThatMovesBetweenDumpsIsNotDeadlocked(t *testing.T) {
+	const dump = "goroutine 1 [running]:\n\ngoroutine 7 [sync.RWMutex.Lock]:\n"
+	for _, moves := range []bool{false, true} {
+		w := sim.NewWorld(1)
+		err := w.Run(func() {
+			began := w.Now()
+			stuck := func() bool {
+				phase := (w.Now() - began) % sampleEvery
+				return !moves || phase < 2*time.Second || phase > 4*time.Second
+			}
+			if got := AwaitDeadlock(context.Background(), w.Main(), stuck, func() string { return dump }); got == moves {
+				w.Failf("moves is %t, and the verdict %t", moves, got)
+			}
+		})
+		if err != nil {
+			t.Error(err)
+		}
+	}
+}
