@@ -1,49 +1,78 @@
 package socket
 
 import (
+	"context"
+	"errors"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
-// limited is a listener that keeps a bounded number of connections open.
+// Limits bound what the connections of an HTTP server hold.
+type Limits struct {
+	Open        int           // connections; more wait to be accepted
+	Kept        int           // past this many, each is closed after its answer, so any number of clients can take turns
+	Grace       time.Duration // see NewPlaces
+	HeaderBytes int64         // of all requests together
+}
+
+// limited is a listener that keeps its connections within Limits.
 type limited struct {
 	net.Listener
 
-	places chan struct{} // has an item for each open connection, and for one that is about to be accepted
-	open   atomic.Int64
-	closed chan struct{}
-	close  sync.Once
+	places  *Places
+	headers headers
+	closed  chan struct{}
+	close   sync.Once
 }
 
-// Limit returns the listener on which web must serve, and wraps its handler. Once most connections are open, more
-// wait to be accepted. Past three quarters of that each is closed after its answer, so idle ones leave room for any
-// number of clients to take turns.
-func Limit(web *http.Server, l net.Listener, most int) net.Listener {
-	limit, handler := &limited{Listener: l, places: make(chan struct{}, most), closed: make(chan struct{})}, web.Handler
+type connKey struct{}
+
+// Limit returns the listener on which web must serve, and sets its hooks. It leaves web only HTTP/1, since the
+// headers and bodies that one connection of HTTP/2 holds can be neither seen nor counted.
+func Limit(web *http.Server, l net.Listener, limits Limits) net.Listener {
+	limit := &limited{Listener: l, places: NewPlaces(limits.Open, limits.Grace), closed: make(chan struct{})}
+	limit.headers = headers{most: limits.HeaderBytes, held: map[*counted]int64{}}
+	web.Protocols = new(http.Protocols)
+	web.Protocols.SetHTTP1(true)
+	web.ConnContext = func(ctx context.Context, c net.Conn) context.Context {
+		return context.WithValue(ctx, connKey{}, countedOf(c))
+	}
+	web.ConnState = func(c net.Conn, state http.ConnState) {
+		if state == http.StateIdle {
+			countedOf(c).awaitRequest()
+		}
+	}
+	handler := web.Handler
 	web.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if limit.open.Load() > int64(most/4*3) {
+		c := r.Context().Value(connKey{}).(*counted)
+		c.serve(r)
+		if limit.places.Taken() > limits.Kept {
 			w.Header().Set("Connection", "close")
 		}
-		handler.ServeHTTP(w, r)
+		if r.ProtoAtLeast(1, 1) {
+			handler.ServeHTTP(w, r)
+		} else {
+			c.resetUnlessWhole(w, func() { handler.ServeHTTP(w, r) })
+		}
 	})
 	return limit
 }
 
 func (l *limited) Accept() (net.Conn, error) {
-	select {
-	case l.places <- struct{}{}:
-	case <-l.closed:
-		return nil, net.ErrClosed
-	}
-	c, err := l.Listener.Accept()
+	conn, err := l.Listener.Accept()
 	if err != nil {
-		<-l.places
 		return nil, err
 	}
-	l.open.Add(1)
-	return &counted{Conn: Wrap(c), listener: l}, nil
+	c := &counted{Conn: Wrap(conn), listener: l}
+	if c.place = l.places.Take(conn, l.closed); c.place == nil {
+		_ = conn.Close()
+		return nil, net.ErrClosed
+	}
+	return c, nil
 }
 
 func (l *limited) Close() error {
@@ -56,7 +85,75 @@ type counted struct {
 	net.Conn
 
 	listener *limited
-	close    sync.Once
+	place    *Place
+	serving  atomic.Bool  // a request's header is complete, and its answer is not
+	header   atomic.Int64 // bytes read since the last answer, until then
+	charged  atomic.Bool  // the listener's headers may have some of them
+}
+
+func countedOf(c net.Conn) *counted {
+	if secured, ok := c.(interface{ NetConn() net.Conn }); ok {
+		c = secured.NetConn()
+	}
+	return c.(*counted)
+}
+
+func (c *counted) serve(r *http.Request) {
+	c.serving.Store(true)
+	c.place.Work()
+	if c.charged.Load() {
+		c.listener.headers.hold(c, headerBytes(r))
+	}
+}
+
+func (c *counted) awaitRequest() {
+	c.releaseHeader()
+	c.serving.Store(false)
+	c.place.Wait()
+}
+
+func (c *counted) releaseHeader() {
+	c.header.Store(0)
+	if c.charged.Swap(false) {
+		c.listener.headers.hold(c, 0)
+	}
+}
+
+func (c *counted) Read(p []byte) (int, error) {
+	if c.serving.Load() {
+		return c.Conn.Read(p)
+	}
+	// Only a further read shows that the earlier bytes were all header.
+	if header := c.header.Load(); header > freeHeaderBytes {
+		c.charged.Store(true)
+		c.listener.headers.hold(c, header)
+	}
+	n, err := c.Conn.Read(p)
+	c.header.Add(int64(n))
+	if errors.Is(err, os.ErrDeadlineExceeded) && !c.serving.Load() {
+		// net/http would take half a line for a malformed one, and senders drop a batch that gets its 400.
+		_ = c.Close()
+	}
+	return n, err
+}
+
+// resetUnlessWhole is for HTTP/1.0, whose answers end by closing the connection. So that one which is cut short does
+// not look whole, any close before its last byte resets the connection, even that of a killed process.
+func (c *counted) resetUnlessWhole(w http.ResponseWriter, answer func()) {
+	tcp, ok := c.Conn.(interface{ SetLinger(seconds int) error })
+	if !ok {
+		answer()
+		return
+	}
+	whole := false
+	defer func() {
+		if !whole {
+			_ = c.Close() // before TLS can say that all is well
+		}
+	}()
+	_ = tcp.SetLinger(0) // fails only on a closed connection
+	answer()
+	whole = http.NewResponseController(w).Flush() == nil && tcp.SetLinger(-1) == nil
 }
 
 // CloseWrite lets net/http end an answer to a request that it has not read, so that no reset overtakes the answer.
@@ -68,9 +165,7 @@ func (c *counted) CloseWrite() error {
 }
 
 func (c *counted) Close() error {
-	defer c.close.Do(func() {
-		c.listener.open.Add(-1)
-		<-c.listener.places
-	})
+	defer c.place.Free()
+	defer c.releaseHeader()
 	return c.Conn.Close()
 }

@@ -12,7 +12,7 @@ import (
 func TestMoreClientsThanConnectionsAreAllServed(t *testing.T) {
 	const most = 8
 	web := httptest.NewUnstartedServer(http.NotFoundHandler())
-	web.Listener = Limit(web.Config, web.Listener, most)
+	web.Listener = Limit(web.Config, web.Listener, Limits{Open: most, Kept: most / 4 * 3})
 	web.Start()
 	defer web.Close()
 	kept := 0
@@ -39,7 +39,7 @@ func TestAConnectionPastTheLimitWaitsForAPlace(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	l := Limit(&http.Server{ReadHeaderTimeout: time.Minute}, inner, 1)
+	l := Limit(&http.Server{ReadHeaderTimeout: time.Minute}, inner, Limits{Open: 1})
 	accepted, failed := make(chan net.Conn), make(chan error)
 	go func() {
 		for {

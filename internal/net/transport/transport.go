@@ -18,6 +18,7 @@ import (
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/net/socket"
 )
 
 const (
@@ -105,9 +106,16 @@ func (c lobbyCaller) Call(ctx context.Context, _ cluster.NodeID, method string, 
 	return c.t.call(ctx, endpoint{addr: c.addr}, method, request)
 }
 
+// ungreetedPlaces bounds the connections that have yet to greet, as anybody can make those. When more come, the ones that
+// have waited for ungreetedGrace give way.
+func ungreetedPlaces() int { return min(socket.Descriptors()/16, 1024) }
+
+const ungreetedGrace = time.Second
+
 func (t *Transport) accept() {
+	ungreeted := socket.NewPlaces(ungreetedPlaces(), ungreetedGrace)
 	for {
-		socket, err := t.listener.Accept()
+		conn, err := t.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil { // such as too many open files
@@ -115,13 +123,19 @@ func (t *Transport) accept() {
 			time.Sleep(acceptPause)
 			continue
 		}
-		go t.serve(socket)
+		place := ungreeted.Take(conn, t.ctx.Done())
+		if place == nil {
+			_ = conn.Close()
+			return
+		}
+		go t.serve(conn, place)
 	}
 }
 
-func (t *Transport) serve(socket net.Conn) {
-	c := t.newConn(socket, tls.Server)
+func (t *Transport) serve(conn net.Conn, ungreeted *socket.Place) {
+	c := t.newConn(conn, tls.Server)
 	ctx, read, err := t.welcome(c)
+	ungreeted.Free()
 	if err != nil {
 		c.close()
 		return

@@ -112,7 +112,7 @@ func (s *server) serveHTTP() (*http.Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http: %w", err)
 	}
-	l = socket.Limit(web, l, clientConnections())
+	l = socket.Limit(web, l, clientLimits(s.cfg.Memory, socket.Descriptors()))
 	if web.TLSConfig != nil {
 		go func() { _ = web.ServeTLS(l, "", "") }() // ends with shutDown
 	} else {

@@ -1,0 +1,144 @@
+package socket
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+// patience is only reached when a test fails.
+const patience = 30 * time.Second
+
+var roomy = Limits{Open: 100, Kept: 100, HeaderBytes: 1 << 20}
+
+func serve(t *testing.T, limits Limits, handler http.HandlerFunc, headerTimeout time.Duration, secure bool) (dial func(request string) net.Conn) {
+	web := httptest.NewUnstartedServer(handler)
+	web.Config.ReadHeaderTimeout, web.Config.ErrorLog = headerTimeout, log.New(io.Discard, "", 0)
+	web.Listener = Limit(web.Config, web.Listener, limits)
+	if secure {
+		web.StartTLS()
+	} else {
+		web.Start()
+	}
+	t.Cleanup(web.Close)
+	return func(request string) net.Conn {
+		t.Helper()
+		c, err := net.Dial("tcp", web.Listener.Addr().String())
+		if err != nil {
+			t.Fatal(err)
+		}
+		if secure {
+			config := web.Client().Transport.(*http.Transport).TLSClientConfig.Clone()
+			config.ServerName = "example.com"
+			c = tls.Client(c, config)
+		}
+		t.Cleanup(func() { _ = c.Close() })
+		_ = c.SetDeadline(time.Now().Add(patience))
+		_, _ = io.WriteString(c, request) // the server may close first
+		return c
+	}
+}
+
+func sayOK(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok") }
+
+func wantAnswer(t *testing.T, c net.Conn) {
+	t.Helper()
+	if got, err := io.ReadAll(c); err != nil || !strings.HasSuffix(string(got), "\r\nok") {
+		t.Errorf("got %.100q and %v, want an answer", got, err)
+	}
+}
+
+func wantSilentClose(t *testing.T, c net.Conn) {
+	t.Helper()
+	if got, err := io.ReadAll(c); len(got) > 0 || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("got %.100q and %v, want only a close", got, err)
+	}
+}
+
+const lastRequest = "GET / HTTP/1.1\r\nHost: a\r\nConnection: close\r\n\r\n"
+
+func TestAHeaderThatStallsInsideALineGetsNo400(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		dial := serve(t, roomy, sayOK, 300*time.Millisecond, secure)
+		wantSilentClose(t, dial("POST /write HTTP/1.1\r\nHost: a\r\nContent-Le"))
+	}
+}
+
+func TestAnUnfinishedHeaderGivesWayOnceAllAreTooLarge(t *testing.T) {
+	var lines strings.Builder
+	for i := 0; lines.Len() < 200<<10; i++ {
+		fmt.Fprintf(&lines, "%x:\r\n", i)
+	}
+	limits := roomy
+	limits.HeaderBytes = 100 << 10
+	dial := serve(t, limits, sayOK, time.Hour, false)
+	wantSilentClose(t, dial("GET / HTTP/1.1\r\n"+lines.String()))
+	for range 3 { // each gives its bytes back
+		wantAnswer(t, dial(strings.Replace(lastRequest, "/", "/"+strings.Repeat("a", 90<<10), 1)))
+	}
+}
+
+func TestSilentConnectionsGiveWayAndBusyOnesDoNot(t *testing.T) {
+	began, finish := make(chan struct{}), make(chan struct{})
+	dial := serve(t, Limits{Open: 2, Kept: 2, Grace: time.Second}, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/slow" {
+			close(began)
+			<-finish
+		}
+		sayOK(w, r)
+	}, time.Hour, false)
+	busy := dial(strings.Replace(lastRequest, "/", "/slow", 1))
+	<-began
+	silent := dial("")
+	wantAnswer(t, dial(lastRequest))
+	wantSilentClose(t, silent)
+	close(finish)
+	wantAnswer(t, busy)
+}
+
+func TestACutAnswerFailsOverHTTP10(t *testing.T) {
+	for _, secure := range []bool{false, true} {
+		dial := serve(t, roomy, func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.WriteString(w, strings.Repeat("\r\nok", 100_000))
+			if r.URL.Path == "/cut" {
+				panic(http.ErrAbortHandler)
+			}
+		}, time.Hour, secure)
+		wantAnswer(t, dial("GET /whole HTTP/1.0\r\n\r\n"))
+		if got, err := io.ReadAll(dial("GET /cut HTTP/1.0\r\n\r\n")); err == nil {
+			t.Errorf("with TLS %t, a cut answer ended cleanly after %d bytes", secure, len(got))
+		}
+	}
+}
+
+func TestAClientThatOffersHTTP2GetsHTTP1(t *testing.T) {
+	lender := httptest.NewTLSServer(nil) // of a certificate
+	defer lender.Close()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	web := &http.Server{Handler: http.HandlerFunc(sayOK), TLSConfig: &tls.Config{Certificates: lender.TLS.Certificates}}
+	defer web.Close()
+	limited := Limit(web, l, roomy)
+	go func() { _ = web.ServeTLS(limited, "", "") }()
+	client := lender.Client()
+	client.Transport.(*http.Transport).ForceAttemptHTTP2 = true
+	resp, err := client.Get("https://" + l.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer resp.Body.Close()
+	if resp.ProtoMajor != 1 {
+		t.Errorf("they spoke %s", resp.Proto)
+	}
+}
