@@ -2,7 +2,9 @@ package backups
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
+	"strings"
 )
 
 //go:generate go tool msgp -file location.go -o location_gen.go -io=false -tests=false
@@ -35,6 +37,19 @@ func (l Location) WithEnvironment(getenv func(string) string) Location {
 		l.KeyID, l.Secret, l.Token = getenv("AWS_ACCESS_KEY_ID"), getenv("AWS_SECRET_ACCESS_KEY"), getenv("AWS_SESSION_TOKEN")
 	}
 	return l
+}
+
+// WithNodeEnvironment is WithEnvironment for a location that a request has named. A node's own credentials go only to
+// the endpoint of its own settings.
+func (l Location) WithNodeEnvironment(getenv func(string) string) (Location, error) {
+	own, filled := Location{}.WithEnvironment(getenv), l.WithEnvironment(getenv)
+	if l.KeyID != "" || own.KeyID == "" || strings.TrimSuffix(filled.Endpoint, "/") == strings.TrimSuffix(own.Endpoint, "/") {
+		return filled, nil
+	}
+	if !strings.HasPrefix(strings.ToLower(l.URL), "s3:") {
+		return l, nil
+	}
+	return l, errors.New("a node's own S3 credentials go only to its own AWS_ENDPOINT_URL: send credentials with the endpoint, or set it on the nodes")
 }
 
 // Points counts what became of the points that a restore wrote.

@@ -60,8 +60,10 @@ func readBackupRequest(w http.ResponseWriter, r *http.Request) (*backups.Request
 	}
 	req, decoder := new(backups.Request), json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
-	err = decoder.Decode(req)
-	req.Store = req.Store.WithEnvironment(os.Getenv)
+	if err := decoder.Decode(req); err != nil {
+		return nil, err
+	}
+	req.Store, err = req.Store.WithNodeEnvironment(os.Getenv)
 	return req, err
 }
 
