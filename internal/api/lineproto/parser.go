@@ -180,17 +180,28 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		}
 	}
 	p.ids, p.values, p.bad = p.ids[:0], p.values[:0], p.bad[:0]
+	// What follows a string of several lines must be the rest of a line. Otherwise its first quote was a stray one,
+	// and the lines after that are read as their own.
+	second := next
+	malformed := func(err error) (int, int, error) {
+		if next > second {
+			err = errOpenString
+		}
+		return second, 1, err
+	}
 	for breaks = 1; ; at++ {
 		name, n, err := p.scanner.names.read(p.builder, p.request, data[at:end])
 		if n == 0 {
-			return next, breaks, cmp.Or(mistake, err)
+			return malformed(cmp.Or(mistake, err))
 		}
 		at += n
 		reason := batch.String
 		if at < end && data[at] == '"' {
 			closed, err := p.stringEnd(data, at)
-			if err != nil {
-				return next, breaks, err
+			if errors.Is(err, errNeedMore) {
+				return 0, 0, err
+			} else if err != nil {
+				return malformed(err)
 			}
 			if closed > end {
 				breaks += bytes.Count(data[at:closed], newline)
@@ -203,6 +214,9 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 		} else {
 			var v float64
 			v, at, reason = readValue(data[:end], at)
+			if reason == batch.Syntax && next > second {
+				return malformed(nil)
+			}
 			if reason == "" && err == nil {
 				p.ids, p.values = append(p.ids, name), append(p.values, v)
 			}
@@ -216,10 +230,13 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 			break
 		}
 	}
+	t, err := p.clock.read(data[at:end])
+	if errors.Is(err, errTimestamp) {
+		return malformed(cmp.Or(mistake, err))
+	}
 	if mistake != nil {
 		return next, breaks, mistake
 	}
-	t, err := p.clock.read(data[at:end])
 	if err == nil {
 		p.commit(p.devices.id(p.builder), t)
 	}
