@@ -7,9 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/format/compact"
@@ -75,12 +78,28 @@ type requestBody struct {
 func seriesItems(selectors []string, exact []Series) []any {
 	items := make([]any, 0, len(selectors)+len(exact))
 	for _, selector := range selectors {
-		items = append(items, selector)
+		items = append(items, unlessBadText(selector, selector))
 	}
 	for _, s := range exact {
-		items = append(items, s)
+		texts := slices.AppendSeq(slices.AppendSeq([]string{s.Name}, maps.Keys(s.Labels)), maps.Values(s.Labels))
+		items = append(items, unlessBadText(s, texts...))
 	}
 	return items
+}
+
+// unlessBadText returns item if all of its texts are UTF-8. In others, package json would put U+FFFD, and so name another series.
+func unlessBadText(item any, texts ...string) any {
+	if i := slices.IndexFunc(texts, func(text string) bool { return !utf8.ValidString(text) }); i >= 0 {
+		return badText(texts[i])
+	}
+	return item
+}
+
+// badText fails the request that has it.
+type badText string
+
+func (t badText) MarshalJSON() ([]byte, error) {
+	return nil, &Error{Status: http.StatusBadRequest, Code: BadRequest, Message: fmt.Sprintf("series: %q is not UTF-8", string(t))}
 }
 
 const chartPath = "/api/v1/chart"
@@ -200,10 +219,25 @@ func (c *Client) CopyChart(ctx context.Context, w io.Writer, req *ChartRequest) 
 		return Cost{}, err
 	}
 	defer r.release()
-	if !req.Discard {
-		_, err = r.body.WriteTo(w)
+	if req.Discard {
+		return r.cost(), nil
 	}
+	if err := checkWhole(r); err != nil {
+		return Cost{}, fmt.Errorf("the chart from %s: %w", r.node.url, err)
+	}
+	_, err = r.body.WriteTo(w)
 	return r.cost(), err
+}
+
+// checkWhole finds an answer that was cut short and that a proxy has ended properly.
+func checkWhole(r *reply) error {
+	if r.header.Get("Content-Type") == arrowio.ContentType {
+		return arrowio.CheckWhole(bytes.NewReader(r.body.Bytes()))
+	}
+	if !json.Valid(r.body.Bytes()) {
+		return errors.New("it is cut short, or is not JSON")
+	}
+	return nil
 }
 
 // chart asks for the usual format, unless the request names another.

@@ -120,7 +120,10 @@ func NewTransport(caFile string) (*http.Transport, error) {
 		IdleConnTimeout:     time.Minute,
 		// Answers shrink too little to be worth the time.
 		DisableCompression: true,
+		Protocols:          new(http.Protocols),
 	}
+	// Over HTTP/2 a health check would wait behind an export's bytes, and all calls would share one dead connection.
+	t.Protocols.SetHTTP1(true)
 	if caFile == "" {
 		return t, nil
 	}

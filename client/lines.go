@@ -26,8 +26,12 @@ func LineLength(data []byte) (n int, whole bool) {
 			if closed+1 < len(data) && bytes.IndexByte([]byte(", \r\n"), data[closed+1]) < 0 {
 				return n, whole
 			}
-			i = closed
-			n, whole = afterBreak(data, closed)
+			// So it is if what ends a later line is no timestamp.
+			end, ended := afterBreak(data, closed)
+			if rest := data[closed+1 : end]; end > n && ended && rest[0] == ' ' && len(bytes.Trim(rest, " \t\r\n-0123456789")) > 0 {
+				return afterBreak(data, 0)
+			}
+			i, n, whole = closed, end, ended
 		}
 	}
 	return n, whole

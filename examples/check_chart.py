@@ -9,7 +9,7 @@ from fractions import Fraction
 
 import pyarrow as pa
 
-from read_chart import lines
+from read_chart import lines, read_whole
 
 
 def lttb(raw, m):
@@ -30,7 +30,7 @@ def lttb(raw, m):
 
 def read(path):
     """Return a file's points by series, and the snapshot and range that they come from."""
-    table = pa.ipc.open_stream(pa.input_stream(path).read()).read_all()
+    table = read_whole(pa.input_stream(path).read())
     points = defaultdict(list)
     for name, labels, times, values in lines(table):
         points[f"{name} {labels}"] += zip(times, values)

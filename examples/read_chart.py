@@ -14,6 +14,15 @@ import urllib.request
 
 import pyarrow as pa
 
+END_MARKER = b"\xff\xff\xff\xff\0\0\0\0"
+
+
+def read_whole(stream):
+    """Return the table in the bytes of an Arrow stream. pyarrow alone accepts one that stops between two batches."""
+    if not stream.endswith(END_MARKER):
+        sys.exit("the Arrow stream was cut short")
+    return pa.ipc.open_stream(stream).read_all()
+
 
 def chart(url, selector, start, end, points=1500):
     """Return a table with a row for each series. Its schema's metadata holds the snapshot."""
@@ -26,7 +35,7 @@ def chart(url, selector, start, end, points=1500):
     request = urllib.request.Request(f"{url}/api/v1/chart", body.encode(), headers)
     try:
         with urllib.request.urlopen(request, context=trust) as answer:
-            return pa.ipc.open_stream(answer.read()).read_all()
+            return read_whole(answer.read())
     except urllib.error.HTTPError as refusal:
         sys.exit(f"{refusal.code}: {refusal.read().decode()}")
     except urllib.error.URLError as failure:

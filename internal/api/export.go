@@ -98,7 +98,7 @@ func (s *server) export(w *response, r *http.Request) error {
 	err = querier.Export(r.Context(), scope, func(snapshot string) error {
 		w.Header().Set("Content-Type", arrowio.ContentType)
 		w.Header().Set("X-Shardline-Snapshot", snapshot)
-		rows = arrowio.NewWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End})
+		rows = arrowio.NewAnswerWriter(out, arrowio.Header{Snapshot: snapshot, Start: scope.Start, End: scope.End})
 		return nil
 	}, func(one series.Series, t []int64, v []float64) error {
 		return rows.WritePoints(one, t, v)

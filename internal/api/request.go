@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/selector"
@@ -69,6 +70,9 @@ func (s *server) readJSON(w *response, r *http.Request, dst any) error {
 
 // decodeStrictly refuses unknown fields: a misspelt "snapshot" would silently read another one.
 func decodeStrictly(text []byte, dst any, where string) error {
+	if !utf8.Valid(text) { // the decoder would put U+FFFD in, and so name another series
+		return badField(where, "it is not UTF-8")
+	}
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(dst)

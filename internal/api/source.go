@@ -88,7 +88,7 @@ type arrowSource struct {
 
 func newArrowSource(answer *chart.Answer, gaps bool) *arrowSource {
 	s := &arrowSource{lines: answer.Lines}
-	s.writer = arrowio.NewWriter(&s.sink, arrowio.Header{
+	s.writer = arrowio.NewAnswerWriter(&s.sink, arrowio.Header{
 		Snapshot: answer.Snapshot, Start: answer.Start, End: answer.End, Step: answer.Step,
 		Chart: true, Gaps: gaps, Neighbours: answer.Neighbours,
 	})

@@ -192,3 +192,14 @@ func (t table) tables(dst []table, field int) []table {
 	}
 	return dst
 }
+
+// CheckWhole returns an error unless r is a stream of whole messages with its end marker.
+func CheckWhole(r io.Reader) error {
+	for m := (&messages{r: r, reserve: func(int64) error { return nil }}); ; {
+		if _, err := m.Message(); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}

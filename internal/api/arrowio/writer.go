@@ -25,6 +25,7 @@ const (
 // Writer writes a stream. It keeps none of the slices that it is given.
 type Writer struct {
 	ipc    *ipc.Writer
+	held   *holdback // nil but for an answer
 	header Header
 	schema *arrow.Schema
 	*pending
@@ -47,6 +48,14 @@ func NewWriter(w io.Writer, h Header) *Writer {
 	out := &Writer{header: h, schema: h.schema(), pending: pendingPool.Get().(*pending)}
 	out.ipc = ipc.NewWriter(w, ipc.WithSchema(out.schema))
 	out.reset()
+	return out
+}
+
+// NewAnswerWriter is NewWriter for a stream that any library may read. Until it is closed it is never between two batches.
+func NewAnswerWriter(w io.Writer, h Header) *Writer {
+	held := &holdback{to: w}
+	out := NewWriter(held, h)
+	out.held = held
 	return out
 }
 
@@ -120,7 +129,10 @@ func (w *Writer) Close() error {
 	if err != nil {
 		return err
 	}
-	return w.ipc.Close()
+	if err := w.ipc.Close(); err != nil || w.held == nil {
+		return err
+	}
+	return w.held.release()
 }
 
 func (p *pending) reset() {

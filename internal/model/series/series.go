@@ -42,10 +42,13 @@ func NewDevice(labels map[string]string) Device {
 	slices.SortFunc(pairs, func(a, b Label) int { return cmp.Compare(a.Name, b.Name) })
 	var b strings.Builder
 	for _, l := range pairs {
-		b.WriteString(l.Name + separator + l.Value + separator)
+		b.WriteString(withoutSeparator(l.Name) + separator + withoutSeparator(l.Value) + separator)
 	}
 	return b.String()
 }
+
+// withoutSeparator puts another byte that UTF-8 lacks in its place, so that a bad label stays one bad label.
+func withoutSeparator(text string) string { return strings.ReplaceAll(text, separator, "\xfe") }
 
 // Labels yields a device's labels in name order.
 func Labels(d Device) func(yield func(name, value string) bool) {
