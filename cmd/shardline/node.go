@@ -76,7 +76,7 @@ func (c *nodeCommand) Run(ctx context.Context) error {
 		Memory: int64(c.Memory), Cache: int64(c.Cache), DiskReserve: int64(c.DiskReserve), Cores: int(c.Cores), DeadAfter: c.DeadAfter, SlowQuery: c.SlowQuery,
 		Strings: c.Strings, Version: buildVersion(), Log: slog.New(handler),
 	})
-	if errors.Is(err, node.ErrRemoved) {
+	if errors.Is(err, node.ErrRemoved) || errors.Is(err, server.ErrReplaced) {
 		return removedError{err}
 	}
 	return err

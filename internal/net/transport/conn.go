@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"net"
 	"sync"
@@ -18,6 +19,8 @@ type conn struct {
 	secure *tls.Conn // nil with no secret
 	spool  spool
 	sent   *atomic.Int64
+	life   context.Context // ends with close
+	end    context.CancelFunc
 }
 
 // spool lies under TLS and collects its records. A write that TLS has begun cannot be interrupted, so it must
@@ -49,6 +52,7 @@ func (s *spool) swap(room []byte) (records []byte) {
 func (t *Transport) newConn(plain net.Conn, secure func(net.Conn, *tls.Config) *tls.Conn) *conn {
 	plain = socket.Wrap(plain)
 	c := &conn{socket: plain, spool: spool{Conn: plain}, sent: &t.sent}
+	c.life, c.end = context.WithCancel(context.Background())
 	if t.tls == nil {
 		c.r = bufio.NewReader(plain)
 	} else {
@@ -59,7 +63,10 @@ func (t *Transport) newConn(plain net.Conn, secure func(net.Conn, *tls.Config) *
 }
 
 // close skips TLS's farewell, which could block. Frames show by their size whether they are whole.
-func (c *conn) close() { _ = c.socket.Close() }
+func (c *conn) close() {
+	_ = c.socket.Close()
+	c.end()
+}
 
 // burst is the bytes of one write to the socket.
 type burst struct {

@@ -20,6 +20,9 @@ import (
 // with zeros for the lobby. The answer is an empty frame, or one named refused that holds a cluster.Error.
 // Two nodes talk if their ranges of cluster versions overlap. Every release must keep this much, so that it can
 // tell another why they cannot.
+//
+// Between members that both know cluster.Release5, the answer holds an introduction, and so does one more frame from
+// the caller. Each side then hangs up unless its roster admits the other.
 const (
 	protocolFamily = "shardline/"
 	protocol       = protocolFamily + "3"
@@ -72,6 +75,7 @@ type greeting struct {
 type endpoint struct {
 	addr string
 	route
+	caller *Network // nil for the lobby
 }
 
 // dial returns a connection for calls, or for a lane, that the right node has accepted.
@@ -82,14 +86,22 @@ func (t *Transport) dial(ctx context.Context, to endpoint, lane string) (*conn, 
 	}
 	c := t.newConn(socket, tls.Client)
 	defer context.AfterFunc(ctx, c.close)()
-	if err := c.greet(greeting{to.route, t.versions(), lane}); err != nil {
+	said, err := c.greet(greeting{to.route, t.versions(), lane})
+	if err == nil && to.caller != nil {
+		err = to.caller.meetCalled(c, to.to, said, lane)
+	}
+	if err == nil {
+		err = c.socket.SetDeadline(time.Time{})
+	}
+	if err != nil {
 		c.close()
 		return nil, fmt.Errorf("connect to %s: %v", to.addr, err)
 	}
 	return c, nil
 }
 
-func (c *conn) greet(g greeting) (err error) {
+// greet returns the body of the answer.
+func (c *conn) greet(g greeting) (body []byte, err error) {
 	_ = c.socket.SetDeadline(time.Now().Add(greetingTimeout))
 	if c.secure != nil {
 		err = c.secure.Handshake()
@@ -98,17 +110,16 @@ func (c *conn) greet(g greeting) (err error) {
 		err = c.write(burst{head: g.encode()})
 	}
 	var name string
-	var body []byte
 	if err == nil {
-		name, body, err = readFrame(c.r, maxGreetingBytes)
+		name, body, err = readFrame(c.r, maxIntroductionBytes)
 	}
 	if err != nil {
-		return fmt.Errorf("%w; is that a node's --listen address, with the same secret, and a release that speaks %s?", err, protocol)
+		return nil, fmt.Errorf("%w; is that a node's --listen address, with the same secret, and a release that speaks %s?", err, protocol)
 	}
 	if name != "" {
-		return decodeRefusal(body)
+		return nil, decodeRefusal(body)
 	}
-	return c.socket.SetDeadline(time.Time{})
+	return body, nil
 }
 
 // answerGreeting returns the refusal, if there is one.

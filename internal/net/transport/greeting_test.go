@@ -28,7 +28,7 @@ func TestReleasesTalkIfTheirVersionsOverlap(t *testing.T) {
 			t.Fatal(err)
 		}
 		caller := tr.newConn(socket, nil)
-		err = caller.greet(greeting{versions: c.caller})
+		_, err = caller.greet(greeting{versions: c.caller})
 		caller.close()
 		if (err == nil) != c.talks || err != nil && !strings.Contains(err.Error(), errVersion.Error()) {
 			t.Errorf("%s: got %v", name, err)

@@ -12,6 +12,8 @@ const (
 	// A full queue drops new messages. An empty one takes a message of any size.
 	laneBytes    = 64 << 20
 	laneMessages = 4096
+
+	movePause = 100 * time.Millisecond
 )
 
 type laneKey struct {
@@ -113,7 +115,10 @@ func (n *Network) connect(ctx context.Context, hungUp func(), l *lane) (func([][
 	if err != nil {
 		return nil, err
 	}
+	dialled := make(chan struct{})
+	go n.awaitMove(peer, dialled, hungUp)
 	c, err := n.t.dial(ctx, peer, l.name)
+	close(dialled)
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +128,18 @@ func (n *Network) connect(ctx context.Context, hungUp func(), l *lane) (func([][
 		hungUp()
 	}()
 	return c.writeMessages, nil
+}
+
+// awaitMove ends a dial when the node gets another address. A hung process's kernel accepts, and keeps a greeting waiting.
+func (n *Network) awaitMove(peer endpoint, dialled <-chan struct{}, moved func()) {
+	for n.addr(peer.to) == peer.addr {
+		select {
+		case <-dialled:
+			return
+		case <-time.After(movePause):
+		}
+	}
+	moved()
 }
 
 // writeMessages joins small messages in one write.

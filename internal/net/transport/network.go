@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
@@ -19,6 +20,7 @@ type Network struct {
 	self      cluster.NodeID
 	clusterID uint64
 	addr      Directory
+	roster    *roster.Roster
 	ctx       context.Context // ends with Close
 	cancel    context.CancelFunc
 	methods   registry[rpc.Handler]
@@ -30,9 +32,9 @@ type Network struct {
 
 var errClosed = cluster.Errorf(cluster.Unavailable, "the node is not running")
 
-// Open makes the Transport answer as a node, in place of any earlier Network.
-func (t *Transport) Open(clusterID uint64, self cluster.NodeID, addr Directory) *Network {
-	n := &Network{t: t, self: self, clusterID: clusterID, addr: addr, lanes: map[laneKey]*lane{}}
+// Open makes the Transport answer as a node, in place of any earlier Network. It talks with the processes that runs admits.
+func (t *Transport) Open(clusterID uint64, self cluster.NodeID, addr Directory, runs *roster.Roster) *Network {
+	n := &Network{t: t, self: self, clusterID: clusterID, addr: addr, roster: runs, lanes: map[laneKey]*lane{}}
 	n.ctx, n.cancel = context.WithCancel(t.ctx)
 	t.network.Store(n)
 	return n
@@ -103,7 +105,7 @@ func (n *Network) endpoint(to cluster.NodeID) (endpoint, error) {
 	if addr == "" {
 		return endpoint{}, cluster.Errorf(cluster.Unavailable, "the node with ID %d has no known address", to)
 	}
-	return endpoint{addr, route{n.clusterID, n.self, to}}, nil
+	return endpoint{addr, route{n.clusterID, n.self, to}, n}, nil
 }
 
 // admit checks that a connection is meant for this node. n is nil while no node runs.

@@ -176,6 +176,9 @@ func (t *Transport) welcome(c *conn) (ctx context.Context, read func(), err erro
 	if g.lane != "" {
 		read = func() { n.serveLane(c, g.from, g.lane) }
 	}
+	if err == nil && methods != &t.lobby {
+		return ctx, read, n.meetCaller(c, g)
+	}
 	return ctx, read, c.answerGreeting(err)
 }
 

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/replication/control"
 )
 
@@ -24,7 +26,7 @@ func (l *lobby) find(ctx context.Context) (membership, error) {
 		l.mu.Lock()
 		lead := l.lead
 		l.mu.Unlock()
-		var failure error
+		var failure, refusal error
 		for g := range l.greetAll(ctx, false, lead) {
 			if g.err == nil && g.topology != nil {
 				g.err = l.join(ctx, g.addr, g.topology)
@@ -32,12 +34,17 @@ func (l *lobby) find(ctx context.Context) (membership, error) {
 					break
 				}
 			}
-			if g.err != nil {
+			if errors.Is(g.err, errWrongDirectory) {
+				refusal = g.err
+			} else if g.err != nil {
 				failure = g.err
 			}
 		}
 		if l.member.Load() != nil {
 			break
+		}
+		if refusal != nil {
+			return membership{}, refusal
 		}
 		if time.Since(logged) > waitLogPause {
 			logged = time.Now()
@@ -59,33 +66,54 @@ func (l *lobby) join(ctx context.Context, addr string, t *cluster.Topology) erro
 		return nil
 	}
 	if id, first, err := control.LoadTopology(vfs.Default, l.path(planFile)); err == nil && first.ClusterID == t.ClusterID {
-		l.member.Store(&membership{id: id, topology: first, create: true})
-		return nil
+		return l.become(membership{id: id, topology: first, create: true})
 	}
-	known, ok := t.Named(l.self.Name)
+	id, err := l.found.member(t, l.cfg.Name, l.self.Addr)
+	if err != nil {
+		return err
+	}
+	if id == 0 {
+		return l.joinAsNew(ctx, addr, t)
+	}
+	// The topology is slow to learn that a member has moved and left this address free.
+	if l.cfg.Name == "" && l.found.runs == nil {
+		if at := l.inquire(ctx, t, id, roster.Run{}).holder; at != "" {
+			return fmt.Errorf("%s has moved from this address to %s", t.Name(id), at)
+		}
+	}
+	return l.become(membership{id: id, topology: t})
+}
+
+// joinAsNew has the member at addr add this process. Two that ask under one name get one ID, and only one keeps it.
+func (l *lobby) joinAsNew(ctx context.Context, addr string, t *cluster.Topology) error {
+	self := l.self
+	self.Name = freeName(t, self.Name)
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	w, err := methodJoin.Call(ctx, l.transport.At(addr), 0, &self)
+	if err == nil {
+		t, err = cluster.DecodeTopology(w.Topology)
+	}
+	if err != nil {
+		return fmt.Errorf("join through %s: %w", addr, err)
+	}
+	known, ok := t.Named(self.Name)
 	if !ok {
-		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-		defer cancel()
-		w, err := methodJoin.Call(ctx, l.transport.At(addr), 0, &l.self)
-		if err == nil {
-			t, err = cluster.DecodeTopology(w.Topology)
-		}
-		if err != nil {
-			return fmt.Errorf("join through %s: %w", addr, err)
-		}
-		known, ok = t.Named(l.self.Name)
-		if !ok {
-			return fmt.Errorf("%s was removed as it joined", l.self.Name)
+		return fmt.Errorf("%s was removed as it joined", self.Name)
+	}
+	if l.cfg.Name == "" && known.Addr != self.Addr {
+		return fmt.Errorf("another node, at %s, has the name %s", known.Addr, known.Name)
+	}
+	return l.become(membership{id: known.ID, topology: t})
+}
+
+// freeName numbers a name that a member has, as one does that began at the same address.
+func freeName(t *cluster.Topology, base string) string {
+	for name, n := base, 2; ; name, n = fmt.Sprint(base, "-", n), n+1 {
+		if _, taken := t.Named(name); !taken {
+			return name
 		}
 	}
-	// This process takes the place of a node that lost its disk. Two with one ID could vote twice.
-	if known.Addr != l.self.Addr {
-		if g := l.greet(ctx, known.Addr, false); g.err == nil && g.Name == l.self.Name && g.ClusterID == t.ClusterID {
-			return fmt.Errorf("another node, at %s, has the name %s", known.Addr, known.Name)
-		}
-	}
-	l.member.Store(&membership{id: known.ID, topology: t})
-	return nil
 }
 
 // admit adds a new node to this node's cluster.

@@ -1,23 +1,21 @@
 package server
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io/fs"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/node"
-	"github.com/shardline/shardline/internal/replication/control"
 )
 
 const (
@@ -31,6 +29,8 @@ const (
 // that the control group cannot find itself.
 type lobby struct {
 	*server
+	process  uint64 // tells this one from all others
+	found    belongings
 	wake     sched.Signal
 	member   atomic.Pointer[membership] // nil until the process has a cluster
 	creating sync.Mutex                 // held by a creation that this process leads
@@ -48,6 +48,8 @@ type membership struct {
 	id       cluster.NodeID
 	topology *cluster.Topology
 	create   bool
+	saved    bool // topology is the directory's own
+	runs     *roster.Roster
 }
 
 type visit struct {
@@ -58,15 +60,18 @@ type visit struct {
 func (v visit) recent() bool { return time.Since(v.at) < helloLife }
 
 func newLobby(s *server) (*lobby, error) {
-	l := &lobby{server: s, wake: sched.NewSignal(), waiting: map[string]visit{}, moved: map[cluster.NodeID]visit{}}
-	id, t, err := control.LoadTopology(vfs.Default, l.path(control.TopologyFile))
-	if err == nil {
-		if other, ok := t.Named(s.self.Name); ok && other.ID != id && t.Node(id).State != cluster.Removed {
-			return nil, errors.New(s.cfg.Dir + " holds the data of " + t.Node(id).Name + ", not of " + other.Name)
-		}
-		l.member.Store(&membership{id: id, topology: t})
-	} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, control.ErrDamaged) {
+	l := &lobby{
+		server: s, process: rand.Uint64() | 1, wake: sched.NewSignal(), waiting: map[string]visit{}, moved: map[cluster.NodeID]visit{},
+	}
+	err := l.found.read(s.cfg.Dir)
+	if err == nil && l.found.topology != nil {
+		err = l.become(membership{id: l.found.id, topology: l.found.topology, saved: true})
+	}
+	if err != nil {
 		return nil, err
+	}
+	if l.found.damage != nil {
+		s.cfg.Log.Warn("asking the seeds in place of a damaged file", "error", l.found.damage)
 	}
 	methodHello.Handle(s.transport, l.hello)
 	methodJoin.Handle(s.transport, l.admit)
@@ -103,13 +108,24 @@ func (l *lobby) address(id cluster.NodeID) string {
 
 func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
 	t := l.topology()
-	w := &welcome{Name: l.self.Name, ClusterID: t.ClusterID}
+	w := &welcome{Name: l.self.Name, ClusterID: t.ClusterID, Process: l.process}
+	if m := l.member.Load(); m != nil {
+		w.Name = m.topology.Node(m.id).Name
+		if m.runs.Highest(m.id).Process == l.process {
+			w.ID = m.id
+		}
+		if h.ClusterID == m.topology.ClusterID {
+			m.runs.Learn(h.Run)
+			w.Highest = m.runs.Highest(cmp.Or(h.About, h.Node.ID))
+		}
+	}
 	if (h.ClusterID == 0 || h.ClusterID == t.ClusterID) && t.Version > h.Version {
 		w.Topology = t.Encode()
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch {
+	case h.About != 0, h.Run.Node != 0 && w.Highest.Outranks(h.Run): // the caller is not, or no longer, the member
 	case t.ClusterID == 0 && h.ClusterID == 0:
 		l.waiting[h.Node.Name] = visit{h.Node, time.Now()}
 	case t.ClusterID == 0:
@@ -150,11 +166,19 @@ type greeting struct {
 }
 
 func (l *lobby) greet(ctx context.Context, addr string, roll bool) greeting {
+	return l.say(ctx, addr, l.ownHello(roll))
+}
+
+func (l *lobby) ownHello(roll bool) *hello {
 	t := l.topology()
 	h := &hello{Node: l.self, ClusterID: t.ClusterID, Version: t.Version, Roll: roll}
 	if m := l.member.Load(); m != nil {
-		h.Node.ID = m.id
+		h.Node.ID, h.Run = m.id, m.runs.Own()
 	}
+	return h
+}
+
+func (l *lobby) say(ctx context.Context, addr string, h *hello) greeting {
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	w, err := methodHello.Call(ctx, l.transport.At(addr), 0, h)
@@ -168,10 +192,14 @@ func (l *lobby) greet(ctx context.Context, addr string, roll bool) greeting {
 // greetAll says hello to the seeds, and yields the outcomes as they come.
 func (l *lobby) greetAll(ctx context.Context, roll bool, more ...string) iter.Seq[greeting] {
 	addrs := slices.DeleteFunc(slices.Concat(l.cfg.Seeds, more), func(a string) bool { return a == "" || a == l.self.Addr })
+	return l.sayToAll(ctx, addrs, l.ownHello(roll))
+}
+
+func (l *lobby) sayToAll(ctx context.Context, addrs []string, h *hello) iter.Seq[greeting] {
 	return func(yield func(greeting) bool) {
 		outcomes := make(chan greeting, len(addrs))
 		for _, addr := range addrs {
-			go func() { outcomes <- l.greet(ctx, addr, roll) }()
+			go func() { outcomes <- l.say(ctx, addr, h) }()
 		}
 		for range addrs {
 			if !yield(<-outcomes) {
@@ -183,14 +211,15 @@ func (l *lobby) greetAll(ctx context.Context, roll bool, more ...string) iter.Se
 
 // stayInTouch says hello to the seeds whenever the node cannot reach the control group, or has moved.
 func (l *lobby) stayInTouch(ctx context.Context, n *node.Node) {
-	id := l.member.Load().id
+	own := l.member.Load()
 	l.forgetPlan()
 	for pause := l.firstPause(); ; pause = min(pause*3/2, maxHelloPause) {
-		if t := n.Control.Topology(); !n.Control.InContact() || t.Node(id).Addr != l.self.Addr {
+		if t := n.Control.Topology(); !n.Control.InContact() || t.Node(own.id).Addr != l.self.Addr {
 			for g := range l.greetAll(ctx, false) {
 				if g.err != nil || g.ClusterID != t.ClusterID {
 					continue
 				}
+				own.runs.Learn(g.Highest)
 				if g.topology != nil {
 					n.Control.Learn(g.topology)
 				}

@@ -2,11 +2,13 @@ package server
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/net/rpc"
 )
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false -unexported
 //msgp:vartuple hello welcome plan
+//msgp:replace cluster.NodeID with:uint32
 
 // encodedTopology is a cluster.Topology with the fields that this release does not know.
 type encodedTopology []byte
@@ -24,7 +26,9 @@ type hello struct {
 	Node      cluster.Node // with no ID if it has no cluster
 	ClusterID uint64
 	Version   uint64
-	Roll      bool // asks who is waiting
+	Roll      bool           // asks who is waiting
+	Run       roster.Run     // the caller's, if it has one
+	About     cluster.NodeID // the member whose place the caller may take
 }
 
 // welcome is a process's answer to hello.
@@ -34,6 +38,9 @@ type welcome struct {
 	Topology  encodedTopology // if it is newer than the caller's
 	Moved     []cluster.Node  // replicas of the control group that are not where the topology says
 	Waiting   []cluster.Node  // those that said hello lately, and have no cluster
+	Process   uint64          // random, and zero from a release that has no runs
+	ID        cluster.NodeID  // the member whose place it has
+	Highest   roster.Run      // of the member that the caller is, or asks about
 }
 
 // plan is the first topology of a cluster that may come to exist.

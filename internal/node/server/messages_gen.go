@@ -38,8 +38,8 @@ func (z encodedTopology) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 6
+	o = append(o, 0x96)
 	o, err = z.Node.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Node")
@@ -48,6 +48,12 @@ func (z *hello) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o = msgp.AppendUint64(o, z.Version)
 	o = msgp.AppendBool(o, z.Roll)
+	o, err = z.Run.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Run")
+		return
+	}
+	o = msgp.AppendUint32(o, uint32(z.About))
 	return
 }
 
@@ -92,6 +98,26 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		bts, err = z.Run.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Run")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0002 uint32
+			zb0002, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "About")
+				return
+			}
+			z.About = cluster.NodeID(zb0002)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -106,7 +132,7 @@ func (z *hello) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *hello) Msgsize() (s int) {
-	s = 1 + z.Node.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize
+	s = 1 + z.Node.Msgsize() + msgp.Uint64Size + msgp.Uint64Size + msgp.BoolSize + z.Run.Msgsize() + msgp.Uint32Size
 	return
 }
 
@@ -170,8 +196,8 @@ func (z *plan) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
+	// array header, size 8
+	o = append(o, 0x98)
 	o = msgp.AppendString(o, z.Name)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	o = msgp.AppendBytes(o, []byte(z.Topology))
@@ -190,6 +216,13 @@ func (z *welcome) MarshalMsg(b []byte) (o []byte, err error) {
 			err = msgp.WrapError(err, "Waiting", za0002)
 			return
 		}
+	}
+	o = msgp.AppendUint64(o, z.Process)
+	o = msgp.AppendUint32(o, uint32(z.ID))
+	o, err = z.Highest.MarshalMsg(o)
+	if err != nil {
+		err = msgp.WrapError(err, "Highest")
+		return
 	}
 	return
 }
@@ -273,6 +306,34 @@ func (z *welcome) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Process, bts, err = msgp.ReadUint64Bytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Process")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		{
+			var zb0005 uint32
+			zb0005, bts, err = msgp.ReadUint32Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "ID")
+				return
+			}
+			z.ID = cluster.NodeID(zb0005)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		bts, err = z.Highest.UnmarshalMsg(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Highest")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -295,5 +356,6 @@ func (z *welcome) Msgsize() (s int) {
 	for za0002 := range z.Waiting {
 		s += z.Waiting[za0002].Msgsize()
 	}
+	s += msgp.Uint64Size + msgp.Uint32Size + z.Highest.Msgsize()
 	return
 }

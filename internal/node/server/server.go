@@ -43,7 +43,7 @@ type server struct {
 	started     context.CancelFunc
 }
 
-// Run serves until ctx ends, or until the node is removed, deadlocks or cannot be opened.
+// Run serves until ctx ends, or until the node is removed or replaced, deadlocks or cannot be opened.
 func Run(ctx context.Context, cfg Config) error {
 	self, err := cfg.complete()
 	if err != nil {
@@ -77,6 +77,7 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	defer s.lobby.close()
 	s.refuse("this node is waiting for its cluster; `shardline create` makes a new one")
 	s.web, err = s.serveHTTP()
 	if err != nil {
@@ -152,8 +153,13 @@ func (s *server) keepRunning(ctx context.Context) error {
 		}
 		opened, err := s.runNode(ctx, m)
 		hasRun = hasRun || opened
+		if errors.Is(err, errOutranked) && ctx.Err() == nil {
+			s.refuse("this node is finding out whether another process has its place")
+			continue
+		}
 		diskFull := durable.NoSpace(err)
-		if ctx.Err() != nil || errors.Is(err, node.ErrRemoved) || errors.Is(err, node.ErrWrongRelease) || !hasRun && !diskFull {
+		final := errors.Is(err, node.ErrRemoved) || errors.Is(err, ErrReplaced) || errors.Is(err, node.ErrWrongRelease)
+		if ctx.Err() != nil || final || !hasRun && !diskFull {
 			return err
 		}
 		if diskFull {
@@ -180,7 +186,11 @@ func (s *server) diskWorks() bool {
 
 func (s *server) runNode(ctx context.Context, m membership) (opened bool, err error) {
 	s.transport.Require(m.topology.InUse())
-	network := s.transport.Open(m.topology.ClusterID, m.id, s.lobby.address)
+	outranked, err := s.lobby.takePlace(ctx, m)
+	if err != nil {
+		return false, err
+	}
+	network := s.transport.Open(m.topology.ClusterID, m.id, s.lobby.address, m.runs)
 	defer network.Close()
 	metrics := s.newMetrics()
 	n, err := node.Open(node.Config{
@@ -196,7 +206,7 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	}
 	s.node.Store(n)
 	defer func() {
-		s.lobby.member.Store(&membership{id: m.id, topology: n.Control.Topology()})
+		s.lobby.member.Store(&membership{id: m.id, topology: n.Control.Topology(), saved: true, runs: m.runs})
 		s.node.Store(nil)
 	}()
 	s.serve(n, metrics)
@@ -207,5 +217,5 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	go s.lobby.stayInTouch(ctx, n)
 	go s.keepBallast(ctx, n)
 	go s.follow(ctx, n, m.id)
-	return true, n.Run(ctx)
+	return true, s.lobby.holdPlace(ctx, n, outranked)
 }

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
+	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,13 +38,10 @@ func SaveTopology(fs vfs.FS, path string, self cluster.NodeID, t *cluster.Topolo
 
 // LoadTopology reads what SaveTopology wrote.
 func LoadTopology(fs vfs.FS, path string) (cluster.NodeID, *cluster.Topology, error) {
-	f, err := fs.Open(path)
-	if err != nil {
-		return 0, nil, err
-	}
-	defer f.Close()
-	data, err := io.ReadAll(f)
-	if err != nil {
+	data, err := durable.ReadFile(fs, path)
+	if errors.Is(err, syscall.EIO) {
+		return 0, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
 		return 0, nil, err
 	}
 	end := len(data) - 8

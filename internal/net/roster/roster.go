@@ -1,0 +1,204 @@
+// Package roster sees to it that one process at a time speaks for a member. A node talks only with the highest run
+// that it knows of each member, and hangs up on the others before it says a word to that one. docs/members.md
+// argues why that is enough.
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Config is what a Roster runs on. Its functions are called with no lock held, unless they say otherwise.
+type Config struct {
+	// Save durably replaces the directory's Record.
+	Save func(*Record) error
+	// Fellows returns the members that share a group with both this node and another.
+	Fellows func(cluster.NodeID) []cluster.NodeID
+	// Met is told of each run that is admitted.
+	Met func(Run)
+}
+
+// Roster is the highest known run of each member, and the connections with it.
+type Roster struct {
+	cfg       Config
+	clusterID uint64
+	saving    sync.Mutex // before mu
+
+	mu        sync.Mutex
+	own       Run
+	outranked chan struct{} // closed once a higher run than own is known
+	members   map[cluster.NodeID]*member
+	changes   uint64 // counts the runs that were learned
+	saved     uint64 // how many of those the disk has
+	due       bool   // a save is planned
+	closed    bool
+}
+
+type member struct {
+	highest Run
+	change  uint64 // that brought highest
+	talks   map[*talk]bool
+}
+
+// talk is a connection.
+type talk struct {
+	hangUp   func()
+	nameless bool // it is with a release that has no runs
+}
+
+// New returns the Roster of a process that has yet to Begin a run.
+func New(cfg Config, saved *Record) *Roster {
+	r := &Roster{cfg: cfg, clusterID: saved.ClusterID, own: saved.Own, members: map[cluster.NodeID]*member{}}
+	for _, run := range saved.Highest {
+		r.member(run.Node).highest = run
+	}
+	return r
+}
+
+// member needs r.mu.
+func (r *Roster) member(id cluster.NodeID) *member {
+	if r.members[id] == nil {
+		r.members[id] = &member{talks: map[*talk]bool{}}
+	}
+	return r.members[id]
+}
+
+// Begin makes run the process's own, and saves it. The channel is closed once a higher run of the member is known.
+// The node must open after this, so that its replicas find out what any other run has promised.
+func (r *Roster) Begin(run Run) (outranked <-chan struct{}, err error) {
+	r.mu.Lock()
+	for _, m := range r.members {
+		m.hangUp()
+	}
+	r.own, r.outranked = run, make(chan struct{})
+	r.changes++
+	outranked = r.outranked
+	r.learn(run)
+	r.checkOwn()
+	r.mu.Unlock()
+	return outranked, r.Save()
+}
+
+// Own returns the directory's latest run.
+func (r *Roster) Own() Run {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.own
+}
+
+// Highest returns the highest known run of a member, or zero.
+func (r *Roster) Highest(id cluster.NodeID) Run {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if m := r.members[id]; m != nil {
+		return m.highest
+	}
+	return Run{}
+}
+
+// Learn takes in runs of this cluster's members, and hangs up on those that they outrank.
+func (r *Roster) Learn(runs ...Run) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, run := range runs {
+		r.learn(run)
+	}
+}
+
+// learn needs r.mu.
+func (r *Roster) learn(run Run) {
+	if run.Node == 0 {
+		return
+	}
+	m := r.member(run.Node)
+	if !run.Outranks(m.highest) {
+		return
+	}
+	m.hangUp()
+	r.changes++
+	m.highest, m.change = run, r.changes
+	r.checkOwn()
+	r.saveSoon()
+}
+
+// checkOwn silences a process that has lost its place. It needs r.mu.
+func (r *Roster) checkOwn() {
+	if r.outranked != nil && r.member(r.own.Node).highest.Outranks(r.own) {
+		close(r.outranked)
+		r.outranked = nil
+		for _, m := range r.members {
+			m.hangUp()
+		}
+	}
+}
+
+func (m *member) hangUp() {
+	for t := range m.talks {
+		t.hangUp()
+	}
+	clear(m.talks)
+}
+
+// Introduce returns what this process tells a member on a new connection. It includes the runs of their fellows: a node
+// whose disk is old or empty has forgotten which are fenced.
+func (r *Roster) Introduce(to cluster.NodeID) []byte {
+	in := introduction{Own: r.Own()}
+	for _, id := range append(r.cfg.Fellows(to), to) {
+		if run := r.Highest(id); run.Node != 0 {
+			in.Highest = append(in.Highest, run)
+		}
+	}
+	data, _ := in.MarshalMsg(nil) // the generated code cannot fail
+	return data
+}
+
+// Admit decides on a connection with a member, from what its Introduce returned. That is empty from an older release.
+// hangUp must close the connection, and not block. The caller must call leave once the connection has ended.
+func (r *Roster) Admit(id cluster.NodeID, said []byte, hangUp func()) (leave func(), err error) {
+	var in introduction
+	if len(said) > 0 {
+		if err := decode(said, &in); err != nil {
+			return nil, err
+		}
+		if in.Own.Node != id {
+			return nil, fmt.Errorf("the node with ID %d introduced itself with the ID %d", id, in.Own.Node)
+		}
+	}
+	t := &talk{hangUp: hangUp, nameless: len(said) == 0}
+	if err := r.enter(id, in, t); err != nil {
+		return nil, err
+	}
+	if !t.nameless {
+		r.cfg.Met(in.Own)
+	}
+	return func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		delete(r.members[id].talks, t)
+	}, nil
+}
+
+func (r *Roster) enter(id cluster.NodeID, in introduction, t *talk) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, run := range append(in.Highest, in.Own) {
+		r.learn(run)
+	}
+	m := r.member(id)
+	named := slices.ContainsFunc(slices.Collect(maps.Keys(m.talks)), func(t *talk) bool { return !t.nameless })
+	switch {
+	case r.outranked == nil:
+		return errors.New("this process does not have its member's place")
+	case t.nameless && named, !t.nameless && in.Own != m.highest:
+		return fmt.Errorf("the process at %s has taken the place of the node with ID %d", m.highest.Addr, id)
+	case !t.nameless && !named:
+		m.hangUp()
+	}
+	m.talks[t] = true
+	return nil
+}

@@ -1,0 +1,97 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
+)
+
+// errWrongDirectory is wrapped by the errors that waiting does not mend.
+var errWrongDirectory = errors.New("give this node its own directory, or an empty one")
+
+// belongings is what a directory said of its owner when the process started.
+type belongings struct {
+	dir      string
+	id       cluster.NodeID
+	topology *cluster.Topology // nil if the file is missing or damaged
+	damage   error             // of that file
+	runs     *roster.Record    // nil if the file is missing or damaged, or is all that is left
+	hasLog   bool
+}
+
+func (b *belongings) read(dir string) (err error) {
+	b.dir = dir
+	b.id, b.topology, err = control.LoadTopology(vfs.Default, filepath.Join(dir, control.TopologyFile))
+	if errors.Is(err, control.ErrDamaged) {
+		b.damage = err
+	} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	log, err := os.ReadDir(filepath.Join(dir, node.LogDir))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	b.hasLog = len(log) > 0
+	if b.topology == nil && b.damage == nil && !b.hasLog {
+		return nil
+	}
+	b.runs, err = roster.Read(vfs.Default, filepath.Join(dir, roster.File))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, roster.ErrDamaged) {
+		return nil
+	}
+	return err
+}
+
+// member returns the ID in t of a directory that has no topology, or zero if it should join as a new member. name is
+// what the operator gave, if anything.
+func (b *belongings) member(t *cluster.Topology, name, addr string) (cluster.NodeID, error) {
+	if b.runs != nil {
+		if b.runs.ClusterID != t.ClusterID {
+			return 0, fmt.Errorf("%s has data of cluster %x, and the seeds are in cluster %x; %w", b.dir, b.runs.ClusterID, t.ClusterID, errWrongDirectory)
+		}
+		if id := b.runs.Own.Node; int(id) > len(t.Nodes) {
+			return 0, fmt.Errorf("the seed has yet to hear of the node with ID %d", id)
+		}
+		return b.runs.Own.Node, nil
+	}
+	if b.hasLog && b.damage == nil {
+		return 0, fmt.Errorf("%s has a log, but no file that says whose it is; %w", b.dir, errWrongDirectory)
+	}
+	known, _ := t.Named(name)
+	if name == "" {
+		known = namelessAt(t, addr)
+	}
+	if known.ID == 0 && b.hasLog {
+		return 0, fmt.Errorf("%w, and no member has this node's name or address: pass its name as --name, or %w", b.damage, errWrongDirectory)
+	}
+	return known.ID, nil
+}
+
+// namelessAt returns the member that is at addr, if it was named for an address. A dead one may share it with a later one.
+func namelessAt(t *cluster.Topology, addr string) (found cluster.Node) {
+	for _, n := range t.Nodes {
+		_, _, err := net.SplitHostPort(n.Name)
+		if err == nil && n.Addr == addr && n.State != cluster.Removed && (found.ID == 0 || found.State == cluster.Dead) {
+			found = n
+		}
+	}
+	return found
+}
+
+// record returns the directory's runs, if they are those of the given member.
+func (b *belongings) record(clusterID uint64, id cluster.NodeID) *roster.Record {
+	if b.runs != nil && b.runs.ClusterID == clusterID && b.runs.Own.Node == id {
+		return b.runs
+	}
+	return &roster.Record{ClusterID: clusterID}
+}

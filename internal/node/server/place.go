@@ -1,0 +1,176 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
+	"github.com/shardline/shardline/internal/node"
+)
+
+// ErrReplaced is wrapped by what Run returns when another process is this one's member.
+var ErrReplaced = errors.New("only one process may run as a member, so this one stops; to add it as a new node, give it an empty directory and another name")
+
+// errOutranked closes a node, so that the process can choose a higher run or find that it may not.
+var errOutranked = errors.New("a higher run of this member is known")
+
+// become gives the process its membership. It has yet to take that member's place.
+func (l *lobby) become(m membership) error {
+	own := m.topology.Node(m.id)
+	if other, ok := m.topology.Named(l.cfg.Name); ok && other.ID != m.id && own.State != cluster.Removed {
+		return fmt.Errorf("%s holds the data of %s, not of %s; %w", l.cfg.Dir, own.Name, other.Name, errWrongDirectory)
+	}
+	m.runs = roster.New(roster.Config{
+		Save:    func(r *roster.Record) error { return roster.Write(vfs.Default, l.path(roster.File), r) },
+		Fellows: func(peer cluster.NodeID) []cluster.NodeID { return fellows(l.topology(), m.id, peer) },
+		Met: func(run roster.Run) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.noteAddress(l.topology(), cluster.Node{ID: run.Node, Addr: run.Addr})
+		},
+	}, l.found.record(m.topology.ClusterID, m.id))
+	l.member.Store(&m)
+	return nil
+}
+
+func (l *lobby) close() {
+	if m := l.member.Load(); m != nil {
+		m.runs.Close()
+	}
+}
+
+// fellows returns the members of the groups that have both a and b.
+func fellows(t *cluster.Topology, a, b cluster.NodeID) (ids []cluster.NodeID) {
+	for _, g := range t.GroupIDs() {
+		if members := t.Group(g).Members(); slices.Contains(members, a) && slices.Contains(members, b) {
+			ids = append(ids, members...)
+		}
+	}
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// takePlace begins a run, unless another process has the member's place. It waits for nobody for long: what it fails to
+// find out, the first peer that knows will tell, before the node has voted.
+func (l *lobby) takePlace(ctx context.Context, m membership) (outranked <-chan struct{}, err error) {
+	self := roster.Run{Node: m.id, Addr: l.self.Addr, Process: l.process}
+	last, highest, entry := m.runs.Own(), m.runs.Highest(m.id), m.topology.Node(m.id)
+	hasRuns := m.topology.Has(cluster.Release5)
+	unranked := last.Node == 0 && (m.create || m.saved && !hasRuns)
+	if unranked { // of two such directories, the one that came later has seen a later topology
+		last = roster.Run{Node: m.id, Moved: int64(m.topology.Version), Addr: entry.Addr}
+	}
+	found := findings{highest: highest}
+	switch {
+	case last.Addr != self.Addr, !hasRuns && !m.create:
+		found = l.inquire(ctx, m.topology, m.id, roster.Higher(last, highest))
+	case !m.create: // a name can lead to two machines
+		found.holder = l.findHolder(ctx, m.topology, m.id, self.Addr)
+	}
+	if found.holder != "" {
+		return nil, fmt.Errorf("another node, at %s, is running as %s: %w", found.holder, entry.Name, ErrReplaced)
+	}
+	// Where an older release has had the place, only the topology tells.
+	if at := found.listed; at == self.Addr && unranked && found.highest.Outranks(last) {
+		last = roster.Run{}
+	} else if at != "" && m.saved && !hasRuns && !slices.Contains([]string{self.Addr, last.Addr, entry.Addr}, at) {
+		return nil, replacedAt(entry.Name, at)
+	}
+	self.Started = time.Now().UnixNano()
+	run, ok := roster.Next(self, last, found.highest)
+	if !ok {
+		m.runs.Learn(found.highest)
+		return nil, replacedAt(entry.Name, found.highest.Addr)
+	}
+	return m.runs.Begin(run)
+}
+
+func replacedAt(name, addr string) error {
+	return fmt.Errorf("another node, at %s, has taken the place of %s: %w", addr, name, ErrReplaced)
+}
+
+// holdPlace runs the node until it ends, or a higher run is known.
+func (l *lobby) holdPlace(ctx context.Context, n *node.Node, outranked <-chan struct{}) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_ = sched.Real.Wait(ctx, outranked, sched.Forever)
+		cancel()
+	}()
+	err := n.Run(ctx)
+	m := l.member.Load()
+	own, highest := m.runs.Own(), m.runs.Highest(m.id)
+	switch {
+	case !highest.Outranks(own):
+		return err
+	case highest.Started > own.Started && n.Control.KnownCut() != nil: // a successor, and not a run that an old disk forgot
+		return replacedAt(m.topology.Name(m.id), highest.Addr)
+	}
+	return errOutranked
+}
+
+// findings is what other processes say of a member.
+type findings struct {
+	highest roster.Run
+	listed  string // its address in the newest topology; empty if no node of the cluster answered
+	holder  string // where another process answers as the member
+}
+
+// inquire asks the seeds and the control group's nodes about a member, and then calls where it may be.
+func (l *lobby) inquire(ctx context.Context, t *cluster.Topology, id cluster.NodeID, highest roster.Run) findings {
+	found, addrs := findings{highest: highest}, slices.Clone(l.cfg.Seeds)
+	for _, n := range t.Control.Members() {
+		addrs = append(addrs, t.Node(n).Addr)
+	}
+	newest, asked := t, append(addrs, t.Node(id).Addr, highest.Addr)
+	for g := range l.askAbout(ctx, t, id, asked) {
+		if found.holder = holderIn(g, t, id); found.holder != "" {
+			return found
+		}
+		if g.topology != nil && g.topology.Version > newest.Version {
+			newest = g.topology
+		}
+		found.highest, found.listed = roster.Higher(found.highest, g.Highest), newest.Node(id).Addr
+	}
+	others := slices.DeleteFunc([]string{found.listed, found.highest.Addr}, func(a string) bool { return slices.Contains(asked, a) })
+	found.holder = l.findHolder(ctx, t, id, others...)
+	return found
+}
+
+// findHolder returns one of addrs at which another process answers as the member, if there is one.
+func (l *lobby) findHolder(ctx context.Context, t *cluster.Topology, id cluster.NodeID, addrs ...string) string {
+	for g := range l.askAbout(ctx, t, id, addrs) {
+		if holder := holderIn(g, t, id); holder != "" {
+			return holder
+		}
+	}
+	return ""
+}
+
+// holderIn returns the address of a process that has answered as the member. An older release tells only its name.
+func holderIn(g greeting, t *cluster.Topology, id cluster.NodeID) string {
+	if g.ID == id || g.Process == 0 && g.Name == t.Node(id).Name {
+		return g.addr
+	}
+	return ""
+}
+
+// askAbout yields the answers of the other processes of the cluster.
+func (l *lobby) askAbout(ctx context.Context, t *cluster.Topology, id cluster.NodeID, addrs []string) iter.Seq[greeting] {
+	addrs = slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(addrs))), func(a string) bool { return a == "" })
+	return func(yield func(greeting) bool) {
+		for g := range l.sayToAll(ctx, addrs, &hello{Node: l.self, ClusterID: t.ClusterID, Version: t.Version, About: id}) {
+			if g.err == nil && g.ClusterID == t.ClusterID && g.Process != l.process && !yield(g) {
+				return
+			}
+		}
+	}
+}
