@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/roster"
 	"github.com/shardline/shardline/internal/net/transport"
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
@@ -33,8 +34,9 @@ func TestSplitStoredData(t *testing.T) {
 	s.check(err)
 	sockets := must(transport.Listen("127.0.0.1:0", "", log))
 	defer sockets.Close()
+	runs := roster.Transient(roster.Run{Node: self, Started: 1})
 	n := must(node.Open(node.Config{
-		Runtime: sched.Real, Net: sockets.Open(topology.ClusterID, self, func(cluster.NodeID) string { return sockets.Addr() }),
+		Runtime: sched.Real, Net: sockets.Open(topology.ClusterID, self, func(cluster.NodeID) string { return sockets.Addr() }, runs),
 		FS: vfs.Default, Dir: dir, Log: log, Metrics: prometheus.NewRegistry(), Topology: topology, Cores: 2,
 		Memory: tuning.Shares{Heads: 64 << 20, Queries: 160 << 20, Copies: 96 << 20}, HomeTuning: home.Tuning{SealAge: time.Second},
 	}))

@@ -60,6 +60,15 @@ func New(cfg Config, saved *Record) *Roster {
 	return r
 }
 
+// Transient returns the Roster of a process that has no directory, and has begun a run.
+func Transient(run Run) *Roster {
+	r := New(Config{
+		Save: func(*Record) error { return nil }, Fellows: func(cluster.NodeID) []cluster.NodeID { return nil }, Met: func(Run) {},
+	}, &Record{})
+	_, _ = r.Begin(run) // only Save could fail
+	return r
+}
+
 // member needs r.mu.
 func (r *Roster) member(id cluster.NodeID) *member {
 	if r.members[id] == nil {
