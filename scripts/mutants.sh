@@ -128,7 +128,7 @@ choose() {
     set -- replication/control/warden.go 'now-audited >= auditEvery' 'now-audited < 0'
     ;;
   bucket-rule)
-    tests=(./internal/model/selector -run 'SendersRule')
+    tests=(./internal/model/retention -run 'SendersRule')
     set -- model/selector/bucket.go '!strings.Contains(m.Value, "/")' '!strings.Contains(m.Value, "//")'
     ;;
   sweep-lease | condemn* | unsettled | draft-* | backup-holes | adopt-*)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"slices"
@@ -18,7 +19,7 @@ type retentionCommand struct {
 	Match  *string `env:"-" placeholder:"SELECTOR" help:"The series that the rule is for (default: all that no other rule matches)."`
 	Keep   string  `env:"-" xor:"change" placeholder:"DURATION" help:"Keep their points this long, such as 90d, or forever."`
 	Delete bool    `env:"-" xor:"change" help:"Delete the rule."`
-	Resume bool    `env:"-" xor:"change" help:"Apply the rules that a restore has suspended."`
+	Resume bool    `env:"-" xor:"change" help:"Apply the rules that a restore has suspended, or an upgrade has left unconfirmed."`
 	Yes    bool    `env:"-" help:"Go ahead even if that deletes stored points."`
 }
 
@@ -59,7 +60,9 @@ func (c *retentionCommand) change() (*admin.RetentionChange, error) {
 }
 
 // confirm says what a change would delete, and fails if that needs a --yes which was not given.
+// It ties the change to the rules under which that was counted.
 func (c *retentionCommand) confirm(ctx context.Context, node *admin.Client, change *admin.RetentionChange) error {
+	change.Basis = ""
 	loss, err := node.PreviewRetention(ctx, change)
 	if refusal, ok := errors.AsType[*admin.Error](err); ok && refusal.Status == http.StatusServiceUnavailable {
 		if !c.Yes {
@@ -68,6 +71,7 @@ func (c *retentionCommand) confirm(ctx context.Context, node *admin.Client, chan
 		fmt.Fprintln(os.Stderr, "The points that this deletes could not be counted:", err)
 		return nil
 	}
+	change.Basis = loss.Basis
 	switch {
 	case err != nil || loss.Points == 0:
 		return err
@@ -78,19 +82,40 @@ func (c *retentionCommand) confirm(ctx context.Context, node *admin.Client, chan
 	return nil
 }
 
+// apply makes a change, if there is one, and counts it again whenever another has come between.
+func (c *retentionCommand) apply(ctx context.Context, node *admin.Client, change *admin.RetentionChange) ([]admin.RetentionRule, error) {
+	for {
+		if change != nil {
+			if err := c.confirm(ctx, node, change); err != nil {
+				return nil, err
+			}
+		}
+		rules, err := node.Retention(ctx, change)
+		if refusal, ok := errors.AsType[*admin.Error](err); !ok || refusal.Status != http.StatusConflict {
+			return rules, err
+		}
+		fmt.Fprintln(os.Stderr, "The rules have changed meanwhile, so this change is counted again.")
+	}
+}
+
+// noteUnconfirmed says if the rules keep more than they list.
+func noteUnconfirmed(w io.Writer, rules []admin.RetentionRule) {
+	if slices.ContainsFunc(rules, func(r admin.RetentionRule) bool { return r.Unconfirmed }) {
+		fmt.Fprintln(w, "Retention still keeps all that it kept before the upgrade, which may be more than its rules say. "+
+			"`shardline admin retention --resume` counts the difference, and applies them.")
+	}
+}
+
 func (c *retentionCommand) Run(ctx context.Context, parent *adminCommand) error {
 	change, err := c.change()
 	if err != nil {
 		return err
 	}
 	node, err := parent.connect(ctx)
-	if err == nil && change != nil {
-		err = c.confirm(ctx, node, change)
-	}
 	if err != nil {
 		return err
 	}
-	rules, err := node.Retention(ctx, change)
+	rules, err := c.apply(ctx, node, change)
 	if err != nil {
 		return err
 	}
@@ -107,8 +132,11 @@ func (c *retentionCommand) Run(ctx context.Context, parent *adminCommand) error 
 		}
 		if r.Suspended {
 			keep += " (suspended)"
+		} else if r.Unconfirmed {
+			keep += " (unconfirmed)"
 		}
 		fmt.Fprintf(w, "%s\t%s\n", keep, cmp.Or(r.Selector, "(the rest)"))
 	}
+	noteUnconfirmed(w, rules)
 	return w.Flush()
 }

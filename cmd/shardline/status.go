@@ -80,6 +80,7 @@ func (c *statusCommand) print(out io.Writer, s *admin.Status) error {
 	if v := &s.ClusterVersion; v.Held || v.Newest > v.InUse {
 		fmt.Fprintln(w, describeVersion(v))
 	}
+	noteUnconfirmed(w, s.Retention)
 	if !s.CertificateExpires.IsZero() {
 		fmt.Fprintln(w, "This node's certificate expires on", s.CertificateExpires.Format(time.DateOnly)+".")
 	}

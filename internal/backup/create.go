@@ -8,6 +8,7 @@ import (
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 )
 
 // create adds a backup to the store.
@@ -39,7 +40,7 @@ func (a *action) create(ctx context.Context) error {
 	if homes := t.HomesAt(len(cut)); !homes.Even() {
 		c.FirstGroups = homes.First
 	}
-	for _, rule := range t.ResumedRules() {
+	for _, rule := range retention.Resumed(t.Suspended, t.Retention) {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
 	a.begin("uploading")

@@ -15,6 +15,7 @@ import (
 	"github.com/shardline/shardline/internal/model/backups"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -181,7 +182,7 @@ func (a *action) claimCluster(ctx context.Context, c *archive.Catalogue) (cluste
 			for _, rule := range c.Retention {
 				t.Suspended = append(t.Suspended, cluster.RetentionRule(rule))
 			}
-			t.Suspended, t.Retention = t.ResumedRules(), nil
+			t.Suspended, t.Retention = retention.Resumed(t.Suspended, t.Retention), nil
 		}
 		return nil
 	})
@@ -212,6 +213,9 @@ func (a *action) chooseSlice(ctx context.Context, c *archive.Catalogue) (int64, 
 func (a *action) endRestore(ctx context.Context, run uint64) error {
 	return a.persistBriefly(ctx, func(ctx context.Context) error {
 		return a.Control.Edit(ctx, func(t *cluster.Topology) error {
+			if t.Restore.Unfinished && len(t.Retention) > 0 { // only a node of an older release lets that happen
+				return cluster.Errorf(cluster.BadRequest, "a retention rule was set during the restore")
+			}
 			t.Restore.Unfinished = t.Restore.Unfinished && t.Restore.Run != run
 			return nil
 		})

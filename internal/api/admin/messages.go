@@ -88,27 +88,6 @@ type NodeChange struct {
 	Action NodeAction `json:"action"`
 }
 
-// RetentionRule keeps the series that Selector matches for Keep; zero is forever. An empty Selector matches all.
-type RetentionRule struct {
-	Selector  string        `json:"selector"`
-	Keep      time.Duration `json:"keep_ns"`
-	Suspended bool          `json:"suspended,omitempty"` // by a restore; only in answers
-}
-
-// RetentionChange sets a rule, or deletes the rule with its selector.
-type RetentionChange struct {
-	RetentionRule
-	Delete bool `json:"delete"`
-	// Resume, in place of a rule, applies the rules that a restore has suspended.
-	Resume bool `json:"resume,omitempty"`
-}
-
-// Loss is the series that would lose points, and those points.
-type Loss struct {
-	Series int64 `json:"series"`
-	Points int64 `json:"points"`
-}
-
 // Override asks to go on without nodes that are lost for good, although they may have the only copies of some writes.
 type Override struct {
 	Lost []string `json:"lost"`

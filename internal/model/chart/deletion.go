@@ -6,9 +6,7 @@ import "github.com/shardline/shardline/internal/model/series"
 type Deletion struct {
 	Selectors  []string
 	Exact      []series.Series
-	Only       string   // if not empty, a selector that the series must match as well
-	Except     []string // selectors that they must not match
-	Start, End int64    // an End of math.MaxInt64 includes that time
+	Start, End int64 // an End of math.MaxInt64 includes that time
 	DryRun     bool
 	// ID makes the deletion apply at most once to each device. If it is empty, one is drawn.
 	ID string

@@ -1229,9 +1229,9 @@ func (z Stage) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// map header, size 17
+	// map header, size 18
 	// string "ClusterID"
-	o = append(o, 0xde, 0x0, 0x11, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
+	o = append(o, 0xde, 0x0, 0x12, 0xa9, 0x43, 0x6c, 0x75, 0x73, 0x74, 0x65, 0x72, 0x49, 0x44)
 	o = msgp.AppendUint64(o, z.ClusterID)
 	// string "Version"
 	o = append(o, 0xa7, 0x56, 0x65, 0x72, 0x73, 0x69, 0x6f, 0x6e)
@@ -1336,6 +1336,9 @@ func (z *Topology) MarshalMsg(b []byte) (o []byte, err error) {
 	// string "Splitting"
 	o = append(o, 0xa9, 0x53, 0x70, 0x6c, 0x69, 0x74, 0x74, 0x69, 0x6e, 0x67)
 	o = msgp.AppendBool(o, z.Splitting)
+	// string "FormerRetention"
+	o = append(o, 0xaf, 0x46, 0x6f, 0x72, 0x6d, 0x65, 0x72, 0x52, 0x65, 0x74, 0x65, 0x6e, 0x74, 0x69, 0x6f, 0x6e)
+	o = msgp.AppendUint16(o, uint16(z.FormerRetention))
 	return
 }
 
@@ -1634,6 +1637,16 @@ func (z *Topology) UnmarshalMsg(bts []byte) (o []byte, err error) {
 				err = msgp.WrapError(err, "Splitting")
 				return
 			}
+		case "FormerRetention":
+			{
+				var zb0012 uint16
+				zb0012, bts, err = msgp.ReadUint16Bytes(bts)
+				if err != nil {
+					err = msgp.WrapError(err, "FormerRetention")
+					return
+				}
+				z.FormerRetention = Version(zb0012)
+			}
 		default:
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -1668,7 +1681,7 @@ func (z *Topology) Msgsize() (s int) {
 	for za0005 := range z.Suspended {
 		s += 1 + 9 + msgp.StringPrefixSize + len(z.Suspended[za0005].Selector) + 10 + msgp.Int64Size
 	}
-	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize
+	s += 8 + 1 + 7 + msgp.StringPrefixSize + len(z.Restore.Backup) + 4 + msgp.Uint64Size + 11 + msgp.BoolSize + 11 + msgp.Int64Size + 13 + msgp.ArrayHeaderSize + (len(z.SharedBefore) * (msgp.Int64Size)) + 12 + msgp.IntSize + 12 + msgp.BoolSize + 10 + msgp.BoolSize + 16 + msgp.Uint16Size
 	return
 }
 

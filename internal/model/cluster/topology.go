@@ -53,13 +53,6 @@ type Group struct {
 	Leaving  []NodeID // former replicas that may still be members
 }
 
-// RetentionRule keeps the series that Selector matches for KeepNanos; zero is forever.
-// An empty Selector matches all. The first rule that matches a series decides.
-type RetentionRule struct {
-	Selector  string
-	KeepNanos int64
-}
-
 // Topology is the cluster's layout. A published Topology never changes.
 type Topology struct {
 	ClusterID  uint64
@@ -85,6 +78,9 @@ type Topology struct {
 	FirstGroups int  // how many the cluster was born with; zero if an older release made it and none has split
 	FixedGroups bool // an operator chose their number, so none splits
 	Splitting   bool // the last group is being born: see Newborn
+
+	// FormerRetention is the version that the rules in force were upgraded from, until an operator confirms their new meaning.
+	FormerRetention Version
 
 	foreign []byte // the encoding that it came from, if another release wrote that; see Encode
 }
@@ -218,19 +214,4 @@ func (c Cut) Clock() uint64 {
 		sum += index
 	}
 	return sum
-}
-
-// ResumedRules returns the retention rules as they would be with the suspended ones, which give way to any set since.
-func (t *Topology) ResumedRules() []RetentionRule {
-	rules := slices.Clone(t.Retention)
-	for _, old := range t.Suspended {
-		if !slices.ContainsFunc(t.Retention, func(r RetentionRule) bool { return r.Selector == old.Selector }) {
-			rules = append(rules, old)
-		}
-	}
-	if at := slices.IndexFunc(rules, func(r RetentionRule) bool { return r.Selector == "" }); at >= 0 { // it goes last
-		rest := rules[at]
-		rules = append(slices.Delete(rules, at, at+1), rest)
-	}
-	return rules
 }

@@ -20,13 +20,12 @@ type Condition struct {
 	Pattern string   // if not empty, an anchored expression of package regexp, which stands for Values
 }
 
-// Conditions returns the selector's matchers.
-func (sel Selector) Conditions() []Condition {
+func (sel Selector) conditions() []Condition {
 	conditions := make([]Condition, len(sel))
 	for i, m := range sel {
 		c := Condition{Label: m.Label, Negated: m.noneOf != nil, Values: slices.Concat(m.OneOf, m.noneOf)}
 		if m.compiled != nil {
-			c.Negated, c.Pattern = m.compiled.negated, anchored(m.compiled.text)
+			c.Negated, c.Pattern = m.compiled.negated, m.compiled.re.String()
 		}
 		conditions[i] = c
 	}
@@ -37,11 +36,12 @@ func (sel Selector) Conditions() []Condition {
 type Filter struct {
 	conditions []Condition
 	patterns   []*regexp.Regexp // nil where a condition has none
+	release4   bool
 }
 
 // NewFilter fails if a pattern is malformed.
 func NewFilter(conditions []Condition) (f Filter, err error) {
-	f = Filter{conditions, make([]*regexp.Regexp, len(conditions))}
+	f = Filter{conditions: conditions, patterns: make([]*regexp.Regexp, len(conditions))}
 	for i, c := range conditions {
 		if c.Pattern != "" {
 			f.patterns[i], err = regexp.Compile(c.Pattern)
@@ -58,6 +58,9 @@ func (f Filter) Matches(s series.Series) bool {
 	for i := range f.conditions {
 		c := &f.conditions[i]
 		value := s.ValueOf(c.Label)
+		if c.Label == bucketLabel || f.release4 && c.Label == Release4Bucket && value == "" {
+			value = series.Bucket(s.Device)
+		}
 		if named := listed(c.Values, value) || f.patterns[i] != nil && f.patterns[i].MatchString(value); named == c.Negated {
 			return false
 		}

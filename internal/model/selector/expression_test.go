@@ -19,7 +19,7 @@ func agreesWithRegexp(t *testing.T, pattern string, values []string) {
 		if err != nil {
 			t.Fatalf("%s: %v", pattern, err)
 		}
-		filter, err := NewFilter(sel.Conditions())
+		filter, err := NewFilter(sel.conditions())
 		if err != nil {
 			t.Fatalf("%s: %v", pattern, err)
 		}
@@ -113,6 +113,41 @@ func TestALoggedRuleKeepsItsMeaning(t *testing.T) {
 		rule, err := ParseLogged(text)
 		if got := rule.Matches(series.Series{Name: "power", Device: device("turbine", "wt-12-north")}); err != nil || got != want {
 			t.Errorf("%s: got %v, %v", text, got, err)
+		}
+	}
+}
+
+func TestPlainPatternsWereAlwaysReadRightly(t *testing.T) {
+	r := rand.New(rand.NewPCG(2, 31))
+	join := func(parts ...string) (text string) {
+		for range r.IntN(7) {
+			text += parts[r.IntN(len(parts))]
+		}
+		return text
+	}
+	for range 3000 {
+		text := "{a=~`" + join("a", "A", "1", "-", `\.`, ".*", ".*", ".+", "(1)") + "`}"
+		if !LoggedAlike(text) {
+			continue
+		}
+		logged, _ := ParseLogged(text)
+		sel, _ := Parse(text)
+		for range 100 {
+			if s := (series.Series{Device: device("a", join("a", "A", "1", "-", ".", "ö", "\n"))}); logged.Matches(s) != sel.Matches(s) {
+				t.Fatalf("%s is read in two ways for %v", text, s)
+			}
+		}
+	}
+}
+
+func TestBucketIsALabelLikeAnyOther(t *testing.T) {
+	sel, err := Parse(`{__bucket__!=""}`)
+	if err != nil || sel.Matches(series.Series{Device: device("_db", "plant")}) || !sel.Matches(series.Series{Device: device("__bucket__", "7")}) {
+		t.Errorf("got %v, %v", sel, err)
+	}
+	for _, text := range []string{`{__bucket__="7"}`, `{"__bucket__"="7"}`} { // an import of CSV needs the one value
+		if sel, _ := Parse(text); len(sel[0].OneOf) != 1 {
+			t.Errorf("%s: got %v", text, sel)
 		}
 	}
 }

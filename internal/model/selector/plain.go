@@ -67,7 +67,7 @@ func appendPlainList(sel Selector, text string) Selector {
 		case "!~":
 			m.noneOf = plainChoices(value)
 		}
-		if label == "" || label == series.BucketLabel || !closed || m.OneOf == nil && m.noneOf == nil {
+		if label == "" || !closed || m.OneOf == nil && m.noneOf == nil {
 			return nil
 		}
 		sel, text = append(sel, m), strings.TrimLeft(rest, " ")

@@ -95,18 +95,40 @@ func compileSelector(text string) (Selector, error) {
 		defer compiling.Unlock()
 	}
 	text = strings.Clone(text) // the matchers point into it, and outlive the caller's buffer
-	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(text)
+	all, err := matchersOf(text)
 	if err != nil {
 		return nil, err
 	}
-	sel := make(Selector, len(matchers))
-	for i, m := range matchers {
-		sel[i], err = newMatcher(m)
-		if err != nil {
+	sel, err := all.compile()
+	if err != nil {
+		return nil, err
+	}
+	parsed.Put(text, parsedSelector{sel, price.bytes}, price.bytes)
+	return sel, nil
+}
+
+// matchers is a selector as Prometheus has parsed it.
+type matchers []*labels.Matcher
+
+func matchersOf(text string) (matchers, error) {
+	return parser.NewParser(parser.Options{}).ParseMetricSelector(text)
+}
+
+// parseMatchers first holds the text to the limits of a selector.
+func parseMatchers(text string) (matchers, error) {
+	if err := (&Budget{unlimited: true}).addSelector(text); err != nil {
+		return nil, err
+	}
+	return matchersOf(text)
+}
+
+func (rule matchers) compile() (sel Selector, err error) {
+	sel = make(Selector, len(rule))
+	for i, m := range rule {
+		if sel[i], err = newMatcher(m); err != nil {
 			return nil, err
 		}
 	}
-	parsed.Put(text, parsedSelector{sel, price.bytes}, price.bytes)
 	return sel, nil
 }
 
@@ -126,7 +148,7 @@ func asList(m *labels.Matcher) (Matcher, bool) {
 		values = measurePattern(m.Value).values()
 	}
 	switch {
-	case values == nil || m.Name == series.BucketLabel: // no index has its values
+	case values == nil:
 		return Matcher{}, false
 	case m.Type == labels.MatchEqual || m.Type == labels.MatchRegexp:
 		return Matcher{Label: m.Name, OneOf: values}, true

@@ -59,13 +59,15 @@ func (d Database) Label(device Device) (Device, error) {
 	return string(labeled), err
 }
 
-// BucketLabel is stored in no series. To a selector it is DB/POLICY, or DB for the default policy.
-const BucketLabel = "__bucket__"
-
-func bucketOf(d Device) string {
-	database, policy := Value(d, DatabaseLabel), Value(d, PolicyLabel)
-	if policy == "" {
-		return database
+// Bucket returns DB/POLICY, or DB for the default policy.
+func (d Database) Bucket() string {
+	if d.Policy == "" {
+		return d.Name
 	}
-	return database + "/" + policy
+	return d.Name + "/" + d.Policy
+}
+
+// Bucket returns that of a device's database.
+func Bucket(d Device) string {
+	return Database{Value(d, DatabaseLabel), Value(d, PolicyLabel)}.Bucket()
 }

@@ -71,9 +71,6 @@ func Value(d Device, name string) string {
 			return v
 		}
 	}
-	if name == BucketLabel {
-		return bucketOf(d)
-	}
 	return ""
 }
 

@@ -159,7 +159,7 @@ func fail(w http.ResponseWriter, err error) {
 	status, code := http.StatusServiceUnavailable, string(cluster.AsError(err).Code)
 	if cluster.Is(err, cluster.BadRequest) {
 		status = http.StatusBadRequest
-	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, errExists) {
+	} else if errors.Is(err, node.ErrNotDrained) || errors.Is(err, node.ErrRulesChanged) || errors.Is(err, errExists) {
 		status, code = http.StatusConflict, "conflict"
 	}
 	writeJSON(w, status, admin.Error{Code: code, Message: err.Error()})

@@ -15,6 +15,6 @@ func (s *Service) raiseVersion(t *cluster.Topology) bool {
 			return false
 		}
 	}
-	t.ClusterVersion = common
+	t.Raise(common)
 	return true
 }

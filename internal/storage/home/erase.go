@@ -37,6 +37,9 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	}
 	e := &erasure{replica: r, req: req, done: req.Counted}
 	e.target, err = req.Target()
+	if err == nil && req.Narrowing != nil {
+		e.target.Last, err = r.lastExpiring(ctx, req.Narrowing)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,7 +55,9 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 	if err := e.run(ctx); err != nil {
 		return nil, err
 	}
-	return &leaders.DeleteReply{Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.state.Position(r.state.Stats().Applied)}, nil
+	return &leaders.DeleteReply{
+		Done: e.done, Devices: e.passed, DevicesLeft: len(e.devices), Position: r.state.Position(r.state.Stats().Applied), Narrowed: req.Narrowing != nil,
+	}, nil
 }
 
 func (e *erasure) run(ctx context.Context) error {

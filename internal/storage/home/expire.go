@@ -9,8 +9,7 @@ import (
 
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/leaders"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -19,8 +18,7 @@ import (
 // expirer turns the topology's retention rules into times in the log.
 type expirer struct {
 	chore
-	logged  []cluster.RetentionRule
-	parsed  bool // were they
+	logged  *cluster.Topology // whose rules were logged last
 	at      time.Duration
 	term    uint64
 	inForce atomic.Uint64 // a version of the topology whose rules are in the log
@@ -28,15 +26,15 @@ type expirer struct {
 
 func (r *replica) expiryDue() bool {
 	topology := r.svc.Control.Topology()
-	due := r.rulesDue(topology.Retention, topology.Has(cluster.Release4))
+	due := r.rulesDue(topology)
 	if !due {
 		r.expirer.inForce.Store(topology.Version)
 	}
 	return due
 }
 
-func (r *replica) rulesDue(rules []cluster.RetentionRule, parsed bool) bool {
-	e := &r.expirer
+func (r *replica) rulesDue(t *cluster.Topology) bool {
+	e, rules := &r.expirer, t.Retention
 	if len(rules) == 0 {
 		return len(r.state.Rules()) > 0
 	}
@@ -46,7 +44,7 @@ func (r *replica) rulesDue(rules []cluster.RetentionRule, parsed bool) bool {
 			every = min(every, max(time.Duration(rule.KeepNanos/20), time.Second))
 		}
 	}
-	return !slices.Equal(rules, e.logged) || parsed != e.parsed || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
+	return e.logged == nil || !retention.SpellAlike(t, e.logged) || e.term != r.state.Stats().Term || r.svc.Runtime.Now()-e.at >= every
 }
 
 func (r *replica) expire(ctx context.Context) error {
@@ -61,18 +59,12 @@ func (r *replica) expire(ctx context.Context) error {
 		return err
 	}
 	topology := r.svc.Control.Topology()
-	entry, parsed := state.Retain{Rules: now.cutoffs(topology.Retention, r.state.Rules())}, topology.Has(cluster.Release4)
-	if spelt := parseRules(entry.Rules); parsed {
-		entry.Rules = spelt
-	} else if slices.ContainsFunc(spelt, namesBucket) { // older replicas cannot tell which series that protects
-		entry.Rules = slices.Insert(entry.Rules, 0, state.Rule{Selector: "{" + series.PolicyLabel + `!=""}`, KeepFrom: math.MinInt64})
-	}
+	entry := state.Retain{Rules: now.cutoffs(retention.Spell(topology), r.state.Rules())}
 	index, _, err := r.propose(ctx, &entry, nil)
 	if err != nil {
 		return err
 	}
-	r.expirer.parsed = parsed
-	r.expirer.logged, r.expirer.at, r.expirer.term = topology.Retention, r.svc.Runtime.Now(), r.state.Stats().Term
+	r.expirer.logged, r.expirer.at, r.expirer.term = topology, r.svc.Runtime.Now(), r.state.Stats().Term
 	if err := r.cover(ctx, index); err != nil {
 		return err
 	}
@@ -80,29 +72,16 @@ func (r *replica) expire(ctx context.Context) error {
 	return nil
 }
 
-// parseRules does for all replicas what each release might do a little otherwise. A rule may become two of one name.
-func parseRules(rules []state.Rule) (parsed []state.Rule) {
-	texts := make([]string, len(rules))
-	for i, rule := range rules {
-		texts[i] = rule.Selector
-	}
-	for i, parts := range selector.RuleSelectors(texts) {
-		for _, text := range parts {
-			rule := rules[i]
-			rule.Parsed = true
-			if selector, err := selector.Parse(text); err == nil {
-				rule.Conditions = selector.Conditions()
-			} else if text != "" { // it might have protected anything
-				rule.KeepFrom = math.MinInt64
-			}
-			parsed = append(parsed, rule)
+// lastExpiring returns the latest time that the series of a narrowing would lose, if its rules were logged now.
+func (r *replica) lastExpiring(ctx context.Context, n *retention.Narrowing) (int64, error) {
+	now, err := r.askClocks(ctx)
+	from := int64(math.MinInt64 + 1)
+	for _, rule := range now.cutoffs(n.After, r.state.Rules()) {
+		if rule.KeepNanos == n.KeepNanos {
+			from = max(from, rule.KeepFrom)
 		}
 	}
-	return parsed
-}
-
-func namesBucket(rule state.Rule) bool {
-	return slices.ContainsFunc(rule.Conditions, func(c selector.Condition) bool { return c.Label == series.BucketLabel })
+	return from - 1, err
 }
 
 // serveRetention takes a version of the topology for an index.
@@ -124,7 +103,7 @@ type agreedTime struct{ earliest, latest int64 }
 
 // cutoffs moves a rule's cut-off from where it is only as far as a majority of the clocks require. So one clock
 // that jumps ahead deletes nothing, and one that falls behind makes no expired time writable.
-func (now agreedTime) cutoffs(rules []cluster.RetentionRule, logged []state.Rule) (cutoffs []state.Rule) {
+func (now agreedTime) cutoffs(rules []state.Rule, logged []state.Rule) (cutoffs []state.Rule) {
 	for _, rule := range rules {
 		before := func(t int64) int64 {
 			if rule.KeepNanos == 0 || t < math.MinInt64+rule.KeepNanos {
@@ -132,7 +111,8 @@ func (now agreedTime) cutoffs(rules []cluster.RetentionRule, logged []state.Rule
 			}
 			return t - rule.KeepNanos
 		}
-		next := state.Rule{Selector: rule.Selector, KeepFrom: before(now.earliest), KeepNanos: rule.KeepNanos}
+		next := rule
+		next.KeepFrom = before(now.earliest)
 		if i := slices.IndexFunc(logged, func(r state.Rule) bool { return r.Selector == rule.Selector && r.KeepNanos == rule.KeepNanos }); i >= 0 {
 			next.KeepFrom = min(max(logged[i].KeepFrom, next.KeepFrom), before(now.latest))
 		}

@@ -3,7 +3,6 @@ package home
 import (
 	"testing"
 
-	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -19,7 +18,7 @@ func TestCutoffMovesOnlyWithAMajorityOfClocks(t *testing.T) {
 		"most clocks were ahead": {agreedTime{50, 51}, 10, 41},
 		"the rule is relaxed":    {agreedTime{101, 999}, 20, 81},
 	} {
-		if got := c.now.cutoffs([]cluster.RetentionRule{{KeepNanos: c.keep}}, logged)[0].KeepFrom; got != c.want {
+		if got := c.now.cutoffs([]state.Rule{{KeepNanos: c.keep}}, logged)[0].KeepFrom; got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
 		}
 	}

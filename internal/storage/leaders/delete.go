@@ -135,7 +135,7 @@ func (c *Client) dueSince(requests []DeleteRequest, from, count int) []DeleteReq
 func (c *Client) commonRequest(d *chart.Deletion) DeleteRequest {
 	common := DeleteRequest{
 		ID: state.WriteID{High: c.Runtime.Rand(), Low: c.Runtime.Rand()}, Digest: d.Digest, DryRun: d.DryRun,
-		Selectors: d.Selectors, Exact: d.Exact, Only: d.Only, Except: d.Except,
+		Selectors: d.Selectors, Exact: d.Exact, Asker: cluster.NewestVersion,
 	}
 	if d.ID != "" {
 		sum := sha256.Sum256([]byte(d.ID))
@@ -183,11 +183,17 @@ func (c *Client) deleteSome(ctx context.Context, req DeleteRequest) (*DeleteRepl
 	if err != nil {
 		return nil, err
 	}
+	if req.Narrowing != nil && !reply.Narrowed && reply.Done.Points > 0 {
+		return nil, errOlderLeader
+	}
 	return reply, c.Control.Cover(ctx, []cluster.Position{reply.Position})
 }
 
 // Target parses the request's selectors.
 func (req *DeleteRequest) Target() (*state.Target, error) {
+	if err := req.checkAsker(); err != nil {
+		return nil, err
+	}
 	selectors := make([]selector.Selector, len(req.Selectors)+len(req.Except)+1)
 	for i, text := range slices.Concat(req.Selectors, req.Except, []string{req.Only}) {
 		if text == "" {
@@ -200,8 +206,12 @@ func (req *DeleteRequest) Target() (*state.Target, error) {
 		}
 	}
 	except, only := selectors[len(req.Selectors):len(selectors)-1], selectors[len(selectors)-1]
-	return &state.Target{
+	target := &state.Target{
 		Selectors: selectors[:len(req.Selectors)], Exact: req.Exact, First: req.First, Last: req.Last,
 		Only: only, Except: except,
-	}, nil
+	}
+	if req.Narrowing != nil {
+		target.Narrowed = req.Narrowing.Picker()
+	}
+	return target, nil
 }

@@ -2,6 +2,7 @@ package leaders
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/storage/state"
@@ -9,6 +10,7 @@ import (
 
 //go:generate go tool msgp -file messages.go -o messages_gen.go -io=false -tests=false
 //msgp:vartuple Summary Question DeleteRequest DeleteReply ClaimRequest FenceRequest FenceReply
+//msgp:replace cluster.Version with:uint16
 //msgp:replace cluster.NodeID with:uint32
 //msgp:replace cluster.GroupID with:uint32
 
@@ -52,13 +54,16 @@ type DeleteRequest struct {
 	Digest      uint64
 	Selectors   []string // an empty one matches all
 	Exact       []series.Series
-	Only        string
+	Only        string // with Except, how nodes before cluster.Release5 preview a change of retention
 	Except      []string
 	First, Last int64
 	DryRun      bool
-	Counted     state.Deletion // how far a dry run has come; the group itself knows that of a delete
-	Began       uint64         // see state.Deletion
-	Check       bool           // only find out whether the group would refuse it
+	Counted     state.Deletion  // how far a dry run has come; the group itself knows that of a delete
+	Began       uint64          // see state.Deletion
+	Check       bool            // only find out whether the group would refuse it
+	Asker       cluster.Version // the newest that the asking node knows
+	// Narrowing limits a dry run to its series, and its cut-off takes the place of Last.
+	Narrowing *retention.Narrowing
 }
 
 // DeleteReply is how far a group has come.
@@ -66,6 +71,7 @@ type DeleteReply struct {
 	Done                 state.Deletion
 	Devices, DevicesLeft int // that this call has passed, and has not
 	Position             cluster.Position
+	Narrowed             bool // the leader has heeded DeleteRequest.Narrowing
 }
 
 // ClaimRequest brings IDs of deletes to the group that owns them.

@@ -4,6 +4,7 @@ package leaders
 
 import (
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/storage/state"
 	"github.com/tinylib/msgp/msgp"
@@ -92,8 +93,8 @@ func (z *ClaimRequest) Msgsize() (s int) {
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteReply) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 4
-	o = append(o, 0x94)
+	// array header, size 5
+	o = append(o, 0x95)
 	o, err = z.Done.MarshalMsg(o)
 	if err != nil {
 		err = msgp.WrapError(err, "Done")
@@ -106,6 +107,7 @@ func (z *DeleteReply) MarshalMsg(b []byte) (o []byte, err error) {
 		err = msgp.WrapError(err, "Position")
 		return
 	}
+	o = msgp.AppendBool(o, z.Narrowed)
 	return
 }
 
@@ -150,6 +152,14 @@ func (z *DeleteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		z.Narrowed, bts, err = msgp.ReadBoolBytes(bts)
+		if err != nil {
+			err = msgp.WrapError(err, "Narrowed")
+			return
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -164,15 +174,15 @@ func (z *DeleteReply) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteReply) Msgsize() (s int) {
-	s = 1 + z.Done.Msgsize() + msgp.IntSize + msgp.IntSize + z.Position.Msgsize()
+	s = 1 + z.Done.Msgsize() + msgp.IntSize + msgp.IntSize + z.Position.Msgsize() + msgp.BoolSize
 	return
 }
 
 // MarshalMsg implements msgp.Marshaler
 func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	o = msgp.Require(b, z.Msgsize())
-	// array header, size 14
-	o = append(o, 0x9e)
+	// array header, size 16
+	o = append(o, 0xdc, 0x0, 0x10)
 	o = msgp.AppendUint32(o, uint32(z.Group))
 	o = msgp.AppendUint64(o, z.Index)
 	o, err = z.ID.MarshalMsg(o)
@@ -208,6 +218,16 @@ func (z *DeleteRequest) MarshalMsg(b []byte) (o []byte, err error) {
 	}
 	o = msgp.AppendUint64(o, z.Began)
 	o = msgp.AppendBool(o, z.Check)
+	o = msgp.AppendUint16(o, uint16(z.Asker))
+	if z.Narrowing == nil {
+		o = msgp.AppendNil(o)
+	} else {
+		o, err = z.Narrowing.MarshalMsg(o)
+		if err != nil {
+			err = msgp.WrapError(err, "Narrowing")
+			return
+		}
+	}
 	return
 }
 
@@ -375,6 +395,37 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 		if zb0001--; zb0001 == 0 {
 			break
 		}
+		{
+			var zb0006 uint16
+			zb0006, bts, err = msgp.ReadUint16Bytes(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Asker")
+				return
+			}
+			z.Asker = cluster.Version(zb0006)
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
+		if msgp.IsNil(bts) {
+			bts, err = msgp.ReadNilBytes(bts)
+			if err != nil {
+				return
+			}
+			z.Narrowing = nil
+		} else {
+			if z.Narrowing == nil {
+				z.Narrowing = new(retention.Narrowing)
+			}
+			bts, err = z.Narrowing.UnmarshalMsg(bts)
+			if err != nil {
+				err = msgp.WrapError(err, "Narrowing")
+				return
+			}
+		}
+		if zb0001--; zb0001 == 0 {
+			break
+		}
 		for ; zb0001 > 0; zb0001-- {
 			bts, err = msgp.Skip(bts)
 			if err != nil {
@@ -389,7 +440,7 @@ func (z *DeleteRequest) UnmarshalMsg(bts []byte) (o []byte, err error) {
 
 // Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
 func (z *DeleteRequest) Msgsize() (s int) {
-	s = 1 + msgp.Uint32Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
+	s = 3 + msgp.Uint32Size + msgp.Uint64Size + z.ID.Msgsize() + msgp.Uint64Size + msgp.ArrayHeaderSize
 	for za0001 := range z.Selectors {
 		s += msgp.StringPrefixSize + len(z.Selectors[za0001])
 	}
@@ -401,7 +452,12 @@ func (z *DeleteRequest) Msgsize() (s int) {
 	for za0003 := range z.Except {
 		s += msgp.StringPrefixSize + len(z.Except[za0003])
 	}
-	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Counted.Msgsize() + msgp.Uint64Size + msgp.BoolSize
+	s += msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + z.Counted.Msgsize() + msgp.Uint64Size + msgp.BoolSize + msgp.Uint16Size
+	if z.Narrowing == nil {
+		s += msgp.NilSize
+	} else {
+		s += z.Narrowing.Msgsize()
+	}
 	return
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
@@ -25,11 +26,13 @@ type Target struct {
 	Exact       []series.Series
 	Only        selector.Selector   // of those, only the series that it picks
 	Except      []selector.Selector // and none of these does
+	Narrowed    *retention.Picker   // and this does, unless it is nil
 	First, Last int64               // inclusive
 }
 
 func (t *Target) allows(name series.Series) bool {
-	return t.Only.Matches(name) && !slices.ContainsFunc(t.Except, func(sel selector.Selector) bool { return sel.Matches(name) })
+	return t.Only.Matches(name) && (t.Narrowed == nil || t.Narrowed.Matches(name)) &&
+		!slices.ContainsFunc(t.Except, func(sel selector.Selector) bool { return sel.Matches(name) })
 }
 
 func (e *Delete) apply(s *State, _ []byte) *Result {

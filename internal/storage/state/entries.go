@@ -7,13 +7,12 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 )
 
 //go:generate go tool msgp -file entries.go -o entries_gen.go -io=false -tests=false
 //msgp:vartuple Receipt Write Tidy
-//msgp:vartuple WriteID Forget Begin Seal Bulk Compact Rule Expire Retain Delete Move
+//msgp:vartuple WriteID Forget Begin Seal Bulk Compact Expire Retain Delete Move
 //msgp:vartuple Adopt Numbered Claim Fence Writer
 //msgp:vartuple Audit Compare
 //msgp:vartuple Split Wean
@@ -108,16 +107,6 @@ type Tidy struct {
 	Abandoned  []uint64
 	Pin, Unpin []uint64 // indexes
 	Receipts   uint64   // those up to this index go, though the floor has not passed them
-}
-
-// Rule keeps the points from KeepFrom on, of the series that Selector matches. An empty Selector matches all.
-type Rule struct {
-	Selector  string
-	KeepFrom  int64
-	KeepNanos int64 // what KeepFrom was worked out from; only leaders read it
-	// If the rule is Parsed, Conditions say which series it matches, and Selector is only its name.
-	Parsed     bool
-	Conditions []selector.Condition
 }
 
 // Retain sets the retention rules. The first that matches a series decides. Expired points never return, but once

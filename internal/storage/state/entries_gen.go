@@ -5,7 +5,6 @@ package state
 import (
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/tinylib/msgp/msgp"
 )
@@ -1536,109 +1535,6 @@ func (z *Retain) Msgsize() (s int) {
 	s = 1 + msgp.ArrayHeaderSize
 	for za0001 := range z.Rules {
 		s += z.Rules[za0001].Msgsize()
-	}
-	return
-}
-
-// MarshalMsg implements msgp.Marshaler
-func (z *Rule) MarshalMsg(b []byte) (o []byte, err error) {
-	o = msgp.Require(b, z.Msgsize())
-	// array header, size 5
-	o = append(o, 0x95)
-	o = msgp.AppendString(o, z.Selector)
-	o = msgp.AppendInt64(o, z.KeepFrom)
-	o = msgp.AppendInt64(o, z.KeepNanos)
-	o = msgp.AppendBool(o, z.Parsed)
-	o = msgp.AppendArrayHeader(o, uint32(len(z.Conditions)))
-	for za0001 := range z.Conditions {
-		o, err = z.Conditions[za0001].MarshalMsg(o)
-		if err != nil {
-			err = msgp.WrapError(err, "Conditions", za0001)
-			return
-		}
-	}
-	return
-}
-
-// UnmarshalMsg implements msgp.Unmarshaler
-func (z *Rule) UnmarshalMsg(bts []byte) (o []byte, err error) {
-	var zb0001 uint32
-	zb0001, bts, err = msgp.ReadArrayHeaderBytes(bts)
-	if err != nil {
-		err = msgp.WrapError(err)
-		return
-	}
-	for zb0001 > 0 {
-		z.Selector, bts, err = msgp.ReadStringBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Selector")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.KeepFrom, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "KeepFrom")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.KeepNanos, bts, err = msgp.ReadInt64Bytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "KeepNanos")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		z.Parsed, bts, err = msgp.ReadBoolBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Parsed")
-			return
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		var zb0002 uint32
-		zb0002, bts, err = msgp.ReadArrayHeaderBytes(bts)
-		if err != nil {
-			err = msgp.WrapError(err, "Conditions")
-			return
-		}
-		if cap(z.Conditions) >= int(zb0002) {
-			z.Conditions = (z.Conditions)[:zb0002]
-		} else {
-			z.Conditions = make([]selector.Condition, zb0002)
-		}
-		for za0001 := range z.Conditions {
-			bts, err = z.Conditions[za0001].UnmarshalMsg(bts)
-			if err != nil {
-				err = msgp.WrapError(err, "Conditions", za0001)
-				return
-			}
-		}
-		if zb0001--; zb0001 == 0 {
-			break
-		}
-		for ; zb0001 > 0; zb0001-- {
-			bts, err = msgp.Skip(bts)
-			if err != nil {
-				err = msgp.WrapError(err)
-				return
-			}
-		}
-	}
-	o = bts
-	return
-}
-
-// Msgsize returns an upper bound estimate of the number of bytes occupied by the serialized message
-func (z *Rule) Msgsize() (s int) {
-	s = 1 + msgp.StringPrefixSize + len(z.Selector) + msgp.Int64Size + msgp.Int64Size + msgp.BoolSize + msgp.ArrayHeaderSize
-	for za0001 := range z.Conditions {
-		s += z.Conditions[za0001].Msgsize()
 	}
 	return
 }

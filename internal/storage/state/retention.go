@@ -4,80 +4,33 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shardline/shardline/internal/model/selector"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/retention"
 )
 
-// rule is a Rule that is ready to match.
-type rule struct {
-	Rule
-	selector interface{ Matches(series.Series) bool }
-}
+// Rule is a retention rule as it is logged.
+type Rule = retention.Rule
 
-// rules are tried in order. A series that none matches has the place len(rules), and is kept for ever.
-type rules []rule
+// rules are ready to match.
+type rules retention.Policy
 
-// parseRules reuses the selectors of the first rules that are like the known ones.
 func parseRules(plain []Rule, known rules) rules {
-	parsed := make(rules, len(plain))
-	for i, r := range plain {
-		p := &parsed[i]
-		p.Rule = r
-		var err error
-		switch {
-		case i < len(known) && known[i].matchesAs(r) && known[i].KeepFrom != math.MinInt64:
-			p.selector = known[i].selector
-		case r.Parsed || r.Selector == "":
-			p.selector, err = selector.NewFilter(r.Conditions)
-		default: // it was logged before cluster.Release4
-			p.selector, err = selector.ParseLogged(r.Selector)
-		}
-		if err != nil {
-			// A rule that cannot be read might have protected anything: keep all that no earlier rule matches.
-			p.KeepFrom = math.MinInt64
-		}
-	}
-	return parsed
+	return rules(retention.NewPolicy(plain, retention.Policy(known)))
 }
 
-func (r Rule) matchesAs(other Rule) bool {
-	return r.Selector == other.Selector && r.Parsed == other.Parsed &&
-		slices.EqualFunc(r.Conditions, other.Conditions, func(a, b selector.Condition) bool {
-			return a.Label == b.Label && a.Negated == b.Negated && a.Pattern == b.Pattern && slices.Equal(a.Values, b.Values)
-		})
-}
+func (rs rules) plain() []Rule { return retention.Policy(rs).Rules() }
 
-func (rs rules) plain() (plain []Rule) {
-	for _, r := range rs {
-		plain = append(plain, r.Rule)
-	}
-	return plain
-}
-
-// common returns how many rules at the start have the same selectors in both lists.
-func (rs rules) common(other rules) (n int) {
-	for n < min(len(rs), len(other)) && rs[n].matchesAs(other[n].Rule) {
-		n++
-	}
-	return n
-}
+func (rs rules) common(other rules) int { return retention.Policy(rs).Common(retention.Policy(other)) }
 
 // placeOf returns the place of a series' rule. The first common rules are like those that r.rule refers to, and
 // need not be tried again.
 func (rs rules) placeOf(r *record, common int) uint16 {
-	at := min(int(r.rule), common)
-	for int(r.rule) >= common && at < len(rs) && !rs[at].selector.Matches(r.series()) {
-		at++
+	if int(r.rule) < common {
+		return r.rule
 	}
-	return uint16(at)
+	return uint16(retention.Policy(rs).Place(r.series(), common))
 }
 
-func (rs rules) keepFrom(place uint16) int64 {
-	if int(place) == len(rs) {
-		return math.MinInt64
-	}
-	return rs[place].KeepFrom
-}
+func (rs rules) keepFrom(place uint16) int64 { return retention.Policy(rs).KeepFrom(int(place)) }
 
 // Rules returns the retention rules in force.
 func (s *State) Rules() []Rule {

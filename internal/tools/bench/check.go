@@ -16,6 +16,7 @@ import (
 
 	"github.com/shardline/shardline/client"
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/retention"
 	"github.com/shardline/shardline/internal/sampling/reference"
 	"github.com/shardline/shardline/internal/tools/fleet"
 )
@@ -77,7 +78,7 @@ type checker struct {
 	fleet     *fleet.Fleet
 	points    int
 	perPhase  int
-	retention retention
+	retention retention.Policy
 
 	mu     sync.Mutex
 	seen   map[int]int // dashboards of each class in this phase

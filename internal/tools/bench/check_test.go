@@ -115,12 +115,9 @@ func TestCheckerAllowsOnlyLawfulCutoffs(t *testing.T) {
 	const keep = time.Hour
 	f, now := mustFleet(t, "jitter", 2), time.Now()
 	ago := func(d time.Duration) int64 { return now.Add(-d).UnixNano() }
-	rules, err := parseRetention([]admin.RetentionRule{
+	rules := parseRetention([]admin.RetentionRule{
 		{Keep: time.Second, Suspended: true}, {Selector: "other", Keep: time.Minute}, {Keep: keep},
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 	for _, test := range []struct {
 		name        string
 		end, cutoff time.Duration

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/api/admin"
-	"github.com/shardline/shardline/internal/model/selector"
-	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/retention"
 )
 
 const (
@@ -20,27 +20,10 @@ const (
 	clockSlack = time.Second
 )
 
-// retention is a cluster's rules, in the order in which they are tried.
-type retention []retentionRule
-
-type retentionRule struct {
-	selector selector.Selector
-	keep     time.Duration // zero is forever
-}
-
-func (rules retention) keepOf(s series.Series) time.Duration {
-	for _, r := range rules {
-		if r.selector.Matches(s) {
-			return r.keep
-		}
-	}
-	return 0
-}
-
 // keptFrom returns the start of the points that the snapshot must have held. Of the cut-offs that were lawful while
 // the question was under way, it takes the one that fits the answer best: every method returns the first point.
 func (c *checker) keptFrom(a claim) int64 {
-	keep := c.retention.keepOf(c.fleet.Series(a.series))
+	keep := time.Duration(c.retention.Keep(c.fleet.Series(a.series)))
 	if keep == 0 {
 		return a.storedFrom()
 	}
@@ -53,12 +36,12 @@ func (c *checker) keptFrom(a claim) int64 {
 
 // retention asks the first node that answers. If the token may not read the rules, or the target is another system
 // that lacks the route, no point counts as expired.
-func (t *Target) retention(ctx context.Context) (retention, error) {
+func (t *Target) retention(ctx context.Context) (retention.Policy, error) {
 	var failures error
 	for _, url := range t.urls {
 		listed, err := t.listRules(ctx, url)
 		if err == nil {
-			return parseRetention(listed)
+			return parseRetention(listed), nil
 		}
 		failures = errors.Join(failures, err)
 	}
@@ -87,19 +70,12 @@ func (t *Target) listRules(ctx context.Context, url string) (listed []admin.Rete
 	return listed, err
 }
 
-func parseRetention(listed []admin.RetentionRule) (rules retention, err error) {
+func parseRetention(listed []admin.RetentionRule) retention.Policy {
+	t := cluster.Topology{ClusterVersion: cluster.NewestVersion}
 	for _, r := range listed {
-		if r.Suspended {
-			continue
+		if !r.Suspended {
+			t.Retention = append(t.Retention, cluster.RetentionRule{Selector: r.Selector, KeepNanos: int64(r.Keep)})
 		}
-		rule := retentionRule{keep: r.Keep}
-		if r.Selector != "" {
-			rule.selector, err = selector.Parse(r.Selector)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("retention rule %s: %w", r.Selector, err)
-		}
-		rules = append(rules, rule)
 	}
-	return rules, nil
+	return retention.NewPolicy(retention.Spell(&t), nil)
 }

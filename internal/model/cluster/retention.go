@@ -1,0 +1,16 @@
+package cluster
+
+// RetentionRule keeps the series that Selector matches for KeepNanos; zero is forever.
+// An empty Selector matches all. Package retention says which rule a series has.
+type RetentionRule struct {
+	Selector  string
+	KeepNanos int64
+}
+
+// Raise sets the cluster's version, in a topology that is not yet published. Its rules go on keeping what they did.
+func (t *Topology) Raise(v Version) {
+	if !t.Has(Release5) && v >= Release5 && len(t.Retention) > 0 {
+		t.FormerRetention = t.InUse()
+	}
+	t.ClusterVersion = v
+}

@@ -1,0 +1,157 @@
+package retention
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// rulesOf reads selectors that spaces divide. Each keeps its series for its place plus one.
+func rulesOf(text string) (rules []cluster.RetentionRule) {
+	for i, selector := range strings.Split(text, " ") {
+		rules = append(rules, cluster.RetentionRule{Selector: selector, KeepNanos: int64(i + 1)})
+	}
+	return rules
+}
+
+func set(selector string, keep int64) Change {
+	return Change{Rule: cluster.RetentionRule{Selector: selector, KeepNanos: keep}}
+}
+
+func drop(selector string) Change {
+	return Change{Rule: cluster.RetentionRule{Selector: selector}, Delete: true}
+}
+
+func current(rules []cluster.RetentionRule) *cluster.Topology {
+	return &cluster.Topology{ClusterVersion: cluster.Release5, Nodes: []cluster.Node{{}}, Retention: rules}
+}
+
+func TestRetentionChanges(t *testing.T) {
+	before := current([]cluster.RetentionRule{{Selector: "a", KeepNanos: 50}, {Selector: `{x="1"}`, KeepNanos: 10}, {Selector: `{x="2"}`}, {KeepNanos: 30}})
+	for name, c := range map[string]struct {
+		change Change
+		want   string // the times to which series may fall, or a part of the error
+	}{
+		"longer":                  {set("a", 60), "[]"},
+		"shorter":                 {set("a", 40), "[40]"},
+		"no longer for ever":      {set(`{x="2"}`, 99), "[99]"},
+		"new, and above the rest": {set("b", 31), "[]"},
+		"new, and below the rest": {set("b", 29), "[29]"},
+		"the rest":                {set("", 5), "[5]"},
+		"dropped":                 {drop("a"), "[10 30]"},
+		"malformed":               {set("{b", 99), "selector: "},
+		"shadowed":                {set(`a{x="3"}`, 99), "match a,"},
+		"shadowed by two":         {set(`{x=~"1|2"}`, 99), `match {x="1"} or {x="2"},`},
+		"too costly":              {set("{x=~`[a-z][a-z][a-c]"+strings.Repeat("y", 20_000)+strings.Repeat("|", 3000)+"`}", 99), "once compiled"},
+		"too slow":                {set(`{y=~"(.?){900}[xy]N?"}`, 99), "writes wait"},
+		"too slow, written out":   {set(`{y=~".*`+strings.Repeat(`()`, 40)+`x"}`, 99), "writes wait"},
+		"a long list":             {set(`{y=~"`+strings.Repeat(`T\\.1|`, 900)+`x"}`, 99), "[]"},
+		"it shadows the rest":     {set(`{__name__=~".+"}`, 99), "the rule for the rest would never apply"},
+	} {
+		after := before.Next()
+		err, times := c.change.Apply(after), []int64{}
+		for _, n := range Narrowings(before, after) {
+			times = append(times, n.KeepNanos)
+		}
+		if got := fmt.Sprint(times, err); !strings.Contains(got, c.want) || (err == nil) != (c.want[0] == '[') {
+			t.Errorf("%s: got %.200s, want %s", name, got, c.want)
+		}
+	}
+}
+
+func TestAllRulesShareALimitOnBranches(t *testing.T) {
+	topology := current(nil)
+	for i := range 11 {
+		if err := set(fmt.Sprintf(`{y=~".*%d.{0,38}"}`, i), 1).Apply(topology); (err == nil) != (i < 10) {
+			t.Fatalf("rule %d: %v", i, err)
+		}
+	}
+	if err := set("a", 1).Apply(topology); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestShadowsOfBuckets(t *testing.T) {
+	for text, shadowed := range map[string]bool{
+		`{_db="plant/raw"} energy{_db="plant",_rp="raw"}`:    true,
+		`{_db="plant",_rp="raw"} energy{_db="plant/raw"}`:    true,
+		`{_db=~".*/r.w"} {_db="plant",_rp=~"raw|row"}`:       true,
+		`{_db=~"pl.*"} {_db="plant/raw"}`:                    true,
+		`{_db="plant"} {_db="plant/autogen"}`:                true,
+		`{_db="plant"} {_db="plant",_rp="raw"}`:              true,
+		`{_db="plant"} {_db="plant/raw"}`:                    false,
+		`{_db="plant/raw"} {_db="plant"}`:                    false,
+		`{_db="plant",_rp="raw"} {_db="plant/raw",_rp=""}`:   false,
+		`energy{_db="plant/raw"} {_db="plant",_rp="raw"}`:    false,
+		`{_db="plant/raw"} {__bucket__="plant/raw",x="one"}`: false,
+	} {
+		rules := rulesOf(text)
+		if err := (Change{Rule: rules[1]}).Apply(current(rules[:1])); (err != nil) != shadowed {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}
+
+func TestAListThatFailsTheChecksCanBeMended(t *testing.T) {
+	topology := current(rulesOf(`{_db="plant/raw"} energy{_db="plant",_rp="raw"} {y=~"(.?){900}x"}`))
+	for _, change := range []Change{set(`{_db="plant/raw"}`, 9), set(`{y=~"(.?){900}x"}`, 9), set("wind", 9), {Resume: true}, drop(`{_db="plant/raw"}`)} {
+		if err := change.Apply(topology); err != nil {
+			t.Errorf("%+v: %v", change, err)
+		}
+	}
+}
+
+func TestANarrowBucketRuleWaitsForTheUpgrade(t *testing.T) {
+	topology := &cluster.Topology{ClusterVersion: cluster.Release4, Retention: rulesOf(`{_db="plant"} `)}
+	if err := set(`wind{_db="plant/long"}`, 0).Apply(topology); err == nil {
+		t.Error("the bucket's other series would have fallen to the last rule")
+	}
+	if err := set(`{_db="plant/long"}`, 0).Apply(topology); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestResumedRulesKeepTheirOrder(t *testing.T) {
+	for since, want := range map[string]string{
+		`wind`:                             `wind{t="7"}:1 wind:1 :3`,
+		`wind{t="8"} `:                     `wind{t="8"}:1 wind{t="7"}:1 wind:2 :2`,
+		`{t=~"7|8"}`:                       `wind{t="7"}:1 {t=~"7|8"}:1 wind:2 :3`,
+		`{__name__=~"w.*"}`:                `wind{t="7"}:1 wind:2 {__name__=~"w.*"}:1 :3`,
+		`{__name__=~"w.*",t!="9"} {t="9"}`: `wind{t="7"}:1 {__name__=~"w.*",t!="9"}:1 {t="9"}:2 wind:2 :3`,
+	} {
+		topology := current(rulesOf(since))
+		topology.Suspended = rulesOf(`wind{t="7"} wind `)
+		err := Change{Resume: true}.Apply(topology)
+		var got []string
+		for _, r := range topology.Retention {
+			got = append(got, fmt.Sprint(r.Selector, ":", r.KeepNanos))
+		}
+		if err != nil || strings.Join(got, " ") != want {
+			t.Errorf("with %s: got %s, %v", since, got, err)
+		}
+	}
+}
+
+func TestResumingHidesNoRule(t *testing.T) {
+	topology := current(rulesOf(`{t=~"7"}`))
+	topology.Suspended = rulesOf(`{t="7"}`)
+	if err := (Change{Resume: true}).Apply(topology); err == nil || len(topology.Suspended) != 1 {
+		t.Errorf("got %v, %v", topology.Retention, err)
+	}
+}
+
+func TestRulesWaitForTheEndOfARestore(t *testing.T) {
+	topology := current(rulesOf("a "))
+	topology.Retention[0].KeepNanos, topology.Restore.Unfinished = 0, true
+	for _, change := range []Change{set("b", 9), {Resume: true}, drop("a")} {
+		if err := change.Apply(topology); err == nil {
+			t.Errorf("%+v was made", change)
+		}
+	}
+	if errs := []error{drop("").Apply(topology), drop("a").Apply(topology)}; !slices.Equal(errs, []error{nil, nil}) {
+		t.Errorf("rules that an older node let in cannot be taken out: %v", errs)
+	}
+}

@@ -1,0 +1,66 @@
+package retention
+
+import (
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+// Resumed merges suspended rules with those that were set since. The suspended ones keep their order, and one that was
+// set again has its new time. The others come first, where they have been, but never so that they hide a suspended rule.
+func Resumed(suspended, since []cluster.RetentionRule) []cluster.RetentionRule {
+	if len(suspended) == 0 {
+		return slices.Clone(since)
+	}
+	merged, next := list(slices.Clone(suspended)), 0
+	for _, rule := range since {
+		switch at := merged.find(rule.Selector); {
+		case at >= 0:
+			merged[at] = rule
+		case rule.Selector == "":
+			merged = append(merged, rule)
+		default:
+			at = merged.placeFor(rule, next)
+			merged, next = slices.Insert(merged, at, rule), max(next, at)+1
+		}
+	}
+	return merged
+}
+
+// placeFor returns the first place, from the best on and then from the start, where a new rule leaves all rules some series.
+func (l list) placeFor(rule cluster.RetentionRule, best int) int {
+	old, added := l.read(), list{rule}.read()
+	places, hidden := l.end()+1, old.hidden()
+	for i := range places {
+		at := (best + i) % places
+		with := readList{slices.Insert(slices.Clone(l), at, rule), slices.Insert(slices.Clone(old.parts), at, added.parts[0])}
+		if with.hidden() == hidden {
+			return at
+		}
+	}
+	return min(best, l.end())
+}
+
+// hidden counts the rules that never apply.
+func (l readList) hidden() (count int) {
+	for at := range l.list {
+		if l.checkReached(at) != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// checkMerged fails if a rule that applied in the list that it came from would not in this one.
+func (l list) checkMerged(sources ...list) error {
+	merged := l.read()
+	for _, source := range sources {
+		was := source.read()
+		for at, rule := range source {
+			if err := merged.checkReached(l.find(rule.Selector)); err != nil && was.checkReached(at) == nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

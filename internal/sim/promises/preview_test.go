@@ -1,0 +1,192 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/backups"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// agedDays is how many daily points writeAged gives each of its agedSeries.
+const agedDays, agedSeries = 10, 16
+
+func keepFor(days int, selector string) admin.RetentionChange {
+	return admin.RetentionChange{RetentionRule: admin.RetentionRule{Selector: selector, Keep: time.Duration(days) * 24 * time.Hour}}
+}
+
+// writeAged writes at noon of past days, so that no point expires by itself during a run. Those that are too old are left out.
+func (r *rig) writeAged() {
+	var builder batch.Builder
+	t := make([]int64, agedDays)
+	for i := range t {
+		t[i] = sim.Epoch.Add(time.Duration(12-24*(agedDays-i)) * time.Hour).UnixNano()
+	}
+	for _, bucket := range []map[string]string{{"_db": "plant"}, {"_db": "plant", "_rp": "long"}, {"_db": "plant", "_rp": "long", "__bucket__": "7"}, {"_db": "mill"}} {
+		for _, turbine := range []string{"wt-1-north", "wt-12-north"} {
+			labels := maps.Clone(bucket)
+			labels["turbine"] = turbine
+			builder.AddColumn(series.NewDevice(labels), "energy", t, make([]float64, agedDays), 0)
+			builder.AddColumn(series.NewDevice(labels), "wind", t, make([]float64, agedDays), 0)
+		}
+	}
+	m := r.Machines[0]
+	r.Must(r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+		_, err := n.Writer.Write(ctx, builder.Split(r.modulus(m)))
+		return err
+	}))
+}
+
+func (r *rig) preview(m *sim.Machine, change admin.RetentionChange) (loss admin.Loss, _ error) {
+	err := r.on(m, time.Hour, func(ctx context.Context, n *node.Node) (err error) {
+		loss, err = n.PreviewRetention(ctx, change)
+		return err
+	})
+	return loss, err
+}
+
+func (r *rig) changeRules(m *sim.Machine, change admin.RetentionChange) error {
+	return r.on(m, time.Minute, func(ctx context.Context, n *node.Node) error {
+		_, err := n.ChangeRetention(ctx, change)
+		return err
+	})
+}
+
+func (r *rig) requirePoints(want int64, when string) {
+	if got := r.countVia(r.Machines[0]); got != want {
+		r.World.Failf("%s there are %d points, want %d", when, got, want)
+	}
+}
+
+// The node that is asked has a clock that is days behind.
+func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
+	selectors := []string{
+		"", `{_db="plant"}`, `{_db="plant/long"}`, `wind{_db="plant/long"}`, `{_db=~".*/l.ng",turbine="wt-1-north"}`,
+		`{turbine!~".*-(1)-.*"}`, "energy", `{__bucket__!=""}`,
+	}
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
+		release := []cluster.Version{cluster.FirstVersion, cluster.Release4, cluster.NewestVersion}[seed%3]
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: release} }, func(r *rig) {
+			r.hold(true)
+			r.roll(r.Machines, cluster.NewestVersion)
+			for step := range 24 {
+				r.writeAged()
+				before, rand := r.countVia(r.Machines[0]), r.World.Rand
+				if step == 12 {
+					r.hold(false)
+					r.requireVersion(cluster.NewestVersion)
+					r.requirePoints(before, "after the upgrade")
+				}
+				change := keepFor(rand.IntN(agedDays), selectors[rand.IntN(len(selectors))])
+				if change.Delete = r.World.Chance(0.3); step == 18 {
+					change = admin.RetentionChange{Resume: true}
+				}
+				asked := r.Any()
+				asked.Process.Skew = -3 * 24 * time.Hour
+				loss, err := r.preview(asked, change)
+				asked.Process.Skew = 0
+				if !cluster.Is(err, cluster.BadRequest) {
+					change.Basis = loss.Basis
+					r.Must(errors.Join(err, r.changeRules(r.Any(), change)))
+					r.Counts["points counted"] += int(loss.Points)
+				}
+				r.requirePoints(before-loss.Points, "after a change of "+change.Selector)
+			}
+		})
+	})
+}
+
+func TestAnUpgradeExpiresNothingUntilThatIsConfirmed(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		release := []cluster.Version{cluster.FirstVersion, cluster.Release4}[seed%2]
+		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: release} }, func(r *rig) {
+			m := r.Machines[0]
+			r.Must(r.changeRules(m, keepFor(1, `{_db="plant/long"}`)))
+			r.writeAged()
+			before := r.countVia(m)
+			r.roll(r.Machines, cluster.NewestVersion)
+			r.requireVersion(cluster.NewestVersion)
+			r.Sleep(time.Minute)
+			r.requirePoints(before, "after the upgrade")
+			r.Must(r.on(m, requestLimit, func(ctx context.Context, n *node.Node) error {
+				if !n.Status(ctx).Retention[0].Unconfirmed {
+					return errors.New("the status does not show the rule as unconfirmed")
+				}
+				return nil
+			}))
+			loss, err := r.preview(m, admin.RetentionChange{Resume: true})
+			r.Must(errors.Join(err, r.changeRules(m, admin.RetentionChange{Resume: true})))
+			r.requirePoints(before-loss.Points, "by the count")
+			r.requirePoints(agedSeries/2*(agedDays+1), "once it is confirmed")
+		})
+	})
+}
+
+func TestAChangeIsRefusedIfAnotherCameAfterItsPreview(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.Must(r.changeRules(r.Any(), keepFor(99, "wind")))
+			r.Must(r.changeRules(r.Any(), keepFor(99, "energy")))
+			r.writeAged()
+			first, second := keepFor(0, "wind"), keepFor(1, "")
+			first.Delete = true
+			for _, change := range []*admin.RetentionChange{&first, &second} {
+				loss, err := r.preview(r.Any(), *change)
+				r.Must(err)
+				change.Basis = loss.Basis
+			}
+			r.Must(r.changeRules(r.Any(), first))
+			if err := r.changeRules(r.Any(), second); !errors.Is(err, node.ErrRulesChanged) {
+				r.World.Failf("the second change got %v", err)
+			}
+			r.requirePoints(agedSeries*agedDays, "after two changes that each counted none")
+		})
+	})
+}
+
+func TestRetentionCannotBeChangedDuringARestore(t *testing.T) {
+	sim.Seeds(t, 2, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.writeAged()
+			_, err := r.act(backups.Request{Action: backups.Create}, time.Minute, ignoreProgress)
+			r.Must(err)
+			r.deleteAllVia(r.Any())
+			var begun, released bool
+			outcome := r.startRestore(r.Machines[0], nil, func(p backups.Progress) {
+				for begun = begun || p.Attempt != ""; begun && !released; {
+					r.Machines[0].Process.Sleep(time.Millisecond)
+				}
+			})
+			for !begun {
+				r.Sleep(time.Millisecond)
+			}
+			if err := r.changeRules(r.Machines[1], keepFor(1, "")); !cluster.Is(err, cluster.BadRequest) {
+				r.World.Failf("a change during the restore got %v", err)
+			}
+			released = true
+			r.Must(outcome())
+			r.requirePoints(agedSeries*agedDays, "after the restore")
+		})
+	})
+}
+
+func TestAPreviewFailsSoonWithoutTheControlGroup(t *testing.T) {
+	sim.Seeds(t, 1, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.Machines[1].Kill()
+			r.Machines[2].Kill()
+			began := r.World.Now()
+			if _, err := r.preview(r.Machines[0], keepFor(1, "")); !cluster.Is(err, cluster.Unavailable) || r.World.Now()-began > 30*time.Second {
+				r.World.Failf("after %v it got %v", r.World.Now()-began, err)
+			}
+		})
+	})
+}
