@@ -18,3 +18,5 @@ mutant body-utf8 api/request.go 'if !utf8.Valid(text)' 'if !utf8.Valid(nil)' ./i
 mutant own-endpoint model/backups/location.go 'if l.KeyID != "" ||' 'if true ||' ./internal/model/backups
 mutant node-http1 net/socket/limit.go 'SetHTTP1(true)' 'SetHTTP1(true); web.Protocols.SetHTTP2(true)' ./internal/net/socket -run OffersHTTP2
 mutant client-http1 ../client/client.go 't.Protocols.SetHTTP1(true)' 't.Protocols = nil' ./client -run DeclinesHTTP2
+mutant jam-glance node/machine/jam.go ' && !j.rested[id]' '' ./internal/node/machine -run StarvedNode
+mutant jam-woken node/machine/jam.go 'runtime_pollWait("' 'nothing("' ./internal/node/machine -run StarvedNode

@@ -28,3 +28,25 @@ func TestANodeThatMovesBetweenDumpsIsNotDeadlocked(t *testing.T) {
 		}
 	}
 }
+
+// On a starved core, a socket's reader is always waiting for its turn, and the log's writer is seldom idle.
+func TestBusyLoopsOfAStarvedNodeHideNoDeadlock(t *testing.T) {
+	w := sim.NewWorld(1)
+	err := w.Run(func() {
+		began := w.Now()
+		dump := func() string {
+			writer := "syscall"
+			if (w.Now()-began)%sampleEvery/time.Second == 3 {
+				writer = "select"
+			}
+			return "goroutine 1 [running]:\n\ngoroutine 7 [sync.RWMutex.Lock]:\n\n" +
+				"goroutine 8 [runnable]:\ninternal/poll.runtime_pollWait(0x7f, 0x72)\n\ngoroutine 9 [" + writer + "]:\n"
+		}
+		if !AwaitDeadlock(context.Background(), w.Main(), func() bool { return w.Now()-began < time.Minute }, dump) {
+			w.Failf("no verdict in a minute")
+		}
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

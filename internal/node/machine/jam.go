@@ -2,6 +2,7 @@ package machine
 
 import (
 	"context"
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,10 +12,12 @@ import (
 )
 
 const (
-	// jamSamples is how many dumps a verdict rests on.
+	// jamSamples is how many samples a verdict rests on.
 	jamSamples = 5
-	// sampleEvery separates the dumps. A deadlock then lasts long enough to be scraped.
+	// sampleEvery separates them. A deadlock then lasts long enough to be scraped.
 	sampleEvery = 6 * time.Second
+	// glanceEvery separates the dumps between two samples.
+	glanceEvery = time.Second
 	// moveCheckEvery is far shorter than a node that has moved takes to count as stuck again.
 	moveCheckEvery = 250 * time.Millisecond
 )
@@ -23,12 +26,16 @@ const (
 // standstill count: a goroutine that waits for the same lock in each of them may have had it in between.
 func AwaitDeadlock(ctx context.Context, rt sched.Runtime, stuck func() bool, dump func() string) bool {
 	var jam Jam
-	for due := rt.Now(); stuck(); {
-		if rt.Now() >= due {
+	for sample, glance := rt.Now(), rt.Now(); stuck(); {
+		switch now := rt.Now(); {
+		case now >= sample:
 			if jam.Deadlocked(dump()) {
 				return stuck()
 			}
-			due = rt.Now() + sampleEvery
+			sample, glance = rt.Now()+sampleEvery, rt.Now()+glanceEvery
+		case now >= glance && jam.inDoubt():
+			jam.Glance(dump())
+			glance = rt.Now() + glanceEvery
 		}
 		if sched.Sleep(ctx, rt, moveCheckEvery) != nil {
 			break
@@ -41,26 +48,47 @@ func AwaitDeadlock(ctx context.Context, rt sched.Runtime, stuck func() bool, dum
 //
 // It is one if some goroutine waits for a lock in all of them, and none is at work in nearly all. The holder of a lock
 // that will yet be freed is at work: it computes, or is in a call to the system. No lock is held across a wait for
-// a channel. A doubt only puts the verdict off.
-type Jam struct{ samples []sample }
+// a channel or a socket. A doubt only puts the verdict off.
+type Jam struct {
+	samples []sample
+	rested  map[string]bool // seen in such a wait since the last sample
+}
 
 // sample is the IDs of some goroutines.
 type sample struct{ locked, working map[string]bool }
 
-var goroutineHeader = regexp.MustCompile(`^goroutine (\d+) .*?\[([^\],]+)`)
-
-// Deadlocked takes the next dump, in the format of runtime.Stack, which begins with the goroutine that made it.
-func (j *Jam) Deadlocked(dump string) bool {
-	latest := sample{map[string]bool{}, map[string]bool{}}
-	for _, stack := range strings.Split(dump, "\n\n")[1:] {
-		if header := goroutineHeader.FindStringSubmatch(stack); header != nil {
-			id, state := strings.Clone(header[1]), header[2]
-			latest.locked[id], latest.working[id] = strings.Contains(state, "Mutex."), atWork(state, stack)
+// Glance takes a dump between two samples. On a busy machine a loop that serves others is mostly at work, and it takes
+// several looks to catch it at rest.
+func (j *Jam) Glance(dump string) {
+	if j.rested == nil {
+		j.rested = map[string]bool{}
+	}
+	for id, does := range goroutines(dump) {
+		if does == resting {
+			j.rested[id] = true
 		}
 	}
-	j.samples = append(j.samples[max(0, len(j.samples)+1-jamSamples):], latest)
+}
+
+// inDoubt reports whether the latest sample has both a goroutine that waits for a lock, and one that may hold it.
+func (j *Jam) inDoubt() bool {
+	latest := j.samples[len(j.samples)-1]
+	return len(latest.locked) > 0 && len(latest.working) > 0
+}
+
+// Deadlocked takes the next sample, in the format of runtime.Stack, which begins with the goroutine that made it.
+func (j *Jam) Deadlocked(dump string) bool {
+	latest := sample{map[string]bool{}, map[string]bool{}}
+	for id, does := range goroutines(dump) {
+		if does == locked {
+			latest.locked[id] = true
+		} else if does == working && !j.rested[id] {
+			latest.working[id] = true
+		}
+	}
+	j.samples, j.rested = append(j.samples[max(0, len(j.samples)+1-jamSamples):], latest), nil
 	waits := false
-	for id := range latest.locked {
+	for id := range goroutines(dump) {
 		locked, working := 0, 0
 		for _, s := range j.samples {
 			if s.locked[id] {
@@ -78,13 +106,46 @@ func (j *Jam) Deadlocked(dump string) bool {
 	return waits
 }
 
-func atWork(state, stack string) bool {
-	switch {
-	case strings.Contains(stack, "os/signal.loop"):
-		return false
-	case strings.HasPrefix(state, "IO wait"): // mostly for a socket, but the log may be a full pipe
-		return strings.Contains(stack, "os.(*File).Write")
+// doing is what a dump shows of a goroutine.
+type doing int
+
+const (
+	working doing = iota
+	resting
+	locked
+)
+
+var goroutineHeader = regexp.MustCompile(`^goroutine (\d+) .*?\[([^\],]+)`)
+
+// goroutines yields each one's ID, but for the first.
+func goroutines(dump string) iter.Seq2[string, doing] {
+	return func(yield func(string, doing) bool) {
+		for _, stack := range strings.Split(dump, "\n\n")[1:] {
+			if header := goroutineHeader.FindStringSubmatch(stack); header != nil && !yield(strings.Clone(header[1]), doingOf(header[2], stack)) {
+				return
+			}
+		}
 	}
-	return !slices.ContainsFunc([]string{"chan ", "select", "sleep", "sync.", "semacquire", "coroutine", "finalizer wait", "cleanup wait"},
-		func(parked string) bool { return strings.HasPrefix(state, parked) })
+}
+
+func doingOf(state, stack string) doing {
+	_, frames, _ := strings.Cut(stack, "\n")
+	begins := func(text string, with ...string) bool {
+		return slices.ContainsFunc(with, func(start string) bool { return strings.HasPrefix(text, start) })
+	}
+	switch {
+	case strings.Contains(state, "Mutex."):
+		return locked
+	case strings.Contains(stack, "os/signal.loop"):
+		return resting
+	// One that has been woken is still in its wait until it gets a core.
+	case begins(state, "IO wait") || begins(frames, "internal/poll.runtime_pollWait("):
+		if strings.Contains(stack, "os.(*File).Write") { // the log may be a full pipe
+			return working
+		}
+		return resting
+	case begins(state, "chan ", "select", "sleep", "sync.", "semacquire", "coroutine", "finalizer wait", "cleanup wait"):
+		return resting
+	}
+	return working
 }
