@@ -100,7 +100,7 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 		err = q.addNeighbours(ctx, held)
 	}
 	if err != nil {
-		return nil, err
+		return nil, alsoNaming(err, q.sidesOutOfReach)
 	}
 	onCore := q.encoderTurns()
 	sent := q.handOver(held.bytes, encodingTime(held.points()))
@@ -116,12 +116,15 @@ func (q *query) chart(ctx context.Context) (*chart.Answer, error) {
 
 func (q *query) plan(ctx context.Context) ([]*groupPlan, wire.Bill, error) {
 	groups, err := q.resolve(ctx, wire.ResolveRequest{Selectors: q.scope.Selectors}, q.scope.Exact)
-	if err != nil {
-		return nil, wire.Bill{}, err
+	var total wire.Bill
+	if err == nil {
+		total, err = q.price(groups)
 	}
-	total, err := q.price(groups)
 	if err == nil && q.neighbours {
 		err = q.planSides(ctx, &total)
+	}
+	if q.neighbours {
+		err = alsoNaming(err, q.allTime)
 	}
 	return groups, total, err
 }

@@ -83,9 +83,10 @@ func (x *exporter) run(ctx context.Context, begin func(snapshot string) error) e
 		if err != nil {
 			return err
 		}
-		for some := range slices.Chunk(names, exportSeries) {
-			if err := x.exportSeries(ctx, some); err != nil {
-				return err
+		for from := 0; from < len(names); from += exportSeries {
+			to := min(from+exportSeries, len(names))
+			if err := x.exportSeries(ctx, names[from:to]); err != nil {
+				return x.withUnplanned(err, !last || to < len(names))
 			}
 		}
 		if last {
@@ -151,10 +152,18 @@ func (x *exporter) exportSeries(ctx context.Context, names []series.Series) erro
 		case errors.Is(err, errMoved):
 			names = names[max(0, slices.Index(names, x.lastSeries)):]
 		default:
-			return err
+			return x.withUnplanned(err, len(some) < len(names))
 		}
 	}
 	return nil
+}
+
+// withUnplanned has an unavailable error name the whole scope, if some series are left of which nothing is known.
+func (x *exporter) withUnplanned(err error, left bool) error {
+	if !left {
+		return err
+	}
+	return alsoNaming(err, x.q.wholeScope)
 }
 
 // exportFrom emits the series' points from a time on, by one plan.
@@ -176,6 +185,10 @@ func (x *exporter) exportFrom(ctx context.Context, names []series.Series, start 
 	x.q.replies = nil // the plans refer to them for longer than one round
 	plans := x.q.plansOf(groups)
 	slices.SortFunc(plans, func(a, b plan) int { return series.Compare(a.Series, b.Series) })
+	return alsoNaming(x.exportPlans(ctx, plans), func() []cluster.Gap { return x.q.outOfReach(plans) })
+}
+
+func (x *exporter) exportPlans(ctx context.Context, plans []plan) error {
 	for i := range plans {
 		p := &plans[i]
 		x.q.splitPieces(p, false, nil)

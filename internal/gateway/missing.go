@@ -33,7 +33,7 @@ func (q *query) askHolders(ctx context.Context) {
 	q.report = report
 	var nodes []cluster.NodeID
 	requests := map[cluster.NodeID]*wire.HasRequest{}
-	for _, g := range q.resolved {
+	for _, g := range slices.Concat(q.resolved, q.sideGroups()) {
 		for _, file := range g.Files {
 			for _, id := range file.Holders {
 				if requests[id] == nil {
@@ -71,7 +71,7 @@ func (r *holderReport) holders(file *cluster.FileRef) []cluster.NodeID {
 // doubtSources pings the nodes that have some of the query's data, and no others: in a large cluster,
 // each ping may need a new connection.
 func (q *query) doubtSources() {
-	for _, g := range q.resolved {
+	for _, g := range slices.Concat(q.resolved, q.sideGroups()) {
 		q.gw.peers.Doubt(q.topo.Groups[g.at.Group].Members()...)
 		for _, file := range g.Files {
 			q.gw.peers.Doubt(file.Holders...)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/model/series"
 	"github.com/shardline/shardline/internal/query/wire"
 	"github.com/shardline/shardline/internal/sampling/stitch"
@@ -27,7 +28,35 @@ func (q *query) aside(s *side, f func(*query) error) error {
 	sub.spec = stitch.Spec{Start: s.start, End: s.end, Aggregation: &chart.Aggregation{Functions: chart.SetOf(s.nearest)}}
 	err := f(&sub)
 	q.used, q.diskUsed, q.movedBytes = sub.used, sub.diskUsed, sub.movedBytes
+	if err != nil {
+		q.report = sub.report
+	}
 	return err
+}
+
+func (q *query) sideGroups() (groups []*groupPlan) {
+	for _, s := range q.sides {
+		groups = append(groups, s.groups...)
+	}
+	return groups
+}
+
+func (q *query) sidesOutOfReach() (gaps []cluster.Gap) {
+	for i := range q.sides {
+		_ = q.aside(&q.sides[i], func(sub *query) error {
+			sub.report = q.report
+			gaps = append(gaps, sub.newSummarizer(q.sides[i].groups).restOutOfReach()...)
+			return nil
+		})
+	}
+	return gaps
+}
+
+// allTime names all that a chart with neighbours may need.
+func (q *query) allTime() []cluster.Gap {
+	scope := *q.scope
+	scope.Start, scope.End = math.MinInt64, math.MaxInt64
+	return scope.Whole()
 }
 
 // planSides plans the search for a chart's neighbours, and adds that to its bill.

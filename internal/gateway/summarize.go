@@ -31,18 +31,22 @@ type summarizer struct {
 	answer []byte
 }
 
+func (q *query) newSummarizer(groups []*groupPlan) *summarizer {
+	s := &summarizer{q: q, groups: groups, out: &chart.Aggregates{Start: q.spec.Start, End: q.spec.End, Functions: q.spec.Aggregation.Functions}}
+	if len(groups) > 0 {
+		s.rest = groups[0].Packed
+	}
+	return s
+}
+
 // summarize returns the rows of the series that have points, in no order.
 func (q *query) summarize(ctx context.Context, groups []*groupPlan, bill wire.Bill) (*chart.Aggregates, error) {
 	defer wire.Recycle(q.replies) // the plans lie in these
 	q.replies = nil
 	of := q.spec.Aggregation
-	s := &summarizer{q: q, groups: groups, out: &chart.Aggregates{
-		Start: q.spec.Start, End: q.spec.End, Functions: of.Functions, Rows: make([]chart.Row, 0, int(bill.Series)+len(q.scope.Exact)),
-	}}
+	s := q.newSummarizer(groups)
+	s.out.Rows = make([]chart.Row, 0, int(bill.Series)+len(q.scope.Exact))
 	s.out.Grow(of.Functions, int(bill.Windows))
-	if len(groups) > 0 {
-		s.rest = groups[0].Packed
-	}
 	for len(s.groups) > 0 {
 		wave, err := s.nextWave()
 		if err == nil {
@@ -140,10 +144,14 @@ func (s *summarizer) withRestOutOfReach(err error) error {
 	if len(e.Unreachable) == 0 {
 		return err
 	}
+	return alsoNaming(e, s.restOutOfReach)
+}
+
+func (s *summarizer) restOutOfReach() (gaps []cluster.Gap) {
 	for broken := error(nil); len(s.groups) > 0 && broken == nil; {
 		var wave []plan
 		wave, broken = s.nextWave()
-		e.Unreachable = append(e.Unreachable, s.q.outOfReach(wave)...)
+		gaps = append(gaps, s.q.outOfReach(wave)...)
 	}
-	return unavailable(e.Message, e.Unreachable)
+	return gaps
 }

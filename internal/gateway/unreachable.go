@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -23,6 +24,15 @@ func unavailable(message string, gaps []cluster.Gap) error {
 		}
 	}
 	return err
+}
+
+// alsoNaming adds to an unavailable error the ranges of work that its query did not come to. It leaves others alone.
+func alsoNaming(err error, more func() []cluster.Gap) error {
+	e, ok := errors.AsType[*cluster.Error](err)
+	if !ok || e.Code != cluster.Unavailable {
+		return err
+	}
+	return unavailable(e.Message, append(e.Unreachable, more()...))
 }
 
 func (q *query) wholeScope() []cluster.Gap { return q.scope.Whole() }

@@ -20,3 +20,4 @@ mutant node-http1 net/socket/limit.go 'SetHTTP1(true)' 'SetHTTP1(true); web.Prot
 mutant client-http1 ../client/client.go 't.Protocols.SetHTTP1(true)' 't.Protocols = nil' ./client -run DeclinesHTTP2
 mutant jam-glance node/machine/jam.go ' && !j.rested[id]' '' ./internal/node/machine -run StarvedNode
 mutant jam-woken node/machine/jam.go 'runtime_pollWait("' 'nothing("' ./internal/node/machine -run StarvedNode
+mutant also-naming gateway/unreachable.go 'append(e.Unreachable, more()...)' 'e.Unreachable' ./internal/gateway -run 'Names.*Lost'

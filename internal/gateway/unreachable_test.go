@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+)
+
+func (w *world) wantNamed(err error, s *stored, times ...int64) {
+	for _, t := range times {
+		if !slices.ContainsFunc(cluster.AsError(err).Unreachable, func(g cluster.Gap) bool {
+			return g.Series == s.view.Series.String() && g.Start <= t && t < g.End
+		}) {
+			w.Failf("%#v does not name %s at %d", err, s.view.Series, t)
+		}
+	}
+}
+
+func TestAnExportNamesTheLostRangesThatItDidNotComeTo(t *testing.T) {
+	const perSlice = 90_000
+	w := newWorld(1, 4, 1)
+	w.addWalks("a", 4, 2, perSlice, 0)
+	first, last := w.stored[0], w.stored[3]
+	w.lost[first.view.Runs[0].File.ID], w.lost[last.view.Runs[1].File.ID] = true, true
+	w.run(t, func() {
+		_, err := w.nodes[0].exportAll(func() {})
+		w.wantNamed(err, first, 0)
+		w.wantNamed(err, last, perSlice)
+	})
+}
+
+func TestAChartNamesItsLostNeighboursWhicheverPartFailsFirst(t *testing.T) {
+	for _, lost := range [][]int64{{0, 2}, {0, 1, 2}} {
+		w := newWorld(1, 4, 1)
+		w.addWalks("a", 1, 3, 100, 0)
+		s := w.stored[0]
+		for _, run := range lost {
+			w.lost[s.view.Runs[run].File.ID] = true
+		}
+		req := request("a", 10)
+		req.Start, req.End, req.Neighbours = 100, 200, true
+		w.run(t, func() {
+			_, _, err := w.nodes[0].chart(req)
+			w.wantNamed(err, s, 99, 200)
+		})
+	}
+}
