@@ -25,14 +25,29 @@ func readAt(file vfs.File, buffers [][]byte, offset, size int) (int, error) {
 
 // inPageCache reports whether all of some bytes are there. It starts no read, and before Linux 6.5 it knows of none.
 func inPageCache(file vfs.File, offset, length int) bool {
-	var found unix.Cachestat_t
-	page := unix.Getpagesize()
 	if file.Fd() == vfs.InvalidFd {
 		return false
 	}
+	page := unix.Getpagesize()
+	wanted := (offset+length-1)/page - offset/page + 1
+	// On a busy machine the kernel's count now and then passes over a large page, so a short one must be seen twice.
+	for last := 0; ; {
+		found := cachedPages(file, offset, length)
+		if found >= wanted || found <= last {
+			return found >= wanted
+		}
+		last = found
+	}
+}
+
+func cachedPages(file vfs.File, offset, length int) int {
+	var found unix.Cachestat_t
 	asked := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
 	_, _, errno := unix.RawSyscall6(unix.SYS_CACHESTAT, file.Fd(), uintptr(unsafe.Pointer(&asked)), uintptr(unsafe.Pointer(&found)), 0, 0, 0) //nolint:gosec // as unix.Cachestat
-	return errno == 0 && int(found.Cache) > (offset+length-1)/page-offset/page
+	if errno != 0 {
+		return 0
+	}
+	return int(found.Cache)
 }
 
 // readIfCached returns how many bytes it could read with no wait for the disk. Neither this nor inPageCache tells Go of its
