@@ -14,16 +14,23 @@ func FreePorts(n int) (int, error) {
 	const first, end = 10000, 32768
 	for try := 0; try < 100 && n < end-first; try++ {
 		base := first + rand.IntN(end-first-n)
-		free := 0
-		for ; free < n; free++ {
-			l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(base+free))
-			if err != nil || l.Close() != nil {
-				break
-			}
-		}
-		if free == n {
+		if CheckFree(base, n) == nil {
 			return base, nil
 		}
 	}
 	return 0, fmt.Errorf("found no %d free ports in a row", n)
+}
+
+// CheckFree returns an error if any of n ports on loopback is in use.
+func CheckFree(first, n int) error {
+	for port := first; port < first+n; port++ {
+		l, err := net.Listen("tcp", "127.0.0.1:"+strconv.Itoa(port))
+		if err != nil {
+			return err
+		}
+		if err := l.Close(); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -132,6 +132,10 @@ func (c *Cluster) start(ctx context.Context) error {
 		c.nodes = append(c.nodes, c.describe(i))
 	}
 	c.stopAll()
+	// Whoever has them would answer in place of this cluster's nodes.
+	if err := child.CheckFree(c.opts.Port, 2*c.opts.Nodes); err != nil {
+		return fmt.Errorf("--port: %w", err)
+	}
 	if err := os.Remove(filepath.Join(c.opts.Dir, listFile)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

@@ -3,11 +3,13 @@ package server_test
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -119,5 +121,19 @@ func TestArgvNeverCreatesACluster(t *testing.T) {
 	body, err := post(n.URL()+"/api/v1/chart", `{"series":["power"],"start":1,"end":2}`, http.StatusServiceUnavailable)
 	if want := `"unreachable":[{"series":"power","start":1,"end":2}]`; err != nil || !strings.Contains(string(body), want) {
 		t.Errorf("got %s and %v, want %s", body, err, want)
+	}
+}
+
+func TestUpRefusesPortsThatAnotherProgramAnswersOn(t *testing.T) {
+	other, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	defer other.Close()
+	var asked atomic.Bool
+	go func() {
+		_ = http.Serve(other, http.HandlerFunc(func(http.ResponseWriter, *http.Request) { asked.Store(true) }))
+	}()
+	cmd, out := spawn(t, nil, "up", "--nodes", "1", "--dir", t.TempDir(), "--port", fmt.Sprint(other.Addr().(*net.TCPAddr).Port))
+	if line, _ := out.ReadString('\n'); strings.Contains(line, "ready") || cmd.Wait() == nil || asked.Load() {
+		t.Errorf("up printed %q, and it is %t that it talked to the other program", line, asked.Load())
 	}
 }
