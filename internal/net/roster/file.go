@@ -99,9 +99,9 @@ func (r *Roster) saveSoon() {
 	}
 }
 
-// Settle waits until the disk has a member's highest run, so that those before it stay fenced after a restart. If the disk
+// settle waits until the disk has a member's highest run, so that those before it stay fenced after a restart. If the disk
 // fails or stalls it gives up. The disk is then as good as an old one, which the fellows' introductions make up for.
-func (r *Roster) Settle(id cluster.NodeID) {
+func (r *Roster) settle(id cluster.NodeID) {
 	r.mu.Lock()
 	settled := r.member(id).change <= r.saved
 	r.mu.Unlock()
@@ -121,7 +121,7 @@ func (r *Roster) Settle(id cluster.NodeID) {
 
 // Close ends the saves, once the disk has any run that has outranked the own one.
 func (r *Roster) Close() {
-	r.Settle(r.Own().Node)
+	r.settle(r.Own().Node)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closed = true

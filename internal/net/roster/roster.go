@@ -21,6 +21,8 @@ type Config struct {
 	Fellows func(cluster.NodeID) []cluster.NodeID
 	// Met is told of each run that is admitted.
 	Met func(Run)
+	// Fenced is told, under the Roster's lock, when a process that was once admitted turns out not to have its place.
+	Fenced func()
 }
 
 // Roster is the highest known run of each member, and the connections with it.
@@ -43,11 +45,14 @@ type member struct {
 	highest Run
 	change  uint64 // that brought highest
 	talks   map[*talk]bool
+	heard   bool // a process has been admitted since the last was fenced
+	removed bool
 }
 
 // talk is a connection.
 type talk struct {
 	hangUp   func()
+	votes    bool
 	nameless bool // it is with a release that has no runs
 }
 
@@ -64,6 +69,7 @@ func New(cfg Config, saved *Record) *Roster {
 func Transient(run Run) *Roster {
 	r := New(Config{
 		Save: func(*Record) error { return nil }, Fellows: func(cluster.NodeID) []cluster.NodeID { return nil }, Met: func(Run) {},
+		Fenced: func() {},
 	}, &Record{})
 	_, _ = r.Begin(run) // only Save could fail
 	return r
@@ -128,7 +134,7 @@ func (r *Roster) learn(run Run) {
 	if !run.Outranks(m.highest) {
 		return
 	}
-	m.hangUp()
+	r.fence(m)
 	r.changes++
 	m.highest, m.change = run, r.changes
 	r.checkOwn()
@@ -142,6 +148,29 @@ func (r *Roster) checkOwn() {
 		r.outranked = nil
 		for _, m := range r.members {
 			m.hangUp()
+		}
+	}
+}
+
+// fence hangs up on a member's present process, for good. It needs r.mu.
+func (r *Roster) fence(m *member) {
+	m.hangUp()
+	if m.heard {
+		m.heard = false
+		r.cfg.Fenced()
+	}
+}
+
+// Dismiss takes no more votes from a member that was removed. Its calls are still answered, since that is how it
+// finishes its clients' requests, and how it learns of its removal.
+func (r *Roster) Dismiss(id cluster.NodeID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.member(id)
+	m.removed = true
+	for t := range m.talks {
+		if t.votes {
+			t.hangUp()
 		}
 	}
 }
@@ -167,8 +196,9 @@ func (r *Roster) Introduce(to cluster.NodeID) []byte {
 }
 
 // Admit decides on a connection with a member, from what its Introduce returned. That is empty from an older release.
-// hangUp must close the connection, and not block. The caller must call leave once the connection has ended.
-func (r *Roster) Admit(id cluster.NodeID, said []byte, hangUp func()) (leave func(), err error) {
+// A connection that carries votes waits for the disk. hangUp must close the connection, and not block. The caller must
+// call leave once the connection has ended.
+func (r *Roster) Admit(id cluster.NodeID, said []byte, votes bool, hangUp func()) (leave func(), err error) {
 	var in introduction
 	if len(said) > 0 {
 		if err := decode(said, &in); err != nil {
@@ -178,12 +208,15 @@ func (r *Roster) Admit(id cluster.NodeID, said []byte, hangUp func()) (leave fun
 			return nil, fmt.Errorf("the node with ID %d introduced itself with the ID %d", id, in.Own.Node)
 		}
 	}
-	t := &talk{hangUp: hangUp, nameless: len(said) == 0}
+	t := &talk{hangUp: hangUp, votes: votes, nameless: len(said) == 0}
 	if err := r.enter(id, in, t); err != nil {
 		return nil, err
 	}
 	if !t.nameless {
 		r.cfg.Met(in.Own)
+	}
+	if votes {
+		r.settle(id)
 	}
 	return func() {
 		r.mu.Lock()
@@ -203,11 +236,13 @@ func (r *Roster) enter(id cluster.NodeID, in introduction, t *talk) error {
 	switch {
 	case r.outranked == nil:
 		return errors.New("this process does not have its member's place")
+	case m.removed && t.votes:
+		return fmt.Errorf("the node with ID %d was removed", id)
 	case t.nameless && named, !t.nameless && in.Own != m.highest:
 		return fmt.Errorf("the process at %s has taken the place of the node with ID %d", m.highest.Addr, id)
-	case !t.nameless && !named:
-		m.hangUp()
+	case !t.nameless && !named && len(m.talks) > 0:
+		r.fence(m)
 	}
-	m.talks[t] = true
+	m.talks[t], m.heard = true, true
 	return nil
 }

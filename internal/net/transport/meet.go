@@ -46,16 +46,12 @@ func (c *conn) introduce(said []byte) error {
 	return c.write(burst{head: appendFrameHeader(nil, "", len(said)), tail: said})
 }
 
-// enter leaves a connection open for as long as its process has the member's place. Lanes carry the votes, so only
-// they wait for the disk.
+// enter leaves a connection open for as long as its process has the member's place. Lanes carry the votes.
 func (n *Network) enter(c *conn, id cluster.NodeID, said []byte, lane string) error {
-	leave, err := n.roster.Admit(id, said, c.close)
+	leave, err := n.roster.Admit(id, said, lane != "", c.close)
 	if err != nil {
 		return err
 	}
 	context.AfterFunc(c.life, leave)
-	if lane != "" {
-		n.roster.Settle(id)
-	}
 	return nil
 }

@@ -36,9 +36,23 @@ func (l *lobby) become(m membership) error {
 			defer l.mu.Unlock()
 			l.noteAddress(l.topology(), cluster.Node{ID: run.Node, Addr: run.Addr})
 		},
+		Fenced: func() {
+			if n := l.node.Load(); n != nil {
+				n.Host.Reask()
+			}
+		},
 	}, l.found.record(m.topology.ClusterID, m.id))
+	dismissRemoved(m.runs, m.topology)
 	l.member.Store(&m)
 	return nil
+}
+
+func dismissRemoved(runs *roster.Roster, t *cluster.Topology) {
+	for _, n := range t.Nodes {
+		if n.State == cluster.Removed {
+			runs.Dismiss(n.ID)
+		}
+	}
 }
 
 func (l *lobby) close() {

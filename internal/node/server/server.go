@@ -130,13 +130,14 @@ func (s *server) shutDown() {
 	}
 }
 
-// follow keeps out the releases that the cluster has left behind. Once the node is removed, it turns new clients
-// away while the node can still finish the requests that it has.
-func (s *server) follow(ctx context.Context, n *node.Node, id cluster.NodeID) {
+// follow keeps out the releases and the members that the cluster has left behind. Once the node is removed, it turns new
+// clients away while the node can still finish the requests that it has.
+func (s *server) follow(ctx context.Context, n *node.Node, m membership) {
 	for ctx.Err() == nil {
 		t, changed := n.Control.Watch()
 		s.transport.Require(t.InUse())
-		if t.Node(id).State == cluster.Removed {
+		dismissRemoved(m.runs, t)
+		if t.Node(m.id).State == cluster.Removed {
 			s.shutDown()
 			return
 		}
@@ -216,6 +217,6 @@ func (s *server) runNode(ctx context.Context, m membership) (opened bool, err er
 	defer cancel()
 	go s.lobby.stayInTouch(ctx, n)
 	go s.keepBallast(ctx, n)
-	go s.follow(ctx, n, m.id)
+	go s.follow(ctx, n, m)
 	return true, s.lobby.holdPlace(ctx, n, outranked)
 }

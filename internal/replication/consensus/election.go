@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -25,6 +26,7 @@ type election struct {
 	campaignAt time.Duration
 	attempts   int           // since there was a leader
 	unheard    time.Duration // from the leader
+	reask      atomic.Bool   // see Host.Reask
 }
 
 // tick does the replica's timed work, and returns when it next has any before the next pulse.

@@ -119,7 +119,10 @@ func (h *Host) receive(from cluster.NodeID, message []byte) {
 	case kindReport:
 		var rep report
 		if _, err := rep.UnmarshalMsg(body); err == nil {
-			_ = h.with(group, func(r *replica) { r.hearReport(from, rep) })
+			_ = h.with(group, func(r *replica) {
+				r.reaskIfTold()
+				r.hearReport(from, rep)
+			})
 		}
 	}
 }
