@@ -31,7 +31,7 @@ type Options struct {
 	Binary   string        `required:"" type:"existingfile" help:"The shardline program."`
 	Dir      string        `required:"" type:"path" help:"A new directory for the nodes, their logs and the record."`
 	Nodes    int           `default:"5" help:"Number of nodes."`
-	Port     int           `help:"The first of 3 ports a node, counting those that join (default: free ones)."`
+	Port     int           `help:"The first of 3 ports a node, counting those that join or move (default: free ones)."`
 	Slice    time.Duration `default:"1m" help:"The cluster's slice length."`
 	TLS      bool          `help:"Use a cluster secret, tokens and HTTPS."`
 	Memory   int64         `default:"512" help:"Each node's --memory, in MiB."`
@@ -58,6 +58,7 @@ type Cluster struct {
 	network  network
 	nodes    []*node // by number, removed ones included
 	members  []int
+	spent    int         // triples of ports, for nodes that have moved
 	plant    *load.Plant // made by the first overload
 }
 
@@ -124,7 +125,7 @@ func (c *Cluster) ports(i int) (int, error) {
 	if c.opts.Port == 0 {
 		return child.FreePorts(3)
 	}
-	return c.opts.Port + 3*i, nil
+	return c.opts.Port + 3*(i+c.spent), nil
 }
 
 func (c *Cluster) secure(ctx context.Context) (err error) {
@@ -206,20 +207,22 @@ func (c *Cluster) add(port int) error {
 
 func (c *Cluster) start(nodes ...int) error {
 	for _, i := range nodes {
-		n := c.nodes[i]
-		cmd := exec.Command(c.binary, n.argv...)
-		cmd.Env, cmd.SysProcAttr = c.env, cmp.Or(child.DieWithParent(), new(syscall.SysProcAttr))
-		cmd.SysProcAttr.Setpgid = true
-		var err error
-		n.process, err = local.StartChild(cmd, n.disk+".log")
-		if err != nil {
-			return err
-		}
-		if err := c.network.attach(i, n.process.Pid, loopback(n.port+2), loopback(n.port+1)); err != nil {
+		if err := c.launch(i, c.nodes[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) launch(number int, n *node) (err error) {
+	cmd := exec.Command(c.binary, n.argv...)
+	cmd.Env, cmd.SysProcAttr = c.env, cmp.Or(child.DieWithParent(), new(syscall.SysProcAttr))
+	cmd.SysProcAttr.Setpgid = true
+	n.process, err = local.StartChild(cmd, n.disk+".log")
+	if err != nil {
+		return err
+	}
+	return c.network.attach(number, n.process.Pid, loopback(n.port+2), loopback(n.port+1))
 }
 
 func (c *Cluster) signal(signal syscall.Signal, nodes ...int) {

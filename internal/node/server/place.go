@@ -17,7 +17,7 @@ import (
 )
 
 // ErrReplaced is wrapped by what Run returns when another process is this one's member.
-var ErrReplaced = errors.New("only one process may run as a member, so this one stops; to add it as a new node, give it an empty directory and another name")
+var ErrReplaced = errors.New("only one process may run as a member, so this one stops; to add it as a new node, give it an empty directory and a name of its own")
 
 // errOutranked closes a node, so that the process can choose a higher run or find that it may not.
 var errOutranked = errors.New("a higher run of this member is known")
