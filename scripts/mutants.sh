@@ -66,8 +66,8 @@ choose() {
   tests=("${cluster[@]}")
   case $1 in
   fsync) set -- replication/raftlog/log.go 'l.file.SyncData()' 'error(nil)' ;;
-  cut-wait) set -- gateway/write/bundle.go 'return c.cfg.Control.Cover(ctx, positions)' \
-    'c.cfg.Runtime.Go(func() { _ = c.cfg.Control.Cover(context.Background(), positions) }); return nil' ;;
+  cut-wait) set -- gateway/write/bundle.go 'if err := c.cfg.Control.Cover(ctx, positions); err != nil {' \
+    'c.cfg.Runtime.Go(func() { _ = c.cfg.Control.Cover(context.Background(), positions) }); if err := error(nil); err != nil {' ;;
   hub-cut)
     tests=(./internal/sim/promises -run '^TestHubsKeep')
     set -- gateway/write/hub.go 'c.cover(ctx, parcels) == nil' 'true'
@@ -545,7 +545,7 @@ choose() {
     fork-lineage) set -- storage/leaders/delete.go 'range homes.Lineage(name.Device)' 'range []cluster.GroupID{homes.Of(name.Device)}' ;;
     fork-keys) set -- gateway/refresh.go ' || q.keyStride(q.holding.cut) != q.keyStride(q.cut)' '' ;;
     fork-early-end) set -- storage/home/split.go '!r.svc.runsOn(ctx, child, live);' 'live == nil;' ;;
-    fork-override) set -- node/override.go 'cut, positions = cut[:child], positions[:child]' '' ;;
+    fork-override) set -- node/override.go 'p.cut, positions = p.cut[:child], positions[:child]' '' ;;
     esac
     ;;
   restore-bulk | restore-adopt | lost-delete | purge-share)

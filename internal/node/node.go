@@ -108,10 +108,12 @@ type Node struct {
 	Activity   *activity.Tracker
 	Backups    *backup.Service
 
-	cfg      Config
-	opened   atomic.Bool // Host and Control are set
-	service  *control.Service
-	changing sched.Semaphore // held while replicas are started, removed or overridden
+	cfg        Config
+	opened     atomic.Bool // Host and Control are set
+	service    *control.Service
+	changing   sched.Semaphore // held while replicas are started, removed or overridden
+	overseeing sched.Semaphore // held while this node runs an override
+	outlook    outlook
 
 	mu       locks.Mutex[Node]
 	replicas []cluster.GroupID // those that are started
@@ -132,7 +134,9 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, changing: sched.NewSemaphore(1)}
+	n := &Node{changing: sched.NewSemaphore(1), overseeing: sched.NewSemaphore(1)}
+	cfg.Net = attentive{cfg.Net, n.noteCaller}
+	n.cfg = cfg
 	n.Turns = gate.NewCores(cfg.Runtime, cmp.Or(cfg.Cores, runtime.GOMAXPROCS(0)))
 	n.Turns.Brake = cfg.Memory.Brake
 	disk := space.NewDisk(cfg.FS, cfg.Dir, cfg.Topology.Node(cfg.Net.Self()).Name, cfg.DiskReserve, cfg.Metrics)
@@ -170,7 +174,7 @@ func Open(cfg Config) (*Node, error) {
 	}
 	n.Host, err = consensus.Open(consensus.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(LogDir), Log: cfg.Log, Metrics: cfg.Metrics, Tuning: cfg.LogTuning,
-		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns,
+		DiskShort: func() bool { return n.Space.Level() > space.Plenty }, Turns: n.Turns, Unsure: n.unsure,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -205,7 +209,7 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Door = write.NewDoor(cfg.Runtime, cfg.Cores, cfg.Metrics, n.Writer.Write)
 	router.OnOutage(n.Door.Outage)
-	router.ReportTroubles(n.troubles)
+	router.ReportTroubles(func(g cluster.GroupID) []string { return append(n.troubles(g), n.historyTroubles(g)...) })
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit.",
 	}, n.countDiffering)
@@ -234,8 +238,7 @@ func Open(cfg Config) (*Node, error) {
 	})
 	n.Backups = n.newBackups(peers, disk)
 	methodActivity.Handle(cfg.Net, n.serveActivity)
-	methodLogEnd.Handle(cfg.Net, n.logEnd)
-	methodRevive.Handle(cfg.Net, n.revive)
+	n.handleOverrides()
 	return n, nil
 }
 
@@ -293,12 +296,14 @@ func (n *Node) save(t *cluster.Topology) error {
 func (n *Node) Run(ctx context.Context) error {
 	running, stop := context.WithCancel(ctx)
 	defer stop()
+	n.outlook.listenUntil.Store(int64(n.cfg.Runtime.Now() + listenFor))
 	endless := func(run func(context.Context)) func(context.Context) error {
 		return func(ctx context.Context) error { run(ctx); return nil }
 	}
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
+		endless(n.checkTopologies), endless(n.checkCuts),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

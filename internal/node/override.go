@@ -10,116 +10,241 @@ import (
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/net/rpc"
 	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/replication/control"
 	"github.com/shardline/shardline/internal/replication/route"
 )
 
-//go:generate go tool msgp -file override.go -o override_gen.go -io=false -tests=false -unexported
-//msgp:vartuple revival logEnd
-//msgp:replace cluster.NodeID with:uint32
-//msgp:replace cluster.GroupID with:uint32
-
-// electionGrace lets groups that can still elect a leader do so.
-const electionGrace = 2 * time.Second
-
-// revival asks a node to restart a group from its replica.
-type revival struct {
-	Group    cluster.GroupID
-	Topology cluster.Topology
-	Cut      cluster.Cut
-	Lost     []cluster.NodeID
-}
-
-// logEnd is the position of a replica's last entry.
-type logEnd struct{ Term, Index uint64 }
-
-var (
-	methodRevive = rpc.NewMethod[revival, rpc.Empty]("node.Revive")
-	methodLogEnd = rpc.NewMethod[route.Question, logEnd]("node.LogEnd")
+const (
+	// electionGrace lets groups that can still elect a leader do so.
+	electionGrace = 2 * time.Second
+	// overrideLimit bounds an override that has begun to change groups, which it finishes though its caller leaves.
+	overrideLimit = 30 * time.Second
 )
 
-// Override removes the lost nodes, and restarts each group that has no leader without them from its most
-// advanced replica. It is safe to repeat after a failure.
+// Override removes the lost nodes, and restarts each group that can have no leader without them from its most
+// advanced replica. It is safe to repeat, also while it runs.
 //
-// Home groups go first, and leap past every index that a cut can name. The control group then starts from
-// their committed positions. So the cut neither goes backwards nor points past a log.
+// All nodes pass it to the same one, so that a second finds the groups working. If two run all the same, each replica
+// obeys only the later: see consensus.Host.Supersede.
 func (n *Node) Override(ctx context.Context, req admin.Override) (*admin.Overridden, error) {
-	lost, cut, err := n.findLost(ctx, req.Lost)
+	if len(req.Lost) == 0 {
+		return nil, cluster.Errorf(cluster.BadRequest, "lost names no node")
+	}
+	reply, err := methodOverride.Call(ctx, n.cfg.Net, n.overseer(ctx, req.Lost), &nameList{req.Lost})
 	if err != nil {
 		return nil, err
 	}
+	return &admin.Overridden{Groups: append([]string{}, reply.Names...)}, nil
+}
+
+// overseer returns the first member that is not named and can run an override.
+func (n *Node) overseer(ctx context.Context, lost []string) cluster.NodeID {
+	for _, m := range n.Control.Topology().Nodes[:n.cfg.Net.Self()-1] {
+		if m.State == cluster.Removed || m.State == cluster.Dead || slices.Contains(lost, m.Name) {
+			continue
+		}
+		if _, err := n.askStanding(ctx, m.ID, cluster.ControlGroup); err == nil {
+			return m.ID
+		}
+	}
+	return n.cfg.Net.Self()
+}
+
+func (n *Node) oversee(ctx context.Context, names *nameList) (*nameList, error) {
+	if err := n.overseeing.Acquire(ctx, n.cfg.Runtime); err != nil {
+		return nil, err
+	}
+	defer n.overseeing.Release()
+	lost, cut, err := n.findLost(ctx, names.Names)
+	if errors.Is(err, errAnswers) {
+		return nil, cluster.Errorf(cluster.BadRequest, "%v%s", err, n.finishOverride(ctx, cut))
+	} else if err != nil {
+		return nil, err
+	}
+	restarted, err := n.override(ctx, lost, cut, false)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(nameList)
+	for _, id := range n.Control.Topology().GroupIDs() {
+		if slices.Contains(restarted, id) {
+			reply.Names = append(reply.Names, consensus.GroupName(id))
+		}
+	}
+	return reply, nil
+}
+
+// finishOverride frees the groups that an interrupted override has left with no membership, when the lost nodes have
+// come back since. It returns what to add to the refusal.
+func (n *Node) finishOverride(ctx context.Context, cut cluster.Cut) string {
+	restarted, err := n.override(ctx, nil, cut, true)
+	if len(restarted) == 0 {
+		return ""
+	}
+	if err != nil {
+		return fmt.Sprintf("; an earlier override is unfinished: %v", err)
+	}
+	return fmt.Sprintf("; %d groups that an unfinished override had stopped were restarted", len(restarted))
+}
+
+// override returns the groups that it set out to restart. With resume, those are only the ones that another has stopped.
+func (n *Node) override(ctx context.Context, lost []cluster.NodeID, cut cluster.Cut, resume bool) ([]cluster.GroupID, error) {
 	t := n.Control.Topology()
-	cut = cut.Union(make(cluster.Cut, len(t.Groups)))
+	p := &overridePlan{
+		topology: t, cut: cut.Union(make(cluster.Cut, len(t.Groups))), lost: lost, abandoned: slices.Clone(lost),
+		survivors: map[cluster.GroupID]consensus.Survivors{},
+	}
 	groups := n.survey(ctx, t, false)
-	if slices.ContainsFunc(groups, func(g groupSurvey) bool { return !g.worksWithout(lost) }) {
+	if !resume && slices.ContainsFunc(groups, func(g groupSurvey) bool { return !g.worksWithout(lost) }) {
 		_ = sched.Sleep(ctx, n.cfg.Runtime, electionGrace)
 		groups = n.survey(ctx, t, false)
 	}
-	heirs, noHeirs, abandoned := map[cluster.GroupID]cluster.NodeID{}, error(nil), slices.Clone(lost)
 	for _, g := range groups {
-		if g.worksWithout(lost) || isUnborn(t, g) {
-			continue
-		}
-		heirs[g.id], err = n.chooseHeir(ctx, t, g, lost)
-		if errors.Is(err, errNoCopy) && g.id != cluster.ControlGroup {
-			// Its nodes stay members, so that one can come back from a backup.
-			abandoned = slices.DeleteFunc(abandoned, func(id cluster.NodeID) bool { return slices.Contains(g.members, id) })
-			noHeirs = errors.Join(noHeirs, err)
-		} else if err != nil {
+		if err := n.plan(ctx, p, g, resume); err != nil {
 			return nil, err
 		}
 	}
-	result := &admin.Overridden{Groups: []string{}}
-	revive := func(id cluster.GroupID) error {
-		if heirs[id] == 0 {
-			return nil
-		}
-		if _, err := methodRevive.Call(ctx, n.cfg.Net, heirs[id], &revival{id, *t, slices.Clone(cut), abandoned}); err != nil {
-			return fmt.Errorf("restart %s on %s: %w", consensus.GroupName(id), t.Node(heirs[id]).Name, err)
-		}
-		return nil
-	}
-	if err := sched.Each(n.cfg.Runtime, len(t.Groups), surveyWidth, func(g int) error { return revive(cluster.GroupID(g)) }); err != nil {
+	if err := ctx.Err(); err != nil || resume && len(p.restarts) == 0 {
 		return nil, err
 	}
-	var positions []cluster.Position
-	for _, g := range n.survey(ctx, t, false)[1:] {
-		for _, v := range g.views {
-			cut[g.id] = max(cut[g.id], v.Commit)
-		}
-		positions = append(positions, cluster.Position{Group: g.id, Index: cut[g.id]})
+	ctx, cancel := n.cfg.Runtime.WithTimeout(context.WithoutCancel(ctx), overrideLimit)
+	defer cancel()
+	err := n.restartGroups(ctx, p)
+	if errors.Is(err, errJustBorn) {
+		more, err := n.override(ctx, lost, p.cut, resume)
+		return append(p.restarts, more...), err
 	}
-	for _, id := range t.GroupIDs() {
-		if heirs[id] != 0 {
-			result.Groups = append(result.Groups, consensus.GroupName(id))
+	if err == nil && p.noHeirs != nil {
+		err = cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", p.noHeirs)
+	} else if err == nil {
+		err = n.abandon(ctx, lost)
+	}
+	return p.restarts, err
+}
+
+// overridePlan is what one override does.
+type overridePlan struct {
+	topology        *cluster.Topology
+	cut             cluster.Cut
+	lost, abandoned []cluster.NodeID // abandoned are those of them that leave as the control group restarts
+
+	restarts  []cluster.GroupID
+	survivors map[cluster.GroupID]consensus.Survivors // of those
+	unborn    []cluster.GroupID
+	heirless  []cluster.GroupID
+	noHeirs   error // names those
+}
+
+// plan decides what becomes of a group. It changes nothing.
+func (n *Node) plan(ctx context.Context, p *overridePlan, g groupSurvey, resume bool) error {
+	t := p.topology
+	if isUnborn(t, g) {
+		p.unborn = append(p.unborn, g.id)
+		return nil
+	}
+	if g.worksWithout(p.lost) {
+		return nil
+	}
+	survivors := consensus.Survivors{}
+	for _, id := range g.members {
+		if slices.Contains(p.lost, id) || t.Node(id).State == cluster.Removed {
+			continue
 		}
+		reply, err := n.askStanding(ctx, id, g.id)
+		if err != nil || !reply.Running {
+			return cluster.Errorf(cluster.BadRequest, "%s also waits for %s: start it, on this release, or name it as lost", consensus.GroupName(g.id), t.Node(id).Name)
+		}
+		survivors[id] = reply.Standing
+	}
+	switch {
+	case resume && !survivors.Interrupted(), survivors.CanElect(len(survivors) == len(g.members)):
+	case survivors.Heir() != 0:
+		p.restarts, p.survivors[g.id] = append(p.restarts, g.id), survivors
+	case g.id == cluster.ControlGroup:
+		return errNoCopy(g.id)
+	default: // Its nodes stay members, so that one can come back from a backup.
+		p.abandoned = slices.DeleteFunc(p.abandoned, func(id cluster.NodeID) bool { return slices.Contains(g.members, id) })
+		p.heirless, p.noHeirs = append(p.heirless, g.id), errors.Join(p.noHeirs, errNoCopy(g.id))
+	}
+	return nil
+}
+
+func errNoCopy(group cluster.GroupID) error {
+	return fmt.Errorf("%s has no replica left", consensus.GroupName(group))
+}
+
+var errJustBorn = errors.New("a group has just been born, perhaps with lost voters")
+
+// restartGroups begins with the home groups, which leap past every index that a cut can name. The control group then
+// starts from what their leaders have committed. So the cut neither goes backwards nor points past a log.
+func (n *Node) restartGroups(ctx context.Context, p *overridePlan) error {
+	rt, t := n.cfg.Runtime, p.topology
+	err := sched.Each(rt, len(t.Groups), surveyWidth, func(g int) error {
+		heir, err := n.supersede(ctx, p, cluster.GroupID(g))
+		if err != nil {
+			return err
+		}
+		return n.crown(ctx, p, heir)
+	})
+	if err != nil {
+		return err
+	}
+	heir, err := n.supersede(ctx, p, cluster.ControlGroup) // first, so that it covers nothing after the leaders are asked
+	if err != nil {
+		return err
+	}
+	positions := make([]cluster.Position, len(t.Groups))
+	err = sched.Each(rt, len(t.Groups), surveyWidth, func(i int) error {
+		g := cluster.GroupID(i)
+		if !slices.Contains(p.unborn, g) && !slices.Contains(p.heirless, g) {
+			index, err := n.committed(ctx, g)
+			if err != nil {
+				return fmt.Errorf("%w; run the override again", err)
+			}
+			p.cut[g] = max(p.cut[g], index)
+		}
+		positions[g] = cluster.Position{Group: g, Index: p.cut[g]}
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	if parent, child, splitting := t.Newborn(); splitting {
-		at, err := n.Leaders.Position(ctx, parent, cut[parent])
+		at, err := n.Leaders.Position(ctx, parent, p.cut[parent])
 		switch {
 		case err != nil:
-			return nil, err
+			return err
 		case at.Split == nil || at.Split.Child != child:
-			cut, positions = cut[:child], positions[:child]
-		case isUnborn(t, groups[1+child]): // it has just been born, perhaps with lost voters
-			return n.overrideAgain(ctx, req, result)
+			p.cut, positions = p.cut[:child], positions[:child]
+		case len(p.unborn) > 0:
+			return errJustBorn
 		default:
 			positions[parent].Split = at.Split
 		}
 	}
-	if err := revive(cluster.ControlGroup); err != nil {
-		return nil, err
+	if err := n.crown(ctx, p, heir); err != nil {
+		return err
 	}
-	if err := n.Control.Cover(ctx, positions); err != nil {
-		return nil, err
-	}
-	if noHeirs != nil {
-		return nil, cluster.Errorf(cluster.BadRequest, "%v\nthe other groups work; start a lost node on a copy of its directory, and override the rest", noHeirs)
-	}
-	return result, n.Control.Edit(ctx, func(t *cluster.Topology) error {
+	return n.Control.Cover(ctx, positions)
+}
+
+// abandon removes the lost nodes, and tells every node at once. One that did not know would go on asking them, if they woke.
+func (n *Node) abandon(ctx context.Context, lost []cluster.NodeID) error {
+	err := n.Control.Edit(ctx, func(t *cluster.Topology) error {
 		control.Abandon(t, lost)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	members := n.Control.Topology().Nodes
+	return sched.Each(n.cfg.Runtime, len(members), surveyWidth, func(i int) error {
+		if members[i].State != cluster.Removed {
+			ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, standingLimit)
+			defer cancel()
+			_ = n.Control.Tell(ctx, members[i].ID) // one that is down hears of it when it is back
+		}
 		return nil
 	})
 }
@@ -130,29 +255,21 @@ func isUnborn(t *cluster.Topology, g groupSurvey) bool {
 	return splitting && g.id == child && !slices.ContainsFunc(g.views, func(v route.Replica) bool { return v.Running })
 }
 
-func (n *Node) overrideAgain(ctx context.Context, req admin.Override, first *admin.Overridden) (*admin.Overridden, error) {
-	second, err := n.Override(ctx, req)
-	if second != nil {
-		second.Groups = append(slices.DeleteFunc(first.Groups, func(name string) bool { return slices.Contains(second.Groups, name) }), second.Groups...)
-	}
-	return second, err
-}
-
-// worksWithout reports whether the group has a leader that keeps its majority. One that has just lost it does not yet know.
+// worksWithout reports whether the group has a leader that keeps its majority. One that has just lost it does not yet know,
+// and nor does one that an unfinished override has not reached.
 func (g groupSurvey) worksWithout(lost []cluster.NodeID) bool {
-	if g.leader < 0 {
+	if g.leader < 0 || slices.Contains(lost, g.members[g.leader]) {
 		return false
 	}
-	voters := g.views[g.leader].Voters
-	left := slices.DeleteFunc(slices.Clone(voters), func(id cluster.NodeID) bool { return slices.Contains(lost, id) })
-	return len(left) > len(voters)/2
+	leader := g.views[g.leader]
+	left := slices.DeleteFunc(slices.Clone(leader.Voters), func(id cluster.NodeID) bool { return slices.Contains(lost, id) })
+	return len(left) > len(leader.Voters)/2 && !slices.ContainsFunc(g.views, func(v route.Replica) bool { return cluster.Leapt(leader.Term, v.Term) })
 }
+
+var errAnswers = errors.New("is not lost: it answers")
 
 // findLost checks that the named nodes are silent. It gathers the newest topology and cut that any node knows.
 func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.NodeID, cut cluster.Cut, err error) {
-	if len(names) == 0 {
-		return nil, nil, cluster.Errorf(cluster.BadRequest, "lost names no node")
-	}
 	t := n.Control.Topology()
 	cuts, answers := make([]cluster.Cut, len(t.Nodes)), make([]bool, len(t.Nodes))
 	_ = sched.Each(n.cfg.Runtime, len(t.Nodes), surveyWidth, func(i int) error {
@@ -170,57 +287,10 @@ func (n *Node) findLost(ctx context.Context, names []string) (lost []cluster.Nod
 		if !ok {
 			return nil, nil, cluster.Errorf(cluster.BadRequest, "no node is named %q", name)
 		}
-		if answers[member.ID-1] {
-			return nil, nil, cluster.Errorf(cluster.BadRequest, "%s is not lost: it answers", name)
+		if answers[member.ID-1] && member.State != cluster.Removed {
+			return nil, cut, fmt.Errorf("%s %w", name, errAnswers)
 		}
 		lost = append(lost, member.ID)
 	}
 	return lost, cut, nil
-}
-
-var errNoCopy = errors.New("has no replica left")
-
-// chooseHeir returns the surviving replica of a leaderless group whose log would win an election.
-func (n *Node) chooseHeir(ctx context.Context, t *cluster.Topology, g groupSurvey, lost []cluster.NodeID) (heir cluster.NodeID, err error) {
-	var best logEnd
-	for i, id := range g.members {
-		if slices.Contains(lost, id) || t.Node(id).State == cluster.Removed {
-			continue
-		}
-		if !g.views[i].Running {
-			return 0, cluster.Errorf(cluster.BadRequest, "%s also waits for %s: start it, or name it as lost", consensus.GroupName(g.id), t.Node(id).Name)
-		}
-		end, err := methodLogEnd.Call(ctx, n.cfg.Net, id, &route.Question{Group: g.id})
-		if err != nil {
-			return 0, err
-		}
-		if end.Term > best.Term || end.Term == best.Term && end.Index > best.Index {
-			heir, best = id, *end
-		}
-	}
-	if heir == 0 {
-		return 0, fmt.Errorf("%s %w", consensus.GroupName(g.id), errNoCopy)
-	}
-	return heir, nil
-}
-
-func (n *Node) logEnd(_ context.Context, q *route.Question) (*logEnd, error) {
-	term, index := n.Host.LogEnd(q.Group)
-	return &logEnd{term, index}, nil
-}
-
-func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
-	if err := n.changing.Acquire(ctx, n.cfg.Runtime); err != nil {
-		return nil, err
-	}
-	defer n.changing.Release()
-	var err error
-	if r.Group == cluster.ControlGroup {
-		err = n.service.Override(ctx, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Lost})
-	} else {
-		err = n.Host.Override(ctx, r.Group, r.Cut[r.Group])
-	}
-	g := n.Control.Topology().Group(r.Group)
-	n.Host.SetMembers(r.Group, g.Replicas, g.Leaving)
-	return &rpc.Empty{}, err
 }

@@ -181,7 +181,10 @@ func (c *Client) cover(ctx context.Context, parcels []parcel) error {
 	if len(positions) == 0 {
 		return nil
 	}
-	return c.cfg.Control.Cover(ctx, positions)
+	if err := c.cfg.Control.Cover(ctx, positions); err != nil {
+		return err
+	}
+	return checkShown(c.cfg.Control.KnownCut(), parcels)
 }
 
 func uncovered(parcels []parcel) (positions []cluster.Position) {

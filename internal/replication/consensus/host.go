@@ -53,6 +53,9 @@ type Config struct {
 	DiskShort func() bool
 	// Turns, if set, shares the cores between applying large entries and the node's other work.
 	Turns *gate.Cores
+	// Unsure, if set, says that the node may yet learn of members which a group's layout lacks. A replica that is its
+	// group's only voter stays under the restart rule meanwhile. It must not wait.
+	Unsure func(cluster.GroupID) bool
 }
 
 // Tuning holds the sizes that a simulation makes small. Zero is the default.
@@ -76,6 +79,7 @@ type Host struct {
 	metrics *metrics
 	disk    *raftlog.Log
 	short   func() bool
+	unsure  func(cluster.GroupID) bool
 
 	ctx  context.Context // ends when the host stops, with the reason
 	stop context.CancelCauseFunc
@@ -125,9 +129,12 @@ func Open(cfg Config) (*Host, error) {
 			ChunkBytes:        cmp.Or(cfg.Tuning.ChunkBytes, 1<<20),
 			Hinder:            cfg.Tuning.Hinder,
 		},
-		short: cfg.DiskShort, turns: cfg.Turns,
+		short: cfg.DiskShort, turns: cfg.Turns, unsure: cfg.Unsure,
 		wake: sched.NewSignal(), idle: sched.NewSignal(), transfers: sched.NewSemaphore(2),
 		replicas: map[cluster.GroupID]*replica{}, created: map[cluster.GroupID]bool{},
+	}
+	if h.unsure == nil {
+		h.unsure = func(cluster.GroupID) bool { return false }
 	}
 	diskCfg := raftlog.Config{FS: cfg.FS, Dir: cfg.Dir, SegmentBytes: h.tuning.SegmentBytes, Rand: h.rt.Rand}
 	var err error

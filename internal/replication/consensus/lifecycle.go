@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/replication/raftlog"
@@ -121,8 +119,7 @@ func (h *Host) run(r *replica, peers []cluster.NodeID, trusted bool) {
 		r.startTerm = r.term
 		r.scheduleCampaign(0)
 	} else {
-		r.silent = true
-		r.inquiry = &inquiry{self: h.self, nonce: h.rt.Rand(), own: r.store.report(), reports: map[cluster.NodeID]report{}}
+		r.inquire()
 	}
 	r.publish()
 	h.setReplica(r.group, r, nil)
@@ -195,6 +192,10 @@ func (h *Host) dropData(s *storage) (*raftlog.Group, error) {
 func (r *replica) halt() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.haltLocked()
+}
+
+func (r *replica) haltLocked() {
 	r.stopped, r.leader = true, 0
 	r.tasked.Notify()
 	r.resign()
@@ -217,75 +218,4 @@ func (r *replica) haltAndWait() error {
 			return context.Cause(r.host.ctx)
 		}
 	}
-}
-
-// Override makes this replica the group's only voter, accepting that entries may be lost, and moves its
-// log past minIndex. It is the operator's way out of a lost majority.
-func (h *Host) Override(ctx context.Context, group cluster.GroupID, minIndex uint64) error {
-	old, err := h.replica(group)
-	if err != nil {
-		return err
-	}
-	empty := false
-	old.do(func() { empty = old.store.last().Index == 0 })
-	if empty {
-		return cluster.Errorf(cluster.BadRequest, "the node has no data of group %d; choose a node that has", group)
-	}
-	next, err := old.override(minIndex)
-	if err != nil {
-		h.stop(err) // the replica is halted, and only a new start brings it back
-		return err
-	}
-	h.log.Warn("overrode the group's membership; writes may be lost", "group", group, "index", next.applied.Index)
-	h.run(next, nil, true)
-	_, err = next.await(ctx, func(v *view) bool { return v.Leading })
-	return err
-}
-
-// override halts the replica and returns its successor.
-func (r *replica) override(minIndex uint64) (*replica, error) {
-	h, s := r.host, r.store
-	if err := errors.Join(r.haltAndWait(), h.store(raftlog.Update{})); err != nil {
-		return nil, err
-	}
-	var (
-		from = r.applied.Index
-		data []byte
-		err  error
-	)
-	if index := s.state.Checkpoint.Position.Index; from < index { // it came from a leader just now
-		data, err = h.disk.ReadCheckpoint(r.group, index)
-		if err == nil {
-			from, err = index, r.sm.Restore(index, data)
-		}
-	}
-	// Every stored entry may have been acknowledged, so all of them count.
-	for err == nil && from < s.last().Index {
-		entries, _ := s.Entries(from+1, s.last().Index+1, cacheBytes)
-		err = context.Cause(h.ctx)
-		if err != nil {
-			break
-		}
-		for _, e := range entries {
-			from, data = e.GetIndex(), e.Data
-			if e.GetType() != pb.EntryNormal {
-				data = nil
-			}
-			r.sm.Apply(from, e.GetTerm(), data)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	at := raftlog.Position{Term: r.term + cluster.OverrideLeap, Index: max(from, minIndex) + cluster.OverrideLeap}
-	data = r.sm.Snapshot()
-	stored, err := h.storeOrigin(r.group, at, []cluster.NodeID{h.self}, data)
-	if err == nil {
-		h.disk.RemoveCheckpoint(r.group, s.state.Checkpoint.Position.Index)
-		err = r.sm.Restore(at.Index, data)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return newReplica(h, r.group, r.sm, stored), nil
 }

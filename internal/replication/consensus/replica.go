@@ -51,7 +51,9 @@ type replica struct {
 	caughtUpAt uint64 // the index that it had applied when it first had caught up
 	callers    []cluster.NodeID
 	askAt      time.Duration
+	diverged   string // what its history contradicts, if anything
 
+	overriding
 	economy
 	election
 	leadership
@@ -66,6 +68,7 @@ func newReplica(h *Host, group cluster.GroupID, sm StateMachine, stored *raftlog
 	r.store, r.applied, r.members = store, cp.Position, cp.Members
 	r.term, r.commit, r.role, r.leader = store.state.Term, cp.Position.Index, raft.StateFollower, 0
 	r.durable, r.checkpointAt = cp.Position.Index, r.host.rt.Now()
+	r.promised = r.term
 	r.tasked = sched.NewSignal()
 	var err error
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -99,6 +102,9 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 		r.noteCaller(from)
 		return
 	}
+	if r.diverged != "" || r.contradicted(m) {
+		return
+	}
 	switch m.GetType() {
 	case pb.MsgPreVote, pb.MsgVote:
 		r.beats = max(r.beats, 1) // a leader answers with a heartbeat
@@ -106,7 +112,8 @@ func (r *replica) step(m *pb.Message, senderBehind bool) {
 			r.forgetLeader()
 		}
 		mayHaveVoted := m.GetType() == pb.MsgVote && m.GetTerm() <= r.startTerm
-		if mayHaveVoted || r.fenced(raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+		last := raftlog.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		if mayHaveVoted || r.fenced(last) || superseded(last, m.GetTerm()) {
 			return
 		}
 	case pb.MsgTimeoutNow:
@@ -256,8 +263,9 @@ func (r *replica) do(f func()) bool {
 	if r.stopped || r.host.ctx.Err() != nil {
 		return false
 	}
-	f()
-	r.advance()
+	if f(); !r.stopped {
+		r.advance()
+	}
 	return true
 }
 
@@ -290,7 +298,7 @@ func (r *replica) evict() {
 
 func (r *replica) caughtUp() bool {
 	// A leader of startTerm or later has all that was committed before this start.
-	return !r.silent && r.applied.Term >= r.startTerm
+	return !r.silent && r.diverged == "" && r.applied.Term >= r.startTerm && !superseded(r.applied, r.term)
 }
 
 // behind reports whether this replica would keep writes waiting if it took the lead now.

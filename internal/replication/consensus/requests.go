@@ -90,6 +90,8 @@ func (h *Host) WaitApplied(ctx context.Context, group cluster.GroupID, index uin
 		switch v := r.view.Load(); {
 		case !v.Running:
 			return errNoReplica(group)
+		case v.Unproven:
+			return v.Refusal(group)
 		case v.Applied >= index:
 			return nil
 		case r.stuck():

@@ -102,7 +102,7 @@ func (q *inquiry) lacksData(node cluster.NodeID) bool {
 	if node == q.self {
 		rep, heard = q.own, true
 	}
-	return heard && rep.Last.Index == 0
+	return heard && rep.Last.Index == 0 || heard && rep.outgrown(node, q.memberships()[0])
 }
 
 func (q *inquiry) heardAll(nodes []cluster.NodeID) bool {
@@ -127,6 +127,9 @@ func (q *inquiry) fence() raftlog.Position {
 	// A replica that was removed remembers a commit that it no longer has.
 	fence, memberships := q.own.Commit, q.memberships()
 	for node, rep := range q.reports {
+		if rep.outgrown(node, memberships[0]) {
+			continue
+		}
 		at := rep.Commit
 		if rep.Members.IsVoter(node) && memberships[0].IsVoter(node) && at.Less(rep.Last) {
 			at = rep.Last
@@ -136,6 +139,12 @@ func (q *inquiry) fence() raftlog.Position {
 		}
 	}
 	return fence
+}
+
+// inquire puts the replica under the restart rule.
+func (r *replica) inquire() {
+	r.silent, r.askAt = true, 0
+	r.inquiry = &inquiry{self: r.host.self, nonce: r.host.rt.Rand(), own: r.store.report(), reports: map[cluster.NodeID]report{}}
 }
 
 // ask sends the inquiry's question to every node that may know the group.
@@ -176,7 +185,11 @@ func (r *replica) noteCaller(node cluster.NodeID) {
 }
 
 func (r *replica) hearReport(from cluster.NodeID, rep report) {
-	if r.inquiry != nil {
+	switch {
+	case r.inquiry == nil:
+	case rep.Last.Index > 0 && r.store.report().outgrown(r.host.self, rep.Members):
+		r.disown(from)
+	default:
 		r.inquiry.hear(from, rep)
 		r.conclude()
 	}
@@ -186,6 +199,9 @@ func (r *replica) hearReport(from cluster.NodeID, rep report) {
 func (r *replica) conclude() {
 	q := r.inquiry
 	if r.silent {
+		if q.own.alone(q.self) && r.host.unsure(r.group) {
+			return
+		}
 		minTerm := q.minTerm
 		if !q.enough(r.hints) {
 			if q.minTerm != minTerm {
@@ -201,7 +217,7 @@ func (r *replica) conclude() {
 	r.fence = q.fence()
 }
 
-// fenced reports whether a log that ends at last may lack an entry that this replica helped to commit.
+// fenced reports whether a log that ends at last must not lead. It may lack an entry that this replica helped to commit.
 func (r *replica) fenced(last raftlog.Position) bool {
-	return r.silent || last.Less(r.fence)
+	return r.silent || last.Less(r.fence) || r.diverged != "" || superseded(last, r.term)
 }

@@ -1,7 +1,6 @@
 package consensus_test
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"strings"
@@ -185,7 +184,7 @@ func TestOverride(t *testing.T) {
 		r.restart(3, r.machine(3).Disk)
 		r.Sleep(time.Second)
 		kept := g.history[g.newest]
-		r.Must(r.on(3, time.Second, func(ctx context.Context, n *node) error { return n.Override(ctx, g.id, minIndex) }))
+		r.Must(r.crown(3, g, r.supersede(g, 3), minIndex))
 		if s := r.status(3, g); s.Applied <= minIndex || g.history[s.Applied-1] != kept {
 			r.World.Failf("the survivor lost its state: %+v", s)
 		}

@@ -19,13 +19,13 @@ func (r *replica) steer(now time.Duration, followers []follower) {
 	if r.transferee != 0 {
 		return
 	}
-	s := situation{self: r.host.self, members: r.members, want: r.want, followers: followers}
+	s := situation{self: r.host.self, members: r.members, want: r.wanted(now), followers: followers}
 	heir := s.relief(r.host.writer.holdingUp(now) - r.host.peers.leniency())
 	if heir == 0 && (r.stuck() || r.host.Stall() != nil && !r.host.writer.writing.stuck.Load()) {
 		heir = s.fittest(r.stuck())
 	}
 	stalled := heir != 0
-	if !stalled && r.takesProposals() && len(r.want) > 0 {
+	if !stalled && r.takesProposals() && len(s.want) > 0 {
 		if kind, node := s.change(); node != 0 {
 			r.proposeChange(kind, node)
 			return

@@ -18,6 +18,9 @@ type Status struct {
 	CaughtUp         bool             // it has applied all that was committed before it started
 	Stuck            bool             // it makes no progress, and is not Leading
 	Halted           bool             // it has stood still for too long to blame a queue, and may soon be Stuck
+	Superseded       bool             // an override has ended its membership, and it has yet to get the heir's state
+	Unproven         bool             // what it has applied may be of another history than its group's, so it serves nothing
+	Diverged         string           // what its history contradicts, if anything; it is then Unproven
 }
 
 // view is a published Status, which others read without the replica's lock.
@@ -32,6 +35,7 @@ func (r *replica) publish() {
 		Status: Status{
 			Running: !r.stopped, Leader: r.leader, Leading: !r.stopped && r.leading(), Term: r.term, Commit: r.commit,
 			Applied: r.applied.Index, Voters: r.members.Voters, Learners: r.members.Learners, CaughtUp: r.caughtUp(),
+			Superseded: r.applied.Index > 0 && superseded(r.store.last(), r.term), Unproven: r.unproven(), Diverged: r.diverged,
 		},
 		open: r.takesProposals(),
 	}
@@ -54,7 +58,8 @@ func (r *replica) publish() {
 
 func (v *view) equal(w *view) bool {
 	return v.Commit == w.Commit && v.Applied == w.Applied && v.Term == w.Term && v.Leader == w.Leader &&
-		v.Running == w.Running && v.Leading == w.Leading && v.CaughtUp == w.CaughtUp && v.open == w.open && v.sameMembers(w)
+		v.Running == w.Running && v.Leading == w.Leading && v.CaughtUp == w.CaughtUp && v.open == w.open && v.sameMembers(w) &&
+		v.Superseded == w.Superseded && v.Unproven == w.Unproven && v.Diverged == w.Diverged
 }
 
 func (v *view) sameMembers(w *view) bool {
@@ -99,6 +104,17 @@ func (r *replica) status() Status {
 	s.Stuck, s.Halted = r.stuck(), r.applying.halted.Load() || r.stepping.halted.Load()
 	s.Leading = s.Leading && !s.Stuck
 	return s
+}
+
+// Refusal returns nil if a replica may serve reads, or else the reason.
+func (s Status) Refusal(group cluster.GroupID) error {
+	switch {
+	case s.Stuck:
+		return ErrStuck(group)
+	case s.Unproven:
+		return cluster.Errorf(cluster.Unavailable, "the node's replica of %s may have another history than its group", GroupName(group))
+	}
+	return nil
 }
 
 // ErrStuck turns a caller away from a replica that would keep it waiting.

@@ -6,7 +6,7 @@ import (
 )
 
 //go:generate go tool msgp -file wire.go -o wire_gen.go -io=false -tests=false -unexported
-//msgp:vartuple pulse question report chunk
+//msgp:vartuple pulse question report chunk Standing
 //msgp:replace cluster.GroupID with:uint32
 
 // pulse is the heartbeat between two nodes, for all the groups they share.
@@ -35,6 +35,15 @@ type report struct {
 	Last, Commit raftlog.Position
 	Members      raftlog.Members   // as of Commit
 	Pending      []raftlog.Members // the changes after Commit
+}
+
+// Standing is what an override asks of a replica.
+type Standing struct {
+	Term             uint64
+	Last, Fence      raftlog.Position
+	Members          raftlog.Members   // the last that it knows to be committed
+	Pending          []raftlog.Members // the changes after that
+	Silent, Diverged bool
 }
 
 // chunk is a piece of a checkpoint on its way to a follower.

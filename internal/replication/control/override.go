@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
 )
 
 // versionLeap puts an overridden topology beyond any that a lost node can have seen.
@@ -13,16 +14,16 @@ const versionLeap = 1 << 24
 // Recovery is what the surviving nodes know, which the surviving replica may lack.
 type Recovery struct {
 	Topology *cluster.Topology
-	Cut      cluster.Cut // committed positions, none below any earlier cut
-	Lost     []cluster.NodeID
+	Cut      cluster.Cut      // committed positions, none below any earlier cut
+	Lost     []cluster.NodeID // these leave the cluster
 }
 
 // Override restarts the control group from this node's replica. The recovery becomes part of the new
 // group's first snapshot, so no crash can leave a leader whose cut has gone backwards.
-func (s *Service) Override(ctx context.Context, r *Recovery) error {
+func (s *Service) Override(ctx context.Context, heir consensus.Succession, r *Recovery) error {
 	s.state.setRecovery(r)
 	defer s.state.setRecovery(nil)
-	if err := s.cfg.Host.Override(ctx, cluster.ControlGroup, 0); err != nil {
+	if err := s.cfg.Host.Override(ctx, cluster.ControlGroup, heir); err != nil {
 		return err
 	}
 	t, _ := s.state.layout()
@@ -74,4 +75,17 @@ func (c *Client) Poll(ctx context.Context, node cluster.NodeID) (cluster.Cut, er
 		return nil, err
 	}
 	return n.Cut, c.learnPacked(n.Topology)
+}
+
+// Tell gives a node this one's topology, if that is newer.
+func (c *Client) Tell(ctx context.Context, node cluster.NodeID) error {
+	t := c.Topology()
+	_, err := methodGossip.Call(ctx, c.cfg.Net, node, &request{Version: t.Version, Command: command{Topology: t.Encode()}})
+	return err
+}
+
+// Lags reports whether the replica has yet to apply a topology that this node knows.
+func (s *Service) Lags(t *cluster.Topology) bool {
+	applied, _ := s.state.layout()
+	return applied != nil && applied.Version < t.Version
 }

@@ -82,10 +82,10 @@ func (s *Service) noteAbsent(t *cluster.Topology) []cluster.NodeID {
 }
 
 // remindReplica is for a control group that has long had no leader to remind anyone. It may be waiting for
-// the very replica that needs the reminder.
+// the very replica that needs the reminder. A sole replica has no other to remind it, so any node does.
 func (s *Service) remindReplica(ctx context.Context) {
 	t := s.client.Topology()
-	if replicas := t.Control.Members(); !s.client.InContact() && slices.Contains(replicas, s.cfg.Net.Self()) {
+	if replicas := t.Control.Members(); !s.client.InContact() && (len(replicas) == 1 || slices.Contains(replicas, s.cfg.Net.Self())) {
 		s.remindOne(ctx, t, slices.DeleteFunc(slices.Clone(replicas), func(n cluster.NodeID) bool { return n == s.cfg.Net.Self() }))
 	}
 }
@@ -150,6 +150,9 @@ func (s *Service) review(t *cluster.Topology, term uint64) (changed bool) {
 
 // moveReplicas ends the moves that are complete and starts more. done means that none is wanted or under way.
 func (s *Service) moveReplicas(ctx context.Context, t *cluster.Topology) (changed, done bool) {
+	if s.awaitsNewcomer(t) {
+		return false, false
+	}
 	wish := t.Next()
 	placement.Rebalance(wish, len(t.Groups)+1, func(cluster.GroupID) bool { return true })
 	ids := slices.DeleteFunc(t.GroupIDs(), func(id cluster.GroupID) bool {

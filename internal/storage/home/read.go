@@ -7,7 +7,6 @@ import (
 
 	"github.com/shardline/shardline/internal/format/manifest"
 	"github.com/shardline/shardline/internal/model/cluster"
-	"github.com/shardline/shardline/internal/replication/consensus"
 	"github.com/shardline/shardline/internal/storage/state"
 )
 
@@ -76,16 +75,13 @@ func (s *Service) pauses(ctx context.Context, offCore func(ctx context.Context, 
 	}
 }
 
-// reader returns the local replica, unless readers would only pile up at its lock.
+// reader returns the local replica, unless readers would only pile up at its lock, or might get wrong answers.
 func (s *Service) reader(group cluster.GroupID) (*replica, error) {
 	r := s.replica(group)
-	switch {
-	case r == nil:
+	if r == nil {
 		return nil, cluster.Errorf(cluster.Unavailable, "the node has no replica of group %d", group)
-	case s.Host.Status(group).Stuck:
-		return nil, consensus.ErrStuck(group)
 	}
-	return r, nil
+	return r, s.Host.Status(group).Refusal(group)
 }
 
 // unsealedPerCall bounds the points that are on their way back from a seal's files, as each takes several copies.

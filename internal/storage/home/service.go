@@ -178,5 +178,9 @@ func (s *Service) leader(group cluster.GroupID) (*replica, error) {
 	if r == nil || !status.Leading {
 		return nil, cluster.NotLeading(group, status.Leader)
 	}
+	// The status is read again, as the cut may have moved since.
+	if cut := s.Control.KnownCut(); int(group) < len(cut) && cut[group] > status.Commit && cut[group] > s.Host.Status(group).Commit {
+		return nil, cluster.NotLeading(group, 0) // it has been deposed, or has another history
+	}
 	return r, nil
 }

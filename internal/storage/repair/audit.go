@@ -225,6 +225,9 @@ func (a *Auditor) audit(ctx context.Context, group cluster.GroupID) error {
 	if int(group) >= len(a.cfg.Control.Topology().Groups) {
 		return errors.New("the group is newer than this node's topology")
 	}
+	if a.cfg.Host.Status(group).Diverged != "" {
+		return errors.New("the group has two histories, and the leader's may lack files")
+	}
 	a.mu.Lock()
 	since, restoring := a.unrestored[group]
 	a.mu.Unlock()

@@ -1,0 +1,162 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+	"github.com/shardline/shardline/internal/replication/route"
+)
+
+// These are the calls of an override. They cannot wait for a cluster version, as a lost node keeps that from rising.
+// An older node does not answer them, so the override is refused before it has changed a group.
+
+//go:generate go tool msgp -file succession.go -o succession_gen.go -io=false -tests=false -unexported
+//msgp:vartuple nameList standingReply ballot revival logIndex
+//msgp:ignore heir
+//msgp:replace cluster.NodeID with:uint32
+//msgp:replace cluster.GroupID with:uint32
+
+const (
+	standingLimit = time.Second
+	// leaderLimit is how long an override waits for a group that can elect a leader.
+	leaderLimit = 10 * time.Second
+)
+
+// nameList names nodes or groups.
+type nameList struct{ Names []string }
+
+type standingReply struct {
+	Running  bool
+	Standing consensus.Standing
+}
+
+// ballot is one override of one group.
+type ballot struct {
+	Group cluster.GroupID
+	Term  uint64
+}
+
+// revival asks a node to restart a group from its replica.
+type revival struct {
+	Ballot          ballot
+	Topology        cluster.Topology
+	Cut             cluster.Cut
+	Lost, Abandoned []cluster.NodeID
+}
+
+type logIndex struct{ Index uint64 }
+
+var (
+	methodOverride  = rpc.NewMethod[nameList, nameList]("node.Override")
+	methodStanding  = rpc.NewMethod[route.Question, standingReply]("node.Standing")
+	methodSupersede = rpc.NewMethod[ballot, raftlog.Position]("node.Supersede")
+	methodCrown     = rpc.NewMethod[revival, rpc.Empty]("node.Crown")
+	methodCommitted = rpc.NewMethod[route.Question, logIndex]("node.Committed")
+)
+
+func (n *Node) handleOverrides() {
+	net := n.cfg.Net
+	methodOverride.Handle(net, n.oversee)
+	methodStanding.Handle(net, func(_ context.Context, q *route.Question) (*standingReply, error) {
+		standing, err := n.Host.Standing(q.Group)
+		return &standingReply{err == nil, standing}, nil
+	})
+	methodSupersede.Handle(net, func(_ context.Context, b *ballot) (*raftlog.Position, error) {
+		last, err := n.Host.Supersede(b.Group, b.Term)
+		return &last, err
+	})
+	methodCrown.Handle(net, n.revive)
+	methodCommitted.Handle(net, func(ctx context.Context, q *route.Question) (*logIndex, error) {
+		err := n.Host.ReadBarrier(ctx, q.Group)
+		return &logIndex{n.Host.Status(q.Group).Applied}, err
+	})
+}
+
+func (n *Node) askStanding(ctx context.Context, node cluster.NodeID, group cluster.GroupID) (*standingReply, error) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, standingLimit)
+	defer cancel()
+	return methodStanding.Call(ctx, n.Control.Router().Network(), node, &route.Question{Group: group})
+}
+
+// heir is the replica that a group restarts from. The zero value is for a group that goes on as it is.
+type heir struct {
+	node   cluster.NodeID
+	ballot ballot
+}
+
+// supersede ends a group's membership on all its survivors, if the plan says so. Only then are their logs compared.
+func (n *Node) supersede(ctx context.Context, p *overridePlan, group cluster.GroupID) (heir, error) {
+	survivors := p.survivors[group]
+	if survivors == nil {
+		return heir{}, nil
+	}
+	b, nodes := ballot{group, survivors.NextTerm()}, slices.Sorted(maps.Keys(survivors))
+	ends := make([]*raftlog.Position, len(nodes))
+	err := sched.Each(n.cfg.Runtime, len(nodes), len(nodes), func(i int) (err error) {
+		ends[i], err = methodSupersede.Call(ctx, n.Control.Router().Network(), nodes[i], &b)
+		return p.failure("stop", group, nodes[i], err)
+	})
+	if err != nil {
+		return heir{}, err
+	}
+	for i, node := range nodes {
+		survivors[node] = consensus.Standing{Last: *ends[i]}
+	}
+	if survivors.Heir() == 0 {
+		return heir{}, errNoCopy(group)
+	}
+	return heir{survivors.Heir(), b}, nil
+}
+
+func (n *Node) crown(ctx context.Context, p *overridePlan, h heir) error {
+	if h.node == 0 {
+		return nil
+	}
+	_, err := methodCrown.Call(ctx, n.Control.Router().Network(), h.node, &revival{h.ballot, *p.topology, p.cut, p.lost, p.abandoned})
+	return p.failure("restart", h.ballot.Group, h.node, err)
+}
+
+func (p *overridePlan) failure(step string, group cluster.GroupID, node cluster.NodeID, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%s %s on %s: %w; run the override again", step, consensus.GroupName(group), p.topology.Name(node), err)
+}
+
+// committed returns an index of a group that no cut so far can have passed.
+func (n *Node) committed(ctx context.Context, group cluster.GroupID) (uint64, error) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, leaderLimit)
+	defer cancel()
+	reply, err := route.Call(ctx, n.Control.Router(), group, methodCommitted, &route.Question{Group: group})
+	if err != nil {
+		return 0, err
+	}
+	return reply.Index, nil
+}
+
+func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
+	if err := n.changing.Acquire(ctx, n.cfg.Runtime); err != nil {
+		return nil, err
+	}
+	defer n.changing.Release()
+	var err error
+	group, succession := r.Ballot.Group, consensus.Succession{Term: r.Ballot.Term, Lost: r.Lost}
+	if group == cluster.ControlGroup {
+		err = n.service.Override(ctx, succession, &control.Recovery{Topology: &r.Topology, Cut: r.Cut, Lost: r.Abandoned})
+	} else {
+		succession.MinIndex = r.Cut[group]
+		err = n.Host.Override(ctx, group, succession)
+	}
+	g := n.Control.Topology().Group(group)
+	n.Host.SetMembers(group, g.Replicas, g.Leaving)
+	return &rpc.Empty{}, err
+}

@@ -1,0 +1,76 @@
+package consensus
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/raftlog"
+)
+
+// Survivors is the standing of each replica of a group that is not lost.
+type Survivors map[cluster.NodeID]Standing
+
+// Heir returns the replica whose log would win an election, or zero if none has data.
+func (all Survivors) Heir() (heir cluster.NodeID) {
+	var best raftlog.Position
+	for _, node := range slices.Sorted(maps.Keys(all)) {
+		if last := all[node].Last; best.Less(last) {
+			heir, best = node, last
+		}
+	}
+	return heir
+}
+
+// NextTerm returns the term for an override of the group.
+func (all Survivors) NextTerm() uint64 { return all.term() + cluster.OverrideLeap }
+
+func (all Survivors) term() (term uint64) {
+	for _, s := range all {
+		term = max(term, s.Term)
+	}
+	return term
+}
+
+// Interrupted reports whether an override has ended the old membership, and no heir has begun a new one.
+func (all Survivors) Interrupted() bool {
+	heir := all.Heir()
+	return heir != 0 && superseded(all[heir].Last, all.term())
+}
+
+// CanElect reports whether the survivors can have a leader though the other nodes never answer. It is then only a
+// matter of time. complete says that they are all the nodes that the layout names.
+func (all Survivors) CanElect(complete bool) bool {
+	heir := all.Heir()
+	if heir == 0 || all.Interrupted() {
+		return false
+	}
+	q := inquiry{reports: map[cluster.NodeID]report{}}
+	for node, s := range all {
+		q.reports[node] = report{Last: s.Last, Members: s.Members, Pending: s.Pending}
+	}
+	for _, m := range q.memberships() {
+		var best raftlog.Position
+		present := 0
+		for _, node := range m.Voters {
+			if s, ok := all[node]; ok {
+				if present++; !s.Diverged && best.Less(s.Last) {
+					best = s.Last
+				}
+			}
+		}
+		// The restart rule may wait for any other voter, and for the whole layout if one has no data. A sole voter may
+		// wait for the control group, which may wait for this override.
+		ruleEnds := present == len(m.Voters) && present > 1 && (complete || !slices.ContainsFunc(m.Voters, q.lacksData))
+		votes := 0
+		for _, node := range m.Voters {
+			if s, ok := all[node]; ok && !s.Diverged && (!s.Silent || ruleEnds) && !best.Less(s.Fence) && !superseded(best, s.Term) {
+				votes++
+			}
+		}
+		if votes <= len(m.Voters)/2 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,183 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/replication/control"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+func putBack(m *sim.Machine, disk *sim.Disk) {
+	m.Kill()
+	m.Disk = disk
+	m.Start()
+}
+
+// outgrow grows a cluster of one node to three, and returns that node's disk from before, or from on the way.
+func (r *rig) outgrow(midway bool) (old *sim.Disk) {
+	first, op := r.Machines[0], operator{rig: r}
+	r.writeFor(time.Second)
+	old = first.Disk.Copy()
+	if r.World.Chance(0.5) { // both histories then go on in the same term
+		putBack(first, first.Disk)
+		r.Await(recoveryLimit, r.ready)
+	}
+	for i := range 2 {
+		op.joining = true
+		r.Await(recoveryLimit, op.finish)
+		if midway && i == 0 {
+			r.Sleep(r.World.Between(0, 700*time.Millisecond))
+			old = first.Disk.Copy()
+		}
+	}
+	r.Await(recoveryLimit, func() error {
+		t := r.topology()
+		if slices.ContainsFunc(t.GroupIDs(), func(g cluster.GroupID) bool { return len(t.Group(g).Replicas) < cluster.Copies }) {
+			return errors.New("the groups have not grown")
+		}
+		return r.settled()
+	})
+	r.Sleep(3 * time.Second)
+	r.writeFor(time.Second)
+	r.Await(recoveryLimit, r.settled)
+	return old
+}
+
+func TestFirstNodeGetsBackItsDiskFromWhenItWasAlone(t *testing.T) {
+	sim.Seeds(t, 16, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			old := r.outgrow(seed%2 == 0)
+			r.Sleep(r.World.Between(0, 15*time.Second)) // the others may be idle
+			r.Machines[0].Kill()
+			r.Sleep(r.World.Between(0, 3*time.Second))
+			putBack(r.Machines[0], old)
+			r.useOnly(r.Machines[:1+seed%3]...)
+			r.requireRecovery()
+		})
+	})
+}
+
+// While it is cut off it makes a history of its own, in ever higher terms. No client reaches it meanwhile.
+func TestFirstNodeGivesUpTheHistoryThatItMadeAlone(t *testing.T) {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			first, old := r.Machines[0], r.outgrow(false)
+			first.Isolate()
+			putBack(first, old)
+			for range seed % 4 * 4 {
+				r.Sleep(2 * time.Second)
+				putBack(first, first.Disk)
+			}
+			r.useOnly(r.Machines[1:]...)
+			r.Sleep(3 * time.Second)
+			if seed%3 == 0 {
+				for _, m := range r.Machines {
+					putBack(m, m.Disk)
+				}
+			}
+			r.Network.Heal()
+			r.requireRecovery()
+		})
+	})
+}
+
+func TestOldLoneDiskThatNoPeerReaches(t *testing.T) {
+	var broken error
+	result := simulate(1, []int{1}, func(r *rig) {
+		first, old := r.Machines[0], r.outgrow(false)
+		first.Isolate()
+		putBack(first, old)
+		r.Sleep(5 * time.Second)
+		if r.on(first, time.Second, func(_ context.Context, n *node.Node) error { return n.Ready() }) == nil {
+			broken = errors.New("the node is ready, though it lacks acknowledged writes")
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "old_lone_disk_cut_off", broken)
+}
+
+func (r *rig) problems(through *sim.Machine) (problems []string) {
+	r.Must(r.on(through, time.Minute, func(ctx context.Context, n *node.Node) error {
+		problems = n.Status(ctx).Problems
+		return nil
+	}))
+	return problems
+}
+
+// All three disks of a group are put back at once. No promise covers that, but it must not pass in silence.
+func TestGroupBehindTheCutServesNothing(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, control, home []*sim.Machine) {
+			r.writeFor(time.Second)
+			var disks []*sim.Disk
+			for _, m := range home {
+				disks = append(disks, m.Disk.Copy())
+			}
+			r.writeFor(time.Second)
+			for i, m := range home {
+				putBack(m, disks[i])
+			}
+			for range 8 {
+				r.every(0, func() {
+					if r.write(control[0], r.newPoints()) == nil {
+						r.World.Failf("a write was acknowledged")
+					}
+				})
+			}
+			r.Sleep(5 * time.Second)
+			_ = r.read(control[0], control[0], 0)
+			r.stopClients()
+			if problems := r.problems(control[0]); !slices.ContainsFunc(problems, func(p string) bool { return strings.Contains(p, "contradicts the cut") }) {
+				r.World.Failf("the status has %q", problems)
+			}
+		})
+	})
+}
+
+func TestRestartBesideADeadNode(t *testing.T) {
+	var broken error
+	result := simulate(1, []int{3}, func(r *rig) {
+		r.writeFor(time.Second)
+		r.Machines[2].Retire()
+		r.Sleep(time.Second)
+		r.Must(r.write(r.Machines[0], r.newPoints()))
+		putBack(r.Machines[1], r.Machines[1].Disk)
+		r.Sleep(time.Minute)
+		if err := r.write(r.Machines[0], r.newPoints()); err != nil {
+			broken = fmt.Errorf("two of three nodes have been up for a minute, and a write fails: %w", err)
+		}
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
+	knownbug.Expect(t, "known_k18_restart_beside_dead_node", broken)
+}
+
+func TestLoneNodeRestartsWithoutAJoinerThatNeverCame(t *testing.T) {
+	sim.Seeds(t, 4, func(seed uint64) sim.Result {
+		return simulate(seed, []int{1}, func(r *rig) {
+			r.writeFor(time.Second)
+			r.Must(r.on(r.Machines[0], requestLimit, func(ctx context.Context, n *node.Node) error {
+				return n.Control.Edit(ctx, func(t *cluster.Topology) error {
+					control.Join(t, member(2))
+					return nil
+				})
+			}))
+			r.Sleep(time.Duration(seed*seed) * time.Second)
+			putBack(r.Machines[0], r.Machines[0].Disk)
+			r.Await(10*time.Second, r.ready)
+			r.requireService()
+		})
+	})
+}

@@ -1,0 +1,282 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/node"
+	"github.com/shardline/shardline/internal/sim"
+)
+
+// override runs the command through a node, and returns the groups that it restarted.
+func (r *rig) override(through *sim.Machine, lost ...*sim.Machine) (groups []string, _ error) {
+	var req admin.Override
+	for _, m := range lost {
+		req.Lost = append(req.Lost, member(m.ID).Name)
+	}
+	err := r.on(through, time.Minute, func(ctx context.Context, n *node.Node) error {
+		result, err := n.Override(ctx, req)
+		if err == nil {
+			groups = result.Groups
+		}
+		return err
+	})
+	r.Logf("an override through node %d restarted %q: %v", through.ID, groups, err)
+	return groups, err
+}
+
+// aside starts f, and returns a function that waits for it.
+func (r *rig) aside(f func()) (wait func()) {
+	done := false
+	r.World.Main().Go(func() { f(); done = true })
+	return func() {
+		for !done {
+			r.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// awaitLeap returns once an override has reached some replica.
+func (r *rig) awaitLeap() {
+	for deadline := r.World.Now() + time.Minute; r.World.Now() < deadline; r.Sleep(100 * time.Microsecond) {
+		for _, m := range r.Machines {
+			if n := r.nodes[m.Process]; n != nil && slices.ContainsFunc(n.Control.Topology().GroupIDs(), func(g cluster.GroupID) bool {
+				return n.Host.Status(g).Term >= cluster.OverrideLeap
+			}) {
+				return
+			}
+		}
+	}
+	r.Must(errors.New("no override has begun"))
+}
+
+func (r *rig) writeFor(d time.Duration) {
+	for until := r.World.Now() + d; r.World.Now() < until; r.Sleep(50 * time.Millisecond) {
+		r.Must(r.write(r.Any(), r.newPoints()))
+	}
+}
+
+// useOnly starts clients that write and read through some nodes.
+func (r *rig) useOnly(machines ...*sim.Machine) {
+	pick := func() *sim.Machine { return machines[r.World.Rand.IntN(len(machines))] }
+	for range 4 {
+		r.every(30*time.Millisecond, func() { _ = r.write(pick(), r.newPoints()) })
+	}
+	r.every(200*time.Millisecond, func() { _ = r.read(pick(), pick(), 0) })
+}
+
+// stall hangs one of three nodes and restarts another, so that every group waits for the first or for an override.
+// Each majority has a survivor, so no write may be lost.
+func (r *rig) stall() (lost *sim.Machine, survivors []*sim.Machine) {
+	r.writeFor(time.Second)
+	lost = r.Any()
+	survivors = []*sim.Machine{r.Machines[lost.ID%3], r.Machines[(lost.ID+1)%3]}
+	lost.Process.Pause()
+	r.Sleep(time.Second)
+	r.useOnly(survivors...)
+	r.Sleep(r.World.Between(0, time.Second))
+	survivors[0].Kill()
+	r.Sleep(100 * time.Millisecond)
+	survivors[0].Start()
+	r.Sleep(time.Second)
+	return lost, survivors
+}
+
+func (r *rig) requireRecovery() {
+	r.Sleep(5 * time.Second)
+	r.stopClients()
+	r.Await(recoveryLimit, r.settled)
+	r.requireService()
+}
+
+func TestOverridesThatOverlap(t *testing.T) {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			lost, survivors := r.stall()
+			var restarts []string
+			run := func(through *sim.Machine) func() {
+				return r.aside(func() {
+					groups, err := r.override(through, lost)
+					r.Must(err)
+					restarts = append(restarts, groups...)
+				})
+			}
+			first := run(survivors[seed%2])
+			r.Sleep(r.World.Between(0, 400*time.Millisecond))
+			run(survivors[1-seed%2])()
+			first()
+			if want := len(r.topologies[0].Groups) + 1; len(restarts) < want || len(slices.Compact(slices.Sorted(slices.Values(restarts)))) != len(restarts) {
+				r.World.Failf("the overrides restarted %q, want each group once", restarts)
+			}
+			lost.Retire()
+			r.requireRecovery()
+		})
+	})
+}
+
+func TestLostNodeWakesInAnOverride(t *testing.T) {
+	sim.Seeds(t, 16, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			lost, survivors := r.stall()
+			wait := r.aside(func() {
+				_, err := r.override(survivors[seed%2], lost)
+				r.Must(err)
+			})
+			r.awaitLeap()
+			r.Sleep(r.World.Between(0, 5*time.Millisecond))
+			lost.Process.Resume()
+			wait()
+			r.Sleep(r.World.Between(0, time.Second))
+			lost.Retire()
+			r.requireRecovery()
+		})
+	})
+}
+
+// The two may go on by themselves for a while, but a write that is acknowledged after the override must stay.
+func TestLostMajorityWakesInAnOverride(t *testing.T) {
+	sim.Seeds(t, 12, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.writeFor(time.Second)
+			r.Sleep(5 * time.Second)
+			survivor := r.Any()
+			lost := []*sim.Machine{r.Machines[survivor.ID%3], r.Machines[(survivor.ID+1)%3]}
+			for _, m := range lost {
+				m.Process.Pause()
+			}
+			wait := r.aside(func() {
+				_, err := r.override(survivor, lost...)
+				r.Must(err)
+			})
+			r.awaitLeap()
+			r.Sleep(r.World.Between(0, 30*time.Millisecond))
+			for _, m := range lost {
+				m.Process.Resume()
+			}
+			wait()
+			r.useOnly(survivor)
+			r.Sleep(r.World.Between(0, 2*time.Second))
+			for _, m := range lost {
+				m.Retire()
+			}
+			r.requireRecovery()
+		})
+	})
+}
+
+// The node that runs the override dies in the middle of it. The lost node may then come back after all.
+func TestInterruptedOverrideIsFinished(t *testing.T) {
+	sim.Seeds(t, 16, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			lost, survivors := r.stall()
+			wait := r.aside(func() { _, _ = r.override(survivors[0], lost) })
+			r.awaitLeap()
+			r.Sleep(r.World.Between(0, 10*time.Millisecond))
+			victim := survivors[r.World.Rand.IntN(2)]
+			victim.Kill()
+			victim.Start()
+			wait()
+			if seed%2 == 0 {
+				lost.Process.Resume()
+			} else {
+				lost.Retire()
+			}
+			r.Sleep(3 * time.Second)
+			if _, err := r.override(survivors[1], lost); err == nil {
+				lost.Retire()
+			} else if seed%2 != 0 || !strings.Contains(err.Error(), "is not lost") {
+				r.Must(err)
+			}
+			r.requireRecovery()
+		})
+	})
+}
+
+// Two nodes wake while the override looks at their groups, which have no leader yet and nothing on the lost node.
+func TestOverrideSparesGroupsThatHaveAMajority(t *testing.T) {
+	sim.Seeds(t, 16, func(seed uint64) sim.Result {
+		return simulate(seed, []int{4}, func(r *rig) {
+			lost, through, sleepers := r.Machines[3], r.Machines[0], r.Machines[1:3]
+			lost.Retire()
+			r.Sleep(r.deadAfter)
+			r.Await(recoveryLimit, r.settled)
+			r.useOnly(r.Machines[:3]...)
+			for _, m := range sleepers {
+				m.Process.Pause()
+			}
+			r.Sleep(2 * time.Second)
+			wait := r.aside(func() {
+				if groups, _ := r.override(through, lost); len(groups) > 0 {
+					r.World.Failf("the override restarted %q", groups)
+				}
+			})
+			r.Sleep(r.World.Between(5700*time.Millisecond, 6300*time.Millisecond))
+			for _, m := range sleepers {
+				m.Process.Resume()
+			}
+			wait()
+			r.requireRecovery()
+		})
+	})
+}
+
+// apart creates a cluster whose one home group shares no node with the control group.
+func apart(seed uint64, main func(r *rig, control, home []*sim.Machine)) sim.Result {
+	return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 6, groups: 1, windows: 2} }, func(r *rig) {
+		var control, home []*sim.Machine
+		for _, m := range r.Machines {
+			if slices.Contains(r.topologies[0].Control.Replicas, m.ID) {
+				control = append(control, m)
+			} else if slices.Contains(r.topologies[0].Groups[0].Replicas, m.ID) {
+				home = append(home, m)
+			}
+		}
+		if len(home) != cluster.Copies {
+			r.Must(errors.New("the groups share a node"))
+		}
+		main(r, control, home)
+	})
+}
+
+// Only the lost nodes have the latest cut, and the home group falls silent after the override has found it working.
+func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
+	sim.Seeds(t, 8, func(seed uint64) sim.Result {
+		return apart(seed, func(r *rig, control, home []*sim.Machine) {
+			r.writeFor(time.Second)
+			survivor := control[2]
+			survivor.Kill()
+			r.Sleep(time.Second)
+			for range 5 {
+				r.Must(r.write(control[0], r.newPoints()))
+			}
+			control[0].Retire()
+			control[1].Retire()
+			survivor.Start()
+			r.Sleep(100 * time.Millisecond)
+			var err error
+			wait := r.aside(func() { _, err = r.override(survivor, control[:2]...) })
+			r.Sleep(2160 * time.Millisecond)
+			for _, m := range home {
+				m.Process.Pause()
+			}
+			wait()
+			read := r.aside(func() { _ = r.read(survivor, survivor, 0) })
+			r.Sleep(100 * time.Millisecond)
+			for _, m := range home {
+				m.Process.Resume()
+			}
+			read()
+			if err != nil {
+				_, err = r.override(survivor, control[:2]...)
+			}
+			r.Must(err)
+			r.requireService()
+		})
+	})
+}

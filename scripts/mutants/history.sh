@@ -1,0 +1,22 @@
+# shellcheck shell=bash
+# One history for each group: overrides, a sole voter's old disk, and replicas that contradict their group.
+raft=./internal/replication/consensus whole=./internal/sim/promises
+mutant superseded-leads replication/consensus/override.go 'return cluster.Leapt(last.Term, term) }' 'return false }' $raft -run OldMembership
+mutant superseded-votes replication/consensus/restart.go ' || superseded(last, r.term)' '' $raft -run 'OldMembership'
+mutant override-same-term replication/consensus/override.go 'max(r.promised, last.Term)' 'last.Term' $raft -run LatestOverride
+mutant override-overtaken replication/consensus/override.go 'old.promised != s.Term || !superseded(last, s.Term) || cluster.Leapt(s.Term, old.term)' 'false' $raft -run LatestOverride
+mutant override-one-survivor node/succession.go 'nodes[i], &b)' 'survivors.Heir(), &b)' $whole -run 'WakesInAnOverride|InterruptedOverride'
+mutant override-sound node/override.go ', survivors.CanElect(len(survivors) == len(g.members)):' ':' $whole -run OverrideSpares
+mutant override-old-cut node/override.go 'p.cut[g] = max(p.cut[g], index)' '_ = index' $whole -run NeverKeepsAnOldCut
+mutant override-unfinished node/override.go 'n.finishOverride(ctx, cut))' '"")' $whole -run InterruptedOverride
+mutant override-shun replication/consensus/override.go 'if now >= r.shunUntil {' 'if true {' $raft -run HeirGives
+mutant lone-listens node/node.go 'Now() + listenFor)' 'Now())' $whole -run FirstNodeGetsBack
+mutant lone-stranger node/history.go ' || int(n.outlook.highest.Load()) > len(t.Nodes)' '' $whole -run FirstNode
+mutant lone-doubt replication/consensus/history.go 'if !r.silent && r.store.report().alone(h.self) {' 'if false {' $whole -run FirstNodeGivesUp
+mutant lone-disown replication/consensus/restart.go 'case rep.Last.Index > 0 &&' 'case false &&' $whole -run FirstNodeGivesUp
+mutant lone-newcomer replication/control/warden.go 'if s.awaitsNewcomer(t) {' 'if false {' $whole -run JoinerThatNeverCame
+mutant diverged-follower replication/consensus/history.go 'if !agrees {' 'if false {' $raft -run AnotherHistory
+mutant diverged-leader node/history.go 'return s.Leading && s.Applied < index' 'return s.Leading && false' $whole -run BehindTheCut
+mutant behind-cut-leads storage/home/service.go 'int(group) < len(cut) &&' 'false &&' $whole -run BehindTheCut
+mutant unshown-old-index gateway/write/shown.go 'at.Index < p.Header.Sent ||' '' ./internal/gateway/write -run CutCannotShow
+mutant unshown-overridden gateway/write/shown.go '&& cluster.Leapt(at.Index, cut[at.Group])' '&& false' ./internal/gateway/write -run CutCannotShow
