@@ -27,11 +27,12 @@ func (s *Service) serveClaim(ctx context.Context, req *leaders.ClaimRequest) (*D
 	return &result.Held, r.cover(ctx, index)
 }
 
-// DeleteIDs returns those that a group owned at an index. This node must lead it, and have applied that index.
+// DeleteIDs returns those that a group owned at an index, after those of its deletes that claimed none.
+// This node must lead it, and have applied that index.
 func (s *Service) DeleteIDs(group cluster.GroupID, index uint64) ([]DeleteID, error) {
 	r, err := s.leader(group)
 	if err != nil {
 		return nil, err
 	}
-	return r.state.DeleteIDs(index), nil
+	return append(r.unclaimedIDs(), r.state.DeleteIDs(index)...), nil
 }

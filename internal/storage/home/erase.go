@@ -52,6 +52,11 @@ func (s *Service) serveDelete(ctx context.Context, req *leaders.DeleteRequest) (
 			return nil, err
 		}
 	}
+	if !req.DryRun && !req.Check && req.Began != 0 {
+		if err := r.claimBeforeForgetting(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if err := e.run(ctx); err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package home
 import (
 	"context"
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +21,7 @@ type expirer struct {
 	at      time.Duration
 	term    uint64
 	inForce atomic.Uint64 // a version of the topology whose rules are in the log
+	steady  steadyClock
 }
 
 func (r *replica) expiryDue() bool {
@@ -96,52 +96,4 @@ func (s *Service) serveRetention(ctx context.Context, req *leaders.Question) (*r
 			return nil, err
 		}
 	}
-}
-
-// agreedTime is what a group's clocks say: a majority have reached earliest, and a majority have not passed latest.
-type agreedTime struct{ earliest, latest int64 }
-
-// cutoffs moves a rule's cut-off from where it is only as far as a majority of the clocks require. So one clock
-// that jumps ahead deletes nothing, and one that falls behind makes no expired time writable.
-func (now agreedTime) cutoffs(rules []state.Rule, logged []state.Rule) (cutoffs []state.Rule) {
-	for _, rule := range rules {
-		before := func(t int64) int64 {
-			if rule.KeepNanos == 0 || t < math.MinInt64+rule.KeepNanos {
-				return math.MinInt64
-			}
-			return t - rule.KeepNanos
-		}
-		next := rule
-		next.KeepFrom = before(now.earliest)
-		if i := slices.IndexFunc(logged, func(r state.Rule) bool { return r.Selector == rule.Selector && r.KeepNanos == rule.KeepNanos }); i >= 0 {
-			next.KeepFrom = min(max(logged[i].KeepFrom, next.KeepFrom), before(now.latest))
-		}
-		cutoffs = append(cutoffs, next)
-	}
-	return cutoffs
-}
-
-func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
-	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
-	defer cancel()
-	voters := r.svc.Host.Status(r.group).Voters
-	times := make([]int64, len(voters))
-	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
-		times[i] = math.MinInt64
-		reply, err := clockMethod.Call(ctx, r.svc.Net, voters[i], &rpc.Empty{})
-		if err == nil {
-			times[i] = reply.UnixNanos
-		}
-		return err
-	})
-	slices.Sort(times)
-	if len(times) == 0 || times[(len(times)-1)/2] == math.MinInt64 {
-		return agreedTime{}, cluster.Errorf(cluster.Unavailable, "too few replicas told the time: %v", err)
-	}
-	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
-	return agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}, nil
-}
-
-func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {
-	return &clockReply{s.Runtime.Wall().UnixNano()}, nil
 }

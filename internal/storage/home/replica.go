@@ -32,6 +32,8 @@ type replica struct {
 	scatter   scatter
 	repairs
 
+	claimedAll atomic.Bool // see claimBeforeForgetting
+
 	jobsMu  locks.Mutex[replica]
 	running []uint64 // the jobs that this node is working on
 }

@@ -22,7 +22,7 @@ const deleteStall = chart.MaxTimeout
 var (
 	ErrIDReused     = cluster.Errorf(cluster.BadRequest, "id: it has been used to delete other series or times")
 	ErrProgressLost = cluster.Errorf(cluster.BadRequest,
-		"id: its delete was cut short, and how far it came is no longer known. With a new ID, it deletes what is there now")
+		"id: it has been used, and how far its delete came is no longer known. With a new ID, it deletes what is there now")
 )
 
 // Delete deletes or counts points in all groups at once, and returns once a cut covers that. After a
@@ -45,7 +45,9 @@ func (c *Client) Delete(ctx context.Context, d *chart.Deletion, progress func(ch
 	}
 
 	id, err := c.claim(ctx, DeleteID{ID: common.ID, Digest: d.Digest, Began: common.Began, Start: d.Start, End: d.End})
-	times = chart.Range{Start: id.Start, End: id.End}
+	if id.Start != id.End { // a delete from before there were claims has left no range
+		times = chart.Range{Start: id.Start, End: id.End}
+	}
 	switch {
 	case err != nil:
 		return chart.Deleted{}, err

@@ -58,3 +58,29 @@ func (ids *deleteIDs) stored() []DeleteID {
 	}
 	return stored
 }
+
+// ClaimCount returns how many claims the group holds.
+func (s *State) ClaimCount() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.deleteIDs.order)
+}
+
+// DeletionCount returns how many deletes the group knows the progress of.
+func (s *State) DeletionCount() int {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return len(s.deletions.order)
+}
+
+// UnclaimedIDs returns an unfinished claim for each of those that began before there were claims, oldest first.
+func (s *State) UnclaimedIDs() (ids []DeleteID) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, d := range s.deletions.order {
+		if d.Began == 0 {
+			ids = append(ids, DeleteID{ID: d.ID, Digest: d.Digest})
+		}
+	}
+	return ids
+}

@@ -1,0 +1,110 @@
+package home
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/rpc"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+// agreedTime is what a group's clocks say: a majority have reached earliest, and a majority have not passed latest.
+type agreedTime struct{ earliest, latest int64 }
+
+// unsetClock is a time before any cluster was made. Clocks that say less have been reset, and were not wrong before.
+var unsetClock = time.Date(2025, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
+
+// cutoffs moves a rule's cut-off forward only as far as a majority of the clocks require, so one clock that jumps
+// ahead deletes nothing. It moves one back only if most clocks have come near it. They may have been wrong before,
+// and live points would then be refused.
+func (now agreedTime) cutoffs(rules, logged []state.Rule) (cutoffs []state.Rule) {
+	for _, rule := range rules {
+		rule.KeepFrom = countBack(now.earliest, rule.KeepNanos)
+		if i := slices.IndexFunc(logged, func(r state.Rule) bool { return r.Selector == rule.Selector && r.KeepNanos == rule.KeepNanos }); i >= 0 {
+			rule.KeepFrom = max(rule.KeepFrom, logged[i].KeepFrom)
+		}
+		if now.latest > unsetClock && rule.KeepFrom > countBack(now.latest, rule.KeepNanos-rule.KeepNanos/2) {
+			rule.KeepFrom = countBack(now.latest, rule.KeepNanos)
+		}
+		cutoffs = append(cutoffs, rule)
+	}
+	return cutoffs
+}
+
+// countBack takes a keep of zero for ever.
+func countBack(t, keepNanos int64) int64 {
+	if keepNanos == 0 || t < math.MinInt64+keepNanos {
+		return math.MinInt64
+	}
+	return t - keepNanos
+}
+
+func (r *replica) askClocks(ctx context.Context) (agreedTime, error) {
+	ctx, cancel := r.svc.Runtime.WithTimeout(ctx, time.Second)
+	defer cancel()
+	voters := r.svc.Host.Status(r.group).Voters
+	times := make([]int64, len(voters))
+	err := sched.Each(r.svc.Runtime, len(voters), len(voters), func(i int) error {
+		times[i] = math.MinInt64
+		reply, err := clockMethod.Call(ctx, r.svc.Net, voters[i], &rpc.Empty{})
+		if err == nil {
+			times[i] = reply.UnixNanos
+		}
+		return err
+	})
+	slices.Sort(times)
+	if len(times) == 0 || times[(len(times)-1)/2] == math.MinInt64 {
+		return agreedTime{}, cluster.Errorf(cluster.Unavailable, "too few replicas told the time: %v", err)
+	}
+	silent, _ := slices.BinarySearch(times, math.MinInt64+1)
+	now := agreedTime{times[(len(times)-1)/2], times[silent+len(times)/2]}
+	if len(voters) == 1 {
+		now.earliest = r.expirer.steady.limit(now.earliest, r.svc.Runtime, r.state.Rules())
+		if ahead := time.Duration(now.latest - now.earliest); ahead > time.Minute {
+			r.svc.Log.Warn("the clock has jumped ahead, and retention does not follow it: set it back, or if it is right, restart the node",
+				"group", r.group, "ahead", ahead.Round(time.Second))
+		}
+	}
+	return now, nil
+}
+
+func (s *Service) serveClock(context.Context, *rpc.Empty) (*clockReply, error) {
+	return &clockReply{s.Runtime.Wall().UnixNano()}, nil
+}
+
+// steadyClock is the second opinion of a group that has only one wall clock: the time that has really passed since
+// this process began to expire its points.
+type steadyClock struct {
+	mu      locks.Mutex[steadyClock]
+	running bool
+	time    int64         // the latest that the wall clock may say
+	at      time.Duration // by the monotonic clock
+}
+
+// steadyGain is the share by which the wall clock may run fast: enough for any drift, and to make up for small steps.
+const steadyGain = 100
+
+// limit returns the wall clock's time, less what it has jumped ahead.
+func (c *steadyClock) limit(wall int64, rt sched.Runtime, logged []state.Rule) int64 {
+	reached := int64(math.MinInt64)
+	for _, rule := range logged {
+		if rule.KeepFrom != math.MinInt64 {
+			reached = max(reached, rule.KeepFrom+rule.KeepNanos)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := rt.Now()
+	if passed := int64(now - c.at); c.running && reached != math.MinInt64 {
+		c.time = max(c.time+passed, min(wall, c.time+passed+passed/steadyGain))
+	} else {
+		c.time = max(wall, reached) // a machine may start before its clock is set
+	}
+	c.running, c.at = true, now
+	return min(wall, c.time)
+}

@@ -1,0 +1,78 @@
+package home_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/shardline/shardline/internal/api/admin"
+	"github.com/shardline/shardline/internal/base/knownbug"
+)
+
+const year = 365 * 24 * time.Hour
+
+func TestALoneClockThatJumpsAheadExpiresNothing(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		ago := func(d time.Duration) line { return line{"a", 1, r.now() - int64(d)} }
+		r.keepOnly(time.Hour)
+		r.store(ago(0), ago(30*time.Minute), ago(55*time.Minute))
+		r.process.Sleep(time.Second)
+		r.process.Skew = year
+		r.process.Sleep(10 * time.Minute)
+		r.require(r.pointsLeft() == 2, "%d points are left after 10 minutes, want all but the one whose hour is over", r.pointsLeft())
+
+		longer := admin.RetentionChange{RetentionRule: admin.RetentionRule{Keep: 2 * time.Hour}}
+		_, err := r.ChangeRetention(context.Background(), longer)
+		r.require(err == nil && r.pointsLeft() == 2, "a longer rule left %d points: %v", r.pointsLeft(), err)
+
+		r.process.Skew = 0
+		r.process.Sleep(100 * time.Minute)
+		r.require(r.pointsLeft() == 1, "%d points are left, want only the one that is under two hours old", r.pointsLeft())
+	})
+}
+
+func TestALoneClockThatWasFarBehindIsFollowedAgain(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.keepOnly(time.Hour)
+		r.store(line{"a", 1, r.now()})
+		r.process.Sleep(time.Second)
+		r.process.Skew = -year
+		r.process.Sleep(10 * time.Minute)
+		r.process.Skew = 0
+		r.process.Sleep(52 * time.Minute)
+		r.require(r.pointsLeft() == 0, "the point has outlived its hour")
+	})
+}
+
+// expiredTimeIsTaken reports whether a time that has expired can be written again once the clock has gone back.
+func expiredTimeIsTaken(t *testing.T, back time.Duration) (taken bool) {
+	onOneNode(t, func(r *rig) {
+		r.keepOnly(time.Hour)
+		old := line{"a", 1, r.now() - int64(58*time.Minute)}
+		r.store(old)
+		r.process.Sleep(4 * time.Minute)
+		r.require(r.pointsLeft() == 0, "the point has not expired")
+		r.process.Skew = -back
+		r.process.Sleep(2 * time.Minute)
+		r.store(old)
+		taken = r.pointsLeft() > 0
+	})
+	return taken
+}
+
+func TestAnExpiredTimeStaysRefusedWhenClocksStepBack(t *testing.T) {
+	for _, back := range []time.Duration{20 * time.Minute, 50 * year} {
+		if expiredTimeIsTaken(t, back) {
+			t.Errorf("it was written again after a step of %v", back)
+		}
+	}
+}
+
+func TestAnExpiredTimeStaysRefusedWhenClocksGoFarBack(t *testing.T) {
+	var broken error
+	if expiredTimeIsTaken(t, 24*time.Hour) {
+		broken = errors.New("it was written again")
+	}
+	knownbug.Expect(t, "k36_expired_time_written_again", broken)
+}

@@ -1,0 +1,28 @@
+package home
+
+import (
+	"context"
+
+	"github.com/shardline/shardline/internal/storage/leaders"
+)
+
+// A delete from before cluster.Release4 claimed no ID, and only the groups' records of its progress stop a repeat.
+// Where those cannot go, a claim takes their place, which has the repeat refused.
+
+// unclaimedIDs returns claims for such deletes, oldest first, as far as the cluster has room beside its own.
+func (r *replica) unclaimedIDs() []DeleteID {
+	room := clusterDeleteIDs - r.state.ClaimCount()*r.svc.Control.Homes().First
+	ids := r.state.UnclaimedIDs()
+	return ids[max(0, len(ids)-max(0, room)):]
+}
+
+// claimBeforeForgetting must precede a delete that can make the group forget the progress of earlier ones.
+func (r *replica) claimBeforeForgetting(ctx context.Context) error {
+	if r.claimedAll.Load() || r.state.DeletionCount() < r.deletionLimit()/2 { // many deletes may be under way
+		return nil
+	}
+	owners := leaders.Client{Runtime: r.svc.Runtime, Control: r.svc.Control, Router: r.svc.Router, Log: r.svc.Log}
+	err := owners.AdoptDeleteIDs(ctx, r.unclaimedIDs())
+	r.claimedAll.Store(err == nil)
+	return err
+}

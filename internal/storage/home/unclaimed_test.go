@@ -1,0 +1,76 @@
+package home_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/shardline/shardline/internal/base/knownbug"
+	"github.com/shardline/shardline/internal/format/batch"
+	"github.com/shardline/shardline/internal/model/chart"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/storage/home"
+	"github.com/shardline/shardline/internal/storage/state"
+)
+
+func (r *rig) holdVersion(v cluster.Version) {
+	r.must(r.Control.Edit(context.Background(), func(t *cluster.Topology) error {
+		t.ClusterVersion, t.HoldVersion = v, true
+		return nil
+	}))
+}
+
+// repeatSpares makes a delete and a correction, has the group forget that delete's progress, and repeats it.
+func (r *rig) repeatSpares(meanwhile func()) bool {
+	d := chart.Deletion{Selectors: []string{"f0"}, Start: math.MinInt64, End: math.MaxInt64, ID: "wrong-zone", Digest: 1}
+	r.store(line{"a", 1, 5})
+	r.require(r.delete(d).Points == 1, "the point was not deleted")
+	r.store(line{"a", 1, 5})
+	meanwhile()
+	for range 4000 {
+		r.delete(chart.Deletion{Selectors: []string{"other"}})
+	}
+	_, err := r.Leaders.Delete(context.Background(), &d, nil)
+	r.require(err == nil || cluster.Is(err, cluster.BadRequest), "the repeat got %v", err)
+	return r.pointsLeft() == 1
+}
+
+func TestADeleteFromBeforeClaimsOutlastsItsProgress(t *testing.T) {
+	onOneNode(t, func(r *rig) {
+		r.holdVersion(cluster.FirstVersion)
+		r.require(r.repeatSpares(func() { r.holdVersion(cluster.NewestVersion) }), "the repeat erased the correction")
+	})
+}
+
+func TestADeleteIsKnownHoweverManyFollowIt(t *testing.T) {
+	var broken error
+	onOneNode(t, func(r *rig) {
+		ids := make([]state.DeleteID, 1<<16)
+		for i := range ids {
+			ids[i].ID.Low = uint64(i)
+		}
+		if !r.repeatSpares(func() { r.must(r.Leaders.AdoptDeleteIDs(context.Background(), ids)) }) {
+			broken = fmt.Errorf("after %d other IDs, the repeat erased the correction", len(ids))
+		}
+	})
+	knownbug.Expect(t, "known_k6_delete_id_from_old_release", broken)
+}
+
+// The write's only copy is held up until its sender has given up, and has deleted whatever it may have stored.
+func TestAWriteThatTimedOutUndoesNoDelete(t *testing.T) {
+	var broken error
+	onOneNode(t, func(r *rig) {
+		var b batch.Builder
+		b.AddColumn(series.NewDevice(map[string]string{"id": "a"}), "f0", []int64{5}, []float64{1}, 1)
+		request, _ := (&home.WriteHeader{ID: state.WriteID{Low: 1}, Points: 1, Sent: r.Control.KnownCut()[0] + 1}).MarshalMsg(nil)
+		r.delete(chart.Deletion{Selectors: []string{"f0"}})
+		_, _ = r.Home.Net.Call(context.Background(), 1, home.WriteMethod, append(request, b.Split(1)[0].Data...)) // a refusal would be right
+		if r.pointsLeft() > 0 {
+			broken = errors.New("its point was stored after the delete")
+		}
+	})
+	knownbug.Expect(t, "k9_write_lands_after_delete", broken)
+}
