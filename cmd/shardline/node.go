@@ -19,7 +19,7 @@ type nodeCommand struct {
 	Listen        string   `default:"127.0.0.1:8401" help:"Address for other nodes."`
 	Advertise     string   `placeholder:"HOST:PORT" help:"How other nodes reach --listen, if that differs."`
 	Seed          []string `placeholder:"HOST:PORT" help:"The --listen addresses of a few nodes. Give every node the same ones."`
-	Name          string   `help:"Name by which the node is known again after losing its disk (default: its advertised address)."`
+	Name          string   `help:"Name by which the node is known again after losing its disk (default: its first advertised address)."`
 	FailureDomain string   `help:"Copies go to different domains (default: the host's name)."`
 	Strings       string   `default:"refuse" enum:"refuse,skip" help:"What becomes of string fields in a write that does not say: refuse or skip. Give every node the same."`
 

@@ -162,6 +162,9 @@ func TestEveryDamagedByteIsFound(t *testing.T) {
 		t.Fatalf("got %+v and %v", got, err)
 	}
 	sound, _ := durable.ReadFile(disk, File)
+	if stored := "SLR1\x93\x07\x96\x02\x03\x04\xa6host:1\x05\x06\x91\x96\x02\x03\x04\xa6host:1\x05\x06"; string(sound[:len(sound)-8]) != stored {
+		t.Errorf("the format has changed: %q", sound)
+	}
 	for i := range sound {
 		flipped := bytes.Clone(sound)
 		flipped[i] ^= 1

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,6 +16,8 @@ import (
 	"github.com/shardline/shardline/internal/node"
 	"github.com/shardline/shardline/internal/replication/control"
 )
+
+const maxPeers = 8
 
 // errWrongDirectory is wrapped by the errors that waiting does not mend.
 var errWrongDirectory = errors.New("give this node its own directory, or an empty one")
@@ -86,6 +89,18 @@ func namelessAt(t *cluster.Topology, addr string) (found cluster.Node) {
 		}
 	}
 	return found
+}
+
+// peers returns the addresses of a few other members, for a node that may be its own only seed.
+func (b *belongings) peers() (addrs []string) {
+	if b.runs != nil {
+		for _, run := range slices.Backward(b.runs.Highest) {
+			if run.Node != b.runs.Own.Node && len(addrs) < maxPeers {
+				addrs = append(addrs, run.Addr)
+			}
+		}
+	}
+	return addrs
 }
 
 // record returns the directory's runs, if they are those of the given member.

@@ -27,7 +27,7 @@ func (l *lobby) find(ctx context.Context) (membership, error) {
 		lead := l.lead
 		l.mu.Unlock()
 		var failure, refusal error
-		for g := range l.greetAll(ctx, false, lead) {
+		for g := range l.greetAll(ctx, false, append(l.found.peers(), lead)...) {
 			if g.err == nil && g.topology != nil {
 				g.err = l.join(ctx, g.addr, g.topology)
 				if g.err == nil {

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -71,6 +72,10 @@ func newLobby(s *server) (*lobby, error) {
 		return nil, err
 	}
 	if l.found.damage != nil {
+		seeded := slices.ContainsFunc(s.cfg.Seeds, func(a string) bool { return a != s.self.Addr })
+		if l.found.runs != nil && len(l.found.peers()) == 0 && !seeded {
+			return nil, fmt.Errorf("%w, and this node knows of no other that has a copy", l.found.damage)
+		}
 		s.cfg.Log.Warn("asking the seeds in place of a damaged file", "error", l.found.damage)
 	}
 	methodHello.Handle(s.transport, l.hello)

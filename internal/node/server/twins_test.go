@@ -240,3 +240,24 @@ func TestADirectoryOfAnotherClusterIsRefused(t *testing.T) {
 	ready(s.start("c", 2))
 	s.wantMembers(nodes[0], 0, 1, 2)
 }
+
+func TestTheOnlySeedGetsItsTopologyFromThePeersThatItKnew(t *testing.T) {
+	t.Parallel()
+	s, nodes := newSite(t, true)
+	nodes[0].kill()
+	check(t, os.WriteFile(s.path("a", "topology"), nil, 0o600))
+	s.seeds = s.seeds[:1]
+	ready(s.start("a", 0))
+	s.wantMembers(nodes[1], 0, 1, 2)
+}
+
+func TestALoneNodeNamesItsDamagedTopology(t *testing.T) {
+	t.Parallel()
+	c := start(t, 1)
+	c.StopNode(0)
+	path := filepath.Join(c.Nodes()[0].Dir, "topology")
+	check(t, os.WriteFile(path, nil, 0o600))
+	if out, err := run(t, nil, c.Nodes()[0].Argv[1:]...); err == nil || !strings.Contains(out, path+": damaged topology file, and") {
+		t.Errorf("got %v and %q", err, out)
+	}
+}
