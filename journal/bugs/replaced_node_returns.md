@@ -3,7 +3,7 @@
 State: fixed
 Covers: replaced_node_returns, replaced_node_wakes, cloned_node_runs_twice, replacement_of_hung_node
 
-**Found by** the testers of the core and of operations, which are models, on real processes of 0.4.0.
+**Found by** the testers of the core, of the operator's tools, of the history check and of open leads, which are models, on real processes of 0.4.0.
 
 **How it showed.** A node was replaced by name and its old machine woke or booted, or its directory was copied and both copies started. The member's address flipped twice a second.
 After restarts of the other nodes in turn, 1 to 385 acknowledged points were gone, at times with a green `status`. While the old process only hung, its replacement never caught up.

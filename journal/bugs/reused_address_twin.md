@@ -3,7 +3,7 @@
 State: fixed
 Covers: reused_address_twin, new_node_takes_live_identity, swapped_addresses, damaged_topology_after_move
 
-**Found by** the testers of the core and of operations, which are models, on real processes of 0.4.0.
+**Found by** the testers of the core and of the operator's tools, and the reviewer of the design, which are models, on real processes of 0.4.0.
 
 **How it showed.** With no `--name`, a new node at an address that a member had left took that running member's ID, and up to 261 acknowledged points were lost. Nodes that swapped addresses refused to start.
 A node that had moved, and whose `topology` was damaged, joined as a fourth member and deleted its replicas.
