@@ -25,6 +25,8 @@ type importCommand struct {
 
 	TagColumn    []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column that says which device a row is of. It becomes a label. Repeatable."`
 	SkipColumn   []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column to leave out. Repeatable."`
+	ValueColumn  []string          `group:"Series" sep:"none" placeholder:"NAME" help:"A column of values that looks like a part of the time, such as min. Repeatable."`
+	EmptyTag     string            `group:"Series" enum:",above,none" default:"" placeholder:"MEANING" help:"What an empty tag means: the name above it, or none."`
 	SkipTagCheck bool              `group:"Series" help:"Go on although a column seems to name devices and is not a tag."`
 	Measurement  string            `group:"Series" placeholder:"NAME" help:"The label _measurement (default: the file's name less its extension)."`
 	Label        map[string]string `group:"Series" mapsep:"none" placeholder:"NAME=VALUE" help:"A label for every series. Repeatable."`
@@ -36,13 +38,16 @@ type importCommand struct {
 	MonthFirst   bool     `group:"Times" xor:"order" help:"01/02/2024 is in January."`
 	RepeatedHour string   `group:"Times" enum:",first,second,in-order" default:"" help:"Which pass of the hour repeated at the end of summer time a row is in: in-order, first or second."`
 	SpanStart    bool     `group:"Times" help:"Store a row whose time is a span, such as 08:00-09:00, at its start."`
+	DecimalHours bool     `group:"Times" help:"A time of day such as 13.50 is half past one."`
 	Epoch        string   `group:"Times" enum:",s,ms,us,ns,excel" default:"" placeholder:"UNIT" help:"The unit of numeric times: s, ms, us, ns or excel."`
 	TimeFormat   string   `group:"Times" placeholder:"LAYOUT" help:"How the file would write 2006-01-02 15:04:05, such as '06/01/02 15h04'."`
 
 	Sheet       string `group:"Text" placeholder:"NAME" help:"The sheet of a workbook (default: the only one with numbers)."`
 	Delimiter   string `group:"Text" placeholder:"CHAR" help:"What separates cells: one character, or tab."`
 	Decimal     string `group:"Text" enum:",point,comma" default:"" placeholder:"MARK" help:"The decimal mark: point or comma."`
-	HeadingLine uint16 `group:"Text" placeholder:"N" help:"The line that holds the headings."`
+	HeadingLine uint16 `group:"Text" xor:"headings" placeholder:"N" help:"The line that holds the headings."`
+	NoHeadings  bool   `group:"Text" xor:"headings" help:"No line holds headings."`
+	RaggedRows  bool   `group:"Text" help:"A row of another width only has fewer or more empty cells at its end."`
 	Encoding    string `group:"Text" placeholder:"NAME" help:"Such as windows-1252 (default: UTF-8, or what a byte-order mark says)."`
 }
 
@@ -64,6 +69,7 @@ func (c *importCommand) options() (importer.Options, error) {
 		Sheet: c.Sheet, Encoding: c.Encoding, HeadingLine: int(c.HeadingLine), Decimal: map[string]byte{"point": '.', "comma": ','}[c.Decimal],
 		TimeColumns: c.TimeColumn, TagColumns: c.TagColumn, SkipColumns: c.SkipColumn, SkipTagCheck: c.SkipTagCheck,
 		Zone: c.Timezone.zone, RepeatedHour: importer.RepeatedHour(c.RepeatedHour), SpanStart: c.SpanStart, Epoch: c.Epoch, TimeLayout: c.TimeFormat,
+		ValueColumns: c.ValueColumn, EmptyTag: importer.EmptyTag(c.EmptyTag), DecimalHours: c.DecimalHours, NoHeadings: c.NoHeadings, RaggedRows: c.RaggedRows,
 	}
 	maps.Copy(opts.Labels, c.Label)
 	if c.Measurement != "" {
@@ -113,7 +119,7 @@ func (c *importCommand) Run(ctx context.Context) error {
 
 func (c *importCommand) importFile(ctx context.Context, cluster *client.Client, path string, opts importer.Options) error {
 	var bar transferBar
-	opts.Progress = bar.show
+	opts.Progress, opts.Namesake = bar.show, importer.Namesake(path, c.Files)
 	began := time.Now()
 	report, err := importer.Run(ctx, cluster, path, os.Stdin, opts)
 	bar.clear()

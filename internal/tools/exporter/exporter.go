@@ -74,7 +74,7 @@ func write(ctx context.Context, c *client.Client, scope client.Scope, format For
 	var sink pointWriter
 	switch format {
 	case CSV:
-		sink = render.NewCSV(out, time.UTC)
+		sink = render.NewExportCSV(out)
 	case Parquet:
 		table, err := newParquetWriter(ctx, out, in)
 		if err != nil {

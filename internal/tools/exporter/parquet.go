@@ -19,6 +19,7 @@ import (
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/chart"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/exporter/checksum"
 )
 
 // The columns of a Parquet export. Those of the labels come after the name.
@@ -87,6 +88,7 @@ func (p *parquetWriter) Close() error {
 	for p.ctx.Err() == nil {
 		line, err := in.Next()
 		if errors.Is(err, io.EOF) {
+			table.file.SetKeyValueMetadata(checksum.Key, table.sum.String())
 			return table.file.Close()
 		} else if err != nil {
 			return fmt.Errorf("the temporary file: %w", err)
@@ -104,6 +106,7 @@ type flatTable struct {
 	labels []string
 	rows   int // in the open row group
 	run    []parquet.Value
+	sum    *checksum.Points
 }
 
 // ordered is a group whose columns keep their order. The library's own sorts them by name.
@@ -144,13 +147,14 @@ func newFlatTable(out io.Writer, labels []string, h arrowio.Header) *flatTable {
 	originals, _ := json.Marshal(renamed) // strings cannot fail
 	columns.add(timeColumn, parquet.Encoded(parquet.Timestamp(parquet.Nanosecond), &parquet.DeltaBinaryPacked))
 	columns.add(valueColumn, parquet.Leaf(parquet.DoubleType))
-	return &flatTable{labels: labels, run: make([]parquet.Value, runRows), file: parquet.NewGenericWriter[any](out,
+	return &flatTable{labels: labels, sum: checksum.New(), run: make([]parquet.Value, runRows), file: parquet.NewGenericWriter[any](out,
 		parquet.NewSchema("points", columns), parquet.Compression(&parquet.Zstd), parquet.KeyValueMetadata("snapshot", h.Snapshot),
-		parquet.KeyValueMetadata("renamed_labels", string(originals)),
+		parquet.KeyValueMetadata("renamed_labels", string(originals)), parquet.CreatedBy(checksum.Writer, "1", "parquet-go"),
 		parquet.KeyValueMetadata("start", strconv.FormatInt(h.Start, 10)), parquet.KeyValueMetadata("end", strconv.FormatInt(h.End, 10)))}
 }
 
 func (f *flatTable) add(line *chart.Line) error {
+	f.sum.Add(line.Series, line.T, line.V)
 	words := make([]parquet.Value, 1+len(f.labels)) // null unless set
 	words[0] = parquet.ByteArrayValue([]byte(line.Series.Name))
 	for name, value := range series.Labels(line.Series.Device) {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -52,6 +53,14 @@ func readRecords(text io.Reader, delimiter rune, visit func(*row) error) error {
 		} else if err != nil {
 			return fmt.Errorf("after line %d: %w", r.line, err)
 		}
+		if r.secondQuoted = len(cells) == 3; r.secondQuoted {
+			_, second := in.FieldPos(1)
+			_, third := in.FieldPos(2)
+			r.secondQuoted = third-second == len(cells[1])+len(`"",`)
+		}
+		if last := len(cells) - 1; delimiter == ' ' && last > 0 && cells[last] == "" { // spaces end the line
+			cells = cells[:last]
+		}
 		for i, cell := range cells {
 			cells[i] = strings.TrimSpace(cell)
 		}
@@ -69,7 +78,7 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 		return nil, err
 	}
 	lineEnds := transform.Transformer(transform.Nop)
-	if !bytes.Contains(head, []byte("\n")) { // the CSV of Excel for Mac
+	if endsLinesWithReturns(head) {
 		lineEnds, head = returnsToNewlines{}, bytes.ReplaceAll(head, []byte("\r"), []byte("\n"))
 	}
 	if bytes.Count(head, []byte{0}) > len(head)/8 {
@@ -83,7 +92,7 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &table{headings: names, sample: p.data(), above: p.rows[:p.first], headingLine: heading.line, likelyDot: p.delimiter == ','}
+	t := &table{headings: names, sample: p.data(), above: p.rows[:p.first], headingLine: heading.line, delimiter: p.delimiter, likelyDot: p.delimiter == ','}
 	firstLine := t.sample[0].line
 	if heading.line > 0 {
 		j.report.note("the headings are on %s %d", times.place, heading.line)
@@ -97,15 +106,14 @@ func (j *job) openDelimited(times *timeline) (*table, error) {
 	t.rows = func(phase string, visit func(*row) error) error {
 		return j.source.readText(phase, j.Encoding, func(text io.Reader) error {
 			return readRecords(transform.NewReader(text, lineEnds), p.delimiter, func(r *row) error {
-				if r.line <= heading.line || r.line < firstLine && t.isUnitRow(r) || slices.Contains(notHeadings, r.cell(0)) {
+				if err := t.checkQuotes(r, times); err != nil {
+					return err
+				}
+				if r.line < firstLine && t.isTitle(r, heading, &j.Options) || slices.Contains(annotations, r.cell(0)) {
 					return nil
 				}
-				r.cut = r.cut && len(r.cells) < len(t.headings)
-				if again, err := t.isHeadingAgain(r, heading); again || err != nil {
-					return err
-				}
-				if err := t.checkQuotes(r, p.delimiter); err != nil {
-					return err
+				if t.isHeadingAgain(r, heading) {
+					return visit(&row{line: r.line, headings: true})
 				}
 				return visit(r)
 			})
@@ -130,39 +138,31 @@ func (t *table) isUnitRow(r *row) bool {
 		slices.ContainsFunc(t.values, func(c int) bool { return r.cell(c) != "" && !isNumeric(r.cell(c)) })
 }
 
-// isHeadingAgain finds the seams of files that were joined. Other headings there would put values in the wrong series.
-func (t *table) isHeadingAgain(r, headings *row) (bool, error) {
-	when, heading := r.cell(t.time[0].column), headings.cell(t.time[0].column)
-	if heading == "" || when != "" && isDigit(when[len(when)-1]) && isDigit(when[0]) && !isPlainNumber(heading) {
-		return false, nil
-	}
-	if len(r.cells) > 0 {
-		r.cells[0] = strings.Trim(r.cells[0], "\ufeff\"")
-	}
-	if !slices.Contains(r.cells, heading) {
-		return false, nil
-	}
-	for c := range max(len(r.cells), len(headings.cells)) {
-		if r.cell(c) != headings.cell(c) {
-			return true, fmt.Errorf("line %d starts another table, with other headings: import each table from a file of its own", r.line)
-		}
-	}
-	return true, nil
+// isHeadingAgain finds the seams of files that were joined.
+func (t *table) isHeadingAgain(r, headings *row) bool {
+	at := t.time[0].column
+	return headings.line > 0 && strings.Trim(r.cell(at), "\ufeff\"") == headings.cell(at) && gist(r) == gist(headings)
 }
 
-// checkQuotes finds a stray quote that has swallowed the rows after it.
-func (t *table) checkQuotes(r *row, delimiter rune) error {
-	for _, cell := range r.cells {
-		if strings.IndexByte(cell, '\n') < 0 {
-			continue
-		}
-		for _, line := range strings.Split(cell, "\n")[1:] {
-			cells := row{cells: strings.Split(line, string(delimiter))}
-			when := strings.Trim(cells.cell(t.time[0].column), `" `)
-			if _, isDate := parseStamp(when); len(cells.cells) > 1 && (isDate || isPlainNumber(when)) {
-				return fmt.Errorf("line %d has a quote that is not closed, and it hides the rows after it", r.line)
-			}
-		}
+// isTitle reports whether a row above the data is none of it. One with a date of sorts and a number is data whose time cannot be read.
+func (t *table) isTitle(r, headings *row, opts *Options) bool {
+	when := r.cell(t.time[0].column)
+	switch {
+	case r.line == headings.line, r.line < opts.HeadingLine:
+		return true
+	case r.line < headings.line:
+		return !startsWithDigit(when) || !dateOrClock.MatchString(when) || r.numbersBeside(t.time[0].column) == 0
+	case headings.line == 0 && (opts.NoHeadings || isSetting(r)):
+		return !startsWithDigit(when)
 	}
-	return nil
+	return t.isUnitRow(r)
+}
+
+// loneReturn matches a CR that ends a line by itself. One before a delimiter is left from files that were pasted side by side.
+var loneReturn = regexp.MustCompile(`\r[^\r\n,;|\t]`)
+
+// endsLinesWithReturns reports whether a text's lines end as those of Excel for Mac do.
+func endsLinesWithReturns(head []byte) bool {
+	feeds := bytes.Count(bytes.TrimRight(head, "\r\n"), newline)
+	return feeds == 0 || len(loneReturn.FindAllIndex(head, feeds+1)) > feeds
 }

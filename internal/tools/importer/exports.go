@@ -18,6 +18,8 @@ import (
 
 	"github.com/shardline/shardline/internal/model/selector"
 	"github.com/shardline/shardline/internal/model/series"
+	"github.com/shardline/shardline/internal/tools/exporter/checksum"
+	"github.com/shardline/shardline/internal/tools/render"
 )
 
 // export is a pass over a file that `shardline export` wrote, which names its own series.
@@ -74,7 +76,10 @@ func exportRows(rows reading, identify func(cells []string) (series.Series, erro
 				v[0], badValue = strconv.ParseFloat(r.cell(n+1), 64)
 			}
 			t[0] = at.UnixNano()
-			if err != nil || badTime != nil || badValue != nil || v[0]-v[0] != 0 || r.cut || !at.Equal(time.Unix(0, t[0])) {
+			if err != nil {
+				return fmt.Errorf("row %d of the export names no series (%w): export again, or pass --tag-column to read it as any table", r.line, err)
+			}
+			if badTime != nil || badValue != nil || v[0]-v[0] != 0 || r.cut || !at.Equal(time.Unix(0, t[0])) {
 				return fmt.Errorf("row %d of the export is cut short or changed: export again, or pass --tag-column to read it as any table", r.line)
 			}
 			return visit(s, t, v)
@@ -85,20 +90,47 @@ func exportRows(rows reading, identify func(cells []string) (series.Series, erro
 // exportStart matches an export's headings, and then a series in quotes. Other programs quote all the text, or none that is so plain.
 var exportStart = regexp.MustCompile(`^series,time,value\r?\n"([\w:]+|[\w:]*\{.*""\})",`)
 
+// exportEnds follows the marks of a CSV export, which has the times of its first and last rows in quotes. See render.NewExportCSV.
+type exportEnds struct {
+	rows, line     int
+	opened, closed bool
+}
+
+func (e *exportEnds) observe(r *row) {
+	if e.rows == 0 {
+		e.opened = r.secondQuoted
+	}
+	e.rows, e.line, e.closed = e.rows+1, r.line, e.rows > 0 && r.secondQuoted
+}
+
+// check ends one export. Another may follow it in the file.
+func (e *exportEnds) check() error {
+	last := *e
+	*e = exportEnds{}
+	if last.opened && !last.closed {
+		return fmt.Errorf("the export is cut short after line %d: copy or export it again, or, if rows were left out on purpose, "+
+			"remove the quotes around its first time", last.line)
+	}
+	return nil
+}
+
 // csvExport returns nil unless the file is an export.
 func (j *job) csvExport() export {
 	head, _ := j.source.head(j.Encoding) // a failure recurs when the file is read
-	if !exportStart.Match(head) || len(j.TagColumns) > 0 {
+	if !exportStart.Match(head) && string(head) != render.EmptyExport || len(j.TagColumns) > 0 {
 		return nil
 	}
 	rows := func(phase string, visit func(*row) error) error {
 		return j.source.readText(phase, j.Encoding, func(text io.Reader) error {
-			return readRecords(text, ',', func(r *row) error {
+			var ends exportEnds
+			err := readRecords(text, ',', func(r *row) error {
 				if r.cell(1) == "time" {
-					return nil
+					return ends.check()
 				}
+				ends.observe(r)
 				return visit(r)
 			})
+			return cmp.Or(err, ends.check())
 		})
 	}
 	return exportRows(rows, func(cells []string) (series.Series, error) {
@@ -121,8 +153,12 @@ func (j *job) csvExport() export {
 func (p *parquetReader) export() (export, error) {
 	fields := p.file.Schema().Fields()
 	n := len(fields) - 2
-	if _, ours := p.file.Lookup("snapshot"); !ours || n < 1 || fields[0].Name() != "name" || fields[n].Name() != "time" || fields[n+1].Name() != "value" ||
+	sum, summed := p.checksum()
+	if !p.isOurs() || n < 1 || fields[0].Name() != "name" || fields[n].Name() != "time" || fields[n+1].Name() != "value" ||
 		slices.ContainsFunc(fields, func(f parquet.Field) bool { return !f.Leaf() || f.Repeated() }) {
+		if summed {
+			return nil, errExportDamaged
+		}
 		return nil, nil
 	}
 	var renamed map[string]string // labels, by their columns
@@ -143,11 +179,41 @@ func (p *parquetReader) export() (export, error) {
 				"or pass --tag-column to read it as any table", f.Name(), bare)
 		}
 	}
-	return exportRows(p.read, func(cells []string) (series.Series, error) {
+	read := exportRows(p.read, func(cells []string) (series.Series, error) {
 		labels := map[string]string{}
 		for c, value := range cells[1:] {
-			labels[cmp.Or(renamed[fields[1+c].Name()], fields[1+c].Name())] = value
+			if value != "" {
+				labels[cmp.Or(renamed[fields[1+c].Name()], fields[1+c].Name())] = value
+			}
 		}
 		return series.New(cells[0], labels)
-	}), nil
+	})
+	if !summed {
+		return read, nil
+	}
+	return func(phase string, visit func(series.Series, []int64, []float64) error) error {
+		points := checksum.New()
+		err := read(phase, func(s series.Series, t []int64, v []float64) error {
+			points.Add(s, t, v)
+			return visit(s, t, v)
+		})
+		if err == nil && points.String() != sum {
+			return errExportDamaged
+		}
+		return err
+	}, nil
+}
+
+var errExportDamaged = errors.New("the export is damaged, as its checksum shows: copy or export it again")
+
+func (p *parquetReader) isOurs() bool {
+	_, ours := p.file.Lookup("snapshot")
+	_, summed := p.file.Lookup(checksum.Key)
+	return ours || summed
+}
+
+// checksum returns that of an export's points. A program that picks some of them may copy it, so it counts only beside export's own name.
+func (p *parquetReader) checksum() (string, bool) {
+	sum, stated := p.file.Lookup(checksum.Key)
+	return sum, stated && strings.HasPrefix(p.file.Metadata().CreatedBy, checksum.Writer)
 }

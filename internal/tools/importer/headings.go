@@ -8,11 +8,22 @@ import (
 	"strings"
 )
 
-// unitOfTime matches what a row of units has over the time.
-var unitOfTime = regexp.MustCompile(`(?i)^[(\[]?(ts|utc|unix|epoch)\b`)
+var (
+	// unitOfTime matches what a row of units has over the time, and formatOfTime what it may have there as well as a row of headings.
+	unitOfTime   = regexp.MustCompile(`(?i)^[(\[]?(ts|utc|unix|epoch)\b`)
+	formatOfTime = regexp.MustCompile(`(?i)^[(\[]?(yy|dd|mm|hh|tt|jj|aa)[ymdhstja]*\b`)
+	unitOfValue  = regexp.MustCompile(`^([kMGm]?(W|Wh|VA|VAr|var|V|A|Pa|Hz|bar|m|g|l|N|Nm)|hPa|%|°.?|deg ?[CF]?|rpm|ppm|\pL{1,3}[²³23]?/\pL{1,3}[²³23]?)$`)
+)
 
-// notHeadings start the rows that describe a Campbell logger, and the columns of InfluxDB's query CSV.
-var notHeadings = []string{"TOA5", "#group", "#datatype", "#default"}
+// annotations start the rows that describe the columns of InfluxDB's query CSV.
+var annotations = []string{"#group", "#datatype", "#default"}
+
+// isSetting reports whether a row gives a setting's value, or describes a Campbell logger or InfluxDB's columns.
+func isSetting(r *row) bool {
+	first := r.cell(0)
+	return strings.HasSuffix(first, ":") && (!timeHeading.MatchString(first) || zoneHeading.MatchString(first)) || first == "TOA5" ||
+		slices.Contains(annotations, first)
+}
 
 // findHeadings returns the row above the data that names its columns, and the names. The row is empty if there is none.
 func (p *top) findHeadings() (*row, []string, error) {
@@ -20,6 +31,9 @@ func (p *top) findHeadings() (*row, []string, error) {
 	if p.HeadingLine > 0 {
 		r := &above[slices.IndexFunc(above, func(r row) bool { return r.line == p.HeadingLine })]
 		return r, r.cells, nil
+	}
+	if p.NoHeadings {
+		return &row{}, make([]string, p.data().width()), nil
 	}
 	var best []int
 	var bestRank headingRank
@@ -41,10 +55,23 @@ func (p *top) findHeadings() (*row, []string, error) {
 			lines = append(lines, fmt.Sprint(r.line))
 		}
 	}
-	if len(lines) > 1 {
-		return nil, nil, fmt.Errorf("any of the lines %.200s may hold the headings: pass --heading-line", strings.Join(lines, ", "))
+	names := p.completeNames(best[0], numeric)
+	if at := best[0] - 1; at >= 0 && p.mayBeUnits(&row{cells: names}, numeric) && p.rank(&above[at], numeric)[3] == len(numeric) {
+		lines = slices.Insert(lines, 0, fmt.Sprint(above[at].line))
 	}
-	return chosen, p.completeNames(best[0], numeric), nil
+	if len(lines) > 1 {
+		return nil, nil, fmt.Errorf("any of the lines %.200s may hold the headings: pass --heading-line, or --no-headings if none does",
+			strings.Join(lines, ", "))
+	}
+	return chosen, names, nil
+}
+
+// mayBeUnits reports whether a row has the format of the time, or a unit in each column of values.
+func (p *top) mayBeUnits(r *row, numeric []int) bool {
+	if when := r.cell(p.key); formatOfTime.MatchString(when) || unitOfTime.MatchString(when) {
+		return true
+	}
+	return !rowTimeHeading.MatchString(r.cell(p.key)) && !slices.ContainsFunc(numeric, func(c int) bool { return !unitOfValue.MatchString(r.cell(c)) })
 }
 
 // valueColumns returns the columns beside the key that hold numbers, or all if none does yet.
@@ -79,8 +106,8 @@ func (p *top) rank(r *row, numeric []int) headingRank {
 			}
 		}
 	}
-	setting := strings.HasSuffix(r.cell(0), ":") && !timeHeading.MatchString(r.cell(0)) || slices.Contains(notHeadings, r.cell(0))
-	if len(r.cells) < 2 || filled == 0 || 2*filled < len(numeric) || setting || isPlainNumber(r.cell(p.key)) ||
+	if len(r.cells) < 2 || filled == 0 || 2*filled < len(numeric) || isSetting(r) || isPlainNumber(r.cell(p.key)) ||
+		startsWithDigit(r.cell(p.key)) && dateOrClock.MatchString(r.cell(p.key)) ||
 		slices.ContainsFunc(r.cells, p.times.isDate) || slices.ContainsFunc(r.cells, isClock) {
 		return headingRank{}
 	}
@@ -137,9 +164,16 @@ func (p *top) completeNames(at int, numeric []int) []string {
 
 // checkNoHeadings makes sure that a file has none, and not headings that do not fit its data.
 func (p *top) checkNoHeadings() error {
+	for _, r := range p.rows[:p.first] {
+		split := row{cells: splitAnyhow(strings.Join(r.cells, "\t"))}
+		if when := split.cell(p.key); len(split.cells) > len(r.cells) && startsWithDigit(when) && split.numbersBeside(p.key) > 0 {
+			return fmt.Errorf("lines %d and %d look like data with two delimiters: give the file one, or pass --delimiter, "+
+				"or --no-headings if the first is a title", r.line, p.rows[p.first].line)
+		}
+	}
 	for _, r := range p.rows[max(p.first-1, 0):] {
 		if when := r.cell(p.key); p.namesTime(when) && !strings.Contains(when, ":") && !p.times.isDate(when) && r.numbersBeside(-1) == 0 {
-			return fmt.Errorf("line %d looks like the headings, but does not fit the data on line %d: see --heading-line and --delimiter",
+			return fmt.Errorf("line %d looks like the headings, but does not fit the data on line %d: see --heading-line, --no-headings and --delimiter",
 				r.line, p.rows[p.first].line)
 		}
 	}

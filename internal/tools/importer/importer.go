@@ -49,6 +49,15 @@ const (
 	InOrder RepeatedHour = "in-order"
 )
 
+// EmptyTag says what an empty cell in a column of tags means.
+type EmptyTag string
+
+// The zero EmptyTag stops the import at such a cell.
+const (
+	TagAbove EmptyTag = "above"
+	NoTag    EmptyTag = "none"
+)
+
 // Options are the user's statements about a file. Whatever is left zero is found from the file.
 // Messages name them by the flags of `shardline import`.
 type Options struct {
@@ -60,17 +69,23 @@ type Options struct {
 	Encoding    string // a WHATWG name; UTF-8 by default, and a byte-order mark overrides it
 	Delimiter   rune
 	HeadingLine int
+	NoHeadings  bool
+	RaggedRows  bool // a row of another width only lacks or adds empty cells at its end
 	Decimal     byte // '.' or ','
 
 	TimeColumns  []string // one, or its parts from the largest on
 	TagColumns   []string
 	SkipColumns  []string
+	ValueColumns []string // no part of the time, whatever their headings
 	SkipTagCheck bool
+	EmptyTag     EmptyTag
+	Namesake     string // another file of the same command that gives the same _measurement
 
 	Zone         *time.Location // of times that name none; UTC by default
 	DateOrder    DateOrder
 	RepeatedHour RepeatedHour
 	SpanStart    bool   // a time such as 08:00-09:00 is its start
+	DecimalHours bool   // 13.50 is half past one
 	Epoch        string // the unit of numeric times: s, ms, us, ns or excel
 	TimeLayout   string // as in package time
 
@@ -142,12 +157,16 @@ func (j *job) tableLabels() (map[string]string, error) {
 	if labels["_measurement"] == "" {
 		return nil, errors.New("the input has no file name to serve as _measurement: pass --measurement NAME")
 	}
+	if j.Namesake != "" && j.Labels["_measurement"] == "" {
+		return nil, fmt.Errorf("%s has the same name, so both files would go to the same series: import each with its own --measurement or --label, "+
+			"or pass --measurement %q if they are of one device", j.Namesake, j.source.stem)
+	}
 	return labels, nil
 }
 
 // refuseTableOptions keeps flags from being silently ignored on a file that names its own series.
 func (j *job) refuseTableOptions() error {
-	if len(j.Labels)+len(j.TimeColumns)+len(j.TagColumns)+len(j.SkipColumns) > 0 || j.Zone != nil {
+	if len(j.Labels)+len(j.TimeColumns)+len(j.TagColumns)+len(j.SkipColumns)+len(j.ValueColumns) > 0 || j.Zone != nil {
 		return errors.New("this file names its own series and holds absolute times, so --measurement, --label, " +
 			"--timezone and the column flags do not apply")
 	}

@@ -13,6 +13,7 @@ type loader struct {
 	table   *table
 	times   *timeline
 	columns []*column
+	indexes []int // of the columns
 	labels  map[string]string
 	report  *Report
 	sender  *sender
@@ -31,6 +32,9 @@ func (j *job) load(ctx context.Context, t *table, times *timeline, columns []*co
 	l := &loader{
 		table: t, times: times, columns: columns, labels: labels,
 		report: j.report, sender: j.newSender(ctx), devices: map[string]*device{},
+	}
+	for _, c := range columns {
+		l.indexes = append(l.indexes, c.index)
 	}
 	times.rewind()
 	err := t.rows(loading, func(r *row) error {
@@ -71,20 +75,10 @@ func (l *loader) add(r *row) {
 	}
 }
 
-// refuseRow reports a row that holds numbers. One that holds none, such as a comment or a footer, is not data.
+// refuseRow reports a row that holds values.
 func (l *loader) refuseRow(r *row, format string, args ...any) {
-	numbers := 0
-	for _, c := range l.columns {
-		if isNumeric(r.cell(c.index)) || r.floats != nil && !math.IsNaN(r.floats[c.index]) {
-			numbers++
-		}
-	}
-	// A row that was not split where the others were has its numbers in the wrong cells.
-	if (startsWithDigit(r.cell(0)) || startsWithDigit(l.table.time.text(r))) && len(r.cells) != len(l.table.headings) {
-		numbers = max(numbers, 1)
-	}
-	if numbers > 0 {
-		l.report.refuse(r.line, numbers, format, args...)
+	if n := l.table.strayValues(r, l.indexes); n > 0 && !l.table.repeatsTop(r) {
+		l.report.refuse(r.line, n, format, args...)
 	}
 }
 
@@ -116,7 +110,7 @@ func (l *loader) value(r *row, c *column) (float64, bool) {
 	f, plain := classify(cell)
 	if !f.numeric() {
 		// Among numbers, a word such as "error" stands for no value, but "12.5x" is a value gone wrong.
-		if f == dressed || f == text && c.numbers() >= c.counts[text] && strings.ContainsAny(cell, "0123456789") && cell != "#DIV/0!" {
+		if f == dressed || f == text && hasDigit(cell) && !isSheetError(cell) {
 			l.report.refuse(r.line, 1, "%.60q in %q is not a plain number", cell, c.name)
 		}
 		return 0, false

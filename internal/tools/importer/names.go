@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // maxWatchedCells bounds the memory of a nameWatch.
@@ -15,13 +13,17 @@ const thingsNamed = `device|asset|machine|sensor|site|tag|var|variable|entity|ch
 
 var (
 	// idHeading matches headings under which even whole numbers are names.
-	idHeading = regexp.MustCompile(`(?i:^((wind[ _-]?)?(turbine|wtg|station)|` +
-		`(wind[ _-]?)?(turbine|wtg|station|unit|` + thingsNamed + `)[ _.-]?(id|name|no|nr|number|index|key|path))$|(^|[ _.-])id$)|[a-z]I[dD]$`)
+	idHeading = regexp.MustCompile(`(?i:^((wind[ _-]?)?(turbine|wtg|station)|device|asset|machine|site|node|inverter|logger|serial|` +
+		`(wind[ _-]?)?(turbine|wtg|station|unit|inverter|logger|serial|` + thingsNamed + `)[ _.-]?(id|name|no|nr|num|number|index|key|path|#)\.?)$|` +
+		`(^|[ _.-])id$)|[a-z]I[dD]$`)
 	// rowHeading matches those of them that may number the rows.
 	rowHeading = regexp.MustCompile(`(?i)^((row|record|entry|event|reading|measurement|sample|log|data|message|object)?[ _.-]?id)$`)
 	// remarkHeading matches headings that say something about a row, unless thingHeading does too, as in "weather station".
 	remarkHeading = regexp.MustCompile(`(?i)status|state|quality|valid|flag|.attribute|note|comment|remark|bemerkung|message|error|fault|alarm|` +
 		`mode$|condition|weather|summary|direction|day$|month$|shift`)
+	// plainRemark matches those of them that can mean little else, and noteHeading those of free text.
+	plainRemark  = regexp.MustCompile(`(?i)status|quality|flag|value$|` + noteHeading.String())
+	noteHeading  = regexp.MustCompile(`(?i)(^|[^a-z])(note|comment|remark|bemerkung|kommentar|message|description)(s|en)?$`)
 	thingHeading = regexp.MustCompile(`(?i)(turbine|station|name|location|` + thingsNamed + `)$`)
 	// readingHeading matches headings that say that the cells are what was measured, unless labelHeading does too.
 	readingHeading = regexp.MustCompile(`(?i)value$`)
@@ -39,65 +41,52 @@ func namesNothing(heading string) bool {
 
 // nameWatch finds the columns that may say which series a row is of, but are not tags.
 //
-// Nothing in the rows tells a name from a remark: names may come in turn, in blocks, or once each. So a column of text
-// that varies within a device is taken for names, unless its heading or its words say that it is a remark or a reading.
+// Names may come in turn, in blocks, or once each. So a column of text that varies within a device is taken for names, unless
+// its heading or its words say that it is a remark or a reading. A turnWatch looks at those, and at numbers under any heading.
 type nameWatch struct {
-	table   *table
 	times   *timeline
 	columns []*watched
 	devices map[string][]uint64 // the hash of the last name in each column
-	key     []byte
-
-	anyData       bool
-	caption, amid example // the first caption below some data, and the same once more data follows
 }
 
 type watched struct {
 	*column
-	ids            bool // whole numbers count
+	ids            bool // numbers count
+	cleared        bool // by its heading or by a flag
 	varies, recurs bool
 	names          bool            // it has text that is no state and no time
 	seen           map[uint64]bool // only if it may number the rows
 }
 
-func newNameWatch(t *table, columns []*column, times *timeline) *nameWatch {
-	w := &nameWatch{table: t, times: times, devices: map[string][]uint64{}}
+func newNameWatch(t *table, columns []*column, times *timeline, opts *Options) *nameWatch {
+	w := &nameWatch{times: times, devices: map[string][]uint64{}}
 	for _, c := range columns {
-		one := &watched{column: c, ids: idHeading.MatchString(c.name)}
+		one := &watched{column: c, ids: idHeading.MatchString(c.name) && !t.isAmong(c.index, opts.ValueColumns)}
+		// InfluxDB's query CSV says which columns tell its series apart.
+		grouped := slices.ContainsFunc(t.above, func(r row) bool { return r.cell(0) == annotations[0] && r.cell(c.index) == "true" })
+		one.ids, one.cleared = one.ids || grouped, namesNothing(c.name) && !grouped
 		if rowHeading.MatchString(c.name) {
 			one.seen = map[uint64]bool{}
 		}
-		if !t.isBookkeeping(c.name) && !namesNothing(c.name) {
+		if !t.isBookkeeping(c.name) && !slices.Contains(t.zoneColumns, c.index) {
 			w.columns = append(w.columns, one)
 		}
 	}
 	return w
 }
 
-// observeUntimed looks for a caption: a row of one text that is no comment and no title, as a name merged across a sheet is.
-func (w *nameWatch) observeUntimed(r *row) {
-	texts := slices.DeleteFunc(slices.Clone(r.cells), func(cell string) bool { return cell == "" })
-	if !w.anyData || len(texts) != 1 || texts[0][0] == '#' || startsWithDigit(texts[0]) {
-		return
-	}
-	if !slices.ContainsFunc(w.table.above, func(title row) bool { return slices.Contains(title.cells, texts[0]) }) {
-		w.caption.keepFirst(r.line, texts[0])
-	}
-}
-
 // observe sees a row, after the columns have.
-func (w *nameWatch) observe(r *row) {
-	w.anyData, w.amid = true, w.caption
+func (w *nameWatch) observe(r *row, device []byte) {
 	var last []uint64
 	for i, c := range w.columns {
-		if c.last != text && (c.last != whole || !c.ids) {
+		if c.last != text && (c.last < whole || !c.ids) {
 			continue
 		}
 		if last == nil {
-			last = w.lastOf(r)
+			last = w.lastOf(device)
 		}
 		cell := r.cell(c.index)
-		hash := xxhash.Sum64String(cell)
+		hash := c.hashIn(r)
 		c.recurs = c.recurs || c.seen[hash]
 		if c.seen != nil && len(c.seen) < maxWatchedCells/64 {
 			c.seen[hash] = true
@@ -110,34 +99,34 @@ func (w *nameWatch) observe(r *row) {
 	}
 }
 
-func (w *nameWatch) lastOf(r *row) []uint64 {
-	w.key = w.table.appendDevice(w.key[:0], r)
-	last := w.devices[string(w.key)]
+func (w *nameWatch) lastOf(device []byte) []uint64 {
+	last := w.devices[string(device)]
 	if last == nil {
 		if len(w.devices)*(len(w.columns)+16) > maxWatchedCells {
 			clear(w.devices)
 		}
 		last = make([]uint64, len(w.columns))
-		w.devices[string(w.key)] = last
+		w.devices[string(device)] = last
 	}
 	return last
 }
 
 func (c *watched) mayName() bool {
 	switch {
-	case !c.varies || !c.couldBeName():
+	case !c.varies || c.cleared || c.holdsTimes() && !c.names:
 		return false
-	case c.ids:
-		return c.names || c.recurs || c.seen == nil
+	case c.ids: // under Id, fractions are a current
+		return (c.names || c.recurs || c.seen == nil) && (c.couldBeName() || len(c.name) > len("Id"))
 	}
-	return c.names && (c.counts[text] > c.numbers() || thingHeading.MatchString(c.name))
+	return c.names && c.couldBeName() && (c.counts[text] > c.numbers() || thingHeading.MatchString(c.name))
+}
+
+// variesWithinDevice reports whether a column's text changes between rows with the same tags.
+func (w *nameWatch) variesWithinDevice(of *column) bool {
+	return slices.ContainsFunc(w.columns, func(c *watched) bool { return c.column == of && (c.varies || of.numbers() > 0) })
 }
 
 func (w *nameWatch) check() error {
-	if w.amid.line > 0 && len(w.table.tags) == 0 {
-		return fmt.Errorf("%s %d has only %.60q, between rows of data, so the file may hold several devices: give each a file of its own or "+
-			"name them in a column, or pass --skip-tag-check if they are one", w.times.place, w.amid.line, w.amid.text)
-	}
 	var found []string
 	for _, c := range w.columns {
 		if c.mayName() {
@@ -160,6 +149,3 @@ func (w *nameWatch) check() error {
 
 // tagAdvice follows a message whose first argument is the column's name.
 const tagAdvice = "pass --tag-column %[1]q to keep them apart, or --skip-tag-check if they are one"
-
-// couldBeName reports whether the column holds only text and whole numbers.
-func (c *column) couldBeName() bool { return c.numbers() == c.counts[whole] }

@@ -53,6 +53,9 @@ func (j *job) newParquetReader() (p *parquetReader, read export, err error) {
 		p.file, err = openParquetFile(s.file, s.size)
 	}
 	if err == nil {
+		err = p.checkPageBodies(j.SkipColumns)
+	}
+	if err == nil {
 		p.wide, err = widened(p.file, s.file, s.size)
 	}
 	if err != nil && !errors.Is(err, errLargePages) {
@@ -67,7 +70,7 @@ func (j *job) newParquetReader() (p *parquetReader, read export, err error) {
 func (j *job) openParquet(p *parquetReader, times *timeline) (t *table, err error) {
 	defer recoverDamage(&err)
 	j.report.Unit, times.place = "row", "row"
-	t = &table{likelyDot: true, rows: p.read, index: pandasIndexColumns(p.file)}
+	t = &table{typed: true, trueBlanks: map[int]bool{}, rows: p.read, index: pandasIndexColumns(p.file)}
 	for _, path := range p.file.Schema().Columns() {
 		leaf, _ := p.file.Schema().Lookup(path...)
 		name, column := strings.Join(path, "."), newParquetColumn(leaf.Node.Type())
@@ -78,6 +81,7 @@ func (j *job) openParquet(p *parquetReader, times *timeline) (t *table, err erro
 				return nil, fmt.Errorf("the column %q holds lists, maps or float16, which import cannot read: pass --skip-column %q", name, name)
 			}
 		}
+		t.trueBlanks[len(t.headings)] = p.isOurs()
 		column.skipped = slices.Contains(j.SkipColumns, name)
 		t.headings, p.columns = append(t.headings, name), append(p.columns, column)
 	}

@@ -53,35 +53,51 @@ func checkParquetSizes(file io.ReaderAt, size int64) error {
 // checkPages returns about how many bytes the chunk's dictionary and its largest page take once they are decoded.
 func checkPages(buffer *bufio.Reader, file io.ReaderAt, size int64, chunk *format.ColumnMetaData) (int64, error) {
 	var dictionary, largest int64
-	at, left := chunk.DataPageOffset, chunk.TotalCompressedSize
-	if chunk.DictionaryPageOffset != 0 {
-		at = chunk.DictionaryPageOffset
-	}
-	if at < 0 || left > size-at {
-		return 0, errors.New("it lies outside the file")
-	}
-	for left > 0 {
-		var h format.PageHeader
-		n, err := decodeThrift(buffer, io.NewSectionReader(file, at, left), &h)
-		if err != nil {
-			return 0, fmt.Errorf("the page at byte %d: %w", at, err)
-		}
+	err := eachPage(buffer, file, size, chunk, func(h *format.PageHeader, _ int64) error {
 		// Some writers get the chunk's totals wrong, which does no harm while a page is small.
 		const harmless = 16 << 20
 		values := int64(max(h.DataPageHeader.V.NumValues, h.DataPageHeaderV2.V.NumValues, 0))
-		n += int64(h.CompressedPageSize)
-		if h.CompressedPageSize < 0 || n > left || int64(h.UncompressedPageSize) > max(harmless, chunk.TotalUncompressedSize) ||
+		if int64(h.UncompressedPageSize) > max(harmless, chunk.TotalUncompressedSize) ||
 			values > chunk.NumValues || int64(h.DictionaryPageHeader.V.NumValues) > 8*int64(h.UncompressedPageSize) {
-			return 0, fmt.Errorf("the page at byte %d is larger than its column", at)
+			return errPageSize
 		}
 		if unpacked := int64(max(h.UncompressedPageSize, 0)); h.Type == format.DictionaryPage {
 			dictionary += unpacked
 		} else {
 			largest = max(largest, unpacked, 8*values)
 		}
-		at, left = at+n, left-n
+		return nil
+	})
+	return dictionary + largest, err
+}
+
+var errPageSize = errors.New("it is larger than its column")
+
+// eachPage calls visit with the header of each page of a chunk, and the place of its body.
+func eachPage(buffer *bufio.Reader, file io.ReaderAt, size int64, chunk *format.ColumnMetaData, visit func(*format.PageHeader, int64) error) error {
+	at, left := chunk.DataPageOffset, chunk.TotalCompressedSize
+	if chunk.DictionaryPageOffset != 0 {
+		at = chunk.DictionaryPageOffset
 	}
-	return dictionary + largest, nil
+	if at < 0 || left > size-at {
+		return errors.New("it lies outside the file")
+	}
+	for left > 0 {
+		var h format.PageHeader
+		n, err := decodeThrift(buffer, io.NewSectionReader(file, at, left), &h)
+		whole := n + int64(h.CompressedPageSize)
+		if err == nil && (h.CompressedPageSize < 0 || whole > left) {
+			err = errPageSize
+		}
+		if err == nil {
+			err = visit(&h, at+n)
+		}
+		if err != nil {
+			return fmt.Errorf("the page at byte %d: %w", at, err)
+		}
+		at, left = at+whole, left-whole
+	}
+	return nil
 }
 
 // decodeThrift reads v from the start of a section, and returns the bytes that it took.

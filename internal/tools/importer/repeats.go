@@ -99,7 +99,11 @@ func (p *repeats) check(columns []*column, times *timeline) error {
 			}
 		}
 		explains := common && 2*differs >= differing || c.numbers() == 0 && differs == differing && differs >= 3
-		if explains && differs > mostDiffers && c.couldBeName() && len(distinct) <= (len(p.times)+1)/2 {
+		// Numbers with fractions, such as heights, count only if they tell all such rows apart and no other column does.
+		if !c.couldBeName() {
+			explains, differs = explains && differs == differing && differs >= 3 && 4*len(distinct) <= len(p.times), 1
+		}
+		if explains && differs > mostDiffers && len(distinct) <= (len(p.times)+1)/2 {
 			best, mostDiffers = c, differs
 		}
 	}

@@ -107,7 +107,7 @@ func (x *xlsx) appendCells(cells []sheetCell, r *storedRow) ([]sheetCell, error)
 		}
 		// A program that cannot calculate leaves a formula's result out, or writes 0 and asks for a calculation.
 		c.uncalculated = stored.Formula != nil && stored.Inline == nil &&
-			(c.text == "" && (stored.Type != "str" || stored.Value == nil) || c.text == "0" && x.stale)
+			(x.behind || c.text == "" && (stored.Type != "str" || stored.Value == nil) || c.text == "0" && x.stale)
 		switch {
 		case stored.Inline != nil:
 			c.text = stored.Inline.String()

@@ -26,6 +26,8 @@ const (
 	readBytes = 256 << 10
 	// headBytes is how much of a text file shows its layout.
 	headBytes = 1 << 20
+	// tarMagicAt is where a tar archive says that it is one.
+	tarMagicAt = 257
 )
 
 // source is a file that can be read several times. It keeps the size that the file had at first, so that
@@ -56,6 +58,16 @@ func openSource(ctx context.Context, path string, stdin io.Reader, progress func
 	}
 	defer file.Close()
 	return s, s.spool(file)
+}
+
+// Namesake returns another of the files whose name gives the same _measurement as that of path, or "".
+func Namesake(path string, files []string) string {
+	for _, other := range files {
+		if stem(other) == stem(path) && filepath.Dir(other) != filepath.Dir(path) {
+			return other
+		}
+	}
+	return ""
 }
 
 func stem(path string) string {
@@ -205,6 +217,8 @@ func (s *source) format(encodingName string) (Format, error) {
 		return Arrow, nil
 	case starts(zipMagic):
 		return Workbook, nil
+	case len(head) > tarMagicAt && bytes.HasPrefix(head[tarMagicAt:], []byte("ustar")) && head[tarMagicAt-1] == 0:
+		return "", errors.New("this is a tar archive: unpack it, and import its files")
 	case starts("\xd0\xcf\x11\xe0"):
 		return "", errors.New("this is an Excel workbook in the old format, or one with a password: save it as plain .xlsx or as CSV")
 	}

@@ -10,12 +10,15 @@ import (
 type stamp struct {
 	year, month, day int
 	// swappable says that the day and month were numbers before the year. They are held day first.
-	swappable bool
-	shortYear bool          // it had two digits, so it may not be the year at all
-	clock     time.Duration // since midnight
-	zoned     bool
-	offset    time.Duration
-	span      bool // it starts a span, whose end follows
+	swappable  bool
+	shortYear  bool          // it had two digits, so it may not be the year at all
+	clock      time.Duration // since midnight
+	hasClock   bool
+	dotted     bool // its time of day is like 13.50
+	bareDigits int  // how many digits that has, if it has no separators
+	zoned      bool
+	offset     time.Duration
+	span       bool // it starts a span, whose end follows
 }
 
 // cursor reads a time from left to right. The time package takes one layout at a time, and cannot say that
@@ -150,6 +153,7 @@ const ordinalDay = " day "
 
 func (c *cursor) date(st *stamp) bool {
 	var value, digits [3]int // a month's name has -1 digits
+	start := c.i
 	for k := range value {
 		if k > 0 && !c.dateSeparator() && digits[k-1] > 0 && (c.done() || isDigit(c.s[c.i])) {
 			return false
@@ -184,6 +188,12 @@ func (c *cursor) date(st *stamp) bool {
 	}
 	st.year, st.shortYear = value[2], digits[2] == 2
 	if st.shortYear {
+		// In "May 14 13:00" and "05/14 13" it is the hour.
+		afterSpace, rest := c.s[c.i-3] == ' ', c.s[c.i:]
+		if strings.HasPrefix(rest, ":") && (afterSpace || strings.Count(rest, ":") < 3) ||
+			afterSpace && strings.ContainsAny(c.s[start:c.i], "/-") && strings.Count(strings.Join(strings.Fields(c.s[start:c.i]), " "), " ") == 1 {
+			return false
+		}
 		st.year = 1969 + (st.year+31)%100 // as POSIX has it: 69 is 1969, and 68 is 2068
 	}
 	return st.valid() || st.swappable && st.swapped().valid()
@@ -220,11 +230,13 @@ func (c *cursor) clock(st *stamp) bool {
 		return false
 	}
 	second, nanos := 0, 0
+	st.hasClock, st.dotted, st.bareDigits = true, c.s[c.i-3] == '.', len("0930")*oneIf(!separated)
 	if c.take(":.") == separated && !c.done() && isDigit(c.s[c.i]) {
 		// In 12:30.5 the fraction is not a number of seconds.
 		if separated && c.s[c.i-1] != c.s[c.i-4] {
 			return false
 		}
+		st.dotted, st.bareDigits = false, len("093000")*oneIf(!separated)
 		second, digits = c.number(2)
 		if digits != 2 {
 			return false
@@ -242,7 +254,7 @@ func (c *cursor) clock(st *stamp) bool {
 		if hour > 12 {
 			return false
 		}
-		hour %= 12
+		hour, st.dotted = hour%12, false
 		if pm {
 			hour += 12
 		}

@@ -17,7 +17,10 @@ type row struct {
 	line   int
 	cells  []string  // trimmed; there may be fewer or more than headings
 	floats []float64 // if not nil, the value of each column that has no text, or NaN
-	cut    bool      // the file ends in the middle of it
+	cut    bool      // no line break ends it
+
+	headings     bool // it stands for a repeat of them, and has no cells
+	secondQuoted bool // its second cell, of three, was in quotes
 }
 
 func (r *row) cell(column int) string {
@@ -41,7 +44,16 @@ type table struct {
 	// rows calls visit with each row below the headings.
 	rows reading
 
+	delimiter  rune         // of a text file
+	typed      bool         // the file says which column each cell is in
+	trueBlanks map[int]bool // the columns in which an empty cell cannot mean the one above
+
 	tags, values []int // the other columns, by role
+	twinTimes    []int // those of them that agree with the time in the sample
+	zoneColumns  []int // those that hold zones
+
+	lastNumberCut bool            // the file ends inside a number
+	gists         map[string]bool // of the rows above
 }
 
 func (j *job) importTable(ctx context.Context, open func(*timeline) (*table, error)) error {
@@ -57,35 +69,15 @@ func (j *job) importTable(ctx context.Context, open func(*timeline) (*table, err
 	if err := t.assignRoles(&j.Options, labels); err != nil {
 		return err
 	}
+	if j.EmptyTag == TagAbove {
+		t.rows = t.fillTags(t.rows)
+	}
 	t.rows = t.rows.ahead()
 	columns, err := j.survey(t, times)
 	if err != nil {
 		return err
 	}
-	if j.RepeatedHour != "" && times.clock.zone == nil {
-		return errors.New("--repeated-hour needs --timezone")
-	}
-	if times.local && times.clock.changes() {
-		if err := checkClockChanges(t, times); err != nil {
-			return err
-		}
-	}
 	return j.load(ctx, t, times, columns, labels)
-}
-
-// checkClockChanges finds local times without one meaning. It needs the date order, and so a reading of its own.
-func checkClockChanges(t *table, times *timeline) error {
-	times.rewind()
-	var device []byte
-	return t.rows(checking, func(r *row) error {
-		device = t.appendDevice(device[:0], r)
-		when := t.time.text(r)
-		_, err := times.instant(when, device)
-		if errors.As(err, &clockChangeError{}) {
-			return fmt.Errorf("%s %d: %q %w", times.place, r.line, when, err)
-		}
-		return nil
-	})
 }
 
 // appendDevice appends a key for the row's tags.
@@ -164,6 +156,9 @@ func (t *table) assignRoles(opts *Options, labels map[string]string) (err error)
 		}
 	}
 	if err := checkLabels(labels); err != nil {
+		return err
+	}
+	if _, err := t.find("--value-column", opts.ValueColumns); err != nil {
 		return err
 	}
 	_, err = t.find("--skip-column", opts.SkipColumns)

@@ -41,6 +41,10 @@ func (j *job) findTime(t *table, times *timeline) error {
 	if err != nil {
 		return err
 	}
+	if len(t.time) == 1 {
+		t.time[0].hours = j.DecimalHours
+	}
+	t.zoneColumns = f.free(f.holdsZones)
 	j.report.note("the time is in %s", quoteAll(t.names(t.time.columns())))
 	return f.checkGrid()
 }
@@ -91,7 +95,7 @@ func divideTheDay(r row, columns []int) bool {
 // free returns the columns that pass a test, and that neither a flag nor the time has taken.
 func (f timeFinder) free(test func(column int) bool) (columns []int) {
 	for c := range f.headings {
-		if f.isFree(c, f.Options) && test(c) {
+		if f.isFree(c, f.Options) && !f.isAmong(c, f.ValueColumns) && test(c) {
 			columns = append(columns, c)
 		}
 	}
@@ -129,7 +133,12 @@ func (f timeFinder) rivals() []int {
 		// Beside full times a count is a value, unless it shows that those are on a local clock.
 		return clocked < 0 || f.agrees(dates[clocked], c, withClock) && !f.agrees(dates[clocked], c, withZone)
 	})
-	return prefer(append(dates, counts...), func(c int) bool { return f.headings[c] == fluxTime || slices.Contains(f.index, f.headings[c]) })
+	return prefer(append(dates, counts...), f.isIndex)
+}
+
+// isIndex reports whether the program that wrote the file says that a column is the time.
+func (t *table) isIndex(column int) bool {
+	return t.headings[column] == fluxTime || slices.Contains(t.index, t.headings[column])
 }
 
 func (f timeFinder) choose() error {
@@ -161,11 +170,12 @@ func (f timeFinder) isDottedClock(column int) bool {
 func (f timeFinder) chooseAmong(rivals []int) error {
 	best := slices.MaxFunc(rivals, func(a, b int) int { return int(f.detail(a) - f.detail(b)) })
 	for _, c := range rivals {
-		// A logger's own time comes first, and others are those of events, such as the highest gust.
-		isEvent := best == 0 && rowTimeHeading.MatchString(f.headings[best]) && !rowTimeHeading.MatchString(f.headings[c]) && f.detail(c) > toTheDay
-		if c != best && !isEvent && !f.agrees(c, best, f.likeness(c, best)) {
-			return fmt.Errorf("the columns %s hold different times: pass --time-column with the one that says when a row was measured, "+
-				"by its heading or like %s%d, and --skip-column for any values that go with another", quoteAll(f.names(rivals)), unnamed, c+1)
+		switch {
+		case c == best, f.detail(c) > toTheDay && f.isEvent(c, best):
+		case f.agrees(c, best, f.likeness(c, best)):
+			f.twinTimes = append(f.twinTimes, c)
+		default:
+			return f.differentTimes(rivals, c)
 		}
 	}
 	return f.complete(best)
@@ -183,7 +193,7 @@ const (
 func (f timeFinder) detail(column int) detail {
 	for i := range f.sample {
 		if st, ok := f.times.glance(f.sample[i].cell(column)); ok && st.clock > 0 {
-			return withClock + detail(oneIf(st.zoned || zoneText.MatchString(f.headings[column])))
+			return withClock + detail(oneIf(st.zoned || f.headedZone(column) != nil))
 		}
 	}
 	return toTheDay
@@ -199,6 +209,10 @@ func (f timeFinder) likeness(column, best int) detail {
 
 // agrees reports whether a column holds the very times of another, or their readings on a local clock, or their dates.
 func (f timeFinder) agrees(column, best int, likeness detail) bool {
+	return !slices.ContainsFunc(f.sample, func(r row) bool { return !f.agreesIn(&r, column, best, likeness) })
+}
+
+func (f timeFinder) agreesIn(r *row, column, best int, likeness detail) bool {
 	same := func(a, b stamp) bool {
 		switch apart := a.instant().Sub(b.instant()).Abs(); likeness {
 		case withZone:
@@ -206,15 +220,12 @@ func (f timeFinder) agrees(column, best int, likeness detail) bool {
 		case toTheDay:
 			return apart < 48*time.Hour
 		default:
-			return apart <= 14*time.Hour && apart%(15*time.Minute) == 0
+			return isZoneApart(apart)
 		}
 	}
-	return !slices.ContainsFunc(f.sample, func(r row) bool {
-		a, okA := f.times.glance(r.cell(column))
-		b, okB := f.times.glance(r.cell(best))
-		agree := okB && (same(a, b) || a.swappable && same(a.swapped(), b) || b.swappable && same(a, b.swapped()))
-		return okA && !agree
-	})
+	a, okA := f.times.glance(r.cell(column))
+	b, okB := f.times.glance(r.cell(best))
+	return !okA || okB && (same(a, b) || a.swappable && same(a.swapped(), b) || b.swappable && same(a, b.swapped()))
 }
 
 // The columns that InfluxDB's query CSV and pandas add to a table.

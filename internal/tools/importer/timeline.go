@@ -23,12 +23,14 @@ func (e *example) keepFirst(line int, text string) {
 
 // timeline reads a table's time column: observe sees every time, settle decides, and then instant converts.
 type timeline struct {
-	layout string
-	epoch  string
-	order  DateOrder
-	starts bool // a span stands for its start
-	clock  localClock
-	place  string // "line" or "row"
+	layout      string
+	layoutInUTC bool
+	epoch       string
+	origin      int64 // what numeric times count from
+	order       DateOrder
+	starts      bool // a span stands for its start
+	clock       localClock
+	place       string // "line" or "row"
 
 	dates                              int
 	dayFirst, monthFirst, either, tiny example // tiny has a two-digit year
@@ -38,12 +40,15 @@ type timeline struct {
 	anyClock                           bool // some date has a time of day
 	numbers                            epochRange
 	numbersAreDates                    int // how many also read as 20240131 or 202401311200
-	numbersAreHours                    int // how many also read as 2024013112
+	packed                             packedDates
+	spellings                          spellings
+	wholeDays                          wholeDays
+	zoneName, otherZoneName            example // such as EDT, under a layout
 }
 
 func (j *job) newTimeline() *timeline {
 	return &timeline{
-		layout: j.TimeLayout, epoch: j.Epoch, order: j.DateOrder, starts: j.SpanStart, place: j.report.Unit,
+		layout: j.TimeLayout, layoutInUTC: utcInLayout.MatchString(j.TimeLayout), epoch: j.Epoch, order: j.DateOrder, starts: j.SpanStart, place: j.report.Unit,
 		clock: localClock{zone: j.Zone, repeated: j.RepeatedHour},
 	}
 }
@@ -104,13 +109,8 @@ func (tl *timeline) observe(s string, line int) bool {
 		v := plainFloat(s)
 		tl.numbers.add(v, line)
 		tl.anyClock = tl.anyClock || ok && st.clock > 0 || v != math.Floor(v)
-		if ok {
-			tl.numbersAreDates++
-		} else if len(s) == len("2024013112") {
-			if _, ok := parseStamp(s + "00"); ok {
-				tl.numbersAreHours++
-			}
-		}
+		tl.numbersAreDates += oneIf(ok)
+		tl.packed.observe(s)
 		return true
 	}
 	if !ok {
@@ -118,10 +118,13 @@ func (tl *timeline) observe(s string, line int) bool {
 		if ok {
 			tl.numbers.add(plainFloat(days), line)
 			tl.anyClock = true
+			tl.packed.observe(s)
 		}
 		return ok
 	}
 	tl.dates++
+	tl.spellings.observe(&st, s, line)
+	tl.wholeDays.now = st
 	if st.span {
 		tl.span.keepFirst(line, s)
 	}
@@ -141,17 +144,6 @@ func (tl *timeline) observe(s string, line int) bool {
 	return true
 }
 
-func (tl *timeline) observeLayout(s string, line int) bool {
-	t, zoned, err := tl.reading(s)
-	if errors.Is(err, errNoSuchMonth) {
-		tl.swapped.keepFirst(line, s)
-	}
-	if err == nil {
-		tl.local, tl.anyClock = tl.local || !zoned, tl.anyClock || stampOf(t, zoned).clock > 0
-	}
-	return err == nil
-}
-
 // settle decides how the times in the named columns are read, and notes each decision that the user did not make.
 func (tl *timeline) settle(columns []string, report *Report) error {
 	if tl.span.line > 0 && !tl.starts {
@@ -165,14 +157,17 @@ func (tl *timeline) settle(columns []string, report *Report) error {
 	if err := tl.settleOrder(report); err != nil {
 		return err
 	}
+	if err := tl.spellings.check(tl.place, tl.order); err != nil {
+		return err
+	}
 	// Among dates, a stray number is a bad time and not a count since 1970.
 	if tl.epoch == "" && tl.numbers.count > tl.dates {
-		switch tl.numbers.count {
-		case tl.numbersAreDates:
+		switch layout := tl.packed.layout(); {
+		case tl.numbers.count == tl.numbersAreDates:
 			tl.local = true
-		case tl.numbersAreHours:
-			return fmt.Errorf("%s %d: %.0f can be seconds since 1970 or a date and hour: pass --epoch s or --time-format 2006010215",
-				tl.place, tl.numbers.lowLine, tl.numbers.low)
+		case layout != "":
+			return fmt.Errorf("%s %d: %.0f can be a count since 1970 or a date without separators: pass --epoch with its unit, such as --epoch s, "+
+				"or a layout such as --time-format %s", tl.place, tl.numbers.lowLine, tl.numbers.low, layout)
 		default:
 			var err error
 			tl.epoch, err = tl.numbers.unit(tl.place, "s, ms, us, ns or excel, or name another column with --time-column")
@@ -228,10 +223,19 @@ var (
 // instant returns a time in Unix nanoseconds. Its errors continue a sentence that starts with the time.
 func (tl *timeline) instant(s string, device []byte) (int64, error) {
 	if tl.epoch != "" && tl.epoch != excel && isPlainNumber(s) {
-		return parseEpoch(s, tl.epoch)
+		count, err := parseEpoch(s, tl.epoch)
+		if (count+tl.origin > count) != (tl.origin > 0) {
+			return 0, errOutOfRange
+		}
+		return count + tl.origin, err
 	}
 	t, zoned, err := tl.reading(s)
-	if err == nil && !zoned {
+	switch {
+	case err != nil || zoned:
+	case tl.zoneName.line > 0 && tl.clock.changes():
+		_, _, name, _ := tl.readLayout(s) // it has just been read
+		t, err = tl.clock.named(t, name)
+	default:
 		t, err = tl.clock.instant(t, device)
 	}
 	if t.Before(firstInstant) || t.After(lastInstant) {
@@ -243,13 +247,8 @@ func (tl *timeline) instant(s string, device []byte) (int64, error) {
 // reading returns an instant if the text names its zone, and otherwise what the local clock showed.
 func (tl *timeline) reading(s string) (t time.Time, zoned bool, err error) {
 	if tl.layout != "" {
-		t, err = time.Parse(tl.layout, s)
-		if misfit, ok := errors.AsType[*time.ParseError](err); ok && strings.Contains(misfit.Message, "month out of range") {
-			return t, false, errNoSuchMonth
-		} else if err != nil {
-			return t, false, errors.New("does not fit --time-format")
-		}
-		return t, strings.Contains(tl.layout, "-07") || strings.Contains(tl.layout, "Z07"), nil
+		t, zoned, _, err = tl.readLayout(s)
+		return t, zoned, err
 	}
 	if tl.epoch == excel && isPlainNumber(s) {
 		t, err = serialTime(plainFloat(s))
@@ -267,6 +266,9 @@ func (tl *timeline) reading(s string) (t time.Time, zoned bool, err error) {
 	}
 	if !ok || !st.valid() || st.span && !tl.starts {
 		return t, false, errNotATime
+	}
+	if !st.hasClock && tl.wholeDays.found() {
+		return t, false, errors.New("has no time of day, unlike the other rows, and may be that of a total")
 	}
 	return st.instant(), st.zoned, nil
 }

@@ -15,6 +15,8 @@ type timePart struct {
 	digits        int    // its number is padded with zeros to this many
 	trim          string // an ending that says nothing
 	fraction      bool   // its number is a fraction of a day
+	hours         bool   // it ends in a number of hours, with any fraction
+	guessed       bool   // the sample chose how its number is read, so every row must bear that out
 }
 
 // timeParts spells a time that is spread over columns as if it were in one, so that all times obey the same rules.
@@ -29,7 +31,7 @@ func (parts timeParts) columns() []int {
 }
 
 func (parts timeParts) text(r *row) string {
-	if len(parts) == 1 {
+	if len(parts) == 1 && !parts[0].hours {
 		return r.cell(parts[0].column)
 	}
 	text := make([]byte, 0, 64)
@@ -37,6 +39,11 @@ func (parts timeParts) text(r *row) string {
 		cell := strings.TrimSuffix(r.cell(p.column), p.trim)
 		if p.fraction && isFraction(cell) {
 			cell = dayClock(plainFloat(cell))
+		}
+		if last := strings.LastIndexByte(cell, ' ') + 1; p.hours && isPlainNumber(cell[last:]) {
+			if day := plainFloat(cell[last:]) / 24; day >= 0 && day <= 1 {
+				cell = cell[:last] + dayClock(day)
+			}
 		}
 		text = append(text, p.before...)
 		for n := skipDigits(cell, 0); n > 0 && n < p.digits; n++ {
@@ -47,6 +54,28 @@ func (parts timeParts) text(r *row) string {
 	return string(text)
 }
 
+// checkNumbers fails at a row whose number shows that a part of the time is not what the first rows suggested.
+func (parts timeParts) checkNumbers(r *row, times *timeline) error {
+	for i, p := range parts {
+		cell := strings.TrimSuffix(r.cell(p.column), p.trim)
+		if !p.guessed || !isPlainNumber(cell) {
+			continue
+		}
+		_, dated := times.glance(parts[:i].text(r))
+		if _, ok := times.glance(parts[:i+1].text(r)); dated && (!ok || p.digits > 0 && len(cell) > p.digits) {
+			return fmt.Errorf("%s %d: %.40q in %s%d does not fit the time as the first rows have it: pass a --time-column for each part "+
+				"with a --time-format such as '2006-01-02 150405', or --decimal-hours, or --value-column %[4]s%[5]d if it is no part of the time",
+				times.place, r.line, cell, unnamed, p.column+1)
+		}
+	}
+	return nil
+}
+
+func guessed(p timePart) timePart {
+	p.guessed = true
+	return p
+}
+
 // numberPart is a part that may have been saved as a float.
 func numberPart(column int, before string, digits int) timePart {
 	return timePart{column: column, before: before, digits: digits, trim: ".0"}
@@ -54,7 +83,7 @@ func numberPart(column int, before string, digits int) timePart {
 
 // headingOf matches the names, with any remark on the format or the zone after them.
 func headingOf(names string) *regexp.Regexp {
-	return regexp.MustCompile(`(?i)^#? ?((local|utc)[ _])?(` + names + `)([ _]?[(\[].*|[ _,]+(utc|gmt|local|lst).*)?$`)
+	return regexp.MustCompile(`(?i)^#? ?((local|utc)[ _])?(` + names + `)([ _]?[(\[].*|[ _,]+(utc|gmt|local|lst).*|[ _,]+(?-i:` + zoneWords + `))?$`)
 }
 
 var (
@@ -72,6 +101,7 @@ var (
 
 	// A count of seconds or minutes must not pass for 1430.
 	unitInHeading = regexp.MustCompile(`(?i)[(\[](m?s|secs?|seconds|mins?|minutes|h|hours)[)\]]`)
+	withSeconds   = regexp.MustCompile(`(?i)hhmmss`)
 	midnight      = regexp.MustCompile(`(?i)[ T](0?0:00(:00(\.0+)?)?|12:00(:00)? AM)Z?$`)
 	clockLike     = regexp.MustCompile(`^\d\d?([:h]\d\d|\.\d\d\.\d\d($|\D))`)
 	halfOfDay     = regexp.MustCompile(`(?i)^[ap]\.? ?m\.?$`)
@@ -99,7 +129,7 @@ func (f timeFinder) complete(first int) error {
 	if err := f.addClock(); err != nil {
 		return err
 	}
-	return f.addEndings()
+	return f.addEndings(nil)
 }
 
 func isFraction(cell string) bool {
@@ -117,10 +147,18 @@ func isYear(cell string) bool {
 func (f timeFinder) joinNamed(columns []int) error {
 	f.time = timeParts{{column: columns[0]}}
 	rest := columns[1:]
+	var endings []int
+	for len(rest) > 0 && f.TimeLayout == "" && f.isEnding(rest[len(rest)-1]) {
+		rest, endings = rest[:len(rest)-1], append(endings, rest[len(rest)-1])
+	}
 	switch {
+	case len(rest) == 0:
 	case f.TimeLayout != "":
 		for _, c := range rest {
 			f.time = append(f.time, timePart{column: c, before: " "})
+		}
+		if clock := f.TimeLayout[strings.LastIndexByte(f.TimeLayout, ' ')+1:]; clock == "1504" || clock == "150405" {
+			f.time[len(f.time)-1].digits = len(clock) // a number loses its first zeros
 		}
 		return nil
 	case f.mostly(columns[0], isYear) && (dayOfYearHeading.MatchString(f.headings[rest[0]]) || f.mostly(rest[0], isPastMonths)):
@@ -136,7 +174,7 @@ func (f timeFinder) joinNamed(columns []int) error {
 			return err
 		}
 	}
-	return f.addEndings()
+	return f.addEndings(endings)
 }
 
 // dated returns the rows of the sample whose time, as far as it is known, is a date.
@@ -168,7 +206,11 @@ func (f timeFinder) addClock() error {
 	datesRepeat := len(rows) > 1 && f.time.text(&rows[len(rows)/2]) == f.time.text(&rows[len(rows)/2-1])
 	switch {
 	case len(named) == 1:
-		return f.joinClock(f.withMinutes(named[0]))
+		columns, err := f.withMinutes(named[0])
+		if err != nil {
+			return err
+		}
+		return f.joinClock(columns)
 	case len(named) == 0 && slices.Contains(others, beside) && (f.headings[beside] == "" || datesRepeat):
 		return f.joinClock([]int{beside})
 	case len(named)+len(f.TimeColumns) == 0 && f.Epoch == excel && f.sample.count(beside, isFraction) == len(f.sample) && f.isFree(beside, f.Options):
@@ -187,19 +229,6 @@ func (f timeFinder) mayBeBareClock(column int, rows sample) bool {
 	padded := rows.count(column, func(cell string) bool { return strings.HasPrefix(cell, "0") && len(cell) > 1 })
 	hinted := padded > 0 || timeHeading.MatchString(f.headings[column]) && !unitInHeading.MatchString(f.headings[column])
 	return 2*bare > len(rows) && hinted && f.misfits(rows, timeParts{numberPart(column, " ", len("0930"))}) == nil
-}
-
-// withMinutes returns the column of a time of day, and those of its minute and second if it holds the hour.
-func (f timeFinder) withMinutes(clock int) []int {
-	columns := []int{clock}
-	for _, heading := range []*regexp.Regexp{minuteHeading, secondHeading} {
-		c := f.next(heading)
-		if c < 0 || !hourHeading.MatchString(f.headings[clock]) || !f.mostly(clock, isPlainNumber) {
-			break
-		}
-		columns = append(columns, c)
-	}
-	return columns
 }
 
 // joinClock adds a time of day in the form that its cells have.
@@ -222,24 +251,29 @@ func (f timeFinder) joinClock(columns []int) error {
 	case len(columns) > 1:
 		parts = timeParts{numberPart(c, " ", 2)}
 		for _, c := range columns[1:] {
-			parts = append(parts, numberPart(c, ":", 2))
+			parts = append(parts, guessed(numberPart(c, ":", 2)))
 		}
+	case f.DecimalHours:
+		parts = timeParts{{column: c, before: " ", hours: true}}
 	case fractions && (f.Epoch == excel || f.Format == Workbook):
 		parts = timeParts{{column: c, before: " ", fraction: true}}
 	case fractions && marks != "": // 0.50 may be noon, or ten to one
-		return fmt.Errorf("%q seems to hold the time of day as a fraction: pass --epoch excel if 0.5 is noon, or --skip-column %[1]q if the rows are whole days", f.name(c))
+		return fmt.Errorf("%q seems to hold the time of day as a fraction: pass --epoch excel if 0.5 is noon, --decimal-hours if it is 00:30, "+
+			"a --time-column for each part with --time-format if it has minutes, or --skip-column %[1]q if the rows are whole days", f.name(c))
 	case marks != "" && f.mostly(c, isPlainNumber) && (isHour || isCount): // 13.50 may be half past
 	case marks != "":
-		parts = timeParts{{column: c, before: " "}}
+		parts = timeParts{{column: c, before: " ", guessed: f.mostly(c, isPlainNumber)}}
+	case withSeconds.MatchString(f.headings[c]) && longest <= len("093000"):
+		parts = timeParts{numberPart(c, " ", len("093000"))}
 	case longest <= len("24") && isHour:
 		parts = timeParts{{column: c, before: " ", after: ":00", trim: ".0"}}
 	case longest >= len("930") && longest != len("86400") && !isCount:
-		parts = timeParts{numberPart(c, " ", max(longest, len("0930")))}
+		parts = timeParts{guessed(numberPart(c, " ", max(longest, len("0930"))))}
 	}
 	// Colons prove the form, and a bad cell among them is only a bad row.
 	if bad := f.misfits(rows, parts); parts == nil || len(bad) > 0 && (!f.mostly(c, isClock) && !fractions || 2*len(bad) > len(rows)) {
 		return fmt.Errorf("%q seems to hold the time of day, but import cannot read it (as in %.40q): pass --time-column for each "+
-			"part with --time-format, or --skip-column %[1]q if the rows are whole days", f.name(c), append(bad, f.sample...)[0].cell(c))
+			"part with --time-format, or --decimal-hours if 13.50 is half past one, or --skip-column %[1]q if the rows are whole days", f.name(c), append(bad, f.sample...)[0].cell(c))
 	}
 	f.time = append(f.time, parts...)
 	return nil
@@ -254,27 +288,4 @@ func (f timeFinder) misfits(rows sample, more timeParts) (bad sample) {
 		}
 	}
 	return bad
-}
-
-// addEndings adds the columns that hold the milliseconds, AM or PM, and the zone.
-func (f timeFinder) addEndings() error {
-	half := append(f.free(func(c int) bool { return f.mostly(c, halfOfDay.MatchString) }), -1)[0]
-	zone := f.next(zoneHeading)
-	for _, part := range []timePart{numberPart(f.next(milliHeading), ".", 3), {column: half, before: " "}, {column: zone, before: " "}} {
-		if part.column < 0 || f.sample.count(part.column, isFilled) == 0 {
-			continue
-		}
-		rows, _ := f.dated()
-		bad := f.misfits(rows, timeParts{part})
-		if len(bad) == 0 {
-			f.time = append(f.time, part)
-			continue
-		}
-		if st, _ := f.times.glance(f.time.text(&bad[0])); part.column == zone && (st.zoned || f.Zone != nil) {
-			continue
-		}
-		return fmt.Errorf("%q seems to hold a part of the time, but import cannot read it (as in %.40q): see --timezone, "+
-			"--time-format and --skip-column", f.name(part.column), bad[0].cell(part.column))
-	}
-	return nil
 }

@@ -58,7 +58,7 @@ func unreadable(err error) error {
 	return fmt.Errorf("this ZIP archive is damaged, or is no Excel workbook that import can read (%w): copy or save it again, or save the sheet as CSV", err)
 }
 
-const neverCalculated = "has a formula that was never calculated: recalculate the workbook in a spreadsheet program and save it"
+const neverCalculated = "has a formula that was never calculated, or not since its cells changed: recalculate the workbook in a spreadsheet program and save it"
 
 // sheetText writes a sheet as CSV, and keeps what that cannot say.
 type sheetText struct {
@@ -69,7 +69,7 @@ type sheetText struct {
 	values map[int]bool  // the columns whose numbers are values, once that is known
 
 	// These hold the last row in which each column has such a cell.
-	uncalculated, mergedNumbers, clocks, commas map[int]int
+	uncalculated, mergedNumbers, clocks, marked map[int]int
 }
 
 // choose returns the named sheet, or the only one with numbers.
@@ -100,7 +100,7 @@ func (s *sheetText) choose(name string) (string, error) {
 
 // write gives a cell that is merged over several rows to each of them.
 func (s *sheetText) write(w io.Writer) error {
-	s.uncalculated, s.mergedNumbers, s.clocks, s.commas = map[int]int{}, map[int]int{}, map[int]int{}, map[int]int{}
+	s.uncalculated, s.mergedNumbers, s.clocks, s.marked = map[int]int{}, map[int]int{}, map[int]int{}, map[int]int{}
 	out, written, size := csv.NewWriter(w), 0, 0
 	var texts []string
 	var until []int // the last row that each text stands in
@@ -152,8 +152,8 @@ func (s *sheetText) spell(line int, c sheetCell) string {
 	case c.uncalculated:
 		s.uncalculated[c.column] = line
 		return ""
-	case !c.number && f == commaed:
-		s.commas[c.column] = line
+	case !c.number && f > whole:
+		s.marked[c.column] = line
 	}
 	if c.shown != asNumber {
 		days, bad := strconv.ParseFloat(c.text, 64)
@@ -167,10 +167,21 @@ func (s *sheetText) spell(line int, c sheetCell) string {
 			return t.Format(time.DateTime + ".999")
 		}
 	}
-	if c.number && f == dotEither && s.values[c.column] {
-		return c.text + "0" // its mark is a decimal point, whatever the column's text has
+	if c.number && f > whole && s.values[c.column] {
+		return withoutMark(c.text)
 	}
 	return c.text
+}
+
+// withoutMark spells 229.5 as 2295e-1, which says nothing about the decimal mark of the sheet's text and is not read by it.
+func withoutMark(number string) string {
+	mantissa, exponent, _ := strings.Cut(strings.ToLower(number), "e")
+	integer, fraction, _ := strings.Cut(mantissa, ".")
+	power, err := strconv.Atoi(cmp.Or(exponent, "0"))
+	if err != nil {
+		return number
+	}
+	return fmt.Sprintf("%s%se%d", integer, fraction, power-len(fraction))
 }
 
 // fit checks the sheet against the roles of its columns, and writes it again if those change what a cell means.
@@ -196,14 +207,19 @@ func (s *sheetText) fit(t *table, j *job) error {
 				"pass --tag-column %[2]q if it names a device, or --skip-column %[2]q, or unmerge the cells", s.mergedNumbers[c], t.name(c))
 		case s.clocks[c] > heading:
 			lengths, again = append(lengths, t.name(c)), true
-		case s.commas[c] > heading:
+		case s.marked[c] > heading:
 			again = true
 		}
 	}
 	if lengths != nil {
 		j.report.note("the lengths of time in %s are stored in days, as the sheet holds them", quoteAll(lengths))
 	}
+	t.typed, t.trueBlanks = true, map[int]bool{}
+	for first := range s.merged {
+		t.trueBlanks[first.column] = t.trueBlanks[first.column] || first.row > heading
+	}
 	if again {
+		t.likelyDot = false
 		return j.source.replace(s.write)
 	}
 	return nil

@@ -100,7 +100,6 @@ func TestADamagedWorkbookGivesEveryPointOrNone(t *testing.T) {
 }
 
 func TestMergedCells(t *testing.T) {
-	const day1, day2 = " 2024-01-01T00:00:00=", " 2024-01-02T00:00:00="
 	for _, names := range [][]any{{"A", "B"}, {7, 8}} {
 		book := merging(workbook(t, false, nil, [][]any{
 			{"Unit", "time", "v"}, {names[0], "2024-01-01", 1}, {nil, "2024-01-02", 2}, {names[1], "2024-01-03", 3}, {nil, "2024-01-04", 4}, {nil, "2024-01-05", 5},
@@ -141,7 +140,7 @@ func TestCellsOfValuesKeepTheirNumbers(t *testing.T) {
 		expect(t, workbook(t, false, []string{"d-mmm", format}, toMidnight), Options{}, "v 2024-03-20T12:00:00=1 2024-03-21T00:00:00=2")
 	}
 	mixed := workbook(t, false, nil, [][]any{{"time", "v"}, {"2024-01-01", 1.234}, {"2024-01-02", "1,5"}})
-	expect(t, mixed, Options{}, "!a decimal point on row 3")
+	expect(t, mixed, Options{}, "v 2024-01-01T00:00:00=1.234 2024-01-02T00:00:00=1.5")
 }
 
 // The fuzzer changes the parts inside a sound archive, or it would never get past the checksums.

@@ -26,6 +26,7 @@ type xlsx struct {
 
 	from1904 bool
 	stale    bool // its writer asks for the formulas to be calculated on opening
+	behind   bool // it was saved without bringing its formulas up to date
 }
 
 // shownAs is what a cell's format makes of its number. Nothing else tells a date from a count of days.
@@ -130,9 +131,13 @@ func openXLSX(file io.ReaderAt, size int64) (*xlsx, error) {
 		ID       string `xml:"id,attr"`
 		From1904 bool   `xml:"date1904,attr"`
 		Stale    bool   `xml:"fullCalcOnLoad,attr"`
+		Mode     string `xml:"calcMode,attr"`
+		OnSave   *bool  `xml:"calcOnSave,attr"`
+		Finished *bool  `xml:"calcCompleted,attr"`
 	}
 	err = each(x, root["officeDocument"], func(name string, s *setting) {
 		x.from1904, x.stale = x.from1904 || s.From1904, x.stale || s.Stale
+		x.behind = x.behind || s.Mode == "manual" && s.OnSave != nil && !*s.OnSave || s.Finished != nil && !*s.Finished
 		if name == "sheet" {
 			x.names, x.sheets[s.Name] = append(x.names, s.Name), parts["#"+s.ID]
 		}

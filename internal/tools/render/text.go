@@ -49,23 +49,35 @@ type CSV struct {
 	zone *time.Location
 }
 
+const csvHeadings = "series,time,value\n"
+
 // NewCSV writes the headings.
 func NewCSV(w io.Writer, zone *time.Location) *CSV {
 	c := &CSV{out: bufio.NewWriterSize(w, 64<<10), zone: zone}
-	fmt.Fprintln(c.out, "series,time,value")
+	fmt.Fprint(c.out, csvHeadings)
 	return c
 }
 
 // Write writes some points of one series.
 func (c *CSV) Write(p client.Points) error {
-	name := `"` + strings.ReplaceAll(p.String(), `"`, `""`) + `",`
+	name := seriesCell(p.Series)
 	for i, t := range p.T {
-		b := appendTime(append(c.out.AvailableBuffer(), name...), t, c.zone)
-		if _, err := c.out.Write(append(appendValue(append(b, ','), p.V[i]), '\n')); err != nil {
+		if err := c.writeRow(name, "", t, p.V[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func seriesCell(s client.Series) string {
+	return `"` + strings.ReplaceAll(s.String(), `"`, `""`) + `",`
+}
+
+// writeRow puts quote on both sides of the time.
+func (c *CSV) writeRow(name, quote string, t int64, v float64) error {
+	b := append(appendTime(append(append(c.out.AvailableBuffer(), name...), quote...), t, c.zone), quote...)
+	_, err := c.out.Write(append(appendValue(append(b, ','), v), '\n'))
+	return err
 }
 
 // Close writes what is buffered.

@@ -1,0 +1,62 @@
+package render
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/shardline/shardline/client"
+)
+
+// EmptyExport is the CSV of no points. Its quotes tell it from an export that was cut after the headings.
+const EmptyExport = "series,\"time\",value\n"
+
+// ExportCSV is CSV that shows whether it is whole: the times of its first and last rows are in quotes, unless they are one row.
+// To a reader of CSV, quotes change nothing.
+type ExportCSV struct {
+	csv  *CSV
+	to   io.Writer
+	rows int
+
+	// The latest row, which waits until it is known whether it is the last.
+	name string
+	t    int64
+	v    float64
+}
+
+// NewExportCSV writes times in UTC.
+func NewExportCSV(w io.Writer) *ExportCSV { return &ExportCSV{csv: NewCSV(w, time.UTC), to: w} }
+
+// Write writes some points of one series.
+func (e *ExportCSV) Write(p client.Points) error {
+	name := seriesCell(p.Series)
+	for i, t := range p.T {
+		if e.rows > 0 {
+			if err := e.release(e.rows == 1); err != nil {
+				return err
+			}
+		}
+		e.rows, e.name, e.t, e.v = e.rows+1, name, t, p.V[i]
+	}
+	return nil
+}
+
+func (e *ExportCSV) release(marked bool) error {
+	quote := ""
+	if marked {
+		quote = `"`
+	}
+	return e.csv.writeRow(e.name, quote, e.t, e.v)
+}
+
+// Close marks the export as whole.
+func (e *ExportCSV) Close() error {
+	if e.rows == 0 { // the usual headings are still in the buffer
+		_, err := fmt.Fprint(e.to, EmptyExport)
+		return err
+	}
+	if err := e.release(e.rows > 1); err != nil {
+		return err
+	}
+	return e.csv.Close()
+}
