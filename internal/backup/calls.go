@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/base/tuning"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/liveness"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -42,6 +43,36 @@ func asLeader[Req, Reply any](serve func(context.Context, *Req) (*Reply, error))
 		return reply, notHere(err)
 	}
 }
+
+// unlessStalled answers for a node whose disk has stalled, so that others get the work. Such a node still answers pings,
+// and a call to the system sees no context.
+func unlessStalled[Req, Reply any](s *Service, serve func(context.Context, *Req) (*Reply, error)) func(context.Context, *Req) (*Reply, error) {
+	return func(ctx context.Context, req *Req) (*Reply, error) {
+		if s.Stalled() {
+			return nil, errStalled
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var (
+			reply *Reply
+			err   error
+			done  = make(chan struct{})
+		)
+		s.Runtime.Go(func() {
+			defer close(done)
+			reply, err = serve(ctx, req)
+		})
+		for stalled := false; s.Runtime.Wait(context.Background(), done, tuning.GoneAfter) != nil; {
+			before := stalled
+			if stalled = s.Stalled(); stalled && before {
+				return nil, errStalled
+			}
+		}
+		return reply, err
+	}
+}
+
+var errStalled = cluster.Errorf(cluster.Unavailable, "the node is stuck, or its disk has stalled")
 
 // persist repeats try until it succeeds, fails for good, or has been failing for too long.
 func (s *Service) persist(ctx context.Context, try func() error) error {

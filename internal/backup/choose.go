@@ -114,6 +114,7 @@ func (a *action) openBackup(ctx context.Context) (_ *archive.Catalogue, release 
 	}
 	lease, err := archive.TakeLease(limited, a.store, a.Runtime, archive.Use, id)
 	if err != nil { // the store may be read-only; what a prune takes then shows as missing
+		a.note("No lease could be stored, so a prune would not spare this backup meanwhile: %v", err)
 		return c, func() {}, nil
 	}
 	a.Runtime.Go(func() { _ = lease.Keep(ctx) })

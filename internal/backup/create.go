@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/shardline/shardline/internal/backup/archive"
@@ -44,7 +46,7 @@ func (a *action) create(ctx context.Context) error {
 		c.Retention = append(c.Retention, archive.Rule(rule))
 	}
 	a.begin("uploading")
-	u := &uploads{action: a, cut: cut, fresh: archive.Upload(a.Runtime.Rand()), entries: c.Groups, stored: map[cluster.FileID]bool{}}
+	u := &uploads{action: a, cut: cut, fresh: archive.Upload(a.Runtime.Rand()), entries: c.Groups, stored: map[stored]bool{}}
 	if err := u.run(ctx); err != nil {
 		return err
 	}
@@ -88,10 +90,33 @@ func (a *action) claimStore(ctx context.Context) (id string, lease *archive.Leas
 	return id, lease, err
 }
 
+// checkStored asks the store itself. A node that has lost its mount puts its files on its own disk, and sees no error.
+func (a *action) checkStored(ctx context.Context, c *archive.Catalogue) error {
+	const width = 4
+	return sched.Each(a.Runtime, len(c.Groups), width, func(g int) error {
+		err := archive.CheckGroup(ctx, a.store, c, cluster.GroupID(g))
+		if archive.IsDamage(err) { // one listing may be stale
+			err = archive.CheckGroup(ctx, a.store, c, cluster.GroupID(g))
+		}
+		if archive.IsDamage(err) {
+			return cluster.Errorf(cluster.BadRequest, "no backup was made, since the store lacks what a node has put there: %v. "+
+				"See that every node still reaches %s, and run this again", err, a.req.Store)
+		}
+		return notHere(err)
+	})
+}
+
 // publish stores the catalogue, and tells the cluster.
 func (a *action) publish(ctx context.Context, c *archive.Catalogue, lease *archive.Lease) error {
+	if err := a.checkStored(ctx, c); err != nil {
+		return err
+	}
 	if err := archive.Publish(ctx, lease, c, a.persistBriefly); err != nil {
 		return err
+	}
+	// The catalogue went to the same place if the lease is still there.
+	if same, err := archive.Sees(ctx, a.store, lease.Name()); err != nil || !same {
+		return notHere(cmp.Or(err, errors.New("this node has lost the store, which may lack the backup")))
 	}
 	a.update(func(_ *backups.Progress, r *backups.Result) { r.Backups = append(r.Backups, c.Summary()) })
 	limited, cancel := a.Runtime.WithTimeout(ctx, briefly)

@@ -70,22 +70,40 @@ type describer struct {
 	loosePoints int
 }
 
-// name sets a file's upload, and reports whether the store has the file.
-func (d *describer) name(f *archive.File) (has bool) {
-	f.Upload, has = d.stored.Find(archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, d.req.Upload))
-	return has && !d.req.Recheck
+// find returns the upload under which the backup names a blob, and those that must be stored or checked for it. Earlier
+// backups may name any of several, so a recheck takes them all.
+func (d *describer) find(blob archive.Blob) (named archive.Upload, due []archive.Upload) {
+	named, has := d.stored.Find(blob)
+	switch {
+	case d.req.Recheck:
+		return named, d.stored.Uploads(blob)
+	case has:
+		return named, nil
+	}
+	return named, []archive.Upload{named}
+}
+
+// name sets a file's upload, and returns those that are due.
+func (d *describer) name(f *archive.File) (due []archive.Upload) {
+	f.Upload, due = d.find(archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, d.req.Upload))
+	return due
 }
 
 func (d *describer) putImage(ctx context.Context) error {
 	data, entry := d.image.Encode()
-	entry.ImageUpload = d.req.Upload
-	upload, has := d.stored.Find(archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry))
-	entry.ImageUpload = upload
-	d.reply.Entry = entry
-	if has && !d.req.Recheck {
-		return nil
+	blobAs := func(upload archive.Upload) archive.Blob {
+		entry.ImageUpload = upload
+		return archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry)
 	}
-	return d.put(ctx, archive.ImageBlob(d.req.Ticket.ClusterID, d.req.Group, &entry), data)
+	named, due := d.find(blobAs(d.req.Upload))
+	for _, upload := range due {
+		if err := d.put(ctx, blobAs(upload), data); err != nil {
+			return err
+		}
+	}
+	d.reply.Entry = entry
+	d.reply.Entry.ImageUpload = named
+	return nil
 }
 
 func (d *describer) put(ctx context.Context, blob archive.Blob, data []byte) error {
@@ -160,12 +178,14 @@ func (d *describer) flushLoose(ctx context.Context) error {
 	data := d.loose.Finish()
 	id := cluster.FileID{Group: d.req.Group, Seq: uint32(len(d.image.Files))}
 	f := archive.File{Ref: cluster.FileRef{ID: id, Size: int64(len(data)), Checksum: xxhash.Sum64(data)}, Runs: manifest.JoinRuns(d.looseRuns)}
-	has := d.name(&f)
+	due := d.name(&f)
 	d.image.Files, d.loose, d.looseRuns, d.loosePoints = append(d.image.Files, f), nil, nil, 0
-	if has {
-		return nil
+	for _, upload := range due {
+		if err := d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, upload), data); err != nil {
+			return err
+		}
 	}
-	return d.put(ctx, archive.SliceBlob(d.req.Ticket.ClusterID, &f.Ref, f.Upload), data)
+	return nil
 }
 
 // listFiles adds the sealed files to the image.
@@ -185,10 +205,10 @@ func (d *describer) listFiles() error {
 			points += int64(run.Count)
 		}
 		f.Ref.Holders, f.Window, f.Runs, f.Whole = nil, info.Window, manifest.JoinRuns(f.Runs), f.Whole && points == info.Points
-		has := d.name(f)
+		due := d.name(f)
 		d.image.Files = append(d.image.Files, *f)
-		if !has {
-			d.reply.Missing = append(d.reply.Missing, object{*info.Ref, f.Upload})
+		for _, upload := range due {
+			d.reply.Missing = append(d.reply.Missing, object{*info.Ref, upload})
 		}
 	}
 	if len(d.files) > 0 {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 
@@ -41,12 +42,66 @@ func (s patientStore) Put(ctx context.Context, key string, size int64, body stor
 	return s.persist(ctx, func() error { return s.Store.Put(ctx, key, size, body) })
 }
 
-func (s patientStore) Get(ctx context.Context, key string) (body io.ReadCloser, _ error) {
-	err := s.persist(ctx, func() (err error) {
-		body, err = s.Store.Get(ctx, key)
+func (s patientStore) Get(ctx context.Context, key string) (io.ReadCloser, error) {
+	b := &patientBody{store: s, ctx: ctx, key: key}
+	if err := s.persist(ctx, b.open); err != nil {
+		return nil, err
+	}
+	return b, nil
+}
+
+// patientBody reads an object, which never changes, again from its start if the answer breaks off.
+type patientBody struct {
+	store patientStore
+	ctx   context.Context
+	key   string
+	body  io.ReadCloser // nil after a failure
+	read  int64
+}
+
+func (b *patientBody) open() error {
+	body, err := b.store.Store.Get(b.ctx, b.key)
+	if err != nil {
 		return err
+	}
+	if _, err := io.CopyN(io.Discard, body, b.read); err != nil {
+		_ = body.Close()
+		return fmt.Errorf("read %s again: %v", b.key, err)
+	}
+	b.body = body
+	return nil
+}
+
+func (b *patientBody) Read(p []byte) (n int, _ error) {
+	ended := false
+	err := b.store.persist(b.ctx, func() (err error) {
+		if b.body == nil {
+			if err := b.open(); err != nil {
+				return err
+			}
+		}
+		n, err = b.body.Read(p)
+		b.read, ended = b.read+int64(n), err == io.EOF // a wrapped one is a broken connection
+		if err == nil || ended {
+			return nil
+		}
+		if _ = b.Close(); n > 0 {
+			return nil
+		}
+		return fmt.Errorf("read %s: %w", b.key, err)
 	})
-	return body, err
+	if ended {
+		return n, io.EOF
+	}
+	return n, err
+}
+
+func (b *patientBody) Close() error {
+	body := b.body
+	if b.body = nil; body == nil {
+		return nil
+	}
+	return body.Close()
 }
 
 func (s patientStore) List(ctx context.Context, dir string) (objects []store.Object, _ error) {

@@ -51,6 +51,7 @@ type Config struct {
 	Open      func(backups.Location) (store.Store, error)
 	Write     func(context.Context, state.Writer, []batch.Part) ([]batch.Outcome, error)
 	HasPoints func(context.Context) (bool, error)
+	Stalled   func() bool // the node is stuck, or its disk ends no read
 }
 
 // filesAtOnce is how many files a node has the memory to move at once. Each takes up to 2 MiB, and a backup and a
@@ -68,6 +69,7 @@ type Service struct {
 
 	mu      locks.Mutex[Service]
 	stores  map[ticket]store.Store
+	rotten  map[ticket]bool // see noteRot
 	plans   map[string]*plan
 	running map[state.Writer]int // the restores that were asked of this node
 }
@@ -80,7 +82,7 @@ func New(cfg Config) *Service {
 		describing: sched.NewSemaphore(2), uploading: sched.NewSemaphore(files),
 		accepting: sched.NewSemaphore(files / 2), pulling: sched.NewSemaphore(files / 2), rewriting: sched.NewSemaphore(cfg.Home.Tuning.BulkJobs),
 		fromStore: newStreams(cfg.Runtime), fromPeers: newStreams(cfg.Runtime),
-		stores: map[ticket]store.Store{}, plans: map[string]*plan{}, running: map[state.Writer]int{},
+		stores: map[ticket]store.Store{}, rotten: map[ticket]bool{}, plans: map[string]*plan{}, running: map[state.Writer]int{},
 	}
 	cfg.Spool.clear()
 	s.registerMetrics()
@@ -88,12 +90,12 @@ func New(cfg Config) *Service {
 		_, err := s.storeOf(ctx, t)
 		return &rpc.Empty{}, err
 	})
-	describeMethod.Handle(cfg.Net, asLeader(s.serveDescribe))
+	describeMethod.Handle(cfg.Net, unlessStalled(s, asLeader(s.serveDescribe)))
 	prepareMethod.Handle(cfg.Net, asLeader(s.servePrepare))
-	stepMethod.Handle(cfg.Net, asLeader(s.serveStep))
+	stepMethod.Handle(cfg.Net, unlessStalled(s, asLeader(s.serveStep)))
 	leaders.RunningMethod.Handle(cfg.Net, s.serveRunning)
-	uploadMethod.Handle(cfg.Net, s.serveUpload)
-	loadMethod.Handle(cfg.Net, s.serveLoad)
+	uploadMethod.Handle(cfg.Net, unlessStalled(s, s.serveUpload))
+	loadMethod.Handle(cfg.Net, unlessStalled(s, s.serveLoad))
 	return s
 }
 
@@ -144,6 +146,7 @@ func (s *Service) storeOf(ctx context.Context, t *ticket) (store.Store, error) {
 	const mostActions = 16
 	if len(s.stores) >= mostActions {
 		clear(s.stores)
+		clear(s.rotten)
 	}
 	s.stores[*t] = opened
 	return opened, nil

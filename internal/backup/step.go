@@ -102,7 +102,7 @@ func (s *Service) planOf(ctx context.Context, req *stepRequest) (*plan, error) {
 	shape := archive.Shape{Group: req.Group, Groups: req.Groups, SliceNanos: req.SliceNanos, FirstGroups: req.FirstGroups}
 	image, err := archive.ReadImage(limited, from, blob, shape)
 	if err != nil {
-		return nil, err
+		return nil, s.blame(ctx, &req.Ticket, blob, err)
 	}
 	p, err = newPlan(image, req)
 	if err != nil {
@@ -218,22 +218,4 @@ func (st *step) eachFile(ctx context.Context, do func(ctx context.Context, i int
 		return nil
 	})
 	return first
-}
-
-// download writes an object of the store to w, and fails with an archive.Damage if it is missing or wrong.
-func (s *Service) download(ctx context.Context, t *ticket, blob archive.Blob, w io.Writer) error {
-	from, err := s.storeOf(ctx, t)
-	if err != nil {
-		return err
-	}
-	return s.fromStore.move(ctx, func() (int64, error) {
-		ctx, m, end := s.beginTransfer(ctx, t)
-		defer end()
-		paced := &pacedWriter{m, w}
-		if err := blob.Copy(ctx, from, paced); err != nil {
-			return 0, err
-		}
-		s.readBytes.Add(float64(blob.Size))
-		return blob.Size, paced.settle()
-	})
 }

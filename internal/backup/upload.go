@@ -25,8 +25,14 @@ type uploads struct {
 
 	mu      locks.Mutex[uploads]
 	waiting []*upload
-	stored  map[cluster.FileID]bool
+	stored  map[stored]bool
 	failure error // the last
+}
+
+// stored names one object of a file, which may have several if backups have overlapped.
+type stored struct {
+	file cluster.FileID
+	as   archive.Upload
 }
 
 type upload struct {
@@ -79,7 +85,7 @@ func (u *uploads) describe(ctx context.Context, group cluster.GroupID) error {
 	u.update(func(p *backups.Progress, r *backups.Result) {
 		r.Files, r.Bytes = r.Files+reply.Uploaded.Files, r.Bytes+reply.Uploaded.Bytes
 		for _, o := range reply.Missing {
-			if !u.stored[o.Ref.ID] {
+			if !u.stored[stored{o.Ref.ID, o.Upload}] {
 				u.waiting, p.Total = append(u.waiting, &upload{file: o.Ref, as: o.Upload}), p.Total+o.Ref.Size
 			}
 		}
@@ -161,7 +167,7 @@ func (u *uploads) finish(w *upload, from *sender, sent *tally, err error) {
 		u.failure = fmt.Errorf("slice %v from %s: %w", w.file.ID, u.Control.Topology().Node(node).Name, err)
 		return
 	}
-	from.failures, u.stored[w.file.ID] = 0, true
+	from.failures, u.stored[stored{w.file.ID, w.as}] = 0, true
 	u.update(func(p *backups.Progress, r *backups.Result) {
 		p.Done, r.Files, r.Bytes = p.Done+w.file.Size, r.Files+sent.Files, r.Bytes+sent.Bytes
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"hash/crc32"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -59,16 +60,30 @@ func (q *query) openSnapshot(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	latest, err := q.gw.cfg.Control.ReadCut(ctx)
+	latest, restore, err := q.readCut(ctx)
 	switch {
 	case err != nil:
 		return unavailable("no snapshot could be read from the control group: "+err.Error(), q.wholeScope())
+	case q.cut == nil && restore.Unfinished:
+		return unavailable(fmt.Sprintf("the cluster has only part of backup %s: let that restore end, run it again, "+
+			"or accept what is there with `shardline restore --abandon`", restore.Backup), q.wholeScope())
 	case q.cut == nil:
 		q.cut = latest
 	case !covers(latest, q.cut):
 		return cluster.Errorf(cluster.BadRequest, "snapshot: the token names a snapshot that this cluster has not taken")
 	}
 	return nil
+}
+
+// readCut returns the latest cut, and how far a full restore had come by then.
+func (q *query) readCut(ctx context.Context) (cluster.Cut, cluster.Restore, error) {
+	for control := q.gw.cfg.Control; ; {
+		before := control.Topology().Restore
+		cut, err := control.ReadCut(ctx)
+		if err != nil || control.Topology().Restore == before { // or the cut may be from before the restore's end
+			return cut, before, err
+		}
+	}
 }
 
 func (q *query) token() string { return encodeToken(q.topo.ClusterID, q.cut) }

@@ -75,3 +75,16 @@ func (n *inspector) inspectGroup(ctx context.Context, c *Catalogue, g cluster.Gr
 	n.images[blob.Key] = found
 	return found, nil
 }
+
+// CheckGroup fails with a Damage unless the store lists all that one group of a backup needs, at the right sizes.
+func CheckGroup(ctx context.Context, in store.Store, c *Catalogue, g cluster.GroupID) error {
+	objects, err := in.List(ctx, GroupDir(c.ClusterID, g))
+	if err != nil {
+		return err
+	}
+	found, err := newInspector(in, objects).inspectGroup(ctx, c, g)
+	if err == nil && found.what != "" {
+		return &Damage{fmt.Sprint("group ", g, ":"), found.what}
+	}
+	return err
+}

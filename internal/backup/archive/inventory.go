@@ -78,3 +78,16 @@ func (v Inventory) Find(blob Blob) (_ Upload, whole bool) {
 	}
 	return upload, false
 }
+
+// Uploads returns those of all objects for the blob's contents, or with none at all the blob's own.
+func (v Inventory) Uploads(blob Blob) (uploads []Upload) {
+	stem, own := splitKey(blob.Key)
+	for _, o := range v[stem] {
+		_, upload := splitKey(o.Key)
+		uploads = append(uploads, upload)
+	}
+	if uploads == nil {
+		return []Upload{own}
+	}
+	return uploads
+}

@@ -70,6 +70,11 @@ func (s *shelf) put(key string, data []byte) { s.check(Put(s.t.Context(), s.Stor
 
 func (s *shelf) List(ctx context.Context, dir string) ([]store.Object, error) {
 	objects, err := s.Store.List(ctx, dir)
+	for i, o := range objects {
+		if at := slices.IndexFunc(s.backups, func(c *Catalogue) bool { return CatalogueKey(c.ID) == o.Key }); at >= 0 {
+			objects[i].Modified = s.backups[at].Taken // it was stored when it was taken
+		}
+	}
 	if s.bend != nil {
 		objects = s.bend(dir, objects)
 	}

@@ -37,7 +37,7 @@ func Outdated(all []backups.Summary, keep int, within time.Duration) (outdated [
 
 // choose returns the backups to drop, and the IDs of the drafts to give up. One that somebody is at work on stays,
 // unless it is named.
-func (p Policy) choose(all []backups.Summary, drafts []*Catalogue, leases []store.Object) (dropped []backups.Summary, givenUp []string) {
+func (p Policy) choose(all []backups.Summary, drafts []*Catalogue, listing, leases []store.Object) (dropped []backups.Summary, givenUp []string) {
 	if p.Backup != "" {
 		return slices.DeleteFunc(slices.Clone(all), func(b backups.Summary) bool { return b.ID != p.Backup }), nil
 	}
@@ -49,7 +49,24 @@ func (p Policy) choose(all []backups.Summary, drafts []*Catalogue, leases []stor
 			givenUp = append(givenUp, c.ID)
 		}
 	}
-	return Outdated(settled, p.Keep, p.Within), givenUp
+	// A backup's time is one node's word, so the store's clock must find it outdated too.
+	byStore := Outdated(atStoredTimes(settled, listing), p.Keep, p.Within)
+	return slices.DeleteFunc(Outdated(settled, p.Keep, p.Within), func(b backups.Summary) bool {
+		return !slices.ContainsFunc(byStore, func(other backups.Summary) bool { return other.ID == b.ID })
+	}), givenUp
+}
+
+// atStoredTimes returns the backups as if each had been taken when its catalogue was stored.
+func atStoredTimes(all []backups.Summary, listing []store.Object) []backups.Summary {
+	stored := map[string]time.Time{}
+	for _, o := range listing {
+		stored[o.Key] = o.Modified
+	}
+	all = slices.Clone(all)
+	for i := range all {
+		all[i].Taken = stored[CatalogueKey(all[i].ID)]
+	}
+	return all
 }
 
 // Plan is what a prune will do.
@@ -98,7 +115,7 @@ func survey(ctx context.Context, in store.Store, policy Policy, listing []store.
 	if err != nil {
 		return nil, err
 	}
-	plan.Dropped, plan.going = policy.choose(all, drafts, leases)
+	plan.Dropped, plan.going = policy.choose(all, drafts, listing, leases)
 	if policy.Backup != "" && len(plan.Dropped) == 0 {
 		return nil, NoSuchBackup(policy.Backup)
 	}

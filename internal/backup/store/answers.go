@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 // maxAnswerBytes is far above a page of a listing, which has 1,000 keys of at most 1 KiB.
@@ -18,7 +19,8 @@ const maxAnswerBytes = 16 << 20
 // an empty listing, and any 404 for a missing object, though a proxy on the way may have made up either.
 type strictTransport struct {
 	next      http.RoundTripper
-	sawMarker atomic.Bool // a delete has only hidden its object
+	patience  time.Duration // see answerPatience
+	sawMarker atomic.Bool   // a delete has only hidden its object
 }
 
 func (t *strictTransport) RoundTrip(req *http.Request) (*http.Response, error) {
@@ -26,6 +28,7 @@ func (t *strictTransport) RoundTrip(req *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
+	resp.Body = watchedBody{resp.Body, t.patience}
 	if req.Method == http.MethodDelete && resp.Header.Get("X-Amz-Delete-Marker") == "true" {
 		t.sawMarker.Store(true)
 	}

@@ -71,7 +71,7 @@ func openBucket(at backups.Location, name, prefix string, newTransport func(secu
 	if err != nil {
 		return nil, err
 	}
-	transport := &strictTransport{next: plain}
+	transport := &strictTransport{next: plain, patience: answerPatience}
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds: credentials.NewStaticV4(at.KeyID, at.Secret, at.Token), Secure: endpoint.Scheme == "https", Region: at.Region, MaxRetries: 3,
 		Transport: transport, BucketLookup: lookup,

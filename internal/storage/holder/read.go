@@ -201,3 +201,6 @@ func (c *localCopy) uncache() {
 		c.cached = nil
 	}
 }
+
+// ReadsStalled reports whether the disk has ended none of its reads for long.
+func (s *Store) ReadsStalled() bool { return s.pager.Stalled() }

@@ -70,6 +70,9 @@ func (s *Service) Adoption(ctx context.Context, group cluster.GroupID) (state.Ad
 		return state.Adoption{}, err
 	}
 	stats := r.state.Stats()
+	if stats.LastDelete > 0 || stats.LastExpiry > 0 { // what was adopted may have gone since
+		stats.Adoption.Whole = 0
+	}
 	return stats.Adoption, r.cover(ctx, stats.Applied)
 }
 

@@ -134,8 +134,8 @@ func (p *Pager) lasts() bool {
 // Keeps reports whether a file that stays open may serve a later reader. It is false only in a simulation.
 func (p *Pager) Keeps() bool { return p.evicter == nil || !p.evicter.Evicting() }
 
-// stalled reports whether the disk has ended none of its reads for long.
-func (p *Pager) stalled() bool {
+// Stalled reports whether the disk has ended none of its reads for long.
+func (p *Pager) Stalled() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.running > 0 && p.rt.Now()-p.progressAt >= stallLimit

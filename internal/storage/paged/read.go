@@ -158,7 +158,7 @@ func (s *Session) wait(r *read) error {
 	rt := s.pager.rt
 	for !r.ended() {
 		began := time.Duration(r.began.Load())
-		if s.pager.stalled() || began > 0 && rt.Now()-began >= s.pager.patience() {
+		if s.pager.Stalled() || began > 0 && rt.Now()-began >= s.pager.patience() {
 			return ErrStalled
 		}
 		if err := rt.Wait(s.ctx, r.done, stallLimit/4); !errors.Is(err, sched.ErrTimeout) {
