@@ -77,6 +77,9 @@ func (c *Client) send(ctx context.Context, n *node, call *call) (*http.Response,
 	if call.accept != "" {
 		req.Header.Set("Accept", call.accept)
 	}
+	if call.writes { // so a node that wakes does not store what another has answered, perhaps after a delete
+		req.Header.Set("X-Shardline-Awaited", "1")
+	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
 	"github.com/shardline/shardline/internal/api/arrowio"
 	"github.com/shardline/shardline/internal/model/chart"
@@ -90,5 +91,15 @@ func TestTheClientDeclinesHTTP2(t *testing.T) {
 	defer resp.Body.Close()
 	if resp.ProtoMajor != 1 {
 		t.Errorf("it spoke %s", resp.Proto)
+	}
+}
+
+func TestLinesWithoutATimeGetNanosecondsWhateverThePrecision(t *testing.T) {
+	now := time.Unix(7, 123)
+	if got, inNanos := stamped([]byte("m v=1 -5\r\n\nm v=2\n"), time.Second, now); !inNanos || string(got) != "m v=1 -5000000000\n\nm v=2 7000000123\n" {
+		t.Errorf("got %q and %t", got, inNanos)
+	}
+	if got, inNanos := stamped([]byte("m v=1 5"), time.Second, now); inNanos || string(got) != "m v=1 5" {
+		t.Errorf("got %q and %t", got, inNanos)
 	}
 }

@@ -4,9 +4,12 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -30,12 +33,16 @@ type WriteResult struct {
 // means that every point it does not count is durable. After any other error, writing the same lines again is
 // safe if they all have timestamps.
 //
-// Lines without a timestamp get this machine's time, once, so that a retry cannot store them twice.
+// Lines without a timestamp get this machine's time in nanoseconds, once, so that a retry cannot store them twice.
 func (c *Client) Write(ctx context.Context, lines []byte, opts WriteOptions) (WriteResult, error) {
 	unit := max(opts.Precision, time.Nanosecond)
 	precision, ok := precisionNames[unit]
 	if !ok {
 		return WriteResult{}, fmt.Errorf("precision %v is not 1ns, 1µs, 1ms or 1s", unit)
+	}
+	body, inNanos := stamped(lines, unit, time.Now())
+	if inNanos {
+		precision = precisionNames[time.Nanosecond]
 	}
 	query := url.Values{"precision": {precision}}
 	if opts.Database != "" {
@@ -43,7 +50,7 @@ func (c *Client) Write(ctx context.Context, lines []byte, opts WriteOptions) (Wr
 	}
 	return c.write(ctx, &call{
 		path: "/api/v2/write?" + query.Encode(), contentType: "text/plain; charset=utf-8",
-		body: stamped(lines, time.Now().UnixNano()/int64(unit)),
+		body: body,
 	})
 }
 
@@ -56,22 +63,41 @@ func (c *Client) write(ctx context.Context, call *call) (WriteResult, error) {
 	return WriteResult{Replays: int(headerInt(r.header, "Replays"))}, err
 }
 
-// stamped returns a copy of lines in which each point has a timestamp. An attempt that lost its race may
-// still be reading the copy after the write has returned.
-func stamped(lines []byte, now int64) []byte {
-	out := make([]byte, 0, len(lines))
-	for len(lines) > 0 {
-		n, _ := LineLength(lines)
-		line := lines[:n]
-		lines = lines[n:]
-		if !LacksTimestamp(line) {
-			out = append(out, line...)
-			continue
+// stamped returns a copy of lines in which each point has a timestamp. If it adds any, all are in nanoseconds. An attempt
+// that lost its race may still be reading the copy after the write has returned.
+func stamped(lines []byte, unit time.Duration, now time.Time) (out []byte, inNanos bool) {
+	for line := range eachLine(lines) {
+		if inNanos = LacksTimestamp(line); inNanos {
+			break
 		}
-		out = append(out, bytes.TrimRight(line, " \t\r\n")...)
-		out = append(strconv.AppendInt(append(out, ' '), now, 10), '\n')
 	}
-	return out
+	if !inNanos {
+		return slices.Clone(lines), false
+	}
+	out = make([]byte, 0, len(lines))
+	zeros := strings.TrimPrefix(strconv.FormatInt(int64(unit), 10), "1")
+	for line := range eachLine(lines) {
+		out = append(out, bytes.TrimRight(line, " \t\r\n")...)
+		if LacksTimestamp(line) {
+			out = strconv.AppendInt(append(out, ' '), now.UnixNano(), 10)
+		} else if len(bytes.TrimSpace(line)) > 0 {
+			out = append(out, zeros...)
+		}
+		out = append(out, '\n')
+	}
+	return out, true
+}
+
+func eachLine(lines []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for rest := lines; len(rest) > 0; {
+			n, _ := LineLength(rest)
+			if !yield(rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
 }
 
 // headerInt reads one of the X-Shardline headers, or 0.

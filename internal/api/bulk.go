@@ -74,7 +74,7 @@ func (s *server) writeBulk(w *response, r *http.Request) error {
 	in.req.Cost.Stream, in.req.Patient = true, true
 	groups := s.Groups()
 	l := &loader{
-		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true}, lease: &in.lease, database: database,
+		server: s, ctx: r.Context(), sender: write.Sender{Client: clientOf(r), Patient: true, Withdrawn: senderOf(r).Withdrawn}, lease: &in.lease, database: database,
 		waiting: make([]*load, groups), flying: make([]bool, groups), landed: make(chan *load),
 	}
 	err = l.read(in)

@@ -14,6 +14,7 @@ import (
 	"github.com/shardline/shardline/internal/format/batch"
 	"github.com/shardline/shardline/internal/gateway/write"
 	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/net/socket"
 )
 
 // writeLines takes line protocol. It parses the body as it arrives, but stores nothing until it has all of it,
@@ -107,7 +108,12 @@ func (s *server) shed(w *response, r *http.Request) error {
 }
 
 func senderOf(r *http.Request) write.Sender {
-	return write.Sender{Client: clientOf(r), Bytes: r.ContentLength}
+	from := write.Sender{Client: clientOf(r), Bytes: r.ContentLength}
+	// Others may send and leave, and mean their points to be stored.
+	if r.Header.Get("X-Shardline-Awaited") != "" {
+		from.Withdrawn = func() bool { return r.Context().Err() != nil || socket.PeerHasLeft(r.Context()) }
+	}
+	return from
 }
 
 // store writes the builder's points, adds what became of them to report, and returns how many are now stored.

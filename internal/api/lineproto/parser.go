@@ -57,9 +57,10 @@ type Parser struct {
 	report      *batch.Report
 	skipStrings bool
 
-	line     int  // the number of the line at hand
-	skipping bool // inside a line that was refused as too long
-	last     bool // no data follows the chunk at hand
+	line      int  // the number of the line at hand
+	continued bool // the line before ended in a backslash, among its labels
+	skipping  bool // inside a line that was refused as too long
+	last      bool // no data follows the chunk at hand
 
 	devices deviceCache
 	clock   clock
@@ -83,6 +84,7 @@ var (
 	errNeedMore     = errors.New("the line goes on in the next chunk")
 	errTooLong      = fmt.Errorf("the line is longer than %d bytes", MaxLineBytes)
 	errNoFields     = errors.New("the line has no fields")
+	errContinued    = errors.New("the line before ends in a backslash, which does not escape a line break, and this is its second half")
 	errField        = errors.New("a field is not of the form key=value")
 	errOpenString   = errors.New("a string has no closing quote")
 	errTimestamp    = errors.New("the timestamp is not an integer")
@@ -95,7 +97,7 @@ type badSeries struct{ error }
 // Reset starts a body whose points go to b, and whose refusals go to report.
 func (p *Parser) Reset(b *batch.Builder, report *batch.Report, opts Options) {
 	p.builder, p.report, p.skipStrings = b, report, opts.SkipStrings
-	p.line, p.skipping = 1, false
+	p.line, p.skipping, p.continued = 1, false, false
 	p.devices.reset(opts.Database)
 	p.request = requests.Add(1)
 	p.clock.reset(opts.Precision, opts.Now)
@@ -130,7 +132,7 @@ func (p *Parser) Parse(data []byte, last bool) int {
 			if len(prefix) < MaxLineBytes {
 				break
 			}
-			n, breaks, err, p.skipping = 0, 0, errTooLong, true
+			n, breaks, err, p.skipping, p.continued = 0, 0, errTooLong, true, false
 		}
 		if err != nil {
 			p.refuseLine(err)
@@ -161,6 +163,10 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	if !ok {
 		return 0, 0, errNeedMore
 	}
+	if p.continued {
+		p.continued = end > 0 && data[end-1] == '\\'
+		return next, 1, errContinued
+	}
 	at := skipBlanks(data[:end], 0)
 	if p.line == 1 && bytes.HasPrefix(data, []byte("\ufeff")) {
 		at = skipBlanks(data[:end], len("\ufeff"))
@@ -172,6 +178,7 @@ func (p *Parser) parseLine(data []byte) (next, breaks int, err error) {
 	n, again, mistake := p.devices.read(p.builder, data[at:end])
 	at = skipBlanks(data[:end], at+n)
 	if at == end {
+		p.continued = data[end-1] == '\\'
 		return next, 1, errNoFields
 	}
 	if mistake == nil && (again || end-at > shortFields) {

@@ -43,6 +43,8 @@ type Sender struct {
 	Patient bool
 	// Waited is how long it has queued already, for the memory of its body.
 	Waited time.Duration
+	// Withdrawn, if set, reports that it has had its answer from another node, and that its write must not be stored here.
+	Withdrawn func() bool
 
 	place *place // see Door.Enter
 }
@@ -166,6 +168,10 @@ func (d *Door) Write(ctx context.Context, from Sender, parts []batch.Part) ([]ba
 		return nil, refusal(err)
 	}
 	defer permit.Release()
+	// From here on a delete is noticed, as the write carries the cut that this node knows.
+	if from.Withdrawn != nil && from.Withdrawn() {
+		return nil, cluster.Errorf(cluster.Overloaded, "the sender has withdrawn this write")
+	}
 
 	// The cluster goes on with a write whose sender has left, so that must keep its place.
 	ctx, cancel := d.rt.WithTimeout(context.WithoutCancel(ctx), timeout+time.Duration(points)*timeoutPerPoint)

@@ -202,3 +202,17 @@ func TestOnlyWritesByWayOfHubsMayTakeTheirTicks(t *testing.T) {
 		})
 	}
 }
+
+func TestAWithdrawnWriteIsNotStored(t *testing.T) {
+	stored := 0
+	door := NewDoor(sched.Real, 2, prometheus.NewRegistry(), func(context.Context, []batch.Part) ([]batch.Outcome, error) {
+		stored++
+		return nil, nil
+	})
+	for _, withdrawn := range []bool{true, false} {
+		_, err := door.Write(t.Context(), Sender{Withdrawn: func() bool { return withdrawn }}, []batch.Part{{Points: 1}})
+		if (err != nil) != withdrawn || (stored == 0) != withdrawn {
+			t.Errorf("withdrawn is %t: %d were stored, with error %v", withdrawn, stored, err)
+		}
+	}
+}

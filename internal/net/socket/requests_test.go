@@ -142,3 +142,24 @@ func TestAClientThatOffersHTTP2GetsHTTP1(t *testing.T) {
 		t.Errorf("they spoke %s", resp.Proto)
 	}
 }
+
+func TestAHandlerSeesAtOnceThatItsPeerHasLeft(t *testing.T) {
+	ask, answers := make(chan struct{}), make(chan bool)
+	dial := serve(t, roomy, func(_ http.ResponseWriter, r *http.Request) {
+		for range ask { // the body stays unread, so net/http does not watch the connection
+			answers <- PeerHasLeft(r.Context())
+		}
+	}, time.Hour, false)
+	defer close(ask)
+	hasLeft := func() bool { ask <- struct{}{}; return <-answers }
+	c := dial("POST / HTTP/1.1\r\nHost: a\r\nContent-Length: 2\r\n\r\nab")
+	if hasLeft() {
+		t.Error("it has left while it waits")
+	}
+	_ = c.Close()
+	for began := time.Now(); !hasLeft(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > patience {
+			t.Fatal("it has not left after its close")
+		}
+	}
+}
