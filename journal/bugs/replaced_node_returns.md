@@ -27,5 +27,8 @@ A start with a new directory or address waits 2 s for a seed that hangs, and so 
 
 **What is left.** Processes of older releases have no runs, so two of them can still be twins until the version has risen. Two nodes of one group that are replaced at the same time are two lost disks, which the restart rule does not cover.
 
+**What failed.** In the first version of the fix, a replaced process of an older release was refused, but its hellos still sent the peers' calls to its address, so that `status` showed groups with no leader.
+A run with both releases found that. `TestAReplacedProcessDrawsNoCallsAway` covers it.
+
 **Options that lost.** A token for each directory, committed in the topology, does not tell a clone from its original, and makes a replacement wait for a control group that may be waiting for it.
 A commit at each start deadlocks a full restart. Ranking by start alone is safe, but lets the old machine's supervisor take the place back, again and again.

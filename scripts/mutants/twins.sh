@@ -13,3 +13,4 @@ mutant foreign-runs node/server/belongings.go 'b.runs.ClusterID != t.ClusterID' 
 mutant foreign-log node/server/belongings.go 'b.hasLog && b.damage == nil' 'false' ./internal/node/server -run WhichMember
 mutant topology-bad-sector replication/control/file.go 'errors.Is(err, syscall.EIO)' 'errors.Is(err, syscall.E2BIG)' ./internal/replication/control -run BadSector
 mutant twin-of-older-release node/server/place.go 'at != "" && m.saved' 'false && m.saved' ./internal/node/server -run OlderReleaseReplaced
+mutant twin-draws-calls node/server/lobby.go 'm != nil && m.runs.Elsewhere(n.ID, n.Addr)' 'm != nil && false' ./internal/node/server -run DrawsNoCalls

@@ -6,8 +6,6 @@ package roster
 import (
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 
 	"github.com/shardline/shardline/internal/model/cluster"
@@ -116,6 +114,14 @@ func (r *Roster) Highest(id cluster.NodeID) Run {
 	return Run{}
 }
 
+// Elsewhere reports whether a run of the member is connected, and has another address than addr.
+func (r *Roster) Elsewhere(id cluster.NodeID, addr string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m := r.members[id]
+	return m != nil && m.connected() && m.highest.Addr != addr
+}
+
 // Learn takes in runs of this cluster's members, and hangs up on those that they outrank.
 func (r *Roster) Learn(runs ...Run) {
 	r.mu.Lock()
@@ -175,6 +181,16 @@ func (r *Roster) Dismiss(id cluster.NodeID) {
 	}
 }
 
+// connected reports whether there is a connection with the highest run.
+func (m *member) connected() bool {
+	for t := range m.talks {
+		if !t.nameless {
+			return true
+		}
+	}
+	return false
+}
+
 func (m *member) hangUp() {
 	for t := range m.talks {
 		t.hangUp()
@@ -232,7 +248,7 @@ func (r *Roster) enter(id cluster.NodeID, in introduction, t *talk) error {
 		r.learn(run)
 	}
 	m := r.member(id)
-	named := slices.ContainsFunc(slices.Collect(maps.Keys(m.talks)), func(t *talk) bool { return !t.nameless })
+	named := m.connected()
 	switch {
 	case r.outranked == nil:
 		return errors.New("this process does not have its member's place")

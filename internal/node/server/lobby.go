@@ -153,8 +153,12 @@ func (l *lobby) hello(_ context.Context, h *hello) (*welcome, error) {
 	return w, nil
 }
 
-// noteAddress needs l.mu. A wrong address does no harm, as each request names the node that it is for.
+// noteAddress needs l.mu. A wrong address gives no wrong answer, as each request names the node that it is for.
+// But a replaced process of an older release runs on, and must not draw calls away from its successor.
 func (l *lobby) noteAddress(t *cluster.Topology, n cluster.Node) {
+	if m := l.member.Load(); m != nil && m.runs.Elsewhere(n.ID, n.Addr) {
+		return
+	}
 	if known := t.Node(n.ID); known.Addr == n.Addr || known.State == cluster.Removed {
 		delete(l.moved, n.ID)
 	} else {

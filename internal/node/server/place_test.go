@@ -78,6 +78,26 @@ func TestADirectoryThatAnOlderReleaseReplacedStaysOut(t *testing.T) {
 	}
 }
 
+func TestAReplacedProcessDrawsNoCallsAway(t *testing.T) {
+	a, heir := listening(t), listening(t)
+	if err := errors.Join(a.startAs(t, 1, topologyOf(cluster.Release4, a, heir)), heir.startAs(t, 2, topologyOf(cluster.Release4, a, heir))); err != nil {
+		t.Fatal(err)
+	}
+	leave, err := a.lobby.member.Load().runs.Admit(2, heir.lobby.member.Load().runs.Introduce(1), false, func() {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantUnheard := func(run roster.Run) {
+		_, _ = a.lobby.hello(t.Context(), &hello{Node: cluster.Node{ID: 2, Addr: "old:1"}, ClusterID: 7, Run: run})
+		if got := a.lobby.address(2); got != heir.self.Addr {
+			t.Errorf("after a hello from %+v, calls go to %s", run, got)
+		}
+	}
+	wantUnheard(roster.Run{}) // an older release
+	leave()
+	wantUnheard(roster.Run{Node: 2, Addr: "old:1"})
+}
+
 func TestWhichMemberADirectoryIs(t *testing.T) {
 	topology := &cluster.Topology{ClusterID: 7, Nodes: []cluster.Node{
 		{ID: 1, Name: "named", Addr: "h:1"},
