@@ -368,7 +368,7 @@ choose() {
     ;;
   slow-clock)
     tests=(./internal/storage/home)
-    set -- storage/home/expire.go 'before(now.latest))' 'before(now.earliest))'
+    set -- storage/home/clocks.go '> countBack(now.latest,' '> countBack(now.earliest,'
     ;;
   absent-version)
     tests=(./internal/sim/promises -run '^TestVersionRises')
