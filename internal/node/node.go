@@ -211,7 +211,7 @@ func Open(cfg Config) (*Node, error) {
 	router.OnOutage(n.Door.Outage)
 	router.ReportTroubles(func(g cluster.GroupID) []string { return append(n.troubles(g), n.historyTroubles(g)...) })
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit.",
+		Name: "shardline_replicas_differing", Help: "Replicas on this node whose state was not their leader's at the last audit, or whose history contradicts their group's.",
 	}, n.countDiffering)
 	n.Sides, err = sides.Open(sides.Config{
 		Runtime: cfg.Runtime, Net: cfg.Net, FS: cfg.FS, Dir: cfg.path(SideDir), Log: cfg.Log, Metrics: cfg.Metrics, Topology: n.Control.Topology,

@@ -94,7 +94,7 @@ func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
 					return fmt.Errorf("start a replica of %s: %w", consensus.GroupName(id), err)
 				}
 			}
-			n.Host.SetMembers(id, g.Replicas, g.Leaving)
+			n.Host.SetMembers(id, g.Replicas, notRemoved(t, g.Leaving))
 			replicas = append(replicas, id)
 		} else if started || slices.Contains(stored, id) {
 			if err := n.Host.Remove(id); err != nil {
@@ -112,10 +112,11 @@ func (n *Node) follow(ctx context.Context, t *cluster.Topology) error {
 }
 
 func (n *Node) startReplica(id cluster.GroupID, g cluster.Group) error {
+	peers := notRemoved(n.Control.Topology(), g.Members())
 	if id == cluster.ControlGroup {
-		return n.Host.Start(id, n.service.StateMachine(), g.Members())
+		return n.Host.Start(id, n.service.StateMachine(), peers)
 	}
-	return n.Host.Start(id, n.Home.AddReplica(id), g.Members())
+	return n.Host.Start(id, n.Home.AddReplica(id), peers)
 }
 
 // Stuck returns nil while all replicas and the log make progress, or else the reason.
@@ -136,7 +137,9 @@ func (n *Node) DiffersAt(group cluster.GroupID) uint64 {
 
 func (n *Node) countDiffering() (count float64) {
 	for _, group := range n.Control.Topology().GroupIDs() {
-		count += float64(min(n.DiffersAt(group), 1))
+		if n.DiffersAt(group) > 0 || n.Host.Status(group).Diverged != "" {
+			count++
+		}
 	}
 	return count
 }

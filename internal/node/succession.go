@@ -156,7 +156,13 @@ func (n *Node) revive(ctx context.Context, r *revival) (*rpc.Empty, error) {
 		succession.MinIndex = r.Cut[group]
 		err = n.Host.Override(ctx, group, succession)
 	}
-	g := n.Control.Topology().Group(group)
-	n.Host.SetMembers(group, g.Replicas, g.Leaving)
+	t := n.Control.Topology()
+	n.Host.SetMembers(group, t.Group(group).Replicas, notRemoved(t, t.Group(group).Leaving))
 	return &rpc.Empty{}, err
+}
+
+// notRemoved leaves out the nodes that an override has given up. A layout lists them as leaving for a while, but no
+// replica may wait for them.
+func notRemoved(t *cluster.Topology, nodes []cluster.NodeID) []cluster.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(id cluster.NodeID) bool { return t.Node(id).State == cluster.Removed })
 }

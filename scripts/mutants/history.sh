@@ -20,3 +20,5 @@ mutant diverged-leader node/history.go 'return s.Leading && s.Applied < index' '
 mutant behind-cut-leads storage/home/service.go 'int(group) < len(cut) &&' 'false &&' $whole -run BehindTheCut
 mutant unshown-old-index gateway/write/shown.go 'at.Index < p.Header.Sent ||' '' ./internal/gateway/write -run CutCannotShow
 mutant unshown-overridden gateway/write/shown.go '&& cluster.Leapt(at.Index, cut[at.Group])' '&& false' ./internal/gateway/write -run CutCannotShow
+mutant heir-awaits-removed node/succession.go 'return t.Node(id).State == cluster.Removed })' 'return false })' $whole -run HeirRestarts
+mutant lone-topology replication/control/client.go 'len(t.Nodes) >= len(old.Nodes) ||' 'true ||' $whole -run TopologyThatALoneNodeMade

@@ -187,8 +187,8 @@ func (r *replica) noteCaller(node cluster.NodeID) {
 func (r *replica) hearReport(from cluster.NodeID, rep report) {
 	switch {
 	case r.inquiry == nil:
-	case rep.Last.Index > 0 && r.store.report().outgrown(r.host.self, rep.Members):
-		r.disown(from)
+	case rep.Last.Index > 0 && r.store.report().outgrown(r.host.self, rep.Members) && !superseded(r.store.last(), rep.Commit.Term):
+		r.disown(from) // after an override there is no need, as the heir's checkpoint replaces any history
 	default:
 		r.inquiry.hear(from, rep)
 		r.conclude()

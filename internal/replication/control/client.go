@@ -97,11 +97,17 @@ func (c *Client) Watch() (*cluster.Topology, <-chan struct{}) {
 func (c *Client) Learn(t *cluster.Topology) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if old := c.Topology(); t.ClusterID == old.ClusterID && t.Version > old.Version {
+	if old := c.Topology(); t.ClusterID == old.ClusterID && follows(t, old) {
 		c.topology.Store(t)
 		close(c.changed)
 		c.changed = make(chan struct{})
 	}
+}
+
+// follows reports whether t comes after old. Only an override can forget a member, so any other topology that lacks one
+// was made by a node that ran alone on an old disk.
+func follows(t, old *cluster.Topology) bool {
+	return t.Version > old.Version && (len(t.Nodes) >= len(old.Nodes) || t.Version >= old.Version+versionLeap/2)
 }
 
 // ReadCut returns a cut at least as new as any that was committed before the call. Do not change it.

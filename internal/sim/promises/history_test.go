@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/knownbug"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/node"
@@ -180,4 +181,59 @@ func TestLoneNodeRestartsWithoutAJoinerThatNeverCame(t *testing.T) {
 			r.requireService()
 		})
 	})
+}
+
+// The two are a majority of every membership that their disks know.
+func TestOldCopiesOfTwoRemovedNodesStartTogether(t *testing.T) {
+	sim.Seeds(t, 6, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			op, ghosts := operator{rig: r}, slices.Clone(r.Machines[:2])
+			r.writeFor(time.Second)
+			copies := []*sim.Disk{ghosts[0].Disk.Copy(), ghosts[1].Disk.Copy()}
+			for range ghosts {
+				op.joining = true
+				r.Await(recoveryLimit, op.finish)
+			}
+			for _, m := range ghosts {
+				for _, action := range []admin.NodeAction{admin.Drain, admin.Remove} {
+					r.Await(recoveryLimit, func() error {
+						return r.on(r.Machines[2], requestLimit, func(ctx context.Context, n *node.Node) error {
+							return n.ChangeNode(ctx, admin.NodeChange{Name: member(m.ID).Name, Action: action})
+						})
+					})
+				}
+				m.Kill() // before it exits, and is retired
+				r.Sleep(time.Second)
+			}
+			r.Must(r.write(r.Machines[2], r.newPoints()))
+			if seed%2 == 0 {
+				r.Machines[2].Isolate()
+			}
+			for i, m := range ghosts {
+				putBack(m, copies[i])
+			}
+			r.useOnly(r.Machines...)
+			r.Sleep(5 * time.Second)
+			r.Network.Heal()
+			r.requireRecovery()
+		})
+	})
+}
+
+// A node that took it for newer would find itself in no group, and delete its replicas.
+func TestTopologyThatALoneNodeMadeIsNotLearned(t *testing.T) {
+	result := simulate(1, []int{1}, func(r *rig) {
+		alone := r.topology().Next()
+		r.outgrow(false)
+		alone.Version = r.topology().Version + 10
+		r.Must(r.on(r.Machines[1], time.Second, func(_ context.Context, n *node.Node) error {
+			if n.Control.Learn(alone); n.Control.Topology() == alone {
+				return errors.New("a node has adopted a topology that lacks it")
+			}
+			return nil
+		}))
+	})
+	if result.Err != nil {
+		t.Fatal(result.Err)
+	}
 }

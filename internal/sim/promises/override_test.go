@@ -280,3 +280,58 @@ func TestOverrideNeverKeepsAnOldCut(t *testing.T) {
 		})
 	})
 }
+
+// Operators name one node again and again, through any other, and so succeed whenever a fault keeps it from answering.
+func TestOverridesUnderFaults(t *testing.T) {
+	totals := sim.Seeds(t, 10, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3, 3, 4, 5}, func(r *rig) {
+			lost := r.Any()
+			others := slices.DeleteFunc(slices.Clone(r.Machines), func(m *sim.Machine) bool { return m == lost })
+			other := func() *sim.Machine { return others[r.World.Rand.IntN(len(others))] }
+			r.every(100*time.Millisecond, func() { _ = r.write(other(), r.newPoints()) })
+			r.every(300*time.Millisecond, func() { _ = r.read(other(), other(), 0) })
+			for range 3 {
+				r.every(2*time.Second, func() {
+					groups, _ := r.override(other(), lost)
+					r.Counts["groups overridden"] += len(groups)
+				})
+			}
+			r.every(10*time.Second, func() { // the case that an override is for
+				r.Sleep(r.World.Between(0, 5*time.Second))
+				lost.Isolate()
+				if m := other(); m.Process != nil {
+					putBack(m, m.Disk)
+				}
+			})
+			r.Torment(sim.Plan{For: 25 * time.Second, Moments: []string{"node.Supersede", "node.Crown", "node.Committed", ".checkpoint", "topology"}})
+			r.stopClients()
+			r.Network.Heal()
+			lost.Retire()
+			r.Await(recoveryLimit, func() error {
+				_, err := r.override(other(), lost)
+				return err
+			})
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+	if totals["seeds"] >= 10 && totals["groups overridden"] == 0 {
+		t.Error("no override restarts a group")
+	}
+}
+
+// The heirs are still sole voters, and their layouts list the lost nodes as leaving.
+func TestHeirRestartsJustAfterAnOverride(t *testing.T) {
+	sim.Seeds(t, 5, func(seed uint64) sim.Result {
+		return simulate(seed, []int{3}, func(r *rig) {
+			r.writeFor(time.Second)
+			r.Sleep(5 * time.Second)
+			r.overrideTwoLost()
+			r.Sleep(20 * time.Millisecond)
+			heir := r.Any()
+			putBack(heir, heir.Disk)
+			r.Await(recoveryLimit, r.settled)
+			r.requireService()
+		})
+	})
+}
