@@ -88,7 +88,7 @@ func (n *Node) finishOverride(ctx context.Context, cut cluster.Cut) string {
 	return fmt.Sprintf("; %d groups that an unfinished override had stopped were restarted", len(restarted))
 }
 
-// override returns the groups that it set out to restart. With resume, those are only the ones that another has stopped.
+// override returns the groups that it set out to restart. With resume, it does nothing unless another was interrupted.
 func (n *Node) override(ctx context.Context, lost []cluster.NodeID, cut cluster.Cut, resume bool) ([]cluster.GroupID, error) {
 	t := n.Control.Topology()
 	p := &overridePlan{
@@ -101,18 +101,18 @@ func (n *Node) override(ctx context.Context, lost []cluster.NodeID, cut cluster.
 		groups = n.survey(ctx, t, false)
 	}
 	for _, g := range groups {
-		if err := n.plan(ctx, p, g, resume); err != nil {
+		if err := n.plan(ctx, p, g); err != nil {
 			return nil, err
 		}
 	}
-	if err := ctx.Err(); err != nil || resume && len(p.restarts) == 0 {
+	if err := ctx.Err(); err != nil || resume && !p.interrupted {
 		return nil, err
 	}
 	ctx, cancel := n.cfg.Runtime.WithTimeout(context.WithoutCancel(ctx), overrideLimit)
 	defer cancel()
 	err := n.restartGroups(ctx, p)
 	if errors.Is(err, errJustBorn) {
-		more, err := n.override(ctx, lost, p.cut, resume)
+		more, err := n.override(ctx, lost, p.cut, false)
 		return append(p.restarts, more...), err
 	}
 	if err == nil && p.noHeirs != nil {
@@ -134,10 +134,12 @@ type overridePlan struct {
 	unborn    []cluster.GroupID
 	heirless  []cluster.GroupID
 	noHeirs   error // names those
+
+	interrupted bool // an earlier override has left a group with no membership
 }
 
 // plan decides what becomes of a group. It changes nothing.
-func (n *Node) plan(ctx context.Context, p *overridePlan, g groupSurvey, resume bool) error {
+func (n *Node) plan(ctx context.Context, p *overridePlan, g groupSurvey) error {
 	t := p.topology
 	if isUnborn(t, g) {
 		p.unborn = append(p.unborn, g.id)
@@ -157,8 +159,9 @@ func (n *Node) plan(ctx context.Context, p *overridePlan, g groupSurvey, resume 
 		}
 		survivors[id] = reply.Standing
 	}
+	p.interrupted = p.interrupted || survivors.Interrupted()
 	switch {
-	case resume && !survivors.Interrupted(), survivors.CanElect(len(survivors) == len(g.members)):
+	case survivors.CanElect(len(survivors) == len(g.members)):
 	case survivors.Heir() != 0:
 		p.restarts, p.survivors[g.id] = append(p.restarts, g.id), survivors
 	case g.id == cluster.ControlGroup:

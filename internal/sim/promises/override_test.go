@@ -172,7 +172,7 @@ func TestLostMajorityWakesInAnOverride(t *testing.T) {
 
 // The node that runs the override dies in the middle of it. The lost node may then come back after all.
 func TestInterruptedOverrideIsFinished(t *testing.T) {
-	sim.Seeds(t, 16, func(seed uint64) sim.Result {
+	sim.Seeds(t, 20, func(seed uint64) sim.Result {
 		return simulate(seed, []int{3}, func(r *rig) {
 			lost, survivors := r.stall()
 			wait := r.aside(func() { _, _ = r.override(survivors[0], lost) })
