@@ -25,5 +25,6 @@ The check for shadows read the text as typed. `--resume` put every rule in force
 `TestResumedRulesKeepTheirOrder` have the examples. They test new code, so we saw them fail through the mutants in `scripts/mutants/deletes.sh`. All the scripts pass.
 
 **Cost.** A preview scans the series once for each time to which some may fall. While a node of an older release leads a group that has points so old, the count is refused, and the change needs `--yes`.
+While a node runs 0.3.0, a count also has the points that only its leads would expire. Two of 150 seeds met that, before the test waited for all nodes to report their release.
 
 **Rejected.** Counting each pair of an old and a new rule with `Only` and `Except` would work on older leaders. But it is a second reading again, and they match patterns wrongly.

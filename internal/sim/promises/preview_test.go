@@ -77,6 +77,12 @@ func TestAPreviewCountsWhatAChangeDeletes(t *testing.T) {
 		return simulateShape(seed, func(*sim.World) shape { return shape{nodes: 3, groups: 2, windows: 1, release: release} }, func(r *rig) {
 			r.hold(true)
 			r.roll(r.Machines, cluster.NewestVersion)
+			r.Await(recoveryLimit, func() error { // until then a count allows for older leaders, and may be too high
+				if r.topology().Common() < cluster.NewestVersion {
+					return errors.New("a node's release is not yet known")
+				}
+				return nil
+			})
 			for step := range 24 {
 				r.writeAged()
 				before, rand := r.countVia(r.Machines[0]), r.World.Rand
