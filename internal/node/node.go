@@ -114,11 +114,11 @@ type Node struct {
 	changing   sched.Semaphore // held while replicas are started, removed or overridden
 	overseeing sched.Semaphore // held while this node runs an override
 	outlook    outlook
+	standing   standing
 
 	mu       locks.Mutex[Node]
 	replicas []cluster.GroupID // those that are started
 	followed uint64            // the version of the topology that replicas follows
-	ready    bool
 }
 
 // homeGroups is this node's replicas, and the way to all groups' leaders.
@@ -303,7 +303,7 @@ func (n *Node) Run(ctx context.Context) error {
 	parts := []func(context.Context) error{
 		n.Host.Run, n.followTopology, endless(n.Control.Run), endless(n.service.Run), endless(n.Store.Run), endless(n.Home.Run),
 		endless(n.Repair.Run), endless(n.Repair.Balance), endless(n.Space.Run), endless(n.Sides.Run), endless(n.Query.Run),
-		endless(n.checkTopologies), endless(n.checkCuts),
+		endless(n.checkTopologies), endless(n.checkCuts), endless(n.watchStanding),
 	}
 	return sched.Each(n.cfg.Runtime, len(parts), len(parts), func(i int) error {
 		err := parts[i](running)

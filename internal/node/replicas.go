@@ -152,6 +152,12 @@ func (n *Node) troubles(group cluster.GroupID) (troubles []string) {
 	if index := n.DiffersAt(group); index > 0 {
 		troubles = append(troubles, fmt.Sprintf("has a replica of %s that differed from its leader at entry %d", consensus.GroupName(group), index))
 	}
+	if n.wasAway() || n.lags(group) {
+		troubles = append(troubles, "has fallen behind, and is catching up")
+	}
+	if n.Store.Unchecked() > 0 {
+		troubles = append(troubles, "is checking its slices")
+	}
 	return troubles
 }
 
@@ -186,32 +192,5 @@ func (n *Node) CaughtUp() error {
 			return fmt.Errorf("the replica of %s is catching up", consensus.GroupName(id))
 		}
 	}
-	return nil
-}
-
-// Ready returns nil once the node has caught up, and checked and restored its slices, or else the reason. It then stays
-// ready while it is healthy and knows of no damaged file: a replica that it gains later is not yet counted on.
-func (n *Node) Ready() error {
-	n.mu.Lock()
-	ready := n.ready
-	n.mu.Unlock()
-	if err := n.Stuck(); err != nil {
-		return err
-	}
-	if left := n.Store.Unchecked(); left > 0 {
-		return fmt.Errorf("%d slices have yet to be checked", left)
-	}
-	if !n.Repair.Restored() {
-		return errors.New("the slices are being restored")
-	}
-	if ready {
-		return n.Health()
-	}
-	if err := n.CaughtUp(); err != nil {
-		return err
-	}
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.ready = true
 	return nil
 }

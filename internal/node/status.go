@@ -140,7 +140,7 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		for _, trouble := range v.Troubles {
 			addOnce(ns.Name + " " + trouble)
 		}
-		if v.CaughtUp {
+		if v.CaughtUp && slices.Contains(v.Voters, g.members[m]) { // no write waits for a learner
 			gs.Running++
 		}
 		if g.leader >= 0 && v.Running {
@@ -148,8 +148,8 @@ func reportGroup(s *admin.Status, t *cluster.Topology, g groupSurvey) admin.Grou
 		}
 	}
 	s.Moving += int64(len(layout.Leaving))
-	if gs.Running < len(layout.Replicas) {
-		problem("has %d of %d replicas", gs.Running, len(layout.Replicas))
+	if want := max(len(layout.Replicas), wantedReplicas(t)); gs.Running < want {
+		problem("has %d of %d replicas", gs.Running, want)
 	}
 	if g.leader < 0 {
 		problem("has no leader")

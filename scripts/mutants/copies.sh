@@ -9,3 +9,19 @@ mutant copy-shortage storage/holder/check.go 'durable.Scarce(err)' 'durable.NoSp
 mutant removal-remembered storage/repair/removals.go '!ok ||' '!ok || true ||' ./internal/sim/promises -run RemovalEndsOnSlow
 mutant ready-unchecked node/replicas.go 'left > 0' 'left < 0' ./internal/sim/promises -run NotReadyOverDamaged
 mutant ready-unheeded storage/repair/audit.go 'a.cfg.Store.Findings() == a.heeded.Load() && ' '' ./internal/sim/promises -run NotReadyOverDamaged
+mutant copy-gone storage/holder/present.go '!onDisk ||' '!onDisk && false ||' ./internal/storage/holder -run ThatIsGone
+mutant damage-comes-alone storage/holder/check.go 'damaged && wasTrusted' 'damaged && wasTrusted && false' ./internal/storage/holder -run OneDamagedCopy
+mutant ready-unsynced storage/holder/check.go 'if sync {' 'if false {' ./internal/sim/promises -run HasSyncedItsSlices
+mutant ready-away node/ready.go 'if n.wasAway() {' 'if false {' ./internal/sim/promises -run ThatWasAway
+mutant ready-away-slices node/ready.go 'n.Repair.Resume()' '' ./internal/sim/promises -run ThatWasAway
+mutant ready-behind node/ready.go 'n.lags); i >= 0' 'n.lags); i >= 0 && false' ./internal/sim/promises -run ThatFallsBehind
+mutant ready-no-voter node/ready.go 'len(voters) < want &&' 'len(voters) < want-9 &&' ./internal/sim/promises -run GreenMeans
+mutant green-few node/status.go 'max(len(layout.Replicas), wantedReplicas(t))' 'len(layout.Replicas)' ./internal/sim/promises -run GreenMeans
+mutant green-learner node/status.go ' && slices.Contains(v.Voters, g.members[m])' '' ./internal/sim/promises -run GreenMeans
+mutant full-keeps-surplus storage/repair/audit.go 'errors.Join(restoreErr, a.dropSurplus(ctx, group, inventory))' 'restoreErr' ./internal/sim/promises -run FullNodeDrops
+mutant full-holds-up storage/repair/move.go 'failure = err' 'return err' ./internal/sim/promises -run FullNodeHoldsUp
+mutant log-split-mark replication/raftlog/open.go 'block+chunkHeaderBytes' 'block' ./internal/replication/raftlog -run AcrossTwoBlocks
+mutant log-witness replication/raftlog/log.go 'l.testify(updates)' '' ./internal/replication/raftlog -run NoticesALostEnd
+mutant log-bad-sector replication/raftlog/files.go 'if durable.Unreadable(err) {' 'if false {' ./internal/replication/raftlog -run BadSector
+mutant log-whole-disk replication/raftlog/checkpoint.go 'if readable {' 'if readable || true {' ./internal/replication/raftlog -run BadSector
+mutant log-unsynced replication/raftlog/open.go 'file.Sync(), file.Close()' 'file.Close()' ./internal/replication/raftlog -run ThatWasCopied

@@ -6,18 +6,22 @@ import "github.com/shardline/shardline/internal/model/cluster"
 type Layout struct {
 	*cluster.Topology
 	Holders *Holders
-	Members int // the nodes that are meant to hold data, whether or not they are up
+	Members int
 }
 
 // NewLayout works out the layout of a topology.
 func NewLayout(t *cluster.Topology) *Layout {
-	l := &Layout{Topology: t, Holders: NewHolders(t)}
+	return &Layout{Topology: t, Holders: NewHolders(t), Members: Members(t)}
+}
+
+// Members counts the nodes that are meant to hold data, whether or not they are up.
+func Members(t *cluster.Topology) (count int) {
 	for _, node := range t.Nodes {
 		if node.State == cluster.Active || node.State == cluster.Dead {
-			l.Members++
+			count++
 		}
 	}
-	return l
+	return count
 }
 
 // DurableCopies is how many copies a file needs to outlast the loss of any one node.

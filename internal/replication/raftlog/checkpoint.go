@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/tinylib/msgp/msgp"
 
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/model/cluster"
 )
 
@@ -83,7 +84,7 @@ func (l *Log) readCheckpoint(path string) (header checkpointHeader, data []byte,
 	if errors.Is(err, fs.ErrNotExist) {
 		return header, nil, damaged(path, "the file is missing")
 	} else if err != nil {
-		return header, nil, fmt.Errorf("read a checkpoint: %w", err)
+		return header, nil, readError(path, err)
 	}
 	// Check the header before decoding it: a damaged length could ask for any amount of memory.
 	rest, err := msgp.Skip(all)
@@ -107,28 +108,42 @@ func (l *Log) RemoveCheckpoint(group cluster.GroupID, index uint64) {
 	_ = l.cfg.FS.Remove(l.checkpointPath(group, index))
 }
 
-func (l *Log) removeLeftovers(names []string) error {
+// removeLeftovers leaves what cannot be removed, as a damaged file may not be. Nothing reads it.
+func (l *Log) removeLeftovers(names []string) {
 	for _, name := range names {
 		group, index, isCheckpoint := parseCheckpointName(name)
 		state := l.states[group]
 		unused := isCheckpoint && (state == nil || state.Checkpoint.Position.Index != index)
 		if unused || strings.HasSuffix(name, tempSuffix) {
-			if err := l.cfg.FS.Remove(l.cfg.FS.PathJoin(l.cfg.Dir, name)); err != nil {
-				return fmt.Errorf("clean the log's directory: %w", err)
-			}
+			_ = l.cfg.FS.Remove(l.cfg.FS.PathJoin(l.cfg.Dir, name))
 		}
 	}
-	return nil
 }
 
-// addCheckpointMembers completes what a damaged log says about membership.
-func (l *Log) addCheckpointMembers(names []string, groups Groups) {
+// addCheckpointMembers completes what a damaged log says about membership. It fails, and not with ErrDamaged, if a
+// checkpoint may yet be read, or if none can. The second is a disk that fails as a whole, which may pass; and the node
+// could not tell whether it has the only copy.
+func (l *Log) addCheckpointMembers(names []string, groups Groups) error {
+	readable, failure := false, error(nil)
 	for _, name := range names {
-		if group, index, ok := parseCheckpointName(name); ok {
-			header, _, err := l.readCheckpoint(l.checkpointPath(group, index))
-			if members := header.Checkpoint.Members; err == nil && (groups[group] == nil || groups[group].State.Members.Index < members.Index) {
-				groups[group] = &Group{State: State{Members: members}}
-			}
+		group, index, ok := parseCheckpointName(name)
+		if !ok {
+			continue
+		}
+		header, _, err := l.readCheckpoint(l.checkpointPath(group, index))
+		if durable.Scarce(err) {
+			return err
+		} else if durable.Unreadable(err) {
+			failure = fmt.Errorf("the log in %s cannot be read, nor can any checkpoint, such as %s", l.cfg.Dir, name)
+			continue
+		}
+		readable = true
+		if members := header.Checkpoint.Members; err == nil && (groups[group] == nil || groups[group].State.Members.Index < members.Index) {
+			groups[group] = &Group{State: State{Members: members}}
 		}
 	}
+	if readable {
+		return nil
+	}
+	return failure
 }

@@ -45,6 +45,14 @@ func damaged(path, format string, args ...any) error {
 	return fmt.Errorf("%w: %s: %s", ErrDamaged, path, fmt.Sprintf(format, args...))
 }
 
+// readError tells a bad sector, which is damage, from a failure that says nothing about the file.
+func readError(path string, err error) error {
+	if durable.Unreadable(err) {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, path, err)
+	}
+	return fmt.Errorf("read %s: %w", path, err)
+}
+
 // SetAside moves a damaged log and its checkpoints out of the way, in place of any that was set aside before.
 func SetAside(cfg Config) (string, error) {
 	aside := cfg.Dir + damagedSuffix

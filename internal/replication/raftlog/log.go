@@ -24,9 +24,10 @@ import (
 var ErrDamaged = errors.New("stored data is damaged")
 
 const (
-	segmentMagic  = "shardline log"
-	formatVersion = 1
-	blockBytes    = 32 << 10 // of the record framing
+	segmentMagic     = "shardline log"
+	formatVersion    = 1
+	blockBytes       = 32 << 10 // of the record framing
+	chunkHeaderBytes = 7        // each block begins with one
 )
 
 // The first byte of a record is its kind.
@@ -77,6 +78,7 @@ type Log struct {
 	valid       int64  // bytes of the last segment, up to the end of its last batch
 
 	file    vfs.File
+	witness vfs.File // nil until it is needed
 	buffer  *bufio.Writer
 	records *record.Writer
 	salt    uint64
@@ -107,6 +109,7 @@ func (l *Log) Write(updates []Update) error {
 	if err := l.commit(); err != nil {
 		return fmt.Errorf("write %s: %w", l.segmentPath(l.last), err)
 	}
+	l.testify(updates)
 	return nil
 }
 
@@ -202,6 +205,10 @@ func (l *Log) Trim(before uint64) error {
 
 // Close releases the open segment.
 func (l *Log) Close() error {
+	if l.witness != nil {
+		_ = l.witness.Close()
+		l.witness = nil
+	}
 	file := l.file
 	l.file = nil
 	if file == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
@@ -44,7 +45,9 @@ func Open(cfg Config) (*Log, Groups, error) {
 	slices.Sort(names)
 	groups := Groups{}
 	if err := l.replay(names, groups); err != nil {
-		l.addCheckpointMembers(names, groups)
+		if unreadable := l.addCheckpointMembers(names, groups); unreadable != nil && errors.Is(err, ErrDamaged) {
+			return nil, nil, unreadable
+		}
 		return nil, groups, err
 	}
 	for id, g := range groups {
@@ -53,7 +56,8 @@ func Open(cfg Config) (*Log, Groups, error) {
 	// Deleting comes before writing, as the disk may be full; but only a durable name justifies it.
 	err = durable.SyncDir(cfg.FS, cfg.Dir)
 	if err == nil {
-		err = l.removeLeftovers(names)
+		l.removeLeftovers(names)
+		err = l.syncFound(names)
 	}
 	if err == nil {
 		err = l.startSegment()
@@ -75,7 +79,7 @@ func (l *Log) replay(names []string, groups Groups) error {
 		s := &segment{number: number, path: l.segmentPath(number)}
 		s.data, err = readFile(l.cfg.FS, s.path)
 		if err != nil {
-			return fmt.Errorf("read the log: %w", err)
+			return readError(s.path, err)
 		}
 		if err := s.replay(groups); err != nil {
 			return err
@@ -92,10 +96,34 @@ func (l *Log) replay(names []string, groups Groups) error {
 			return damaged(l.cfg.Dir, "group %d: %v", id, err)
 		}
 	}
-	if last == nil {
-		return nil
+	if err := l.hearWitness(); err != nil || last == nil {
+		return err
 	}
 	return l.resync(last)
+}
+
+// syncFound makes durable what is in use of the files, and the way to them. They may have been copied here just now.
+func (l *Log) syncFound(names []string) error {
+	for _, name := range names {
+		if _, _, isCheckpoint := parseCheckpointName(name); !isCheckpoint && !strings.HasSuffix(name, ".log") {
+			continue
+		}
+		file, err := l.cfg.FS.Open(l.cfg.FS.PathJoin(l.cfg.Dir, name))
+		if errors.Is(err, fs.ErrNotExist) || durable.Unreadable(err) {
+			continue // a leftover, or a checkpoint whose reader will find the damage
+		}
+		if err == nil {
+			err = errors.Join(file.Sync(), file.Close())
+		}
+		if err != nil {
+			return fmt.Errorf("sync the log: %w", err)
+		}
+	}
+	for dir := l.cfg.Dir; l.cfg.FS.PathDir(dir) != dir; {
+		dir = l.cfg.FS.PathDir(dir)
+		_ = durable.SyncDir(l.cfg.FS, dir) // those above the node's own may be closed to it
+	}
+	return nil
 }
 
 // resync writes the last batch again and syncs it. After a crash or a failed fsync it may be readable,
@@ -163,11 +191,20 @@ func (s *segment) replay(groups Groups) error {
 	if s.valid == 0 || s.header.Magic != segmentMagic {
 		return damaged(s.path, "its header cannot be read")
 	}
-	rest := s.data[min(s.valid+markSpan, int64(len(s.data))):]
-	if bytes.Contains(rest, binary.LittleEndian.AppendUint64(nil, s.header.Salt)) {
+	if bytes.Contains(s.unframed(s.valid+markSpan), binary.LittleEndian.AppendUint64(nil, s.header.Salt)) {
 		return damaged(s.path, "the batch at byte %d was synced, but cannot be read", s.valid)
 	}
 	return nil
+}
+
+// unframed returns the bytes from an offset on, without the headers that part a record at the edge of a block.
+func (s *segment) unframed(from int64) (rest []byte) {
+	size := int64(len(s.data))
+	for block := from - from%blockBytes; block < size; block += blockBytes {
+		end := min(block+blockBytes, size)
+		rest = append(rest, s.data[min(max(from, block+chunkHeaderBytes), end):end]...)
+	}
+	return rest
 }
 
 func (s *segment) decode(rec []byte, block uint32) (u Update, err error) {

@@ -3,7 +3,6 @@ package raftlog
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"math"
@@ -31,7 +30,7 @@ func (l *Log) Load(group cluster.GroupID, entries []Entry) error {
 			return damaged(l.segmentPath(e.Segment), "entry %d of group %d, in block %d: %v", e.Index, group, e.block, err)
 		}
 		if err != nil {
-			return fmt.Errorf("read the log: %w", err)
+			return readError(l.segmentPath(e.Segment), err)
 		}
 	}
 	return nil

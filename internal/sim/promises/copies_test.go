@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/shardline/shardline/internal/api/admin"
 	"github.com/shardline/shardline/internal/base/durable"
+	"github.com/shardline/shardline/internal/replication/placement"
 	"github.com/shardline/shardline/internal/sim"
 )
 
@@ -120,6 +122,53 @@ func TestAStrangersSliceIsReplaced(t *testing.T) {
 			r.awaitReadyClosely(m)
 			if has := slicesOn(m); !slices.Contains(has, path) || slices.Contains(has, stranger) {
 				r.Must(fmt.Errorf("node %d is ready with %s in place of %s", m.ID, stranger, path))
+			}
+		})
+	})
+}
+
+// A node lacks a file, and has no room for it until it drops a copy that belongs elsewhere.
+func TestAFullNodeDropsItsSurplus(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			surplus, _, m := r.oneSlice()
+			m.Kill()
+			fs, lacked := m.Disk.Mount(r.World.Main()), slicesOn(m)[0]
+			r.Must(fs.Remove(lacked))
+			r.Must(durable.WriteFile(fs, surplus, make([]byte, 4<<20)))
+			m.Disk.Capacity = m.Disk.Used() + 15<<20 // just under the least reserve
+			m.Start()
+			r.Await(recoveryLimit, r.ready)
+			if has := slicesOn(m); !slices.Contains(has, lacked) || slices.Contains(has, surplus) {
+				r.Must(fmt.Errorf("node %d has %v", m.ID, has))
+			}
+		})
+	})
+}
+
+// A drained holder's files belong on nodes of which one is full. The others get their copies all the same.
+func TestAFullNodeHoldsUpOnlyItsOwnCopies(t *testing.T) {
+	sim.Seeds(t, 3, func(seed uint64) sim.Result {
+		return simulateSealed(seed, func(r *rig) {
+			_, holders, full := r.oneSlice()
+			full.Disk.Capacity = full.Disk.Used() + 15<<20
+			for _, m := range holders[:2] {
+				r.Must(r.changeNode(m, admin.Drain))
+			}
+			r.Sleep(time.Minute)
+			layout, has := placement.NewLayout(r.topology()), r.sliceHolders()
+			leader := r.Machines[r.nodes[holders[2].Process].Control.Router().Leader(0)-1]
+			list, _ := r.nodes[leader.Process].Home.LocalFiles(0, math.MaxUint64)
+			for _, f := range list.Files {
+				path := fmt.Sprintf("/data/slices/%v-%x.slice", f.Ref.ID, f.Ref.Checksum)
+				for _, id := range layout.Holders.Of(0, f.Window) {
+					if id != full.ID && !slices.Contains(has[path], r.Machines[id-1]) {
+						r.Must(fmt.Errorf("node %d lacks %s", id, path))
+					}
+				}
+			}
+			if len(list.Files) == 0 {
+				r.World.Failf("node %d has no manifest", leader.ID)
 			}
 		})
 	})

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,7 +36,7 @@ const (
 	inScrub
 )
 
-// Unchecked counts the copies that were found at the start, and have yet to be read.
+// Unchecked counts the copies that have yet to be read since the start, or since another was found damaged.
 func (s *Store) Unchecked() int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -79,6 +81,20 @@ func (s *Store) checkNext(ctx context.Context) {
 	defer s.mu.Unlock()
 	close(c.queued)
 	c.queued = nil
+	if !c.checked && s.copies[c.id] == c { // it has come under doubt just now
+		s.enqueue(c)
+	}
+}
+
+// doubtAll has every sound copy checked anew. Damage seldom comes alone. It needs s.mu.
+func (s *Store) doubtAll() {
+	for _, c := range slices.SortedFunc(maps.Values(s.copies), compareCopies) {
+		if c.checked && !c.damaged {
+			c.checked = false
+			s.unchecked++
+			s.enqueue(c)
+		}
+	}
 }
 
 // vouches reports whether a sound copy of the file is here, and durable. It checks one that has not been since the start.
@@ -142,6 +158,7 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 	case c.damaged && !damaged:
 		s.cfg.Log.Info("slice file can be read again", "path", s.path(c))
 	}
+	wasTrusted := c.checked && !c.damaged
 	if !c.checked {
 		s.unchecked--
 	}
@@ -149,6 +166,9 @@ func (s *Store) verify(ctx context.Context, c *localCopy, why occasion) error {
 		c.size = size
 	}
 	c.damaged, c.checked, c.checkedAt = damaged, true, began
+	if damaged && wasTrusted {
+		s.doubtAll()
+	}
 	return nil
 }
 

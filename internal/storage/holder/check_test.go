@@ -162,3 +162,26 @@ func TestOnlyAShortageLeavesAnUnreadableCopySound(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyThatIsGoneIsNotConfirmed(t *testing.T) {
+	c := newTestCluster(t)
+	ref, s := c.mustBuild(t, 1, 0, 1), c.stores[1]
+	if err := os.Remove(s.path(&localCopy{id: ref.ID, checksum: ref.Checksum})); err != nil {
+		t.Fatal(err)
+	}
+	if has := s.Present(t.Context(), []Question{{ref, Ever}}); len(has.Damaged) != 1 {
+		t.Errorf("got %+v", has)
+	}
+}
+
+func TestOneDamagedCopyHasAllChecked(t *testing.T) {
+	c := newTestCluster(t)
+	met, other, sound, s := c.mustBuild(t, 1, 0, 1), c.mustBuild(t, 2, 0, 2), c.mustBuild(t, 3, 0, 3), c.stores[1]
+	c.rot(t, 1, met)
+	c.rot(t, 1, other)
+	s.Doubt(&met)
+	await(t, "the checks", func() bool { return s.Findings() > 0 && s.Unchecked() == 0 })
+	if s.Has(other.ID) || !s.Has(sound.ID) {
+		t.Errorf("the other rotten copy counts as sound: %v; the sound one: %v", s.Has(other.ID), s.Has(sound.ID))
+	}
+}

@@ -51,13 +51,14 @@ type Config struct {
 type Auditor struct {
 	Removals Removals
 
-	cfg      Config
-	census   census
-	wake     sched.Signal
-	restored atomic.Bool
-	heeded   atomic.Uint64 // the store's findings that restored takes into account
-	missing  atomic.Int64
-	met      int // groups; belongs to Run
+	cfg                Config
+	census             census
+	wake               sched.Signal
+	restored           atomic.Bool
+	heeded             atomic.Uint64 // the store's findings that restored takes into account
+	resumed, restarted atomic.Uint64 // count the calls of Resume, and those that Run has acted on
+	missing            atomic.Int64
+	met                int // groups; belongs to Run
 
 	mu         locks.Mutex[Auditor]
 	due        map[cluster.GroupID]time.Duration
@@ -94,7 +95,13 @@ func New(cfg Config) *Auditor {
 // Restored reports whether this node has fetched every file that it should have held when it started,
 // and has replaced each that it has since found damaged.
 func (a *Auditor) Restored() bool {
-	return a.cfg.Store.Findings() == a.heeded.Load() && a.restored.Load()
+	return a.cfg.Store.Findings() == a.heeded.Load() && a.resumed.Load() == a.restarted.Load() && a.restored.Load()
+}
+
+// Resume has the node restored as after a start, since it has been away.
+func (a *Auditor) Resume() {
+	a.resumed.Add(1)
+	a.wake.Notify()
 }
 
 // schedule has a group audited after the delay at the latest.
@@ -122,6 +129,14 @@ func (a *Auditor) stagger() time.Duration {
 func (a *Auditor) Run(ctx context.Context) {
 	unsure := a.meetGroups()
 	for sweepAt := a.cfg.Runtime.Now() + AuditEvery; ctx.Err() == nil; {
+		if resumed := a.resumed.Load(); resumed != a.restarted.Load() {
+			a.mu.Lock()
+			a.met, a.meeting = 0, true
+			a.noteRestored()
+			a.mu.Unlock()
+			a.restarted.Store(resumed)
+			unsure = a.meetGroups()
+		}
 		// Files also arrive unannounced: for a query, or from a job that was never finished.
 		if a.cfg.Runtime.Now() >= sweepAt {
 			sweepAt = a.cfg.Runtime.Now() + AuditEvery

@@ -84,14 +84,15 @@ func (m *Mover) copyFile(ctx context.Context, ref *cluster.FileRef, nodes []clus
 			return fmt.Errorf("%s does not answer: %w", m.Layout().Name(node), err)
 		}
 	}
-	for _, node := range nodes {
+	var failure error
+	for _, node := range nodes { // a full one must not keep the others from their copies
 		ctx, cancel := m.Runtime.WithTimeout(ctx, copyTimeout)
 		err := m.Store.CopyTo(ctx, node, ref)
 		cancel()
 		if err != nil {
 			delete(answers, node)
-			return err
+			failure = err
 		}
 	}
-	return nil
+	return failure
 }

@@ -1,0 +1,174 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shardline/shardline/internal/base/locks"
+	"github.com/shardline/shardline/internal/base/sched"
+	"github.com/shardline/shardline/internal/model/cluster"
+	"github.com/shardline/shardline/internal/replication/consensus"
+	"github.com/shardline/shardline/internal/replication/placement"
+)
+
+const (
+	standingEvery = 500 * time.Millisecond
+	// absence is how long the process must stand still to count as having been away.
+	absence = 2 * time.Second
+	// mostLag is how long a ready node may take to apply an acknowledged entry. It is found out within twice that.
+	mostLag = 5 * time.Second
+)
+
+var errAway = errors.New("the node is catching up after an absence")
+
+// standing is how far a node can be counted on.
+type standing struct {
+	mu       locks.Mutex[standing]
+	arrived  bool          // it has been ready since its start
+	watched  bool          // watchStanding runs
+	lookedAt time.Duration // by that
+	away     bool          // it was paused or cut off, and has yet to learn what it missed
+	cut      cluster.Cut   // what its replicas must have applied
+	control  uint64        // the same for the control group
+}
+
+// watchStanding notes, until ctx ends, what the replicas must have applied for the node to be ready.
+func (n *Node) watchStanding(ctx context.Context) {
+	rt, s := n.cfg.Runtime, &n.standing
+	var (
+		next       cluster.Cut
+		nextAt     time.Duration
+		hadContact bool
+	)
+	for ; ctx.Err() == nil; _ = sched.Sleep(ctx, rt, sched.Beat(rt, standingEvery)) {
+		inContact := n.Control.InContact()
+		s.mu.Lock()
+		s.away = s.away || s.overslept(rt.Now()) || hadContact && !inContact
+		s.watched, s.lookedAt = true, rt.Now()
+		away := s.away
+		hadContact = hadContact || inContact
+		if !away && rt.Now() >= nextAt {
+			s.cut, next, nextAt = laterCut(s.cut, next), n.Control.KnownCut(), rt.Now()+mostLag
+		}
+		s.mu.Unlock()
+		if away && inContact {
+			n.learnWhatWasMissed(ctx)
+		}
+	}
+}
+
+func laterCut(a, b cluster.Cut) cluster.Cut {
+	if slices.Compare(a, b) > 0 {
+		return a
+	}
+	return b
+}
+
+// overslept needs s.mu.
+func (s *standing) overslept(now time.Duration) bool { return s.watched && now-s.lookedAt > absence }
+
+// learnWhatWasMissed ends an absence, if the control group answers.
+func (n *Node) learnWhatWasMissed(ctx context.Context) {
+	ctx, cancel := n.cfg.Runtime.WithTimeout(ctx, absence/2)
+	defer cancel()
+	cut, err := n.Control.ReadCut(ctx)
+	if err != nil {
+		return
+	}
+	var control uint64
+	if members := n.Control.Topology().Control.Members(); slices.Contains(members, n.cfg.Net.Self()) {
+		for _, view := range n.Control.Router().Survey(ctx, members, cluster.ControlGroup) {
+			control = max(control, view.Commit)
+		}
+	}
+	n.Repair.Resume()
+	s := &n.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.away, s.cut, s.control = false, cut, control
+}
+
+// wasAway reports whether the node has yet to learn what it missed.
+func (n *Node) wasAway() bool {
+	s := &n.standing
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.away || s.overslept(n.cfg.Runtime.Now())
+}
+
+// lags reports whether this node is a voter of a group, and lacks entries that it should have by now.
+func (n *Node) lags(group cluster.GroupID) bool {
+	s, due := &n.standing, uint64(0)
+	s.mu.Lock()
+	if group == cluster.ControlGroup {
+		due = s.control
+	} else if int(group) < len(s.cut) {
+		due = s.cut[group]
+	}
+	s.mu.Unlock()
+	status, self := n.Host.Status(group), n.cfg.Net.Self()
+	return status.Running && status.Applied < due && slices.Contains(status.Voters, self) &&
+		slices.Contains(n.Control.Topology().Group(group).Replicas, self)
+}
+
+// wantedReplicas is how many voters each group needs.
+func wantedReplicas(t *cluster.Topology) int { return min(cluster.Copies, placement.Members(t)) }
+
+// awaited returns an error if a group has too few voters, and this node has yet to become one of them.
+func (n *Node) awaited() error {
+	t, self := n.Control.Topology(), n.cfg.Net.Self()
+	want := wantedReplicas(t)
+	for _, id := range t.GroupIDs() {
+		voters := t.Group(id).Replicas
+		if slices.Contains(voters, self) {
+			voters = n.Host.Status(id).Voters
+		}
+		if len(voters) < want && !slices.Contains(voters, self) && t.Node(self).State == cluster.Active {
+			return fmt.Errorf("%s has yet to gain a replica here", consensus.GroupName(id))
+		}
+	}
+	return nil
+}
+
+// Ready returns nil once the node has caught up, and checked and restored its slices, or else the reason. It then stays
+// ready while it is healthy, keeps up, and knows of no damaged file: a replica that it gains later is not yet counted on.
+func (n *Node) Ready() error {
+	if err := n.Health(); err != nil {
+		return err
+	}
+	if n.wasAway() {
+		return errAway
+	}
+	if left := n.Store.Unchecked(); left > 0 {
+		return fmt.Errorf("%d slices have yet to be checked", left)
+	}
+	if !n.Repair.Restored() {
+		return errors.New("the slices are being restored")
+	}
+	n.mu.Lock()
+	replicas := n.replicas
+	n.mu.Unlock()
+	if i := slices.IndexFunc(replicas, n.lags); i >= 0 {
+		return fmt.Errorf("the replica of %s is behind", consensus.GroupName(replicas[i]))
+	}
+	s := &n.standing
+	s.mu.Lock()
+	arrived := s.arrived
+	s.mu.Unlock()
+	if arrived {
+		return nil
+	}
+	if err := n.CaughtUp(); err != nil {
+		return err
+	}
+	if err := n.awaited(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.arrived = true
+	return nil
+}

@@ -1,0 +1,60 @@
+package raftlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/shardline/shardline/internal/base/durable"
+)
+
+// A segment that has lost its end looks like one that was never longer. A replica with peers learns from them what it
+// lacks. For one without, the witness file says how far the log was synced. It is written after each such sync, and is
+// not synced itself, so it may be behind or missing, but is never ahead.
+const (
+	witnessName  = "synced"
+	witnessBytes = 3 * 8 // segment, valid bytes, checksum
+)
+
+func (l *Log) witnessPath() string { return l.cfg.FS.PathJoin(l.cfg.Dir, witnessName) }
+
+// testify follows the sync of a batch. A failure only leaves the witness behind.
+func (l *Log) testify(batch []Update) {
+	if !slices.ContainsFunc(batch, func(u Update) bool { return l.states[u.Group] != nil && len(l.states[u.Group].Members.Voters) == 1 }) {
+		return
+	}
+	if l.witness == nil {
+		file, err := l.cfg.FS.OpenReadWrite(l.witnessPath(), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return
+		}
+		l.witness = file
+	}
+	le := binary.LittleEndian
+	data := le.AppendUint64(le.AppendUint64(l.scratch[:0], l.last), uint64(l.valid))
+	_, _ = l.witness.WriteAt(le.AppendUint64(data, xxhash.Sum64(data)), 0)
+}
+
+// hearWitness fails if the log that was replayed ends before what was once synced.
+func (l *Log) hearWitness() error {
+	data, err := readFile(l.cfg.FS, l.witnessPath())
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !durable.Unreadable(err) {
+		return fmt.Errorf("read the log: %w", err)
+	}
+	le := binary.LittleEndian
+	if err != nil || len(data) < witnessBytes || le.Uint64(data[16:]) != xxhash.Sum64(data[:16]) {
+		return nil //nolint:nilerr // a witness that is lost says nothing
+	}
+	switch segment, valid := le.Uint64(data), int64(le.Uint64(data[8:])); {
+	case segment > l.last:
+		return damaged(l.segmentPath(segment), "the file is missing, though %s says that it was synced", l.witnessPath())
+	case segment == l.last && valid > l.valid:
+		return damaged(l.segmentPath(segment), "it has %d good bytes, though %s says that %d were synced", l.valid, l.witnessPath(), valid)
+	}
+	return nil
+}
