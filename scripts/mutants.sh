@@ -32,7 +32,7 @@ names=(fsync cut-wait hub-cut silent-hub vacancy joined-probes finder-page resta
   fork-follow fork-dry-run fork-lineage fork-keys fork-early-end fork-override fork-damaged
   no-habit newcomer-silence old-delay
   waits-for-itself arriving-copy stray-copy one-sided sketch-met sketch-whole sketch-tail sketch-head
-  removal-asks removal-silent removal-all removal-disk removal-lost removal-older
+  removal-asks removal-silent removal-all removal-lost removal-older
   paged-loading paged-short paged-error paged-failed paged-stall paged-pin paged-summary paged-turns slow-clock leaderless-reminder write-outage
   fence second-round own-commit empty-voter old-checkpoint leaver-ack read-barrier)
 cluster=(./internal/sim/promises -run '^TestSimulation$')
@@ -508,11 +508,10 @@ choose() {
   removal-*)
     tests=(./internal/sim/promises -run 'Removal')
     case $1 in
-    removal-asks) set -- node/operator.go 'release.Obstacle != ""' 'false' ;;
-    removal-older) set -- node/operator.go 'if short > 0 {' 'if short < 0 {' ;;
+    removal-asks) set -- node/operator.go '!release.Checked' 'false' ;;
+    removal-older) set -- node/operator.go 'leader.Newest < cluster.Release5' 'false' ;;
     removal-silent) set -- storage/repair/release.go 'l.Layout().DurableCopies(), "' '0, "' ;;
     removal-all) set -- storage/repair/release.go 'cluster.Copies, "it' '2, "it' ;;
-    removal-disk) set -- storage/holder/present.go 'err != nil || info.Size()' 'err == nil && info.Size()' ;;
     removal-lost) set -- storage/repair/release.go 'return !found' 'return !found && false' ;;
     esac
     ;;

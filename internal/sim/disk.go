@@ -18,6 +18,8 @@ type Disk struct {
 	Capacity int64
 	// Reads is how ReadAt behaves for slice files. The log is read under a lock, where a simulation cannot wait.
 	Reads Reads
+	// OnOpen, if set, sees the path of each file that is opened or created, and may make that fail.
+	OnOpen func(path string) error
 	// OnSync, if set, sees the path of each sync before it takes effect.
 	OnSync func(path string)
 

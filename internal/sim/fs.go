@@ -50,6 +50,9 @@ func (m mount) parent(op, name string) (map[string]*inode, string, error) {
 
 func (m mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 	dir, base, err := m.parent("create", name)
+	if err == nil && m.disk.OnOpen != nil {
+		err = m.disk.OnOpen(name)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -58,6 +61,11 @@ func (m mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 }
 
 func (m mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	if m.disk.OnOpen != nil {
+		if err := m.disk.OnOpen(name); err != nil {
+			return nil, pathError("open", name, err)
+		}
+	}
 	n := m.disk.find(name)
 	if n == nil {
 		return nil, pathError("open", name, syscall.ENOENT)

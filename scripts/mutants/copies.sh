@@ -9,7 +9,7 @@ mutant copy-shortage storage/holder/check.go 'durable.Scarce(err)' 'durable.NoSp
 mutant removal-remembered storage/repair/removals.go '!ok ||' '!ok || true ||' ./internal/sim/promises -run RemovalEndsOnSlow
 mutant ready-unchecked node/replicas.go 'left > 0' 'left < 0' ./internal/sim/promises -run NotReadyOverDamaged
 mutant ready-unheeded storage/repair/audit.go 'a.cfg.Store.Findings() == a.heeded.Load() && ' '' ./internal/sim/promises -run NotReadyOverDamaged
-mutant copy-gone storage/holder/present.go '!onDisk ||' '!onDisk && false ||' ./internal/storage/holder -run ThatIsGone
+mutant removal-disk storage/holder/present.go 'err != nil || info.Size()' 'err == nil && info.Size()' ./internal/storage/holder -run ThatIsGone
 mutant damage-comes-alone storage/holder/check.go 'damaged && wasTrusted' 'damaged && wasTrusted && false' ./internal/storage/holder -run OneDamagedCopy
 mutant ready-unsynced storage/holder/check.go 'if sync {' 'if false {' ./internal/sim/promises -run HasSyncedItsSlices
 mutant ready-away node/ready.go 'if n.wasAway() {' 'if false {' ./internal/sim/promises -run ThatWasAway
@@ -25,3 +25,8 @@ mutant log-witness replication/raftlog/log.go 'l.testify(updates)' '' ./internal
 mutant log-bad-sector replication/raftlog/files.go 'if durable.Unreadable(err) {' 'if false {' ./internal/replication/raftlog -run BadSector
 mutant log-whole-disk replication/raftlog/checkpoint.go 'if readable {' 'if readable || true {' ./internal/replication/raftlog -run BadSector
 mutant log-unsynced replication/raftlog/open.go 'file.Sync(), file.Close()' 'file.Close()' ./internal/replication/raftlog -run ThatWasCopied
+mutant create-over-slices node/server/create.go '== ".slice"' '== ".none"' ./internal/node/server -run OverOldSlices
+mutant stalled-pulls storage/holder/store.go 'NewSemaphore(mostPulls)' 'NewSemaphore(1000)' ./internal/storage/holder -run FewPulls
+mutant stalled-checkpoints replication/consensus/transfer.go 'a.storing = true' '' ./internal/replication/consensus -run OneCheckpointWaits
+mutant short-sender replication/consensus/transfer.go '!durable.Scarce(err)' 'true' ./internal/replication/consensus -run ShortageInATransfer
+mutant short-receiver replication/consensus/transfer.go 'cp.data); durable.Scarce(err)' 'cp.data); false' ./internal/replication/consensus -run ShortageInATransfer

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -126,6 +127,10 @@ func (l *lobby) prepare(_ context.Context, p *plan) (*rpc.Empty, error) {
 	if _, err := os.Stat(l.path(planFile)); errors.Is(err, fs.ErrNotExist) {
 		if old, _ := os.ReadDir(l.path(node.LogDir)); len(old) > 0 {
 			return nil, fmt.Errorf("%s has data of another cluster", l.cfg.Dir)
+		}
+		old, _ := os.ReadDir(l.path(node.SliceDir)) // a new cluster would delete them
+		if slices.ContainsFunc(old, func(e fs.DirEntry) bool { return filepath.Ext(e.Name()) == ".slice" }) {
+			return nil, fmt.Errorf("%s has slices of another cluster", l.path(node.SliceDir))
 		}
 	}
 	if l.planned.recent() && l.planned.node.Name != p.Creator {

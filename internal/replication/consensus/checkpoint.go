@@ -81,7 +81,7 @@ func (r *replica) tickCheckpoints(now time.Duration) {
 		r.checkpointing = true
 		r.queueTask(task{checkpoint: true})
 	}
-	if r.arriving != nil && now > r.arriving.heard+chunkLimit {
+	if r.arriving != nil && !r.arriving.storing && now > r.arriving.heard+chunkLimit {
 		r.arriving = nil
 	}
 	if r.store.base.Index < r.durable {
@@ -117,7 +117,7 @@ func (r *replica) takeCheckpoint() {
 			switch err := r.host.disk.WriteCheckpoint(r.group, cp, data); {
 			case err == nil:
 				r.do(func() { r.adoptCheckpoint(cp) })
-			case durable.NoSpace(err):
+			case durable.Scarce(err):
 				r.do(r.postponeCheckpoint)
 			default:
 				r.host.stop(err)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/shardline/shardline/internal/base/buffers"
+	"github.com/shardline/shardline/internal/base/durable"
 	"github.com/shardline/shardline/internal/base/sched"
 	"github.com/shardline/shardline/internal/model/cluster"
 	"github.com/shardline/shardline/internal/net/rpc"
@@ -27,6 +28,7 @@ type arrival struct {
 	transfer uint64
 	data     []byte
 	heard    time.Duration
+	storing  bool // all have, and it waits for the disk
 }
 
 // received is a whole checkpoint from the leader, whose file is durable.
@@ -72,7 +74,9 @@ func (r *replica) pushCheckpoint(m *pb.Message, index uint64) error {
 	}
 	data, err := h.disk.ReadCheckpoint(r.group, index)
 	if err != nil {
-		h.stop(err)
+		if !durable.Scarce(err) {
+			h.stop(err)
+		}
 		return err
 	}
 	c := chunk{Group: r.group, Transfer: h.rt.Rand(), Size: int64(len(data))}
@@ -111,6 +115,9 @@ func (h *Host) receiveChunk(ctx context.Context, c *chunk) (*rpc.Empty, error) {
 
 // receiveChunk adds a piece, and closes done once it is dealt with.
 func (r *replica) receiveChunk(c *chunk, done chan struct{}) error {
+	if r.arriving != nil && r.arriving.storing { // or each that the leader sends again would wait in memory
+		return cluster.Errorf(cluster.Unavailable, "group %d is still storing a checkpoint", r.group)
+	}
 	if c.Offset == 0 && !r.silent {
 		r.arriving = &arrival{transfer: c.Transfer, data: make([]byte, 0, c.Size)}
 	}
@@ -123,9 +130,10 @@ func (r *replica) receiveChunk(c *chunk, done chan struct{}) error {
 		close(done)
 		return nil
 	}
-	r.arriving = nil
+	a.storing = true
 	r.spawn(func() {
 		defer close(done)
+		defer r.do(func() { r.arriving = nil })
 		m, cp := new(pb.Message), &received{data: a.data}
 		if proto.Unmarshal(c.Message, m) != nil || xxhash.Sum64(a.data) != c.Sum {
 			return // the leader finds out that nothing arrived, and sends it again
@@ -133,7 +141,11 @@ func (r *replica) receiveChunk(c *chunk, done chan struct{}) error {
 		if _, err := cp.UnmarshalMsg(m.GetSnapshot().GetData()); err != nil {
 			return
 		}
-		if err := r.host.disk.WriteCheckpoint(r.group, cp.Checkpoint, cp.data); err != nil {
+		if err := r.host.disk.WriteCheckpoint(r.group, cp.Checkpoint, cp.data); durable.Scarce(err) {
+			r.host.log.Warn("a checkpoint from the leader cannot be stored yet", "group", r.group, "error", err)
+			_ = sched.Sleep(r.host.ctx, r.host.rt, chunkLimit)
+			return
+		} else if err != nil {
 			r.host.stop(err)
 		}
 		r.do(func() {

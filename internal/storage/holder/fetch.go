@@ -21,6 +21,8 @@ import (
 const (
 	chunkBytes    = 2 << 20 // writes of this size let Linux cache and map the file in huge pages
 	mostRefetches = 3
+	// mostPulls is how many new files are taken in at once. Each holds a chunk, and perhaps a thread, for as long as the disk stalls.
+	mostPulls     = 24
 	refetchPeriod = 500 * time.Millisecond
 	chunkTimeout  = 2 * time.Second
 )
@@ -51,9 +53,13 @@ func (s *Store) CopyTo(ctx context.Context, node cluster.NodeID, ref *cluster.Fi
 }
 
 func (s *Store) servePull(ctx context.Context, req *pullRequest) (*rpc.Empty, error) {
-	g := prompt
-	if req.Use == space.Copy {
-		g = gentle
+	g := gentle
+	if req.Use != space.Copy {
+		g = prompt
+		if err := s.pulling.Acquire(ctx, s.cfg.Runtime); err != nil {
+			return nil, err
+		}
+		defer s.pulling.Release()
 	}
 	if err := s.fetch(ctx, &req.File, req.Use, g); err != nil {
 		return nil, err

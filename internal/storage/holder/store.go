@@ -53,6 +53,7 @@ type Store struct {
 	mergingLong sched.Semaphore // one fewer, so that short merges go on
 	finding     sched.Semaphore // of many times
 	repairing   sched.Semaphore
+	pulling     sched.Semaphore
 	steady      sched.Semaphore // see steadyFile
 	enqueued    sched.Signal
 	findings    atomic.Uint64
@@ -109,6 +110,7 @@ func Open(cfg Config) (*Store, error) {
 		merging:     sched.NewSemaphore(2),
 		mergingLong: sched.NewSemaphore(1),
 		finding:     sched.NewSemaphore(2),
+		pulling:     sched.NewSemaphore(mostPulls),
 		repairing:   sched.NewSemaphore(1),
 		steady:      sched.NewSemaphore(steadyWrites),
 		enqueued:    sched.NewSignal(),
