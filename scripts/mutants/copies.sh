@@ -7,7 +7,7 @@ mutant copy-unread storage/holder/check.go '(checked || s.verify' '(checked || t
 mutant copy-twin storage/holder/transfer.go ' || s.verify(ctx, twin, atOnce) != nil' '' ./internal/storage/holder -run UnreadCopy
 mutant copy-shortage storage/holder/check.go 'durable.Scarce(err)' 'durable.NoSpace(err)' ./internal/storage/holder -run OnlyAShortage
 mutant removal-remembered storage/repair/removals.go '!ok ||' '!ok || true ||' ./internal/sim/promises -run RemovalEndsOnSlow
-mutant ready-unchecked node/replicas.go 'left > 0' 'left < 0' ./internal/sim/promises -run NotReadyOverDamaged
+mutant ready-unchecked node/ready.go 'left > 0' 'left < 0' ./internal/sim/promises -run NotReadyOverDamaged
 mutant ready-unheeded storage/repair/audit.go 'a.cfg.Store.Findings() == a.heeded.Load() && ' '' ./internal/sim/promises -run NotReadyOverDamaged
 mutant removal-disk storage/holder/present.go 'err != nil || info.Size()' 'err == nil && info.Size()' ./internal/storage/holder -run ThatIsGone
 mutant damage-comes-alone storage/holder/check.go 'damaged && wasTrusted' 'damaged && wasTrusted && false' ./internal/storage/holder -run OneDamagedCopy
