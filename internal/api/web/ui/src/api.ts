@@ -25,6 +25,8 @@ export interface Question {
 export interface Answer extends Chart {
   /** The range that was asked for. On the grid, the chart's own is wider. */
   asked: Range;
+  /** The points, or columns, that were asked for. */
+  points: number;
   /** From the request to the last byte. */
   millis: number;
   headers: Headers;
@@ -60,7 +62,7 @@ export async function fetchChart(question: Question, signal: AbortSignal, held?:
   const { body, headers, millis } = await send("chart", signal, encode({ ...question, held: held && describe(held) }));
   const fixed = (t: bigint | string) => (typeof t === "bigint" ? t : parseTime(t, "UTC", dateOf(headers) ?? now()));
   const asked = { start: fixed(question.start), end: fixed(question.end) };
-  return { ...readChart(new Uint8Array(body), held), asked, millis, headers };
+  return { ...readChart(new Uint8Array(body), held), asked, points: question.points, millis, headers };
 }
 
 export const FIGURES = ["last", "min", "max", "mean"] as const;

@@ -13,6 +13,8 @@ const BACK_MARKS = [300, 20, 3, 2, 0];
 
 export interface Chart extends Range {
   snapshot: string;
+  /** The step of the grid, or 0 off it. */
+  step: bigint;
   /** Its lines list the gaps that are longer than this, or none if it is 0. */
   gapLength: bigint;
   lines: Line[];
@@ -30,20 +32,20 @@ export function readChart(body: Uint8Array, held?: Chart): Chart {
   if (magic !== PLAIN && magic !== ON_GRID) throw new Error("The answer is not a chart");
   const [snapshot, _method] = [reader.text(), reader.text()];
   const [start, end, _points, gapLength] = [reader.number(), reader.number(), reader.number(), reader.number()];
-  if (magic === ON_GRID) reader.varint(); // The step.
-  const chart: Chart = { snapshot, start, end, gapLength, lines: [], basis: body.slice(0, reader.at), keys: [] };
+  const step = magic === ON_GRID ? reader.varint() : 0n;
+  const chart: Chart = { snapshot, start, end, step, gapLength, lines: [], basis: body.slice(0, reader.at), keys: [] };
   const origin = originOf(start);
   const readGaps = () => (gapLength === 0n ? join() : reader.points(origin));
   for (let left = reader.count(), patched = -1; left > 0; left--) {
-    const step = Number(reader.number());
-    if (step === 0) {
+    const skip = Number(reader.number());
+    if (skip === 0) {
       chart.keys.push(reader.varint());
       const name = reader.text();
       const labels = new Map(Array.from({ length: reader.count() }, () => [reader.text(), reader.text()]));
       chart.lines.push({ name, labels, rawPoints: reader.count(), ...reader.points(origin), gaps: readGaps() });
       continue;
     }
-    patched += step;
+    patched += skip;
     const old = held!.lines[patched]!;
     const [rawPoints, front] = [reader.count(), reader.points(origin)];
     const until = BigInt.asIntN(64, origin + reader.number());

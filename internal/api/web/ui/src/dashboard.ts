@@ -3,6 +3,7 @@ import { fetchClock, mayPass, RETRY_SECONDS } from "./api";
 import { dateOf, now } from "./clock";
 import { exactSelector, extentOf, suggestPanels } from "./discover";
 import { byId } from "./dom";
+import { fetchEdges } from "./edges";
 import { plainly } from "./explain";
 import { learnPaces } from "./pace";
 import { Panel, type PanelActions } from "./panel";
@@ -134,7 +135,10 @@ export class Dashboard {
   /** A panel with other selectors shows all of them, and keeps its order. */
   private edit(panel: Panel, text: string): void {
     const { panels } = this.view;
-    this.change({ panels: panels.map((own, i) => (this.panels[i] === panel ? { ...own, text, only: "" } : own)) });
+    const edited = panels.map((own, i) => (this.panels[i] === panel ? { ...own, text, only: "" } : own));
+    // It goes last, so that it does not take the place of another panel with its old selectors.
+    if (text !== panel.text) this.panels = [...this.panels.filter((other) => other !== panel), panel];
+    this.change({ panels: edited });
   }
 
   private move(start: bigint, end: bigint): void {
@@ -209,19 +213,28 @@ export class Dashboard {
       let annotated: Promise<void> | undefined;
       try {
         const answer = await answers[i]!;
-        const paces = view.gaps === "auto" ? await learnPaces(answer, signal).catch(noteRetry) : undefined;
+        let paceError: unknown;
+        const noPaces = (error: unknown) => {
+          paceError = error;
+          return noteRetry(error);
+        };
+        const [edges, paces] = await Promise.all([
+          fetchEdges(questions[i]!.series, answer, signal),
+          view.gaps === "auto" ? learnPaces(answer, signal).catch(noPaces) : undefined,
+        ]);
         if (signal.aborted) return;
         this.range = answer.asked;
-        panel.show(answer, view, paces);
+        panel.show(answer, view, { edges, paces, paceError });
         annotated = panel.annotate(answer, view, signal).catch(noteRetry);
         progress.shown++;
         progress.readAt ??= dateOf(answer.headers);
       } catch (error) {
         if (signal.aborted) return;
         panel.fail(error, view, range);
-        progress.failed++;
         noteRetry(error);
       }
+      // A panel that failed last time counts until it has a chart.
+      progress.failed = panels.filter(({ failed }) => failed).length;
       byId("status").textContent = statusLine(progress, view);
       await annotated;
     });

@@ -19,6 +19,9 @@ const BY_CODE: Record<string, string> = {
 /** What went wrong, and what to do about it. */
 export function plainly(error: unknown): string {
   if (!(error instanceof Refusal)) return messageOf(error);
+  if (error.code === "unavailable" && error.message.startsWith("the cluster has only part of backup")) {
+    return "A restore from a backup is unfinished, so the cluster has only part of its data.";
+  }
   const { silentNodes: nodes } = error;
   if (nodes.length > 0) {
     const more = nodes.length > MOST_NAMED ? [`${nodes.length - MOST_NAMED} more`] : [];

@@ -3,6 +3,9 @@ import { type Line, type Point, type Points, upTo } from "./series";
 import type { ValueScale } from "./ticks";
 import { parseDuration, type Range } from "./time";
 
+/** A point within one part in this many of a range's end is at its edge: a pixel or two. */
+const EDGE_SHARE = 600n;
+
 /** The gaps to ask for. The setting is auto, off or a duration. A step is about a pixel, and costs the cluster least. */
 export function gapsFor(setting: string): bigint | "step" | undefined {
   if (setting === "off") return undefined;
@@ -68,13 +71,32 @@ function between(before: Point[], points: Points, after: Point[]): Points {
   return { t, v };
 }
 
+/** A line with more of its raw points. */
+export function withPoints(line: Line, more: Point[] = []): Line {
+  const fresh = [...new Map(more.map((point) => [point.t, point])).values()]
+    .filter((point) => line.t[upTo(line, point.t) - 1] !== point.t)
+    .sort((a, b) => (a.t < b.t ? -1 : 1));
+  if (fresh.length === 0) return line;
+  const t = new BigInt64Array(line.t.length + fresh.length);
+  const v = new Float64Array(t.length);
+  let from = 0;
+  for (const [added, point] of [...fresh, undefined].entries()) {
+    const to = point ? upTo(line, point.t) : line.t.length;
+    t.set(line.t.subarray(from, to), from + added);
+    v.set(line.v.subarray(from, to), from + added);
+    if (point) [t[to + added], v[to + added]] = [point.t, point.v];
+    from = to;
+  }
+  return { ...line, t, v };
+}
+
 /** The points that lie in a range. */
 export function within(points: Points, range: Range): Points {
   const [from, to] = [upTo(points, range.start - 1n), upTo(points, range.end - 1n)];
   return { t: points.t.subarray(from, to), v: points.v.subarray(from, to) };
 }
 
-/** Cuts a trace to a range. */
+/** Cuts a trace to a range. It must hold the raw points on both sides of each edge. */
 export function clipped(trace: Trace, range: Range): Trace {
   const { t, v, breaks } = trace;
   const [from, to] = [upTo(trace, range.start - 1n), upTo(trace, range.end - 1n)];
@@ -83,11 +105,13 @@ export function clipped(trace: Trace, range: Range): Trace {
     const share = Number(edge - t[i]!) / Number(t[i + 1]! - t[i]!);
     return v[i] === v[i + 1] ? v[i] : (1 - share) * v[i]! + share * v[i + 1]!;
   };
+  // A line need not run on from a point that is at the edge already, where a value from beyond would look like a spike.
+  const atEdge = (distance: bigint) => from < to && distance * EDGE_SHARE < range.end - range.start;
   return {
     ...within(trace, range),
     breaks: new Set([...breaks].map((i) => i - from)),
-    enters: crossing(from - 1, range.start),
-    leaves: crossing(to - 1, range.end),
+    enters: atEdge((t[from] ?? 0n) - range.start) ? undefined : crossing(from - 1, range.start),
+    leaves: atEdge(range.end - (t[to - 1] ?? 0n)) ? undefined : crossing(to - 1, range.end),
   };
 }
 

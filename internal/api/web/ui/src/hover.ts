@@ -55,7 +55,10 @@ export function spotNear(
 
 /** A value for a legend, to the digits that the chart can tell apart. "≈" says that it has more. */
 export function briefValue(value: number, scale: ValueScale, mostDigits = Infinity): string {
-  const rounded = Number(value.toPrecision(Math.min(scale.digits, mostDigits)));
+  const digits = Math.min(scale.digits, mostDigits);
+  const rounded = Number(value.toPrecision(digits));
+  // The largest values round up to more than a number can hold.
+  if (!Number.isFinite(rounded)) return `≈${value.toExponential(digits - 1).replace("+", "")}`;
   const plain = formatValue(rounded === value ? value : rounded);
   const text = plain.length > mostDigits + 3 ? rounded.toExponential().replace("+", "") : plain;
   return rounded === value ? text : `≈${text}`;

@@ -97,7 +97,7 @@ export class Legend {
     this.sort();
     this.fill();
     const row = this.reveal ? this.rows[this.keys.indexOf(this.only!)] : undefined;
-    if (row) this.root.scrollTop = row.offsetTop - this.list.offsetTop;
+    if (row) this.root.scrollTop = row.getBoundingClientRect().top - this.list.getBoundingClientRect().top;
     // The first figures may sort it elsewhere.
     if (figures.size > 0) this.reveal = false;
   }

@@ -3,7 +3,7 @@
 import type { Line } from "./series";
 
 /** Even the steadiest sensor may be silent for this many mean intervals. */
-const OUTAGE_INTERVALS = 5;
+export const OUTAGE_INTERVALS = 5;
 /** -ln of the chance that a sensor with exponential intervals is given an outage that it never had. */
 const SURPRISE = 10;
 /** It takes this many intervals to show a pace. */
@@ -18,9 +18,17 @@ interface Pace {
 
 const NO_PACE: Pace = { count: 0, sum: 0, squares: 0 };
 
-function gapLengths({ gaps: { t } }: Line): Float64Array {
+export function gapLengths({ gaps: { t } }: Line): Float64Array {
   return Float64Array.from({ length: t.length / 2 }, (_, i) => Number(t[2 * i + 1]! - t[2 * i]!));
 }
+
+/** The intervals between a line's points. */
+export function stepsOf({ t }: Line): Float64Array {
+  return Float64Array.from({ length: Math.max(0, t.length - 1) }, (_, i) => Number(t[i + 1]! - t[i]!));
+}
+
+/** What happens more often than this among so many intervals is no exception, however long it is. */
+export const mostOutages = (total: number) => Math.floor(Math.max(total / 5, Math.min(total / 2, FEWEST_FOR_PACE)));
 
 /** For each gap, whether it is an outage of a sensor whose intervals are otherwise at most usual. */
 export function findOutages(line: Line, usual: number): boolean[] {
@@ -39,7 +47,7 @@ export function findOutages(line: Line, usual: number): boolean[] {
 export function longestUsual(line: Line): number {
   const { t } = line;
   if (t.length < 2) return 0;
-  const steps = Float64Array.from({ length: t.length - 1 }, (_, i) => Number(t[i + 1]! - t[i]!));
+  const steps = stepsOf(line);
   if (line.rawPoints === t.length) return longest(NO_PACE, steps);
   // Of the intervals that are not gaps, a sample tells only the number and the sum.
   const gaps = gapLengths(line);
@@ -60,14 +68,13 @@ function onGrid(steps: Float64Array, mean: number): boolean {
 /** Adds intervals to a pace, shortest first, while they fit, and returns the longest that would. It sorts them. */
 function longest({ count, sum, squares }: Pace, intervals: Float64Array): number {
   const total = count + intervals.length;
-  const mostOutages = Math.floor(Math.max(total / 5, Math.min(total / 2, FEWEST_FOR_PACE)));
   const spreads = Math.log(total) + SURPRISE;
   const limit = () => {
     const mean = sum / count;
     return Math.max(OUTAGE_INTERVALS * mean, mean + spreads * Math.sqrt(Math.max(0, squares / count - mean * mean)));
   };
   for (const [i, length] of intervals.sort().entries()) {
-    if (intervals.length - i <= mostOutages && length > limit()) break;
+    if (intervals.length - i <= mostOutages(total) && length > limit()) break;
     [count, sum, squares] = [count + 1, sum + length, squares + length * length];
   }
   return limit();

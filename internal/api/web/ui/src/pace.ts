@@ -1,8 +1,9 @@
-// Finds a sensor's usual interval around a range that holds too few of its points to show it.
+// Judges gaps, and looks around a range whose own points do not show a sensor's pace.
 // The result depends only on the range and on that sensor's points at the snapshot: not on other lines, nor on earlier answers.
 import { type Answer, fetchChart } from "./api";
 import { withNeighbours } from "./gaps";
-import { FEWEST_FOR_PACE, findOutages, longestUsual } from "./outages";
+import { FEWEST_FOR_PACE, findOutages, gapLengths, longestUsual, OUTAGE_INTERVALS, stepsOf } from "./outages";
+import { type Rhythm, rhythmOf, steady } from "./rhythm";
 import { type Line, selectorOf } from "./series";
 import { clamp, type Range } from "./time";
 
@@ -14,19 +15,16 @@ const WIDENING = 8n;
 const LOOKS = 3;
 /** A look lists the gaps that are longer than one part in this many of its range. */
 const GAP_SHARE = 1000n;
-/** Intervals are alike if none is this many times as long as another. */
-const ALIKE = 1.25;
+/** So many lines may each have that many gaps in one answer. */
+const LINES_IN_LOOK = 200;
 
-/** For each gap, whether it is one of three alike in a row, which shows a sensor that has slowed down. */
-function steady({ gaps: { t } }: Line): boolean[] {
-  const found = Array.from({ length: t.length / 2 }, () => false);
-  for (let i = 0; i + 5 < t.length; i += 2) {
-    if (t[i + 1] !== t[i + 2] || t[i + 3] !== t[i + 4]) continue;
-    const lengths = [i, i + 2, i + 4].map((k) => Number(t[k + 1]! - t[k]!));
-    if (Math.max(...lengths) < ALIKE * Math.min(...lengths)) found.fill(true, i / 2, i / 2 + 3);
-  }
-  return found;
+interface Pace extends Rhythm {
+  /** The longest usual interval. */
+  usual: number;
 }
+
+/** What was found around an answer's range, by selector. */
+export type Paces = Map<string, Pace>;
 
 /** The longest usual interval of a line in a part of its range. */
 function usualIn(line: Line, range: Range): number {
@@ -37,18 +35,31 @@ function usualIn(line: Line, range: Range): number {
   }, longestUsual(line));
 }
 
-/** The longest usual intervals of an answer's sparse lines, by selector. */
-export type Paces = Map<string, number>;
-
-/** Judges the gaps of a line that has its neighbours as points. own is the line without them. */
-export function outagesOf(line: Line, own: Line, paces: Paces): boolean[] {
+/** Judges the gaps of a line that has its neighbours as points. own is the line without them. With no pace to go by, none is joined. */
+export function outagesOf(line: Line, own: Line, around?: Pace): boolean[] {
   if (line.gaps.t.length === 0) return [];
-  const usual = paces.get(selectorOf(line)) ?? longestUsual(own);
-  const slowed = steady(line);
-  return findOutages(line, usual).map((outage, i) => outage && !slowed[i]);
+  const usual = own.rawPoints < FEWEST_FOR_PACE ? (around?.usual ?? 0) : longestUsual(own);
+  const rhythm = rhythmOf(line);
+  return findOutages(line, usual).map((outage, i) => {
+    const is = (kind: keyof Rhythm) => [rhythm, around].some((known) => known?.[kind].has(line.gaps.t[2 * i]!));
+    return (outage || is("silent")) && !is("slow");
+  });
 }
 
-/** Looks around the answer's range for those of its lines that are sparse. */
+/** Whether a line has gaps that its own points are too few to judge, or may all be of a burst. */
+function inDoubt(line: Line, own: Line): boolean {
+  if (line.gaps.t.length === 0) return false;
+  if (own.rawPoints < FEWEST_FOR_PACE) return true;
+  const lengths = gapLengths(line);
+  if (own.rawPoints < ENOUGH_POINTS) return Math.max(...lengths) > OUTAGE_INTERVALS * Math.min(...stepsOf(line));
+  const usual = longestUsual(own);
+  const quiet = lengths.reduce((sum, length) => sum + (length > usual ? length : 0), 0);
+  if (2 * quiet <= Number(line.t.at(-1)! - line.t[0]!)) return false;
+  const outages = outagesOf(line, own).filter(Boolean).length;
+  return outages > 0 && outages < 2 * FEWEST_FOR_PACE;
+}
+
+/** Looks around the answer's range for those of its lines that are in doubt. */
 export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<Paces> {
   const paces: Paces = new Map();
   const look = async (lines: Line[], reach: bigint, looks: number): Promise<void> => {
@@ -57,18 +68,26 @@ export async function learnPaces(answer: Answer, signal: AbortSignal): Promise<P
     const gaps = (range.end - range.start) / GAP_SHARE + 1n;
     const question = { series, ...range, method: "lttb", points: PICKS, gaps, snapshot: answer.snapshot };
     const wider = (await fetchChart(question, signal)).lines;
-    for (const line of wider) paces.set(selectorOf(line), usualIn(line, answer));
+    for (const line of wider) {
+      // A wider look may list fewer of the gaps.
+      const [key, { slow, silent }] = [selectorOf(line), rhythmOf(line)];
+      for (const start of paces.get(key)?.slow ?? []) slow.add(start);
+      paces.set(key, { usual: usualIn(line, answer), slow, silent });
+    }
     const sparse = wider.filter((line) => line.rawPoints < ENOUGH_POINTS);
     if (sparse.length > 0 && looks > 1) await look(sparse, 2n * WIDENING * reach, looks - 1);
   };
   const byReach = new Map<bigint, Line[]>();
-  for (const own of answer.lines.filter((line) => line.rawPoints < FEWEST_FOR_PACE)) {
-    if (withNeighbours(own, answer.gapLength).gaps.t.length === 0) continue;
+  for (const own of answer.lines) {
+    if (!inDoubt(withNeighbours(own, answer.gapLength), own)) continue;
     const span = (own.after?.t ?? answer.end) - (own.before?.t ?? answer.start);
     // A power of two, so that similar lines share a request.
     const reach = 1n << BigInt(((WIDENING * span) / 2n).toString(2).length);
     byReach.set(reach, [...(byReach.get(reach) ?? []), own]);
   }
-  await Promise.all([...byReach].map(([reach, lines]) => look(lines, reach, LOOKS)));
+  const lookForAll = async ([reach, lines]: [bigint, Line[]]) => {
+    while (lines.length > 0) await look(lines.splice(0, LINES_IN_LOOK), reach, LOOKS);
+  };
+  await Promise.all([...byReach].map(lookForAll));
   return paces;
 }

@@ -9,6 +9,8 @@ const MARK_SPACING = 8;
 const NOISY_TRAVEL = 20;
 /** An outage narrower than this many pixels is hard to see as a break, so it gets a wedge of this size on the axis. */
 const WEDGE = 7;
+/** In heights of the chart. A canvas drops a path with much larger coordinates. */
+const FAR = 1000;
 
 export interface Frame {
   range: Range;
@@ -28,7 +30,9 @@ export function paint(canvas: HTMLCanvasElement, trace: Trace, frame: Frame, pen
   const wedge = WEDGE * devicePixelRatio;
   let travel = 0;
   let [lastX, lastY] = [0, 0];
-  const heightOf = (value: number) => (1 - (trace.scale ?? frame.scale).position(value)) * height;
+  // A line may run on to a value that is far off the scale.
+  const placeOf = (value: number) => Math.max(-FAR, Math.min(FAR, (trace.scale ?? frame.scale).position(value)));
+  const heightOf = (value: number) => (1 - placeOf(value)) * height;
   context.beginPath();
   if (trace.enters !== undefined) context.moveTo(0, heightOf(trace.enters));
   for (let i = 0; i < trace.t.length; i++) {

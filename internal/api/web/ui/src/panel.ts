@@ -3,12 +3,14 @@ import { type Answer, type Figures, fetchFigures, fetchSeries } from "./api";
 import { Colors } from "./colors";
 import { csvFile, formatValue } from "./csv";
 import { button, download, element, wrappable } from "./dom";
+import type { Edges } from "./edges";
 import { plainly } from "./explain";
 import { bands, missingParts, report } from "./failure";
-import { clipped, isBlank, type Trace, traceOf, within, withNeighbours } from "./gaps";
+import { clipped, isBlank, type Trace, traceOf, within, withNeighbours, withPoints } from "./gaps";
 import { Legend } from "./legend";
 import { outagesOf, type Paces } from "./pace";
 import { Plot, type Pointing } from "./plot";
+import { POINTS } from "./questions";
 import { assignScales } from "./scales";
 import { type Line, type Series, selectorOf, splitSelectors } from "./series";
 import { formatTime, type Range } from "./time";
@@ -27,6 +29,14 @@ export interface PanelActions {
   zoomOut(): void;
 }
 
+/** What was asked for after a chart, to draw it rightly. */
+export interface Surroundings {
+  edges: Edges;
+  paces?: Paces;
+  /** Why there are no paces, if they were needed. */
+  paceError?: unknown;
+}
+
 export class Panel {
   readonly root = element("section", { className: "panel" });
   /** The last answer, which a refresh builds on. */
@@ -41,6 +51,7 @@ export class Panel {
     },
   });
   private readonly warning = element("p", { className: "warning" });
+  private readonly gapWarning = element("p", { className: "warning", hidden: true });
   private readonly colors = new Colors();
   private readonly message = element("div", { className: "message" });
   private readonly missing = element("div", { className: "missing" });
@@ -53,6 +64,8 @@ export class Panel {
   private readonly showAll = button("", "Show all series", () => this.singleOut(undefined));
   /** Its part of the view. */
   private own: PanelView = { text: "" };
+  /** The series that was singled out before the last click on the chart. */
+  private onlyBeforeClick = "";
   /** The selectors that are not known to match a series. */
   private doubted: string[] = [];
   private zone = "UTC";
@@ -72,16 +85,25 @@ export class Panel {
       element("div", { className: "title" }, name, this.showAll, this.csv, close),
       element("div", { className: "body" }, host, this.message),
       this.legend.root,
+      this.gapWarning,
       this.warning,
       this.cost,
     );
     this.plot = new Plot(host, {
       zoom: actions.zoom,
       zoomOut: actions.zoomOut,
-      choose: (trace) => this.singleOut(trace),
+      choose: (trace) => {
+        this.onlyBeforeClick = this.own.only ?? "";
+        this.singleOut(trace);
+      },
+      unchoose: () => this.showOnly(this.onlyBeforeClick),
       point: (at) => this.point(at),
     });
     this.plot.area.append(this.missing, this.tip);
+  }
+
+  get failed(): boolean {
+    return this.root.dataset.state === "failed";
   }
 
   /** Takes its part of a new view, which it keeps up to date. */
@@ -92,29 +114,33 @@ export class Panel {
 
   /** Marks the chart as out of date: at once for a new view, and for a live refresh only if that is slow. */
   wait(state: "loading" | "refreshing"): void {
-    if (state === "refreshing" && this.root.dataset.state === "failed") return; // Its reason still holds.
+    if (state === "refreshing" && this.failed) return; // Its reason still holds.
     this.root.dataset.state = state;
     if (state === "loading") {
       this.legend.setFigures(new Map());
       this.doubted = splitSelectors(this.text);
     }
-    this.csv.disabled = state === "loading" || this.lines.length === 0;
+    this.csv.disabled = state === "loading" || this.shown.length === 0;
   }
 
-  show(answer: Answer, view: View, paces: Paces = new Map()): void {
+  show(answer: Answer, view: View, { edges, paces, paceError }: Surroundings): void {
     this.held = answer;
     const traces = answer.lines.map((own) => {
-      const line = withNeighbours(own, answer.gapLength);
-      return clipped(traceOf(line, view.gaps === "auto" ? outagesOf(line, own, paces) : undefined), answer.asked);
+      const [key, line] = [selectorOf(own), withNeighbours(own, answer.gapLength)];
+      const outages = view.gaps === "auto" ? outagesOf(line, own, paces?.get(key)) : undefined;
+      return clipped(traceOf(withPoints(line, edges.get(key)), outages), answer.asked);
     });
-    const lines = answer.lines.map((line) => ({ ...line, ...within(line, answer.asked) }));
+    const lines = answer.lines.map((line) => ({
+      ...line,
+      ...within(withPoints(line, edges.get(selectorOf(line))), answer.asked),
+    }));
     if (this.root.dataset.state !== "refreshing") this.cost.textContent = "";
     this.replace("ready", answer.asked, lines, traces, view);
-    if (this.lines.length === 0) {
-      const fit = button("Show all data", "Go to the range that holds this panel's points", () =>
-        this.actions.fit(this),
-      );
-      this.message.append(element("p", {}, "No points in this range."), fit);
+    this.root.classList.add("old-figures");
+    this.sayIfEmpty();
+    if (paceError) {
+      const text = `Lines may break where there is no outage, as the sensors' pace could not be read. ${plainly(paceError)}`;
+      Object.assign(this.gapWarning, { textContent: text, hidden: false });
     }
   }
 
@@ -142,6 +168,8 @@ export class Panel {
       this.cost.textContent = "";
       this.warning.textContent = `No figures: ${plainly(error)}`;
       throw error;
+    } finally {
+      if (!signal.aborted) this.root.classList.remove("old-figures");
     }
   }
 
@@ -169,6 +197,7 @@ export class Panel {
       `${this.lines.length.toLocaleString("en")} series`,
       `${raw.toLocaleString("en")} raw points`,
       raw === shown ? "all shown" : `${shown.toLocaleString("en")} shown by ${METHODS.get(view.method)}`,
+      ...(answer.points < POINTS ? ["in wider steps, to fit the budget"] : []),
       `${Math.ceil(answer.millis).toLocaleString("en")} ms`,
     ].join(" · ");
     this.cost.title = [...answer.headers]
@@ -183,30 +212,36 @@ export class Panel {
     this.traces = traces.filter((trace) => !isBlank(trace));
     this.range = range;
     this.zone = view.tz;
-    this.csv.disabled = this.lines.length === 0;
-    for (const part of [this.message, this.missing]) part.replaceChildren();
+    for (const part of [this.message, this.missing, this.gapWarning]) part.replaceChildren();
+    this.gapWarning.hidden = true;
     this.draw();
   }
 
-  /** The place of the line that is singled out, or -1. */
-  private get only(): number {
-    return this.own.only ? this.lines.findIndex((line) => selectorOf(line) === this.own.only) : -1;
+  private sayIfEmpty(): void {
+    const fit = button("Show all data", "Go to the range that holds this panel's points", () => this.actions.fit(this));
+    this.message.replaceChildren(...(this.shown.length > 0 ? [] : [element("p", {}, "No points in this range."), fit]));
+  }
+
+  /** All lines, or the one that is singled out if it is among them. */
+  private get shown(): Line[] {
+    return this.own.only ? this.lines.filter((line) => selectorOf(line) === this.own.only) : this.lines;
   }
 
   private draw(): void {
-    const { only } = this;
+    const only = this.own.only || undefined;
     const keys = this.lines.map(selectorOf);
     const { colors, pins } = this.colors.of(keys, this.own.colors);
     if (keys.length > 0) this.adjust({ colors: pins });
     for (const [i, trace] of this.traces.entries()) trace.color = colors[i];
-    const traces = this.traces.map((trace, i): Trace => ({ ...trace, ...(only >= 0 && i !== only && NOTHING) }));
+    const traces = this.traces.map((trace, i): Trace => ({ ...trace, ...(only && keys[i] !== only && NOTHING) }));
     const scales = assignScales(traces, this.lines);
     const axes = traces.map((trace) => scales.indexOf(trace.scale!));
-    this.legend.show(this.lines, traces, axes, keys[only]);
+    this.legend.show(this.lines, traces, axes, only);
     this.plot.show(this.range, traces, scales, this.zone);
     this.plot.highlight(this.legend.pointedAt);
-    this.showAll.hidden = only < 0;
-    this.showAll.textContent = `Only ${this.legend.names[only]} ×`;
+    this.showAll.hidden = !only;
+    if (only) this.showAll.textContent = `Only ${this.legend.names[keys.indexOf(only)] ?? titleOf(only)} ×`;
+    this.csv.disabled = this.root.dataset.state === "loading" || this.shown.length === 0;
   }
 
   /** Changes what the link says of this panel, which needs no new chart. */
@@ -218,9 +253,14 @@ export class Panel {
 
   /** Shows only one trace, or all again. */
   private singleOut(trace: number | undefined): void {
-    const all = trace === undefined || this.only >= 0 || this.lines.length < 2;
-    this.adjust({ only: all ? "" : selectorOf(this.lines[trace]!) });
+    const all = trace === undefined || this.own.only || this.lines.length < 2;
+    this.showOnly(all ? "" : selectorOf(this.lines[trace]!));
+  }
+
+  private showOnly(only: string): void {
+    this.adjust({ only });
     this.draw();
+    if (this.lines.length > 0) this.sayIfEmpty();
   }
 
   private point({ points, nearest }: Pointing): void {
@@ -241,15 +281,14 @@ export class Panel {
   }
 
   private async download(): Promise<void> {
-    const only = this.lines[this.only];
     const name =
-      titleOf(only ? selectorOf(only) : this.text)
+      titleOf(this.own.only || this.text)
         .match(/\w+/g)
         ?.join("-")
         .slice(0, 60) ?? "chart";
     if (this.csv.ariaBusy === "true") return;
     this.csv.ariaBusy = "true";
-    const file = await csvFile(only ? [only] : this.lines);
+    const file = await csvFile(this.shown);
     this.csv.ariaBusy = "false";
     download(`${name}.csv`, file);
   }

@@ -29,6 +29,8 @@ export interface PlotEvents {
   zoomOut(): void;
   /** A click, with the trace nearest to it. */
   choose(trace: number | undefined): void;
+  /** That click was the first half of a double-click. */
+  unchoose(): void;
   point(pointing: Pointing): void;
 }
 
@@ -84,7 +86,10 @@ export class Plot {
     );
     this.plot.over.prepend(this.layer, this.spotlight);
     this.plot.over.ondblclick = () => events.zoomOut();
-    this.plot.over.onclick = () => events.choose(this.nearest?.trace);
+    this.plot.over.onclick = ({ detail: clicks }) => {
+      if (clicks < 2) events.choose(this.nearest?.trace);
+      else events.unchoose();
+    };
     watchTouches(this.area, {
       preview: (from, to) => {
         const { clientWidth: width, clientHeight: height } = this.area;

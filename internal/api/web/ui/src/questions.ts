@@ -6,7 +6,9 @@ import { splitSelectors } from "./series";
 import { clamp, parseRelative, type Range } from "./time";
 import type { View } from "./view";
 
-const POINTS = 1500;
+export const POINTS = 1500;
+/** A chart that is over budget is asked for with half the points, down to this many. */
+const FEWEST_POINTS = POINTS / 4;
 
 /** range is the view's, by the page's clock. */
 export function questionFor(text: string, view: View, range: Range): Question {
@@ -28,7 +30,10 @@ export function questionFor(text: string, view: View, range: Range): Question {
   };
 }
 
-/** Asks again off the grid if the cluster has none yet, and for the bare range if only what lies around it is out of reach. */
+/**
+ * Asks again off the grid if the cluster has none yet, in wider steps if it is over budget, and for the bare range if
+ * only what lies around it is out of reach.
+ */
 export async function fetchBest(question: Question, range: Range, signal: AbortSignal, held?: Chart): Promise<Answer> {
   try {
     return await fetchChart(question, signal, question.method === "lttb" ? undefined : held);
@@ -36,10 +41,12 @@ export async function fetchBest(question: Question, range: Range, signal: AbortS
     if (!(error instanceof Refusal)) throw error;
     const offGrid = { ...question, grid: undefined };
     if (question.grid && error.message.startsWith("grid:")) return fetchBest(offGrid, range, signal, held);
-    const { unreachable } = error;
-    if (unreachable.length === 0 || unreachable.some(({ start, end }) => end > range.start && start < range.end)) {
-      throw error;
+    if (error.code === "over_budget" && !error.message.startsWith("gaps:") && question.points > FEWEST_POINTS) {
+      return fetchBest({ ...question, points: question.points / 2 }, range, signal, held);
     }
-    return fetchChart({ ...offGrid, neighbours: undefined }, signal);
+    const { unreachable } = error;
+    const inside = unreachable.some(({ start, end }) => end > range.start && start < range.end);
+    if (unreachable.length === 0 || inside || !question.neighbours) throw error;
+    return fetchBest({ ...offGrid, neighbours: undefined }, range, signal);
   }
 }

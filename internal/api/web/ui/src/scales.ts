@@ -22,11 +22,11 @@ const NONE: Extent = { low: Infinity, high: -Infinity, least: Infinity };
 function extentOf(traces: Trace[]): Extent {
   let [low, high] = [Infinity, -Infinity];
   for (const trace of traces) {
-    for (const values of [trace.v, [trace.enters, trace.leaves].filter((v) => v !== undefined)]) {
-      for (const value of values) {
-        if (value < low) low = value;
-        if (value > high) high = value;
-      }
+    // Points beyond the range count only for a line that has none in it.
+    const values = trace.v.length > 0 ? trace.v : [trace.enters, trace.leaves].filter((v) => v !== undefined);
+    for (const value of values) {
+      if (value < low) low = value;
+      if (value > high) high = value;
     }
   }
   return { low, high, least: high > low ? high / 2 - low / 2 : Infinity };

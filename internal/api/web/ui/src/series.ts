@@ -41,8 +41,12 @@ const PLAIN = /^[a-zA-Z_]\w*$/;
 const RESERVED =
   /^(inf|nan|with|and|or|unless|if|ifnot|default|atan2|offset|bool|on|ignoring|(group|fill)(_left|_right)?)$/i;
 
+/** The selector's parser takes U+FFFD for bad UTF-8 unless it is escaped. */
+const escapeOdd = (quoted: string) => quoted.replaceAll("\ufffd", "\\ufffd");
+const quote = (text: string) => escapeOdd(JSON.stringify(text));
+
 export function matcher(label: string, operator: "=" | "=~", value: string): string {
-  return `${PLAIN.test(label) ? label : JSON.stringify(label)}${operator}${JSON.stringify(value)}`;
+  return `${PLAIN.test(label) ? label : quote(label)}${operator}${quote(value)}`;
 }
 
 export function labelMatchers(series: Series): string[] {
@@ -50,7 +54,7 @@ export function labelMatchers(series: Series): string[] {
 }
 
 export function selector(name: string, matchers: string[]): string {
-  if (!PLAIN.test(name) || RESERVED.test(name)) return `{${[JSON.stringify(name), ...matchers].join(",")}}`;
+  if (!PLAIN.test(name) || RESERVED.test(name)) return `{${[quote(name), ...matchers].join(",")}}`;
   return matchers.length > 0 ? `${name}{${matchers.join(",")}}` : name;
 }
 
@@ -64,7 +68,13 @@ export function splitSelectors(text: string): string[] {
   return parts
     .map((part) => part.trim())
     .filter((part) => part !== "")
+    .map((part) => part.replace(/`[^`]*`|"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'/gs, requote))
     .map(quoteName);
+}
+
+/** Text between backquotes can hold no escape. */
+function requote(quoted: string): string {
+  return quoted.startsWith("`") && quoted.includes("\ufffd") ? quote(quoted.slice(1, -1)) : escapeOdd(quoted);
 }
 
 function quoteName(text: string): string {
@@ -82,7 +92,15 @@ export function shortNames(all: Series[]): string[] {
     (label) => (all.length === 1 && !label.startsWith("_")) || varies((s) => s.labels.get(label)),
   );
   const named = all.length === 1 || varies((s) => s.name);
-  return all.map(
-    (s) => [named && s.name, ...labels.map((label) => s.labels.get(label))].filter(Boolean).join(" · ") || s.name,
+  const nameOf = (s: Series, word: (label: string, value: string) => string) =>
+    [named && s.name, ...labels.map((label) => s.labels.has(label) && word(label, s.labels.get(label)!))]
+      .filter(Boolean)
+      .join(" · ") || s.name;
+  const plain = all.map((s) => nameOf(s, (_, value) => value));
+  const counts = new Map<string, number>();
+  for (const name of plain) counts.set(name, (counts.get(name) ?? 0) + 1);
+  // Where the values alone are the same, the labels' names come too.
+  return plain.map((name, i) =>
+    counts.get(name) === 1 ? name : nameOf(all[i]!, (label, value) => matcher(label, "=", value)),
   );
 }

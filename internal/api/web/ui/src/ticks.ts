@@ -106,7 +106,9 @@ export class ValueScale {
   }
 
   position(value: number): number {
-    return this.span === 0 ? 0.5 : 0.05 + 0.9 * ((value * this.shrink - this.low * this.shrink) / this.span);
+    // A scale of one value has no unit, but a line that runs on to another must still slope.
+    if (this.span === 0) return 0.5 + (value - this.low) / (Math.abs(this.low) || 1);
+    return 0.05 + 0.9 * ((value * this.shrink - this.low * this.shrink) / this.span);
   }
 
   /** About count ticks at round values, or just the extremes where float64 has no round values between them. */

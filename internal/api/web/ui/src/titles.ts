@@ -5,7 +5,14 @@ const QUOTED = /"(?:\\.|[^"\\])*"|'(?:\\.|[^'\\])*'|`[^`]*`/.source;
 const PART = new RegExp(`(${QUOTED}|[\\w:]+)(?:\\s*(=~|!~|!=|=)\\s*(${QUOTED}))?`, "gs");
 const SIGNS: Record<string, string> = { "=~": "~", "!~": "≁", "!=": "≠" };
 
-const unescaped = (text: string) => text.replace(/\\(.)/gs, "$1");
+const CONTROLS: Record<string, string> = { a: "\x07", b: "\b", f: "\f", n: "\n", r: "\r", t: "\t", v: "\v" };
+
+function unescaped(text: string): string {
+  return text.replace(/\\(x\p{AHex}{2}|u\p{AHex}{4}|U00(?:0\p{AHex}|10)\p{AHex}{4}|.)/gsu, (_, code: string) =>
+    code.length > 2 ? String.fromCodePoint(Number.parseInt(code.slice(1), 16)) : (CONTROLS[code] ?? code),
+  );
+}
+
 const unquoted = (text: string) =>
   text.startsWith("`") ? text.slice(1, -1) : /^["']/.test(text) ? unescaped(text.slice(1, -1)) : text;
 

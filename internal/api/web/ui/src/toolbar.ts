@@ -58,7 +58,12 @@ export class Toolbar {
       const view = { ...current(), ...this.typed() };
       change(current().live ? { ...view, live: 0 } : { ...view, ...following(view, now()), live: LIVE_SECONDS });
     };
-    this.zone.onchange = () => change({ tz: this.zone.value });
+    this.zone.onchange = () => {
+      // A link may give its range on the old zone's clocks.
+      const view = { ...current(), ...this.typed() };
+      const [from, to] = [view.from, view.to].map((end) => rewrite(end, view.tz, formatUTC));
+      change({ ...view, from, to, tz: this.zone.value });
+    };
     this.gaps.onchange = () => change({ gaps: this.gaps.value });
     this.columns.onchange = () => change({ cols: Number(this.columns.value) });
   }

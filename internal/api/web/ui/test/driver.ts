@@ -13,6 +13,12 @@ export const repeat = <T>(count: number, make: (i: number) => T) => Array.from({
 export const second = (i: number) => Y2010 + BigInt(i) * SECOND;
 export const panel = (text: string) => `panel=${encodeURIComponent(text)}`;
 
+/** The page also asks for smaller charts, to learn an extent, an edge or a pace. */
+export const isPanelChart = (request: Request) =>
+  request.url().endsWith("/chart") && request.postDataJSON().points > 256;
+
+export const nextPanelChart = (page: Page) => page.waitForResponse((response) => isPanelChart(response.request()));
+
 /** Returns a way to declare a test with a fresh page, which fails on a script error, a blocked resource or a request to another host. */
 export function pageTests(setting: () => { browser: Browser; cluster: Cluster }) {
   return (name: string, body: (page: Page, charts: Request[]) => Promise<void>) =>
@@ -32,8 +38,7 @@ export function pageTests(setting: () => { browser: Browser; cluster: Cluster })
         if (new URL(request.url()).origin !== new URL(page.url()).origin && !request.isNavigationRequest()) {
           problems.push(`request to ${request.url()}`);
         }
-        // The page also asks for smaller charts, to learn an extent or a pace.
-        if (request.url().endsWith("/chart") && request.postDataJSON().points >= 1000) charts.push(request);
+        if (isPanelChart(request)) charts.push(request);
       });
       try {
         await body(page, charts);
@@ -92,4 +97,11 @@ export const cost = (page: Page) => page.locator(".cost:not(:empty)").first().in
 export async function hover(page: Page, x: number, y: number, chart = 0): Promise<void> {
   const box = (await page.locator(".u-over").nth(chart).boundingBox())!;
   await page.mouse.move(box.x + x * box.width, box.y + y * box.height, { steps: 2 });
+}
+
+/** Loads a view afresh, and waits for its panels. */
+export async function visit(page: Page, view: string, panels = 1): Promise<void> {
+  await page.goto("about:blank");
+  await page.goto(`/#${view}`);
+  await settled(page, panels);
 }

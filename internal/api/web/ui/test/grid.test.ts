@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, before } from "node:test";
 import type { Browser } from "playwright-core";
 import { formatUTC, HOUR, MILLISECOND, SECOND } from "../src/time";
-import { cost, downloadCSV, inked, pageTests, repeat, second, settled } from "./driver";
+import { cost, downloadCSV, inked, nextPanelChart, pageTests, repeat, second, settled } from "./driver";
 import { type Cluster, startBrowser, startCluster, write } from "./rig";
 
 let browser: Browser;
@@ -39,7 +39,7 @@ pageTest("charts are on the grid unless Classic is chosen, and show only the ran
     assert.match(await cost(page), /^1 series · 3,600 raw points/);
     assert.deepEqual(await page.locator(".legend data").allInnerTexts(), ["4200", "601", "4200", "2400.5"]);
     const values = (await downloadCSV(page)).slice(1).map((row) => Number(row.split(",").at(-1)));
-    assert.ok(values[0]! >= 601 && values[0]! < 606 && values.at(-1)! <= 4200 && values.at(-1)! > 4195, name);
+    assert.deepEqual([values[0], values.at(-1)], [601, 4200], name);
     assert.ok((await inked(page, 0, 0.002)) && (await inked(page, 0.998, 1)), name);
   }
   await page.getByLabel("Later").click();
@@ -58,7 +58,7 @@ for (const method of ["lttb-time", "m4"]) {
       const held = await past();
       assert.ok(held.length > 1000);
       for (let i = 0; i < 3; i++) {
-        const response = await page.waitForResponse("**/chart");
+        const response = await nextPanelChart(page);
         assert.equal(response.headers()["x-shardline-patched"], "1");
         assert.deepEqual(await past(), held);
       }

@@ -13,6 +13,7 @@ import {
   HOUR_2010,
   hover,
   inked,
+  nextPanelChart,
   pageTests,
   panel,
   repeat,
@@ -458,7 +459,7 @@ for (const method of ["lttb-time", "m4"]) {
     await page.goto(`/#${panel(`hum{kind="${method}"}`)}&from=now-1m&live=1&method=${method}`);
     let [chart, patches] = [undefined as Chart | undefined, 0];
     while (patches < 3) {
-      const response = await page.waitForResponse("**/chart");
+      const response = await nextPanelChart(page);
       const question = response.request().postDataJSON();
       if (question.held && !chart) continue;
       patches += Number(response.headers()["x-shardline-patched"]);

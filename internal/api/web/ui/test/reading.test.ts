@@ -62,7 +62,7 @@ pageTest("series of unlike sizes each fill the panel", async (page) => {
 pageTest("lines run to the edges", async (page) => {
   for (const view of [
     "level&from=2010-01-01T05:01&to=2010-01-01T05:09",
-    "flow&from=2010-01-01T01:05&to=2010-01-01T01:35",
+    "flow&from=2010-01-01T01:05&to=2010-01-01T01:55",
   ]) {
     await page.goto(`/#panel=${view}`);
     await page.reload();
